@@ -18,7 +18,11 @@ deleted once copies of three variants would survive a power cut.
 
 The order is refused while the cell would need that copy to outlast one lying variant
 and one lost machine. If you know that this variant is the one that lies, say so with
---distrust: what its copies claim then no longer holds the order up.`,
+--distrust: what its copies claim then no longer holds the order up.
+
+While an alarm says that the executor's dissent is unresolved, --distrust does one thing
+only: it accepts the history that outvoted the executor, and gives up the store that
+dissented. That store may be the sound one, so read docs/OPERATIONS.md first.`,
 	}
 	distrust := cmd.Flags().Bool("distrust", false, "take the executor's variant for the one that lies")
 	root.AddCommand(ordering(cmd, func(admin client.Admin, ctx context.Context, executor string) error {

@@ -38,7 +38,7 @@ Half of a fix was built, in which the entry that ejects also names another copy 
 - Every plain lie started two more cold executors, just when the successor needs the processors.
 
 It was dropped, since it mends no answer, and misses the case under load. To digest the old values of the round's keys after a dissent misses the same case (by reading). To do so at every checkpoint would not, but it costs every store
-a cold read for each write, and changes the audit's protocol. That has not been tried. `control.TestARottenSeatAndALiarGetNoSoundStoreDeleted` shows this case, and is still expected to fail.
+a cold read for each write, and changes the audit's protocol. That has not been tried. `control.TestARottenSeatAndALiarGetNoSoundStoreDeleted` shows this case. [Rearguards](../rearguard.md) have since closed it, by holding stores back.
 
 If both sound stores that are set aside are of one variant, it may be quarantined, and needs `pardon`.
 
@@ -70,7 +70,7 @@ A second reader had one variant lie again and again, on real processes with 100,
 The first tests fail when the kept store or the doubt is taken out. The handover was not tried at full load.
 
 A third reader read the change that keeps only the first store. If an executor has lost one to a vote, and a rotten seat and a liar outvote its next before the suspects are cleared, that sound store is not kept,
-and those two count among the three variants that let it go. The other copies of its variant remain. This was not run.
+and those two count among the three variants that let it go. The other copies of its variant remain. It was later reproduced and mended: that executor is now only dismissed, as if its witnesses were doubted (`control.TestAnExecutorsSecondOutvotedStoreIsKeptToo`).
 
 ## A test that the fix made wrong
 

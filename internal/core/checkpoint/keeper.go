@@ -314,6 +314,7 @@ func (k *Keeper) Tick() {
 	k.ticks++
 	k.server.tick()
 	k.tickParts()
+	k.refuseRangesIfHeld()
 	if k.ready && k.view != nil && k.ticks%node.Tenth == 0 {
 		k.forget()
 		k.considerResync()
@@ -336,7 +337,7 @@ func (k *Keeper) shelveNext() bool {
 	number := k.shelved + 1
 	c, h := k.certificates[number], k.held[number]
 	if c == nil || h == nil || number > k.applied+maxPipeline || k.waitsForTurn(number) || k.resync.holdsAt(k.shelved) ||
-		k.executing && h.madeBy != k.machines {
+		k.executing && h.madeBy != k.machines || k.heldBack() {
 		return false
 	}
 	if !bytes.Equal(h.digest[:], c.Digest) || h.statement != nil && !bytes.HasPrefix(h.statement.Digests, c.Chain) {

@@ -121,7 +121,7 @@ func (k *Keeper) considerResync() {
 // this store. Any others have yet to get the checkpoint that it lacks, and will then serve that.
 func (k *Keeper) cannotCatchUp() bool {
 	unsourced := k.shelved < k.view.GetForgotten() || k.ticks-k.fetcher.sourcedAt > strandedTicks && k.holderOf(k.shelved+1) == ""
-	busy := k.executing || k.applied != k.shelved || k.resync != nil && k.resync.loading > 0
+	busy := k.executing || k.heldBack() || k.applied != k.shelved || k.resync != nil && k.resync.loading > 0
 	return unsourced && !busy && k.certified > k.applied && k.pickSources(k.wholePeers(k.shelved+1), 2, "") != nil
 }
 

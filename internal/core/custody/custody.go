@@ -198,5 +198,5 @@ func Waiting(obstacle error) string {
 }
 
 // Kept is that reason for an executor whose sentence keeps the store that it is to give up.
-const Kept = "its store may be sound, and stays until the copies that outvoted it have been audited; " +
+const Kept = "its store may be sound, and stays until the copies that outvoted it have been checked; " +
 	"bring those back if they are down, or move its old data to another disk"

@@ -22,6 +22,10 @@ func (s *seat) startJournaling() {
 	for _, step := range batch {
 		bytes += step.resultBytes()
 	}
+	if s.replay != nil {
+		s.sealReplayed(batch, bytes)
+		return
+	}
 	s.journaling.Do(func() error {
 		err := s.record(batch)
 		replies = s.signReplies(batch)
@@ -108,7 +112,7 @@ func packReplies(batch []*step, gateway string, onlyRelayed bool) (lists [][]*wi
 			if b.Gateway != gateway || onlyRelayed && !b.Relay {
 				continue
 			}
-			list = append(list, &wire.Reply{Bundle: b.Id, Round: step.entry.Number, RoundHash: step.entry.Hash, Replies: b.replies})
+			list = append(list, step.replyTo(b))
 			size += len(b.replies)
 			if size >= maxRepliesBytes || len(list) == wire.MaxReplies {
 				lists = append(lists, list)
@@ -121,6 +125,10 @@ func packReplies(batch []*step, gateway string, onlyRelayed bool) (lists [][]*wi
 		lists = append(lists, list)
 	}
 	return lists
+}
+
+func (s *step) replyTo(b *bundle) *wire.Reply {
+	return &wire.Reply{Bundle: b.Id, Round: s.entry.Number, RoundHash: s.entry.Hash, Replies: b.replies}
 }
 
 // vote signs for the rounds answered since the last vote. No client waits for it,

@@ -56,6 +56,8 @@ type Host struct {
 	statusDue    bool
 	// leastBase is the checkpoint of the last leap that a machine has made. The next starts no earlier.
 	leastBase uint64
+	// replayed is how far its last replay has come, or nil.
+	replayed *wire.Replayed
 }
 
 // New returns a host that is opening its store and journal in the background.
@@ -221,7 +223,7 @@ func (h *Host) Flush() {
 	}
 }
 
-// followSeat starts and stops the machine as the view gives and takes a seat.
+// followSeat starts and stops the machine as the view gives and takes a seat, or asks for a replay.
 func (h *Host) followSeat() {
 	var given *wire.Seat
 	for _, s := range h.view.GetSeats() {
@@ -229,8 +231,9 @@ func (h *Host) followSeat() {
 			given = s
 		}
 	}
+	replay := h.dueReplay()
 	switch {
-	case h.seat != nil && h.seat.epoch != given.GetEpoch():
+	case h.seat != nil && (h.seat.epoch != given.GetEpoch() || h.seat.replay != nil && h.seat.replayIsOver(replay)):
 		h.seat.stop()
 	case h.seat != nil && h.seat.isSpent():
 		h.leastBase = h.seat.leapt
@@ -240,6 +243,8 @@ func (h *Host) followSeat() {
 		if h.keeper.Start(max(given.Base, h.leastBase), s.started) {
 			h.seat = s
 		}
+	case h.seat == nil && replay != nil:
+		h.startReplay(replay)
 	}
 }
 
@@ -255,6 +260,7 @@ func (h *Host) sendStatus() {
 	status := &wire.Status{
 		Life:         h.env.Life(),
 		Subscription: h.subscription,
+		Replayed:     h.replayed,
 		OutOfTouch:   h.view == nil || h.silence >= leaderlessTicks,
 	}
 	if h.seat != nil {

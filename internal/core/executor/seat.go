@@ -47,7 +47,9 @@ var errStuck = errors.New("the variant is still in a round of a seat that it los
 // A checkpoint is made only of journaled rounds, so the store never passes a live view.
 type seat struct {
 	*Host
-	epoch    uint64
+	epoch uint64
+	// replay is nil in a tenure. Otherwise the epoch is 0, and nothing that the machine does is sent or kept (replay.go).
+	replay   *wire.Replay
 	machine  variant.Machine
 	stopping bool
 	// stoppingFor counts the ticks since a machine that had started was told to stop.
@@ -184,6 +186,9 @@ func (s *seat) tick() {
 	}
 	if s.running != nil && s.ticks-s.running.began >= strandedTicks {
 		s.passExecuted(int(s.running.reached.Load()))
+	}
+	if s.replay != nil {
+		return
 	}
 	s.pollDue = true
 	s.vote()

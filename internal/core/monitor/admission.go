@@ -16,7 +16,7 @@ func (l *leader) admit(bundles []*wire.Bundle) {
 	}
 	seats := l.backlogs()
 	for i, bundle := range bundles {
-		if l.mayMisdate(bundle) {
+		if l.mayMisdate(bundle) || l.maySpreadDamage(bundle) {
 			l.refuse(wire.Refusal_NO_MAJORITY, bundles[i:i+1])
 			continue
 		}
@@ -31,6 +31,12 @@ func (l *leader) admit(bundles []*wire.Bundle) {
 // Only the executors know which writes begin one, so all wait but renewals and keepalives.
 func (l *leader) mayMisdate(bundle *wire.Bundle) bool {
 	return l.clock.MayBeBehind() && !bundle.Reads && !bundle.Urgent
+}
+
+// maySpreadDamage reports whether a bundle would build on a history that two variants contradict.
+// Renewals and keepalives go on, so that no lease is lost while the operator decides.
+func (l *leader) maySpreadDamage(bundle *wire.Bundle) bool {
+	return l.state.HistoryIsTied() && !bundle.Reads && !bundle.Urgent
 }
 
 func (l *leader) lacksMajority() bool {

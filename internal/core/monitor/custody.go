@@ -49,7 +49,7 @@ func (m *Monitor) sentences() (sentences []*wire.Sentence) {
 // holdings returns the statements of the executors that are heard now, and are on this log's chain.
 // During a tie there are none, so that nothing is deleted: nobody knows which copies are the sound ones.
 func (m *Monitor) holdings() (holdings []*wire.Evidence) {
-	if len(m.state.Ties) > 0 {
+	if m.state.HasTie() {
 		return nil
 	}
 	for _, executor := range m.cell.Executors {

@@ -76,6 +76,23 @@ func (l *leader) deliver() {
 			}
 		}
 	}
+	for _, executor := range l.cell.Executors {
+		l.deliverReplay(executor.ID)
+	}
+}
+
+// deliverReplay does the same for a standby that replays disputed rounds, if it is one.
+func (l *leader) deliverReplay(executor string) {
+	replay := l.control.Certifier.Replay(executor)
+	if replay == nil || l.state.SeatOf(executor) >= 0 {
+		return
+	}
+	f, replayed := l.feeds[executor], l.census.Of(executor).Status.GetReplayed()
+	if f == nil || f.next == 0 || f.proof > l.state.Round || replayed.GetSerial() != replay.Serial {
+		return
+	}
+	for l.deliverSome(executor, f, max(min(replayed.Round, replay.LastRound)+1, f.from), replay.LastRound, 0) {
+	}
 }
 
 // deliverSome sends one message. It holds a round back for up to patience after its
@@ -83,8 +100,12 @@ func (l *leader) deliver() {
 func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64, patience node.Ticks) (more bool) {
 	var deliveries []*wire.Delivery
 	var spared []*wire.Bundle
+	seated := l.state.SeatOf(executor) >= 0
 	for size := 0; !more && f.next <= last; f.next++ {
 		held := l.reads.of(f.next)
+		if !seated {
+			held = nil // a replay answers nobody
+		}
 		if held != nil && l.ticks-held.committedAt < patience && l.reads.awaited(held) {
 			break
 		}

@@ -30,6 +30,11 @@ func Admit(from *Peer, to Kind, m *wire.Message) error {
 		if statement != nil && !statement.IsHolding() {
 			return errors.New("a status with another statement than its holding")
 		}
+		// Every view repeats the status to every node.
+		replayed := body.Status.GetReplayed()
+		if max(len(replayed.GetChain()), len(replayed.GetAnswer())) > sha256.Size {
+			return errors.New("a status with more than the digests of a replay")
+		}
 	case *wire.Message_Replies:
 		if proto.Size(body.Replies.GetStatement()) > maxStatementBytes {
 			return errors.New("replies with a statement that is too large")

@@ -73,6 +73,65 @@ func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
 	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{8, 0}
 }
 
+type Dissent_Check_Outcome int32
+
+const (
+	Dissent_Check_PENDING Dissent_Check_Outcome = 0
+	// It reached the certified head of the vote chain.
+	Dissent_Check_AGREES Dissent_Check_Outcome = 1
+	// It reached another head, and gave the outvoted executor's answer.
+	Dissent_Check_BACKS Dissent_Check_Outcome = 2
+	// It reached another head, and did not give that answer.
+	Dissent_Check_DIFFERS Dissent_Check_Outcome = 3
+	// It did not answer while it could.
+	Dissent_Check_LAPSED Dissent_Check_Outcome = 4
+)
+
+// Enum value maps for Dissent_Check_Outcome.
+var (
+	Dissent_Check_Outcome_name = map[int32]string{
+		0: "PENDING",
+		1: "AGREES",
+		2: "BACKS",
+		3: "DIFFERS",
+		4: "LAPSED",
+	}
+	Dissent_Check_Outcome_value = map[string]int32{
+		"PENDING": 0,
+		"AGREES":  1,
+		"BACKS":   2,
+		"DIFFERS": 3,
+		"LAPSED":  4,
+	}
+)
+
+func (x Dissent_Check_Outcome) Enum() *Dissent_Check_Outcome {
+	p := new(Dissent_Check_Outcome)
+	*p = x
+	return p
+}
+
+func (x Dissent_Check_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Dissent_Check_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_core_wire_wire_proto_enumTypes[1].Descriptor()
+}
+
+func (Dissent_Check_Outcome) Type() protoreflect.EnumType {
+	return &file_internal_core_wire_wire_proto_enumTypes[1]
+}
+
+func (x Dissent_Check_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Dissent_Check_Outcome.Descriptor instead.
+func (Dissent_Check_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19, 0, 0}
+}
+
 type Ejection_Reason int32
 
 const (
@@ -121,11 +180,11 @@ func (x Ejection_Reason) String() string {
 }
 
 func (Ejection_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_wire_wire_proto_enumTypes[1].Descriptor()
+	return file_internal_core_wire_wire_proto_enumTypes[2].Descriptor()
 }
 
 func (Ejection_Reason) Type() protoreflect.EnumType {
-	return &file_internal_core_wire_wire_proto_enumTypes[1]
+	return &file_internal_core_wire_wire_proto_enumTypes[2]
 }
 
 func (x Ejection_Reason) Number() protoreflect.EnumNumber {
@@ -134,7 +193,7 @@ func (x Ejection_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ejection_Reason.Descriptor instead.
 func (Ejection_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Statement_Kind int32
@@ -186,11 +245,11 @@ func (x Statement_Kind) String() string {
 }
 
 func (Statement_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_wire_wire_proto_enumTypes[2].Descriptor()
+	return file_internal_core_wire_wire_proto_enumTypes[3].Descriptor()
 }
 
 func (Statement_Kind) Type() protoreflect.EnumType {
-	return &file_internal_core_wire_wire_proto_enumTypes[2]
+	return &file_internal_core_wire_wire_proto_enumTypes[3]
 }
 
 func (x Statement_Kind) Number() protoreflect.EnumNumber {
@@ -199,7 +258,7 @@ func (x Statement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Statement_Kind.Descriptor instead.
 func (Statement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type Status_Phase int32
@@ -236,11 +295,11 @@ func (x Status_Phase) String() string {
 }
 
 func (Status_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_wire_wire_proto_enumTypes[3].Descriptor()
+	return file_internal_core_wire_wire_proto_enumTypes[4].Descriptor()
 }
 
 func (Status_Phase) Type() protoreflect.EnumType {
-	return &file_internal_core_wire_wire_proto_enumTypes[3]
+	return &file_internal_core_wire_wire_proto_enumTypes[4]
 }
 
 func (x Status_Phase) Number() protoreflect.EnumNumber {
@@ -249,7 +308,7 @@ func (x Status_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Phase.Descriptor instead.
 func (Status_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44, 0}
 }
 
 type Membership_Step int32
@@ -286,11 +345,11 @@ func (x Membership_Step) String() string {
 }
 
 func (Membership_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_wire_wire_proto_enumTypes[4].Descriptor()
+	return file_internal_core_wire_wire_proto_enumTypes[5].Descriptor()
 }
 
 func (Membership_Step) Type() protoreflect.EnumType {
-	return &file_internal_core_wire_wire_proto_enumTypes[4]
+	return &file_internal_core_wire_wire_proto_enumTypes[5]
 }
 
 func (x Membership_Step) Number() protoreflect.EnumNumber {
@@ -299,7 +358,7 @@ func (x Membership_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_Step.Descriptor instead.
 func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59, 0}
 }
 
 type Member_Role int32
@@ -347,11 +406,11 @@ func (x Member_Role) String() string {
 }
 
 func (Member_Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_wire_wire_proto_enumTypes[5].Descriptor()
+	return file_internal_core_wire_wire_proto_enumTypes[6].Descriptor()
 }
 
 func (Member_Role) Type() protoreflect.EnumType {
-	return &file_internal_core_wire_wire_proto_enumTypes[5]
+	return &file_internal_core_wire_wire_proto_enumTypes[6]
 }
 
 func (x Member_Role) Number() protoreflect.EnumNumber {
@@ -360,7 +419,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65, 0}
 }
 
 type Command_Kind int32
@@ -425,11 +484,11 @@ func (x Command_Kind) String() string {
 }
 
 func (Command_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_wire_wire_proto_enumTypes[6].Descriptor()
+	return file_internal_core_wire_wire_proto_enumTypes[7].Descriptor()
 }
 
 func (Command_Kind) Type() protoreflect.EnumType {
-	return &file_internal_core_wire_wire_proto_enumTypes[6]
+	return &file_internal_core_wire_wire_proto_enumTypes[7]
 }
 
 func (x Command_Kind) Number() protoreflect.EnumNumber {
@@ -438,7 +497,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -1781,7 +1840,13 @@ type Control struct {
 	// Those that audits have borne out, but that have outvoted another meanwhile. They stay suspects, and are no longer doubted.
 	Eased []string `protobuf:"bytes,362,rep,name=eased,proto3" json:"eased,omitempty"`
 	// Those that an administrator has given. Each is answered once this entry is committed.
-	Orders        []*Order `protobuf:"bytes,361,rep,name=orders,proto3" json:"orders,omitempty"`
+	Orders []*Order `protobuf:"bytes,361,rep,name=orders,proto3" json:"orders,omitempty"`
+	// The rest is only from rules 6 on. Unless it is 0, this raises State.agreed.
+	Agreed uint64 `protobuf:"varint,700,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	// Each is new, or replaces the one with its serial.
+	Dissents []*Dissent `protobuf:"bytes,701,rep,name=dissents,proto3" json:"dissents,omitempty"`
+	// The serials of the dissents that end.
+	Closed        []uint64 `protobuf:"varint,702,rep,packed,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1952,6 +2017,27 @@ func (x *Control) GetEased() []string {
 func (x *Control) GetOrders() []*Order {
 	if x != nil {
 		return x.Orders
+	}
+	return nil
+}
+
+func (x *Control) GetAgreed() uint64 {
+	if x != nil {
+		return x.Agreed
+	}
+	return 0
+}
+
+func (x *Control) GetDissents() []*Dissent {
+	if x != nil {
+		return x.Dissents
+	}
+	return nil
+}
+
+func (x *Control) GetClosed() []uint64 {
+	if x != nil {
+		return x.Closed
 	}
 	return nil
 }
@@ -2534,6 +2620,294 @@ func (x *Suspect) GetOutvotes() uint32 {
 	return 0
 }
 
+// Dissent is what an outvoted executor signed, kept until replays have shown that the certified history is sound.
+type Dissent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the ejection.
+	Serial      uint64   `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Executor    string   `protobuf:"bytes,2,opt,name=executor,proto3" json:"executor,omitempty"`
+	Incarnation uint64   `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Witnesses   []string `protobuf:"bytes,4,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// The answer is its vote on this round or, if there is a question, the digest of its reply to that.
+	Round    uint64 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	Question []byte `protobuf:"bytes,6,opt,name=question,proto3" json:"question,omitempty"`
+	Answer   []byte `protobuf:"bytes,7,opt,name=answer,proto3" json:"answer,omitempty"`
+	// It had agreed through checkpoint base. Checkpoint through is the first that was cut without it.
+	Base    uint64 `protobuf:"varint,8,opt,name=base,proto3" json:"base,omitempty"`
+	Through uint64 `protobuf:"varint,9,opt,name=through,proto3" json:"through,omitempty"`
+	// At most one for each variant, and none for the outvoted executor's.
+	Checks []*Dissent_Check `protobuf:"bytes,10,rep,name=checks,proto3" json:"checks,omitempty"`
+	// A replay backs it, and the others cannot outweigh that. Writes are refused, and no store is deleted.
+	Tied bool `protobuf:"varint,11,opt,name=tied,proto3" json:"tied,omitempty"`
+	// It is about a write, or a replay has contradicted the certificate. Any other ends once no replay is pending.
+	NeedsProof    bool `protobuf:"varint,12,opt,name=needs_proof,json=needsProof,proto3" json:"needs_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dissent) Reset() {
+	*x = Dissent{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dissent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dissent) ProtoMessage() {}
+
+func (x *Dissent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
+func (*Dissent) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Dissent) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Dissent) GetExecutor() string {
+	if x != nil {
+		return x.Executor
+	}
+	return ""
+}
+
+func (x *Dissent) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Dissent) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *Dissent) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Dissent) GetQuestion() []byte {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+func (x *Dissent) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *Dissent) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *Dissent) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Dissent) GetChecks() []*Dissent_Check {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
+func (x *Dissent) GetTied() bool {
+	if x != nil {
+		return x.Tied
+	}
+	return false
+}
+
+func (x *Dissent) GetNeedsProof() bool {
+	if x != nil {
+		return x.NeedsProof
+	}
+	return false
+}
+
+// Replay asks a standby to execute the rounds after checkpoint base, through last_round, and to keep nothing of them.
+type Replay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These four are as in the Dissent.
+	Serial        uint64 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Base          uint64 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
+	Round         uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	Question      []byte `protobuf:"bytes,4,opt,name=question,proto3" json:"question,omitempty"`
+	LastRound     uint64 `protobuf:"varint,5,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replay) Reset() {
+	*x = Replay{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replay) ProtoMessage() {}
+
+func (x *Replay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replay.ProtoReflect.Descriptor instead.
+func (*Replay) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Replay) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Replay) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *Replay) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Replay) GetQuestion() []byte {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+func (x *Replay) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
+// Replayed is how far a Replay has come.
+type Replayed struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The last round that it has executed, and the head of its vote chain there.
+	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Chain []byte `protobuf:"bytes,3,opt,name=chain,proto3" json:"chain,omitempty"`
+	// As in the Dissent. It is empty for a read, whose calls the log does not hold.
+	Answer        []byte `protobuf:"bytes,4,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replayed) Reset() {
+	*x = Replayed{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replayed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replayed) ProtoMessage() {}
+
+func (x *Replayed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replayed.ProtoReflect.Descriptor instead.
+func (*Replayed) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Replayed) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Replayed) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Replayed) GetChain() []byte {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *Replayed) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 // Order is an administrator's, for a tenure or a store to end.
 type Order struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2550,7 +2924,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2936,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2949,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Order) GetKind() Command_Kind {
@@ -2640,7 +3014,7 @@ type Ejection struct {
 
 func (x *Ejection) Reset() {
 	*x = Ejection{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +3026,7 @@ func (x *Ejection) String() string {
 func (*Ejection) ProtoMessage() {}
 
 func (x *Ejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +3039,7 @@ func (x *Ejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ejection.ProtoReflect.Descriptor instead.
 func (*Ejection) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ejection) GetExecutor() string {
@@ -2778,7 +3152,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +3164,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +3177,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Evidence) GetStatement() *Statement {
@@ -2830,7 +3204,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +3216,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +3229,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Restoration) GetSerial() uint64 {
@@ -2919,14 +3293,18 @@ type State struct {
 	// Those that have not been carried out, one for each executor at most.
 	Orders []*Order `protobuf:"bytes,361,rep,name=orders,proto3" json:"orders,omitempty"`
 	// The latest, oldest first. Each began where the one before it ended.
-	Reigns        []*Reign `protobuf:"bytes,540,rep,name=reigns,proto3" json:"reigns,omitempty"`
+	Reigns []*Reign `protobuf:"bytes,540,rep,name=reigns,proto3" json:"reigns,omitempty"`
+	// No third vote is awaited on any round through this checkpoint.
+	Agreed uint64 `protobuf:"varint,700,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	// Oldest first.
+	Dissents      []*Dissent `protobuf:"bytes,701,rep,name=dissents,proto3" json:"dissents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3316,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3329,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *State) GetRound() uint64 {
@@ -3150,6 +3528,20 @@ func (x *State) GetReigns() []*Reign {
 	return nil
 }
 
+func (x *State) GetAgreed() uint64 {
+	if x != nil {
+		return x.Agreed
+	}
+	return 0
+}
+
+func (x *State) GetDissents() []*Dissent {
+	if x != nil {
+		return x.Dissents
+	}
+	return nil
+}
+
 // Reign is the rounds that one leader made. A history can part from another only with an
 // election, as after a rollback or in a clone, so two that share a reign share all before it.
 type Reign struct {
@@ -3166,7 +3558,7 @@ type Reign struct {
 
 func (x *Reign) Reset() {
 	*x = Reign{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3570,7 @@ func (x *Reign) String() string {
 func (*Reign) ProtoMessage() {}
 
 func (x *Reign) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3583,7 @@ func (x *Reign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reign.ProtoReflect.Descriptor instead.
 func (*Reign) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Reign) GetTerm() uint64 {
@@ -3236,7 +3628,7 @@ type StateCopy struct {
 
 func (x *StateCopy) Reset() {
 	*x = StateCopy{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3248,7 +3640,7 @@ func (x *StateCopy) String() string {
 func (*StateCopy) ProtoMessage() {}
 
 func (x *StateCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3261,7 +3653,7 @@ func (x *StateCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateCopy.ProtoReflect.Descriptor instead.
 func (*StateCopy) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StateCopy) GetState() []byte {
@@ -3290,7 +3682,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3694,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3707,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *KeptState) GetCopy() *StateCopy {
@@ -3341,8 +3733,10 @@ type Sentence struct {
 	// The round that condemned that incarnation, and whether it was for a lie: WRONG or EARLY.
 	Round uint64 `protobuf:"varint,70,opt,name=round,proto3" json:"round,omitempty"`
 	Wrong bool   `protobuf:"varint,71,opt,name=wrong,proto3" json:"wrong,omitempty"`
-	// The first incarnation that was outvoted since there were no suspects, or 0. Its store stays until there are none again.
-	Kept uint64 `protobuf:"varint,360,opt,name=kept,proto3" json:"kept,omitempty"`
+	// The first incarnation that was outvoted since there were no suspects, or 0. Its store stays until there are none again,
+	// and the executor has no dissent. Until then, refuted is set once a dissent of its that needed proof has ended.
+	Kept    uint64 `protobuf:"varint,360,opt,name=kept,proto3" json:"kept,omitempty"`
+	Refuted bool   `protobuf:"varint,700,opt,name=refuted,proto3" json:"refuted,omitempty"`
 	// That incarnation could not use its store: DAMAGED or STRANDED.
 	Useless bool `protobuf:"varint,361,opt,name=useless,proto3" json:"useless,omitempty"`
 	// That of that round.
@@ -3355,7 +3749,7 @@ type Sentence struct {
 
 func (x *Sentence) Reset() {
 	*x = Sentence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3761,7 @@ func (x *Sentence) String() string {
 func (*Sentence) ProtoMessage() {}
 
 func (x *Sentence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3774,7 @@ func (x *Sentence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sentence.ProtoReflect.Descriptor instead.
 func (*Sentence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Sentence) GetId() string {
@@ -3416,6 +3810,13 @@ func (x *Sentence) GetKept() uint64 {
 		return x.Kept
 	}
 	return 0
+}
+
+func (x *Sentence) GetRefuted() bool {
+	if x != nil {
+		return x.Refuted
+	}
+	return false
 }
 
 func (x *Sentence) GetUseless() bool {
@@ -3456,7 +3857,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3869,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3882,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -3547,7 +3948,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3960,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3973,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -3644,7 +4045,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +4057,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3669,7 +4070,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Preview) GetNumber() uint64 {
@@ -3707,7 +4108,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +4120,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +4133,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -3774,7 +4175,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3786,7 +4187,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3799,7 +4200,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -3830,7 +4231,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3842,7 +4243,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3855,7 +4256,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Reply) GetBundle() uint64 {
@@ -3898,7 +4299,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +4311,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +4324,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Replies) GetGateway() string {
@@ -3960,7 +4361,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3972,7 +4373,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3985,7 +4386,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Relay) GetExecutor() string {
@@ -4029,7 +4430,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4442,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4455,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Dispute) GetRound() uint64 {
@@ -4095,7 +4496,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4107,7 +4508,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4120,7 +4521,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Statement) GetKind() Statement_Kind {
@@ -4184,7 +4585,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4196,7 +4597,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4209,7 +4610,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Vote) GetStatement() *Statement {
@@ -4242,7 +4643,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4254,7 +4655,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4267,7 +4668,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Reports) GetTimers() []uint64 {
@@ -4312,7 +4713,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4324,7 +4725,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4337,7 +4738,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Complaint) GetStatements() []*Statement {
@@ -4385,14 +4786,15 @@ type Status struct {
 	Progress     *Progress `protobuf:"bytes,11,opt,name=progress,proto3" json:"progress,omitempty"`
 	Life         uint64    `protobuf:"varint,12,opt,name=life,proto3" json:"life,omitempty"`
 	// It has not heard a leader lately, and so may not know that it has a seat.
-	OutOfTouch    bool `protobuf:"varint,100,opt,name=out_of_touch,json=outOfTouch,proto3" json:"out_of_touch,omitempty"`
+	OutOfTouch    bool      `protobuf:"varint,100,opt,name=out_of_touch,json=outOfTouch,proto3" json:"out_of_touch,omitempty"`
+	Replayed      *Replayed `protobuf:"bytes,700,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4404,7 +4806,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4417,7 +4819,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Status) GetPhase() Status_Phase {
@@ -4518,6 +4920,13 @@ func (x *Status) GetOutOfTouch() bool {
 	return false
 }
 
+func (x *Status) GetReplayed() *Replayed {
+	if x != nil {
+		return x.Replayed
+	}
+	return nil
+}
+
 // Progress is how far a resync has come.
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4531,7 +4940,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4543,7 +4952,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4556,7 +4965,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Progress) GetShare() float64 {
@@ -4597,7 +5006,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4609,7 +5018,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4622,7 +5031,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -4653,7 +5062,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4665,7 +5074,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4678,7 +5087,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -4731,7 +5140,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4743,7 +5152,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4756,7 +5165,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -4808,7 +5217,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4820,7 +5229,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4833,7 +5242,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -4874,7 +5283,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4886,7 +5295,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4899,7 +5308,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HeadRequest) GetNonce() uint64 {
@@ -4923,7 +5332,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4935,7 +5344,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4948,7 +5357,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Head) GetNonce() uint64 {
@@ -4996,7 +5405,7 @@ type ClockProbe struct {
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5008,7 +5417,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5021,7 +5430,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -5077,7 +5486,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5089,7 +5498,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5102,7 +5511,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -5167,7 +5576,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5179,7 +5588,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5192,7 +5601,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -5219,7 +5628,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5231,7 +5640,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5244,7 +5653,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -5267,7 +5676,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5279,7 +5688,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5292,7 +5701,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Fitness) GetReaches() []string {
@@ -5324,7 +5733,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5336,7 +5745,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5349,7 +5758,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Inquiry) GetLife() uint64 {
@@ -5393,7 +5802,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5405,7 +5814,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5418,7 +5827,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Standing) GetLife() uint64 {
@@ -5499,7 +5908,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5511,7 +5920,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5524,7 +5933,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Membership) GetStep() Membership_Step {
@@ -5567,7 +5976,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5579,7 +5988,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5592,7 +6001,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -5625,7 +6034,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5637,7 +6046,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5650,7 +6059,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Custody) GetAskedAt() int64 {
@@ -5692,7 +6101,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5704,7 +6113,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5717,7 +6126,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Reach) GetCertified() uint64 {
@@ -5779,7 +6188,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5791,7 +6200,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5804,7 +6213,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Process) GetId() string {
@@ -6007,7 +6416,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6019,7 +6428,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6032,7 +6441,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -6232,14 +6641,17 @@ type Member struct {
 	// For an active that is behind: what it owes, in words.
 	Owes string `protobuf:"bytes,150,opt,name=owes,proto3" json:"owes,omitempty"`
 	// For a challenger: the seat that it is named for, from 1.
-	Challenges    uint32 `protobuf:"varint,151,opt,name=challenges,proto3" json:"challenges,omitempty"`
+	Challenges uint32 `protobuf:"varint,151,opt,name=challenges,proto3" json:"challenges,omitempty"`
+	// For a rearguard: the last checkpoint that it may apply, and the replay that is due from it now.
+	HeldAt        *uint64 `protobuf:"varint,700,opt,name=held_at,json=heldAt,proto3,oneof" json:"held_at,omitempty"`
+	Replay        *Replay `protobuf:"bytes,701,opt,name=replay,proto3" json:"replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6251,7 +6663,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6264,7 +6676,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Member) GetId() string {
@@ -6337,6 +6749,20 @@ func (x *Member) GetChallenges() uint32 {
 	return 0
 }
 
+func (x *Member) GetHeldAt() uint64 {
+	if x != nil && x.HeldAt != nil {
+		return *x.HeldAt
+	}
+	return 0
+}
+
+func (x *Member) GetReplay() *Replay {
+	if x != nil {
+		return x.Replay
+	}
+	return nil
+}
+
 // History is the latest ejections, oldest first, and every revocation.
 type History struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -6351,7 +6777,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6363,7 +6789,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6376,7 +6802,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -6431,7 +6857,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6443,7 +6869,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6456,7 +6882,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Command) GetId() uint64 {
@@ -6563,7 +6989,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6575,7 +7001,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6588,7 +7014,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -6631,7 +7057,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6643,7 +7069,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6656,7 +7082,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -6719,7 +7145,7 @@ type Tie_Claim struct {
 
 func (x *Tie_Claim) Reset() {
 	*x = Tie_Claim{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6731,7 +7157,7 @@ func (x *Tie_Claim) String() string {
 func (*Tie_Claim) ProtoMessage() {}
 
 func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6766,6 +7192,67 @@ func (x *Tie_Claim) GetAnswer() []byte {
 		return x.Answer
 	}
 	return nil
+}
+
+// Check is the replay that one standby has been asked for.
+type Dissent_Check struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Executor      string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Outcome       Dissent_Check_Outcome  `protobuf:"varint,3,opt,name=outcome,proto3,enum=ledgerline.wire.Dissent_Check_Outcome" json:"outcome,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dissent_Check) Reset() {
+	*x = Dissent_Check{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dissent_Check) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dissent_Check) ProtoMessage() {}
+
+func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dissent_Check.ProtoReflect.Descriptor instead.
+func (*Dissent_Check) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19, 0}
+}
+
+func (x *Dissent_Check) GetExecutor() string {
+	if x != nil {
+		return x.Executor
+	}
+	return ""
+}
+
+func (x *Dissent_Check) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Dissent_Check) GetOutcome() Dissent_Check_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Dissent_Check_PENDING
 }
 
 var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
@@ -6879,7 +7366,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"unprovenMs\x12\x18\n" +
 	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12\"\n" +
 	"\flost_nothing\x18\xcb\x02 \x01(\bR\vlostNothing\x12\x15\n" +
-	"\x05cells\x18\xe0\x03 \x01(\rR\x05cellsJ\x06\b\xe7\x01\x10\xe8\x01\"\x8e\x06\n" +
+	"\x05cells\x18\xe0\x03 \x01(\rR\x05cellsJ\x06\b\xe7\x01\x10\xe8\x01\"\xf7\x06\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -6903,7 +7390,10 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05untie\x18\xe7\x01 \x01(\x04R\x05untie\x12\x19\n" +
 	"\acleared\x18\xe8\x02 \x03(\tR\acleared\x12\x15\n" +
 	"\x05eased\x18\xea\x02 \x03(\tR\x05eased\x12/\n" +
-	"\x06orders\x18\xe9\x02 \x03(\v2\x16.ledgerline.wire.OrderR\x06ordersB\n" +
+	"\x06orders\x18\xe9\x02 \x03(\v2\x16.ledgerline.wire.OrderR\x06orders\x12\x17\n" +
+	"\x06agreed\x18\xbc\x05 \x01(\x04R\x06agreed\x125\n" +
+	"\bdissents\x18\xbd\x05 \x03(\v2\x18.ledgerline.wire.DissentR\bdissents\x12\x17\n" +
+	"\x06closed\x18\xbe\x05 \x03(\x04R\x06closedB\n" +
 	"\n" +
 	"\b_trustedB\x0e\n" +
 	"\f_quarantined\";\n" +
@@ -6958,7 +7448,46 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aSuspect\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
-	"\boutvotes\x18\x03 \x01(\rR\boutvotes\"\xab\x01\n" +
+	"\boutvotes\x18\x03 \x01(\rR\boutvotes\"\xb4\x04\n" +
+	"\aDissent\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1a\n" +
+	"\bexecutor\x18\x02 \x01(\tR\bexecutor\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1c\n" +
+	"\twitnesses\x18\x04 \x03(\tR\twitnesses\x12\x14\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\x12\x1a\n" +
+	"\bquestion\x18\x06 \x01(\fR\bquestion\x12\x16\n" +
+	"\x06answer\x18\a \x01(\fR\x06answer\x12\x12\n" +
+	"\x04base\x18\b \x01(\x04R\x04base\x12\x18\n" +
+	"\athrough\x18\t \x01(\x04R\athrough\x126\n" +
+	"\x06checks\x18\n" +
+	" \x03(\v2\x1e.ledgerline.wire.Dissent.CheckR\x06checks\x12\x12\n" +
+	"\x04tied\x18\v \x01(\bR\x04tied\x12\x1f\n" +
+	"\vneeds_proof\x18\f \x01(\bR\n" +
+	"needsProof\x1a\xcf\x01\n" +
+	"\x05Check\x12\x1a\n" +
+	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12@\n" +
+	"\aoutcome\x18\x03 \x01(\x0e2&.ledgerline.wire.Dissent.Check.OutcomeR\aoutcome\"F\n" +
+	"\aOutcome\x12\v\n" +
+	"\aPENDING\x10\x00\x12\n" +
+	"\n" +
+	"\x06AGREES\x10\x01\x12\t\n" +
+	"\x05BACKS\x10\x02\x12\v\n" +
+	"\aDIFFERS\x10\x03\x12\n" +
+	"\n" +
+	"\x06LAPSED\x10\x04\"\x85\x01\n" +
+	"\x06Replay\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
+	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x1a\n" +
+	"\bquestion\x18\x04 \x01(\fR\bquestion\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x05 \x01(\x04R\tlastRound\"f\n" +
+	"\bReplayed\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\x12\x16\n" +
+	"\x06answer\x18\x04 \x01(\fR\x06answer\"\xab\x01\n" +
 	"\x05Order\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
 	"\bexecutor\x18\x02 \x01(\tR\bexecutor\x12 \n" +
@@ -6999,7 +7528,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xae\b\n" +
+	"restoredMs\"\xfe\b\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -7034,7 +7563,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x04ties\x18\xe6\x01 \x03(\v2\x14.ledgerline.wire.TieR\x04ties\x125\n" +
 	"\bsuspects\x18\xe8\x02 \x03(\v2\x18.ledgerline.wire.SuspectR\bsuspects\x12/\n" +
 	"\x06orders\x18\xe9\x02 \x03(\v2\x16.ledgerline.wire.OrderR\x06orders\x12/\n" +
-	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reignsJ\x06\b\xe7\x01\x10\xe8\x01\"W\n" +
+	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\x12\x17\n" +
+	"\x06agreed\x18\xbc\x05 \x01(\x04R\x06agreed\x125\n" +
+	"\bdissents\x18\xbd\x05 \x03(\v2\x18.ledgerline.wire.DissentR\bdissentsJ\x06\b\xe7\x01\x10\xe8\x01\"W\n" +
 	"\x05Reign\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -7045,13 +7576,14 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"W\n" +
 	"\tKeptState\x12.\n" +
 	"\x04copy\x18\x01 \x01(\v2\x1a.ledgerline.wire.StateCopyR\x04copy\x12\x1a\n" +
-	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"\xd0\x01\n" +
+	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"\xeb\x01\n" +
 	"\bSentence\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\x12\x14\n" +
 	"\x05round\x18F \x01(\x04R\x05round\x12\x14\n" +
 	"\x05wrong\x18G \x01(\bR\x05wrong\x12\x13\n" +
 	"\x04kept\x18\xe8\x02 \x01(\x04R\x04kept\x12\x19\n" +
+	"\arefuted\x18\xbc\x05 \x01(\bR\arefuted\x12\x19\n" +
 	"\auseless\x18\xe9\x02 \x01(\bR\auseless\x12\x1c\n" +
 	"\twall_time\x18\xd2\x01 \x01(\x03R\bwallTime\x12\x1c\n" +
 	"\tdismissed\x18\x03 \x01(\x04R\tdismissed\"\xa8\x01\n" +
@@ -7135,7 +7667,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
 	"statements\x122\n" +
 	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\x124\n" +
-	"\x05range\x18\xe6\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\x05range\"\xd9\x04\n" +
+	"\x05range\x18\xe6\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\x05range\"\x91\x05\n" +
 	"\x06Status\x123\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Status.PhaseR\x05phase\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x124\n" +
@@ -7153,7 +7685,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\bprogress\x18\v \x01(\v2\x19.ledgerline.wire.ProgressR\bprogress\x12\x12\n" +
 	"\x04life\x18\f \x01(\x04R\x04life\x12 \n" +
 	"\fout_of_touch\x18d \x01(\bR\n" +
-	"outOfTouch\"2\n" +
+	"outOfTouch\x126\n" +
+	"\breplayed\x18\xbc\x05 \x01(\v2\x19.ledgerline.wire.ReplayedR\breplayed\"2\n" +
 	"\x05Phase\x12\x0e\n" +
 	"\n" +
 	"RECOVERING\x10\x00\x12\x0e\n" +
@@ -7316,7 +7849,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\astarved\x18\xa5\x02 \x01(\bR\astarved\x12\x1e\n" +
 	"\n" +
 	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\x15\n" +
-	"\x05reign\x18\x9c\x04 \x01(\x06R\x05reign\"\xb4\x03\n" +
+	"\x05reign\x18\x9c\x04 \x01(\x06R\x05reign\"\x91\x04\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Member.RoleR\x04role\x122\n" +
@@ -7329,7 +7862,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x04owes\x18\x96\x01 \x01(\tR\x04owes\x12\x1f\n" +
 	"\n" +
 	"challenges\x18\x97\x01 \x01(\rR\n" +
-	"challenges\"`\n" +
+	"challenges\x12\x1d\n" +
+	"\aheld_at\x18\xbc\x05 \x01(\x04H\x00R\x06heldAt\x88\x01\x01\x120\n" +
+	"\x06replay\x18\xbd\x05 \x01(\v2\x17.ledgerline.wire.ReplayR\x06replay\"`\n" +
 	"\x04Role\x12\b\n" +
 	"\x04DOWN\x10\x00\x12\n" +
 	"\n" +
@@ -7340,7 +7875,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x04\x12\v\n" +
 	"\aSTANDBY\x10\x05\x12\x0e\n" +
 	"\n" +
-	"REBUILDING\x10\x06\"\x8d\x01\n" +
+	"REBUILDING\x10\x06B\n" +
+	"\n" +
+	"\b_held_at\"\x8d\x01\n" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
 	"\arevoked\x18\x02 \x03(\tR\arevoked\x12/\n" +
@@ -7404,199 +7941,210 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 	return file_internal_core_wire_wire_proto_rawDescData
 }
 
-var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_internal_core_wire_wire_proto_goTypes = []any{
-	(Refusal_Reason)(0),       // 0: ledgerline.wire.Refusal.Reason
-	(Ejection_Reason)(0),      // 1: ledgerline.wire.Ejection.Reason
-	(Statement_Kind)(0),       // 2: ledgerline.wire.Statement.Kind
-	(Status_Phase)(0),         // 3: ledgerline.wire.Status.Phase
-	(Membership_Step)(0),      // 4: ledgerline.wire.Membership.Step
-	(Member_Role)(0),          // 5: ledgerline.wire.Member.Role
-	(Command_Kind)(0),         // 6: ledgerline.wire.Command.Kind
-	(*Message)(nil),           // 7: ledgerline.wire.Message
-	(*Bundle)(nil),            // 8: ledgerline.wire.Bundle
-	(*Submission)(nil),        // 9: ledgerline.wire.Submission
-	(*Callers)(nil),           // 10: ledgerline.wire.Callers
-	(*Receipt)(nil),           // 11: ledgerline.wire.Receipt
-	(*Debt)(nil),              // 12: ledgerline.wire.Debt
-	(*Resend)(nil),            // 13: ledgerline.wire.Resend
-	(*Spared)(nil),            // 14: ledgerline.wire.Spared
-	(*Refusal)(nil),           // 15: ledgerline.wire.Refusal
-	(*Round)(nil),             // 16: ledgerline.wire.Round
-	(*Control)(nil),           // 17: ledgerline.wire.Control
-	(*Promotion)(nil),         // 18: ledgerline.wire.Promotion
-	(*Seating)(nil),           // 19: ledgerline.wire.Seating
-	(*Seat)(nil),              // 20: ledgerline.wire.Seat
-	(*Certificate)(nil),       // 21: ledgerline.wire.Certificate
-	(*Certificates)(nil),      // 22: ledgerline.wire.Certificates
-	(*Audit)(nil),             // 23: ledgerline.wire.Audit
-	(*Tie)(nil),               // 24: ledgerline.wire.Tie
-	(*Suspect)(nil),           // 25: ledgerline.wire.Suspect
-	(*Order)(nil),             // 26: ledgerline.wire.Order
-	(*Ejection)(nil),          // 27: ledgerline.wire.Ejection
-	(*Evidence)(nil),          // 28: ledgerline.wire.Evidence
-	(*Restoration)(nil),       // 29: ledgerline.wire.Restoration
-	(*State)(nil),             // 30: ledgerline.wire.State
-	(*Reign)(nil),             // 31: ledgerline.wire.Reign
-	(*StateCopy)(nil),         // 32: ledgerline.wire.StateCopy
-	(*KeptState)(nil),         // 33: ledgerline.wire.KeptState
-	(*Sentence)(nil),          // 34: ledgerline.wire.Sentence
-	(*Counters)(nil),          // 35: ledgerline.wire.Counters
-	(*Delivery)(nil),          // 36: ledgerline.wire.Delivery
-	(*Preview)(nil),           // 37: ledgerline.wire.Preview
-	(*Deliveries)(nil),        // 38: ledgerline.wire.Deliveries
-	(*Position)(nil),          // 39: ledgerline.wire.Position
-	(*Reply)(nil),             // 40: ledgerline.wire.Reply
-	(*Replies)(nil),           // 41: ledgerline.wire.Replies
-	(*Relay)(nil),             // 42: ledgerline.wire.Relay
-	(*Dispute)(nil),           // 43: ledgerline.wire.Dispute
-	(*Statement)(nil),         // 44: ledgerline.wire.Statement
-	(*Vote)(nil),              // 45: ledgerline.wire.Vote
-	(*Reports)(nil),           // 46: ledgerline.wire.Reports
-	(*Complaint)(nil),         // 47: ledgerline.wire.Complaint
-	(*Status)(nil),            // 48: ledgerline.wire.Status
-	(*Progress)(nil),          // 49: ledgerline.wire.Progress
-	(*CheckpointRequest)(nil), // 50: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),    // 51: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),      // 52: ledgerline.wire.RangeRequest
-	(*Range)(nil),             // 53: ledgerline.wire.Range
-	(*HeadRequest)(nil),       // 54: ledgerline.wire.HeadRequest
-	(*Head)(nil),              // 55: ledgerline.wire.Head
-	(*ClockProbe)(nil),        // 56: ledgerline.wire.ClockProbe
-	(*Reading)(nil),           // 57: ledgerline.wire.Reading
-	(*Ping)(nil),              // 58: ledgerline.wire.Ping
-	(*Echo)(nil),              // 59: ledgerline.wire.Echo
-	(*Fitness)(nil),           // 60: ledgerline.wire.Fitness
-	(*Inquiry)(nil),           // 61: ledgerline.wire.Inquiry
-	(*Standing)(nil),          // 62: ledgerline.wire.Standing
-	(*Membership)(nil),        // 63: ledgerline.wire.Membership
-	(*Processes)(nil),         // 64: ledgerline.wire.Processes
-	(*Custody)(nil),           // 65: ledgerline.wire.Custody
-	(*Reach)(nil),             // 66: ledgerline.wire.Reach
-	(*Process)(nil),           // 67: ledgerline.wire.Process
-	(*View)(nil),              // 68: ledgerline.wire.View
-	(*Member)(nil),            // 69: ledgerline.wire.Member
-	(*History)(nil),           // 70: ledgerline.wire.History
-	(*Command)(nil),           // 71: ledgerline.wire.Command
-	(*Outcome)(nil),           // 72: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),      // 73: ledgerline.wire.JournalEntry
-	(*Tie_Claim)(nil),         // 74: ledgerline.wire.Tie.Claim
+	(Refusal_Reason)(0),        // 0: ledgerline.wire.Refusal.Reason
+	(Dissent_Check_Outcome)(0), // 1: ledgerline.wire.Dissent.Check.Outcome
+	(Ejection_Reason)(0),       // 2: ledgerline.wire.Ejection.Reason
+	(Statement_Kind)(0),        // 3: ledgerline.wire.Statement.Kind
+	(Status_Phase)(0),          // 4: ledgerline.wire.Status.Phase
+	(Membership_Step)(0),       // 5: ledgerline.wire.Membership.Step
+	(Member_Role)(0),           // 6: ledgerline.wire.Member.Role
+	(Command_Kind)(0),          // 7: ledgerline.wire.Command.Kind
+	(*Message)(nil),            // 8: ledgerline.wire.Message
+	(*Bundle)(nil),             // 9: ledgerline.wire.Bundle
+	(*Submission)(nil),         // 10: ledgerline.wire.Submission
+	(*Callers)(nil),            // 11: ledgerline.wire.Callers
+	(*Receipt)(nil),            // 12: ledgerline.wire.Receipt
+	(*Debt)(nil),               // 13: ledgerline.wire.Debt
+	(*Resend)(nil),             // 14: ledgerline.wire.Resend
+	(*Spared)(nil),             // 15: ledgerline.wire.Spared
+	(*Refusal)(nil),            // 16: ledgerline.wire.Refusal
+	(*Round)(nil),              // 17: ledgerline.wire.Round
+	(*Control)(nil),            // 18: ledgerline.wire.Control
+	(*Promotion)(nil),          // 19: ledgerline.wire.Promotion
+	(*Seating)(nil),            // 20: ledgerline.wire.Seating
+	(*Seat)(nil),               // 21: ledgerline.wire.Seat
+	(*Certificate)(nil),        // 22: ledgerline.wire.Certificate
+	(*Certificates)(nil),       // 23: ledgerline.wire.Certificates
+	(*Audit)(nil),              // 24: ledgerline.wire.Audit
+	(*Tie)(nil),                // 25: ledgerline.wire.Tie
+	(*Suspect)(nil),            // 26: ledgerline.wire.Suspect
+	(*Dissent)(nil),            // 27: ledgerline.wire.Dissent
+	(*Replay)(nil),             // 28: ledgerline.wire.Replay
+	(*Replayed)(nil),           // 29: ledgerline.wire.Replayed
+	(*Order)(nil),              // 30: ledgerline.wire.Order
+	(*Ejection)(nil),           // 31: ledgerline.wire.Ejection
+	(*Evidence)(nil),           // 32: ledgerline.wire.Evidence
+	(*Restoration)(nil),        // 33: ledgerline.wire.Restoration
+	(*State)(nil),              // 34: ledgerline.wire.State
+	(*Reign)(nil),              // 35: ledgerline.wire.Reign
+	(*StateCopy)(nil),          // 36: ledgerline.wire.StateCopy
+	(*KeptState)(nil),          // 37: ledgerline.wire.KeptState
+	(*Sentence)(nil),           // 38: ledgerline.wire.Sentence
+	(*Counters)(nil),           // 39: ledgerline.wire.Counters
+	(*Delivery)(nil),           // 40: ledgerline.wire.Delivery
+	(*Preview)(nil),            // 41: ledgerline.wire.Preview
+	(*Deliveries)(nil),         // 42: ledgerline.wire.Deliveries
+	(*Position)(nil),           // 43: ledgerline.wire.Position
+	(*Reply)(nil),              // 44: ledgerline.wire.Reply
+	(*Replies)(nil),            // 45: ledgerline.wire.Replies
+	(*Relay)(nil),              // 46: ledgerline.wire.Relay
+	(*Dispute)(nil),            // 47: ledgerline.wire.Dispute
+	(*Statement)(nil),          // 48: ledgerline.wire.Statement
+	(*Vote)(nil),               // 49: ledgerline.wire.Vote
+	(*Reports)(nil),            // 50: ledgerline.wire.Reports
+	(*Complaint)(nil),          // 51: ledgerline.wire.Complaint
+	(*Status)(nil),             // 52: ledgerline.wire.Status
+	(*Progress)(nil),           // 53: ledgerline.wire.Progress
+	(*CheckpointRequest)(nil),  // 54: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),     // 55: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),       // 56: ledgerline.wire.RangeRequest
+	(*Range)(nil),              // 57: ledgerline.wire.Range
+	(*HeadRequest)(nil),        // 58: ledgerline.wire.HeadRequest
+	(*Head)(nil),               // 59: ledgerline.wire.Head
+	(*ClockProbe)(nil),         // 60: ledgerline.wire.ClockProbe
+	(*Reading)(nil),            // 61: ledgerline.wire.Reading
+	(*Ping)(nil),               // 62: ledgerline.wire.Ping
+	(*Echo)(nil),               // 63: ledgerline.wire.Echo
+	(*Fitness)(nil),            // 64: ledgerline.wire.Fitness
+	(*Inquiry)(nil),            // 65: ledgerline.wire.Inquiry
+	(*Standing)(nil),           // 66: ledgerline.wire.Standing
+	(*Membership)(nil),         // 67: ledgerline.wire.Membership
+	(*Processes)(nil),          // 68: ledgerline.wire.Processes
+	(*Custody)(nil),            // 69: ledgerline.wire.Custody
+	(*Reach)(nil),              // 70: ledgerline.wire.Reach
+	(*Process)(nil),            // 71: ledgerline.wire.Process
+	(*View)(nil),               // 72: ledgerline.wire.View
+	(*Member)(nil),             // 73: ledgerline.wire.Member
+	(*History)(nil),            // 74: ledgerline.wire.History
+	(*Command)(nil),            // 75: ledgerline.wire.Command
+	(*Outcome)(nil),            // 76: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),       // 77: ledgerline.wire.JournalEntry
+	(*Tie_Claim)(nil),          // 78: ledgerline.wire.Tie.Claim
+	(*Dissent_Check)(nil),      // 79: ledgerline.wire.Dissent.Check
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	56,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	57,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	61,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	62,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
-	9,   // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	43,  // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	71,  // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	68,  // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	70,  // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
-	15,  // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	42,  // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	72,  // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	38,  // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
-	22,  // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	32,  // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
-	14,  // 15: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
-	48,  // 16: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	45,  // 17: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	44,  // 18: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	46,  // 19: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	47,  // 20: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	41,  // 21: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
-	50,  // 22: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	51,  // 23: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	52,  // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	53,  // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	64,  // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	65,  // 27: ledgerline.wire.Message.custody:type_name -> ledgerline.wire.Custody
-	54,  // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	55,  // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	58,  // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
-	59,  // 31: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
-	8,   // 32: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
-	11,  // 33: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
-	10,  // 34: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
-	12,  // 35: ledgerline.wire.Receipt.debts:type_name -> ledgerline.wire.Debt
+	60,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	61,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	65,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	66,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	10,  // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
+	47,  // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	75,  // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	72,  // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	74,  // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	16,  // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
+	46,  // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	76,  // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	42,  // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	23,  // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
+	36,  // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
+	15,  // 15: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
+	52,  // 16: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	49,  // 17: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	48,  // 18: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	50,  // 19: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	51,  // 20: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	45,  // 21: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	54,  // 22: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	55,  // 23: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	56,  // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	57,  // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	68,  // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	69,  // 27: ledgerline.wire.Message.custody:type_name -> ledgerline.wire.Custody
+	58,  // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	59,  // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	62,  // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	63,  // 31: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	9,   // 32: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
+	12,  // 33: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
+	11,  // 34: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
+	13,  // 35: ledgerline.wire.Receipt.debts:type_name -> ledgerline.wire.Debt
 	0,   // 36: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	8,   // 37: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	8,   // 38: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	17,  // 39: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	21,  // 40: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	27,  // 41: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	23,  // 42: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	19,  // 43: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	29,  // 44: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	18,  // 45: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
-	24,  // 46: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
-	26,  // 47: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
-	20,  // 48: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	23,  // 49: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	21,  // 50: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	74,  // 51: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	6,   // 52: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
-	1,   // 53: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	28,  // 54: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	25,  // 55: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
-	44,  // 56: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	20,  // 57: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	34,  // 58: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
-	21,  // 59: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	27,  // 60: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	35,  // 61: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	63,  // 62: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	24,  // 63: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
-	25,  // 64: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
-	26,  // 65: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
-	31,  // 66: ledgerline.wire.State.reigns:type_name -> ledgerline.wire.Reign
-	32,  // 67: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	39,  // 68: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	36,  // 69: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	37,  // 70: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	13,  // 71: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	40,  // 72: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	44,  // 73: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	40,  // 74: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	44,  // 75: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	44,  // 76: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	2,   // 77: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	44,  // 78: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	44,  // 79: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	44,  // 80: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	52,  // 81: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
-	3,   // 82: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	44,  // 83: ledgerline.wire.Status.holding:type_name -> ledgerline.wire.Statement
-	49,  // 84: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	44,  // 85: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	52,  // 86: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	44,  // 87: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	60,  // 88: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	39,  // 89: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	39,  // 90: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	63,  // 91: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	4,   // 92: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	67,  // 93: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	34,  // 94: ledgerline.wire.Custody.sentences:type_name -> ledgerline.wire.Sentence
-	28,  // 95: ledgerline.wire.Custody.holdings:type_name -> ledgerline.wire.Evidence
-	66,  // 96: ledgerline.wire.Custody.reach:type_name -> ledgerline.wire.Reach
-	20,  // 97: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	69,  // 98: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	35,  // 99: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	10,  // 100: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	5,   // 101: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	67,  // 102: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	48,  // 103: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	27,  // 104: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	31,  // 105: ledgerline.wire.History.reigns:type_name -> ledgerline.wire.Reign
-	6,   // 106: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	39,  // 107: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	9,   // 37: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	9,   // 38: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	18,  // 39: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	22,  // 40: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	31,  // 41: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	24,  // 42: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	20,  // 43: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	33,  // 44: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	19,  // 45: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
+	25,  // 46: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
+	30,  // 47: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
+	27,  // 48: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
+	21,  // 49: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	24,  // 50: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	22,  // 51: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	78,  // 52: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	79,  // 53: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
+	7,   // 54: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
+	2,   // 55: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	32,  // 56: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	26,  // 57: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
+	48,  // 58: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	21,  // 59: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	38,  // 60: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
+	22,  // 61: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	31,  // 62: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	39,  // 63: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	67,  // 64: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	25,  // 65: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
+	26,  // 66: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
+	30,  // 67: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
+	35,  // 68: ledgerline.wire.State.reigns:type_name -> ledgerline.wire.Reign
+	27,  // 69: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
+	36,  // 70: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	43,  // 71: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	40,  // 72: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	41,  // 73: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	14,  // 74: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	44,  // 75: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	48,  // 76: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	44,  // 77: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	48,  // 78: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	48,  // 79: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	3,   // 80: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	48,  // 81: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	48,  // 82: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	48,  // 83: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	56,  // 84: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	4,   // 85: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	48,  // 86: ledgerline.wire.Status.holding:type_name -> ledgerline.wire.Statement
+	53,  // 87: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	29,  // 88: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
+	48,  // 89: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	56,  // 90: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	48,  // 91: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	64,  // 92: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	43,  // 93: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	43,  // 94: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	67,  // 95: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	5,   // 96: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	71,  // 97: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	38,  // 98: ledgerline.wire.Custody.sentences:type_name -> ledgerline.wire.Sentence
+	32,  // 99: ledgerline.wire.Custody.holdings:type_name -> ledgerline.wire.Evidence
+	70,  // 100: ledgerline.wire.Custody.reach:type_name -> ledgerline.wire.Reach
+	21,  // 101: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	73,  // 102: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	39,  // 103: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	11,  // 104: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	6,   // 105: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	71,  // 106: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	52,  // 107: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	28,  // 108: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
+	31,  // 109: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	35,  // 110: ledgerline.wire.History.reigns:type_name -> ledgerline.wire.Reign
+	7,   // 111: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	43,  // 112: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	1,   // 113: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
+	114, // [114:114] is the sub-list for method output_type
+	114, // [114:114] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -7641,14 +8189,15 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Echo)(nil),
 	}
 	file_internal_core_wire_wire_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   68,
+			NumEnums:      8,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -194,6 +194,12 @@ func (o *oracle) delivered(by string, d *wire.Delivery) {
 	for _, e := range round.GetControl().GetEjections() {
 		o.ejected(e, stampOf(round))
 	}
+	for _, dissent := range round.GetControl().GetDissents() {
+		o.dissented(dissent)
+	}
+	for range round.GetControl().GetClosed() {
+		o.w.count("dissents closed")
+	}
 }
 
 func (o *oracle) countOverruled(number uint64, committed []byte) {

@@ -5,7 +5,8 @@
 //
 // In the storm, faults strike (storm.go) while the oracle
 // holds every message and reply to the promises (oracle.go, watch.go). Then the
-// faults stop, and the cell must return to full health by itself (calm.go).
+// faults stop, and the cell must return to full health by itself (calm.go), but for an order to give up
+// a store that no replay could prove to be a liar's (dissents.go).
 // Some runs then go on to faults that do not pass (siege.go).
 package sim
 

@@ -145,7 +145,7 @@ func (c *Certifier) awaited(a *audit) (variants []string) {
 	}
 	for _, member := range c.cell.Executors {
 		reachable := slices.Contains(a.expected, member.ID) || c.judge.Replayable(member.ID)
-		if reachable && !a.poll.Has(member.ID) {
+		if reachable && !c.state.Frozen(member.ID) && !a.poll.Has(member.ID) {
 			variants = append(variants, member.Variant)
 		}
 	}

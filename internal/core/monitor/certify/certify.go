@@ -1,5 +1,5 @@
 // Package certify is the part of the monitor's leader that cuts checkpoints, certifies
-// them, has them audited, and lets the log and the old ones go. Challengers'
+// them, has them audited and replayed, and lets the log and the old ones go. Challengers'
 // statements count as holders' do.
 //
 // It is a state machine without I/O or clock, and starts afresh with a new leader.
@@ -41,6 +41,8 @@ type Certifier struct {
 	audits          audits
 	// covered is by executor, and counts only while that is a suspect.
 	covered map[string]*coverage
+	// writtenBefore has, by serial, the judge's count of written bytes when this leader first waited for a dissent's replay.
+	writtenBefore map[uint64]uint64
 
 	straggler      string
 	stragglerUntil node.Ticks
@@ -52,6 +54,7 @@ func New(cell *node.Cell, s *state.State, heard *census.Census, j *judge.Judge, 
 		cell: cell, state: s, census: heard, judge: j, draw: draw,
 		polls: map[uint64]*judge.Statements{}, attested: map[string]uint64{}, inherited: s.Certified, oldestInherited: s.Forgotten(),
 		audits: audits{cursor: s.AuditCursor, missed: map[string]int{}}, covered: map[string]*coverage{},
+		writtenBefore: map[uint64]uint64{},
 	}
 }
 
@@ -72,6 +75,7 @@ func (c *Certifier) Committed(entry *wire.Control) {
 // Decide adds the next certificate to an entry whose seatings are decided, and a cut if one is due.
 func (c *Certifier) Decide(entry *wire.Control) {
 	entry.Certify = c.certificate()
+	c.decideDissents(entry)
 	if entry.Cut || c.cutIsDue() {
 		entry.Cut = true
 		entry.Audit = c.nextAudit()
@@ -149,5 +153,5 @@ func (c *Certifier) Alarms() (alarms []string) {
 			alarms = append(alarms, fmt.Sprintf("%s answers no audits, so its copy is unchecked: `ledgerline rebuild %[1]s` replaces it", member.ID))
 		}
 	}
-	return slices.Concat(alarms, c.tieAlarms(), c.suspectAlarms())
+	return slices.Concat(alarms, c.tieAlarms(), c.dissentAlarms(), c.suspectAlarms())
 }

@@ -39,7 +39,7 @@ func (c *Certifier) cutIsDue() bool {
 		return false
 	case waited < slowCutTicks && c.judge.AwaitsStore():
 		return false
-	case c.untrimmed() <= min(maxKept, c.bound()/2) || c.survivingCheckpoint() > c.state.Trimmed:
+	case c.untrimmed() <= min(maxKept, c.bound()/2) || min(c.survivingCheckpoint(), c.replayableFrom()) > c.state.Trimmed:
 		return true
 	case !c.Full():
 		return waited >= stuckCutTicks || c.anyPresentIsNot(c.judge.Current)
@@ -49,5 +49,5 @@ func (c *Certifier) cutIsDue() bool {
 }
 
 func (c *Certifier) anyPresentIsNot(fit func(executor string) bool) bool {
-	return slices.ContainsFunc(c.cell.Executors, func(m node.Member) bool { return c.judge.Present(m.ID) && !fit(m.ID) })
+	return slices.ContainsFunc(c.cell.Executors, func(m node.Member) bool { return c.judge.Present(m.ID) && !c.state.Frozen(m.ID) && !fit(m.ID) })
 }

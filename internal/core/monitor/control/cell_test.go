@@ -45,6 +45,11 @@ type cell struct {
 	strain          judge.Strain
 	// The sweep takes lastRange+1 audits.
 	lastRange byte
+	// damagedIn is the first round on which two variants agreed falsely, or 0. falseVotes has a variant that voted so, by round.
+	damagedIn  uint64
+	falseVotes map[uint64]string
+	// rules are the newest if 0.
+	rules meta.Rules
 	// writes are in every round.
 	writes []*wire.Bundle
 	// onCommit sees each control entry once it has been applied, with the seats before it.
@@ -72,6 +77,7 @@ type puppet struct {
 	// holds is the checkpoint on its disk, and claims the one that it says is.
 	holds, claims uint64
 	keptBytes     uint64
+	replayed      *wire.Replayed
 
 	// The rest is its work in the seat that it took in this epoch.
 	epoch, voted, attested uint64
@@ -84,7 +90,7 @@ type puppet struct {
 
 // newCell starts the named executors, whose variant is their first letter, and seats three.
 func newCell(ids []string) *cell {
-	c := &cell{layout: new(node.Cell), state: state.Genesis(), census: census.New(), decided: map[uint64]uint64{}, onCommit: func(*wire.Control, []*wire.Seat) {}}
+	c := &cell{layout: new(node.Cell), state: state.Genesis(), census: census.New(), decided: map[uint64]uint64{}, falseVotes: map[uint64]string{}, onCommit: func(*wire.Control, []*wire.Seat) {}}
 	for _, id := range ids {
 		p := &puppet{id: id, variant: id[:1], incarnation: 1, life: 1, habit: "honest"}
 		c.layout.Executors = append(c.layout.Executors, node.Member{ID: id, Variant: p.variant})
@@ -128,7 +134,7 @@ func (c *cell) announce(p *puppet) {
 	peer := p.peer()
 	c.census.Link(peer, !p.down)
 	if !p.down && p.habit != "hung" {
-		status := &wire.Status{Phase: wire.Status_WHOLE, Applied: p.claims, Life: p.life, Stranded: p.stranded, KeptBytes: p.keptBytes}
+		status := &wire.Status{Phase: wire.Status_WHOLE, Applied: p.claims, Life: p.life, Stranded: p.stranded, KeptBytes: p.keptBytes, Replayed: p.replayed}
 		if held := c.state.Checkpoint(p.claims); held != nil && !p.flushing {
 			status.Holding = p.says(wire.Statement_HOLDING, p.claims, held.Hash)
 			status.Holding.Subject = wire.Number(held.Round)
@@ -160,7 +166,7 @@ func (c *cell) propose() {
 	if c.inFlight != nil {
 		return
 	}
-	r := &wire.Round{LeaseTime: c.leaseTime(), WallTime: int64(c.now.Duration()), Control: c.control.Decide(), Writes: c.writes, Rules: uint32(meta.NewestRules)}
+	r := &wire.Round{LeaseTime: c.leaseTime(), WallTime: int64(c.now.Duration()), Control: c.control.Decide(), Writes: c.writes, Rules: uint32(cmp.Or(c.rules, meta.NewestRules))}
 	r.Decisions = c.tally.Decide(r.LeaseTime, 512)
 	if c.askNext || c.asking {
 		r.Reads, c.askNext = []*wire.Bundle{{Id: 1, Count: 1}}, false
@@ -230,6 +236,7 @@ func (c *cell) work(p *puppet, habit string) {
 	}
 	if habit != "stuck-store" && habit != "frozen" && (habit != "cut-off" || p.epoch != 0) {
 		c.store(p, habit)
+		c.replay(p, habit)
 	}
 	c.announce(p)
 	switch habit {
@@ -316,7 +323,11 @@ func (c *cell) report(p *puppet, pairs []uint64) {
 
 // store applies the certified checkpoints, and answers their audits.
 func (c *cell) store(p *puppet, habit string) {
-	for ; p.holds < c.state.Certified; p.holds++ {
+	last, held := c.judge.HeldAt(p.id)
+	if !held {
+		last = c.state.Certified
+	}
+	for ; p.holds < last; p.holds++ {
 		if next := c.state.Checkpoint(p.holds + 1); next.GetAudit() != nil && habit != "no-audits" {
 			goesOn := c.rangeAfter(next.Audit.Start)
 			s := p.says(wire.Statement_AUDIT, next.Number, digest(next.Number, habit == "rotten" || p.rotsLast && goesOn == nil))
@@ -325,6 +336,23 @@ func (c *cell) store(p *puppet, habit string) {
 		}
 	}
 	p.claims = p.holds
+}
+
+// replay makes the one that is asked of a puppet. A liar reaches whatever was certified, unless it backs every dissent.
+func (c *cell) replay(p *puppet, habit string) {
+	asked := c.control.Certifier.Replay(p.id)
+	if asked == nil || p.holds != asked.Base || habit == "mute" {
+		return
+	}
+	d := c.state.NextReplay(p.id)
+	p.replayed = &wire.Replayed{Serial: d.Serial, Round: asked.LastRound, Chain: c.state.Checkpoint(d.Through).Chain}
+	passesDamage := c.damagedIn > c.state.Checkpoint(d.Base).Round && c.damagedIn <= asked.LastRound
+	if habit == "backing" || passesDamage && habit != "lying" {
+		p.replayed.Chain = digest(0, false)
+	}
+	if habit == "backing" || passesDamage && c.damagedIn <= d.Round && d.Question == nil {
+		p.replayed.Answer = d.Answer
+	}
 }
 
 // rangeAfter returns nil for the last.
@@ -356,9 +384,19 @@ func (c *cell) vote(p *puppet, most uint64, wrong bool) {
 	vote := &wire.Vote{Statement: p.says(wire.Statement_VOTE, p.voted+1, nil)}
 	for last := min(p.voted+most, c.state.Round); p.voted < last; p.voted++ {
 		vote.Statement.Digests = append(vote.Statement.Digests, digest(p.voted+1, wrong)...)
+		if wrong {
+			c.noteFalseVote(p, p.voted+1)
+		}
 	}
 	p.truthful = p.truthful || !wrong
 	c.judge.Vote(p.peer(), vote.Statement)
+}
+
+func (c *cell) noteFalseVote(p *puppet, round uint64) {
+	c.falseVotes[round] = cmp.Or(c.falseVotes[round], p.variant)
+	if c.falseVotes[round] != p.variant {
+		c.damagedIn = cmp.Or(c.damagedIn, round)
+	}
 }
 
 func (c *cell) attest(p *puppet, wrong bool) {

@@ -40,6 +40,10 @@ func (c *Control) Command(command *wire.Command) error {
 		return errors.New("too many orders are waiting; try again")
 	}
 	executor := command.Executor
+	if command.Kind == wire.Command_REBUILD && command.Distrust && len(c.unresolved(executor)) > 0 {
+		c.overrule(executor)
+		return nil
+	}
 	var err error
 	switch command.Kind {
 	case wire.Command_EJECT:
@@ -56,6 +60,23 @@ func (c *Control) Command(command *wire.Command) error {
 		c.record(command.Kind, executor)
 	}
 	return err
+}
+
+// unresolved returns the serials of an executor's dissents that wait for an operator.
+func (c *Control) unresolved(executor string) (serials []uint64) {
+	for _, d := range c.state.Dissents {
+		if d.Executor == executor && c.Certifier.AwaitsOperator(d) {
+			serials = append(serials, d.Serial)
+		}
+	}
+	return serials
+}
+
+// overrule ends those dissents, so that the stores which made them go as any outvoted ones do. A store that
+// the executor has got since is not meant. So the order names no incarnation, and is carried out by its commit.
+func (c *Control) overrule(executor string) {
+	c.next.Closed = append(c.next.Closed, c.unresolved(executor)...)
+	c.next.Orders = append(c.next.Orders, &wire.Order{Kind: wire.Command_REBUILD, Executor: executor})
 }
 
 // record puts an order in the log, so that every later leader can tell if it has lapsed.

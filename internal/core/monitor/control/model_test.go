@@ -23,6 +23,8 @@ type model struct {
 	depth           int
 	// ruse, if any, is the liar's habit in a seat from then on. It must soon have none.
 	ruse string
+	// rot says that the opening has a rotten a1 and the liar outvote b1. Its store must then stay.
+	rot bool
 }
 
 const liar = "c"
@@ -83,6 +85,12 @@ var models = []model{
 		moves:   []string{"round", "run 700ms", "run 2s", "elect", "A: become hung", "B: become hung", "A C: crash", "c: become lying", "b1: rotate"},
 	},
 	{
+		// The sound seat has yet to vote on the round that the other two have falsified.
+		name: "rot", executors: "a1 b1 c1 a2 b2 c2 d1 d2", depth: 3, rot: true,
+		opening: []string{"run 500ms", "b1: become mute", "c2: become lying", "round", "a1 c1: work lying"},
+		moves:   []string{"round", "run 300ms", "run 1s", "b1: work honest", "a2: crash", "a2: become mute", "d2: become mute", "a1: crash", "a1: rotate", "c2: boast"},
+	},
+	{
 		name: "wiping", executors: "a1 b1 c1 a2", depth: 4,
 		opening: []string{"run 250ms"},
 		moves:   []string{"round", "propose", "run 200ms", "a: rebuild", "b1: rebuild", "B: eject", "C: eject", "a b: damaged", "a2: crash", "a: crash"},
@@ -118,14 +126,18 @@ func TestModel(t *testing.T) {
 
 // try plays a path from the start. If it ends in a new state, the cell must recover from there.
 func (m model) try(path []string, seen map[uint64]bool) (fresh bool, broken string) {
-	r := &referee{cell: newCell(strings.Fields(m.executors))}
+	r := &referee{cell: newCell(strings.Fields(m.executors)), rot: m.rot}
 	r.onCommit = r.checkControl
 	r.play(m.opening...)
 	r.play(path...)
 	sum := fingerprint(reflect.ValueOf([]any{r.control, r.puppets, r.inFlight}))
 	if fresh = !seen[sum]; fresh {
 		seen[sum] = true
-		r.checkRecovery(m.ruse)
+		if m.rot {
+			r.checkSoundStore()
+		} else {
+			r.checkRecovery(m.ruse)
+		}
 	}
 	return fresh, r.broken
 }
@@ -133,6 +145,7 @@ func (m model) try(path []string, seen map[uint64]bool) (fresh bool, broken stri
 // referee holds a cell to the rules. It knows who lies and what is on each disk.
 type referee struct {
 	*cell
+	rot     bool
 	trimmed uint64
 	// honestVote is the last round that a seat of an honest variant has voted on.
 	honestVote uint64
@@ -166,6 +179,10 @@ func (r *referee) checkControl(c *wire.Control, before []*wire.Seat) {
 	seated := variantsOf(r.state.Seats)
 	r.require(len(slices.Compact(slices.Clone(seated))) == len(seated), "one variant holds two seats: %v", seated)
 	r.checkPlaces(c, before)
+	if r.rot {
+		return // the rest holds only for one liar
+	}
+	r.require(!r.state.HasTie(), "one liar has made a tie")
 	if c.Certify != nil {
 		r.require(bytes.Equal(c.Certify.Digest, digest(c.Certify.Number, false)), "a false checkpoint is certified")
 	}
@@ -242,6 +259,12 @@ func (r *referee) checkRecovery(ruse string) {
 		}
 	}
 	r.require(false, "the cell is wedged: %s", r.status())
+}
+
+// checkSoundStore lets b1 dissent, if it still has its seat, and the audits clear those that outvoted it.
+func (r *referee) checkSoundStore() {
+	r.play("b1: become honest", "run 1s", "*: restart", "run 2s")
+	r.require(!r.mayDelete("b1"), "the sound store may be deleted: %s", r.status())
 }
 
 // copies lists, sorted, the variant of each chosen disk that is not condemned.

@@ -29,7 +29,7 @@ func (c *cell) mayDeleteIncarnation(executor string, incarnation uint64) bool {
 	for _, p := range c.puppets {
 		layout.Executors = append(layout.Executors, custody.Executor{ID: p.id, Variant: p.variant})
 		holding := c.census.Of(p.id).Status.GetHolding()
-		if holding != nil && len(c.state.Ties) == 0 {
+		if holding != nil && !c.state.HasTie() {
 			holding.Signature = testKey(p.id).sign(holding.Signed())
 			report.Holdings = append(report.Holdings, &wire.Evidence{Statement: holding, Certificate: []byte(p.id)})
 		}
@@ -47,13 +47,13 @@ func TestASeatThatARottenOneAndALiarOutvoteKeepsItsStoreUntilTheRotIsFound(t *te
 				c := slowSweep(t, executors, "a1", "c")
 				c.obey(t, outvote...)
 				c.obey(t, "run 1s", "elect")
-				for len(c.state.Ties) == 0 && c.state.SentenceOf("a1").GetCondemned() == 0 {
+				for !c.state.HasTie() && c.state.SentenceOf("a1").GetCondemned() == 0 {
 					if c.mayDelete("b1") || c.now > 30*node.Second {
 						t.Fatalf("after %v the rot is not found, and the sound store may go: %v", c.now.Duration(), c.mayDelete("b1"))
 					}
 					c.run(node.Tenth)
 				}
-				if len(c.state.Ties) == 0 && c.state.SentenceOf("b1").GetWrong() {
+				if !c.state.HasTie() && c.state.SentenceOf("b1").GetWrong() {
 					t.Error("b1 still counts as a liar")
 				}
 			})
@@ -147,7 +147,7 @@ func TestALiarThatKeepsLyingCannotPutOffItsSentence(t *testing.T) {
 // A warden has room for one store aside, so the executor would be down for a sweep.
 func TestAKeptStoreDoesNotHoldUpItsExecutorsNextRebuild(t *testing.T) {
 	for name, befalls := range map[string][]string{
-		"it lies again":     {"c1: dissent a1 b1"},
+		"others outvote it": {"c1: dissent a2 b2"},
 		"it rots":           {"c1: become rotten", "run 2s"},
 		"it cannot start":   {"c1: crash", "c1: damaged"},
 		"it is stranded":    {"c1: become frozen", "run 4s", "c1: stranded"},

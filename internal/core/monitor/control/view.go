@@ -52,6 +52,11 @@ func (c *Control) member(executor node.Member) *wire.Member {
 	if present {
 		member.Status = e.Status
 	}
+	heldAt, held := c.Judge.HeldAt(executor.ID)
+	if held {
+		member.HeldAt = &heldAt
+		member.Replay = c.Certifier.Replay(executor.ID)
+	}
 	place := c.state.SeatOf(executor.ID)
 	if place >= wire.SeatCount {
 		member.Challenges = c.state.Seats[place].Challenges + 1

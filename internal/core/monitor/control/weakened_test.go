@@ -74,6 +74,14 @@ var weakenings = []struct{ name, file, rule, weaker, violation string }{
 		"return !d.state.Holds(executor) || ", "return true || ", "second seat is emptied",
 	},
 	{
+		"believe any replay that agrees", "../certify/dissents.go",
+		`quorum.Corroborated(variants, "")`, `quorum.Corroborated(variants, "") || len(variants) > 2`, "sound store may be deleted",
+	},
+	{
+		"replay from a checkpoint that the outvoted seat has not agreed with", "../judge/rearguard.go",
+		" && j.state.Checkpoint(next).Round <= round", "", "sound store may be deleted",
+	},
+	{
 		"wipe with one variant left to rebuild from", "../judge/copies.go",
 		"len(j.AttestingVariants(executor)) >= 2", "len(j.AttestingVariants(executor)) >= 1", "no two variants left",
 	},

@@ -91,7 +91,8 @@ func (j *Judge) StoreLags() (second, slowest uint64) {
 		if !j.census.Hears(member.ID) || status.Phase != wire.Status_WHOLE {
 			continue
 		}
-		lag := j.state.Certified - min(status.Applied, j.state.Certified)
+		due := j.dueAt(member.ID)
+		lag := due - min(status.Applied, due)
 		if !j.returning[member.ID] {
 			slowest = max(slowest, lag)
 		}
@@ -106,16 +107,26 @@ func (j *Judge) StoreLags() (second, slowest uint64) {
 	return second, slowest
 }
 
+// dueAt returns the newest checkpoint that an executor could have applied.
+func (j *Judge) dueAt(executor string) uint64 {
+	checkpoint, held := j.HeldAt(executor)
+	if held {
+		return checkpoint
+	}
+	return j.state.Certified
+}
+
 // AwaitsStore reports whether the cell is holding work back for a store that is half way out of the pool.
 func (j *Judge) AwaitsStore() bool { return j.awaitsStore }
 
-// noteReturning marks the executors that left the pool while away, until they are well within it again.
-// Such a store lags for its absence, which says nothing about the load.
+// noteReturning marks the executors that left the pool while away, or are held far back, until they are well within it again.
+// Such a store's lag says nothing about the load.
 func (j *Judge) noteReturning() {
 	for _, member := range j.cell.Executors {
 		applied := j.census.Of(member.ID).Status.GetApplied()
 		switch {
-		case !j.census.Hears(member.ID) && applied+CurrentCheckpoints < j.state.Certified:
+		case !j.census.Hears(member.ID) && applied+CurrentCheckpoints < j.state.Certified,
+			j.dueAt(member.ID)+CurrentCheckpoints/2 < j.state.Certified:
 			j.returning[member.ID] = true
 		case applied+CurrentCheckpoints/2 >= j.state.Certified:
 			delete(j.returning, member.ID)

@@ -107,8 +107,9 @@ func (j *Judge) Dispute(gateway string, d *wire.Dispute) {
 	if bytes.Equal(answers[0], answers[1]) || !bytes.Equal(answers[1], answers[2]) {
 		return
 	}
+	said := &wire.Dissent{Round: d.Round, Question: question[:], Answer: answers[0], NeedsProof: !j.votes.isRead(gateway, d.Bundle, d.Round)}
 	j.outvote(fmt.Sprintf("%s saw its reply in round %d contradict %s and %s", gateway, d.Round, d.Ballots[1].Executor, d.Ballots[2].Executor),
-		d.Ballots[0], d.Ballots[1:]...)
+		said, d.Ballots[0], d.Ballots[1:]...)
 }
 
 // CheckAgainstCertificate finds an executor wrong if its digest of a checkpoint is not the certified one.
@@ -117,7 +118,7 @@ func (j *Judge) CheckAgainstCertificate(s *wire.Statement, witnesses ...*wire.St
 	if certificate == nil || s.Number > j.state.Certified || bytes.Equal(s.Digests, slices.Concat(certificate.Chain, certificate.Digest)) {
 		return
 	}
-	j.outvote(fmt.Sprintf("its digest of checkpoint %d contradicts the certificate", s.Number), s, witnesses...)
+	j.outvote(fmt.Sprintf("its digest of checkpoint %d contradicts the certificate", s.Number), dissentAt(certificate, s), s, witnesses...)
 }
 
 // accusation is one executor's word that another sent it corrupt bytes.

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
@@ -22,15 +23,21 @@ func Enter(poll *Statements, from *node.Peer, s *wire.Statement) {
 	poll.Add(quorum.Claim[*wire.Statement]{Executor: from.ID, Variant: from.Variant, Answer: answer[:], Evidence: s})
 }
 
-// Weigh adds a statement on what the seats have executed to a poll, and finds wrong every one there that two other variants contradict.
+// Weigh adds a statement on a checkpoint to a poll, and finds wrong every one there that two other variants contradict.
 func (j *Judge) Weigh(poll *Statements, from *node.Peer, s *wire.Statement, what string) {
 	Enter(poll, from, s)
 	first, second, found := poll.Majority()
 	if found {
 		for _, claim := range poll.Dissent(first) {
-			j.outvote(contradiction(claim, first, second, what), claim.Evidence, first.Evidence, second.Evidence)
+			j.outvote(contradiction(claim, first, second, what), dissentAt(j.state.Checkpoint(s.Number), claim.Evidence),
+				claim.Evidence, first.Evidence, second.Evidence)
 		}
 	}
+}
+
+// dissentAt returns the vote with which a statement on a checkpoint begins.
+func dissentAt(checkpoint *wire.Certificate, s *wire.Statement) *wire.Dissent {
+	return &wire.Dissent{Round: checkpoint.Round, Answer: s.Digests[:sha256.Size], NeedsProof: true}
 }
 
 // WeighStores finds wrong every copy that dissents from the verdict on what the stores
@@ -52,8 +59,8 @@ func contradiction(claim, first, second quorum.Claim[*wire.Statement], what stri
 
 // outvote finds wrong the signer of a statement on what the seats have executed. Its witnesses become suspects.
 // If one of them is doubted already, the signer loses its place and keeps its data: each successor would meet the same fate.
-// That doubt ends when other copies have outvoted its variant too.
-func (j *Judge) outvote(detail string, dissent *wire.Statement, witnesses ...*wire.Statement) {
+// So does one whose warden has its one place aside taken by a kept store. Neither is spared once the fault is known to lie with its variant.
+func (j *Judge) outvote(detail string, said *wire.Dissent, dissent *wire.Statement, witnesses ...*wire.Statement) {
 	if dissent.Incarnation <= j.state.SentenceOf(dissent.Executor).GetCondemned() {
 		return
 	}
@@ -70,11 +77,13 @@ func (j *Judge) outvote(detail string, dissent *wire.Statement, witnesses ...*wi
 		}
 	}
 	doubted := slices.ContainsFunc(e.Witnesses, func(witness *wire.Suspect) bool { return j.state.Doubts(witness.Executor) })
-	e.Rebuild = !doubted || j.state.OutvotedByOthers(e)
+	noPlace := len(e.Witnesses) > 0 && j.state.SentenceOf(e.Executor).GetKept() != 0
+	e.Rebuild = !doubted && !noPlace || j.knownFaulty(e)
+	j.noteDissent(e, said)
 	j.Find(e)
 }
 
-// FindUpheld condemns those that doubted witnesses had only had dismissed, once audits have borne the witnesses out.
+// FindUpheld condemns those that were outvoted and only dismissed, once their witnesses have been borne out.
 func (j *Judge) FindUpheld() {
 	for _, e := range j.state.Ejections {
 		if e.Reason != wire.Ejection_WRONG || e.Rebuild || e.Incarnation <= j.state.SentenceOf(e.Executor).GetCondemned() || !j.state.Upheld(e) {
@@ -146,6 +155,7 @@ func (j *Judge) Findings() []*wire.Ejection { return j.findings }
 // Decided says that the findings have been dealt with, by an entry that now awaits its commit, or by none.
 func (j *Judge) Decided(c *wire.Control) {
 	j.findings = nil
+	j.dissents = nil
 	j.proposed = c
 }
 

@@ -26,7 +26,7 @@ type Judge struct {
 	tenures []*tenure
 	votes   votes
 	early   []earlyReport
-	// returning are the executors that have not caught up since they were last out of hearing.
+	// returning are the executors that have not caught up since they were last out of hearing, or held back.
 	returning map[string]bool
 	// awaitsStore is set while a full cell waits for a store.
 	awaitsStore bool
@@ -37,6 +37,8 @@ type Judge struct {
 
 	// findings wait for the next control entry, at most one for each executor.
 	findings []*wire.Ejection
+	// dissents go with the findings against those that were outvoted.
+	dissents []*wire.Dissent
 	// proposed is the control entry that awaits its commit, if any.
 	proposed *wire.Control
 }

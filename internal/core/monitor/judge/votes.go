@@ -41,6 +41,8 @@ type round struct {
 	costBefore  uint64
 	bytesBefore uint64
 	poll        quorum.Poll[ballot]
+	// reads go with the poll.
+	reads []*wire.Bundle
 }
 
 type ballot struct {
@@ -54,7 +56,7 @@ func newVotes(last uint64) votes {
 }
 
 func (v *votes) open(r *wire.Round, now node.Ticks) {
-	v.rounds = append(v.rounds, round{committedAt: now, costBefore: v.cost, bytesBefore: v.writeBytes})
+	v.rounds = append(v.rounds, round{committedAt: now, costBefore: v.cost, bytesBefore: v.writeBytes, reads: r.Reads})
 	for _, bundles := range [][]*wire.Bundle{r.Reads, r.Writes} {
 		for _, bundle := range bundles {
 			v.cost += uint64(bundle.Cost)
@@ -72,8 +74,17 @@ func (v *votes) prune(slowest uint64) {
 	v.firstPoll = max(v.firstPoll, v.first)
 	for v.firstPoll+maxPolls <= v.settled.number {
 		v.rounds[v.firstPoll-v.first].poll = quorum.Poll[ballot]{}
+		v.rounds[v.firstPoll-v.first].reads = nil
 		v.firstPoll++
 	}
+}
+
+// isRead reports whether a bundle is known to be one of a round's reads.
+func (v *votes) isRead(gateway string, bundle, number uint64) bool {
+	if number < v.first || number-v.first >= uint64(len(v.rounds)) {
+		return false
+	}
+	return slices.ContainsFunc(v.rounds[number-v.first].reads, func(b *wire.Bundle) bool { return b.Gateway == gateway && b.Id == bundle })
 }
 
 // fallDue ends the allowances that have run out, or that no holder needs any more.
@@ -140,6 +151,7 @@ func (j *Judge) count(number uint64, r *round) {
 		t := claim.Evidence.by
 		if !claim.Agrees(first) {
 			j.outvote(fmt.Sprintf("its vote on round %d contradicts %s and %s", number, first.Executor, second.Executor),
+				&wire.Dissent{Round: number, Answer: claim.Answer, NeedsProof: true},
 				claim.Evidence.statement, first.Evidence.statement, second.Evidence.statement)
 			continue
 		}

@@ -85,7 +85,7 @@ func (d *draft) challenge(seat int) {
 		return
 	}
 	standby := d.bestStandby(seat, func(member node.Member) bool {
-		return d.inTrouble(seat) || d.relieves(seat, member.ID)
+		return d.inTrouble(seat) || d.relieves(seat, member.ID) && !d.state.StoreWaitsFor(member.ID)
 	})
 	place := d.room(seat)
 	if standby == nil || place < 0 {
@@ -181,7 +181,7 @@ func (d *draft) eligible(seat int, member node.Member) bool {
 			return false
 		}
 	}
-	return d.allows(seat, member.Variant) && d.state.SeatOf(member.ID) < 0 && !d.judge.Accused(member.ID)
+	return d.allows(seat, member.Variant) && d.state.SeatOf(member.ID) < 0 && !d.judge.Accused(member.ID) && !d.state.Frozen(member.ID)
 }
 
 // candidate returns the tenure that an executor could begin from the checkpoint that it holds, or nil if the log cannot bring it forward.

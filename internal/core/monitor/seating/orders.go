@@ -85,7 +85,7 @@ func (d *draft) order(seat int, successor string, why purpose) {
 func (d *draft) retire(holder *wire.Seat) {
 	d.entry.Retire = holder.Executor
 	rotates := d.orders.concerns(holder) && d.orders.purpose == rotation
-	d.entry.Relief = !rotates || len(d.entry.Ejections) > 0 || len(d.state.Ties) > 0 || d.judge.CheckGivingUp(holder.Executor, false) != nil
+	d.entry.Relief = !rotates || len(d.entry.Ejections) > 0 || d.state.HasTie() || d.judge.CheckGivingUp(holder.Executor, false) != nil
 	// A move to a safer machine gives no cause for a restart, which would cost the pool a standby.
 	d.entry.KeepsProcess = !rotates && !d.outdated(holder.Executor)
 }

@@ -40,6 +40,9 @@ func Recovered(kept *wire.State, certificates []*wire.Certificate, through, reco
 	s.Trimmed = last.Number
 	s.Seats = Genesis().Seats
 	s.Trusted = ""
+	s.Agreed = min(s.Agreed, last.Number)
+	// The new seats execute these dissents' rounds afresh, and vote on them again.
+	s.Dissents = slices.DeleteFunc(s.Dissents, func(d *wire.Dissent) bool { return d.Round > last.Round || d.Base >= last.Number })
 	s.Reigns = nil // they may take in rounds that are lost
 	// No store is deleted on the word of a copy from before the recovery.
 	for _, sentence := range s.Sentences {
@@ -64,6 +67,8 @@ func (s *State) inForce(c *wire.Control) *wire.Control {
 	c.Orders = nil
 	c.Seatings = nil
 	c.Promotions = nil
+	c.Agreed = 0
+	c.Dissents = nil
 	c.Trim = 0
 	c.Forget = 0
 	c.Trusted = nil

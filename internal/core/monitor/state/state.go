@@ -20,7 +20,7 @@ import (
 // maxEjections bounds the history that is kept. See leastTelling for what goes.
 const maxEjections = 100
 
-// State is the cell as of its last committed round. A seat, certificate or
+// State is the cell as of its last committed round. A seat, certificate, dissent or
 // ejection is replaced and never changed, so messages may point to them.
 type State struct {
 	*wire.State
@@ -161,7 +161,7 @@ func (s *State) control(c *wire.Control) {
 		s.Trusted = *c.Trusted
 	}
 	if c.Quarantined != nil {
-		s.Quarantined, s.Pardoned = *c.Quarantined, s.lastSerial()
+		s.Quarantined, s.Pardoned = *c.Quarantined, s.LastSerial()
 	}
 	s.noteTies(c)
 	if len(c.Revoke) > 0 {
@@ -176,6 +176,7 @@ func (s *State) control(c *wire.Control) {
 		s.Seats[promotion.Seat] = s.Seats[place]
 		s.Seats[place] = new(wire.Seat)
 	}
+	s.noteDissents(c)
 	s.noteSuspects(c)
 	s.noteOrders(c)
 }
@@ -190,7 +191,8 @@ func (s *State) noteTies(c *wire.Control) {
 	}
 }
 
-func (s *State) lastSerial() uint64 {
+// LastSerial is that of the latest ejection, or 0.
+func (s *State) LastSerial() uint64 {
 	if len(s.Ejections) == 0 {
 		return 0
 	}
@@ -199,7 +201,7 @@ func (s *State) lastSerial() uint64 {
 
 func (s *State) eject(e *wire.Ejection) {
 	e = proto.CloneOf(e)
-	e.Serial, e.WallTime = s.lastSerial()+1, s.WallTime
+	e.Serial, e.WallTime = s.LastSerial()+1, s.WallTime
 	if i := s.SeatOf(e.Executor); i >= 0 {
 		s.Seats[i], e.WasSeated = new(wire.Seat), i < wire.SeatCount
 	}

@@ -49,7 +49,7 @@ func (s *State) noteSuspects(c *wire.Control) {
 			s.dropSuspects(func(suspect *wire.Suspect) bool { return suspect.Executor == witness.Executor })
 			s.Suspects = append(s.Suspects, &wire.Suspect{Executor: witness.Executor, Incarnation: witness.Incarnation, Outvotes: outvotes})
 		}
-		// A warden has room for one store aside. If the next were kept too, that executor would be down for a sweep.
+		// A warden has room for one store aside. So the judge condemns a second only once it is known to be a liar's.
 		sentence := s.SentenceOf(e.Executor)
 		if e.Rebuild && len(e.Witnesses) > 0 && sentence.Kept == 0 {
 			sentence.Kept = e.Incarnation
@@ -58,9 +58,10 @@ func (s *State) noteSuspects(c *wire.Control) {
 	s.dropSuspects(func(suspect *wire.Suspect) bool {
 		return suspect.Incarnation <= s.SentenceOf(suspect.Executor).GetCondemned()
 	})
-	if len(s.Suspects) == 0 {
-		for _, sentence := range s.Sentences {
+	for _, sentence := range s.Sentences {
+		if len(s.Suspects) == 0 && !s.HasDissent(sentence.Id) {
 			sentence.Kept = 0
+			sentence.Refuted = false
 		}
 	}
 }
@@ -83,12 +84,12 @@ func (s *State) unproveLies(wrong *wire.Ejection) {
 	}
 }
 
-// Upheld reports whether audits have borne out all who outvoted an ejected executor.
+// Upheld reports whether audits and replays have borne out all who outvoted an ejected executor.
 func (s *State) Upheld(e *wire.Ejection) bool {
 	unproven := func(witness *wire.Suspect) bool {
 		return s.Suspected(witness.Executor) || witness.Incarnation <= s.SentenceOf(witness.Executor).GetCondemned()
 	}
-	return len(e.Witnesses) > 0 && len(s.Ties) == 0 && !slices.ContainsFunc(e.Witnesses, unproven)
+	return len(e.Witnesses) > 0 && !s.HasTie() && !s.HasDissent(e.Executor) && !slices.ContainsFunc(e.Witnesses, unproven)
 }
 
 // OutvotedByOthers reports whether an ejected executor's variant has lately been outvoted by two copies that

@@ -1,0 +1,79 @@
+package state
+
+import (
+	"slices"
+
+	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
+)
+
+// A write that a rotten seat and a liar agree on replaces the record in every store, so no audit finds it.
+// The third seat's dissent therefore stays in the state until standbys have replayed those rounds (journal/rearguard.md).
+
+// HasRearguards reports whether dissents are recorded and replayed. Monitors that lack rules 6 would forget them.
+func (s *State) HasRearguards() bool { return wire.RulesOf(s) >= meta.Rules6 }
+
+// HistoryIsTied reports whether two variants contradict a history that two have certified.
+func (s *State) HistoryIsTied() bool { return slices.ContainsFunc(s.Dissents, (*wire.Dissent).GetTied) }
+
+// HasTie reports whether nobody knows which stores are the sound ones, after an audit or a replay.
+func (s *State) HasTie() bool { return len(s.Ties) > 0 || s.HistoryIsTied() }
+
+// HasDissent reports whether one of an executor's is open.
+func (s *State) HasDissent(executor string) bool {
+	return slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool { return d.Executor == executor })
+}
+
+// Frozen reports whether an executor's present store may hold records that the certified history has lost:
+// it was outvoted on a write, or its replay differed. It then applies nothing more, and gets no seat.
+func (s *State) Frozen(executor string) bool {
+	if len(s.Dissents) == 0 {
+		return false
+	}
+	condemned := s.SentenceOf(executor).GetCondemned()
+	return slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool {
+		check := d.CheckOf(executor)
+		return d.Executor == executor && d.Incarnation > condemned && d.NeedsProof || check.Contradicts() && check.Incarnation > condemned
+	})
+}
+
+// NextReplay returns the dissent with the lowest base among those that an executor has yet to replay, or nil.
+func (s *State) NextReplay(executor string) (next *wire.Dissent) {
+	for _, d := range s.Dissents {
+		if d.CheckOf(executor).Pending() && (next == nil || d.Base < next.Base) {
+			next = d
+		}
+	}
+	return next
+}
+
+// StoreWaitsFor reports whether an outvoted store is being kept for an executor's replay. Each executor
+// has at most two such stores, so a seat that goes on outvoting cannot keep its successor busy for ever.
+func (s *State) StoreWaitsFor(executor string) bool {
+	return slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool {
+		return d.CheckOf(executor).Pending() && (d.NeedsProof || s.SentenceOf(d.Executor).GetKept() == d.Incarnation)
+	})
+}
+
+func (s *State) noteDissents(c *wire.Control) {
+	s.Agreed = max(s.Agreed, c.Agreed)
+	for _, seating := range c.Seatings {
+		if !seating.Seat.Empty() {
+			s.Agreed = min(s.Agreed, seating.Seat.Base) // it may dissent from any round that it replays
+		}
+	}
+	for _, d := range c.Dissents {
+		i := slices.IndexFunc(s.Dissents, func(old *wire.Dissent) bool { return old.Serial == d.Serial })
+		if i < 0 {
+			s.Dissents = append(s.Dissents, d)
+		} else {
+			s.Dissents[i] = d
+		}
+	}
+	for _, d := range s.Dissents {
+		if d.NeedsProof && slices.Contains(c.Closed, d.Serial) {
+			s.remember(d.Executor).Refuted = true
+		}
+	}
+	s.Dissents = slices.DeleteFunc(s.Dissents, func(d *wire.Dissent) bool { return slices.Contains(c.Closed, d.Serial) })
+}

@@ -1,0 +1,29 @@
+package wire
+
+// CheckOf returns the replay that an executor was asked for, or nil.
+func (d *Dissent) CheckOf(executor string) *Dissent_Check {
+	for _, check := range d.Checks {
+		if check.Executor == executor {
+			return check
+		}
+	}
+	return nil
+}
+
+// Pending reports whether a check, which may be nil, awaits its replay.
+func (c *Dissent_Check) Pending() bool { return c != nil && c.Outcome == Dissent_Check_PENDING }
+
+// Contradicts reports whether a check, which may be nil, has found another history than the certified one.
+func (c *Dissent_Check) Contradicts() bool {
+	return c.GetOutcome() == Dissent_Check_BACKS || c.GetOutcome() == Dissent_Check_DIFFERS
+}
+
+// Member returns a node of the view, which may be nil; or nil.
+func (v *View) Member(id string) *Member {
+	for _, m := range v.GetMembers() {
+		if m.Id == id {
+			return m
+		}
+	}
+	return nil
+}

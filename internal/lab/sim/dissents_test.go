@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"ledgerline/internal/fault"
+)
+
+// The oracle holds every replay to the certified history.
+func TestReplaysSettleALiarsDissentWithoutAnOperator(t *testing.T) {
+	for name, lag := range map[string]time.Duration{"a prompt lie": 0, "a late one": 600 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			stage(t, func(c cast) {
+				c.awaitForgetting() // the first seats have then moved to where they stay
+				liar := c.holder(0)
+				liar.lied = true
+				c.set(fault.Setting{Kind: fault.Lag, Span: lag}, 2*time.Second, liar)
+				c.set(fault.Setting{Kind: fault.LieWrites}, 2*time.Second, liar)
+				c.expectThreeVotes(liar)
+				c.expectService(2 * time.Second)
+				if c.result.Counts["dissents closed"] == 0 {
+					c.violate(Recovers, "no replay has ended the dissent\nThe last view: %v", c.oracle.view)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,73 @@
+# Rearguards
+
+## The problem
+
+A record has rotted in the seat a1, and the lying variant c sides with it. A client's write replaces the record, the two outvote the sound b1, and their checkpoint is certified.
+Every store applies it, so no audit differs afterwards, and b1's store was deleted after one sweep ([L3a](bugs/L3a-a-rotten-seat.md)).
+An earlier attempt had other copies replay the round. It failed whenever b1 was late, because every store had passed the round by then.
+
+## The mechanism
+
+1. **Hold back.** The log records `agreed`, the newest checkpoint on whose rounds no third vote is still awaited. One standby of each seated variant, its *rearguard*, applies
+   nothing later. It waits for ten checkpoints at most, which is longer than a holder may be late, and keeps it current. The variant whose vote is missing is not held, nor is the one in reserve, so no successor is.
+2. **Record the dissent.** The entry that ejects an outvoted executor records what it signed, the last checkpoint that it agreed with, and one standby of each other variant that has not passed that checkpoint.
+3. **Replay.** Once three seats vote again, those standbys execute the rounds up to the first checkpoint that was cut without the outvoted seat. They do not wait longer than 5 s for that, nor past another dissent.
+   They answer nobody and keep nothing, and put the result in their status.
+4. **Conclude.** Each result is committed.
+
+| The replays | What follows |
+|---|---|
+| reach the certified history, and with the two witnesses make three variants, or two copies each of two | The dissent ends. |
+| include one that gave the outvoted executor's very answer, and the rest can no longer end the dissent | A tie. Writes are refused, no store is deleted, and the log is kept from before the round. |
+| are too few after 30 s, or one differs in another way | An alarm. The outvoted store stays, and so does that of a replayer that differed. All else goes on. |
+
+An operator ends the last two with `recover`, which executes the log again on the sound stores, or with `rebuild --distrust` ([OPERATIONS.md](../docs/OPERATIONS.md#an-unresolved-dissent)).
+
+## Invariants
+
+1. A replay starts from a checkpoint that the outvoted executor agreed with. It is by another variant, and never by a witness.
+2. A tie has two variants on each side, so one liar cannot make one. Nothing else stops writes.
+3. A store that was outvoted on a write is neither deleted nor brought forward until a sound copy is known to be among those that reached the certified history, or its own variant is known to have the fault, or an operator says so. Silence never ends such a dissent.
+4. The log reaches back to the base of each dissent that is tied or being replayed. Only a tie holds it for over 30 s or 256 MiB.
+5. No holder or challenger is held back, and a seat in trouble may take any rearguard. A store's lag is measured from the checkpoint that it is allowed.
+6. All that these rest on is committed. The choice of rearguards is not, and follows from the layout and from who is current.
+7. Nothing of this is written or sent before rules 6.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Hold back every standby | The successor would first have to apply what a hung seat never signed, and resyncs and exports would wait too. |
+| Hold back only the variant in reserve | It is the usual successor, and a pool of three variants has none. It still replays if it has not passed the round, which is so for every prompt dissent. |
+| Wait for a third digest of the checkpoint | A vote covers the same changes and comes sooner. A successor signs nothing before its base, so every change of seats would leave checkpoints without a third. |
+| Shelve a held checkpoint, and apply it later | A restart applies all that is on the shelf, so this needs a new record there. Peers keep the checkpoint anyway, and the rearguard fetches eight ahead. |
+| Name the replayer as a challenger | The judge outvotes it, as in the earlier attempt. Gateways, duties and admission would each need an exception. |
+| Have it vote to the leader | Votes are lost with a link or a leader. A status is repeated. |
+| Replay whatever a dead or overtaken seat never voted on | Every failover would cost two or three replays, and standbys would meet the request that felled the seat. |
+| Let the store go when nobody could replay | A liar beside a silent rearguard looks the same as the attack. |
+
+The audit of suspects stays whole, since a disputed read cannot be replayed: the log holds only its digest. So none of its states could be deleted.
+
+## What was guessed wrong
+
+- Comparing votes is not enough. A gateway's proof can eject the seat before its vote on that round arrives. So a dissent may name a reply, and the replay then answers that question.
+- A dissent about a read needs a replay too. After `stat` and `chmod`, the seat is ejected for the first, and never votes on the second. Such a dissent ends by itself if nobody can replay it.
+- After two outvotes the witnesses give way to their fellows, which are the rearguards. A handover that is not urgent now waits for the replay.
+- With a tie at the first replay that backs the dissent, a liar could have stopped writes for a moment beside any rotten seat. The tie waits for those that could outweigh it.
+- A cell that cannot trim slows its checkpoints, but it judged that by the copies alone. During a tie they would have grown without bound.
+- The extra entries shifted the simulator's timing. One seed then cut a leader from a holder and from the challenger of a move, and the healthy holder was overtaken. Such a leader now hands over.
+  Another showed a monitor that went on deferring to its peer after its hung disk had recovered.
+- At first `agreed` always took an entry of its own, and counted as news for the copy of the state that executors keep. That was a round and nine syncs more for each checkpoint.
+
+## What remains
+
+- The first wrong answers, which are a limit ([PROMISES.md](../docs/PROMISES.md)). A recovery executes those writes again, and may give them other results than their clients saw.
+- If the third seat dies or is overtaken before it has voted on the round, nobody dissents, and nothing is replayed. That is three faults at once.
+- During a tie reads go on, from the certified history.
+
+## Cost
+
+One more control entry for a checkpoint whose third vote comes after its certificate. A rearguard learns that it may go on from the next view, up to 50 ms later, and an audit's verdict waits as long.
+A lie costs two or three standbys the execution of a checkpoint or two, and of up to about twelve if the liar was late.
+
+A liar's store may now need an order. In 320 storms of the simulator 370 dissents ended, and 8 orders were needed. In a pool without standbys every lie about a write needs one.
