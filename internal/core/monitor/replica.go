@@ -63,7 +63,9 @@ type replica struct {
 	// silence is how long this monitor has heard no leader. It stands when that reaches campaignAt, and
 	// while most disks are slow not before patientUntil.
 	silence, campaignAt, patientUntil node.Ticks
-	campaigns                         int
+	// It leaves the election to a faster peer until deferUntil, or until its own disk is quick.
+	deferUntil node.Ticks
+	campaigns  int
 	// nudged has the followers that have been sent an append without entries since the last heartbeat.
 	nudged map[uint64]bool
 }
@@ -207,6 +209,7 @@ func (r *replica) resetTimers() {
 	r.silence = 0
 	r.campaignAt = 0
 	r.patientUntil = 0
+	r.deferUntil = 0
 	r.campaigns = 0
 }
 
@@ -227,6 +230,7 @@ func (r *replica) startOver() {
 	r.silence = silenceTicks
 	r.campaignAt = 0
 	r.patientUntil = 0
+	r.deferUntil = 0
 	r.backOff()
 }
 
@@ -272,7 +276,8 @@ func (r *replica) tick() {
 		return
 	}
 	if r.silence++; r.silence == silenceTicks {
-		r.campaignAt = max(r.campaignAt, r.silence+r.precedence()+r.deference())
+		r.campaignAt = max(r.campaignAt, r.silence+r.precedence())
+		r.deferUntil = r.campaignAt + r.deference()
 		_ = r.raft.ForgetLeader() // now its peer's pre-vote may be granted
 	}
 	if r.campaignIsDue() && r.m.joiner.gate.MayStand(r.folder.Last) && r.m.joiner.gate.Listed(r.roster()) {
@@ -285,7 +290,8 @@ func (r *replica) tick() {
 // campaignIsDue ends the wait for slow disks as soon as a majority has quick ones, as when an absent monitor returns.
 func (r *replica) campaignIsDue() bool {
 	patient := r.silence < r.patientUntil && !r.m.fitness.MostDisksAreQuick()
-	return r.silence > silenceTicks && r.silence >= r.campaignAt && !patient
+	defers := r.silence < r.deferUntil && r.diskWait() >= fitness.SlowTicks
+	return r.silence > silenceTicks && r.silence >= r.campaignAt && !patient && !defers
 }
 
 // precedence orders the two followers of a lost leader, so that the first need not
