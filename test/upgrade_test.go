@@ -124,7 +124,7 @@ func TestAnOldProgramAfterTheSwitchIsNotJudged(t *testing.T) {
 	putRightBack := r.bootOn(previous, next)
 	for _, n := range before.Nodes {
 		if n.Kind != "gateway" {
-			r.awaitLogged(n, "the cell follows rules 6", moreThanDamage)
+			r.awaitLogged(n, fmt.Sprintf("the cell follows rules %d", meta.NewestRules+1), moreThanDamage)
 		}
 	}
 
