@@ -12,7 +12,7 @@ DIR ?= cell
 
 export CGO_ENABLED = 0
 
-.PHONY: build run demo test quick hunt compare gate differential fuzz model-check soak known known-long known-exist check-promises lint lint-go lint-scripts generate simulate mutants trusted-lines
+.PHONY: build run demo test quick hunt compare gate differential fuzz model-check soak known known-long known-exist check-promises lint generate simulate mutants trusted-lines
 
 build:
 	go build -o bin/ ./cmd/...
@@ -131,20 +131,31 @@ trusted-lines:
 		echo "$$(cat $$(grep -L '^// Code generated' $$files) | wc -l) $$row"; \
 	done | awk '{ print; total += $$1 } END { print total, "in all" }'
 
-lint: lint-go lint-scripts
+# These are targets of their own, so that `make --keep-going lint` shows every complaint.
+LINTS = lint-format lint-vet lint-released lint-faults lint-peers lint-scripts
+.PHONY: $(LINTS)
+lint: $(LINTS)
+
+lint-format:
+	@unformatted="$$(gofmt -l .)"; test -z "$$unformatted" || { echo "gofmt would change: $$unformatted"; exit 1; }
+
+lint-vet:
+	go vet ./...
+	go vet -tags faults ./...
+	go vet -tags faults,known ./...
+
+lint-released:
+	$(STATICCHECK) ./...
+
+lint-faults:
+	$(STATICCHECK) -tags faults ./...
+
+lint-peers:
+	cd peers/etcd && go vet ./... && $(STATICCHECK) ./...
 
 # It needs shellcheck, pyflakes3 and Node.
 lint-scripts:
 	test/lint-scripts
-
-lint-go:
-	@unformatted="$$(gofmt -l .)"; test -z "$$unformatted" || { echo "gofmt would change: $$unformatted"; exit 1; }
-	go vet ./...
-	go vet -tags faults ./...
-	go vet -tags faults,known ./...
-	$(STATICCHECK) ./...
-	$(STATICCHECK) -tags faults ./...
-	cd peers/etcd && go vet ./... && $(STATICCHECK) ./...
 
 generate:
 	for tool in $(GENERATORS); do GOBIN="$(CURDIR)/bin/tools" go install $$tool || exit 1; done

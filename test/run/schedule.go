@@ -10,7 +10,7 @@ import (
 )
 
 // computingThreads bounds a test that computes. Its collector stops all its threads, and so waits for the busiest core.
-const computingThreads = 8
+const computingThreads = 16
 
 // prepare runs the jobs that build programs, all at once and on every core.
 func (r *runner) prepare(ctx context.Context, jobs []job) {

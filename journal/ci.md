@@ -1,0 +1,74 @@
+# A CI that is quick enough to repeat
+
+## The problem
+
+CI refused three of five sets of changes, each for one test. A run took 40 minutes and stopped at its first failing stage, so there was no time to find a
+rare failure, and the end of the log often lacked the complaint. Of 36 earlier rare failures, 12 were bugs of the system ([rare-failures](rare-failures.md)). So retries
+and quarantine were never options, and neither were fewer seeds.
+
+Nearly everything ran twice, with the race detector and without. Six places compiled programs beside running cells, and under the detector they compiled cgo builds that are never released.
+Packages ran in turn, and no cell had cores of its own.
+
+## What was chosen
+
+`test/run` runs each test as a process, in lanes of four pinned cores. [LAB](../docs/LAB.md#the-tests) describes it. All figures here were measured on 8 cores of a
+machine whose other 24 were busy. **The whole was not run on 32 cores when this was written**, and the gain of each step by itself is a sum over samples.
+
+| Step | What it gains by itself |
+|---|---|
+| `./test` runs once, from the program with the detector, on programs without it. Floods and overloads run both ways. | About 8,000 processor seconds, and 6 minutes of 8 lanes. |
+| Computation runs beside the cells at idle priority. | A busy cell leaves 0.6 to 1 of its 4 cores, so about 3 minutes. |
+| Programs are built once, before any cell. | That takes 130 to 230 processor seconds, and no compiler meets a cell. |
+| The searches of `rejoin`, `control` and `clock`, the model's conformance and its audit run only without the detector. They start no goroutine. | One search of `clock` took 20 s without it and 150 s with it. `rejoin` takes 384 s without it, and an earlier sample was 11.6 times slower with it. |
+| A process for each test. | Each has its own limit, a panic ends no other test, and `t.Setenv` serialises nothing. |
+
+The detector might have cost checked answers. In four cell tests the plain program checked 16,908, and the one with the detector 17,286 (from 19% fewer to 9% more in each).
+The tests wait for a number of answers, and the load is open, so the checker was left as it is. One pass has half as many chances to meet a rare bug as two had, and `make hunt` must make up for that.
+
+## What limits it
+
+| Part | Processor seconds | Seconds of a lane | From |
+|---|---|---|---|
+| `./test` | 9,000 | 3,500 | 124 of 216 tests |
+| `./cmd/...`, `peers/etcd` | 700 | 600 | all |
+| Other tests with deadlines | 2,000 | 600 | nearly all |
+| The simulator: 4 sweeps of 640 seeds, at over 2.2 s each; 32 of each with the detector; its other tests | 9,000 | | 8 seeds, and a quarter of the tests |
+| Conformance, searches | 4,000 | | mostly an earlier measurement |
+| Building and lint | 1,500 | | |
+
+Eight lanes need 10 minutes, and 32 cores need 14 for the 26,000 processor seconds. So the processors are the limit, and no better order can reach 12 minutes. A cheaper simulator could.
+
+## Wrong guesses, and what failed
+
+- **"A cell uses half of its lane."** Under its load it uses 3 to 3.4 cores of 4, spread over all its processes.
+- **Two cells in a lane** ran 85 tests with two failures. In the flood of handshakes, clients saw 4,464 refusals, and the deep tree's `hold -r` failed after 312 s. Each passed in a lane of its own,
+  in 11 and 109 s. So cells are never crowded, and floods get two lanes, since their margin in one is thin.
+- **A private temporary folder with mode 0755** failed two tests that act as other users. It is now like `/tmp`.
+- **Showing a failure's last lines** shows the cell's progress. `go test -v` does not mark errors, but it does give messages a file and line, which `t.Output` lacks. So progress goes to the latter, and the report leaves it out.
+
+## Faults that had no effect
+
+A record of every fault in 85 tests found six tests in which one never struck, or never said so.
+
+| Test | Why | Now |
+|---|---|---|
+| `TestALiarCannotVetoItsOwnRebuild` | It healed a stall before the executor had restarted. | Healing waits for the effect, in every test. |
+| `TestALiarCannotEraseItsStrikes`, `TestALiarsCountOfLivesRuinsNoExecutor` | The backdoor recorded no effects. | It does. |
+| `TestABackdoorInEveryCopyCostsOneSeatOnce` | The first lie ends the liar before it serves a range. | One of the lies must strike. |
+| `TestACellThatCannotKeepUpStaysWhole`, `TestALyingChallengerDoesNotDrawOutAnHonestSeatsFault` | A fault waits for a variant that is never seated. | They say so. |
+
+Only checking at the end would have made every such race a rare failure, so the rig waits. The other excuses came from reading each place that injects a fault, and asking whether
+anything can forestall it. The weakest demand is that on a schedule, such as the random faults: they overlap and end by the clock, so only one of them must strike.
+
+## `TestEveryCopyOfAVariantLies`
+
+It picked a standby, began the lies, and then wiped the standby. A holder that has outvoted two liars gives way, so on a fast machine the standby was seated first. The test then killed a holder, and blamed the cell for the
+ejection. Now the standby is down and wiped before the lies begin. Its forged ranges had also never been served, since the liars were all being rebuilt by then. So a second cell has only ranges forged, until a resync is served one,
+and that copy is then seated. It is a cell of its own, because seating a copy kills honest ones, which would blur the demand that only liars are ejected.
+
+## Not done
+
+- A client's first keepalive comes at a random time that no seed reaches.
+- Tests that pick a node by its role still can be overtaken by the cell. `takeDown` forces the order, but only the test above uses it.
+- `/dev/fuse` was closed to ordinary users on this machine. The tests that need root were found by mounting through `fusermount3` from a process without capabilities. Two of them pass only on a mount that serves every user, which
+  was not looked into: `TestAFileThatIsRemovedAsItIsOpenedOutlivesACollection` (`ENOENT`) and `TestAnotherClientRemovesAFileDuringItsPause` (`ESTALE`).
