@@ -1,6 +1,7 @@
 package warden
 
 import (
+	"context"
 	"fmt"
 	"os"
 
@@ -16,7 +17,7 @@ import (
 // refuseOldRules fails, before any node has touched its folder, if the executors here show that their cell
 // follows rules which this release no longer has. One variant could show an old certificate, so it takes two.
 // Where fewer are at hand, each node finds out for itself.
-func (w *Warden) refuseOldRules(cfg *config) error {
+func (w *Warden) refuseOldRules(ctx context.Context, cfg *config) error {
 	variants := map[string]bool{}
 	var refusal error
 	for _, n := range cfg.cell.Nodes {
@@ -27,7 +28,10 @@ func (w *Warden) refuseOldRules(cfg *config) error {
 		if keptRulesIn(dir) >= meta.OldestRules { // which spares nearly every start the reading of checkpoints
 			return nil
 		}
-		newest := newestProvenIn(dir, cfg.custody.Formerly)
+		newest, err := newestProvenIn(ctx, dir, cfg.custody.Formerly)
+		if err != nil {
+			return err
+		}
 		if wire.RulesOf(newest) >= meta.OldestRules {
 			return nil
 		}

@@ -156,7 +156,7 @@ func (p Programs) of(n cluster.Node) (string, error) {
 func (w *Warden) Run(ctx context.Context, layout *cluster.Layout, machine cluster.Machine, programs Programs, observe func(*cluster.Cell, *wire.View)) error {
 	first := orders{layout, machine, w.Authority()}
 	for i := range layout.Cells {
-		err := w.refuseOldRules(first.configOf(&layout.Cells[i]))
+		err := w.refuseOldRules(ctx, first.configOf(&layout.Cells[i]))
 		if err != nil {
 			return err
 		}
