@@ -131,7 +131,6 @@ func (m *migration) survey() error {
 	if err != nil {
 		return err
 	}
-	// The root's comes first, and so is read before a volume's correction moves it.
 	for _, account := range wrong {
 		err = m.correct(account)
 		if err != nil {
@@ -164,6 +163,7 @@ func (m *migration) pin(lock backup.Lock) error {
 
 // correct takes from an account's present figures what the survey found to be too much.
 // That undoes any write between its two requests, so only another survey shows that a limit binds exactly.
+// A volume's correction also moves the root's figures, which that survey then finds.
 func (m *migration) correct(wrong backup.Account) error {
 	reply, err := m.admin.Do(m.ctx, &meta.Request{Op: meta.OpUsage, At: wrong.Account})
 	if err == nil {

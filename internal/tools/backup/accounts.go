@@ -3,9 +3,11 @@ package backup
 import (
 	"cmp"
 	"context"
+	"io"
 	"maps"
 	"slices"
 
+	"ledgerline/internal/tools/backup/format"
 	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/meta"
 )
@@ -147,4 +149,43 @@ func (a *accountant) addShared(_ uint64, charge *decoder, stubs []*decoder) {
 			account.straddled, other.straddled = true, true
 		}
 	}
+}
+
+// corrections has the true records of a backup's wrong accounts, by keyInCell.
+type corrections map[string][]byte
+
+// correctAccounts reads the whole backup. It counts the cells that have not been migrated to rules 6 (spec/SPEC.md §19).
+func (j Job) correctAccounts(ctx context.Context, file *io.SectionReader) (corrections, error) {
+	found := corrections{}
+	a := newAccountant(j.Scratch)
+	defer func() { a.close() }()
+	index := -1
+	_, err := j.readCells(ctx, file, "counting", func(cell format.Cell) (destination, error) {
+		a.close()
+		a = newAccountant(j.Scratch)
+		index++
+		put := a.add
+		if cell.Rules >= meta.Rules6 {
+			put = func(_, _ []byte) error { return nil }
+		}
+		return destination{report: new(Report), put: put, end: func() error {
+			wrong, err := a.wrong(ctx)
+			for _, c := range wrong {
+				key := keyInCell(index, numberedKey(accountTable, c.Account))
+				found[string(key)] = encoder{}.int(int64(c.TrueFiles)).int(int64(c.TrueBytes)).uint(c.FileLimit, c.ByteLimit)
+			}
+			return err
+		}}, nil
+	})
+	return found, err
+}
+
+func (c corrections) before(cell int, to destination) destination {
+	put := func(key, value []byte) error {
+		if key[0] == accountTable && c[string(keyInCell(cell, key))] != nil {
+			value = c[string(keyInCell(cell, key))]
+		}
+		return to.put(key, value)
+	}
+	return destination{report: to.report, put: put, end: to.end}
 }

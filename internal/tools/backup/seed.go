@@ -33,6 +33,10 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, im
 		return err
 	}
 	defer a.close()
+	accounts, err := j.correctAccounts(ctx, file)
+	if err != nil {
+		return err
+	}
 	left := folders
 	s := new(seeds)
 	defer s.close()
@@ -50,7 +54,7 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, im
 		index := len(folders) - len(left)
 		to := m.before(index, a.before(index, destination{report: new(Report), put: s.Put, end: s.finish}))
 		left = left[1:]
-		return leapBefore(to, cell.Taken, imported), nil
+		return leapBefore(accounts.before(index, to), cell.Taken, imported), nil
 	})
 	if err != nil {
 		return err
