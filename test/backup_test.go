@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -141,7 +142,7 @@ func (a *archive) replaceCell(options cell.Options) {
 
 // boot starts a cell with no drill.
 func (r *rig) boot(options cell.Options) {
-	options.Programs = programs
+	options.Programs = cmp.Or(options.Programs, programs)
 	options.Seed = *seed
 	options.Progress = r.Output()
 	r.Cleanup(func() { r.stop(options.Dir); r.Cell = nil })

@@ -35,6 +35,7 @@ var writtenFiles = []string{"/kept/plain/f", "/kept/held/f", "/kept/retained/f",
 // fillHoldings takes the folder that has the cluster's authority.
 func (r *rig) fillHoldings(authority string) *holdings {
 	h := &holdings{witness: r.newWitness(), store: filepath.Join(r.TempDir(), "store")}
+	r.must(os.Mkdir(h.store, 0o700))
 	h.old("store", "set", h.store)
 	h.old("mkdir", "-p", "/fed", "/limited", "/busy/sub", "/kept/held-link", "/kept/retained-link", "/kept/above/box")
 	for _, path := range writtenFiles {
