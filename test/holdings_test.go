@@ -112,6 +112,18 @@ func (h *holdings) writeFiles() {
 	})
 }
 
+func (h *holdings) expectOldMountWorks() {
+	h.inOldMount(func(dir string) {
+		h.must(os.WriteFile(dir+"/busy/late", []byte("/busy/late"), 0o644))
+		for _, path := range []string{"/busy/late", "/kept/vault/f"} {
+			got, err := os.ReadFile(dir + path)
+			if string(got) != path {
+				h.Errorf("the last release's mount reads %q from %s (%v)", got, path, err)
+			}
+		}
+	})
+}
+
 // addDefault makes a default retention, with a draft beneath it that is still open.
 func (h *holdings) addDefault() {
 	h.old("mkdir", "-p", "/kept/default/sub")

@@ -49,6 +49,7 @@ func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
 	h.expectWhole()
 	h.expectPathsProtected()
 	h.demand(meta.Retained, meta.Request{Op: meta.OpUnlink, Path: "/kept/default/draft"})
+	h.expectOldMountWorks()
 
 	r.serve()
 	r.mustCommand("fsck")

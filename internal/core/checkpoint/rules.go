@@ -14,7 +14,7 @@ func checkRules(certificates map[uint64]*wire.Certificate) error {
 	if newest == nil {
 		return nil
 	}
-	return node.CheckLatest(newest.Round, wire.RulesOf(newest))
+	return node.CheckRecords(wire.RulesOf(newest))
 }
 
 // applyToStore runs on the storing worker. A certificate is committed, so once one names

@@ -23,7 +23,7 @@ func TestTheWorkOfALaterReleaseIsForeignAndNotDamaged(t *testing.T) {
 	failures := map[string]error{
 		"a store":            Blame(fmt.Errorf("opening: %w", variant.ErrForeignFormat)),
 		"a certificate":      checkRules(map[uint64]*wire.Certificate{1: {Number: 1, Rules: uint32(meta.NewestRules)}, 2: {Number: 2, Rules: uint32(meta.NewestRules + 1)}}),
-		"an old certificate": checkRules(map[uint64]*wire.Certificate{1: {Number: 1, Round: 1, Rules: uint32(meta.OldestRules - 1)}}),
+		"an old certificate": checkRules(map[uint64]*wire.Certificate{1: {Number: 1, Rules: uint32(meta.Rules4 - 1)}}),
 	}
 	_, _, failures["a shelved record"] = openShelf(waltest.Write(t, shelfDir, waltest.Pack([]byte("?"))))
 
