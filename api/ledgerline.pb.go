@@ -3223,7 +3223,7 @@ type RetainRequest struct {
 	Follow     bool                   `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
 	RetainMode RetainMode             `protobuf:"varint,5,opt,name=retain_mode,json=retainMode,proto3,enum=ledgerline.v1.RetainMode" json:"retain_mode,omitempty"`
 	Until      *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=until,proto3" json:"until,omitempty"`
-	// Set what a directory's new files inherit, with period_s in place of until.
+	// With no mode, clear a default retention of an earlier release. Rules 6 set none.
 	AsDefault     bool   `protobuf:"varint,7,opt,name=as_default,json=asDefault,proto3" json:"as_default,omitempty"`
 	PeriodS       uint64 `protobuf:"varint,8,opt,name=period_s,json=periodS,proto3" json:"period_s,omitempty"`
 	Override      bool   `protobuf:"varint,9,opt,name=override,proto3" json:"override,omitempty"`

@@ -13,3 +13,5 @@ A cell that is rolled back whole does the same with no `recover` at all. To have
 
 **Attacked,** by reading. A second recovery, before any seat had journaled the first one's leap, forgot what the first had lost. It now stops the feeds if a folder knows of the first (`recovery.TestFeedsGoOnOnlyOnceAnEarlierRecoveryHasEnded`).
 K30d needs no more than two seats' folders to be a little old, or one and a liar, if the third seat lagged. Several cells were not looked at.
+
+**Under [rules 6](../rules-6.md).** Every leap is now marked, and feeds go on after it with a gap, which closes K30d ([the move](../moving-to-rules-6.md)).

@@ -34,3 +34,5 @@ Those calls wait 100 ms for an unsealed file whose writers have each closed one 
 
 M5b, M5c, M23a and K38 all follow from locking a file at its last close, which Linux reports only afterwards. A vault locks after a settling time, and has none of them.
 So the mount now refuses writes beneath a default retention, and `sealing.go` and `rules4.go` are gone. The tests that nothing is locked half written now run in a vault (`deposit_test.go`).
+
+**Under [rules 6](../rules-6.md).** Default retention is gone, and with it drafts (M5b, M23a, K38) ([the move](../moving-to-rules-6.md)).

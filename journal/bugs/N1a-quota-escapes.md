@@ -17,3 +17,5 @@ The root of several cells cannot be recounted, and needs `SetUsage`.
 **Test.** `spec/cases/20-figures.txt`, and in `cmd/ledgerline` `TestAQuotaOnTheRootCountsItAfreshIfItLostCount`, `TestAVolumeIsFullWhileAFileHasALinkOutsideIt` and `TestAVolumeIsFullWhileAPartOfItIsTooDeepToCount`, on the model.
 
 **What is left,** by reading. The count is a walk. A user who moves a large file behind it while it runs is not charged for that file, and gains its room when she removes it. A figure that wrapped all the way round under rules 4 looks true.
+
+**Under [rules 6](../rules-6.md).** The switch and an import correct a figure that wrapped ([the move](../moving-to-rules-6.md)).

@@ -41,3 +41,5 @@ An import of 300 pairs of random cells, with holds, retentions, links and rival 
 By reading, a held file whose first link lies too deep gets no pin, though another link could take it.
 
 `retain --repeat`, which operators are told to run on `/`, moved a user's tree that was too deep up for good, as `hold -r` does (S23a). Only `-r` moves anything now. `TestRepeatingLocksMovesNothing` fails without that.
+
+**Under [rules 6](../rules-6.md).** A lock pins every link, however deep, and the switch pins older locks (P10a, P10b) ([the move](../moving-to-rules-6.md)).

@@ -29,3 +29,5 @@ A program that renames between two directories beneath a default gets `EXDEV`. A
 
 `spec/cases/19-defaults.txt`. `19-upgrade.txt` shows the same escapes succeeding under rules 4.
 `TestNobodyEscapesADefaultRetention` runs on a real cell, and `TestADefaultReachesOlderSubdirectoriesAndWeakensNone` on the command.
+
+**Under [rules 6](../rules-6.md).** Default retention is gone (P11a) ([the move](../moving-to-rules-6.md)).

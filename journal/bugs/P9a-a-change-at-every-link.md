@@ -20,3 +20,5 @@ A feed more than `MaxSteps` directories above a link hears nothing of it but the
 
 **Attacked.** A second reader found a silent gap that took only two links. The purge skipped a link deeper than `MaxSteps`, and a directory's own move is not in its feed.
 So a user could move a watched directory to the end of a long chain, change the file by its other link, and move the directory back. The purge now announces at such a link in the nearest `MaxSteps` directories. The limit `sunken feed` shows it.
+
+**Under [rules 6](../rules-6.md).** `Changes` says when events are pending (P9b) ([the move](../moving-to-rules-6.md)).
