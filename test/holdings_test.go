@@ -191,10 +191,12 @@ func (h *holdings) expectWhole() {
 		h.demand(meta.OK, meta.Request{Op: meta.OpRenew, Lease: h.lease, TTL: meta.MaxTTLMillis})
 		h.demand(meta.OK, meta.Request{Op: meta.OpStat, Handle: h.handle})
 	}
-	if h.barred != "" {
-		h.expectRefusal("revoked", "stat", "/", "--config", h.barred)
-	}
 	h.expectCursorsGood()
+}
+
+// expectStillBarred takes seconds, since a client goes on trying.
+func (h *holdings) expectStillBarred() {
+	h.expectRefusal("revoked", "stat", "/", "--config", h.barred)
 }
 
 // expectCursorsGood resumes at every cursor that the feed has given out, and reads across whatever gap follows.

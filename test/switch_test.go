@@ -50,6 +50,7 @@ func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
 	h.expectPathsProtected()
 	h.demand(meta.Retained, meta.Request{Op: meta.OpUnlink, Path: "/kept/default/draft"})
 	h.expectOldMountWorks()
+	h.expectStillBarred()
 
 	r.serve()
 	r.mustCommand("fsck")
@@ -98,6 +99,7 @@ func TestACellOfRules4IsRefusedUntilTheLastReleaseHasSwitchedIt(t *testing.T) {
 	h.rejoin()
 	h.expectWhole()
 	h.expectPathsProtected()
+	h.expectStillBarred()
 	r.mustCommand("fsck")
 }
 
@@ -120,7 +122,6 @@ func TestABackupOfTheLastReleaseIsImported(t *testing.T) {
 	r.boot(cell.Options{Dir: dir})
 	r.mustCommand("store", "set", h.store)
 	h.rejoin()
-	h.barred = "" // a new cluster has its own authority
 	h.expectWhole()
 	h.expectPathsProtected()
 	h.demand(meta.Retained, meta.Request{Op: meta.OpUnlink, Path: "/kept/default/draft"})
