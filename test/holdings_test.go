@@ -35,6 +35,7 @@ var writtenFiles = []string{"/kept/plain/f", "/kept/held/f", "/kept/retained/f",
 // fillHoldings takes the folder that has the cluster's authority.
 func (r *rig) fillHoldings(authority string) *holdings {
 	h := &holdings{witness: r.newWitness(), store: filepath.Join(r.TempDir(), "store")}
+	r.must(os.Mkdir(h.store, 0o700))
 	h.old("store", "set", h.store)
 	h.old("mkdir", "-p", "/fed", "/limited", "/busy/sub", "/kept/held-link", "/kept/retained-link", "/kept/above/box")
 	for _, path := range writtenFiles {
@@ -111,6 +112,18 @@ func (h *holdings) writeFiles() {
 	})
 }
 
+func (h *holdings) expectOldMountWorks() {
+	h.inOldMount(func(dir string) {
+		h.must(os.WriteFile(dir+"/busy/late", []byte("/busy/late"), 0o644))
+		for _, path := range []string{"/busy/late", "/kept/vault/f"} {
+			got, err := os.ReadFile(dir + path)
+			if string(got) != path {
+				h.Errorf("the last release's mount reads %q from %s (%v)", got, path, err)
+			}
+		}
+	})
+}
+
 // addDefault makes a default retention, with a draft beneath it that is still open.
 func (h *holdings) addDefault() {
 	h.old("mkdir", "-p", "/kept/default/sub")
@@ -178,10 +191,12 @@ func (h *holdings) expectWhole() {
 		h.demand(meta.OK, meta.Request{Op: meta.OpRenew, Lease: h.lease, TTL: meta.MaxTTLMillis})
 		h.demand(meta.OK, meta.Request{Op: meta.OpStat, Handle: h.handle})
 	}
-	if h.barred != "" {
-		h.expectRefusal("revoked", "stat", "/", "--config", h.barred)
-	}
 	h.expectCursorsGood()
+}
+
+// expectStillBarred takes seconds, since a client goes on trying.
+func (h *holdings) expectStillBarred() {
+	h.expectRefusal("revoked", "stat", "/", "--config", h.barred)
 }
 
 // expectCursorsGood resumes at every cursor that the feed has given out, and reads across whatever gap follows.
