@@ -128,6 +128,8 @@ None of these choices was timed against its alternative.
 - **A slip:** the first version still unlocked an open draft under rules 6. The cases and the random suite both caught it.
 - **Deleted files.** Each `Apply` lists the folder of one of the four trees. At 200 GB that is about 3,200 names, where a look at each table would be as many system calls.
   The folder's mtime would be cheaper still, but the tree's own merges change it too.
+  The first check looked for the tables of the current version, and failed 5 of 20 runs of the shared test. The wrong guess was that a table had been deleted before it entered
+  a manifest. That can happen, so saving a manifest now lists the folder too, but the test still failed. A merge drops its inputs some syncs before the manifest does, so the check now goes by what the manifest names.
 
 ## What still misses
 

@@ -34,6 +34,13 @@ func (t *Tree) save() error {
 	mark := t.flushed
 	t.mu.Unlock()
 
+	t.named.Store(new(slices.Concat(*t.named.Load(), runs)))
+	// A table may have been deleted before it was named, and the last manifest is then still sound.
+	// No merge removes one of these meanwhile, since it would have to save first.
+	err := t.checkTables(runs, func(*table) bool { return true })
+	if err != nil {
+		return err
+	}
 	out := make(layout.Writer, 4).Uint(t.seed).Uint(mark)
 	for _, r := range runs {
 		out = out.Bytes(r.floor).Uint(uint64(len(r.tables)))
@@ -43,7 +50,7 @@ func (t *Tree) save() error {
 	}
 	binary.LittleEndian.PutUint32(out, checksum(0, 0, out[4:]))
 	// The first sync of the folder is for the names of new tables.
-	err := errors.Join(os.WriteFile(t.pathOf(draftName), out, 0o600), Sync(t.pathOf(draftName)), Sync(t.pathOf("")))
+	err = errors.Join(os.WriteFile(t.pathOf(draftName), out, 0o600), Sync(t.pathOf(draftName)), Sync(t.pathOf("")))
 	if err != nil {
 		return err
 	}
@@ -51,6 +58,8 @@ func (t *Tree) save() error {
 	if err != nil {
 		return err
 	}
+	// The copy lets go of the runs in memory, which share an array with these.
+	t.named.Store(new(slices.Clone(runs)))
 	t.synced.Store(mark)
 	return nil
 }

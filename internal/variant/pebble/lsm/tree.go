@@ -44,6 +44,8 @@ type Tree struct {
 	seed       uint64
 	lastNumber atomic.Uint64
 	current    atomic.Pointer[version]
+	// named has the runs that Open would need after a crash: those of the manifest, and of the next while that is being saved.
+	named atomic.Pointer[[]*run]
 	// wasted counts the deletions that scans of families have stepped over since the last merge into the oldest run began.
 	wasted atomic.Int64
 
@@ -77,11 +79,13 @@ func Open(disk *Disk, options Options) (*Tree, error) {
 	t.merged.L = &t.mu
 	t.current.Store(new(version))
 	t.current.Load().holders.Store(1)
+	t.named.Store(new([]*run))
 	err := t.restore()
 	if err != nil {
 		t.Close()
 		return nil, err
 	}
+	t.named.Store(new(t.current.Load().stored()))
 	t.background.Go(t.tend)
 	return t, nil
 }

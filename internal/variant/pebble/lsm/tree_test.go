@@ -119,6 +119,8 @@ func (r *rig) batchOf(changes map[string][]byte) (batch record.Batch) {
 func (r *rig) apply(changes map[string][]byte) {
 	r.checkpoint++
 	r.check(r.tree.Apply(r.checkpoint, []record.Batch{r.batchOf(changes)}))
+	// Merges may be under way, and must not look like a loss.
+	r.check(r.tree.CheckFiles())
 }
 
 func (r *rig) applyRandom() {
@@ -207,6 +209,23 @@ func TestTreeEqualsMap(t *testing.T) {
 	if len(files) != named {
 		t.Errorf("%d files are left for %d tables", len(files), named)
 	}
+}
+
+func TestNoManifestNamesADeletedTable(t *testing.T) {
+	r := newRig(t, 1)
+	r.apply(map[string][]byte{keyOf(1, 1): r.node()})
+	r.settle()
+	durable := maps.Clone(r.truth)
+	r.load(2)
+	r.check(os.Remove(r.tree.pathOf(tableName(r.tree.lastNumber.Load()))))
+	err := r.tree.Flush()
+	if !errors.Is(err, variant.ErrCorrupt) {
+		t.Errorf("the flush gave %v", err)
+	}
+	r.close()
+	r.truth = durable
+	r.check(r.open())
+	r.compare()
 }
 
 // TestEveryStepOfAMergeIsAState reopens the tree after each step of a merge that drops deletions.
