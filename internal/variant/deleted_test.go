@@ -73,11 +73,6 @@ func deleteUnderAStore(t *testing.T, open variant.Open, victim int) int {
 	for later := uint64(1); later <= noticeWithin && err == nil; later++ {
 		err = store.Apply(checkpoints+later, nil)
 	}
-	// Close could write the lost records again, where a crash would not. The copy fails if the store removes a file meanwhile.
-	crashed := t.TempDir()
-	if err == nil && os.CopyFS(crashed, os.DirFS(dir)) == nil {
-		dir = crashed
-	}
 	_ = store.Close() // it may fail for the same loss
 	if errors.Is(err, variant.ErrCorrupt) {
 		return len(files)
