@@ -1,6 +1,6 @@
 # No demotion, and a leap after every word
 
-This closes K29 (but for a limit), O2c and O8a, and makes O2b and O11 proven limits.
+This closes K29 and K30b (each but for a limit), K30d, O2c and O8a, and makes O2b and O11 proven limits.
 
 ## The problem
 
@@ -58,6 +58,16 @@ A lost disk beside an absent machine now needs `recover`, which read a monitor's
 `recover` now takes those too, the newest log's first. One that was never committed does no harm, since its clients were told that the outcome is unknown.
 Our first plan treated them as any other round. But a deposed leader's rounds could then move the last seats, or make a longer true log look like a stale branch, and so hide a loss. They now lift no doubt.
 
+## Every recovery leaps, and the monitors date it
+
+`recover` wrote the leap itself, dated by its own clock or by the second latest of those gathered. With one machine lost, one slow clock decided (K30b).
+The first leader of a recovered log now adds the leap, by the rule above, and the gathered clocks are gone. An import still has one clock, which is [a limit](bugs/K30b-a-slow-clock.md).
+We first meant to use the round's own wall time. With two clocks that is the slower one, and after days switched off it is the old time until `accept-clocks`.
+
+The leap also said whether anything seemed lost, so that feeds could go on ([K30c](bugs/K30c-a-recovery-that-stopped-every-feed.md)). Old copies of all the folders made that false (K30d).
+Under rules 6 a feed steps over the gap, so the flag is gone. The cost is that until the switch, every recovery ends the feeds with `CURSOR_EXPIRED`.
+An executor of this release would compute the last release's leap differently if it had that flag, so a recovery must end before an upgrade begins.
+
 ## Raft's contract
 
 - `recover()` took any panic for a contradiction. Reading the library showed that only one contradiction panics: a heartbeat that commits past the log's end.
@@ -71,3 +81,4 @@ Our first plan treated them as any other round. But a deposed leader's rounds co
 - That O8a would go with demotion. A campaign beside a hung disk also backed off for over 10 s. That wait now ends once a majority's disks are quick.
 - That every accepted `admit` could skip terms. With the command given twice a second, the monitor with the shorter log kept outbidding the one that could win, and the simulator elected nobody in 3 seeds of 3.
   It now skips only if the word admits it or lowers its floor.
+- That a leap which a leader proposes is judged like one that it inherits. Two challengers that agreed on it were seated, though neither could go on until its checkpoint was certified (`TestALiarAtTheLeapOnlyMakesTheCellWait`). Only a later round now proves a challenger.

@@ -10,7 +10,7 @@ import (
 	"ledgerline/meta"
 )
 
-// recoverThree leaves a cell of three executors switched off, with a new log whose leap none has executed.
+// recoverThree leaves a cell of three executors switched off, with a new log that has yet to leap.
 func recoverThree(t *testing.T) (d *disaster, drawn uint64) {
 	r := start(t, setup{up: slices.Concat(threeVariants, noStandbys.up)})
 	d = &disaster{rig: r, before: r.awaitWhole()}

@@ -69,7 +69,7 @@ func TestARecoveryDrawsNoNumberOfTheRoundsThatWereLost(t *testing.T) {
 	d, deed, lost := rollBackAll(t)
 	r := d.rig
 	d.recover([]string{"--accept-loss"})
-	// The second log has the leap of the first, which was never executed, before its own.
+	// The first log is never started.
 	d.recover([]string{"--accept-loss"})
 	d.restart()
 	r.do(meta.Request{Op: meta.OpStat, Path: "kept"})

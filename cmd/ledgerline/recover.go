@@ -245,7 +245,6 @@ func gatherCommand() *cobra.Command {
 		}
 		return o.withCell(*cell, func(machine recovery.Machine) error {
 			gathered := recovery.Gather(machine)
-			gathered.At = time.Now()
 			err := gathered.Write(args[0])
 			if err != nil {
 				return err

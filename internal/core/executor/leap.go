@@ -5,7 +5,6 @@ import (
 
 	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/core/record"
-	"ledgerline/meta"
 )
 
 // After a recovery or an admission comes a leap: a round that raises the base past all that lost rounds may have drawn.
@@ -19,11 +18,7 @@ func (s *step) raiseBase() {
 	var changes record.Batch
 	for c := range s.results.Changes.All() {
 		if string(c.Key) == numbering.GlobalsKey {
-			c.Value = numbering.Leap(c.Value, time.Unix(0, s.round.WallTime), time.UnixMilli(s.leapAt))
-			// Under rules 5 a mark ends every feed, so it is spared where nothing seems to be lost.
-			if s.round.Rules >= meta.Rules6 || !s.lostNothing {
-				c.Value = numbering.MarkLeap(c.Value)
-			}
+			c.Value = numbering.MarkLeap(numbering.Leap(c.Value, time.Unix(0, s.round.WallTime), time.UnixMilli(s.leapAt)))
 		}
 		changes.Add(c)
 	}

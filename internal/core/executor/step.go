@@ -32,10 +32,9 @@ type step struct {
 	// entry is nil until the round is known to be committed.
 	entry *wire.JournalEntry
 	cuts  uint64
-	// leapAt, lostNothing and revokes are known from decode on.
-	leapAt      int64
-	lostNothing bool
-	revokes     bool
+	// leapAt and revokes are known from decode on.
+	leapAt  int64
+	revokes bool
 
 	// calls holds the writes and then the reads, from decode until release.
 	calls *[]meta.Call
@@ -125,7 +124,6 @@ func (s *step) decode() {
 	}
 	s.revokes = len(round.Control.GetRevoke()) > 0
 	s.leapAt = round.LeapAt
-	s.lostNothing = round.LostNothing
 	if s.leaps() {
 		// Even this write draws a number, so the globals are among the changes.
 		*s.calls = append(*s.calls, invalidCall(false))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 // A log may lack rounds that clients were answered from, if it was recovered or if the cell went on
@@ -20,8 +21,18 @@ import (
 const skippedTerms = 200
 
 // owesLeap reports whether this leader's next round must be a leap. Only its first can be.
-func (l *leader) owesLeap() bool {
-	if l.copied || len(l.inFlight) > 0 {
+func (l *leader) owesLeap() bool { return len(l.inFlight) == 0 && l.mayLackRounds() }
+
+// lostBelow is as in wire.State. Until the leap is committed, no number is known to be above those that were lost.
+func (l *leader) lostBelow() uint64 {
+	if l.mayLackRounds() {
+		return meta.MaxNumber
+	}
+	return l.state.LostBelow
+}
+
+func (l *leader) mayLackRounds() bool {
+	if l.copied {
 		return false
 	}
 	recovered := l.state.RecoveredAt != 0 && l.state.Round == l.state.RecoveredThrough

@@ -163,3 +163,22 @@ func TestALeapWaitsUntilTwoClocksAgree(t *testing.T) {
 		}
 	}
 }
+
+// The recovery itself was dated in 2004.
+func TestNoOneClockDatesTheLeapOfARecovery(t *testing.T) {
+	for _, wrongBy := range []time.Duration{-50 * time.Minute, 20 * 365 * 24 * time.Hour} {
+		for wrong := range 3 {
+			c := newCell(t)
+			c.recoverOnto(c.monitors...)
+			right := c.monitors[(wrong+1)%3].env
+			startedAt := right.Wall()
+			c.monitors[wrong].env.WallStep += wrongBy
+			c.openMonitors()
+			c.run(node.Second)
+			date := c.expectOneLeap(1)
+			if date.Before(startedAt) || date.After(right.Wall()) {
+				t.Errorf("with clock %d wrong by %v, a cell that started at %v leapt to %v", wrong, wrongBy, startedAt, date)
+			}
+		}
+	}
+}

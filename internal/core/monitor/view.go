@@ -18,7 +18,7 @@ const absentTicks = 2 * node.Second
 func (l *leader) announce(withHistory bool) {
 	view := l.control.View()
 	view.Term, view.Leader, view.WaitMs = l.term, l.env.Self().ID, uint32(l.wait.Milliseconds())
-	view.LostBelow = l.state.LostBelow
+	view.LostBelow = l.lostBelow()
 	view.Reign = l.state.Reign().GetId()
 	view.Members = append(l.monitors(), view.Members...)
 	view.Alarms = append(view.Alarms, l.absenceAlarms()...)

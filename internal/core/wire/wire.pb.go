@@ -1671,10 +1671,8 @@ type Round struct {
 	// How far its lease time is ahead of the time by which timers may be decided. See package clock.
 	UnprovenMs uint32 `protobuf:"varint,170,opt,name=unproven_ms,json=unprovenMs,proto3" json:"unproven_ms,omitempty"`
 	// Only in the first round after a recovery or an admission: its time, in milliseconds since 1970. The base leaps to
-	// where package numbering puts it for that time. Such a round cuts a checkpoint, and does nothing else.
+	// where package numbering puts it for that time. Such a round cuts a checkpoint, and has no requests, timers or purge.
 	LeapAt int64 `protobuf:"varint,330,opt,name=leap_at,json=leapAt,proto3" json:"leap_at,omitempty"`
-	// With leap_at: the recovery found every round that may have been answered, so the feeds go on.
-	LostNothing bool `protobuf:"varint,331,opt,name=lost_nothing,json=lostNothing,proto3" json:"lost_nothing,omitempty"`
 	// How many of the cluster's cells a gateway must tell its clients of, to be served. It never falls.
 	Cells         uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1800,13 +1798,6 @@ func (x *Round) GetLeapAt() int64 {
 		return x.LeapAt
 	}
 	return 0
-}
-
-func (x *Round) GetLostNothing() bool {
-	if x != nil {
-		return x.LostNothing
-	}
-	return false
 }
 
 func (x *Round) GetCells() uint32 {
@@ -3291,7 +3282,7 @@ type State struct {
 	RecoveredAt uint64 `protobuf:"varint,90,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
 	// The last round that the recovery took from those folders.
 	RecoveredThrough uint64 `protobuf:"varint,91,opt,name=recovered_through,json=recoveredThrough,proto3" json:"recovered_through,omitempty"`
-	// Rounds that a recovery may have lost drew only numbers below this. It is 0 if none may have, and only rises.
+	// Rounds that a recovery or an admission may have lost drew only numbers below this. It is 0 if none may have, and only rises.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
 	// The most that any round has named.
 	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
@@ -7384,7 +7375,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\xe8\x03\n" +
+	"\vNO_MAJORITY\x10\x02\"\xcc\x03\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -7400,9 +7391,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\bmigrated\x18R \x01(\bR\bmigrated\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
 	"unprovenMs\x12\x18\n" +
-	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12\"\n" +
-	"\flost_nothing\x18\xcb\x02 \x01(\bR\vlostNothing\x12\x15\n" +
-	"\x05cells\x18\xe0\x03 \x01(\rR\x05cellsJ\x06\b\xe7\x01\x10\xe8\x01\"\xf7\x06\n" +
+	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12\x15\n" +
+	"\x05cells\x18\xe0\x03 \x01(\rR\x05cellsJ\x06\b\xcb\x02\x10\xcc\x02J\x06\b\xe7\x01\x10\xe8\x01\"\xf7\x06\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,8 +28,6 @@ type Gathered struct {
 	Origin  Origin
 	Machine string
 	Folders []*Folder
-	// At is that machine's time of day, once its warden had stopped. It is zero if the machine decides by itself.
-	At time.Time
 }
 
 // Folder is what was read in one folder of a monitor or an executor. Its

@@ -7,9 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"ledgerline/internal/core/monitor/clock"
 	"ledgerline/internal/core/wire"
-	"ledgerline/meta"
 )
 
 // maxCertificates is as many as a running cell keeps for a straggler.
@@ -65,19 +63,6 @@ func (h *history) lastWallTime() int64 {
 		return h.base().WallTime
 	}
 	return h.rounds[len(h.rounds)-1].decoded.WallTime
-}
-
-// leap returns the round that takes the numbers past those of any rounds that were lost. Every
-// recovery has one, since folders that are all old copies look just like the true ones.
-func (h *history) leap(recoveredAt uint64, lostNothing bool) *wire.Round {
-	last := &wire.Round{WallTime: h.base().WallTime, LeaseTime: h.base().LeaseTime, Rules: max(h.base().Rules, uint32(meta.OldestRules)), UnprovenMs: clock.MaxUnprovenMillis}
-	for _, round := range h.replayed() {
-		last = round.decoded
-	}
-	return &wire.Round{
-		WallTime: last.WallTime, LeaseTime: last.LeaseTime, Rules: last.Rules, UnprovenMs: last.UnprovenMs,
-		LeapAt: int64(recoveredAt), LostNothing: lostNothing, Control: &wire.Control{Cut: true},
-	}
 }
 
 // contradicts reports whether a certificate is beyond the history, or differs from its own.

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"time"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/warden"
 )
@@ -84,23 +82,8 @@ func (p *Plan) givenUp() (lines []string) {
 	return lines
 }
 
-// lostBelow is as in wire.State. Every recovery raises it: folders that are all old copies
-// leave no doubt, and after the leap the contents of the writes that they lack look dead.
-func (p *Plan) lostBelow(recoveredAt uint64) uint64 {
-	return max(p.kept.GetLostBelow(), numbering.LineAt(time.UnixMilli(int64(recoveredAt))))
-}
-
-func (p *Plan) reasonsForLoss() []string { return slices.Concat(p.doubts(), p.givenUp()) }
-
-// feedsGoOn reports whether no reader can hold a cursor from a round that the new log lacks. Only its
-// leap says what an earlier recovery lost, so that is in doubt until the history has gone past it.
-func (p *Plan) feedsGoOn() bool {
-	unfinished := p.kept.GetRecoveredAt() != 0 && p.kept.GetRecoveredThrough() >= p.history.lastRound()
-	return len(p.reasonsForLoss()) == 0 && !unfinished
-}
-
 func (p *Plan) losses() []string {
-	reasons := p.reasonsForLoss()
+	reasons := slices.Concat(p.doubts(), p.givenUp())
 	if len(reasons) == 0 {
 		return []string{
 			fmt.Sprintf("Nothing. Every confirmed write is in the journals of two seats. Those of all the last seats (%s) are here, and the other executors' folders show that none of them took over.", list(p.seats)),

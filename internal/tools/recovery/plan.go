@@ -33,8 +33,6 @@ type Plan struct {
 	// folders is all that were gathered. Those that count are among executors or monitors.
 	folders, executors, monitors []*Folder
 	unheardMachines              []string
-	// stoppedAt is a time that two machines' clocks had reached when they were gathered, or zero.
-	stoppedAt time.Time
 	// restored holds, by executor, the folder that the operator has chosen for it.
 	restored map[string]*Folder
 
@@ -58,7 +56,6 @@ func Decide(cell *cluster.Cell, trust pki.Trust, gathered []*Gathered, choices C
 	if err != nil {
 		return nil, err
 	}
-	p.stoppedAt = secondLatest(gathered)
 	p.prover = newProver(trust, cell.Name, p.executors, choices.Trust)
 	certificates := provenCertificates(p.executors, p.prover)
 	p.fork = findFork(certificates)
@@ -73,15 +70,6 @@ func Decide(cell *cluster.Cell, trust pki.Trust, gathered []*Gathered, choices C
 	p.takeRevocations()
 	p.findSeats()
 	return p, nil
-}
-
-// secondLatest returns a time that no single clock can have pushed ahead.
-func secondLatest(gathered []*Gathered) time.Time {
-	if len(gathered) < 2 {
-		return time.Time{}
-	}
-	latestFirst := slices.SortedFunc(slices.Values(gathered), func(a, b *Gathered) int { return b.At.Compare(a.At) })
-	return latestFirst[1].At
 }
 
 func (p *Plan) traceHistory(certificates []held[*wire.Certificate]) {
@@ -370,7 +358,8 @@ func (p *Plan) trustedStore() string {
 	return ""
 }
 
-// Log returns the new log, or an error if the plan has obstacles.
+// Log returns the new log, or an error if the plan has obstacles. Its first leader adds a leap, even
+// if nothing seems lost, since folders that are all old copies look just like the true ones.
 func (p *Plan) Log(now time.Time) (*Log, error) {
 	obstacles := p.obstacles()
 	if len(obstacles) > 0 {
@@ -380,10 +369,10 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 	if kept == nil {
 		kept = p.firstState().State
 	}
-	// Numbers leap to this time, so a slow clock here would have some drawn again.
-	recoveredAt := max(uint64(max(now.UnixMilli(), p.stoppedAt.UnixMilli(), 0)), kept.RecoveredAt+1)
+	// This is the new log's term, which must be above every old log's although this clock may be slow.
+	recoveredAt := max(uint64(max(now.UnixMilli(), time.Unix(0, p.history.lastWallTime()).UnixMilli(), 0)), kept.RecoveredAt+1)
 	for _, f := range p.monitors {
-		recoveredAt = max(recoveredAt, f.RecoveredAt+1)
+		recoveredAt = max(recoveredAt, f.Term+1)
 	}
 	end, _ := p.history.end()
 	first := state.Recovered(kept, p.history.certificates, end, recoveredAt)
@@ -392,7 +381,6 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 		return nil, err
 	}
 	first.Revoked = p.revoked
-	first.LostBelow = p.lostBelow(recoveredAt)
 	p.pardonRestored(first)
 	encoded, err := proto.Marshal(first.State)
 	if err != nil {
@@ -402,11 +390,6 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 	for _, round := range p.history.replayed() {
 		log.Rounds = append(log.Rounds, round.Round)
 	}
-	leap, err := proto.Marshal(p.history.leap(recoveredAt, p.feedsGoOn()))
-	if err != nil {
-		return nil, err
-	}
-	log.Rounds = append(log.Rounds, leap)
 	return log, nil
 }
 

@@ -147,12 +147,10 @@ func (p *past) expectLog(lastRound uint64, choices Choices, folders ...*Folder) 
 	if err != nil || readErr != nil {
 		p.t.Fatal(errors.Join(err, readErr))
 	}
-	recovered, rounds := installed.State, installed.Committed
-	leap := new(wire.Round)
-	last := rounds[len(rounds)-1]
-	err = proto.Unmarshal(last.Round, leap)
-	if err != nil || leap.LeapAt == 0 || recovered.Round != lastRound+1 || !slices.Equal(last.PreviousHash, p.rounds[lastRound-1].Hash) {
-		p.t.Errorf("the log ends with round %d, and should with a leap after the cell's round %d\n%s", recovered.Round, lastRound, report)
+	recovered := installed.State
+	// A leader leaps when it finds that its log ends where the recovery's did.
+	if recovered.Round != lastRound || recovered.RecoveredThrough != lastRound || !slices.Equal(recovered.Hash, p.rounds[lastRound-1].Hash) {
+		p.t.Errorf("the log ends with round %d, and should with the cell's round %d\n%s", recovered.Round, lastRound, report)
 	}
 	return recovered
 }
@@ -175,7 +173,7 @@ func TestTheOldLogsOrdersDoNotUpsetTheNew(t *testing.T) {
 	p.runTo(45)
 	p.expectObstacle("the journal of e5 is missing", Choices{}, p.folder("e1", 3, 34), p.folder("e2", 3, 45), p.folder("e3", 2, 40))
 	recovered := p.expectLog(45, Choices{}, p.folder("e5", 3, 44), p.folder("e2", 3, 45), p.folder("e3", 2, 40))
-	if recovered.Certified != 3 || recovered.LastCut() != 5 || !slices.Equal(recovered.Revoked, []string{"early", "late"}) {
+	if recovered.Certified != 3 || recovered.LastCut() != 4 || !slices.Equal(recovered.Revoked, []string{"early", "late"}) {
 		t.Errorf("the state is %v", recovered)
 	}
 }
@@ -183,20 +181,6 @@ func TestTheOldLogsOrdersDoNotUpsetTheNew(t *testing.T) {
 func TestACellWithNoCheckpointYetIsRecovered(t *testing.T) {
 	p := newPast(t).runTo(5)
 	p.expectLog(5, Choices{}, p.folder("e1", 0, 5), p.folder("e2", 0, 4), p.folder("e3", 0, 4))
-}
-
-func TestFeedsGoOnOnlyOnceAnEarlierRecoveryHasEnded(t *testing.T) {
-	p := newPast(t).runTo(5)
-	folders := []*Folder{p.folder("e1", 0, 5), p.folder("e2", 0, 5), p.folder("e3", 0, 5)}
-	gathered := &Gathered{Origin: p.machine("").origin(), Machine: "local", Folders: slices.Concat(folders, p.standbys(folders))}
-	plan := must(Decide(p.cell, p.authority.Trust(), []*Gathered{gathered}, Choices{}))
-	plan.kept.RecoveredAt = 1
-	for through, want := range map[uint64]bool{4: true, 5: false, 6: false} {
-		plan.kept.RecoveredThrough = through
-		if plan.feedsGoOn() != want {
-			t.Errorf("after a recovery through round %d, that the feeds go on is %v", through, !want)
-		}
-	}
 }
 
 func TestAnExecutorsKeySignsNoRound(t *testing.T) {
@@ -343,19 +327,15 @@ func TestOnlyTrueSignaturesEnterTheNewLog(t *testing.T) {
 	}
 }
 
-// One machine's clock is a year ahead, and that of the machine which decides is an hour slow.
-func TestARecoveryIsDatedNoEarlierThanTwoMachinesClocks(t *testing.T) {
+func TestASlowClockStillGivesTheNewLogTheHighestTerm(t *testing.T) {
+	began := time.Now()
 	p := newPast(t).runTo(3)
-	now := time.Now()
-	var gathered []*Gathered
-	for i, at := range []time.Time{now, now.AddDate(1, 0, 0), now} {
-		gathered = append(gathered, &Gathered{Origin: p.machine("").origin(), Machine: string(rune('a' + i)), At: at})
-	}
-	folders := []*Folder{p.folder("e1", 0, 3), p.folder("e2", 0, 3), p.folder("e3", 0, 3)}
-	gathered[0].Folders = slices.Concat(folders, p.standbys(folders))
-	plan := must(Decide(p.cell, p.authority.Trust(), gathered, Choices{AcceptLoss: true}))
-	recoveredAt := must(must(plan.Log(now.Add(-time.Hour))).RecoveredAt())
-	if got := time.UnixMilli(int64(recoveredAt)); now.Sub(got).Abs() > time.Second {
-		t.Errorf("the recovery at %v is dated %v", now, got)
+	for _, term := range []uint64{2, uint64(began.AddDate(1, 0, 0).UnixMilli())} {
+		gathered := &Gathered{Origin: p.machine("").origin(), Machine: "local", Folders: append(p.seats(0, 3), p.follower("m1", term, 3))}
+		plan := must(Decide(p.cell, p.authority.Trust(), []*Gathered{gathered}, acceptLoss))
+		recoveredAt := must(must(plan.Log(began.Add(-time.Hour))).RecoveredAt())
+		if recoveredAt <= term || recoveredAt < uint64(began.UnixMilli()) {
+			t.Errorf("after term %d and a round at %d, the new log begins in term %d", term, began.UnixMilli(), recoveredAt)
+		}
 	}
 }

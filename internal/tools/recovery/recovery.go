@@ -47,7 +47,7 @@ func (m Machine) origin() Origin { return Origin{Cluster: m.Trust.Fingerprint(),
 // encoding, and the SHA-256 of both.
 const (
 	gatheredHeading = "ledgerline gathered folders, version 2\n"
-	logHeading      = "ledgerline recovered log, version 1\n"
+	logHeading      = "ledgerline recovered log, version 2\n"
 )
 
 // Write keeps what was gathered in a file, all or nothing.

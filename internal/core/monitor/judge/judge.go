@@ -57,6 +57,9 @@ func New(cell *node.Cell, s *state.State, heard *census.Census) *Judge {
 // Committed tells the judge of the round that the state has just applied.
 func (j *Judge) Committed(round *wire.Round) {
 	j.votes.open(round, j.now)
+	if round.LeapAt != 0 {
+		j.votes.afterLeap = j.state.Round + 1
+	}
 	if round.Control != nil {
 		j.proposed = nil
 		j.followPlaces()

@@ -233,7 +233,7 @@ func (j *Judge) followPlaces() {
 		if tenures[i] == nil && !seat.Empty() {
 			tenures[i] = &tenure{
 				Seat: seat, Standing: Standing{Since: j.now},
-				voted: seat.AfterRound, provesAt: j.votes.settled.number, behindAt: j.now - BehindTicks,
+				voted: seat.AfterRound, provesAt: max(j.votes.settled.number, j.votes.afterLeap), behindAt: j.now - BehindTicks,
 			}
 			// A challenger sheds no arrears by having its base lowered.
 			if i < len(j.tenures) && j.tenures[i] != nil && j.tenures[i].Executor == seat.Executor && !j.tenures[i].Started {

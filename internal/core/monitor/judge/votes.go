@@ -28,6 +28,8 @@ type votes struct {
 	// settled is the last round on which two variants agreed, and served the last on which
 	// two holders did, so that clients can have been answered. Each has the time of its last rise.
 	settled, served mark
+	// afterLeap is the round that follows this leader's leap, or 0. Every machine stops at a leap, so no earlier vote proves one.
+	afterLeap uint64
 	// due is the last round that the others owe a vote on. It is never past settled.
 	due uint64
 	// allowances has the settled rounds after due, each with the time at which it falls due.
