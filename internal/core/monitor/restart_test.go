@@ -497,3 +497,25 @@ func TestAnOperatorAdmitsAMonitorThatLostItsDiskOnlyOnceItHasCaughtUp(t *testing
 		}
 	}
 }
+
+// A monitor without a leader is sent nothing to write, and elections wait for as long as its disk counts as slow.
+func TestAMonitorWithoutALeaderFindsThatItsDiskIsWellAgain(t *testing.T) {
+	n := newNewcomer(t, 10) // it may not stand, which would be a write too
+	term := new(uint64(peersTerm))
+	n.tell("m1", raftpb.MsgApp, &raftpb.Message{Term: term, LogTerm: new(uint64(1)), Index: new(uint64(1)), Entries: []*raftpb.Entry{{Term: term, Index: new(uint64(2))}}})
+	var wait node.Ticks
+	n.env.OnSend = func(letter nodetest.Letter) {
+		if report := letter.GetPing().GetFitness(); report != nil {
+			wait = node.Ticks(report.DiskWait)
+		}
+	}
+	for range 2 * node.Second { // the write is not run
+		n.Tick()
+		n.Flush()
+	}
+	hung := wait
+	n.run(node.Second)
+	if hung < node.Second || wait != 0 {
+		t.Errorf("it reported a wait of %v while its disk hung, and of %v afterwards", hung.Duration(), wait.Duration())
+	}
+}
