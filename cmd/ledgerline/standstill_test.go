@@ -20,6 +20,9 @@ func TestDeployWritesWhatNodesWaitForWhileNoneMayMove(t *testing.T) {
 		for i, host := range []string{"127.251.0.1", "127.251.0.2", "127.251.0.3", lastHost} {
 			plan += fmt.Sprintf("[[machines]]\nname = \"db%d\"\nhost = %q\ncores = 8\ndrain = %v\n", i, host, drain && i == 0)
 		}
+		if drain { // the monitor of db0 needs a machine to itself
+			plan += "[[machines]]\nname = \"spare\"\nhost = \"127.251.0.5\"\ncores = 8\n"
+		}
 		gatewaytest.Must(0, os.WriteFile(file, []byte(plan), 0o600))
 		return (&deployOptions{dir: string(folder)}).run(endedCommand(), file)
 	}
@@ -38,8 +41,8 @@ func TestDeployWritesWhatNodesWaitForWhileNoneMayMove(t *testing.T) {
 		}
 	}
 	gatewaytest.Must(0, run("127.251.0.99", false))
-	if run("127.251.0.99", true) == nil {
-		t.Error("deploy succeeded with nothing that it could write")
+	if err := run("127.251.0.99", true); err == nil || !strings.Contains(err.Error(), "nothing was written") || strings.Contains(err.Error(), "new --dir") {
+		t.Errorf("with nothing that it could write, and no gateway to ask, deploy says: %v", err)
 	}
 
 	gatewaytest.Must(0, os.RemoveAll(folder.Machine("db2")))
