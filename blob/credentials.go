@@ -71,6 +71,9 @@ func describeProfileError(err error) string {
 // findRole returns the role of the pod, container or instance, if the environment names one.
 func findRole(client *http.Client) *credentials.IAM {
 	direct := &http.Client{Timeout: client.Timeout, Transport: &http.Transport{DisableKeepAlives: true}} // no proxy may see these keys
+	// An instance's role gains a bucket with no stored key, which is no gain that was measured. It is off so that no program asks a
+	// metadata service unbidden. Turn it on, on an instance that has a role, by naming that service's address
+	// (journal/bucket-faults.md).
 	instance := strings.TrimSuffix(os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT"), "/")
 	switch {
 	case os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE") != "":

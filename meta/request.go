@@ -52,7 +52,9 @@ type Request struct {
 	// Prefix, unless 0, has Create keep only so many bytes of the name in the file's
 	// backlink. That saves room, but finding the file with no hint then takes a
 	// search through the directory's names that begin alike.
-	// Gateways pass it on only for an administrator.
+	// A file then takes about 100 bytes and not 111. It is off because a crowded directory makes
+	// that search fail, and gateways pass it on only for an administrator. Use it for bulk
+	// deposits into directories that no user can fill (journal/specification-2.md).
 	Prefix uint8
 	// Files is a volume's limit or count of files, beside Size for its bytes.
 	Files uint64

@@ -22,6 +22,9 @@ releases stored, since nothing shows in which history that was.`,
 	}
 	openStore := storeFlag(cmd)
 	dryRun := cmd.Flags().Bool("dry-run", false, "count, and remove nothing")
+	// This gains the room of blobs that only another history names; how much was not measured. It is off because that history may still
+	// need them. Turn it on once no clone uses the store and no rollback is to be undone
+	// (journal/bugs/R18c-collect-in-another-history.md).
 	acceptLoss := cmd.Flags().Bool("accept-loss", false, "also remove what is spared for other histories; a clone that uses the store, or writes that were rolled back, lose their contents")
 	root.AddCommand(reading(cmd, func(in *invocation) error {
 		store, err := openStore(in.ctx, in.Client)

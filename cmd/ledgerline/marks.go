@@ -87,8 +87,9 @@ type exportMark struct {
 // markFlags adds --store and --no-mark, and returns the way to begin the mark of an export to a path.
 func markFlags(cmd *cobra.Command) func(in *invocation, path string) (*exportMark, error) {
 	openStore := storeFlag(cmd)
-	// This gains a backup of the metadata where the store cannot be reached. It is off because a collection
-	// may then destroy what the backup names (journal/backup-marks.md).
+	// This gains a backup of the metadata without the store, which is no gain that was measured. It is off because a collection may then
+	// destroy what the backup names. Turn it on where the store cannot be reached, and run no collection while the backup is kept
+	// (journal/backup-marks.md).
 	unmarked := cmd.Flags().Bool("no-mark", false, "leave no mark in the store, so that a collection may remove contents that the backup names")
 	return func(in *invocation, path string) (*exportMark, error) {
 		m := new(exportMark)

@@ -26,6 +26,9 @@ not start unless it can reach that store.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	openStore := storeFlag(cmd)
+	// On a tree of 167 files, --cache 1s cut `cp -a` from 16.4 to 5.5 s, and `find -ls` from 3.1 to 0.09 s. It is off because a read may
+	// then miss another client's confirmed write. Turn it on where no other client changes the tree, or where that delay does no harm,
+	// and never for SQLite (journal/mount.md).
 	cache := durationFlag(cmd, "cache", 0, "reuse names and attributes for this long, and so miss other clients' latest changes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx, dir := cmd.Context(), args[0]

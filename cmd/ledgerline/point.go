@@ -32,6 +32,9 @@ own. It is recorded as it is given, and no mount can read the file.`,
 	digest := flags.String("digest", "", "the contents' SHA-256, in hexadecimal")
 	flags.Uint64Var(&request.Size, "size", 0, "their size")
 	flags.StringVar(&request.Value, "locator", "", "where they are")
+	// This gains a record of contents that lie in another system, with no copy; the time saved was not measured. It is off because no
+	// mount can read such a file. Turn it on when your own programs fetch contents by their locators
+	// (journal/bugs/collect-walked-the-tree.md).
 	external := flags.Bool("external", false, "record a locator of a store of your own, which no mount can read")
 	openStore := storeFlag(cmd)
 	flags.SetAnnotation("locator", mayBeEmpty, []string{"an empty file is nowhere"})

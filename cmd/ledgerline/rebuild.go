@@ -24,6 +24,8 @@ While an alarm says that the executor's dissent is unresolved, --distrust does o
 only: it accepts the history that outvoted the executor, and gives up the store that
 dissented. That store may be the sound one, so read docs/OPERATIONS.md first.`,
 	}
+	// This gains the rebuilding of a lying variant's last copy, which is no gain that was measured. It is off because no program can
+	// tell that from an honest variant's last copy. Turn it on when the evidence shows which variant lies (journal/giving-up-a-copy.md).
 	distrust := cmd.Flags().Bool("distrust", false, "take the executor's variant for the one that lies")
 	root.AddCommand(ordering(cmd, func(admin client.Admin, ctx context.Context, executor string) error {
 		if *distrust {

@@ -49,6 +49,8 @@ func retireCommand() *cobra.Command {
 restart in turns again. It does nothing while a node or a client would be cut off.`,
 		Args: cobra.NoArgs,
 	}
+	// This gains an end to the old authority without a wait for its clients, which is no gain that was measured. It is off because those
+	// clients are then cut off. Turn it on when they are gone, or the old authority's key was stolen (journal/key-rotation.md).
 	dir, abandon := authorityFlag(cmd), cmd.Flags().Bool("abandon-clients", false, "cut off the clients that have no certificate of the new authority")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -52,6 +52,9 @@ has: nothing is copied, and all of it is read. To move a store, end the mounts, 
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
 	}
+	// This gains the use of a store that has lost blobs, and spares reading them all; the time saved was not measured. It is off because
+	// it would also accept a copy that is half done. Turn it on when the missing contents cannot be had
+	// (journal/bugs/M11-a-half-copied-store.md).
 	incomplete := cmd.Flags().Bool("incomplete", false, "accept a store that lacks some files' contents; reading those gives EIO")
 	return reading(cmd, func(in *invocation) error {
 		requirement := blob.RequireContents

@@ -58,6 +58,7 @@ a higher --cells adds cells to it. Its gateways keep their ports, and it waits 3
 	o.flags.IntVar(&o.shape.Cells, "cells", 1, "the number of cells")
 	o.flags.StringVar(&o.programs, "programs", "", "the folder of the executors' programs (default this program's)")
 	o.flags.StringVar(&o.console, "console", "127.0.0.1:0", "the loopback `ADDRESS` of the console; port 0 is any that is free")
+	// The comment on equalSharesUsage says what this gains, why it is off and when to turn it on (journal/containment.md).
 	o.flags.BoolVar(&o.equalShares, "equal-shares", false, equalSharesUsage)
 	command.MarkFlagRequired("dir")
 	root.AddCommand(command)

@@ -17,6 +17,9 @@ type wardenOptions struct {
 	equalShares             bool
 }
 
+// With --equal-shares, one thread beside a neighbour's sixteen got half of a core, where without it it got 3 to 4%. The effect on a
+// cell at full load was not measured. It is off because all of a terminal's programs, clients among them, then weigh as much as one
+// node. Turn it on where a machine runs only nodes, as the systemd unit does (journal/containment.md).
 const equalSharesUsage = "give each node as much of a busy processor as any other session of the machine"
 
 func init() {
