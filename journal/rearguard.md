@@ -70,4 +70,15 @@ The audit of suspects stays whole, since a disputed read cannot be replayed: the
 One more control entry for a checkpoint whose third vote comes after its certificate. A rearguard learns that it may go on from the next view, up to 50 ms later, and an audit's verdict waits as long.
 A lie costs two or three standbys the execution of a checkpoint or two, and of up to about twelve if the liar was late.
 
-A liar's store may now need an order. In 320 storms of the simulator 370 dissents ended, and 8 orders were needed. In a pool without standbys every lie about a write needs one.
+`ingest` was run at 2,000 operations a second for 16 s, on four cores that it nearly fills, on a shared machine. Runs with and without rearguards alternated, three of each. The rated load was not tried.
+
+| | Without | With |
+|---|---|---|
+| No fault: cores | 3.45, 3.45, 3.34 | 3.44, 3.46, 3.51 |
+| No fault: p99 of writes, ms | 153, 39, 76 | 28, 26, 90 |
+| One lie: three votes again, ms | 182, 144, 118 | 240, 126, 120 |
+| One lie: p99 of writes, ms | 63, 55, 65 | 121, 100, 127 |
+
+The last row is probably the replays, which run unpaced and here had no processor to spare.
+
+A liar's store may now need an order. In 1,280 storms of the simulator 1,371 dissents ended, and 22 orders were needed. In a pool without standbys every lie about a write needs one.
