@@ -95,6 +95,9 @@ func TestACellOfRules4IsRefusedUntilTheLastReleaseHasSwitchedIt(t *testing.T) {
 	r.install(current)
 	r.bootInstalled(dir)
 	r.awaitAttested(meta.Rules6)
+	if usage := r.do(meta.Request{Op: meta.OpUsage, Path: "/limited"}).Usage; usage.Bytes != 0 {
+		t.Fatalf("the figure has not gone wrong: %+v", usage)
+	}
 	r.mustCommand("switch-rules", "6")
 	h.rejoin()
 	h.expectWhole()
