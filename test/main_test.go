@@ -9,6 +9,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"path/filepath"
 	"runtime"
@@ -71,6 +72,9 @@ func TestTheProgramsBuild(t *testing.T) {
 	for _, each := range all {
 		building.Go(func() error {
 			_, err := each()
+			if errors.Is(err, errNoHistory) {
+				return nil // the tests that need it say so
+			}
 			return err
 		})
 	}

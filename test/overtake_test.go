@@ -98,6 +98,7 @@ func TestALyingChallengerDoesNotDrawOutAnHonestSeatsFault(t *testing.T) {
 			liar := variants[slices.IndexFunc(variants, func(v string) bool { return !hasVariant(actives, v) })]
 			incidents := r.corrupt(liar, fault.Setting{Kind: fault.Lurch, Span: late, While: fault.Challenger}, trickleOnceSeated)
 			r.excuse("the liar need never be seated", incidents[1])
+			r.awaitOrdersRead(r.copiesOf(liar)...)
 			began := time.Now()
 			hang := r.inject(cell.On(fault.Hang, actives[0].ID))
 			r.await("the hung seat to be overtaken", func(s cell.Status) bool { return s.Node(actives[0].ID).Role != "active" })
@@ -123,6 +124,7 @@ func TestALiarThatKeepsItsSeatCannotStopTheCell(t *testing.T) {
 			actives := r.actives()
 			incidents := r.corrupt(actives[0].Variant, settings...)
 			r.awaitEffect(incidents[0])
+			r.excuse("a status carries only the first claim, and a copy that holds nothing need not be audited", incidents[1:]...)
 			time.Sleep(form(time.Second, 10*time.Second))
 			t.Logf("the liar is %s", r.Status().Node(actives[0].ID).Role)
 			writers := r.startWriters()

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,7 +29,20 @@ var (
 // lastCommit is the last release.
 const lastCommit = "95de1ea83774fe61ee40b2efce56860aaf11c3a8"
 
-// lastRelease is built from the repository's history, which a shallow clone lacks.
+var errNoHistory = errors.New("this test builds the last release, and so needs a clone with its history: git fetch --unshallow")
+
+// lacksHistory reports whether this is an archive, or a clone that was cut off after the last release.
+// A whole clone that lacks the commit is an error.
+func lacksHistory() bool {
+	_, err := os.Stat("../.git")
+	if errors.Is(err, fs.ErrNotExist) {
+		return true
+	}
+	shallow, _ := exec.Command("git", "rev-parse", "--is-shallow-repository").Output()
+	return string(shallow) == "true\n" && exec.Command("git", "cat-file", "-e", lastCommit).Run() != nil
+}
+
+// lastRelease is built from the repository's history.
 func lastRelease() (string, error) {
 	return buildLast("last", func(string) error { return nil }, "./cmd/ledgerline", "./cmd/ledgerline-executor-...")
 }
@@ -45,6 +59,9 @@ func lastOnRules4() (string, error) {
 }
 
 func buildLast(name string, edit func(tree string) error, packages ...string) (string, error) {
+	if lacksHistory() {
+		return "", errNoHistory
+	}
 	return celltest.BuildWith("release-"+name, func(scratch string) ([]string, error) {
 		printed, err := exec.Command("bash", "-o", "pipefail", "-c", `git -C .. archive "$0" | tar -xC "$1"`, lastCommit, scratch).CombinedOutput()
 		if err != nil {
@@ -127,14 +144,23 @@ func editSources(from string) (map[string][]byte, error) {
 	return sources, nil
 }
 
+func (r *rig) programsOf(from release) (dir string) {
+	r.Helper()
+	dir, err := from()
+	if errors.Is(err, errNoHistory) {
+		r.Skip(err)
+	}
+	r.must(err)
+	return dir
+}
+
 func (r *rig) installFirst(s setup) {
 	r.installed = programs
 	if s.release == nil {
 		return
 	}
 	for _, other := range s.others {
-		_, err := other()
-		r.must(err)
+		r.programsOf(other)
 	}
 	r.installed = r.TempDir()
 	r.install(s.release)
@@ -144,8 +170,7 @@ func (r *rig) installFirst(s setup) {
 // manager would. Without names, it installs them all.
 func (r *rig) install(from release, names ...string) {
 	r.Helper()
-	dir, err := from()
-	r.must(err)
+	dir := r.programsOf(from)
 	if len(names) == 0 {
 		names = []string{"ledgerline"}
 		executors, _ := filepath.Glob(filepath.Join(dir, executorOf("*")))

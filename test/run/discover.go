@@ -156,7 +156,7 @@ func (r *runner) build(ctx context.Context, sources []source, race bool) (jobs [
 func (r *runner) list(ctx context.Context, s source, program string, race bool) (jobs []job, err error) {
 	top, lost := os.Getwd()
 	pkg, outside := filepath.Rel(top, s.Dir)
-	exit := r.cores.Run(ctx, lane.Process{Words: []string{program, "-test.list=."}, Dir: s.Dir, Env: r.environment(), Limit: builds.limit()})
+	exit := r.cores.Run(ctx, lane.Process{Words: []string{program, "-test.list=."}, Dir: s.Dir, Env: r.environment(), Limit: timed.limit(len(r.cores))})
 	err = errors.Join(lost, outside, exit.Err)
 	if err != nil {
 		return nil, fmt.Errorf("listing the tests of %s: %w\n%s", s.ImportPath, err, exit.Printed)

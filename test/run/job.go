@@ -65,13 +65,14 @@ func (r *runner) execute(ctx context.Context, j job, cores lane.Lane) {
 		pattern += "/" + subtests
 	}
 	evidence := filepath.Join(celltest.Failures(), fmt.Sprintf("%s-%d-%d", j.name, os.Getpid(), r.started.Add(1)))
+	limit := j.class.limit(len(cores))
 	process := lane.Process{
-		Words: append([]string{j.program, "-test.v", "-test.paniconexit0", "-test.run=" + pattern, "-test.timeout=" + j.class.limit().String()}, r.flags(j)...),
+		Words: append([]string{j.program, "-test.v", "-test.paniconexit0", "-test.run=" + pattern, "-test.timeout=" + limit.String()}, r.flags(j)...),
 		Dir:   j.pkg,
 		Env:   append(r.environment(), celltest.Variable+"="+evidence),
 		Idle:  j.class == computes,
 		// The test's own limit comes first, since it prints where each goroutine waits.
-		Limit: j.class.limit() + time.Minute,
+		Limit: limit + time.Minute,
 	}
 	if j.class == computes {
 		process.Env = append(process.Env, fmt.Sprint("GOMAXPROCS=", min(len(cores), computingThreads)))

@@ -73,12 +73,16 @@ var (
 	// quickCells are the long tests that `make quick` runs all the same.
 	quickCells = anyOf(`test:TestEachKindOfLieIsFound`, `cmd/ledgerline:TestUpResumesAfterBeingKilled`)
 
-	// mayBeSkipped are the tests and subtests that are skipped even for root on a machine with every tool.
+	// mayBeSkipped are the tests and subtests that can be skipped even for root on a machine with every tool.
 	mayBeSkipped = anyOf(
 		// These are very long. `make mutants`, `make model-check` and the flag -planted run them.
 		`internal/lab/mutants:TestMutants`,
 		`internal/core/monitor/(control|rejoin):TestTheModelCheckFindsEachWeakenedRule/.*`,
 		`internal/variant/varianttest:TestCopyWithoutBugs`,
+		// An archive or a shallow clone cannot build the last release. In a whole clone these are never skipped.
+		`test:Test.*TheLastRelease.*`,
+		// Linux weighs sessions only in the root group of the first version of cgroups.
+		`internal/daemon/confine:TestManyThreadsGetNoMoreThanANeighboursOne`,
 		// The mount has no O_TMPFILE, and the other case demands what POSIX forbids.
 		`internal/tools/mount:TestPosixSuite/.*/(Tmpfile|FcntlFlockLocksFile)`,
 	)
@@ -106,9 +110,12 @@ func classOf(id string) class {
 
 func (c class) hasCell() bool { return c == cell || c == flood }
 
-// limit is when a test is taken to hang. One that computes may have to wait for the cores.
-func (c class) limit() time.Duration {
-	if c == computes {
+// limit is when a test is taken to hang. One that computes gets only what the cells leave, which on few cores is little.
+func (c class) limit(cores int) time.Duration {
+	switch c {
+	case computes:
+		return time.Duration(max(1, computingThreads/cores)) * time.Hour
+	case builds:
 		return time.Hour
 	}
 	return 10 * time.Minute

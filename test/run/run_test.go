@@ -40,6 +40,16 @@ func TestComplains(t *testing.T) {
 	})
 }
 
+func Example() {
+	fmt.Println("a wrong answer")
+	// Output: the right answer
+}
+
+func FuzzSeeds(f *testing.F) {
+	f.Add(7)
+	f.Fuzz(func(t *testing.T, n int) { t.Error("the seed is", n) })
+}
+
 func TestHasOneCore(t *testing.T) {
 	if runtime.NumCPU() != 1 {
 		t.Error("it is not pinned")
@@ -64,6 +74,8 @@ func TestTheRunnerOnAModuleOfSamples(t *testing.T) {
 			"1 passed, 3 failed, 0 skipped\n", "panic: at the disk", "without having run the test", "a write was lost", "for good\n  seed: ",
 			`repeat: make hunt PACKAGES=./sample TESTS='^TestComplains\b'`, "evidence: /",
 		}},
+		"an example and a fuzz target": {options: options{tests: "Example|Fuzz"}, want: []string{"0 passed, 2 failed", "a wrong answer", "the seed is 7"}},
+
 		"skips":            {options: options{tests: "Skips"}, passes: true, want: []string{"1 passed, 0 failed, 1 skipped\n", "it lacks a tool\n      sample:TestPartSkips/part"}},
 		"unlisted skips":   {options: options{tests: "Skips", strict: true}, want: []string{"0 passed, 2 failed, 0 skipped\n"}},
 		"a subtest":        {options: options{tests: "Complains/well"}, passes: true, want: []string{"1 passed, 0 failed"}},
