@@ -26,6 +26,8 @@ const otherModule = "peers/etcd"
 var (
 	declaration = regexp.MustCompile(`(?m)^func ((?:Test|Fuzz|Example)\w*)`)
 	listed      = regexp.MustCompile(`(?m)^(?:Test|Fuzz|Example)\S*$`)
+	// alwaysListed leaves out examples, since one without an output is never run.
+	alwaysListed = regexp.MustCompile(`^(?:Test|Fuzz)`)
 )
 
 // source is a package, as "go list" describes it.
@@ -43,23 +45,27 @@ func (r *runner) discover(ctx context.Context) ([]job, error) {
 	if err != nil {
 		return nil, err
 	}
-	sources, err := listSources(ctx, r.packages)
+	var plain, raced []job
+	// Each build has its own list, since a file may belong to only one.
+	find := func(jobs *[]job, race bool) error {
+		sources, err := listSources(ctx, r.packages, race)
+		*jobs = r.build(ctx, slices.DeleteFunc(sources, func(s source) bool { return !s.mayDeclare(wanted) }), race)
+		return err
+	}
+	var building errgroup.Group
+	building.Go(func() error { return find(&plain, false) })
+	if r.race {
+		building.Go(func() error { return find(&raced, true) })
+	}
+	err = building.Wait()
 	if err != nil {
 		return nil, err
 	}
-	sources = slices.DeleteFunc(sources, func(s source) bool { return !s.mayDeclare(wanted) })
-	var plain, raced []job
-	var building sync.WaitGroup
-	building.Go(func() { plain = r.build(ctx, sources, false) })
-	if r.race {
-		building.Go(func() { raced = r.build(ctx, sources, true) })
-	}
-	building.Wait()
 	unwanted := func(j job) bool { return !wanted.MatchString(j.name) || !r.wants(j) }
 	return slices.DeleteFunc(append(plain, raced...), unwanted), context.Cause(ctx)
 }
 
-func listSources(ctx context.Context, patterns []string) (sources []source, err error) {
+func listSources(ctx context.Context, patterns []string, race bool) (sources []source, err error) {
 	if len(patterns) == 0 {
 		patterns = []string{"./...", otherModule}
 	}
@@ -68,7 +74,7 @@ func listSources(ctx context.Context, patterns []string) (sources []source, err 
 		if path.Clean(pattern) == otherModule {
 			module, pattern = otherModule, "."
 		}
-		printed, err := runGo(ctx, module, false, "list", "-e", "-tags", "faults", "-json=Dir,ImportPath,Module,TestGoFiles,XTestGoFiles", pattern)
+		printed, err := runGo(ctx, module, race, "list", "-e", "-tags", "faults", fmt.Sprint("-race=", race), "-json=Dir,ImportPath,Module,TestGoFiles,XTestGoFiles", pattern)
 		if err != nil {
 			return nil, err
 		}
@@ -163,6 +169,9 @@ func (r *runner) list(ctx context.Context, s source, program string, race bool) 
 	}
 	for _, name := range listed.FindAllString(exit.Printed, -1) {
 		jobs = append(jobs, newJob(pkg, name, program, race))
+	}
+	if len(jobs) == 0 && s.mayDeclare(alwaysListed) {
+		return nil, fmt.Errorf("%s lists none of its tests: see that its TestMain runs them", s.ImportPath)
 	}
 	return jobs, nil
 }

@@ -67,8 +67,10 @@ func TestFailsTheThirdTime(t *testing.T) {
 func TestTheRunnerOnAModuleOfSamples(t *testing.T) {
 	for name, c := range map[string]struct {
 		options
-		broken, passes bool
-		want           []string
+		// broken, if set, is added to the samples in a second package.
+		broken string
+		passes bool
+		want   []string
 	}{
 		"each kind of failure": {options: options{tests: "Passes|Panics|Exits|Complains"}, want: []string{
 			"1 passed, 3 failed, 0 skipped\n", "panic: at the disk", "without having run the test", "a write was lost", "for good\n  seed: ",
@@ -81,7 +83,8 @@ func TestTheRunnerOnAModuleOfSamples(t *testing.T) {
 		"a subtest":        {options: options{tests: "Complains/well"}, passes: true, want: []string{"1 passed, 0 failed"}},
 		"no such subtest":  {options: options{tests: "Complains/absent"}, want: []string{"0 passed, 1 failed"}},
 		"pinning":          {options: options{tests: "OneCore", width: 1}, passes: true, want: []string{"1 passed, 0 failed"}},
-		"a broken package": {options: options{tests: "Passes"}, broken: true, want: []string{"1 passed, 1 failed", "undefined: missing"}},
+		"a broken package": {options: options{tests: "Passes"}, broken: "var _ = missing", want: []string{"1 passed, 1 failed", "undefined: missing"}},
+		"an idle TestMain": {options: options{tests: "Passes"}, broken: "func TestMain(*testing.M) { os.Exit(0) }", want: []string{"1 passed, 1 failed", "lists none"}},
 		"a hunt in vain":   {options: options{tests: "Passes", hunt: span{times: 7}}, passes: true, want: []string{"7 passed, 0 failed"}},
 		"a hunt":           {options: options{tests: "Third", hunt: span{time: time.Hour}}, want: []string{"\n2 passed, ", "at last"}},
 	} {
@@ -89,8 +92,8 @@ func TestTheRunnerOnAModuleOfSamples(t *testing.T) {
 			t.Chdir(t.TempDir())
 			t.Setenv(celltest.Variable, t.TempDir())
 			files := map[string]string{"go.mod": "module samples\ngo 1.26\n", "sample/sample_test.go": samples}
-			if c.broken {
-				files["broken/broken_test.go"] = samples + "var _ = missing\n"
+			if c.broken != "" {
+				files["broken/broken_test.go"] = samples + c.broken
 			}
 			for path, text := range files {
 				err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o777), os.WriteFile(path, []byte(text), 0o666))
