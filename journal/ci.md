@@ -66,6 +66,42 @@ It picked a standby, began the lies, and then wiped the standby. A holder that h
 ejection. Now the standby is down and wiped before the lies begin. Its forged ranges had also never been served, since the liars were all being rebuilt by then. So a second cell has only ranges forged, until a resync is served one,
 and that copy is then seated. It is a cell of its own, because seating a copy kills honest ones, which would blur the demand that only liars are ejected.
 
+## A second reading
+
+A model that wrote none of the above compared it with the CI of 95de1ea, and planted failures.
+
+| Planted | Result |
+|---|---|
+| A data race, a panic in another goroutine, `os.Exit(0)`, an error in a cleanup, in a parallel subtest or before a skip, a syntax error | Each failed the run. |
+| A wrong example, a failing fuzz seed, a test of an external test package, of `peers/etcd`, or with a name that is not ASCII | Each failed the run. |
+| A failing test in a file with the tag `race`, in a package with no other test | **It was never run**, although the old CI would have run it. Each build now lists its own files. |
+| A `TestMain` that exits with 0 at once | **Its package vanished in silence.** That is now a failure. |
+| An archive, and a clone of depth 1 | The build of the last release, and in an archive the scripts' lint, could only fail. Now three tests are skipped with the reason, and the lint needs no repository. |
+
+**Seeds.** Each sweep has the 640 and 32 that it had on 32 cores, and the replays have the same 11. The simulator, the model checks, `checkpoint`, `executor` and the common conformance suite set no deadline in real time,
+so idle priority is safe for them. Their limit of an hour was too near on 2 to 4 cores, where the cells leave under one core, and now grows as the cores get fewer.
+
+**`./test` runs once.** Both old passes had seed 1, so no seed, fault or demand is lost, and a pass checks about as many answers as before. But a run of CI as a whole checks half as many answers on cells.
+That is a real loss, and was accepted, since a second pass takes over 6 minutes of every lane and would break the limit of 20. Two runs of the new CI make up for it, in less time than one of the old.
+
+**The two replaced tests are at least as strict.** `TestEveryCopyOfAVariantLies` keeps every demand, still resyncs under the lies, and now also seats a copy that was served a forged range. It no longer meets by chance a successor that is wiped as it is seated.
+The restored cluster's test adds `Spared == 1`, reads the contents before and after, and has two more cases. Its restored cluster no longer has a store of its own first.
+
+**Left to chance, and mended.** A liar that claims both to hold nothing and to lag shows the second claim only if it is audited, so only the first is demanded, as in the release. A lying challenger could be passed over before it had read its order,
+so the test now waits for that. The test of equal shares is skipped wherever the process is not in the root of the old cgroups, and would have failed a strict run there.
+
+**Processor time**, on 8 busy cores, with the two settings in turn:
+
+| Test | Seconds before | After | Taken? |
+|---|---|---|---|
+| One scripted test of the simulator, `GOGC` from 100 to 800 | 6.5, 6.6, 6.6 | 3.9, 4.1, 4.6 | Yes. It needs 200 MB. |
+| One of `executor`, likewise (one run) | 3.5 | 1.5 | Yes, and for `clock`, which was not measured. |
+| One of the simulator with the detector, likewise (one run) | 4.2 | 4.6 | It gains nothing. |
+| A sweep of 8 seeds, from 400 to 1,600 | 12.2, 12.3, 13.5 | 11.5, 12.5, 11.7 | No: 6% for three times the memory. |
+
+The guess that signatures are worth caching was wrong: a sweep's profile is flat, with 19% in allocation and no function above 5% by itself. In a variant's conformance (150 s) the collector takes 10%, and the model's audit 38%.
+Running that audit for one variant only would save about 200 s in all, or 6 s of the run, and was not worth the argument that nothing is lost.
+
 ## Not done
 
 - A client's first keepalive comes at a random time that no seed reaches.

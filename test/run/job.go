@@ -77,6 +77,9 @@ func (r *runner) execute(ctx context.Context, j job, cores lane.Lane) {
 	if j.class == computes {
 		process.Env = append(process.Env, fmt.Sprint("GOMAXPROCS=", min(len(cores), computingThreads)))
 	}
+	if smallHeaps.MatchString(j.id()) {
+		process.Env = append(process.Env, "GOGC=800")
+	}
 	exit := cores.Run(ctx, process)
 	if ctx.Err() != nil {
 		return

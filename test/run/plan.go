@@ -67,6 +67,8 @@ var (
 
 	// sweeps would choose their number of seeds by the number of cores.
 	sweeps = anyOf(`internal/lab/sim:.*`)
+	// These keep little and discard much. Collecting less often saves a third of their time or more (journal/ci.md).
+	smallHeaps = anyOf(`internal/(lab/sim|core/executor|core/monitor/clock):.*`)
 	// seeded tests take the runner's seed. The others have their seeds in their source.
 	seeded = anyOf(`test:.*`)
 
