@@ -33,6 +33,15 @@ We chose the last. The cost falls on BACK4 and BACK9 of [the outside check](../t
 
 Not covered: a leader of the last release does not leap after `admit`. And the gap is missed if the stale log gains a round from over 100 terms after any that the admitted monitor heard of, and still lacks later ones.
 
+## What was run
+
+| Check | Result |
+|---|---|
+| The model check | No violation in the 14 small models (6.6 million states), or in 6 of the 21 deep ones (90 million). The other deep ones were not run to their end. |
+| The simulator | 300 seeds each of the plain storm, whole machines, more monitors and ruses passed. So did 800 with an operator, which made 114 leaps. |
+| A cell of the last release's own programs, with `admit_after` and a demoted monitor, twice | Its monitors were upgraded under load, and promoted that one. After an `admit`, the last release's executors made the leap. No answer was wrong. |
+| One machine returns as another fails, once | Writes resumed 3.6 s after `admit`. Before, they never did. |
+
 ## Where the leap is remembered
 
 | Option | Why not |
