@@ -139,6 +139,12 @@ func (c *counter) readFeed() (changed bool, err error) {
 			return changed, err
 		}
 		for _, event := range reply.Events {
+			if event.Detail.Op == meta.OpLink { // even in a directory that is too new to have been listed
+				err = c.noteLink(event.Inode)
+			}
+			if err != nil {
+				return changed, err
+			}
 			dir := c.listed[event.Detail.Directory]
 			if dir == nil {
 				continue // whatever brought it into the account has an event too
@@ -147,12 +153,6 @@ func (c *counter) readFeed() (changed bool, err error) {
 			dir.stale = true
 			if event.Kind != meta.EventChanged {
 				c.forget(event.Inode) // it may change unseen while it is elsewhere
-			}
-			if event.Detail.Op == meta.OpLink {
-				err = c.noteLink(event.Inode)
-			}
-			if err != nil {
-				return changed, err
 			}
 		}
 		c.cursor = reply.Cursor

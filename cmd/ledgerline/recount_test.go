@@ -107,16 +107,30 @@ func TestAVolumeIsFullWhileAPartOfItIsTooDeepToCount(t *testing.T) {
 
 func TestWhatChangesBehindACountIsCounted(t *testing.T) {
 	for name, c := range map[string]struct {
-		change       meta.Request
+		changes      []meta.Request
 		files, bytes int64
 	}{
-		"a file moves":         {meta.Request{Op: meta.OpRename, Path: "/v/z/d/large", ToPath: "/v/large"}, 5, 1010},
-		"a directory moves":    {meta.Request{Op: meta.OpRename, Path: "/v/z/d", ToPath: "/v/a/d"}, 5, 1010},
-		"a counted file moves": {meta.Request{Op: meta.OpRename, Path: "/v/a/small", ToPath: "/v/z/small"}, 5, 1010},
-		"a counted tree moves": {meta.Request{Op: meta.OpRename, Path: "/v/a", ToPath: "/v/z/a"}, 5, 1010},
-		"a file grows":         {meta.Request{Op: meta.OpSetAttr, Path: "/v/a/small", Set: meta.SetSize, Size: 30}, 5, 1030},
-		"a file goes":          {meta.Request{Op: meta.OpUnlink, Path: "/v/a/small"}, 4, 1000},
-		"a file gains a link":  {meta.Request{Op: meta.OpLink, Path: "/v/a/small", ToPath: "/v/z/link"}, 6, 1010},
+		"a file moves":         {[]meta.Request{{Op: meta.OpRename, Path: "/v/z/d/large", ToPath: "/v/large"}}, 5, 1010},
+		"a directory moves":    {[]meta.Request{{Op: meta.OpRename, Path: "/v/z/d", ToPath: "/v/a/d"}}, 5, 1010},
+		"a counted file moves": {[]meta.Request{{Op: meta.OpRename, Path: "/v/a/small", ToPath: "/v/z/small"}}, 5, 1010},
+		"a counted tree moves": {[]meta.Request{{Op: meta.OpRename, Path: "/v/a", ToPath: "/v/z/a"}}, 5, 1010},
+		"a file grows":         {[]meta.Request{{Op: meta.OpSetAttr, Path: "/v/a/small", Set: meta.SetSize, Size: 30}}, 5, 1030},
+		"a file goes":          {[]meta.Request{{Op: meta.OpUnlink, Path: "/v/a/small"}}, 4, 1000},
+		"a file gains a link":  {[]meta.Request{{Op: meta.OpLink, Path: "/v/a/small", ToPath: "/v/z/link"}}, 6, 1010},
+		"a file gains a link in a new directory": {[]meta.Request{
+			{Op: meta.OpMkdir, Path: "/v/new", Mode: 0o755},
+			{Op: meta.OpLink, Path: "/v/a/small", ToPath: "/v/new/link"},
+		}, 7, 1010},
+		"a file gains a link and goes": {[]meta.Request{
+			{Op: meta.OpLink, Path: "/v/a/small", ToPath: "/v/a/link"},
+			{Op: meta.OpUnlink, Path: "/v/a/small"},
+			{Op: meta.OpUnlink, Path: "/v/a/link"},
+		}, 4, 1000},
+		"a file gains a link and loses it": {[]meta.Request{
+			{Op: meta.OpLink, Path: "/v/a/small", ToPath: "/v/z/link"},
+			{Op: meta.OpUnlink, Path: "/v/a/small"},
+		}, 5, 1010},
+		"two entries are exchanged": {[]meta.Request{{Op: meta.OpRename, Path: "/v/a/small", ToPath: "/v/z/d", Flags: meta.Exchange}}, 5, 1010},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cell, reader, s := startWithSession(t)
@@ -126,7 +140,11 @@ func TestWhatChangesBehindACountIsCounted(t *testing.T) {
 			last := must(reader.Stat(ctx, "/v/z"))
 			must(s.Create(ctx, "/v/a/small", 0o644, client.Content{Size: 10}))
 			must(s.Create(ctx, "/v/z/d/large", 0o644, client.Content{Size: 1000}))
-			change := sync.OnceFunc(func() { cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: c.change}) })
+			change := sync.OnceFunc(func() {
+				for _, request := range c.changes {
+					cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: request})
+				}
+			})
 			cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
 				if calls[0].Op == meta.OpList && calls[0].At == last.Inode {
 					change()
