@@ -65,10 +65,14 @@ func (q *quarry) flee(ctx context.Context, name string) (*meta.Attr, error) {
 
 // The collector's last walk through the tree cannot save these files: they end with no name, or too deep for it.
 func TestCollectorNeverTakesMovedForGone(t *testing.T) {
-	const movers, collections, residents = 6, 5, 40
+	const movers, collections, residents = 6, 15, 40
 	q := &quarry{rig: start(t, noStandbys)}
 	ctx := q.patiently()
 	var err error
+	// What is collected is in question here, and not whether a starved cell answers within the usual four seconds.
+	q.client, err = client.Dial(ctx, q.config, client.Options{Patience: patience})
+	q.must(err)
+	t.Cleanup(q.client.Close)
 	q.session, err = q.client.OpenSession(ctx, time.Hour)
 	q.must(err)
 	q.mustCommand("store", "set", t.TempDir())
@@ -105,9 +109,11 @@ func TestCollectorNeverTakesMovedForGone(t *testing.T) {
 			return nil
 		})
 	}
+	// Each asks about every file. One that finds any gone also walks the pit, which takes a round for each level.
 	for range collections {
-		err = errors.Join(err, q.collectOne(q.patiently()))
+		err = errors.Join(err, q.collect(q.patiently(), 0))
 	}
+	err = errors.Join(err, q.collectOne(q.patiently()))
 	stopped.Store(true)
 	q.must(errors.Join(err, moving.Wait()))
 
@@ -116,7 +122,7 @@ func TestCollectorNeverTakesMovedForGone(t *testing.T) {
 		orphans += len(files)
 		living = append(living, files...)
 	}
-	q.must(q.collectOne(q.patiently()))
+	q.must(q.collect(q.patiently(), 0))
 	for _, file := range living {
 		q.expectContents(q.store, file, contentsOf(file.Inode))
 	}
@@ -142,9 +148,14 @@ func (q *quarry) collectOne(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return q.collect(ctx, 1)
+}
+
+// collect demands that a collection removes exactly so many blobs.
+func (q *quarry) collect(ctx context.Context, destroyed int) error {
 	result, err := q.store.Collect(ctx, q.client, false)
-	if err == nil && result.Unreferenced != 1 {
-		return fmt.Errorf("one file was destroyed, but the collection was %+v", result)
+	if err == nil && result.Unreferenced != destroyed {
+		return fmt.Errorf("%d files were destroyed, but the collection was %+v", destroyed, result)
 	}
 	return err
 }
