@@ -22,6 +22,7 @@ var programs = os.Getenv(ProgramsVariable)
 
 // WithPrograms calls run, which is a TestMain's work, with a folder for Build.
 func WithPrograms(run func() int) {
+	syscall.Umask(0o022) // a temporary folder that its group may write is refused as a store
 	if programs == "" {
 		var err error
 		programs, err = lane.TempDir()

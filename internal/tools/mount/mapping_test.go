@@ -23,6 +23,7 @@ func TestMain(m *testing.M) {
 		serveMapping()
 		return
 	}
+	syscall.Umask(0o022) // a temporary folder that its group may write is refused as a store
 	m.Run()
 }
 
