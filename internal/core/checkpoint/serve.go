@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -67,7 +69,11 @@ func (k *Keeper) acceptRange(peer *node.Peer, request *wire.RangeRequest) {
 	if k.executing && k.view.Voting == wire.SeatCount { // an empty seat matters more than an active's ease
 		most = rangesOnActive
 	}
-	if !s.charge(peer.ID, 0) {
+	// A peer cannot tell the answers to equal requests apart, so to refuse one would refuse them all.
+	isSame := func(order rangeOrder) bool {
+		return order.peer.ID == peer.ID && proto.Equal(order.RangeRequest, request)
+	}
+	if !s.charge(peer.ID, 0) || slices.ContainsFunc(s.ranges, isSame) {
 		return
 	}
 	if !k.whole() || request.Checkpoint < k.queued || request.Checkpoint > k.queued+rangeHorizon ||

@@ -77,3 +77,17 @@ func TestOneVariantCannotTakeAllOfASource(t *testing.T) {
 		}
 	}
 }
+
+// Exports that run together ask one gateway for the same ranges. It takes an answer, or a refusal, for all of them.
+func TestARangeThatIsAskedForAgainTakesNoSecondPlace(t *testing.T) {
+	b := newBench("a1")
+	k := b.keeper
+	k.storing, k.server = busyStore{}, newServer()
+	for range rangesOnStandby + 1 {
+		request := &wire.RangeRequest{Checkpoint: k.queued + leadCheckpoints, Start: []byte{backlinkTable}}
+		k.Receive(&node.Peer{ID: "a1", Variant: "a"}, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: request}})
+	}
+	if len(b.sent) > 0 || len(k.server.ranges) != 1 {
+		t.Errorf("one range was booked %d times and refused %d times", len(k.server.ranges), len(b.sent))
+	}
+}
