@@ -154,7 +154,7 @@ func watchChanges(in *invocation, notes io.Writer, dir string, watcher *client.W
 		cursor, was := watcher.Cursor(), dir
 		event, err := watcher.Next(in.ctx)
 		if err == nil {
-			dir, err = presentPath(in, watcher)
+			dir, err = presentPath(in, watcher, was)
 		}
 		switch {
 		case in.ctx.Err() != nil:
@@ -179,10 +179,13 @@ func watchChanges(in *invocation, notes io.Writer, dir string, watcher *client.W
 }
 
 // presentPath names a directory that has been removed by its number, since its last path may be another's by now.
-func presentPath(in *invocation, watcher *client.Watcher) (string, error) {
+func presentPath(in *invocation, watcher *client.Watcher, was string) (string, error) {
 	dir, err := watcher.Path(in.ctx)
 	if errors.Is(err, meta.NotFound) {
 		return fmt.Sprintf("<removed:%d>", watcher.Directory()), nil
+	}
+	if dir == path.Join("/", was) {
+		return was, err // a resumed watcher does not know how it was typed
 	}
 	return dir, err
 }

@@ -83,3 +83,26 @@ func TestAWatchNamesTheUserAndThePresentPath(t *testing.T) {
 	cancel()
 	<-lines
 }
+
+func TestAResumedWatchKeepsAPathWithoutItsFirstSlash(t *testing.T) {
+	c, s := openSessionWith(t, gatewaytest.Start(t, 1).Config(gatewaytest.Admin))
+	ctx, cancel := context.WithCancel(t.Context())
+	must(s.Mkdir(ctx, "/inbox", 0o777))
+	first := must(c.Watch(ctx, "inbox", 0))
+	must(s.Mkdir(ctx, "/inbox/new", 0o777))
+	lines := make(lineWriter)
+	var notes strings.Builder
+	go func() {
+		defer close(lines)
+		err := watchChanges(&invocation{Client: c, ctx: ctx, out: newPrinter(lines, false)}, &notes, "inbox", c.Resume(first.Directory(), first.Cursor()))
+		if err != nil {
+			t.Error(err)
+		}
+	}()
+	got := <-lines
+	cancel()
+	<-lines
+	if !strings.HasSuffix(got, " inbox/new") || notes.Len() > 0 {
+		t.Errorf("got %q, with the note %q", got, notes.String())
+	}
+}
