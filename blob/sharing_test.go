@@ -17,6 +17,7 @@ import (
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
+	"golang.org/x/sys/unix"
 
 	"ledgerline/blob"
 	"ledgerline/meta"
@@ -136,6 +137,25 @@ func TestAStoreThatAnOlderReleaseLeftOpenIsClosedAndItsBlobsTaken(t *testing.T) 
 			a.holds(deed, "text")
 		})
 	}
+}
+
+func TestABlobThatCannotBeTakenStopsNoCollectionAndIsTakenByTheNext(t *testing.T) {
+	where := reachableFolder(t)
+	a := newArchive(t, where)
+	deed := a.save("deed", "text")
+	a.save("doomed", "text")
+	must(0, a.session.Unlink(t.Context(), "doomed"))
+	openToGroup(where, deed)
+	kept := must(os.OpenFile(filepath.Join(where, deed.Locator), os.O_WRONLY, 0))
+	defer kept.Close()
+	must(unix.FcntlInt(kept.Fd(), unix.F_SETLEASE, unix.F_WRLCK)) // as its owner may, so that nobody else can open it
+	if got := must(a.Collect(t.Context(), a.client, false)); got != (blob.Collection{Examined: 2, Unreferenced: 1, Unguarded: 1}) {
+		t.Errorf("collected %+v", got)
+	}
+	must(unix.FcntlInt(kept.Fd(), unix.F_SETLEASE, unix.F_UNLCK))
+	a.collects(0, "once the lease has ended")
+	must(kept.WriteString("fake"))
+	a.holds(deed, "text")
 }
 
 func TestAnotherUserIsRefusedBeforeHerFirstSave(t *testing.T) {
