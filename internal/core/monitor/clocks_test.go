@@ -338,3 +338,12 @@ func TestOneWrongClockOfThreeStopsNoWrite(t *testing.T) {
 		c.expectWritesDatedBy(good)
 	}
 }
+
+func TestALeapOfTheWrongClockHidesNoPauseOfTheMachines(t *testing.T) {
+	c := newCell(t)
+	wrong := c.loseAFollower()[1]
+	c.monitor(wrong).env.WallStep += time.Hour
+	c.run(node.Tenth)
+	c.stepClocks(weekend)
+	c.expectNoWriteDatedDaysAgo()
+}

@@ -112,6 +112,8 @@ type source struct {
 	// still counts the round trips for which its reading has not changed. The next is that of a probe after stillAt.
 	still   int
 	stillAt uint64
+	// leaptAt is the probe after which its leap last had all clocks read again.
+	leaptAt uint64
 }
 
 func (s *source) stopped() bool { return s.still >= stillTrips }
@@ -185,6 +187,7 @@ func (c *Clock) Read(monitor int, serial uint64, reading Reading) {
 	tally := min(s.tally+elapsed, s.ceiling)
 	next := source{Reading: reading, serial: serial, ceiling: asked.ceiling, tally: max(tally, asked.proven), answered: true, fresh: true}
 	next.stillAt = c.serial
+	next.leaptAt = s.leaptAt
 	switch {
 	case reading.Monotonic != s.Monotonic:
 	case serial > s.stillAt:

@@ -21,8 +21,8 @@ const (
 // Of any two, one has a good clock. So wall time is in doubt unless two bear it out and no step is withheld.
 type doubt struct {
 	stands bool
-	// The clocks were asked afresh after the probe askedAt, and for a leap after the probe leaptAt.
-	askedAt, leaptAt uint64
+	// The clocks were asked afresh after the probe askedAt.
+	askedAt uint64
 	// named is the clock that an operator says is right, or nil. It counts as two.
 	named *source
 	// surveyed has each monitor's Elapsed as it was known at the probe surveyedAt, or 0.
@@ -76,12 +76,13 @@ func (c *Clock) Glance(wall int64) {
 }
 
 // noteLeap has the clocks read again, but not so often that one which keeps leaping could stop the cell.
+// Each clock has its own bound, or the wrong one's leaps would hide a true leap of the others.
 func (c *Clock) noteLeap(s *source) {
 	if c.doubt.named == s {
 		c.doubt.named = nil
 	}
-	if c.doubt.leaptAt == 0 || c.serial-c.doubt.leaptAt >= openProbes {
-		c.doubt.leaptAt = c.serial
+	if s.leaptAt == 0 || c.serial-s.leaptAt >= openProbes {
+		s.leaptAt = c.serial
 		c.Wake()
 	}
 }
