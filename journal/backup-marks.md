@@ -29,3 +29,12 @@ Its `--accept-loss` looks only at the start, so one that is already running is n
 
 A collection holds at most 4 million candidates. Had the marks been read only at the end, 4 million marked blobs would have filled every run, and nothing else would ever have been removed. They are now also read whenever the bound is reached.
 A store that was copied before an export and set after it would have lost the mark, so `store set` demands the marks.
+
+## Attacked
+
+No way was found to lose a blob. On two real cells, 113 overlapping exports left 113 marks. A mount of 95de1ea saved files that it also renamed, linked and changed in mode, so the gateways' condition on locators does not hurt it.
+After `export` and `rm`, `collect` spared that mount's blob, and the `collect` of 95de1ea refused to run. With the store moved away, `export` failed at once, and both `--store` and `--no-mark` worked. An export that failed left no mark.
+Buckets and restored clusters were checked only by reading.
+
+By reading, a member's save that is under way while her blob is taken over cannot be confirmed, since she can then no longer find the store's marker.
+Under umask 002, `up` works, and `store set` refuses a fresh folder with advice. The tests failed there, and now set their own umask.

@@ -26,3 +26,9 @@ It is accepted only if the feed is still empty after `SetUsage`. After 200 passe
 Marking the figures lost *before* the walk would stop all growth, and so make a quiet moment likely. It was rejected: `SetUsage` moves nothing from the root's account when the old figure is lost,
 so the root would keep every new volume's files, and users would get `NO_SPACE` for the length of the walk.
 Comparing the directories' versions, as `hold -r` does, misses a file that grows.
+
+## Attacked
+
+- A file that gained a link in a directory made during the count was counted twice, since events of unlisted directories were passed over. Links are now noted first.
+- `watch inbox --inode …` said that the directory was "no longer inbox, but /inbox". It now keeps the path as typed.
+- A configuration was read rightly in each encoding that Windows saves. Exchanges during a count, and links that come and go, held.

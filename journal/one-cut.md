@@ -44,3 +44,13 @@ Nothing new is in the log, so followers and executors of the last release need n
 Two cells and their load shared three busy cores, at 6,000 operations a second of the `ingest` mix, with exports back to back for 28 s. In two runs no export failed and no request was refused.
 The p99 of writes was 108 and 336 ms, against 313 ms in one run of the last release, so the machine's noise hides the pause. The rated load has not been tried.
 Against a cluster of the last release, the export failed after 44 s and left no file.
+
+## Attacked
+
+On two real cells without standbys, 32 writers each moved a numbered file back and forth. A backup had to hold one number of each, or two in a row.
+
+**Three exports at once starved each other**, even on idle cells, until one failed after a minute. The last release's command did the same. They ask for the same ranges, an active books two,
+and a gateway takes the refusal of the third for the answer to all. An executor now books equal requests of one peer once (`TestARangeThatIsAskedForAgainTakesNoSecondPlace`).
+
+Then four exports ran back to back for 130 s, beside 166,000 moves. Leaders were killed, stopped for 1.5 s or made to stutter 24 times, and four pauses ran out.
+All 113 exports succeeded, in 2 to 8 s, and each held every file. A cluster of mixed releases was not tried again.

@@ -44,3 +44,14 @@ The word ends when that clock leaps ahead, falls silent or agrees with another, 
 - If every machine is paused and the leader's own clocks all stand still, it dates writes by the old time until a follower's next reading arrives, which takes one round trip.
 - Leases still end late beside a crawling clock, for the reason that P12 gives.
 - The rounds no longer record a jump. A monitor of the last release has no reckoning and is sent no word that it could vouch by, so a mixed cell can only refuse more.
+
+## Attacked
+
+Simulated monitors ran 250 random histories of 14 events: steps of one clock by 6 s to a year, a monitor cut off or back, power cuts, and pauses of all machines.
+No write was refused while all three answered, so nothing latched. Two real cells that were stopped for 70 s took a write at once, one of them with a follower still stopped.
+
+**A leap of the wrong clock hid a true one.** All clocks shared the bound of one new reading in 1.3 s. If the machines were paused within that time, the leader dated the next writes by the old time, 60 hours ago
+in `TestALeapOfTheWrongClockHidesNoPauseOfTheMachines`. Each clock now has its own bound.
+
+Two windows of one round trip remain. If the wrong clock is the leader's own and has just leapt, it hides a pause as one that stands still does.
+And a pause of under a minute is no leap, so a cell that was nearly a minute behind can date a write two minutes back.

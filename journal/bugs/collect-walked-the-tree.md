@@ -36,3 +36,9 @@ To refuse every request by path that has no condition would break `Session.SetCo
 
 The walk stays, for what older gateways let through, and because one write can give two files one version, as an exchange does. Such a file could never be read. `point` now mends it, by copying the blob.
 It used to accept any locator, and so made files that gave `EIO`. The tests are `blob.TestNoFileCanBeGivenAnothersLocator` and `TestPointMakesAFileThatCanBeReadOrRefuses`.
+
+## The test's cost
+
+It took 136 to 190 s. A collection that removes nothing took 0.2 s there, and one that walks took 5.6 s or more. Seven walked, and the movers meanwhile made 1,800 files for the later ones.
+The race is in the questions about files, so 15 collections beside the movers now must remove nothing, and one must remove one blob. That takes about 35 s.
+It once failed with `NO_MAJORITY` at a load of 137, which was not reproduced. Its client gave up after 4 s, so any stall that long failed it. It now waits as long as the rest of the test.
