@@ -27,7 +27,7 @@ An operator ends the last two with `recover`, which executes the log again on th
 
 1. A replay starts from a checkpoint that the outvoted executor agreed with. It is by another variant, and never by a witness.
 2. A tie has two variants on each side, so one liar cannot make one. Nothing else stops writes.
-3. A store that was outvoted on a write is neither deleted nor brought forward until a sound copy is known to be among those that reached the certified history, or its own variant is known to have the fault, or an operator says so. Silence never ends such a dissent.
+3. A store that was outvoted on a write is neither deleted nor brought forward until a sound copy is known to be among those that reached the certified history, or its own variant is known to have the fault, or an operator says so. Silence ends such a dissent only while an earlier store of the same executor is kept for the operator.
 4. The log reaches back to the base of each dissent that is tied or being replayed. Only a tie holds it for over 30 s or 256 MiB.
 5. No holder or challenger is held back, and a seat in trouble may take any rearguard. A store's lag is measured from the checkpoint that it is allowed.
 6. All that these rest on is committed. The choice of rearguards is not, and follows from the layout and from who is current.
@@ -82,3 +82,27 @@ A lie costs two or three standbys the execution of a checkpoint or two, and of u
 The last row is probably the replays, which run unpaced and here had no processor to spare.
 
 A liar's store may now need an order. In 1,280 storms of the simulator 1,371 dissents ended, and 22 orders were needed. In a pool without standbys every lie about a write needs one.
+
+## Attacked
+
+A second reader played these against the real control, under rules 5 and 6. Four broke, and each has a test in `control/dissents_test.go`.
+
+| Attack | What happened | The mend |
+|---|---|---|
+| An executor tells two lies that nobody can replay: in a pool without standbys, or in one of three variants by being 4 s late. | Its second store was frozen for good. After 280 s two seats voted, and without standbys the log stood at checkpoint 164 of 1,125. Rules 5 healed both. | A lapsed dissent ends if an earlier store of its executor is kept for the operator. Otherwise its store goes aside once there is room. With no suspect left, two variants suffice to delete the later store. |
+| The sound seat is outvoted on a read, and the liar's replay differs, or the leader has changed. | The dissent came to need proof. The honest replays agreed, as they must after a read, so the sound variant counted as refuted, and its next store could go at once. | A dissent that may be about a read refutes nobody. |
+| After an election a liar signs a false digest of an old checkpoint. | The new leader knew no witnesses, so three variants could never corroborate, and an order was needed. | A round before `agreed` needs no proof. |
+| The sound seat answers the write, and dies before the gateway's proof arrives. | No dissent was recorded, and its store could go after one sweep. | Its reply counts until the rearguards have passed that round. |
+
+Giving up the second store is safe against one case of rot: that came before the first dissent, so the first store has every record that it touched.
+The first store cannot go without an order, since a lone liar and a sound seat that two outvote leave the same log when nobody replays it.
+
+One guess was wrong: a short digest in a complaint does not crash the leader, since it does not count as signed. No order of events was found in which a lone liar makes a tie.
+
+These remain:
+
+- The third seat is lost before it has answered (L3d). Replaying after every failover would find it, so this is a bug and no limit.
+- After `stat` and `chmod` the replays contradict the certificate but back no answer. That raises an alarm and keeps the stores, but writes go on and the log is trimmed.
+  A plain `rebuild` of such a replayer is accepted, and gives up its store.
+- A frozen store waits for an order if one of its witnesses is condemned before it has been audited.
+- A leap inside a replay, and a round that crashes a replayer, were not tried. By the code, that replay lapses after 30 s at worst.

@@ -85,7 +85,7 @@ func (c *Cell) allows(report *wire.Custody, executor string, incarnation uint64)
 	// is known, two others are as good. It is not known while its witnesses are suspects.
 	eligible := c.Executors
 	needed := wire.SeatCount
-	if sentence.GetWrong() && sentence.Condemned == incarnation && sentence.Kept == 0 {
+	if sentence.GetWrong() && sentence.Condemned == incarnation && (sentence.Kept == 0 || sentence.Audited) {
 		eligible = slices.DeleteFunc(slices.Clone(eligible), func(e Executor) bool { return e.Variant == condemned.Variant })
 		needed--
 	}

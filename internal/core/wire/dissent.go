@@ -1,5 +1,7 @@
 package wire
 
+import "slices"
+
 // CheckOf returns the replay that an executor was asked for, or nil.
 func (d *Dissent) CheckOf(executor string) *Dissent_Check {
 	for _, check := range d.Checks {
@@ -8,6 +10,11 @@ func (d *Dissent) CheckOf(executor string) *Dissent_Check {
 		}
 	}
 	return nil
+}
+
+// Lapsed reports whether a dissent's replays are over, and none has contradicted the certified history.
+func (d *Dissent) Lapsed() bool {
+	return !slices.ContainsFunc(d.Checks, func(c *Dissent_Check) bool { return c.Pending() || c.Contradicts() })
 }
 
 // Pending reports whether a check, which may be nil, awaits its replay.

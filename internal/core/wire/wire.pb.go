@@ -2640,7 +2640,9 @@ type Dissent struct {
 	// A replay backs it, and the others cannot outweigh that. Writes are refused, and no store is deleted.
 	Tied bool `protobuf:"varint,11,opt,name=tied,proto3" json:"tied,omitempty"`
 	// It is about a write, or a replay has contradicted the certificate. Any other ends once no replay is pending.
-	NeedsProof    bool `protobuf:"varint,12,opt,name=needs_proof,json=needsProof,proto3" json:"needs_proof,omitempty"`
+	NeedsProof bool `protobuf:"varint,12,opt,name=needs_proof,json=needsProof,proto3" json:"needs_proof,omitempty"`
+	// It may be about a read, which no replay repeats. Replays that agree then do not show that it was false.
+	MayBeRead     bool `protobuf:"varint,13,opt,name=may_be_read,json=mayBeRead,proto3" json:"may_be_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2755,6 +2757,13 @@ func (x *Dissent) GetTied() bool {
 func (x *Dissent) GetNeedsProof() bool {
 	if x != nil {
 		return x.NeedsProof
+	}
+	return false
+}
+
+func (x *Dissent) GetMayBeRead() bool {
+	if x != nil {
+		return x.MayBeRead
 	}
 	return false
 }
@@ -3743,9 +3752,11 @@ type Sentence struct {
 	Round uint64 `protobuf:"varint,70,opt,name=round,proto3" json:"round,omitempty"`
 	Wrong bool   `protobuf:"varint,71,opt,name=wrong,proto3" json:"wrong,omitempty"`
 	// The first incarnation that was outvoted since there were no suspects, or 0. Its store stays until there are none again,
-	// and the executor has no dissent. Until then, refuted is set once a dissent of its that needed proof has ended.
+	// and it has no dissent. Until then, refuted is set once a dissent of the executor's about a write has been found false.
 	Kept    uint64 `protobuf:"varint,360,opt,name=kept,proto3" json:"kept,omitempty"`
 	Refuted bool   `protobuf:"varint,700,opt,name=refuted,proto3" json:"refuted,omitempty"`
+	// No suspect is left, and only its dissent keeps that store.
+	Audited bool `protobuf:"varint,701,opt,name=audited,proto3" json:"audited,omitempty"`
 	// That incarnation could not use its store: DAMAGED or STRANDED.
 	Useless bool `protobuf:"varint,361,opt,name=useless,proto3" json:"useless,omitempty"`
 	// That of that round.
@@ -3824,6 +3835,13 @@ func (x *Sentence) GetKept() uint64 {
 func (x *Sentence) GetRefuted() bool {
 	if x != nil {
 		return x.Refuted
+	}
+	return false
+}
+
+func (x *Sentence) GetAudited() bool {
+	if x != nil {
+		return x.Audited
 	}
 	return false
 }
@@ -7474,7 +7492,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aSuspect\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
-	"\boutvotes\x18\x03 \x01(\rR\boutvotes\"\xb4\x04\n" +
+	"\boutvotes\x18\x03 \x01(\rR\boutvotes\"\xd4\x04\n" +
 	"\aDissent\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1a\n" +
 	"\bexecutor\x18\x02 \x01(\tR\bexecutor\x12 \n" +
@@ -7489,7 +7507,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	" \x03(\v2\x1e.ledgerline.wire.Dissent.CheckR\x06checks\x12\x12\n" +
 	"\x04tied\x18\v \x01(\bR\x04tied\x12\x1f\n" +
 	"\vneeds_proof\x18\f \x01(\bR\n" +
-	"needsProof\x1a\xcf\x01\n" +
+	"needsProof\x12\x1e\n" +
+	"\vmay_be_read\x18\r \x01(\bR\tmayBeRead\x1a\xcf\x01\n" +
 	"\x05Check\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12@\n" +
@@ -7603,7 +7622,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"W\n" +
 	"\tKeptState\x12.\n" +
 	"\x04copy\x18\x01 \x01(\v2\x1a.ledgerline.wire.StateCopyR\x04copy\x12\x1a\n" +
-	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"\xeb\x01\n" +
+	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"\x86\x02\n" +
 	"\bSentence\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\x12\x14\n" +
@@ -7611,6 +7630,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05wrong\x18G \x01(\bR\x05wrong\x12\x13\n" +
 	"\x04kept\x18\xe8\x02 \x01(\x04R\x04kept\x12\x19\n" +
 	"\arefuted\x18\xbc\x05 \x01(\bR\arefuted\x12\x19\n" +
+	"\aaudited\x18\xbd\x05 \x01(\bR\aaudited\x12\x19\n" +
 	"\auseless\x18\xe9\x02 \x01(\bR\auseless\x12\x1c\n" +
 	"\twall_time\x18\xd2\x01 \x01(\x03R\bwallTime\x12\x1c\n" +
 	"\tdismissed\x18\x03 \x01(\x04R\tdismissed\"\xa8\x01\n" +

@@ -18,7 +18,8 @@ import (
 //
 //  1. A replay starts from a checkpoint that the outvoted executor agreed with, and is by another variant.
 //  2. A dissent is tied only if a replay gave its answer. That is two variants on each side, which one liar cannot arrange.
-//  3. One that needs proof ends only when a sound copy must be among those that reached the certified history, or on an order.
+//  3. One that needs proof ends only when a sound copy must be among those that reached the certified history, on an order,
+//     or when an earlier store of its executor is kept in its stead.
 //  4. The log reaches back to the base of each dissent that is being replayed, or is tied.
 const (
 	// A replay waits so many checkpoints for three seats to vote again, which is the 5 s that they may take.
@@ -49,7 +50,7 @@ func (c *Certifier) decideDissents(entry *wire.Control) {
 		}
 		switch {
 		case slices.Contains(entry.Closed, d.Serial):
-		case c.weighDissent(d):
+		case c.state.Redundant(old), c.weighDissent(d):
 			entry.Closed = append(entry.Closed, d.Serial)
 		case !proto.Equal(d, old):
 			entry.Dissents = append(entry.Dissents, d)

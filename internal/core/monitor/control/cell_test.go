@@ -169,7 +169,7 @@ func (c *cell) propose() {
 	r := &wire.Round{LeaseTime: c.leaseTime(), WallTime: int64(c.now.Duration()), Control: c.control.Decide(), Writes: c.writes, Rules: uint32(cmp.Or(c.rules, meta.NewestRules))}
 	r.Decisions = c.tally.Decide(r.LeaseTime, 512)
 	if c.askNext || c.asking {
-		r.Reads, c.askNext = []*wire.Bundle{{Id: 1, Count: 1}}, false
+		r.Reads, c.askNext = []*wire.Bundle{{Gateway: "g1", Id: 1, Count: 1}}, false
 	}
 	c.inFlight = r
 }

@@ -205,3 +205,93 @@ func TestNothingIsHeldBackOrRecordedBeforeRules6(t *testing.T) {
 	c.obey(t, "c1: become lying", "run 2s")
 	c.expectCondemned(t, "c1")
 }
+
+const twoOfEach = "a1 b1 c1 d1 a2 b2 c2 d2"
+
+func (c *cell) expectSettled(t *testing.T, liar string) {
+	t.Helper()
+	if len(c.state.Dissents) > 0 || !c.mayDelete(liar) {
+		t.Errorf("with the dissents %v: %s", c.state.Dissents, c.status())
+	}
+}
+
+// The record that b1 read has rotted in a1. No replay can tell, since the log holds no read's calls.
+func TestADisputedReadRefutesNobody(t *testing.T) {
+	for name, attack := range map[string][]string{
+		"the liar's replay differs":     {"c2: become backing", "a2 d2: become mute", "ask", "round", "b1: dissent a1 c1", "run 2s", "a2 d2: become honest"},
+		"the leader never saw the read": {"ask", "round", "elect", "b1: dissent a1 c1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := slowSweep(t, twoOfEach)
+			c.obey(t, attack...)
+			c.obey(t, "run 1s", "b1: restart", "b1: set-aside", "run 1s", "b1: dissent a1 c1", "run 1s")
+			if c.judge.Refuted("b") || c.mayDeleteIncarnation("b1", 2) {
+				t.Errorf("the sound variant counts as the faulty one, and its second store goes: %v", c.state.SentenceOf("b1"))
+			}
+		})
+	}
+}
+
+func TestALieAboutRoundsThatAllHadAgreedOnNeedsNoOperator(t *testing.T) {
+	c := cellOf(t, threeVariants, "run 2s", "elect")
+	liar, old := c.puppet("c1"), c.state.Certified-2
+	c.control.Certifier.Statement(liar.peer(), liar.says(wire.Statement_CHECKPOINT, old, checkpointDigests(old, true)))
+	c.obey(t, "run 4s")
+	c.expectSettled(t, "c1")
+}
+
+func TestThreeSeatsVoteAgainAfterLiesThatNobodyCouldReplay(t *testing.T) {
+	for executors, lie := range map[string][]string{
+		"a1 b1 c1":          {"c1: become lying"},
+		"a1 b1 c1 a2 b2 c2": {"c: become mute", "run 4s", "C: become lying"},
+	} {
+		t.Run(executors, func(t *testing.T) {
+			c := cellOf(t, executors)
+			for range 3 {
+				c.obey(t, lie...)
+				c.obey(t, "run 200ms", "c: become honest", "c: restart", "run 20s", "c: restart", "run 20s")
+			}
+			if c.judge.Voting() < wire.SeatCount || c.state.Trimmed+40 < c.state.Certified {
+				t.Errorf("a seat stays vacant, or the log is held: %s", c.status())
+			}
+			if c.mayDelete("c1") || c.judge.Refuted("c") {
+				t.Errorf("silence has settled the first dissent: %v", c.state.SentenceOf("c1"))
+			}
+		})
+	}
+}
+
+// The sound seat answered the write, and died before the gateway's proof reached the leader.
+func TestASeatThatIsOutvotedAfterItsDeathKeepsItsStore(t *testing.T) {
+	c := cellOf(t, twoOfEach, "b1: crash", "round", "a1 c1: work lying", "b1: dissent a1 c1", "run 1s", "b1: restart", "run 10s")
+	if c.mayDelete("b1") {
+		t.Errorf("nothing keeps the sound store: %s", c.status())
+	}
+}
+
+// Its warden has one place aside, and no third variant is durable until it has been rebuilt.
+func TestOfTwoStoresThatNobodyCouldReplayTheFirstIsKept(t *testing.T) {
+	c := slowSweep(t, "a1 b1 c1")
+	c.obey(t, "c1: become lying", "run 200ms", "c1: restart", "c1: set-aside", "run 30s", "c1: become lying", "run 1s", "c1: crash")
+	if c.mayDeleteIncarnation("c1", 2) {
+		t.Error("the second store may go before its witnesses are audited")
+	}
+	c.obey(t, "run 30s")
+	if c.mayDeleteIncarnation("c1", 1) || !c.mayDeleteIncarnation("c1", 2) {
+		t.Errorf("with the sentence %v: %s", c.state.SentenceOf("c1"), c.status())
+	}
+}
+
+func TestAStoreThatNobodyCouldReplayGoesAsideOnceThereIsRoom(t *testing.T) {
+	c := slowSweep(t, "a1 b1 c1")
+	c.obey(t, "ask", "round", "c1: dissent a1 b1", "run 1s", "c1: restart", "c1: set-aside", "run 1s")
+	c.obey(t, "c1: become lying", "run 200ms", "c1: restart", "run 45s")
+	if !c.state.Frozen("c1") || !c.mayDeleteIncarnation("c1", 1) {
+		t.Fatalf("while the first store is aside, its sentence is %v", c.state.SentenceOf("c1"))
+	}
+	c.puppet("c1").setAside = ""
+	c.obey(t, "run 1s", "c1: restart", "run 5s")
+	if c.judge.Voting() < wire.SeatCount || c.mayDeleteIncarnation("c1", 2) {
+		t.Errorf("with the sentence %v: %s", c.state.SentenceOf("c1"), c.status())
+	}
+}

@@ -89,6 +89,10 @@ func (j *Judge) FindUpheld() {
 		if e.Reason != wire.Ejection_WRONG || e.Rebuild || e.Incarnation <= j.state.SentenceOf(e.Executor).GetCondemned() || !j.state.Upheld(e) {
 			continue
 		}
+		hasPlace := j.state.SentenceOf(e.Executor).GetKept() == 0 && !j.KeepsOldStore(e.Executor)
+		if j.state.HasDissent(e.Executor, e.Incarnation) && !hasPlace {
+			continue // its store is to be kept aside
+		}
 		upheld := j.condemnation(e.Executor, e.Incarnation, e.Reason, e.Detail, nil)
 		upheld.Evidence = e.Evidence
 		j.Find(upheld)

@@ -99,11 +99,16 @@ func (j *Judge) DissentOf(finding *wire.Ejection) *wire.Dissent {
 // noteDissent keeps one for each finding, and prefers one about a write.
 func (j *Judge) noteDissent(e *wire.Ejection, d *wire.Dissent) {
 	place := j.state.SeatOf(e.Executor)
-	if place < 0 || j.tenures[place].Incarnation != e.Incarnation {
-		return
+	// An earlier leader may have counted its votes this far.
+	agreed := j.state.Checkpoint(j.state.Agreed).GetRound()
+	switch {
+	case place >= 0 && j.tenures[place].Incarnation == e.Incarnation:
+		agreed = max(agreed, j.tenures[place].agreed())
+	case d.Question == nil || d.Round <= agreed:
+		return // of one that has left its seat, only a reply counts, and only until the rearguards have passed it
 	}
 	d.Executor, d.Incarnation = e.Executor, e.Incarnation
-	d.Base = j.agreedThrough(j.tenures[place].agreed(), j.state.Certified)
+	d.Base = j.agreedThrough(agreed, j.state.Certified)
 	for _, witness := range e.Witnesses {
 		// Against a bare certificate all holders are suspects, but only those that are known to have agreed are witnesses.
 		signed := slices.ContainsFunc(e.Evidence, func(item *wire.Evidence) bool { return item.Statement.Executor == witness.Executor })
@@ -112,7 +117,7 @@ func (j *Judge) noteDissent(e *wire.Ejection, d *wire.Dissent) {
 		}
 	}
 	// One that has voted with the others on that round contradicts itself.
-	d.NeedsProof = d.NeedsProof && d.Round > j.tenures[place].agreed() && !j.knownFaulty(e)
+	d.NeedsProof = d.NeedsProof && d.Round > agreed && !j.knownFaulty(e)
 	earlier := j.DissentOf(e)
 	if earlier == nil || d.NeedsProof && !earlier.NeedsProof {
 		j.dissents = slices.Insert(j.dissents, 0, d)

@@ -81,12 +81,12 @@ func (v *votes) prune(slowest uint64) {
 	}
 }
 
-// isRead reports whether a bundle is known to be one of a round's reads.
-func (v *votes) isRead(gateway string, bundle, number uint64) bool {
-	if number < v.first || number-v.first >= uint64(len(v.rounds)) {
-		return false
+// isRead reports whether a bundle is one of a round's reads, if this leader still knows those.
+func (v *votes) isRead(gateway string, bundle, number uint64) (read, known bool) {
+	if number < v.firstPoll || number-v.first >= uint64(len(v.rounds)) {
+		return false, false
 	}
-	return slices.ContainsFunc(v.rounds[number-v.first].reads, func(b *wire.Bundle) bool { return b.Gateway == gateway && b.Id == bundle })
+	return slices.ContainsFunc(v.rounds[number-v.first].reads, func(b *wire.Bundle) bool { return b.Gateway == gateway && b.Id == bundle }), true
 }
 
 // fallDue ends the allowances that have run out, or that no holder needs any more.

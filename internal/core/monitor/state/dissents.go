@@ -19,9 +19,18 @@ func (s *State) HistoryIsTied() bool { return slices.ContainsFunc(s.Dissents, (*
 // HasTie reports whether nobody knows which stores are the sound ones, after an audit or a replay.
 func (s *State) HasTie() bool { return len(s.Ties) > 0 || s.HistoryIsTied() }
 
-// HasDissent reports whether one of an executor's is open.
-func (s *State) HasDissent(executor string) bool {
-	return slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool { return d.Executor == executor })
+// HasDissent reports whether one that an incarnation made is open.
+func (s *State) HasDissent(executor string, incarnation uint64) bool {
+	return slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool { return d.Executor == executor && d.Incarnation == incarnation })
+}
+
+// Redundant reports whether a dissent has lapsed while an earlier store of its executor is kept for the operator. If both
+// stores are sound, the witness had rotted before the first was outvoted, so the first has every record that it lost.
+func (s *State) Redundant(d *wire.Dissent) bool {
+	kept := s.SentenceOf(d.Executor).GetKept()
+	return d.Lapsed() && kept < d.Incarnation && slices.ContainsFunc(s.Dissents, func(first *wire.Dissent) bool {
+		return first.Executor == d.Executor && first.Incarnation == kept && first.NeedsProof && first.Lapsed()
+	})
 }
 
 // Frozen reports whether an executor's present store may hold records that the certified history has lost:
@@ -71,7 +80,7 @@ func (s *State) noteDissents(c *wire.Control) {
 		}
 	}
 	for _, d := range s.Dissents {
-		if d.NeedsProof && slices.Contains(c.Closed, d.Serial) {
+		if slices.Contains(c.Closed, d.Serial) && d.NeedsProof && !d.MayBeRead && !s.Redundant(d) {
 			s.remember(d.Executor).Refuted = true
 		}
 	}

@@ -51,7 +51,8 @@ func (s *State) noteSuspects(c *wire.Control) {
 		}
 		// A warden has room for one store aside. So the judge condemns a second only once it is known to be a liar's.
 		sentence := s.SentenceOf(e.Executor)
-		if e.Rebuild && len(e.Witnesses) > 0 && sentence.Kept == 0 {
+		outvoted := len(e.Witnesses) > 0 || s.HasDissent(e.Executor, e.Incarnation)
+		if e.Rebuild && outvoted && sentence.Kept == 0 {
 			sentence.Kept = e.Incarnation
 		}
 	}
@@ -59,10 +60,11 @@ func (s *State) noteSuspects(c *wire.Control) {
 		return suspect.Incarnation <= s.SentenceOf(suspect.Executor).GetCondemned()
 	})
 	for _, sentence := range s.Sentences {
-		if len(s.Suspects) == 0 && !s.HasDissent(sentence.Id) {
+		if len(s.Suspects) == 0 && !s.HasDissent(sentence.Id, sentence.Kept) {
 			sentence.Kept = 0
 			sentence.Refuted = false
 		}
+		sentence.Audited = len(s.Suspects) == 0 && sentence.Kept != 0
 	}
 }
 
@@ -84,12 +86,13 @@ func (s *State) unproveLies(wrong *wire.Ejection) {
 	}
 }
 
-// Upheld reports whether audits and replays have borne out all who outvoted an ejected executor.
+// Upheld reports whether audits have borne out all who outvoted an ejected executor, and no replay has contradicted them or still may.
 func (s *State) Upheld(e *wire.Ejection) bool {
 	unproven := func(witness *wire.Suspect) bool {
 		return s.Suspected(witness.Executor) || witness.Incarnation <= s.SentenceOf(witness.Executor).GetCondemned()
 	}
-	return len(e.Witnesses) > 0 && !s.HasTie() && !s.HasDissent(e.Executor) && !slices.ContainsFunc(e.Witnesses, unproven)
+	disputed := slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool { return d.Executor == e.Executor && !d.Lapsed() })
+	return len(e.Witnesses) > 0 && !s.HasTie() && !disputed && !slices.ContainsFunc(e.Witnesses, unproven)
 }
 
 // OutvotedByOthers reports whether an ejected executor's variant has lately been outvoted by two copies that
