@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"path/filepath"
 	"regexp"
@@ -126,4 +127,24 @@ func TestAnOperatorCanAcceptAHistoryThatIsTied(t *testing.T) {
 	c.admin.run("rebuild", "--distrust", c.outvoted.ID)
 	c.admin.mkdir("later", 0o700)
 	c.await("the kept store to go", func(s cell.Status) bool { return s.Whole() && s.Node(c.outvoted.ID).SetAside == "" })
+}
+
+func TestAPoolWithoutStandbysHealsAfterEachLie(t *testing.T) {
+	t.Parallel()
+	c := &damagedCell{cellOfUsers: startCellOfUsers(t, slices.Concat(threeVariants, []string{"--standbys", "0"})...)}
+	liar := c.await("the cell to be whole", cell.Status.Whole).With("active")[0]
+	for _, name := range []string{"first", "second"} {
+		lie := c.inject(cell.On(fault.LieWrites, liar.ID))
+		c.await("the "+name+" lie", func(cell.Status) bool {
+			_, _ = c.admin.try(meta.Request{Op: meta.OpMkdir, Path: name + rand.Text(), Mode: 0o700})
+			return !c.Account().Incidents[lie].Effect.IsZero()
+		})
+		setUp(t, c.Heal(lie))
+		liar = c.await("the liar to be rebuilt", func(s cell.Status) bool {
+			return s.Whole() && s.Node(liar.ID).Incarnation > liar.Incarnation
+		}).Node(liar.ID)
+	}
+	c.await("the first store to be aside still", func(s cell.Status) bool { return strings.HasSuffix(s.Node(liar.ID).SetAside, ".aside-1") })
+	c.admin.run("rebuild", "--distrust", liar.ID)
+	c.await("the kept store to go", func(s cell.Status) bool { return s.Whole() && s.Node(liar.ID).SetAside == "" })
 }
