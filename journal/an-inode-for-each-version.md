@@ -48,9 +48,32 @@ it needs a fork for each such lock, and a descriptor that `/proc` shows.
 
 ## Cost
 
-`tail -f` no longer notices that another machine has truncated its file. It looks at `fstat`, and a smaller size there is what cut the copies short.
+At first `tail -f` no longer noticed that another machine had truncated its file. It looks at `fstat`, and a smaller size there is what cut the copies short.
 `/proc` shows the older descriptors as deleted. Each kept version takes room in `$TMPDIR` until its last descriptor is closed.
 
 ## Tests
 
 `view_test.go` and `kernel_test.go` in `internal/tools/mount`. Six of their tests fail without this.
+
+## Attacked
+
+`cp -a`, `rsync -a`, `tar` and `git rebase` on one real mount were compared through another, and held. A mount that was killed during a fetch ended, and so did its reader.
+
+**`tail -f` broke**, as the author said. It never reads at the end, but polls `fstat`. A view now moves on once each of its readers has done that twice at the end, with no read between.
+Once would not do, since copiers and glibc's `fseek` do so too. A `tail` beside an idle reader of the same version still waits for that one to close (`TestTailFollowsAnotherMountsTruncation`).
+
+**The turns are gone.** Besides their 20 ms, by our reading of Linux a write's reply overtakes a read as a notification does, and took no turn. Fifty tries did not show that.
+`statx` with `AT_STATX_DONT_SYNC` on `/proc/PID/fd/N` shows the kernel's size with no request. So a short read now waits until that size is seen to be right, while the mount asks itself for it.
+A timer can cause only another try or a refusal. The trial above passed 30 runs of 500 steps.
+
+| Step | Result |
+|---|---|
+| Wait until the size is at most the read's end | It hung in 3 series of 3. The file had grown a little meanwhile, and the question waited for the read's page. Now any change of the size starts the read again. |
+| Ask from an ordinary thread | By its kernel stack, a mount that was killed just then would wait for itself for ever. |
+| Ask from a child process | Not built. Each fork flushes every file that a test has open. |
+| Ask from a thread with its own table of descriptors (`apart.go`) | Chosen. We guessed that `close_range` would copy none of those that it closes. It does, and those flushes hung the trial until they were ignored. |
+
+As after any `stat` that lowers a size, Linux clears the tail of the last page a moment before it drops that page. A lock waits for that, and a read cannot.
+
+Two cases stay open, both of callers that `/proc` hides. For such a reader only the reply can lower the size, so it is refused during a notification, and can still be overtaken (M35a).
+The turns had also kept notifications away for 20 ms after its reply. Such an `RWF_APPEND` beside a lock of the same descriptor is the same request as SQLite's next page (M35b).

@@ -57,3 +57,11 @@ A lease of an hour cannot be left to expire. So an `Acquire` whose outcome is un
 
 A session has a separate life in each cell, so one cell may free a lock while another still takes writes. The mount therefore holds a holder's changes back while its own clock says
 that the lock may have ended. That loses nothing if it was only an outage. A mount that is paused between that look and the sending can still make one change in another cell.
+
+## Attacked
+
+A real mount was paused, and in another run killed, after SQLite had begun to write a transaction into its database. The other mount got the lock after 15 and 16 s.
+The first `commit` failed, all 200 rows had only the second update, and the first mount wrote again afterwards. All four calls of `leases.permit` are still there after the rewrite of the contents.
+
+The change in another cell is real, and needs no pause: it is enough that the other cell's gateway is away while the lock ends (M34).
+Cells share no time and no log, so the other cell has nothing by which to refuse it. Asking again before each sending would only narrow that.

@@ -46,3 +46,11 @@ A deposit of which some contents were confirmed still settles as it was last sav
 ## Tests
 
 `times_test.go` and `failedsave_test.go` in `internal/tools/mount`.
+
+## Attacked
+
+On a real cell, `cp -p` of a read-only file over a vault's quota left it unlocked. Under rules 6 so does a deposit whose only save was its preallocation (`TestAVaultDoesNotLockTheRoomThatAFailedDepositReserved`).
+
+`{ /bin/echo head; cat scan; } > vault/f` broke it. The first child's exit saved 5 bytes, `cat` got `ENOSPC`, and those 5 bytes were locked for ten years (M33).
+The flag `Abandon` of `Close` cannot help, since it too spares only a file with no digest. The short session is still needed under rules 5, so the mount does not send the flag.
+A cure needs a rule that lets confirmed contents stay unlocked, at the price named above.

@@ -54,6 +54,10 @@ func (fs *filesystem) refresh(n *node) error {
 func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	v := fs.nodes.view(in.NodeId)
 	n := v.node
+	if isApart(in.Pid) { // a read is waiting for askForSize
+		out.Attr = v.show()
+		return fuse.OK
+	}
 	if in.Flags()&fuse.FUSE_GETATTR_FH == 0 {
 		fs.collectBeside(n, nil) // they count for the times, and the close must not change those
 	}
@@ -72,6 +76,8 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	fs.followAppends(v)
 	if h := fs.handles.get(in.Fh()); h != nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
 		fs.noteSizeRequest(h, in.Pid)
+	} else {
+		fs.noteStat(v, in.Caller)
 	}
 	if v.isOutdated(everything) {
 		fs.updateView(v) // a larger size would show the zeros that follow the former end in its page

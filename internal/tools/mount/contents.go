@@ -39,36 +39,41 @@ func (fs *filesystem) load(n *node) error {
 
 func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	h := fs.handles.get(in.Fh)
+	intoPages := in.ReadFlags&fuse.READ_LOCKOWNER == 0 // the kernel names an owner for any other read
+	for range maxSizeTries {
+		count, mayShowZeros, err := fs.read(h, in, buffer)
+		ready := true
+		if mayShowZeros && intoPages {
+			ready, err = fs.lowerSizeTo(h.view, in.Offset+uint64(count), in.Pid)
+		}
+		if err != nil {
+			return nil, fs.status(err)
+		}
+		if ready {
+			return fuse.ReadResultData(buffer[:count]), fuse.OK
+		}
+	}
+	return nil, fs.status(syscall.ESTALE)
+}
+
+// read also reports whether it has found an end that the kernel's size may lie beyond.
+func (fs *filesystem) read(h *handle, in *fuse.ReadIn, buffer []byte) (count int, mayShowZeros bool, err error) {
 	n := h.node
-	var hasTurn bool
-	var err error
-	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 { // the kernel names an owner only for a read that is not into its pages
-		hasTurn, err = h.view.beginRead(extent{int64(in.Offset), int64(in.Offset) + int64(in.Size)})
-	}
-	if err != nil {
-		return nil, fs.status(err)
-	}
-	if hasTurn {
-		defer h.view.endRead()
-	}
 	n.work.Lock()
 	defer n.work.Unlock()
 	if n.locks.matching(func(l lock) bool { return l.handle == h }).anyLost() {
-		return nil, fs.status(errLockLost)
+		return 0, false, errLockLost
 	}
 	fs.notePageRequest(h, in.Pid)
 	source, err := fs.sourceToRead(h.view, in.Pid)
 	if err != nil {
-		return nil, fs.status(err)
+		return 0, false, err
 	}
-	count, err := source.ReadAt(buffer[:in.Size], int64(in.Offset))
-	if err != nil && err != io.EOF {
-		return nil, fs.status(err)
-	}
+	count, err = source.ReadAt(buffer[:in.Size], int64(in.Offset))
 	if err == io.EOF {
-		h.view.showEnd(in.Offset+uint64(count), hasTurn)
+		return count, h.view.showEnd(in.Offset + uint64(count)), nil
 	}
-	return fuse.ReadResultData(buffer[:count]), fuse.OK
+	return count, false, err
 }
 
 func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {

@@ -106,6 +106,19 @@ func TestAVaultDoesNotLockWhatAFailedDepositLeaves(t *testing.T) {
 	}
 }
 
+func TestAVaultDoesNotLockTheRoomThatAFailedDepositReserved(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	m := r.mount()
+	file := r.open(m.path("v/f"))
+	r.ok(syscall.Fallocate(int(file.Fd()), 0, 0, page))
+	r.ok(file.Sync())
+	must(file.WriteString("text"))
+	r.want(r.withoutStore(m, file.Close), syscall.EIO)
+	r.awaitSettlingTime("v/witness")
+	r.ok(m.write("v/f", "text"))
+}
+
 func TestAVaultDoesNotLockADepositThatHadNoRoomOnItsMachine(t *testing.T) {
 	r := newRig(t)
 	m := vaultMount(r, 500*time.Millisecond)

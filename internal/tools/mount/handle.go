@@ -55,6 +55,10 @@ type handle struct {
 	released atomic.Bool
 	// finished says that its last read was at the end, or was of the whole file, as far as the mount has heard.
 	finished atomic.Bool
+	// opener is the caller that opened it, or else is zero.
+	opener fuse.Caller
+	// polls counts its calls of fstat at the end of a replaced version, since that was last read. The work lock guards it.
+	polls int
 	// failure says why what was written through the handle is lost. The work lock guards it too.
 	failure error
 	// dropped says why changes were dropped under the locks that it has now, whoever wrote them.
@@ -216,7 +220,7 @@ func (fs *filesystem) handOver(h *handle) uint64 {
 
 func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*handle, error) {
 	n := v.node
-	h := &handle{node: n, view: v, access: access, user: fs.as(caller), place: n.placeFor(caller.Pid)}
+	h := &handle{node: n, view: v, access: access, user: fs.as(caller), opener: caller, place: n.placeFor(caller.Pid)}
 	if h.writes() {
 		err := fs.refuseDefaultRetention(n)
 		if err != nil {
@@ -335,6 +339,9 @@ func (fs *filesystem) through(h *handle, request meta.Request) (*meta.Reply, err
 
 // Flush is called for every close, even of a copy of a descriptor or of one that a child process only inherited.
 func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	if isApart(in.Pid) {
+		return fuse.OK // it only gives up its copy of a descriptor of this process
+	}
 	h := fs.handles.get(in.Fh)
 	var err error
 	if h.writes() {

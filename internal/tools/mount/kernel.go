@@ -75,7 +75,7 @@ func (v *view) outgrewKernel() bool {
 
 func (v *view) needsUpdate() bool { return v.isOutdated(everything) || v.outgrewKernel() }
 
-// expireAttributes keeps a cached size from cutting new contents short. It never blocks, and so can take no turn.
+// expireAttributes keeps a cached size from cutting new contents short. It never blocks.
 func (fs *filesystem) expireAttributes(v *view) {
 	if fs.Cache > 0 && !v.mayShowZeros() {
 		fs.server.InodeNotify(v.id, -1, 0)
@@ -112,10 +112,8 @@ func (fs *filesystem) dropPages(v *view) {
 
 // invalidate is dropPages for one who holds telling.
 func (fs *filesystem) invalidate(v *view) fuse.Status {
-	return v.notify(func() fuse.Status {
-		v.hasPages.Store(false)
-		return fs.server.InodeNotify(v.id, 0, 0)
-	})
+	v.hasPages.Store(false)
+	return fs.server.InodeNotify(v.id, 0, 0)
 }
 
 // await runs something that needs a view's pages, for a call on the view own, and reports whether it has ended.
@@ -218,7 +216,7 @@ func (fs *filesystem) growKernel(v *view) {
 	if last == nil {
 		return
 	}
-	v.notify(func() fuse.Status { return fs.server.InodeNotifyStoreCache(v.id, offset, last) })
+	fs.server.InodeNotifyStoreCache(v.id, offset, last)
 	fs.invalidate(v) // a write may have changed it meanwhile
 }
 

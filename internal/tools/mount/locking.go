@@ -144,6 +144,7 @@ func (fs *filesystem) setLock(request lock) error {
 	}
 	fs.updateKernelFor(request.handle)
 	if err == nil && request.mode != unlocked {
+		fs.lowerSizeFor(request.handle.view, request.pid)
 		fs.expireAttributes(request.handle.view)
 	}
 	return err

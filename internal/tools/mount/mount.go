@@ -220,6 +220,15 @@ func (fs *filesystem) isOnItsDirectory() bool {
 	return err == nil && device == fs.device.Load()
 }
 
+// inodeAt returns 0 for a path that leads to no file of this mount.
+func (fs *filesystem) inodeAt(path string) uint64 {
+	device, inode, err := identify(path)
+	if err != nil || device != fs.device.Load() {
+		return 0
+	}
+	return inode
+}
+
 // identify says which file a path leads to, without asking that file's server.
 func identify(path string) (device, inode uint64, err error) {
 	var stat unix.Statx_t

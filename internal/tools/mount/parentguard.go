@@ -84,15 +84,6 @@ func (g *parentGuard) stepsUp(path string, directory uint64) int {
 	return 0
 }
 
-// inodeAt returns 0 for a path that leads to no file of this mount.
-func (g *parentGuard) inodeAt(path string) uint64 {
-	device, inode, err := identify(path)
-	if err != nil || device != g.device.Load() {
-		return 0
-	}
-	return inode
-}
-
 // check fails with ESTALE if the request may be about the wrong directory.
 func (g *parentGuard) check(header *fuse.InHeader) error {
 	n, thread := g.nodes.get(header.NodeId), header.Pid

@@ -1,6 +1,12 @@
 package mount
 
-import "ledgerline/meta"
+import (
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"ledgerline/meta"
+)
 
 // This file is about a program that keeps a file open, and reads all of it again and again. Each pass may have
 // a newer version, if no other descriptor reads the same view. The mount hears of no read that the kernel's pages can answer.
@@ -38,6 +44,9 @@ func (fs *filesystem) noteSizeRequest(h *handle, thread uint32) {
 // notePageRequest is called before a view's pages are read for a thread. It needs the work lock.
 func (fs *filesystem) notePageRequest(h *handle, thread uint32) {
 	v := h.view
+	for _, reader := range v.readers() {
+		reader.polls = 0
+	}
 	if v.hasPages.Swap(true) || v.keptVersion() == nil || !h.finished.Load() || !h.isOnlyReader() {
 		return
 	}
@@ -47,4 +56,48 @@ func (fs *filesystem) notePageRequest(h *handle, thread uint32) {
 	}
 	v.follow()
 	fs.expireAttributes(v)
+}
+
+// pollsOfAWaiter is how often a reader must call fstat at the end, with no read between, to count as waiting
+// there. A copier may call it once, to see whether the file has changed, and glibc does so to seek from the end.
+const pollsOfAWaiter = 2
+
+// noteStat moves a view on once all its readers are waiting at its end, as "tail -f" does. Its version will never grow.
+func (fs *filesystem) noteStat(v *view, caller fuse.Caller) {
+	kept := v.keptVersion()
+	if kept == nil {
+		return
+	}
+	call, h := callOf(caller.Pid), v.readerOf(caller)
+	if h == nil || h.access != meta.Read || !call.isStat() || call.position() < int64(kept.attr.Size) {
+		return
+	}
+	if v.hasPages.Load() {
+		fs.dropPages(v) // so that the mount hears of the next read
+	}
+	n := v.node
+	n.work.Lock()
+	defer n.work.Unlock()
+	h.polls++
+	if !slices.ContainsFunc(v.readers(), func(h *handle) bool { return h.polls < pollsOfAWaiter }) {
+		n.retireIfReplaced()
+		v.follow()
+	}
+}
+
+func (v *view) readers() []*handle {
+	return slices.DeleteFunc(v.node.openHandles(), func(h *handle) bool { return h.view != v || !h.reads() })
+}
+
+// readerOf returns the handle of a caller's fstat, which the kernel does not name, or nil if that is in doubt.
+func (v *view) readerOf(caller fuse.Caller) *handle {
+	readers := v.readers()
+	if len(readers) > 1 {
+		process := processOf(caller)
+		readers = slices.DeleteFunc(readers, func(h *handle) bool { return processOf(h.opener) != process })
+	}
+	if len(readers) != 1 {
+		return nil
+	}
+	return readers[0]
 }

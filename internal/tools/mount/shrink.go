@@ -1,35 +1,32 @@
 package mount
 
 import (
-	"slices"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"os"
 	"syscall"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"ledgerline/meta"
 )
 
-// This file is about a view whose file has become shorter than the kernel thinks. Names then lead to a new view, but
-// for those who have it open, only a reply can lower that size. The kernel ignores the size in a reply if a notification
-// came after the request was made, and a read that came short then shows zeros. So such reads and notifications take turns.
-//
-// A notification that drops pages waits for every read that was made before it. So a read that is
-// answered while none is under way was made after the last. One that comes just after a notification began may be older.
+// This file is about a view whose file has become shorter than the kernel thinks. Names then lead to a new view, but for
+// those who have it open, only a reply can lower that size. The kernel ignores the size in a reply that a notification
+// or a write has overtaken, and a read that came short then shows zeros. So such a read is answered only once the kernel's
+// size is seen to be right. The mount reaches the reader's file through /proc, and asks itself for the size until it is.
 
-// turnPoll is how often one who waits for a turn looks again.
-const turnPoll = time.Millisecond
-
-// turns is guarded by the node's mu.
-type turns struct {
-	notifying  bool
-	notifiedAt time.Time
-	// refused are the reads that were refused since the latest notification began.
-	refused []extent
-	// reading counts the reads that have their turn, and quietUntil leaves time for the last reply to arrive.
-	reading    int
-	quietUntil time.Time
-}
+const (
+	// sizePoll is how often the kernel's size is looked at while it is being lowered.
+	sizePoll = 100 * time.Microsecond
+	// sizeTime is the longest wait before another try.
+	sizeTime = time.Second
+	// maxSizeTries bounds the tries of one read. The kernel takes no size during a write that extends the file, which may be waiting for the read's page.
+	maxSizeTries = 1000
+)
 
 // isTooLong reports whether the kernel may take the file for longer than it is. It needs mu.
 func (v *view) isTooLong() bool {
@@ -42,69 +39,126 @@ func (v *view) mayShowZeros() bool {
 	return v.isTooLong()
 }
 
-// waitUntil needs mu, which it frees meanwhile.
-func (n *node) waitUntil(ready func() bool) {
-	for !ready() {
-		n.mu.Unlock()
-		time.Sleep(turnPoll)
-		n.mu.Lock()
-	}
-}
-
-// notify sends a notification in its turn. It needs telling.
-func (v *view) notify(send func() fuse.Status) fuse.Status {
-	n, t := v.node, &v.turns
-	n.mu.Lock()
-	n.waitUntil(func() bool { return t.reading == 0 && time.Now().After(t.quietUntil) })
-	t.notifying = true
-	t.notifiedAt = time.Now()
-	t.refused = nil
-	n.mu.Unlock()
-	status := send()
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	t.notifying = false
-	return status
-}
-
-// beginRead reports whether a read of some pages needed a turn, which endRead must then end. If it cannot have
-// one it fails. The kernel makes a failed read-ahead again, and that read is younger than the notification.
-func (v *view) beginRead(pages extent) (hasTurn bool, err error) {
-	n, t := v.node, &v.turns
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if !v.isTooLong() || uint64(pages.end) <= v.attr().Size {
-		return false, nil
-	}
-	isRetry := slices.ContainsFunc(t.refused, pages.overlaps)
-	// The reply to a read-ahead beyond the end would lower the size only that far, and overtake the one that finds the end.
-	isBeyond := uint64(pages.start) > v.attr().Size
-	arrived := time.Now()
-	isYounger := func() bool { return !t.notifying || arrived.Sub(t.notifiedAt) >= pageTime }
-	t.reading++
-	n.waitUntil(func() bool { return isRetry || isBeyond || isYounger() || time.Since(arrived) >= pageTime })
-	if isRetry || !isBeyond && isYounger() {
-		return true, nil
-	}
-	t.reading--
-	t.refused = append(t.refused, pages)
-	t.quietUntil = time.Now().Add(pageTime)
-	return false, syscall.ESTALE
-}
-
-func (v *view) endRead() {
-	v.node.mu.Lock()
-	defer v.node.mu.Unlock()
-	v.turns.reading--
-	v.turns.quietUntil = time.Now().Add(pageTime)
-}
-
-// showEnd is for a read that comes short, which lowers the kernel's size: for certain if it had a turn.
-func (v *view) showEnd(end uint64, hadTurn bool) {
+// showEnd is for a read that comes short. It reports whether the kernel has ever had a larger size than such a read found.
+func (v *view) showEnd(end uint64) bool {
 	v.node.mu.Lock()
 	defer v.node.mu.Unlock()
 	v.showSize(min(v.shownSize, end))
-	if hadTurn {
-		v.kernelLimit = min(v.kernelLimit, end)
+	v.hasShrunk = v.hasShrunk || end < v.kernelLimit
+	return v.hasShrunk
+}
+
+// noteLowered takes note that the kernel's size has come down to some end.
+func (v *view) noteLowered(end uint64) {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	v.kernelLimit = min(v.kernelLimit, max(end, v.shownSize))
+}
+
+// kernelInode is an O_PATH descriptor of a view. Opening and closing it cause no request.
+type kernelInode struct{ *os.File }
+
+// findKernelInode looks among the files that a thread has open or mapped.
+func (fs *filesystem) findKernelInode(v *view, thread uint32) (_ kernelInode, found bool) {
+	for _, list := range []string{"fd", "map_files"} {
+		dir := fmt.Sprintf("/proc/%d/%s/", thread, list)
+		entries, _ := os.ReadDir(dir) // the thread may be hidden from the mount
+		for _, entry := range entries {
+			path := dir + entry.Name()
+			if fs.inodeAt(path) != v.node.inode {
+				continue
+			}
+			fd, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+			if err != nil {
+				continue
+			}
+			if nodeIDOf(fd) == v.id {
+				return kernelInode{os.NewFile(uintptr(fd), path)}, true
+			}
+			unix.Close(fd)
+		}
 	}
+	return kernelInode{}, false
+}
+
+// nodeIDOf tells apart the views of a file. A FUSE file's handle begins with the two halves of that number.
+func nodeIDOf(fd int) uint64 {
+	handle, _, err := unix.NameToHandleAt(fd, "", unix.AT_EMPTY_PATH)
+	if err != nil || handle.Size() < 8 {
+		return 0
+	}
+	return uint64(binary.NativeEndian.Uint32(handle.Bytes()))<<32 | uint64(binary.NativeEndian.Uint32(handle.Bytes()[4:]))
+}
+
+// use keeps the descriptor open during a call, and makes none once it has been closed.
+func (k kernelInode) use(call func(fd uintptr)) {
+	descriptor, _ := k.SyscallConn() // it fails only for a nil file
+	_ = descriptor.Control(call)
+}
+
+// size returns the size that the kernel goes by, or else the largest. It causes no request.
+func (k kernelInode) size() uint64 {
+	stat := unix.Statx_t{Size: math.MaxUint64}
+	k.use(func(fd uintptr) {
+		_ = unix.Statx(int(fd), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
+	})
+	return stat.Size
+}
+
+// askForSize has the kernel request a view's size, which GetAttr gives at once. If the kernel
+// takes it, this then waits for every page that is being read, as a notification does.
+func (fs *filesystem) askForSize(k kernelInode) {
+	k.use(func(fd uintptr) {
+		onThreadApart(func() {
+			_ = unix.Statx(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", fd), unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, new(unix.Statx_t))
+		})
+	})
+}
+
+// lowerSizeFor is for a process that has taken a lock, and whose next write would otherwise go by the former size.
+func (fs *filesystem) lowerSizeFor(v *view, process uint32) {
+	if !v.mayShowZeros() {
+		return
+	}
+	k, found := fs.findKernelInode(v, process)
+	if found {
+		defer k.Close()
+		fs.askForSize(k)
+	}
+}
+
+// lowerSizeTo makes one try for a thread's read that came short, and reports whether that may be answered. The work lock must be free.
+func (fs *filesystem) lowerSizeTo(v *view, end uint64, thread uint32) (bool, error) {
+	k, found := fs.findKernelInode(v, thread)
+	if !found {
+		return true, v.leaveSizeToReply(end)
+	}
+	defer k.Close()
+	if before := k.size(); before > end {
+		// The size could change and change back unseen, while the question waits for this read's page.
+		waiting, answered := context.WithTimeout(context.Background(), sizeTime)
+		go func() {
+			defer answered()
+			fs.askForSize(k)
+		}()
+		for waiting.Err() == nil && k.size() == before {
+			time.Sleep(sizePoll)
+		}
+		return false, nil
+	}
+	v.noteLowered(end)
+	return true, nil
+}
+
+// leaveSizeToReply is for a reader that /proc does not show. It refuses the read if a notification is likely to overtake it.
+func (v *view) leaveSizeToReply(end uint64) error {
+	if !v.mayShowZeros() {
+		return nil
+	}
+	if !v.telling.TryLock() {
+		return syscall.ESTALE
+	}
+	defer v.telling.Unlock()
+	v.noteLowered(end)
+	return nil
 }

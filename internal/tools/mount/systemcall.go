@@ -53,6 +53,16 @@ func (c systemCall) readOffset() int64 {
 	if c.number != unix.SYS_READ && c.number != unix.SYS_READV && offset != -1 {
 		return offset
 	}
+	return c.position()
+}
+
+// isStat reports whether the call may be an fstat of its first argument.
+func (c systemCall) isStat() bool {
+	return c.known && slices.Contains([]int{unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX}, c.number)
+}
+
+// position returns the offset of the descriptor that is the call's first argument, or -1.
+func (c systemCall) position() (offset int64) {
 	info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", c.thread, c.args[0]))
 	_, err := fmt.Sscanf(string(info), "pos: %d", &offset)
 	if err != nil {

@@ -45,7 +45,8 @@ type view struct {
 	left *version
 	// shownSize is the size that the kernel was last given. The one that it goes by lies from kernelSize to kernelLimit.
 	shownSize, kernelSize, kernelLimit uint64
-	turns                              turns
+	// hasShrunk says that a read has found the end below kernelLimit. It is never cleared, since a late reply may bring back a former size.
+	hasShrunk bool
 	// formerEnds are the other sizes that the kernel may have gone by when its next write began.
 	formerEnds []uint64
 	// outdatings counts the times that the contents changed behind the kernel's back, and pagesDroppedAt is

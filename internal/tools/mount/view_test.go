@@ -1,16 +1,17 @@
 package mount
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
@@ -312,30 +313,44 @@ func TestTwoViewsAreMappedAndAppendedToAtOnce(t *testing.T) {
 	r.holds(there.path("f"), strings.Repeat("*"+strings.Repeat(".", page-1), 2)+strings.Repeat("record", 2*records))
 }
 
-// The test plays the kernel, which would ignore the size in these replies, and show zeros up to the former end.
-func TestNoShortReadIsOvertakenAfterAFileHasShrunk(t *testing.T) {
+// tail starts "tail -f", and returns a function that waits until it prints a line.
+func (r *rig) tail(path string) (await func(line string)) {
+	command := exec.Command("tail", "-f", "-s", "0.01", path)
+	output := must(command.StdoutPipe()).(*os.File)
+	r.ok(command.Start())
+	r.Cleanup(func() {
+		_ = command.Process.Kill() // it may have ended
+		_ = command.Wait()
+	})
+	lines := bufio.NewScanner(output)
+	return func(line string) {
+		r.Helper()
+		r.ok(output.SetReadDeadline(time.Now().Add(time.Minute)))
+		if !lines.Scan() || lines.Text() != line {
+			r.Fatalf("tail printed %q, %v; want %q", lines.Text(), lines.Err(), line)
+		}
+	}
+}
+
+func TestTailFollowsAnotherMountsTruncation(t *testing.T) {
 	r := newRig(t)
 	here, there := r.mount(), r.mount()
-	r.ok(there.write("f", strings.Repeat("o", 3*page)))
-	file := r.open(here.path("f"))
-	number := here.lastHandle()
-	v := here.fs.handles.get(number).view
-	r.ok(there.write("f", "new"))
-	r.ok(flock(file, unix.LOCK_SH))
-	r.openWith(file.Name(), os.O_RDONLY)
-	if here.fs.handles.get(here.lastHandle()).view == v {
-		t.Error("a new descriptor has the former size")
+	r.ok(there.write("log", "the first line\n"))
+	tails := []func(string){r.tail(here.path("log")), r.tail(here.path("log"))}
+	await := func(line string) {
+		t.Helper()
+		for _, await := range tails {
+			await(line)
+		}
 	}
-	read := func(offset uint64) fuse.Status {
-		_, status := here.fs.Read(nil, &fuse.ReadIn{Fh: number, Offset: offset, Size: page}, make([]byte, page))
-		return status
-	}
-	r.want(unix.Errno(read(page)), unix.ESTALE)
-	r.want(unix.Errno(v.notify(func() fuse.Status {
-		v.turns.notifiedAt = time.Now().Add(time.Hour) // however long the read takes to come
-		return read(0)
-	})), unix.ESTALE)
-	if beyond, all := readAt(file, 2*page, 1), readAt(file, 0, 3*page); beyond != "" || all != "new" {
-		t.Errorf("it reads %.10q, and %q beyond its end", all, beyond)
-	}
+	await("the first line")
+	// Only now is it certain that each has noted the size from which it goes on.
+	r.appendTo(there.path("log"), "second\n")
+	await("second")
+	r.ok(there.write("log", "third\n"))
+	await("third")
+	r.appendTo(there.path("log"), "fourth\n")
+	await("fourth")
+	r.ok(there.write("log", "THIRD\nFOURTH\nfifth\n")) // it has outgrown its former size between two looks
+	await("fifth")
 }
