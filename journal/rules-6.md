@@ -53,3 +53,20 @@ A save may carry the time of the last write, even for a caller who does not own 
 ## What went wrong on the way
 
 `Watch` first replied with a bare sequence, which the tests of limits caught. The random comparison had always set up its profiles under the newest rules and then fallen back to the oldest. Nothing showed that until an invariant demanded a slot for every feed.
+
+## Attacked
+
+A second reader went through the rules on paper, and then tried them on two real cells, on three busy cores.
+
+**What held.** A hold on a file in 300 directories protected every path, although all gateways and the leader were killed while it was placed. A lease of 25 s outlived its killed holder's session of 15 s, and ended on time.
+One cell's cursor was refused in the other. `hold -r`, `hold --lift -r` and `retain -r` on 400 files with four links each took 1 to 5 s. The revocation of a prolonged session, and pending jobs, were only read.
+
+**What broke.** These three stay open, since the first and the last need a change of the rules, and the second a change of their replies.
+
+| Bug | Cause | What would mend it |
+|---|---|---|
+| P19 | Rules 5 abandon a file of size 0, and rules 6 one with no digest. But the API takes contents with a size and a locator alone, so such a deposit now stays unlocked for good. | Abandon only a file that has neither. To refuse such contents would break programs. |
+| P10c | The repetitions of `Unhold` are guarded by the version, which an owner's `Retain` changes. The gateway cannot go on with the new version, because it cannot tell a replayed reply from a fresh one, and might lift a hold that was placed again. | Guard by the hold number, which attributes do not show. |
+| P10d | Each parent takes a round, and a repeated request starts from the first. With 1,500 parents `hold` gave up after its 4 s, twice. | Let `Pin` pass over parents that are protected, or take many in one round. |
+
+`hold` and `retain` also advised checking the result after `OUTCOME_UNKNOWN`. A lock shows before its paths are protected, so they now advise repeating the command.
