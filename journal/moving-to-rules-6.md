@@ -36,3 +36,16 @@ Cells that never leapt, or leapt together, need 2^38 writes for that. After a le
 ## The test
 
 The upgrade to rules 5 was tested against this tree with its newest rules edited down, which shares every change that the new release makes outside the rules. The test now builds the last release itself.
+
+## Attacked
+
+A second reader filled two cells through the last release's commands and mount, with contents, vaults, quotas, feeds, defaults, and holds and retentions on linked files. They were upgraded, taken back and upgraded again while that mount wrote.
+
+**What held.** No write failed, and all 369 were there afterwards. `switch-rules 6` refused the defaults, and ended properly after being killed three times, once just after the switch. Every lock then protected every path, and the quotas' bytes were exact.
+The last release's `watch` ran throughout and missed no new file. Its mount, `hold`, `retain --repeat`, `quota recount`, `collect --dry-run` and `export` still worked. Its backup of rules 5 was imported with every lock and feed.
+
+**What broke.**
+
+- One locked file with links in 1,500 directories kept the migration from ever ending, since its `Pin` outlasted the client's 4 s each time. Any user could have made one. Pins now go through a client whose patience suffices for the most links that a file can have.
+- The last release's `fsck` reports damage in a sound cell of rules 6. The changelog now says so.
+- A cursor of rules 5 still reads another feed after the switch, if it fits that one's range. Both feeds gave out the same number, so only refusing all saved cursors would prevent it. The documents now say that.

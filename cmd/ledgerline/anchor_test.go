@@ -104,3 +104,19 @@ func TestAHiddenDigestIsShownAsSuch(t *testing.T) {
 		t.Errorf("stat prints:\n%s", &printed)
 	}
 }
+
+func TestAHoldThatBreaksOffAsksToBeRepeated(t *testing.T) {
+	cell, _, s := startWithSession(t)
+	must(s.Create(t.Context(), "/f", 0o644, client.Content{}))
+	must(s.Link(t.Context(), "/f", "/g"))
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpPin }) {
+			return gatewaytest.NoMajority
+		}
+		return gatewaytest.Answered
+	})
+	err := runLine(t, io.Discard, "hold case /f")
+	if !errors.Is(err, meta.OutcomeUnknown) || !strings.Contains(err.Error(), "again even if the lock shows") {
+		t.Errorf("the hold gave %v", err)
+	}
+}

@@ -65,12 +65,15 @@ func loadConfig() (config *client.Config, path string, err error) {
 }
 
 // connect dials the configured service.
-func connect(ctx context.Context) (*client.Client, error) {
+func connect(ctx context.Context) (*client.Client, error) { return connectWithPatience(ctx, 0) }
+
+// connectWithPatience is connect for requests that may take longer than usual. Zero is the client's default.
+func connectWithPatience(ctx context.Context, patience time.Duration) (*client.Client, error) {
 	config, _, err := loadConfig()
 	if err != nil {
 		return nil, err
 	}
-	return client.Dial(ctx, config, client.Options{Gateway: rand.Int()})
+	return client.Dial(ctx, config, client.Options{Gateway: rand.Int(), Patience: patience})
 }
 
 func jsonFlag(cmd *cobra.Command) *bool {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,8 @@ const (
 	pinsAtOnce = 8
 	// overloadRest is how long a pin gives way to clients.
 	overloadRest = 100 * time.Millisecond
+	// pinPatience allows 50 ms for each link that a file can have, since a gateway answers a Pin only after a round for each.
+	pinPatience = meta.MaxLinks * 50 * time.Millisecond
 	// maxSurveys is how often a migration copies the cell. One is enough, unless a figure was wrong or a lock changed meanwhile.
 	maxSurveys = 5
 )
@@ -122,12 +125,11 @@ func (m *migration) mend() error {
 }
 
 func (m *migration) survey() error {
-	pins, failed := errgroup.WithContext(m.ctx)
-	pins.SetLimit(pinsAtOnce)
-	wrong, err := m.job.Survey(failed, m.cell, m.began, func(lock backup.Lock) {
-		pins.Go(func() error { return m.pin(lock) })
+	var wrong []backup.Account
+	err := m.pinEach(func(ctx context.Context, visit func(backup.Lock)) (err error) {
+		wrong, err = m.job.Survey(ctx, m.cell, m.began, visit)
+		return err
 	})
-	err = cmp.Or(pins.Wait(), err)
 	if err != nil {
 		return err
 	}
@@ -140,15 +142,36 @@ func (m *migration) survey() error {
 	return nil
 }
 
-func (m *migration) pin(lock backup.Lock) error {
+// pinEach pins the locks that find visits.
+func (m *migration) pinEach(find func(ctx context.Context, visit func(backup.Lock)) error) error {
+	patient, err := connectWithPatience(m.ctx, pinPatience)
+	if err != nil {
+		return err
+	}
+	defer patient.Close()
+	admin, err := patient.Admin(m.cell.Name)
+	if err != nil {
+		return err
+	}
+	pins, failed := errgroup.WithContext(m.ctx)
+	pins.SetLimit(pinsAtOnce + 1) // find is in the group, so that its failure ends the waiting
+	pins.Go(func() error {
+		return find(failed, func(lock backup.Lock) {
+			pins.Go(func() error { return m.pin(failed, admin, lock) })
+		})
+	})
+	return pins.Wait()
+}
+
+func (m *migration) pin(ctx context.Context, admin client.Admin, lock backup.Lock) error {
 	request := &meta.Request{Op: meta.OpPin, At: lock.Inode, HintAt: lock.At.Directory, HintName: lock.At.Name}
 	if lock.ForOthers {
 		request.IfVersion = lock.Version
 	}
-	_, err := m.admin.Do(m.ctx, request)
-	for errors.Is(err, meta.Overloaded) && m.ctx.Err() == nil {
+	_, err := admin.Do(ctx, request)
+	for errors.Is(err, meta.Overloaded) && ctx.Err() == nil {
 		time.Sleep(overloadRest)
-		_, err = m.admin.Do(m.ctx, request)
+		_, err = admin.Do(ctx, request)
 	}
 	switch {
 	case errors.Is(err, meta.Loop):

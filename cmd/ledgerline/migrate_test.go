@@ -1,8 +1,14 @@
 package main
 
 import (
+	"context"
+	"fmt"
 	"testing"
+	"time"
 
+	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/tools/backup"
 	"ledgerline/meta"
 )
 
@@ -22,4 +28,37 @@ func TestACorrectedFigureKeepsTheWritesSinceItsCount(t *testing.T) {
 			t.Errorf("%+v gives %d", c, got)
 		}
 	}
+}
+
+func TestAMigrationWaitsForPinsThatOutlastTheUsualPatience(t *testing.T) {
+	cell, c, s := startWithSession(t)
+	ctx := t.Context()
+	cell.Follow(meta.Rules5)
+	must(s.Create(ctx, "/f", 0o644, client.Content{}))
+	dirs := make([]string, 44)
+	for i := range dirs {
+		dirs[i] = fmt.Sprint("/", i)
+		must(s.Mkdir(ctx, dirs[i], 0o755))
+		must(s.Link(ctx, "/f", dirs[i]+"/f"))
+	}
+	held := must(s.Hold(ctx, "/f", "case"))
+	cell.Follow(meta.Rules6)
+	// These slow rounds stand for the thousands that a file with as many links takes.
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		for _, call := range calls {
+			if call.Op == meta.OpPin {
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		return gatewaytest.Answered
+	})
+	m := &migration{invocation: &invocation{Client: c, ctx: ctx}, cell: backup.Live{Name: c.Cells()[0]}}
+	err := m.pinEach(func(_ context.Context, visit func(backup.Lock)) error {
+		visit(backup.Lock{Inode: held.Inode})
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectAnchored(t, s, dirs...)
 }

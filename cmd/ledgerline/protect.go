@@ -30,10 +30,18 @@ func protectFlag(cmd *cobra.Command) func(in *invocation, paths []string, reques
 	return func(in *invocation, paths []string, request meta.Request) error {
 		p := &protector{invocation: in, request: request, warnings: cmd.ErrOrStderr()}
 		if *recursive || p.repeats() {
-			return p.changeTrees(paths)
+			return adviseRepeating(p.changeTrees(paths))
 		}
-		return in.eachPath(paths, p.changeAlone)
+		return adviseRepeating(in.eachPath(paths, p.changeAlone))
 	}
+}
+
+// adviseRepeating replaces the advice to check the result, since a lock shows before all its paths are protected.
+func adviseRepeating(err error) error {
+	if !errors.Is(err, meta.OutcomeUnknown) {
+		return err
+	}
+	return advised{fmt.Errorf("%w; see `ledgerline status`, and run the command again even if the lock shows, since it may not protect every path", err)}
 }
 
 // protector is one run of hold or retain.
