@@ -102,7 +102,9 @@ One guess was wrong: a short digest in a complaint does not crash the leader, si
 These remain:
 
 - The third seat is lost before it has answered (L3d). Replaying after every failover would find it, so this is a bug and no limit.
-- After `stat` and `chmod` the replays contradict the certificate but back no answer. That raises an alarm and keeps the stores, but writes go on and the log is trimmed.
+- After `stat` and `chmod` the replays contradict the certificate but back no answer. That raises an alarm and keeps the stores, but writes go on and the log is trimmed (L3e).
+  A tie at every replay that differs was not tried: a liar beside any rotten replayer could then stop writes.
   A plain `rebuild` of such a replayer is accepted, and gives up its store.
-- A frozen store waits for an order if one of its witnesses is condemned before it has been audited.
+- A frozen store waits for an order if one of its witnesses is condemned before it has been audited (L3f). In a pool of four, two seats voted after 130 s, and the log stood at checkpoint 12 of 541.
+  That takes a first dissent that has ended. If both lapse, the second ends as redundant, and that executor is seated again with its second store.
 - A leap inside a replay, and a round that crashes a replayer, were not tried. By the code, that replay lapses after 30 s at worst.

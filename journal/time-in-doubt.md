@@ -55,3 +55,5 @@ in `TestALeapOfTheWrongClockHidesNoPauseOfTheMachines`. Each clock now has its o
 
 Two windows of one round trip remain. If the wrong clock is the leader's own and has just leapt, it hides a pause as one that stands still does.
 And a pause of under a minute is no leap, so a cell that was nearly a minute behind can date a write two minutes back.
+Both were reproduced, and are open: O5c by 60 hours, and O5d by 110 s. Neither is a limit, since a leader could have the clocks read between each write's arrival and its round, at a round trip for every write.
+Two smaller mends were rejected by reading. Without a bound on the leader's own leaps, its clock could stop the cell. If a pause of seconds counted as a leap, it would use up that bound and so widen O5c.

@@ -19,3 +19,5 @@ The root of several cells cannot be recounted, and needs `SetUsage`.
 **What is left,** by reading. The count is a walk. A user who moves a large file behind it while it runs is not charged for that file, and gains its room when she removes it. A figure that wrapped all the way round under rules 4 looks true.
 
 **Under [rules 6](../rules-6.md).** The switch and an import correct a figure that wrapped ([the move](../moving-to-rules-6.md)).
+
+**Still open (N1b).** A recount sees only what has a name. With 400 of 1,000 bytes open but unlinked, it set 600, and closing the file left 200. No request lists an account's orphans or sums them, so the mend needs a change of the rules.

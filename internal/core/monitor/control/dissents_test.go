@@ -137,6 +137,16 @@ func TestAWriteJustAfterADisputedReadIsReplayedToo(t *testing.T) {
 	}
 }
 
+// Each gateway numbers its own bundles, so a disputed write may share its number with another's read.
+func TestAnotherGatewaysReadDoesNotExcuseADissentFromProof(t *testing.T) {
+	c := cellOf(t, threeVariants, "b1: become mute", "ask", "propose")
+	c.inFlight.Reads[0].Gateway = "g2"
+	c.obey(t, "round", "b1: dissent a1 c1", "round")
+	if len(c.state.Dissents) != 1 || !c.state.Dissents[0].NeedsProof {
+		t.Errorf("the dissents are %v", c.state.Dissents)
+	}
+}
+
 func TestARearguardStaysAStandbyAndIsNoBacklog(t *testing.T) {
 	c := cellOf(t, "a1 b1 c1 a2 b2", "c1: become mute")
 	for range 45 {
