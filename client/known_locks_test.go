@@ -80,3 +80,15 @@ func TestAHoldOnAFileInAThousandDirectoriesIsConfirmed(t *testing.T) {
 		t.Errorf("a healthy cell did not confirm the hold: %v", err)
 	}
 }
+
+func TestARetentionBeneathADirectoryThatAnOperatorMovesProtectsItsNewPath(t *testing.T) {
+	u, ctx := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample), t.Context()
+	must(u.Mkdir(ctx, "/new", 0o755))
+	must(u.Mkdir(ctx, "/box", 0o755))
+	must(u.Create(ctx, "/box/f", 0o644, client.Content{}))
+	must(u.Retain(ctx, "/box/f", meta.Governance, time.Now().Add(time.Hour)))
+	expect(t, u.Rename(ctx, "/box", "/new/box", meta.Override), meta.OK)
+	if u.Rename(ctx, "/new", "/gone", 0) == nil {
+		t.Error("the new path of a retained file was freed")
+	}
+}

@@ -49,3 +49,6 @@ The last release's `watch` ran throughout and missed no new file. Its mount, `ho
 - One locked file with links in 1,500 directories kept the migration from ever ending, since its `Pin` outlasted the client's 4 s each time. Any user could have made one. Pins now go through a client whose patience suffices for the most links that a file can have.
 - The last release's `fsck` reports damage in a sound cell of rules 6. The changelog now says so.
 - A cursor of rules 5 still reads another feed after the switch, if it fits that one's range. Both feeds gave out the same number, so only refusing all saved cursors would prevent it. The documents now say that.
+- An import took a backup of rules 6 for a migrated one, and kept its wrong figures. It now counts every backup.
+- An import does not anchor a retained link that lies too deep (P10f). Its sums take the greatest second up to the root, and cannot stop at the near way as pins do. That stays open.
+- A directory that is moved with `Override` does not anchor its new way (P10e). `Pin` would have to pass on a directory's seconds, which is a change of the rules.

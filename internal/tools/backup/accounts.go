@@ -154,21 +154,17 @@ func (a *accountant) addShared(_ uint64, charge *decoder, stubs []*decoder) {
 // corrections has the true records of a backup's wrong accounts, by keyInCell.
 type corrections map[string][]byte
 
-// correctAccounts reads the whole backup. It counts the cells that have not been migrated to rules 6 (spec/SPEC.md §19).
+// correctAccounts reads the whole backup. It counts every cell, since a backup does not say whether the migration to rules 6 had ended (spec/SPEC.md §19).
 func (j Job) correctAccounts(ctx context.Context, file *io.SectionReader) (corrections, error) {
 	found := corrections{}
 	a := newAccountant(j.Scratch)
 	defer func() { a.close() }()
 	index := -1
-	_, err := j.readCells(ctx, file, "counting", func(cell format.Cell) (destination, error) {
+	_, err := j.readCells(ctx, file, "counting", func(format.Cell) (destination, error) {
 		a.close()
 		a = newAccountant(j.Scratch)
 		index++
-		put := a.add
-		if cell.Rules >= meta.Rules6 {
-			put = func(_, _ []byte) error { return nil }
-		}
-		return destination{report: new(Report), put: put, end: func() error {
+		return destination{report: new(Report), put: a.add, end: func() error {
 			wrong, err := a.wrong(ctx)
 			for _, c := range wrong {
 				key := keyInCell(index, numberedKey(accountTable, c.Account))

@@ -59,11 +59,13 @@ func rootWith(name, kind string, cell int) state {
 	return s
 }
 
-func fileOf(cells []state) *io.SectionReader {
+func fileOf(cells []state) *io.SectionReader { return fileUnder(meta.Rules4, cells) }
+
+func fileUnder(rules meta.Rules, cells []state) *io.SectionReader {
 	var file bytes.Buffer
 	w := format.NewWriter(&file)
 	for _, s := range cells {
-		w.Begin(format.Cell{Rules: meta.Rules4})
+		w.Begin(format.Cell{Rules: rules})
 		for _, key := range slices.Sorted(maps.Keys(s)) {
 			w.Put([]byte(key), []byte(s[key]))
 		}

@@ -140,3 +140,13 @@ func TestAnImportEndsOnlyTheFeedsThatHadMissedEvents(t *testing.T) {
 		t.Error("the fresh feed has no slot")
 	}
 }
+
+func TestAnImportCorrectsABackupThatWasTakenDuringTheMigration(t *testing.T) {
+	s, key := madeUnderRules5(t, filledVolume...), keyOf(accountTable, 2, "")
+	want := s[key]
+	s[key] = string(encoder{}.int(5).int(0).uint(0, 5000))
+	found, err := testJob(t).correctAccounts(t.Context(), fileUnder(meta.Rules6, []state{s}))
+	if got := found[string(keyInCell(0, []byte(key)))]; err != nil || string(got) != want {
+		t.Errorf("the correction is % x (%v); want % x", got, err, want)
+	}
+}
