@@ -90,6 +90,10 @@ The restored cluster's test adds `Spared == 1`, reads the contents before and af
 **Left to chance, and mended.** A liar that claims both to hold nothing and to lag shows the second claim only if it is audited, so only the first is demanded, as in the release. A lying challenger could be passed over before it had read its order,
 so the test now waits for that. The test of equal shares is skipped wherever the process is not in the root of the old cgroups, and would have failed a strict run there.
 
+**All of `./test`** then ran for the first time, at 55ec682 and without the detector: 28 minutes in two lanes, 8,000 processor seconds, no skip, and one failure in 220. That was a bug of the system. In
+`TestALiarAtTheLeapOnlyMakesTheCellWait` the rebuilt liar lied again in the moment before its fault was healed, and the second dissent kept its seat vacant. 88312ec had mended that meanwhile.
+On it the test passed 5 times of 5, and 4 of 4 with the second lie forced.
+
 **Processor time**, on 8 busy cores, with the two settings in turn:
 
 | Test | Seconds before | After | Taken? |
