@@ -91,3 +91,20 @@ An executor of this release would compute the last release's leap differently if
 - That every accepted `admit` could skip terms. With the command given twice a second, the monitor with the shorter log kept outbidding the one that could win, and the simulator elected nobody in 3 seeds of 3.
   It now skips only if the word admits it or lowers its floor.
 - That a leap which a leader proposes is judged like one that it inherits. Two challengers that agreed on it were seated, though neither could go on until its checkpoint was certified (`TestALiarAtTheLeapOnlyMakesTheCellWait`). Only a later round now proves a challenger.
+
+## Attacked
+
+A second reader went through the changes on paper. No cell of mixed releases was run for this.
+
+**Broke.** The monitors' leap was stamped with the present, whereas `recover` had given it the last round's wall time. Executors take the state's age from that stamp, and a base above the line has nothing else to go by.
+So after an import by a fast clock, two recoveries of the same folders got the same base. The leap keeps the last round's time again (`monitor.TestASecondRecoveryOfTheSameFoldersLeapsPastTheFirst`).
+That alone dated the new leader's reign before the lost ones, and `collect` spared its garbage (`TestARecoveryDrawsNoNumberOfTheRoundsThatWereLost`). So the reign begins with the round after the leap.
+A monitor of the last release names that reign differently, which can only make `collect` spare more.
+
+**Held, by reading.** A demotion, a marker or a withdrawal that the last release left, also beside a move. An accepted round of a deposed leader, which `recover` takes only where no committed round follows.
+The check for contradictions, which no true leader's append, heartbeat or snapshot trips.
+
+**Found by reading, and neither tested nor mended.**
+
+- A leader of the last release adds no leap to a log that this release recovered. So a cell that goes back before it has served again neither skips the lost numbers nor spares their contents.
+- `lost_below` is the line at the leap's date, as in the last release. Where the base is above the line, it does not cover the lost writes, so it does not keep `collect` from their contents.

@@ -270,7 +270,7 @@ func (l *leader) committed(round *wire.Round, delivery *wire.Delivery) {
 	l.confirmPause(delivery)
 	l.followHolders()
 	c := round.Control
-	began := !l.copied
+	began := !l.copied || l.state.Reign().GetBegan() == round.WallTime // after a leap, the reign begins a round later
 	l.answerOrders(len(c.GetOrders()))
 	if !l.copied || changesStateCopy(c) {
 		l.copied = true

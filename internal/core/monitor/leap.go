@@ -59,9 +59,9 @@ func (l *leader) leap() {
 	l.control.Cut()
 	round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.control.Decide()}
 	l.stamp(round)
-	// Package numbering takes a date before the round's own for a clock that was set back.
-	if now >= l.state.WallTime {
-		now = max(now, round.WallTime)
+	// Package numbering takes the state's age from the round's wall time, so that stays just after the last round's.
+	if l.state.WallTime != 0 {
+		round.WallTime = l.state.WallTime + int64(time.Microsecond)
 	}
 	round.LeapAt = max(time.Unix(0, now).UnixMilli(), 0) + 1
 	l.env.Log().Info("leaping past the numbers of any rounds that were lost", "to", time.UnixMilli(round.LeapAt))
@@ -69,6 +69,15 @@ func (l *leader) leap() {
 	if err != nil {
 		l.env.Fail(err)
 	}
+}
+
+// reignTerm returns the term to whose reign a round belongs. A leap has the old history's wall time, so it counts for the
+// term before its own. Its leader's reign then begins after every lost one, which "collect" needs to reclaim its blobs.
+func reignTerm(round *wire.Round, term uint64) uint64 {
+	if round.LeapAt != 0 {
+		return term - 1
+	}
+	return term
 }
 
 // dating finds a time that is later than every lost round, and that has truly come, although one clock may be

@@ -1,6 +1,7 @@
 package monitor_test
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/core/wire"
 )
 
@@ -180,5 +182,29 @@ func TestNoOneClockDatesTheLeapOfARecovery(t *testing.T) {
 				t.Errorf("with clock %d wrong by %v, a cell that started at %v leapt to %v", wrong, wrongBy, startedAt, date)
 			}
 		}
+	}
+}
+
+// An import by a fast clock left the base above the line, so a leap has only the state's age to go by.
+func TestASecondRecoveryOfTheSameFoldersLeapsPastTheFirst(t *testing.T) {
+	const between = 10 * time.Second
+	baseAfter := func(outage time.Duration) uint64 {
+		c := newCell(t)
+		now := c.monitor("m2").env.Wall()
+		c.recoverAsOf(now.UnixNano(), c.monitors...)
+		for _, m := range c.monitors {
+			m.env.WallStep += outage
+		}
+		c.openMonitors()
+		c.run(node.Second)
+		date := c.expectOneLeap(1)
+		globals := binary.AppendUvarint(nil, numbering.LineAt(now.AddDate(0, 1, 0)))
+		base, _ := binary.Uvarint(numbering.Leap(globals, time.Unix(0, c.roundsSaved(1)[0].WallTime), date))
+		return base
+	}
+	first, second := baseAfter(between), baseAfter(2*between)
+	drawn := uint64(between.Seconds()) * 120_000
+	if second < first+drawn {
+		t.Errorf("the first recovery can have drawn %d to %d, and the second begins at %d", first, first+drawn, second)
 	}
 }

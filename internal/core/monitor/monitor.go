@@ -148,7 +148,7 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 		}
 		delivery := &wire.Delivery{Number: m.state.Round + 1, PreviousHash: m.state.Hash, Round: entry.Data, Position: m.applied}
 		m.state.Apply(round, entry.Data)
-		m.state.NoteReign(entry.GetTerm())
+		m.state.NoteReign(reignTerm(round, entry.GetTerm()))
 		delivery.Hash = m.state.Hash
 		if round.GetControl().GetCut() {
 			delivery.Cuts = m.state.LastCut()

@@ -16,8 +16,12 @@ import (
 const recoveredAt = 1 << 40
 
 // recoverOnto gives some monitors a new log and an empty disk otherwise. It does not start them.
-func (c *cell) recoverOnto(monitors ...*monitorNode) {
+func (c *cell) recoverOnto(monitors ...*monitorNode) { c.recoverAsOf(0, monitors...) }
+
+// recoverAsOf is recoverOnto for a history that ends at some wall time.
+func (c *cell) recoverAsOf(wallTime int64, monitors ...*monitorNode) {
 	first := state.First(c.layout).State
+	first.WallTime = wallTime
 	first.RecoveredAt = recoveredAt
 	for _, m := range monitors {
 		m.env = nodetest.New(c.t, m.env.Self())
