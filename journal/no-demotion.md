@@ -101,6 +101,8 @@ So after an import by a fast clock, two recoveries of the same folders got the s
 That alone dated the new leader's reign before the lost ones, and `collect` spared its garbage (`TestARecoveryDrawsNoNumberOfTheRoundsThatWereLost`). So the reign begins with the round after the leap.
 A monitor of the last release names that reign differently, which can only make `collect` spare more.
 
+With two clocks far apart, the leap waited and the leader refused every order, so an operator could not name the right clock. `accept-clocks MONITOR` now dates the leap (`monitor.TestALeapWaitsUntilTwoClocksAgree`).
+
 **Held, by reading.** A demotion, a marker or a withdrawal that the last release left, also beside a move. An accepted round of a deposed leader, which `recover` takes only where no committed round follows.
 The check for contradictions, which no true leader's append, heartbeat or snapshot trips.
 

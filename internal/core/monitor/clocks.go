@@ -98,11 +98,12 @@ func (l *leader) followClock(id string) error {
 	switch {
 	case !answers:
 		return fmt.Errorf("%s does not answer, so its clock cannot be followed", id)
-	case !l.clock.MayBeBehind() && l.clock.WithheldStep() == 0:
+	case !l.clock.MayBeBehind() && l.clock.WithheldStep() == 0 && !l.awaitsClocks():
 		return errOnTime
 	}
 	l.env.Log().Warn("following one clock", "monitor", id, "reads", read)
 	l.clock.Follow(monitor)
+	l.dating.name(id)
 	return nil
 }
 

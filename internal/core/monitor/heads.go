@@ -75,7 +75,7 @@ func (l *leader) whyRefusing() string {
 		return l.check.Alarm(l.state.Round)
 	}
 	return "no two monitors' clocks agree, so the cell cannot tell which numbers it may have given out before its recovery or admission. " +
-		"Requests are refused: set the wrong clock, or bring back the absent monitor"
+		"Requests are refused: set the wrong clock, bring back the absent monitor, or name the one whose clock is right with `ledgerline accept-clocks MONITOR`"
 }
 
 // excuseCondemned goes by the wardens. One that finds a store ahead of the log keeps that executor as a witness.

@@ -84,10 +84,12 @@ func reignTerm(round *wire.Round, term uint64) uint64 {
 // wrong. An earlier one would have numbers drawn again, and a later one would do that to the next leap.
 //
 // Of any two clocks one is right. So the later of two readings is not too early, and once two clocks have
-// reached it, it has come. Three clocks agree at once. Two take as long as they are apart, or until one is set.
+// reached it, it has come. Three clocks agree at once. Two take as long as they are apart, or until one is set or named.
 type dating struct {
 	// These have each monitor's readings since this leader's election.
 	earliest, latest map[string]int64
+	// named is the monitor whose clock an operator has said is right, if any.
+	named string
 }
 
 func newDating() dating { return dating{earliest: map[string]int64{}, latest: map[string]int64{}} }
@@ -100,7 +102,17 @@ func (d dating) read(monitor string, wall int64) {
 	d.latest[monitor] = wall
 }
 
+// name lets one monitor's next reading decide. Its last may be from before the operator set that clock.
+func (d *dating) name(monitor string) {
+	d.named = monitor
+	delete(d.latest, monitor)
+}
+
 func (d dating) agreed() (wall int64, found bool) {
+	wall, found = d.latest[d.named]
+	if found {
+		return wall, true
+	}
 	if len(d.latest) < 2 {
 		return 0, false
 	}

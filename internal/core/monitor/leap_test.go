@@ -148,6 +148,9 @@ func TestALeapWaitsUntilTwoClocksAgree(t *testing.T) {
 		for name, mend := range map[string]func(*cell){
 			"the clock is set":      func(c *cell) { c.monitor("m3").env.WallStep -= wrongBy },
 			"a third clock returns": func(c *cell) { c.cutOff = "" },
+			"the right one is named": func(c *cell) {
+				c.broadcast(gateway, &wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_FOLLOW_CLOCK, Monitor: "m2"}}})
+			},
 		} {
 			c, last := waitingForM1(t)
 			c.monitor("m3").env.WallStep += wrongBy

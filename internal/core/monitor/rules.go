@@ -24,8 +24,9 @@ func firstRules(s *state.State) meta.Rules {
 // obey carries out an administrator's order, or says why not.
 func (l *leader) obey(order unanswered) error {
 	command := order.command
+	datesLeap := command.Kind == wire.Command_FOLLOW_CLOCK && l.check.Passed()
 	switch {
-	case l.refusing():
+	case l.refusing() && !datesLeap:
 		return errors.New("the monitors' log is in doubt, so it can record no order; see `ledgerline status`")
 	case command.Kind == wire.Command_SWITCH_RULES && command.Migrated:
 		return l.endMigration(meta.Rules(command.Rules))
