@@ -66,3 +66,17 @@ One run still missed the 5 s, so F1 stays open.
 | Two answers about a record each have supporters, and neither wins. | `rebuild` of one side |
 
 Contents from before a recovery, an import, a rollback or this upgrade are collected only with `--accept-loss`.
+
+## Rules 6, rearguards and the other mechanisms
+
+We feared that a lease which prolongs its session, and replays after a lie, would cost the rated load. They did not. Each pair of commits ran alternately on one quiet machine of 32 cores, with the workload's faults:
+`ledgerline-lab run workloads/W.json --seed $RANDOM --duration 35 --no-verify`. No run had a violation or a false ejection.
+
+| | | Worst window, ms | Cores | Three votes again, ms | Refused |
+|---|---|---|---|---|---|
+| `leases` | 95de1ea | 59, 38, 37 | 19.6, 20.6, 20.0 | 467, 200, 232 | none |
+| | 1d14fee | 38, 30, 47 | 20.6, 20.1, 19.5 | 508, 334, 300 | none |
+| `ingest` | 95de1ea | infinite, 55, 99 | 22.4, 21.4, 21.7 | 263, 297, 258 | 58,459 in the first |
+| | ff5dcb6 | 38, 37, 64 | 21.6, 21.5, 21.6 | 403, 206, 280 | none |
+
+The host withheld 33 s of processor time from that first run of `ingest`, and under 5 s from the others, so it shows no gain.
