@@ -1,0 +1,24 @@
+//go:build known
+
+package test
+
+import (
+	"testing"
+
+	"ledgerline/meta"
+)
+
+// A feed remembers the cursors of only one stretch before its latest gap, though it still has the older events.
+func TestACursorOutlivesTwoRecoveriesThatLoseNothing(t *testing.T) {
+	d, cursor := watchBeforeDisaster(t)
+	for _, name := range []string{"first", "second"} {
+		d.do(meta.Request{Op: meta.OpCreate, Path: "watched/" + name})
+		d.switchOff()
+		d.lose(d.monitors()...)
+		d.recover(nil, nothingLost)
+		d.restart()
+	}
+	if path, err := d.resumeAfterChanges(cursor); err != nil || path != "first" {
+		t.Errorf("after two recoveries the reader went on at %q (%v)", path, err)
+	}
+}
