@@ -2,6 +2,68 @@
 
 Somebody who wrote none of the product checks it against [the frozen list](../test/blackbox/PROMISES.md). Every run is counted, and none was repeated to get a pass.
 
+## 8 January 2027, commits f0c900d and 942a542
+
+This is a partial check, and the first of rules 6, for which the list gained 14 promises. Of the 114, **69 held, 8 held in part, 10 are broken, 7 were not run and 20 have no check**.
+Those are the recorded check's verdicts alone. Unlike in the entries below, the README's open bugs are not counted in.
+It checked 4,128,825 answers in 282 scenarios and faults, and found 21,402 violations. Of 174 ejections, 2 were false. Both selftests were caught.
+No run lost a confirmed write, ended a lease early, or left a cell that did not become whole. One bug was new: K30e.
+
+Each run was made by `test/blackbox/check-promises --only NAME`, on four or five shared cores of 32, **at a load average of 70 to 150**.
+
+### Violations
+
+| Check | Times | Breaks | Bug | What was seen |
+|---|---|---|---|---|
+| `feed`, `links-late`, `links-feed` | 89, 7, 3 | FEED1, FEED2, FEED3, B5, API11 | K30e, new | After a second `recover`, cursors from before the first got `CURSOR_EXPIRED`, though nothing was lost. A feed remembers only one former gap, so a fix needs new rules. The error is explicit, so only FEED1 and FEED3 are broken in their own words. |
+| `wall-pace`, `expiry`, `retention` | 21,156, 43, 4 | TIME7, TIME5, KEEP1 | P12 | With one monitor away, a crawling clock slowed wall time and expiry. Deposits in a vault settled late too. Creates were refused from about a minute on, as TIME11 demands. |
+| `false-ejection` | 2 | JUDGE1 | K12, K13 | Two healthy seats were overtaken in `starved-start`. |
+| `cells-new-mount` | 1 | CELL4 | C14a | No mount could start while the first cell was stopped. |
+| `retention` | 97 | KEEP1 | the checker's | See "The changed checks". |
+
+The last check had no false ejection, so `starved-start` was then played four times on each of 95de1ea and 942a542, with the seed 3799. They had 11 and 13, so it is no regression. These two runs are not in the totals.
+
+### The runs
+
+| Run | Commit | Seed | Answers | Violated |
+|---|---|---|---|---|
+| aimed | f0c900d | 535599 | 355,175 | `expiry`, `false-ejection`, `retention`, `wall-pace` |
+| backups | f0c900d | 435782 | 262 |  |
+| beyond | f0c900d | 337196 | 82,198 | `feed`, `links-feed`, `links-late` |
+| clients | f0c900d | 401717 | 319 | `cells-new-mount` |
+| clock-in-doubt | f0c900d | 399780 | 112,112 | `expiry`, `retention`, `wall-pace` |
+| door | f0c900d | 283104 | 58,441 |  |
+| long | f0c900d | 1839 | 262,493 |  |
+| machines-moves | f0c900d | 866350 | 56,026 |  |
+| machines-release, from 95de1ea | f0c900d | 323987 | 107,888 |  |
+| mounts-two-cells | f0c900d | 430333 | 10,875 |  |
+| random-power, cut short to mend the checker | f0c900d | 225001 | 163,042 | `retention` |
+| random-power | f0c900d | 49572 | 796,374 | `retention` |
+| selftest-all-lie | f0c900d | 583386 | 9,713 | caught, as it must be |
+| selftest-roll-all-back | f0c900d | 335481 | 31,853 | caught, as it must be |
+| grey | 942a542 | 400503 | 750,224 |  |
+| lab-faults-machines-power | 942a542 | 428233 | 365,079 |  |
+| lab-faults-machines-power-remote | 942a542 | 428233 | 108,307 |  |
+| random-three-variants | 942a542 | 849631 | 900,010 |  |
+
+**Not run:** `lab-load`, the three other `lab-faults*`, `random` without power cuts, `mounts-one-cell`, `machines-upgrade`, `machines-keys`, `large-checkpoints*`, `many-leases` and the attacks.
+That leaves B7, B10, B11, B13, USER4, USER5 and USER10 without a verdict. Of the new promises, FEED4, JUDGE11 and MOUNT10 have no check.
+
+### The changed checks
+
+The changes to the checker since 95de1ea were read. Three gave something away, and were mended.
+
+- A deposit in a vault was assaulted only by `Unlink`. It again meets every assault.
+- A refused lock of an abandoned session was passed over. It is now a violation.
+- KEEP3 had been given a new meaning, and three verdicts of 01824be had been rewritten. They are as they were frozen again, and the promise about vaults is KEEP4.
+
+KEEP4 promises less than KEEP3 did, on purpose: a file is safe once it has settled, and not once it is closed. `clients` waits twice the settling time.
+
+The checker itself was wrong 97 times. The restored assaults at first demanded `RETAINED` of a `Link`, which the specification answers with `NOT_PERMITTED` in a vault.
+They also demanded it of a rename over a deposit whose retention had ended, which is a removal and so allowed. Each of the 18 such renames in `random-power` was answered after that end.
+The last was a `Retain` that a fault held up until its date had passed, which rules 6 refuse. That is now excused only if the next write's stamp is past the date.
+The runs on 942a542 had the mended checker.
+
 ## 5 January 2027, commit a5682d6
 
 Of the 100 promises, **42 are broken, 44 held, 2 held in part and 12 have no check**. The recorded check itself broke 8, and open bugs break 34 more.
