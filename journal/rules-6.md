@@ -65,7 +65,7 @@ One cell's cursor was refused in the other. `hold -r`, `hold --lift -r` and `ret
 
 | Bug | Cause | What would mend it |
 |---|---|---|
-| P19 | Rules 5 abandon a file of size 0, and rules 6 one with no digest. But the API takes contents with a size and a locator alone, so such a deposit now stays unlocked for good. | Abandon only a file that has neither. To refuse such contents would break programs. |
+| P19 | Rules 5 abandon a file of size 0, and rules 6 one with no digest. But the API takes contents with a size and a locator alone, so such a deposit now stays unlocked for good. | Mended: only a file with neither a digest nor a locator is abandoned. Going by the size would lock a failed deposit that had saved its preallocation, and to refuse such contents would break programs. |
 | P10c | The repetitions of `Unhold` are guarded by the version, which an owner's `Retain` changes. The gateway cannot go on with the new version, because it cannot tell a replayed reply from a fresh one, and might lift a hold that was placed again. | Guard by the hold number, which attributes do not show. |
 | P10d | Each parent takes a round, and a repeated request starts from the first. With 1,500 parents `hold` gave up after its 4 s, twice. | Let `Pin` pass over parents that are protected, or take many in one round. |
 

@@ -110,7 +110,7 @@ func (r *request) closeHandle(k string) *inode {
 
 // abandon keeps a file from settling if its deposit broke off before it had contents.
 func (s *state) abandon(file *inode) {
-	isEmpty := file.digest == meta.Digest{}
+	isEmpty := file.digest == meta.Digest{} && file.locator == ""
 	if s.isVersion5() {
 		isEmpty = file.size == 0
 	}
