@@ -168,23 +168,21 @@ func closeHandle(r *request) {
 		return
 	}
 	r.stamp(f)
-	if r.has(meta.Abandon) {
+	if r.has(meta.Abandon) && f.kind == meta.TypeFile && lacksContents(r, f) {
 		abandon(r)
 	}
 	r.save(f)
 }
 
-// abandon keeps a member from settling if it is a regular file without contents.
-func abandon(r *request) {
-	f := &r.subject
-	lacksContents := f.digest == nil
+func lacksContents(r *request, f *found) bool {
 	if underRules5(r, f) {
-		lacksContents = f.size == 0
+		return f.size == 0
 	}
-	if f.kind == meta.TypeFile && lacksContents {
-		f.state = abandoned
-	}
+	return f.digest == nil && len(f.locator) == 0
 }
+
+// abandon keeps a member from settling.
+func abandon(r *request) { r.subject.state = abandoned }
 
 // resume lets an abandoned file settle again.
 func (n *node) resume() {
