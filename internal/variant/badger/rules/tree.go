@@ -191,7 +191,7 @@ func closingStamps(h handle, f *found) bool {
 // stampClosed stamps a file whose handle is closed. If the deposit failed and left no contents, the file is abandoned (§9).
 func (w *writer) stampClosed(f *found, number uint64, failed bool) {
 	w.stamp(&f.node, number)
-	isEmpty := f.digest == ""
+	isEmpty := f.digest == "" && f.locator == ""
 	if w.isVersion5() {
 		isEmpty = f.size == 0
 	}
