@@ -113,8 +113,9 @@ func (create) run(t *task) meta.Code {
 	}
 	b.child.setContent(&t.Request)
 	t.seal(b.child, b.way, opens && t.Access&meta.Write != 0)
-	if t.isSince6() && b.child.isMember && t.Mode == 0 && t.Size == 0 {
-		t.abandon(b.child)
+	if t.isSince6() && b.child.isMember && t.Mode == 0 && t.Size == 0 && b.child.digest == nil {
+		// Unlike at a closing (§9), the locator does not count here (§8).
+		b.child.state = abandoned
 	}
 	if int(t.Prefix) < len(b.name) {
 		b.child.prefix = uint64(t.Prefix)

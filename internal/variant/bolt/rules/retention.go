@@ -151,7 +151,7 @@ func (t *task) fix(i *inode) {
 func (t *task) abandon(file *inode) {
 	isEmpty := file.size == 0
 	if t.isSince6() {
-		isEmpty = file.digest == nil
+		isEmpty = file.digest == nil && len(file.locator) == 0
 	}
 	if file.isRegular() && isEmpty {
 		file.state = abandoned
