@@ -133,7 +133,7 @@ func (r *request) stampClosed(file *layout.Node) {
 
 // abandon keeps a deposit that has no contents from settling (§9).
 func (r *request) abandon(file *layout.Node) {
-	lacksContents := len(file.Digest) == 0
+	lacksContents := len(file.Digest) == 0 && len(file.Locator) == 0
 	if !r.hasRules6() {
 		lacksContents = file.Size == 0
 	}
