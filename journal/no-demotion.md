@@ -106,7 +106,12 @@ With two clocks far apart, the leap waited and the leader refused every order, s
 **Held, by reading.** A demotion, a marker or a withdrawal that the last release left, also beside a move. An accepted round of a deposed leader, which `recover` takes only where no committed round follows.
 The check for contradictions, which no true leader's append, heartbeat or snapshot trips.
 
-**Found by reading, and neither tested nor mended.**
+**Found by reading, and not mended.**
 
-- A leader of the last release adds no leap to a log that this release recovered. So a cell that goes back before it has served again neither skips the lost numbers nor spares their contents.
-- `lost_below` is the line at the leap's date, as in the last release. Where the base is above the line, it does not cover the lost writes, so it does not keep `collect` from their contents.
+- A leader of the last release adds no leap to a log that this release recovered. So a cell that goes back before it has served again neither skips the lost numbers nor sets `lost_below`.
+  This has no test, since it needs a real cell with that release's monitors.
+- `lost_below` is the line at the leap's date, as in the last release. Where the base is above the line, it does not cover the lost writes
+  (K30f, `monitor.TestLostBelowCoversWritesThatWereAboveTheLine`). That test shows the monitors' figure, and runs no `collect`.
+
+We first wrote that `collect` removes the lost writes' contents in both cases. By a further reading, [the check of reigns](bugs/R18c-collect-in-another-history.md) still spares them:
+a recovery forgets every earlier reign, and after `admit` a confirmed save has left a trace from beyond its reign's end.

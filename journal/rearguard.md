@@ -104,7 +104,11 @@ These remain:
 - The third seat is lost before it has answered (L3d). Replaying after every failover would find it, so this is a bug and no limit.
 - After `stat` and `chmod` the replays contradict the certificate but back no answer. That raises an alarm and keeps the stores, but writes go on and the log is trimmed (L3e).
   A tie at every replay that differs was not tried: a liar beside any rotten replayer could then stop writes.
-  A plain `rebuild` of such a replayer is accepted, and gives up its store.
+- A plain `rebuild` of such a replayer is accepted, and gives up its store, while the alarm still says that it is kept (L3g).
 - A frozen store waits for an order if one of its witnesses is condemned before it has been audited (L3f). In a pool of four, two seats voted after 130 s, and the log stood at checkpoint 12 of 541.
-  That takes a first dissent that has ended. If both lapse, the second ends as redundant, and that executor is seated again with its second store.
+  That takes a first dissent that has ended.
 - A leap inside a replay, and a round that crashes a replayer, were not tried. By the code, that replay lapses after 30 s at worst.
+
+If both of an executor's dissents lapse, the second ends as redundant, and it is seated again with its second store. We first listed that among the bugs, but it follows from invariant 3, and is what any executor does that is outvoted twice under rules 5.
+That store has taken only certified checkpoints, and has one vote, as a rebuilt one would. It was played against the real control in pools of three and four, with and without a rebuilt witness.
+In three of those the store was condemned within a minute. In the pool of four with a rebuilt witness it kept its seat, until it next lied or differed in an audit. In all, the first store stayed, three seats voted, and the log was trimmed.

@@ -32,3 +32,4 @@ and script takes for a sequence, and needs new rules (`TestACursorAndAPathGiveNo
 By reading only: `Resume`, `ErrMissed` and the end of a feed lose no event without an error. A cursor of the last release read on after an upgrade ([the drill](../moving-to-rules-5.md)).
 
 **Under [rules 6](../rules-6.md).** Slots keep the cursors of one cell apart, and gateways those of several ([the move](../moving-to-rules-6.md)).
+A cursor from before the switch has no slot, so every feed that had reached it by then still takes it (C9b, `client.TestACursorFromBeforeTheSwitchGivesNoOtherDirectorysChanges`).

@@ -38,3 +38,16 @@ func TestAFrozenStoreNeedsNoOrderThoughAWitnessIsRebuilt(t *testing.T) {
 		})
 	}
 }
+
+// The replay by a3 has contradicted the certified history, so only an order with --distrust should choose against it.
+func TestAPlainRebuildKeepsTheStoreOfAReplayerThatDiffered(t *testing.T) {
+	c := cellOf(t, threeVariants, "b1: become mute", "ask", "round", "b1: dissent a1 c1", "round", "a1 c1: work lying", "run 40s")
+	if !c.state.Frozen("a3") || c.mayDelete("a3") {
+		t.Fatalf("its store is not being kept: %s", c.status())
+	}
+	_ = c.do("a3: rebuild") // a refusal keeps the store too
+	c.obey(t, "run 1s", "a3: restart", "run 5s")
+	if c.mayDelete("a3") {
+		t.Errorf("the sound store was given up although nobody chose a side: %s", c.status())
+	}
+}
