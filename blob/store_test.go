@@ -152,7 +152,7 @@ func TestCollect(t *testing.T) {
 
 		original := a.write("g", "moved")
 		must(a.session.Mkdir(ctx, "d", 0o755))
-		a.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{ // as an older gateway let it through
+		a.cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{ // as an older gateway let it through
 			Op: meta.OpCreate, Path: "d/g", Mode: 0o644, Size: original.Size, Digest: original.Digest, Value: original.Locator,
 		}})
 		must(0, a.session.Unlink(ctx, "g"))

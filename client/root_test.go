@@ -109,7 +109,7 @@ func TestAHoldOnTheRootCoversTheVaultsOfEveryCell(t *testing.T) {
 	must(u.MakeVault(ctx, "/deeds", 0, 0, time.Hour))
 	will := must(u.Create(ctx, "/deeds/will", 0o644, client.Content{Size: 1}))
 	// An earlier try reached only the first cell.
-	cells[0].Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpHold, Name: "inquiry"}})
+	cells[0].Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpHold, Name: "inquiry"}})
 	if holds := must(u.client.InheritedHolds(ctx, will)); len(holds) != 0 {
 		t.Errorf("another cell's hold is shown: %v", holds)
 	}
