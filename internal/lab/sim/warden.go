@@ -3,6 +3,8 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"slices"
+	"syscall"
 	"time"
 
 	"ledgerline/internal/core/custody"
@@ -12,11 +14,12 @@ import (
 
 // As in package warden, whose rules this file follows.
 const (
-	reportEvery      = 100 * time.Millisecond
-	infancy          = 5 * time.Second
-	crashesForDamage = 3
-	firstBackoff     = 50 * time.Millisecond
-	lastBackoff      = 2 * time.Second
+	reportEvery           = 100 * time.Millisecond
+	infancy               = 5 * time.Second
+	crashesForDamage      = 3
+	diskFailuresForDamage = 35
+	firstBackoff          = 50 * time.Millisecond
+	lastBackoff           = 2 * time.Second
 )
 
 // ward is what a warden knows of a node. It is lost with the machine's power.
@@ -112,13 +115,24 @@ func (w *world) mourn(p *process, err error) {
 		}
 		damaged := errors.Is(err, node.ErrDamaged)
 		s.exited = p.life
-		s.damaged = s.damaged || s.Kind == node.Executor && (damaged || s.crashes >= crashesForDamage)
+		s.damaged = s.damaged || s.Kind == node.Executor && (damaged || s.crashes >= w.crashesAllowed(s, err))
 		if damaged && s.Kind == node.Monitor {
 			s.disk = newDisk()
 		}
 		d.report()
 		d.startSoon(s, backoff)
 	})
+}
+
+// crashesAllowed gives a full or failing disk as long to heal as a real warden does, which is longer than a storm.
+// To condemn its store sooner is to lose that disk, so the storm does that only to those that it may lose.
+func (w *world) crashesAllowed(s *site, err error) int {
+	diskFailed := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO)
+	mayBeLost := w.storm == nil || slices.Contains(w.storm.badDisks, s) || slices.Contains(w.storm.liars, s)
+	if diskFailed && !mayBeLost {
+		return diskFailuresForDamage
+	}
+	return crashesForDamage
 }
 
 func (d *warden) report() {
