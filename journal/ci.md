@@ -12,7 +12,7 @@ Packages ran in turn, and no cell had cores of its own.
 ## What was chosen
 
 `test/run` runs each test as a process, in lanes of four pinned cores. [LAB](../docs/LAB.md#the-tests) describes it. All figures here were measured on 8 cores of a
-machine whose other 24 were busy. **The whole was not run on 32 cores when this was written**, and the gain of each step by itself is a sum over samples.
+machine whose other 24 were busy. The gain of each step by itself is a sum over samples.
 
 | Step | What it gains by itself |
 |---|---|
@@ -37,6 +37,16 @@ The tests wait for a number of answers, and the load is open, so the checker was
 | Building and lint | 1,500 | | |
 
 Eight lanes need 10 minutes, and 32 cores need 14 for the 26,000 processor seconds. So the processors are the limit, and no better order can reach 12 minutes. A cheaper simulator could.
+
+## The first whole run
+
+On 32 idle cores, c51e1fc took 19 minutes 16 seconds and 26,800 processor seconds, of which the computing tests took 14,400. The estimate of 14 minutes had assumed a perfect order,
+but the table of durations was partly guessed, so the variants' suites with the detector began last. The table is now measured. Three of 2,628 tests failed.
+
+- Two new tests wrote to the pretend cell without its lock, which only the detector shows.
+- Ruse seed 469 ended with one variant holding the state. A liar's copies were being rebuilt, one copy of another variant was rolled back, and its other two were condemned for disks that had been full or failing for
+  1 and 7 s. The cell stopped and asked for `trust`, as it should. The fault was the simulator's: its warden condemned a store at the third such failure, where a real one waits for 35, so a storm could lose more disks than it is allowed.
+  It now waits as the real one does, but for the liar's disks and those that the storm may lose. The ruse sweep still has 76 ejections for damage, against 99, and all four sweeps pass their 640 seeds.
 
 ## Wrong guesses, and what failed
 
