@@ -48,6 +48,10 @@ but the table of durations was partly guessed, so the variants' suites with the 
   1 and 7 s. The cell stopped and asked for `trust`, as it should. The fault was the simulator's: its warden condemned a store at the third such failure, where a real one waits for 35, so a storm could lose more disks than it is allowed.
   It now waits as the real one does, but for the liar's disks and those that the storm may lose. The ruse sweep still has 76 ejections for damage, against 99, and all four sweeps pass their 640 seeds.
 
+The second run failed `TestTheMountFromBeforeAPowerCutWritesNothingAfterIt`, which now runs beside cells. Each executor that starts makes a mount namespace, which holds a copy of every mount for a moment.
+So the test's unmount returned early, and `e2fsck` read the image while the file system was being written out. A namespace that merely stayed did not show it; it must end during the check.
+With one timed so, the test failed 9 times in 400. It now waits until both file systems have ended, and failed none of 400. Without the guard that it tests, it fails 20 of 20.
+
 ## Wrong guesses, and what failed
 
 - **"A cell uses half of its lane."** Under its load it uses 3 to 3.4 cores of 4, spread over all its processes.

@@ -80,3 +80,5 @@ We feared that a lease which prolongs its session, and replays after a lie, woul
 | | ff5dcb6 | 38, 37, 64 | 21.6, 21.5, 21.6 | 403, 206, 280 | none |
 
 The host withheld 33 s of processor time from that first run of `ingest`, and under 5 s from the others, so it shows no gain.
+
+At its full 60 s, `leases` gave worst windows of 31, 35 and 26 ms on a2e3578, against 51, 28 and 112 on 95de1ea, with 19.4 to 21.0 cores for both and no refusal. That is within the release's range.

@@ -112,3 +112,10 @@ These remain:
 If both of an executor's dissents lapse, the second ends as redundant, and it is seated again with its second store. We first listed that among the bugs, but it follows from invariant 3, and is what any executor does that is outvoted twice under rules 5.
 That store has taken only certified checkpoints, and has one vote, as a rebuilt one would. It was played against the real control in pools of three and four, with and without a rebuilt witness.
 In three of those the store was condemned within a minute. In the pool of four with a rebuilt witness it kept its seat, until it next lied or differed in an audit. In all, the first store stayed, three seats voted, and the log was trimmed.
+
+## Two leads from the trace of ruse seed 469
+
+Neither has been shown by a test.
+
+- A resync prefers standbys as its sources, and does not know that one is held back. So a pending replay may delay it. In that trace one copied nothing for 1.5 s, but other faults overlapped.
+- The limits of 5 s and 30 s on a replay are counted in checkpoints, so they do not pass in a cell that has stopped. A rearguard stayed held back there for 45 s.

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"ledgerline/internal/daemon/disk"
 )
@@ -47,6 +49,24 @@ func TestPowerLossDropsOnlyWhatWasNotSynced(t *testing.T) {
 	}
 }
 
+// watchMount returns the way to wait for the end of a volume's present file system. That can come after
+// its unmount, since any process that has just made a mount namespace, as each executor does, has a copy of it.
+func watchMount(t *testing.T, v *volume) (await func()) {
+	device, err := os.Open(v.device) // so that nobody else is given this device
+	must(t, err)
+	return func() {
+		defer device.Close()
+		for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(10 * time.Millisecond) {
+			claim, err := os.OpenFile(device.Name(), os.O_RDONLY|os.O_EXCL, 0)
+			if !errors.Is(err, syscall.EBUSY) || time.Now().After(deadline) {
+				must(t, err)
+				must(t, claim.Close())
+				return
+			}
+		}
+	}
+}
+
 // The victims of a power cut die only after the next mount, and with them the old one.
 func TestTheMountFromBeforeAPowerCutWritesNothingAfterIt(t *testing.T) {
 	v, dir := newVolume(t)
@@ -58,10 +78,14 @@ func TestTheMountFromBeforeAPowerCutWritesNothingAfterIt(t *testing.T) {
 		return f
 	}
 	held := write("before")
+	awaitOldMount := watchMount(t, v)
 	must(t, cutPower(v))
 	must(t, write("after").Close())
+	awaitNewMount := watchMount(t, v)
 	must(t, v.unmount())
+	awaitNewMount()
 	must(t, held.Close())
+	awaitOldMount()
 
 	err := run("e2fsck", "-f", "-n", v.image)
 	must(t, errors.Join(err, v.mount()))
