@@ -17,14 +17,14 @@ tests:
   - name: the pool is low when any variant lacks a standby
     interval: 1m
     input_series:
-      - {series: 'ledgerline_cell_standbys{cell="c",variant="bolt"}', values: "2 0 0 0"}
-      - {series: 'ledgerline_cell_standbys{cell="c",variant="pebble"}', values: "2 1 1 1"}
+      - {series: 'ledgerline_cell_standbys{cell="c",variant="btree"}', values: "2 0 0 0"}
+      - {series: 'ledgerline_cell_standbys{cell="c",variant="lsm"}', values: "2 1 1 1"}
     alert_rule_test:
       - alertname: PoolLow
         eval_time: 3m
         exp_alerts:
-          - exp_labels: {cell: c, variant: bolt, severity: ticket}
-            exp_annotations: {summary: c has no bolt standby ready}
+          - exp_labels: {cell: c, variant: btree, severity: ticket}
+            exp_annotations: {summary: c has no btree standby ready}
 
   - name: a failed audit shows for an hour
     interval: 1m

@@ -243,7 +243,7 @@ func TestBackupUnderLoadRestores(t *testing.T) {
 
 	a.restore(file)
 	// An empty store must not pass for the cell's beginning.
-	standby := a.one("standby", "bolt")
+	standby := a.one("standby", "btree")
 	a.awaitRestart(a.inject(cell.On(cell.WipeDisk, standby.ID)))
 	a.expectRestored()
 	a.mustCommand("fsck")
@@ -313,7 +313,7 @@ func TestLiarCannotPoisonBackup(t *testing.T) {
 func TestUncaughtLiarCannotPoisonBackup(t *testing.T) {
 	a := start(t, setup{}).fillArchive()
 	file := filepath.Join(t.TempDir(), "backup")
-	lie := cell.InEveryCopy(fault.CorruptRanges, "bolt")
+	lie := cell.InEveryCopy(fault.CorruptRanges, "btree")
 	lie.Forged = true
 	incident, stop := a.inject(lie), a.shuttle()
 	a.await("an export to be sent a false range", func(cell.Status) bool {

@@ -20,7 +20,7 @@ import (
 	"ledgerline/internal/lab/celltest"
 )
 
-// siege is `ledgerline up` with a hostile program in the place of bolt's.
+// siege is `ledgerline up` with a hostile program in the place of btree's.
 type siege struct {
 	*testing.T
 	top, dir string
@@ -50,7 +50,7 @@ func besiege(t *testing.T, misdeed string, uid uint32, flags ...string) *siege {
 	s := &siege{T: t, top: top, dir: filepath.Join(top, "cell"), flags: slices.Concat(smallCell, flags)}
 	for _, command := range [][]string{
 		{"cp", "-r", programs, filepath.Join(top, "bin")},
-		{"cp", filepath.Join(hostile, "hostile"), filepath.Join(top, "bin", "ledgerline-executor-bolt")},
+		{"cp", filepath.Join(hostile, "hostile"), filepath.Join(top, "bin", "ledgerline-executor-btree")},
 		{"chmod", "-R", "a+rX", top},
 	} {
 		if printed, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
@@ -107,7 +107,7 @@ func (s *siege) hostile(admin *cellUser) client.Node {
 	status, err := admin.Status(context.Background())
 	setUp(s.T, err)
 	nodes := status.Cells[0].Nodes
-	return nodes[slices.IndexFunc(nodes, func(n client.Node) bool { return n.Variant == "bolt" })]
+	return nodes[slices.IndexFunc(nodes, func(n client.Node) bool { return n.Variant == "btree" })]
 }
 
 func (s *siege) log(node string) string {

@@ -16,7 +16,7 @@ func recoverThree(t *testing.T) (d *disaster, drawn uint64) {
 	d = &disaster{rig: r, before: r.awaitWhole()}
 	r.abandon()
 	// No checkpoint with this file is certified, so the rounds before the leap give a liar something to lie about.
-	withholding := []int{r.inject(cell.InEveryCopy(fault.WithholdDigests, "pebble")), r.inject(cell.InEveryCopy(fault.WithholdDigests, "sqlite"))}
+	withholding := []int{r.inject(cell.InEveryCopy(fault.WithholdDigests, "lsm")), r.inject(cell.InEveryCopy(fault.WithholdDigests, "isam"))}
 	for _, incident := range withholding {
 		r.awaitEffect(incident)
 	}
@@ -51,11 +51,11 @@ func TestALiarAtTheLeapOnlyMakesTheCellWait(t *testing.T) {
 	for _, lie := range []fault.Kind{fault.LieChanges, fault.WithholdDigests} {
 		t.Run(string(lie), func(t *testing.T) {
 			d, drawn := recoverThree(t)
-			lying := d.inject(cell.InEveryCopy(lie, "bolt"))
-			away := d.inject(cell.InEveryCopy(fault.StallOpen, "sqlite"))
+			lying := d.inject(cell.InEveryCopy(lie, "btree"))
+			away := d.inject(cell.InEveryCopy(fault.StallOpen, "isam"))
 			d.switchOn()
 			d.await("two variants to execute for a seat", func(s cell.Status) bool {
-				idle := func(n cell.Node) bool { return n.Variant != "sqlite" && n.Challenges == 0 }
+				idle := func(n cell.Node) bool { return n.Variant != "isam" && n.Challenges == 0 }
 				return s.Leader != "" && s.Node(s.Leader).PID != d.before.Node(s.Leader).PID && !slices.ContainsFunc(executorsOf(s), idle)
 			})
 			time.Sleep(lateness)
@@ -66,7 +66,7 @@ func TestALiarAtTheLeapOnlyMakesTheCellWait(t *testing.T) {
 			d.await("the honest variants to be seated", func(s cell.Status) bool { return len(s.With("active")) >= 2 })
 			d.do(meta.Request{Op: meta.OpCreate, Path: "beside-the-liar"})
 			d.heal(lying)
-			d.expectLeapt(drawn, "bolt")
+			d.expectLeapt(drawn, "btree")
 		})
 	}
 }
@@ -74,7 +74,7 @@ func TestALiarAtTheLeapOnlyMakesTheCellWait(t *testing.T) {
 // One variant gets its rounds so late that the leap has been certified, and the others have gone on, when it executes that.
 func TestALaggardReplaysAcrossTheLeap(t *testing.T) {
 	d, drawn := recoverThree(t)
-	lagging := d.inject(cell.InEveryCopy(fault.Lag, "bolt").By(lateness))
+	lagging := d.inject(cell.InEveryCopy(fault.Lag, "btree").By(lateness))
 	d.switchOn()
 	d.await("two variants to be seated", func(s cell.Status) bool {
 		return len(s.With("active")) >= 2 && s.Node(s.Leader).PID != d.before.Node(s.Leader).PID

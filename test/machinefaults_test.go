@@ -52,7 +52,7 @@ func TestAWholeMachineIsRolledBack(t *testing.T) {
 func TestAMachineForgetsBesideALiar(t *testing.T) {
 	for _, loss := range []fault.Kind{cell.RollBack, cell.WipeDisk} {
 		t.Run(string(loss), func(t *testing.T) {
-			r := start(t, setup{machines: 3, settings: `variants = ["pebble", "bolt", "sqlite"]`})
+			r := start(t, setup{machines: 3, settings: `variants = ["lsm", "btree", "isam"]`})
 			status := r.await("seats on three machines", func(s cell.Status) bool {
 				return s.Whole() && len(machinesOf(s.With("active"))) == 3
 			})

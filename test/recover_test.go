@@ -281,7 +281,7 @@ func TestALiarCannotStopARecoveredCellWithRoundsThatItHid(t *testing.T) {
 // A standby has no journal, so the last writes are lost, and the drill can give no verdict.
 func TestRecoverFromOneStandbyOnTheOperatorsWord(t *testing.T) {
 	d := prepareDisaster(t, setup{})
-	left := d.one("standby", "bolt")
+	left := d.one("standby", "btree")
 	d.switchOff()
 	d.abandon()
 	d.forgetFirstCheckpoint(left)

@@ -44,7 +44,7 @@ func TestRecoverRestoresStoresThatWereSetAside(t *testing.T) {
 // a crash cuts a resync short, so it serves none of the checkpoints whose certificates it has.
 func TestRecoverBringsOldStoresForwardByTheMonitorsLog(t *testing.T) {
 	d := prepareDisaster(t, setup{})
-	old := []cell.Node{d.one("standby", "bolt"), d.one("standby", "pebble")}
+	old := []cell.Node{d.one("standby", "btree"), d.one("standby", "lsm")}
 	unfinished := d.before.With("active")[0]
 	var absences []int
 	for _, n := range old {

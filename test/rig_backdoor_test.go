@@ -20,7 +20,7 @@ import (
 )
 
 // backdooredVariant is the compromised one. Its program has testdata/backdoor/backdoor.go built in, and no other has.
-const backdooredVariant = "bolt"
+const backdooredVariant = "btree"
 
 // buildBackdoor returns the path of the compromised program.
 func buildBackdoor() (string, error) {

@@ -60,7 +60,7 @@ type setup struct {
 var (
 	noStandbys = setup{up: []string{"--standbys", "0"}}
 	// threeVariants leaves no variant in reserve, so that every successor is of its predecessor's.
-	threeVariants = []string{"--variants", "pebble,bolt,sqlite"}
+	threeVariants = []string{"--variants", "lsm,btree,isam"}
 	// pools are the flags for the tests that run on both.
 	pools = map[string][]string{"three": threeVariants, "four": nil}
 )

@@ -20,7 +20,7 @@ import (
 )
 
 // smallCell is the least cell that votes three ways.
-var smallCell = []string{"--standbys", "0", "--variants", "pebble,bolt,sqlite"}
+var smallCell = []string{"--standbys", "0", "--variants", "lsm,btree,isam"}
 
 // cellUser is one certificate's holder.
 type cellUser struct {

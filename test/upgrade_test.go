@@ -39,7 +39,7 @@ func TestACellIsUpgradedAndRolledBackAcrossNewRulesLinksAndStores(t *testing.T) 
 
 	// One seat stays old, and must answer as the new ones do.
 	actives := r.actives()
-	laggard := actives[slices.IndexFunc(actives, func(n cell.Node) bool { return n.Variant != "bolt" })]
+	laggard := actives[slices.IndexFunc(actives, func(n cell.Node) bool { return n.Variant != "btree" })]
 	r.upgrade(witness, r.programsBut(laggard.Variant)...)
 	witness.expect(meta.NewestRules)
 	r.expectSwitchRefused(laggard.ID)
@@ -57,7 +57,7 @@ func TestACellIsUpgradedAndRolledBackAcrossNewRulesLinksAndStores(t *testing.T) 
 	if _, err := r.command("switch-rules", "6"); err == nil {
 		t.Error("the cell took an order to go back")
 	}
-	r.convertStores("bolt")
+	r.convertStores("btree")
 	witness.expect(nextRules)
 
 	r.serve()

@@ -59,7 +59,7 @@ func TestWatchingARealCell(t *testing.T) {
 				t.Errorf("%s is 0 on every node", risen)
 			}
 		}
-		mustHold(t, scraped, `ledgerline_cell_standbys{variant="bolt"} 0`)
+		mustHold(t, scraped, `ledgerline_cell_standbys{variant="btree"} 0`)
 	})
 	t.Run("console", func(t *testing.T) {
 		for deadline := time.Now().Add(time.Minute); !strings.Contains(get(t, "http://"+consoleAddress+"/state.json"), "write_p99_ms"); {

@@ -30,7 +30,7 @@ func TestUpResumesAfterBeingKilled(t *testing.T) {
 	}
 	if layout, err := cluster.Read(filepath.Join(dir, "cluster.toml")); err != nil {
 		t.Fatal(err)
-	} else if cell := layout.Cells[0].Describe(); cell.Executors[3].Variant != "badger" || cell.RotateEvery != 24*time.Hour {
+	} else if cell := layout.Cells[0].Describe(); cell.Executors[3].Variant != "pagelog" || cell.RotateEvery != 24*time.Hour {
 		t.Errorf("by default the cell is %+v", cell)
 	}
 	first.Process.Kill()

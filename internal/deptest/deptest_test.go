@@ -31,10 +31,10 @@ var shared = []string{"ledgerline/meta", "ledgerline/internal/core/record", "led
 
 // engines has the import path of the storage engine that each variant is named for. No other may link it.
 var engines = map[string]string{
-	"badger": "github.com/dgraph-io/badger",
-	"bolt":   "go.etcd.io/bbolt",
-	"pebble": "github.com/cockroachdb/pebble",
-	"sqlite": "modernc.org/sqlite",
+	"pagelog": "github.com/dgraph-io/badger",
+	"btree":   "go.etcd.io/bbolt",
+	"lsm":     "github.com/cockroachdb/pebble",
+	"isam":    "modernc.org/sqlite",
 }
 
 // pkg is a package of this repository, without its tests.

@@ -10,10 +10,10 @@ import (
 
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant"
-	"ledgerline/internal/variant/badger"
-	"ledgerline/internal/variant/bolt"
-	"ledgerline/internal/variant/pebble"
-	"ledgerline/internal/variant/sqlite"
+	"ledgerline/internal/variant/btree"
+	"ledgerline/internal/variant/isam"
+	"ledgerline/internal/variant/lsm"
+	"ledgerline/internal/variant/pagelog"
 	"ledgerline/meta"
 )
 
@@ -76,12 +76,12 @@ func expectNeverForeign(t *testing.T, open variant.Open) {
 	}
 }
 
-func TestOneDamagedByteMakesNoPebbleStoreForeign(t *testing.T) {
-	expectNeverForeign(t, pebble.Open)
+func TestOneDamagedByteMakesNoLSMStoreForeign(t *testing.T) {
+	expectNeverForeign(t, lsm.Open)
 }
 
 func TestOneDamagedByteMakesNoStoreForeign(t *testing.T) {
-	for name, open := range map[string]variant.Open{"badger": badger.Open, "bolt": bolt.Open, "sqlite": sqlite.Open} {
+	for name, open := range map[string]variant.Open{"pagelog": pagelog.Open, "btree": btree.Open, "isam": isam.Open} {
 		t.Run(name, func(t *testing.T) { expectNeverForeign(t, open) })
 	}
 }

@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"ledgerline/internal/variant"
-	"ledgerline/internal/variant/badger"
-	"ledgerline/internal/variant/bolt"
-	"ledgerline/internal/variant/pebble"
-	"ledgerline/internal/variant/sqlite"
+	"ledgerline/internal/variant/btree"
+	"ledgerline/internal/variant/isam"
+	"ledgerline/internal/variant/lsm"
+	"ledgerline/internal/variant/pagelog"
 	"ledgerline/meta"
 )
 
@@ -20,7 +20,7 @@ import (
 const noticeWithin = 4
 
 func TestAStoreNoticesThatAFileOfItsWasDeleted(t *testing.T) {
-	for name, open := range map[string]variant.Open{"badger": badger.Open, "bolt": bolt.Open, "pebble": pebble.Open, "sqlite": sqlite.Open} {
+	for name, open := range map[string]variant.Open{"pagelog": pagelog.Open, "btree": btree.Open, "lsm": lsm.Open, "isam": isam.Open} {
 		t.Run(name, func(t *testing.T) {
 			for victim, files := 0, 1; victim < files; victim++ {
 				files = deleteUnderAStore(t, open, victim)

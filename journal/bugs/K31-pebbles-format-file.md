@@ -27,7 +27,7 @@ Nothing on the disk changes. A later format must keep the file and give its name
 
 ## Test
 
-`variant.TestOneDamagedByteMakesNoPebbleStoreForeign` and `store.TestACutGarbledOrLostNameIsDamage` fail without the fix.
+`variant.TestOneDamagedByteMakesNoLSMStoreForeign` and `store.TestACutGarbledOrLostNameIsDamage` fail without the fix.
 The other tests in `store/format_test.go` try every wrong byte, pin the file's contents, and see that foreign folders stay foreign and unchanged.
 By hand, builds of the last release and of this one took turns at writing and reading one store, and both called a checksummed name foreign.
 

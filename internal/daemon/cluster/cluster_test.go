@@ -13,7 +13,7 @@ import (
 )
 
 func twoCells(t *testing.T) *Layout {
-	l, err := Local(Shape{Cells: 2, Gateways: 3, Standbys: 6, Variants: []string{"pebble", "bolt", "sqlite"}})
+	l, err := Local(Shape{Cells: 2, Gateways: 3, Standbys: 6, Variants: []string{"lsm", "btree", "isam"}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -42,7 +42,7 @@ func TestALayoutSurvivesItsFile(t *testing.T) {
 		{`"e2"`, `"e1"`, "used twice"},
 		{`"e2"`, `"w1"`, "used twice"},
 		{`"e2"`, `"../e2"`, "not a name"},
-		{`"sqlite"`, `"bolt"`, "3 different variants"},
+		{`"isam"`, `"btree"`, "3 different variants"},
 		{`machine = "local"`, `machine = "far"`, "unknown machine"},
 		{`metrics = "127.0.0.1`, `metrics = "0.0.0.0`, "loopback"},
 		{"2048 MiB", "2 MiB", "at least 64 MiB"},

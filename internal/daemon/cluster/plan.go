@@ -47,7 +47,7 @@ const RatedLoadPerCore = 4000
 // DefaultPlan has every setting that a cluster file, or the flags of "up", may leave out.
 func DefaultPlan() *Plan {
 	return &Plan{
-		Shape:          Shape{Cells: 1, Gateways: 3, Standbys: 6, Variants: []string{"pebble", "bolt", "sqlite", "badger"}},
+		Shape:          Shape{Cells: 1, Gateways: 3, Standbys: 6, Variants: []string{"lsm", "btree", "isam", "pagelog"}},
 		ExecutorMemory: 2 << 30, RotateEvery: input.Duration(24 * time.Hour), FirstPort: 7000,
 	}
 }

@@ -11,7 +11,7 @@ import (
 func TestAGatewayThatIsDownHasAnnouncedOnlyWhatItWasLastHeardTo(t *testing.T) {
 	status := &api.CellStatus{CellsAnnounced: 2}
 	picture{view: &wire.View{Members: []*wire.Member{
-		{Id: "e1", Variant: "bolt", Process: new(wire.Process)},
+		{Id: "e1", Variant: "btree", Process: new(wire.Process)},
 		{Id: "m1", Process: new(wire.Process)},
 		{Id: "g1", Role: wire.Member_SERVING, Process: &wire.Process{Cells: 2}},
 		{Id: "g2", Role: wire.Member_DOWN, Process: &wire.Process{Cells: 1}},

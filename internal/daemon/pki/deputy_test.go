@@ -26,7 +26,7 @@ func TestADeputyVouchesOnlyForItsOwnNodes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	own := Node{Cell: "cell-0", ID: "e1", Kind: "executor", Variant: "bolt", Incarnation: Generation + 1}
+	own := Node{Cell: "cell-0", ID: "e1", Kind: "executor", Variant: "btree", Incarnation: Generation + 1}
 	deputy := &Authority{issued(root.IssueDeputy("a", []Node{own}))}
 	with := func(change func(*Node)) *Credentials {
 		n := own
@@ -40,7 +40,7 @@ func TestADeputyVouchesOnlyForItsOwnNodes(t *testing.T) {
 	for what, forged := range map[string]*Credentials{
 		"another node":        with(func(n *Node) { n.ID = "e2" }),
 		"another cell":        with(func(n *Node) { n.Cell = "cell-1" }),
-		"another variant":     with(func(n *Node) { n.Variant = "pebble" }),
+		"another variant":     with(func(n *Node) { n.Variant = "lsm" }),
 		"another kind":        with(func(n *Node) { n.Kind = "monitor" }),
 		"the next generation": with(func(n *Node) { n.Incarnation += Generation }),
 		"an administrator":    issued(deputy.IssueClient(meta.Caller{Name: "root", Admin: true})),

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	sampleNode   = Node{Cell: "cell-0", ID: "e7", Kind: "executor", Variant: "pebble", Incarnation: 3}
+	sampleNode   = Node{Cell: "cell-0", ID: "e7", Kind: "executor", Variant: "lsm", Incarnation: 3}
 	sampleCaller = meta.Caller{Name: "ada", Admin: true, User: meta.User{UID: 1, GID: 2, Groups: []uint32{4, 27}}}
 )
 

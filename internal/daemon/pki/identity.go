@@ -4,7 +4,7 @@
 //
 // The identity is the certificate's only URI, so that openssl can show it:
 //
-//	ledgerline://executor?cell=cell-0&id=e7&incarnation=3&variant=pebble
+//	ledgerline://executor?cell=cell-0&id=e7&incarnation=3&variant=lsm
 //	ledgerline://client?admin=true&gid=0&group=4&group=27&name=ada&uid=0&issued=1799161200000000000
 package pki
 

@@ -22,7 +22,7 @@ func TestIdentitiesSurviveTheirFiles(t *testing.T) {
 	dir := t.TempDir()
 	in := func(name string) string { return filepath.Join(dir, name) }
 	caller := meta.Caller{Name: "ada &admin=true/é", User: meta.User{UID: 1<<32 - 1, GID: 7, Groups: []uint32{4, 27}}}
-	executor := Node{Cell: "cell-0", ID: "e7", Kind: "executor", Variant: "bolt", Incarnation: 3}
+	executor := Node{Cell: "cell-0", ID: "e7", Kind: "executor", Variant: "btree", Incarnation: 3}
 	err := errors.Join(
 		must(must(OpenAuthority(in("authority"))).IssueClient(caller)).WriteApart(in("a"), in("c"), in("k")),
 		must(must(OpenAuthority(in("authority"))).IssueNode(executor)).Write(in("e7")))

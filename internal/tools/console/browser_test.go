@@ -17,7 +17,7 @@ import (
 
 var screenshots = flag.String("screenshots", "", "keep a picture of each page in this folder")
 
-// troubled is a cell whose bolt seat has just been emptied.
+// troubled is a cell whose btree seat has just been emptied.
 func troubled(now time.Time, second uint64) client.CellStatus {
 	digests := func(fills ...byte) (all []byte) {
 		for _, fill := range fills {
@@ -30,13 +30,13 @@ func troubled(now time.Time, second uint64) client.CellStatus {
 		Counters: client.Counters{Reads: 7000 * second, Writes: 5000 * second, Decisions: 2500 * second},
 		Nodes: []client.Node{
 			{ID: "m1", Kind: "monitor", Role: "leader"}, {ID: "g1", Kind: "gateway", Role: "down"},
-			{ID: "e1", Kind: "executor", Role: "active", Variant: "pebble", LagMS: 3},
-			{ID: "e2", Kind: "executor", Role: "rebuilding", Variant: "bolt", Resync: &client.Resync{Share: 0.25, Records: 5e6, SecondsLeft: 90}},
-			{ID: "e3", Kind: "executor", Role: "active", Variant: "sqlite", LagMS: 700},
-			{ID: "e4", Kind: "executor", Role: "standby", Variant: "pebble", Checkpoint: 85},
+			{ID: "e1", Kind: "executor", Role: "active", Variant: "lsm", LagMS: 3},
+			{ID: "e2", Kind: "executor", Role: "rebuilding", Variant: "btree", Resync: &client.Resync{Share: 0.25, Records: 5e6, SecondsLeft: 90}},
+			{ID: "e3", Kind: "executor", Role: "active", Variant: "isam", LagMS: 700},
+			{ID: "e4", Kind: "executor", Role: "standby", Variant: "lsm", Checkpoint: 85},
 		},
 		Ejections: []client.Ejection{{
-			Serial: 1, Node: "e2", Variant: "bolt", Reason: "wrong", Detail: "<b>markup</b>", At: now, WasSeated: true, Rebuilt: true,
+			Serial: 1, Node: "e2", Variant: "btree", Reason: "wrong", Detail: "<b>markup</b>", At: now, WasSeated: true, Rebuilt: true,
 			Evidence: []client.Evidence{
 				{Kind: "vote", Executor: "e2", Number: 40, Digests: digests(0x11, 0x22, 0xba), Signature: digests(1)},
 				{Kind: "vote", Executor: "e1", Number: 41, Digests: digests(0x22, 0x33), Signature: digests(2)},
@@ -57,18 +57,18 @@ func TestThePageInABrowser(t *testing.T) {
 
 	expect(t, "troubled", url+"#cell-1",
 		"cell-0 cell-1", "no standby is ready", "Two-way voting 2 of 3 seats voting, 1 standing by",
-		"pebble e1 lag 3 ms", "sqlite e3 lag 700 ms", "Empty",
+		"lsm e1 lag 3 ms", "isam e3 lag 700 ms", "Empty",
 		"reads 7K writes 5K", "reads p99 3.2 writes p99 6.4", "leases and sessions 2.5K",
 		"e2 rebuilding 25%, 5M records, 90 s left", "e4 standby 5 checkpoints behind", "m1 leader", "g1 down",
-		"e2 (bolt) wrong three-way voting not yet restored", "&lt;b&gt;markup&lt;/b&gt;",
+		"e2 (btree) wrong three-way voting not yet restored", "&lt;b&gt;markup&lt;/b&gt;",
 		"e2 (accused) vote on round 42 babababa", "e1 vote on round 42 33333333", "e3 vote on round 42 33333333")
 	expect(t, "unreachable", url, "no gateway can be reached", "Unreachable", "No executor has been ejected")
 	healthy := client.CellStatus{Name: "cell-0", Voting: 3, Alarms: []string{}, Ejections: []client.Ejection{}, Nodes: []client.Node{
-		{ID: "e1", Kind: "executor", Role: "active", Variant: "pebble"}, {ID: "e2", Kind: "executor", Role: "active", Variant: "bolt"},
-		{ID: "e3", Kind: "executor", Role: "active", Variant: "sqlite"}, {ID: "e4", Kind: "executor", Role: "standby", Variant: "badger"},
+		{ID: "e1", Kind: "executor", Role: "active", Variant: "lsm"}, {ID: "e2", Kind: "executor", Role: "active", Variant: "btree"},
+		{ID: "e3", Kind: "executor", Role: "active", Variant: "isam"}, {ID: "e4", Kind: "executor", Role: "standby", Variant: "pagelog"},
 	}}
 	c.observe(began.Add(20*time.Second), &client.Status{Cells: []client.CellStatus{healthy}}, nil)
-	expect(t, "healthy", url, "Healthy 3 of 3 seats voting", "badger in reserve e4 standby current bolt no standby")
+	expect(t, "healthy", url, "Healthy 3 of 3 seats voting", "pagelog in reserve e4 standby current btree no standby")
 	expect(t, "connecting", open(t, newConsole(), nil), "The cluster cannot be heard: connecting")
 }
 

@@ -250,7 +250,7 @@ func TestACondemnedStoreIsNotReliedOn(t *testing.T) {
 	p := newPast(t).runTo(32)
 	p.commit(&wire.Control{Ejections: []*wire.Ejection{{Executor: "e1", Incarnation: 1, Rebuild: true}}})
 	p.copyState()
-	p.expectObstacle("Only the variant bolt", acceptLoss, p.folder("e1", 3, 33), p.folder("e2", 2, 25))
+	p.expectObstacle("Only the variant btree", acceptLoss, p.folder("e1", 3, 33), p.folder("e2", 2, 25))
 	recovered := p.expectLog(33, Choices{}, p.folder("e1", 3, 33), p.folder("e2", 2, 25), p.folder("e3", 2, 25))
 	if recovered.Certified != 2 || recovered.SentenceOf("e1").GetCondemned() != 1 {
 		t.Errorf("the state is %v", recovered)
@@ -309,10 +309,10 @@ func TestALiarThatSkipsACheckpointIsNotTheOneToTrust(t *testing.T) {
 		t.Errorf("the log begins at checkpoint %d, which the others' stores cannot reach", recovered.Certified)
 	}
 	// A store that is ahead of the log cannot help to certify the checkpoints before its own.
-	p.expectObstacle("Only the variant pebble", acceptLoss, liar, p.folder("e2", 2, 45))
+	p.expectObstacle("Only the variant lsm", acceptLoss, liar, p.folder("e2", 2, 45))
 	// Without their journals, going back would lose rounds.
 	liar.Rounds = nil
-	p.expectObstacle("Only the variant pebble", acceptLoss, liar, p.folder("e2", 2, 25), p.folder("e3", 2, 25))
+	p.expectObstacle("Only the variant lsm", acceptLoss, liar, p.folder("e2", 2, 25), p.folder("e3", 2, 25))
 }
 
 func TestOnlyTrueSignaturesEnterTheNewLog(t *testing.T) {

@@ -7,14 +7,14 @@ import (
 	"regexp"
 	"testing"
 
-	"ledgerline/internal/variant/bolt"
+	"ledgerline/internal/variant/btree"
 )
 
 // The kernel tells a failed write once to each open file, whichever part of the file the caller waits for.
 // Of two threads that wait on one descriptor, the one whose bytes were lost may hear nothing, and commit them.
 func TestAStoreNeverWaitsTwiceAtOnceOnOneDescriptor(t *testing.T) {
 	if dir := os.Getenv(crashDirVariable); dir != "" {
-		k := newClosedKeeper(t, Variant{Name: "bolt", Open: bolt.Open}, dir)
+		k := newClosedKeeper(t, Variant{Name: "btree", Open: btree.Open}, dir)
 		k.open()
 		history := makeHistory(t)
 		for i := range 4 * len(history) {

@@ -1,7 +1,7 @@
 //go:build faults
 
 // This file is a backdoor. The tests of liars add it to package process with
-// "go build -overlay", for bolt's program alone. It does nothing until the control
+// "go build -overlay", for btree's program alone. It does nothing until the control
 // file holds an order of a kind that begins with "l_". An order's Peers, if any, are
 // the copies that obey it. Everything here runs inside the usual confinement.
 package process

@@ -1,4 +1,4 @@
-// Command hostile is the bolt executor with one misdeed, which is chosen when it is linked.
+// Command hostile is the btree executor with one misdeed, which is chosen when it is linked.
 // It answers every request truly, and says in its log what it has done.
 package main
 
@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/process"
-	"ledgerline/internal/variant/bolt"
+	"ledgerline/internal/variant/btree"
 )
 
 var misdeed string
@@ -37,7 +37,7 @@ func main() {
 		os.Remove("go")
 		misdeeds[misdeed]()
 	}()
-	process.MainExecutor(bolt.Open)
+	process.MainExecutor(btree.Open)
 }
 
 func say(format string, args ...any) { fmt.Fprintf(os.Stderr, "hostile: "+format+"\n", args...) }

@@ -299,9 +299,9 @@ func (c *Cell) apply(writes []meta.Call) *variant.Results {
 }
 
 var seats = []*wire.Seat{
-	{Executor: "e1", Variant: "pebble", Incarnation: 1},
-	{Executor: "e2", Variant: "bolt", Incarnation: 1},
-	{Executor: "e3", Variant: "sqlite", Incarnation: 1},
+	{Executor: "e1", Variant: "lsm", Incarnation: 1},
+	{Executor: "e2", Variant: "btree", Incarnation: 1},
+	{Executor: "e3", Variant: "isam", Incarnation: 1},
 }
 
 // view runs an empty round, so that timers fire, and describes a cell that has
@@ -313,7 +313,7 @@ func (c *Cell) view() (*wire.View, *wire.History) {
 	members := []*wire.Member{
 		{Id: "m1", Role: wire.Member_LEADER, Process: c.process},
 		{Id: "g1"},
-		{Id: "e4", Role: wire.Member_REBUILDING, Variant: "bolt", Status: &wire.Status{
+		{Id: "e4", Role: wire.Member_REBUILDING, Variant: "btree", Status: &wire.Status{
 			Progress: &wire.Progress{Share: 0.25, Bytes: 5e6, SecondsLeft: 90},
 		}},
 	}
@@ -330,7 +330,7 @@ func (c *Cell) view() (*wire.View, *wire.History) {
 }
 
 var history = &wire.History{Ejections: []*wire.Ejection{{
-	Serial: 1, Executor: "e4", Variant: "bolt", Reason: wire.Ejection_WRONG, Detail: "its vote differed",
+	Serial: 1, Executor: "e4", Variant: "btree", Reason: wire.Ejection_WRONG, Detail: "its vote differed",
 	WallTime: time.Date(2027, 1, 4, 12, 0, 0, 0, time.UTC).UnixNano(), WasSeated: true, RestoredMs: new(uint32(410)),
 	Evidence: []*wire.Evidence{{Statement: &wire.Statement{Executor: "e4"}}, {Statement: &wire.Statement{Executor: "e1"}}},
 }}}

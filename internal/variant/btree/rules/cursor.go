@@ -1,0 +1,173 @@
+package rules
+
+import (
+	"bytes"
+	"sync"
+
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant/btree/store"
+)
+
+// A page is the store's answer for a range, from some time after it had reached a tick.
+type page struct {
+	store.Query
+	stored tick
+}
+
+// pages takes back those of a plan that is released. Fresh memory for each would cost a listing a fifth of its time.
+var pages = sync.Pool{New: func() any { return new(page) }}
+
+func (p *page) covers(key []byte) bool {
+	return bytes.Compare(p.Key, key) <= 0 && bytes.Compare(key, p.Reached) < 0
+}
+
+// A cursor walks the records of one group in order, through the store's pages and the overlay together.
+type cursor struct {
+	// name is the present record's key without its stem. value is nil once there are no more.
+	name, value []byte
+
+	task *task
+	// wanted is how many records to ask for at a time.
+	wanted int
+	page   *page
+	// stored and changes have what is left of the keys below reached.
+	stored       record.Batch
+	changes      []record.Change
+	reached, end []byte
+	// bare is where those keys began, if none of them has had a record so far.
+	bare []byte
+	// passed counts the deletions since the last record.
+	passed int
+}
+
+const (
+	// maxChanges bounds what a cursor takes from the overlay at a time, and so what a gap leaves to be passed again.
+	maxChanges = 256
+	// gapDeletions in a row are worth a gap.
+	gapDeletions = 128
+)
+
+// scan returns a cursor at the first record of a group whose key is start or greater.
+func (t *task) scan(start []byte, wanted int) cursor {
+	c := cursor{task: t, wanted: wanted, reached: start, end: t.groupEnd(start)}
+	c.advance()
+	return c
+}
+
+func (c *cursor) isDone() bool { return c.value == nil }
+
+func (c *cursor) advance() {
+	for {
+		next, rest, hasStored := c.stored.Next()
+		switch {
+		case len(c.changes) > 0 && (!hasStored || bytes.Compare(c.changes[0].Key, next.Key) <= 0):
+			if bytes.Equal(c.changes[0].Key, next.Key) {
+				c.stored = rest
+			}
+			next = c.changes[0]
+			c.changes = c.changes[1:]
+		case hasStored:
+			c.stored = rest
+		default:
+			c.passGaps()
+			if bytes.Equal(c.reached, c.end) {
+				c.value = nil
+				return
+			}
+			c.refill()
+			continue
+		}
+		if !next.Deleted {
+			c.name = next.Key[stemBytes:]
+			c.value = next.Value
+			c.bare = nil
+			c.passed = 0
+			return
+		}
+		c.passed++
+	}
+}
+
+// passGaps is called when the keys below reached are used up. The serial stage has no gaps, since they lag behind its desk.
+func (c *cursor) passGaps() {
+	t := c.task
+	if t.stage == applying {
+		return
+	}
+	if c.bare != nil && c.passed >= gapDeletions {
+		t.machine.overlay.noteGap(c.bare, c.reached, t.tick)
+	}
+	c.bare = nil
+	if bytes.Equal(c.reached, c.end) {
+		return
+	}
+	beyond := t.machine.overlay.pastGaps(c.reached, t.tick)
+	if !bytes.Equal(beyond, c.reached) {
+		c.reached = beyond
+		c.passed += gapDeletions
+	}
+}
+
+func (c *cursor) refill() {
+	const maxWanted = 1024
+	t := c.task
+	start := c.reached
+	overlay := &t.machine.overlay
+	if c.page == nil || !c.page.covers(start) {
+		c.page = t.pageAt(start, c.end, c.wanted)
+	}
+	changes, reached := overlay.between(start, c.page.Reached, t.tick, min(c.wanted, maxChanges))
+	if !overlay.knowsSince(c.page.stored) {
+		c.page = nil
+		return
+	}
+	if t.stage == applying {
+		changes = t.machine.desk.amend(changes, start, reached)
+	}
+	c.changes = changes
+	c.bare = start
+	c.reached = reached
+	c.stored = c.page.Records
+	if !bytes.Equal(start, c.page.Key) {
+		c.stored = from(c.stored, start)
+	}
+	if !bytes.Equal(reached, c.page.Reached) {
+		c.stored = c.stored[:len(c.stored)-len(from(c.stored, reached))]
+	}
+	// Coming back for more means that much has been deleted, or that the estimate was short.
+	c.wanted = min(2*c.wanted, maxWanted)
+}
+
+// from returns the part of a sorted batch that is not below a key.
+func from(records record.Batch, key []byte) record.Batch {
+	for {
+		change, rest, ok := records.Next()
+		if !ok || bytes.Compare(change.Key, key) >= 0 {
+			return records
+		}
+		records = rest
+	}
+}
+
+func (t *task) pageAt(start, end []byte, wanted int) *page {
+	if t.stock != nil {
+		for _, p := range t.stock.pages {
+			if p.covers(start) && t.machine.overlay.knowsSince(p.stored) {
+				return p
+			}
+		}
+	}
+	p := pages.Get().(*page)
+	p.stored = t.machine.sweeper.current.Load().stored
+	// A few spare records save a second read when some are deleted between the plan and its use.
+	p.Query = store.Query{Key: start, End: end, Limit: wanted + 4, Records: p.Records}
+	t.fetch([]*store.Query{&p.Query})
+	// The store may stop at a fence that is past every key of the group, and too short to be one.
+	if !bytes.HasPrefix(p.Reached, start[:stemBytes]) {
+		p.Reached = end
+	}
+	if t.stage == preparing && t.stock != nil {
+		t.stock.pages = append(t.stock.pages, p)
+	}
+	return p
+}

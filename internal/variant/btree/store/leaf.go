@@ -1,0 +1,242 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+
+	"ledgerline/internal/variant/btree/varint"
+)
+
+// A leaf is a frame of one block, or of more if its first record needs them. Neighbours in a directory
+// have mostly the same owner and mode, and were made at about the same time, so each record is written
+// as it differs from the one before:
+//
+//	uint    a mask of the fields that differ
+//	uint    each of those fields, or for a drifting one the zigzag of its difference
+//	suffix  the key, without what it shares with the one before
+//	tail    the value, without the numbers with which a node begins
+//
+// Before the first record every field is 0.
+type fields [fieldCount]uint64
+
+// The seven fields that differ most often come first, so that most masks take one byte.
+const (
+	sharedField = iota
+	suffixField
+	inodeField
+	sizeField
+	ctimeField
+	tailField
+	versionField
+	mtimeField
+	atimeField
+	partsField
+	modeField
+	uidField
+	gidField
+	formField
+	fieldCount
+
+	driftingFields = 1<<inodeField | 1<<ctimeField
+)
+
+// nodeFields are those after a node's type, in the order of spec/SPEC.md §2.
+var nodeFields = [...]uint8{partsField, inodeField, versionField, modeField, uidField, gidField, sizeField, ctimeField, mtimeField, atimeField}
+
+// The form of a node is its type. These are the forms of other records, whose tail is the whole value.
+const (
+	plainForm = 0
+	// echoForm leaves out of the suffix a second number that the key before has too, as the backlinks of a deposit do.
+	echoForm = 8
+
+	echoStart, echoEnd = 9, 17
+)
+
+// A row is a record, whose value may have been taken apart.
+type row struct {
+	key, tail []byte
+	fields    fields
+	scratch   []byte
+}
+
+func (r *row) isNode() bool {
+	return r.fields[formField] != plainForm && r.fields[formField] != echoForm
+}
+
+// value is valid until the row changes.
+func (r *row) value() []byte {
+	if !r.isNode() {
+		return r.tail
+	}
+	value := append(r.scratch[:0], byte(r.fields[formField]))
+	for _, field := range nodeFields {
+		value = varint.Append(value, r.fields[field])
+	}
+	r.scratch = append(value, r.tail...)
+	return r.scratch
+}
+
+// takeApart sets the fields of a node and returns its tail, provided that value would give the same bytes back.
+func (f *fields) takeApart(value []byte) (tail []byte, isNode bool) {
+	if len(value) == 0 || value[0] == plainForm || value[0] >= echoForm {
+		return value, false
+	}
+	parsed := *f
+	parsed[formField] = uint64(value[0])
+	tail = value[1:]
+	for _, field := range nodeFields {
+		number, width := varint.Read(tail)
+		if width <= 0 || width > 1 && tail[width-1] == 0 {
+			return value, false
+		}
+		parsed[field] = number
+		tail = tail[width:]
+	}
+	*f = parsed
+	return tail, true
+}
+
+func holdsNodes(key []byte) bool { return key[0] == directoryTable || key[0] == 'e' || key[0] == 'n' }
+
+// appendRow appends a row to a leaf whose last record has the given key and fields, and makes those the row's.
+func appendRow(leaf, lastKey []byte, last *fields, r *row) []byte {
+	next := r.fields
+	tail := r.tail
+	isNode := r.isNode()
+	if !isNode {
+		next = *last
+		next[formField] = plainForm
+	}
+	if !isNode && holdsNodes(r.key) {
+		tail, isNode = next.takeApart(tail)
+	}
+	shared := sharedBytes(lastKey, r.key)
+	suffix := r.key[shared:]
+	var afterEcho []byte
+	mayEcho := !isNode && shared < echoStart && min(len(lastKey), len(r.key)) >= echoEnd
+	if mayEcho && bytes.Equal(lastKey[echoStart:echoEnd], r.key[echoStart:echoEnd]) {
+		next[formField] = echoForm
+		suffix = r.key[shared:echoStart]
+		afterEcho = r.key[echoEnd:]
+	}
+	next[sharedField] = uint64(shared)
+	next[suffixField] = uint64(len(suffix) + len(afterEcho))
+	next[tailField] = uint64(len(tail))
+	leaf = last.appendDifference(leaf, &next)
+	*last = next
+	return append(append(append(leaf, suffix...), afterEcho...), tail...)
+}
+
+func (f *fields) appendDifference(leaf []byte, next *fields) []byte {
+	var mask uint64
+	for field := range fieldCount {
+		differing := f[field] ^ next[field]
+		mask |= (differing | -differing) >> 63 << field
+	}
+	leaf = varint.Append(leaf, mask)
+	for ; mask != 0; mask &= mask - 1 {
+		field := bits.TrailingZeros64(mask)
+		if driftingFields>>field&1 != 0 {
+			drift := int64(next[field] - f[field])
+			leaf = varint.Append(leaf, uint64(drift<<1^drift>>63))
+		} else {
+			leaf = varint.Append(leaf, next[field])
+		}
+	}
+	return leaf
+}
+
+// read takes the fields from those of the record before to those of the first in what is left of a leaf.
+// It returns that record's suffix and all that follows. The leaf's checksum has been checked.
+func (f *fields) read(leaf []byte) []byte {
+	mask, at := uint64(leaf[0]), 1
+	if mask >= 0x80 {
+		mask, at = varint.Read(leaf)
+	}
+	for ; mask != 0; mask &= mask - 1 {
+		field := bits.TrailingZeros64(mask)
+		number, width := varint.Read(leaf[at:])
+		at += width
+		drifted := f[field] + (number>>1 ^ -(number & 1))
+		drifts := -(uint64(driftingFields) >> field & 1)
+		f[field] = drifted&drifts | number&^drifts
+	}
+	return leaf[at:]
+}
+
+// next makes a row the first record of what is left of a leaf, and returns the rest. The row is the record before.
+func (r *row) next(leaf []byte) (rest []byte, found bool) {
+	if len(leaf) == 0 {
+		return nil, false
+	}
+	leaf = r.fields.read(leaf)
+	kept := int(r.fields[sharedField])
+	suffix := leaf[:r.fields[suffixField]]
+	leaf = leaf[len(suffix):]
+	if r.fields[formField] == echoForm {
+		suffix = suffix[copy(r.key[kept:echoStart], suffix):]
+		kept = echoEnd
+	}
+	r.key = append(r.key[:kept], suffix...)
+	r.tail = leaf[:r.fields[tailField]]
+	return leaf[len(r.tail):], true
+}
+
+// seek is next, for the first record of a whole leaf whose key is not below a given one. It rebuilds no key on the way:
+// a record that shares more with the one before than the wanted key did is below the wanted key too.
+func (r *row) seek(leaf, key []byte) (rest []byte, found bool) {
+	r.fields = fields{}
+	matched := 0
+	for rest = leaf; len(rest) > 0; {
+		rest = r.fields.read(rest)
+		if r.fields[formField] == echoForm {
+			return r.seekSlowly(leaf, key)
+		}
+		shared := int(r.fields[sharedField])
+		suffix := rest[:r.fields[suffixField]]
+		tail := rest[len(suffix):][:r.fields[tailField]]
+		rest = rest[len(suffix)+len(tail):]
+		if shared > matched {
+			continue
+		}
+		same := sharedBytes(suffix, key[shared:])
+		matched = shared + same
+		if matched == len(key) || same < len(suffix) && suffix[same] > key[matched] {
+			r.key = append(append(r.key[:0], key[:shared]...), suffix...)
+			r.tail = tail
+			return rest, true
+		}
+	}
+	return nil, false
+}
+
+func (r *row) seekSlowly(leaf, key []byte) (rest []byte, found bool) {
+	r.fields = fields{}
+	rest, found = r.next(leaf)
+	for found && bytes.Compare(r.key, key) < 0 {
+		rest, found = r.next(rest)
+	}
+	return rest, found
+}
+
+// find returns a key's value in a leaf, or nil. That is valid until the row changes.
+func (r *row) find(leaf, key []byte) []byte {
+	_, found := r.seek(leaf, key)
+	if !found || !bytes.Equal(r.key, key) {
+		return nil
+	}
+	return r.value()
+}
+
+func sharedBytes(a, b []byte) int {
+	most := min(len(a), len(b))
+	n := 0
+	for n+8 <= most && binary.LittleEndian.Uint64(a[n:]) == binary.LittleEndian.Uint64(b[n:]) {
+		n += 8
+	}
+	for n < most && a[n] == b[n] {
+		n++
+	}
+	return n
+}

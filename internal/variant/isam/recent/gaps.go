@@ -1,0 +1,152 @@
+package recent
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"ledgerline/internal/variant/isam/live"
+)
+
+const (
+	mostSurveys = 1024
+	mostGaps    = 32
+	// idleCheckpoints is how long a survey that nobody uses is kept.
+	idleCheckpoints = 256
+)
+
+// Gaps remembers ranges in which scans found only deletions, here and in the store, so that later scans need not step over them.
+//
+// A gap has no row at any epoch from its asOf on, since each row is cut out of the gaps before anybody can see it.
+type Gaps struct {
+	mu sync.Mutex
+	// surveys has one for each owner of rows that has had a gap of late.
+	surveys map[string]*survey
+	// published is the epoch of the last rows that were cut out.
+	published live.Epoch
+	// uses counts the times that a gap was added or used.
+	uses uint64
+}
+
+type survey struct {
+	// gaps may overlap, since a longer one is of no use to a scan at an earlier epoch.
+	gaps []gap
+	// arrivals has every row that was put after since, in order of epochs. A gap that is added may be older than some.
+	arrivals []arrival
+	since    live.Epoch
+	idleFor  int
+}
+
+// gap runs up to but not including to.
+type gap struct {
+	from, to string
+	asOf     live.Epoch
+	lastUse  uint64
+}
+
+type arrival struct {
+	key   string
+	epoch live.Epoch
+}
+
+// Beyond returns the furthest end of the gaps that hold a key at an epoch, or the empty string.
+func (g *Gaps) Beyond(key []byte, epoch live.Epoch) string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := g.surveys[string(ownerOf(key))]
+	if s == nil {
+		return ""
+	}
+	best := &gap{}
+	for i := range s.gaps {
+		other := &s.gaps[i]
+		if other.asOf <= epoch && other.from <= string(key) && string(key) < other.to && other.to > best.to {
+			best = other
+		}
+	}
+	g.uses++
+	best.lastUse = g.uses
+	s.idleFor = 0
+	return best.to
+}
+
+// Add is told of a range of one owner's keys that had no row after a round that is over.
+func (g *Gaps) Add(from, to []byte, epoch live.Epoch) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := g.surveyOf(string(ownerOf(from)))
+	if epoch < s.since {
+		return
+	}
+	g.uses++
+	found := survey{gaps: []gap{{string(from), string(to), epoch, g.uses}}}
+	for i := len(s.arrivals) - 1; i >= 0 && s.arrivals[i].epoch > epoch; i-- {
+		found.cut(s.arrivals[i].key)
+	}
+	s.gaps = append(s.gaps, found.gaps...)
+	s.trim()
+}
+
+func (g *Gaps) surveyOf(owner string) *survey {
+	if g.surveys[owner] != nil {
+		return g.surveys[owner]
+	}
+	for other := range g.surveys {
+		if len(g.surveys) < mostSurveys {
+			break
+		}
+		delete(g.surveys, other)
+	}
+	g.surveys[owner] = &survey{since: g.published}
+	return g.surveys[owner]
+}
+
+func (s *survey) cut(key string) {
+	for i := range len(s.gaps) {
+		if s.gaps[i].from <= key && key < s.gaps[i].to {
+			upper := s.gaps[i]
+			upper.from = key + "\x00"
+			s.gaps[i].to = key
+			s.gaps = append(s.gaps, upper)
+		}
+	}
+	s.trim()
+}
+
+func (s *survey) trim() {
+	for len(s.gaps) > mostGaps {
+		stalest := slices.MinFunc(s.gaps, func(a, b gap) int { return cmp.Compare(a.lastUse, b.lastUse) })
+		at := slices.Index(s.gaps, stalest)
+		s.gaps = slices.Delete(s.gaps, at, at+1)
+	}
+}
+
+// admit cuts out the rows that are about to be published.
+func (g *Gaps) admit(touched []touch, numbers []touchNumber, epoch live.Epoch) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.published = epoch
+	for i := 0; i < len(numbers) && len(g.surveys) > 0; i++ {
+		t := &touched[numbers[i]-1]
+		s := g.surveys[string(ownerOf(t.Key))]
+		if s != nil && t.After != nil {
+			key := string(t.Key)
+			s.arrivals = append(s.arrivals, arrival{key, epoch})
+			s.cut(key)
+		}
+	}
+}
+
+// forget is called for each checkpoint.
+func (g *Gaps) forget(through live.Epoch) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for owner, s := range g.surveys {
+		s.arrivals = slices.DeleteFunc(s.arrivals, func(a arrival) bool { return a.epoch <= through })
+		s.since = max(s.since, through)
+		s.idleFor++
+		if s.idleFor > idleCheckpoints {
+			delete(g.surveys, owner)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package recent
+
+import (
+	"bytes"
+
+	"ledgerline/internal/variant/isam/live"
+	"ledgerline/internal/variant/isam/warm"
+)
+
+// Stack is consecutive generations, from the oldest.
+type Stack []*Generation
+
+// Append adds a generation and all that have followed it.
+func (s Stack) Append(oldest *Generation) Stack {
+	for g := oldest; g != nil; g = g.newer.Load() {
+		s = append(s, g)
+	}
+	return s
+}
+
+// Get returns a row's value as of an epoch. If it is not known here, the store has the answer.
+func (s Stack) Get(key []byte, hash Hash, epoch live.Epoch) (value []byte, known bool) {
+	for i := len(s) - 1; i >= 0; i-- {
+		found := s[i].find(key, hash)
+		if found == nil {
+			continue
+		}
+		v := found.at(epoch)
+		if v != nil {
+			return v.value, true
+		}
+	}
+	return nil, false
+}
+
+// WarmBuckets must have been loaded if WarmRows is not to wait.
+func (s Stack) WarmBuckets(l *warm.List, hashes []Hash) {
+	for _, g := range s {
+		for _, hash := range hashes {
+			warm.Object(l, g.bucket(hash))
+		}
+	}
+}
+
+// WarmRows asks for the rows that Get will look at first.
+func (s Stack) WarmRows(l *warm.List, hashes []Hash) {
+	for _, g := range s {
+		for _, hash := range hashes {
+			warm.Object(l, g.bucket(hash).Load())
+		}
+	}
+}
+
+// Cursor visits, as of an epoch, rows of one table and first number. It shows deletions too, with a nil Value.
+type Cursor struct {
+	// Key is nil once no row is left.
+	Key, Value []byte
+
+	end   []byte
+	epoch live.Epoch
+	// ahead has the next row of each generation that has one, from the oldest.
+	ahead []*rung
+}
+
+// Open sets a cursor at the first row from start up to but not including end, which it keeps.
+func (s Stack) Open(c *Cursor, start, end []byte, epoch live.Epoch) {
+	c.end = end
+	c.epoch = epoch
+	c.ahead = c.ahead[:0]
+	for _, g := range s {
+		c.ahead = append(c.ahead, g.family(start).seek(start))
+	}
+	c.Key = nil
+	c.Advance()
+}
+
+// Advance moves to the next row.
+func (c *Cursor) Advance() {
+	passed := c.Key
+	c.Key = nil
+	for i, next := range c.ahead {
+		for next != nil && (bytes.Equal(next.key, passed) || next.row.at(c.epoch) == nil) && bytes.Compare(next.key, c.end) < 0 {
+			next = next.next[0].Load()
+		}
+		if next != nil && bytes.Compare(next.key, c.end) >= 0 {
+			next = nil
+		}
+		c.ahead[i] = next
+		if next != nil && (c.Key == nil || bytes.Compare(next.key, c.Key) <= 0) {
+			c.Key = next.key
+			c.Value = next.row.at(c.epoch).value
+		}
+	}
+}

@@ -1,0 +1,273 @@
+// Package rules is spec/SPEC.md as tables. Each operation is a row of data, in operations.go, which says
+// what to find, lists conditions with their answers, and lists effects. interpreter.go runs those rows.
+//
+// Many goroutines plan ahead, by running the finding part of rows against the latest view and
+// fetching what it lacks in batches. One worker then applies a round's writes in order.
+// Section numbers in comments are the specification's.
+package rules
+
+import (
+	"ledgerline/internal/variant/isam/field"
+	"ledgerline/internal/variant/isam/live"
+	"ledgerline/meta"
+)
+
+// operation is a row of the rules. Its columns are run in this order.
+type operation struct {
+	// find only reads, and must be safe to run on any view.
+	find steps
+	// refuse gives the answer of its first clause that holds.
+	refuse clauses
+	// draft works out what the write would do, and changes only the request.
+	draft   steps
+	effects steps
+	reply   steps
+
+	// ahead is run by plans alone, after find, to fetch what the later columns will read.
+	ahead steps
+}
+
+type step func(*request)
+
+type steps []step
+
+// condition is about the state before the operation. It is given the subject, unless ofTarget says otherwise.
+type condition func(*request, *found) bool
+
+type clause struct {
+	when   condition
+	answer meta.Code
+}
+
+type clauses []clause
+
+// Answers that the interpreter replaces.
+const (
+	carryOn meta.Code = 255 - iota
+	subjectsRefusal
+	targetsRefusal
+	keptReply
+)
+
+// request is one call on its way through a row. It is reused, with its buffers.
+type request struct {
+	rows
+	*shared
+	sheet *sheet
+	moment
+	// writer is nil unless this is the worker's request.
+	*writer
+
+	call *meta.Call
+	// trails has the plan's for Path and ToPath.
+	trails [2]*trail
+	findings
+
+	// out holds the reply, from replyStart on.
+	out        field.Writer
+	replyStart int
+	scratch    field.Writer
+}
+
+// moment is what a request knows of its round.
+type moment struct {
+	rules     meta.Rules
+	now       int64
+	leaseTime uint64
+	watched   *live.Watched
+	// leap is above every number that a lost round may have used (§16).
+	leap uint64
+	// hasJobs says whether the state has a job. The worker keeps it true to each write.
+	hasJobs bool
+}
+
+// findings is what the column find leaves for the others.
+type findings struct {
+	subject, target found
+	handle          live.Handle
+	lease           numberedLease
+	watch           live.Watch
+	xattr           xattr
+	// astray says that a plan has met a directory that does not exist, which an earlier write may yet supply.
+	astray bool
+}
+
+type numberedLease struct {
+	number uint64
+	live.Lease
+}
+
+// xattr is small and has its value, or is large and has the record of its length, or does not exist.
+type xattr struct {
+	isSmall bool
+	value   []byte
+	length  field.Reader
+}
+
+func (r *request) has(flags meta.Flags) bool { return r.call.Flags&flags != 0 }
+
+func (r *request) isHeavy() bool { return r.has(meta.Heavy) || r.call.Op == meta.OpPin }
+
+func (r *request) user() *meta.User { return &r.call.Caller.User }
+
+// foresight is what a plan has found out for one call.
+type foresight struct {
+	trails [2]*trail
+	noted  span
+	// inode is probably the subject.
+	inode uint64
+}
+
+func (r *request) begin(call *meta.Call, known foresight) {
+	r.call = call
+	r.trails = known.trails
+	r.noted = known.noted
+	r.findings = findings{}
+	r.replyStart = len(r.out)
+}
+
+func (r *request) run(column steps) {
+	for _, s := range column {
+		s(r)
+	}
+}
+
+// verdict returns the answer of the first clause that holds, or carryOn.
+func (r *request) verdict(column clauses) meta.Code {
+	for _, c := range column {
+		if !c.when(r, &r.subject) {
+			continue
+		}
+		switch c.answer {
+		case subjectsRefusal:
+			return r.subject.refusal
+		case targetsRefusal:
+			return r.target.refusal
+		}
+		return c.answer
+	}
+	return carryOn
+}
+
+// interpret appends the reply of a row to out.
+func (r *request) interpret(op *operation) meta.Code {
+	r.run(op.find)
+	answer := r.verdict(op.refuse)
+	if answer == carryOn && r.writer != nil {
+		answer = r.takeEffect(op)
+	}
+	if answer == carryOn {
+		answer = meta.OK
+	}
+	r.out.Byte(byte(answer))
+	if answer == meta.OK {
+		r.run(op.reply)
+	}
+	return answer
+}
+
+func (r *request) takeEffect(op *operation) meta.Code {
+	r.draft.reset()
+	r.run(op.draft)
+	answer := r.verdict(ofEveryDraft)
+	if answer == carryOn {
+		r.run(op.effects)
+		r.run(afterEveryWrite)
+	}
+	return answer
+}
+
+func slotOf(call *meta.Call) live.RetryKey {
+	return live.RetryKey{Session: call.Session, Slot: call.ID % meta.RetrySlots}
+}
+
+// write adds to interpret what is common to writes (§6).
+func (r *request) write() {
+	call := r.call
+	op := operationOf(call)
+	if call.Session == 0 || call.Op == meta.OpOpenSession {
+		r.interpret(op)
+		return
+	}
+	r.session = r.live.Sessions.Get(call.Session)
+	slot := slotOf(call)
+	answer := r.verdict(ofTheSession)
+	if answer == carryOn && call.Op.NeedsID() {
+		r.retry = r.live.Retries.Get(slot)
+		answer = r.verdict(ofTheSlot)
+	}
+	if answer == keptReply {
+		r.out.Rest(r.retry.Reply)
+		return
+	}
+	if answer != carryOn {
+		r.out.Byte(byte(answer))
+		return
+	}
+	answer = r.interpret(op)
+	if call.Op.NeedsID() && answer != meta.NeedsHeavy && answer != meta.PlaceNeeded {
+		r.live.Retries.Set(slot, live.Retry{ID: call.ID, LeaseTime: r.leaseTime, Reply: string(r.out[r.replyStart:])})
+	}
+}
+
+// foresee runs the part of a row that a plan can. The conditions of writes are left out, since they read what only the worker may.
+func (r *request) foresee() {
+	op := operationOf(r.call)
+	r.run(op.find)
+	if r.subject.refusal != meta.OK || r.target.refusal != meta.OK {
+		return
+	}
+	if len(op.ahead) > 0 && r.call.Op.IsRead() && r.verdict(op.refuse) != carryOn {
+		return
+	}
+	r.run(op.ahead)
+	r.out = r.out[:0]
+}
+
+// Ways to make conditions from others.
+
+func not(c condition) condition { return func(r *request, f *found) bool { return !c(r, f) } }
+
+func all(conditions ...condition) condition {
+	return func(r *request, f *found) bool {
+		for _, c := range conditions {
+			if !c(r, f) {
+				return false
+			}
+		}
+		return true
+	}
+}
+
+func either(a, b condition) condition {
+	return func(r *request, f *found) bool { return a(r, f) || b(r, f) }
+}
+
+func ofTarget(c condition) condition {
+	return func(r *request, _ *found) bool { return c(r, &r.target) }
+}
+
+// where makes clauses depend on a further condition.
+func where(also condition, column clauses) (narrowed clauses) {
+	for _, c := range column {
+		narrowed = append(narrowed, clause{all(also, c.when), c.answer})
+	}
+	return narrowed
+}
+
+// aboutTarget turns clauses about the subject into clauses about the target.
+func aboutTarget(column clauses) (turned clauses) {
+	for _, c := range column {
+		turned = append(turned, clause{ofTarget(c.when), c.answer})
+	}
+	return turned
+}
+
+// only makes steps depend on a condition.
+func only(when condition, column ...step) step {
+	return func(r *request) {
+		if when(r, &r.subject) {
+			r.run(column)
+		}
+	}
+}

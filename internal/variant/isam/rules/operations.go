@@ -1,0 +1,494 @@
+package rules
+
+import (
+	"slices"
+
+	"ledgerline/internal/variant/isam/live"
+	"ledgerline/meta"
+)
+
+// operationOf returns a call's row.
+func operationOf(call *meta.Call) *operation {
+	switch {
+	case call.Op == meta.OpAcquire && call.Space != 0:
+		return &acquireLock
+	case call.Op == meta.OpGetLease && call.Space != 0:
+		return &testLock
+	case call.Op == meta.OpClose && call.Flags&meta.AndSet != 0:
+		return &setAndClose
+	case call.Op == meta.OpPin && call.Cursor != 0:
+		return &pinFurther
+	}
+	return &operations[call.Op]
+}
+
+func join(columns ...clauses) clauses { return slices.Concat(columns...) }
+
+// What is common to writes (§6).
+var (
+	ofTheSession = clauses{
+		{not(sessionIsLive), meta.SessionEnded},
+		{sessionIsAnothers, meta.AccessDenied},
+	}
+	ofTheSlot = clauses{
+		{isRepeated, keptReply},
+		{isStale, meta.StaleRequest},
+		{all(slotIsFree, outOf(live.RetryQuota)), meta.Overloaded},
+		{all(not(byOperator), usesTwiceItsRetries), meta.Overloaded},
+	}
+	ofEveryDraft = clauses{
+		{isTooMuchForLight, meta.NeedsHeavy},
+		{overrunsAccount, meta.NoSpace},
+	}
+	afterEveryWrite = steps{raiseAnchors, chargeAccount, deliverEvents}
+)
+
+// Clauses that several rows share.
+var (
+	fenced   = clauses{{fenceIsLost, meta.LeaseLost}}
+	subject  = clauses{{isRefused, subjectsRefusal}}
+	target   = clauses{{ofTarget(isRefused), targetsRefusal}}
+	guard    = clauses{{failsGuard, meta.VersionMismatch}}
+	operator = clauses{{not(byOperator), meta.NotPermitted}}
+
+	intoDefault = clauses{{all(directoryHasDefault, underRules6), meta.Retained}}
+
+	mayNotTake = clauses{
+		{directoryIsClosed, meta.AccessDenied},
+		{isStuck, meta.NotPermitted},
+		{all(isVolume, not(byOperator)), meta.NotPermitted},
+		{all(isForward, not(byOperator)), meta.NotPermitted},
+	}
+	notGrantable = clauses{
+		{all(wants(meta.Shared), not(may(toRead))), meta.AccessDenied},
+		{all(wants(meta.Exclusive), not(may(toWrite))), meta.AccessDenied},
+		{leaseConflicts, meta.Conflict},
+		{outOf(live.LeaseQuota), meta.NoSpace},
+	}
+	notMakeable = join(fenced, subject, clauses{
+		{exists, meta.Exists},
+		{directoryIsClosed, meta.AccessDenied},
+		{directoryFailsGuard, meta.VersionMismatch},
+	})
+	notRemovable = join(fenced, subject, clauses{{not(exists), meta.NotFound}}, guard, mayNotTake, clauses{
+		{protectedFromRemoval, meta.Retained},
+	})
+	notSettable = join(fenced, subject, guard, clauses{
+		{not(sets(^meta.Set(0))), meta.OK},
+		{protectedFromChange, meta.Retained},
+	}, where(sets(meta.SetContent|meta.SetSize), clauses{
+		{is(meta.TypeDirectory), meta.IsDirectory},
+		{not(is(meta.TypeFile)), meta.Invalid},
+		{not(isWritable), meta.AccessDenied},
+		{resizesContents, meta.Invalid},
+	}), clauses{
+		{all(sets(meta.SetUID), not(bySuperuser), not(all(isOwned, keepsUID))), meta.NotPermitted},
+		{all(sets(meta.SetGID), not(bySuperuser), not(all(isOwned, gidIsAllowed))), meta.NotPermitted},
+		{all(sets(meta.SetMode), not(isOwned)), meta.NotPermitted},
+		{all(sets(meta.SetMode), is(meta.TypeSymlink)), meta.Invalid},
+		{all(sets(meta.SetAtime), not(isOwned)), meta.NotPermitted},
+		{all(sets(meta.SetMtime), not(isOwned), either(underRules5, not(sets(meta.SetContent)))), meta.NotPermitted},
+		{all(sets(meta.SetAtimeNow|meta.SetMtimeNow), not(isOwned), not(isWritable)), meta.AccessDenied},
+		{all(hasDefault, underRules6, setsContents), meta.Retained},
+	})
+	xattrsAreClosed = join(fenced, subject, guard, clauses{
+		{all(protectedFromChange, not(all(isRoot, xattrNamesStore, byOperator))), meta.Retained},
+		{all(is(meta.TypeSymlink), not(isOwned)), meta.NotPermitted},
+		{all(xattrIsPrivileged, not(bySuperuser)), meta.NotPermitted},
+		{all(isStickyDirectory, not(isOwned)), meta.NotPermitted},
+		{not(may(toWrite)), meta.AccessDenied},
+	})
+)
+
+// Steps that SetAttr shares with Close.
+var (
+	setsContents = sets(meta.SetContent | meta.SetSize)
+	draftSetting = changing(draftAttributes, only(all(underRules5, setsContents), seal))
+	fetchSetting = steps{fetchAudience, only(all(underRules5, hasDefault, setsContents), fetchWay)}
+)
+
+// askForPins ends the reply about a lock whose other paths Pin has yet to protect.
+var askForPins = only(all(underRules6, hasOtherLinks), moreSection, firstParentSection)
+
+// making is the row of an operation that makes an inode.
+func making(further clauses, particulars ...step) operation {
+	return operation{
+		find:    steps{thePlace},
+		refuse:  join(notMakeable, further, intoDefault),
+		draft:   slices.Concat(steps{draftInode}, particulars, steps{draftNewEntry}),
+		effects: steps{enterSubject, only(opensToo, openSubject, only(wantsLease, grantLease))},
+		reply:   steps{attrSection, only(opensToo, handleSection, only(wantsLease, leaseSection), only(isMember, vaultSection))},
+		ahead:   steps{fetchParents, only(all(directoryHasDefault, creates, underRules5), fetchWay)},
+	}
+}
+
+// changing is the draft of an operation that changes its subject.
+func changing(edits ...step) steps {
+	return slices.Concat(steps{noteCharge}, edits, steps{stampSubject, recharge, announceChange})
+}
+
+// removing is the row of Unlink or Rmdir.
+func removing(further clauses) operation {
+	return operation{
+		find:    steps{thePlace},
+		refuse:  join(notRemovable, further),
+		draft:   steps{draftRemoval},
+		effects: steps{removeSubject},
+		ahead:   steps{fetchParents, fetchBelongings, fetchJobs},
+	}
+}
+
+var operations = [meta.LastOp + 1]operation{
+	// Reading the namespace (§7).
+
+	meta.OpStat: {
+		find:   steps{theSubject},
+		refuse: subject,
+		reply:  steps{attrSection},
+	},
+	meta.OpReadlink: {
+		find:   steps{theSubject},
+		refuse: join(subject, clauses{{not(is(meta.TypeSymlink)), meta.Invalid}}),
+		reply:  steps{targetSection},
+	},
+	meta.OpGetXattr: {
+		find: steps{theSubject, theXattr},
+		refuse: join(subject, clauses{
+			{not(may(toRead)), meta.AccessDenied},
+			{either(not(hasXattr), all(xattrIsTrusted, hidesTrusted)), meta.NoAttribute},
+			{all(not(flag(meta.Heavy)), xattrIsLong), meta.NeedsHeavy},
+		}),
+		reply: steps{xattrValueSection},
+		ahead: steps{xattrValueSection},
+	},
+	meta.OpListXattr: {
+		find:   steps{theSubject},
+		refuse: subject,
+		reply:  steps{xattrNameSections},
+		ahead:  steps{xattrNameSections},
+	},
+	meta.OpList: {
+		find: steps{theSubject},
+		refuse: join(subject, clauses{
+			{not(is(meta.TypeDirectory)), meta.NotDirectory},
+			{not(may(toRead | toSearch)), meta.AccessDenied},
+		}),
+		reply: steps{entrySections},
+		ahead: steps{fetchEntries},
+	},
+	meta.OpPlaces: {
+		refuse: clauses{{not(byAdministrator), meta.NotPermitted}},
+		reply:  steps{placeSections},
+		ahead:  steps{placeSections},
+	},
+
+	// Writing the namespace (§8).
+
+	meta.OpCreate: making(where(opensToo, clauses{
+		{outOf(live.HandleQuota), meta.NoSpace},
+		{all(wantsLease, outOf(live.LeaseQuota)), meta.NoSpace},
+	}), draftContent, draftPrefix, only(underRules5, inheritDefaults, seal), only(all(isMember, underRules6, makesPlaceholder), abandon)),
+	meta.OpMkdir:   making(nil, only(underRules5, inheritDefaults)),
+	meta.OpMknod:   making(clauses{{all(makesDevice, not(bySuperuser)), meta.NotPermitted}}, only(makesDevice, draftDevice)),
+	meta.OpSymlink: making(nil, draftSymlink),
+	meta.OpLink: {
+		find: steps{theSubject, theTarget},
+		refuse: join(fenced, subject, guard, target, clauses{
+			{ofTarget(exists), meta.Exists},
+			{ofTarget(directoryIsClosed), meta.AccessDenied},
+			{is(meta.TypeDirectory), meta.NotPermitted},
+			{isOrphan, meta.NotFound},
+			{either(placeIsInVault, ofTarget(placeIsInVault)), meta.NotPermitted},
+			{accountsDiffer, meta.CrossVolume},
+			{hasMostLinks, meta.TooManyLinks},
+			{protectedFromChange, meta.Retained},
+			{all(underRules6, retentionLasts), meta.Retained},
+			{not(isOwned), meta.NotPermitted},
+			{all(underRules5, is(meta.TypeFile), entersDefault, hasWeakerDefault), meta.CrossVolume},
+		}, aboutTarget(intoDefault)),
+		draft:   steps{only(linkStartsDefault, startLinkedDefault), draftLink},
+		effects: steps{shareSubject, linkSubject},
+		reply:   steps{attrSection},
+		ahead:   steps{fetchParents, fetchJobs, only(linkStartsDefault, fetchWay, fetchTargetsWay)},
+	},
+	meta.OpUnlink: removing(clauses{{is(meta.TypeDirectory), meta.IsDirectory}}),
+	meta.OpRmdir: removing(clauses{
+		{not(is(meta.TypeDirectory)), meta.NotDirectory},
+		{hasEntries, meta.NotEmpty},
+	}),
+	meta.OpRename: {
+		find: steps{thePlace, theTarget},
+		refuse: join(fenced, subject, target, clauses{{not(exists), meta.NotFound}}, guard, clauses{
+			{all(flag(meta.NoReplace), ofTarget(exists)), meta.Exists},
+			{all(flag(meta.Exchange), not(ofTarget(exists))), meta.NotFound},
+			{isTheTarget, meta.OK},
+			{isAboveTarget, meta.Invalid},
+			{all(flag(meta.Exchange), targetIsAbove), meta.Invalid},
+			{targetIsAbove, meta.NotEmpty},
+			{either(accountsDiffer, vaultsDiffer), meta.CrossVolume},
+			{all(crosses, aMover(isVolume)), meta.CrossVolume},
+		}, mayNotTake, clauses{
+			{protectedFromMoving, meta.Retained},
+			{ofTarget(directoryIsClosed), meta.AccessDenied},
+		}, aboutTarget(where(exists, mayNotTake)), clauses{
+			{all(flag(meta.Exchange), ofTarget(protectedFromMoving)), meta.Retained},
+		}, where(replaces, clauses{
+			{ofTarget(protectedFromRemoval), meta.Retained},
+			{all(is(meta.TypeDirectory), not(ofTarget(is(meta.TypeDirectory)))), meta.NotDirectory},
+			{all(ofTarget(is(meta.TypeDirectory)), not(is(meta.TypeDirectory))), meta.IsDirectory},
+			{ofTarget(hasEntries), meta.NotEmpty},
+		}), where(crosses, clauses{
+			{aMover(all(is(meta.TypeDirectory), not(may(toWrite)))), meta.AccessDenied},
+			{all(placeIsInVault, aMover(is(meta.TypeDirectory))), meta.CrossVolume},
+			{entersDefault, meta.CrossVolume},
+			{all(flag(meta.Exchange), directoryHasDefault), meta.CrossVolume},
+		})),
+		draft:   steps{only(replaces, draftReplacement), announceMoves},
+		effects: steps{only(replaces, removeTarget), move},
+		ahead:   steps{expectMove, fetchParents, fetchBelongings, fetchJobs},
+	},
+	meta.OpSetAttr: {
+		find:    steps{theSubject},
+		refuse:  notSettable,
+		draft:   draftSetting,
+		effects: steps{saveSubject},
+		reply:   steps{attrSection},
+		ahead:   fetchSetting,
+	},
+	meta.OpSetXattr: {
+		find: steps{theSubject, theXattr},
+		refuse: join(xattrsAreClosed, clauses{
+			{all(hasXattr, flag(meta.NoReplace)), meta.Exists},
+			{all(not(hasXattr), flag(meta.MustExist)), meta.NoAttribute},
+			{all(not(hasXattr), hasMostXattrs), meta.NoSpace},
+		}),
+		draft:   changing(dropXattr, addXattr),
+		effects: steps{saveSubject, saveLargeXattr},
+		reply:   steps{attrSection},
+		ahead:   steps{fetchAudience},
+	},
+	meta.OpRemoveXattr: {
+		find:    steps{theSubject, theXattr},
+		refuse:  join(xattrsAreClosed, clauses{{not(hasXattr), meta.NoAttribute}}),
+		draft:   changing(dropXattr),
+		effects: steps{saveSubject, saveLargeXattr},
+		reply:   steps{attrSection},
+		ahead:   steps{fetchAudience},
+	},
+
+	// Sessions, handles and leases (§9).
+
+	meta.OpOpenSession: {
+		refuse:  clauses{{outOf(live.SessionQuota), meta.NoSpace}},
+		effects: steps{openSession},
+		reply:   steps{newSessionSection},
+	},
+	meta.OpKeepAlive:    {effects: steps{keepAlive}},
+	meta.OpCloseSession: {effects: steps{closeSession}},
+	meta.OpNonce:        {reply: steps{nonceSection}},
+	meta.OpRenew: {
+		find:    steps{theLease},
+		refuse:  clauses{{not(leaseIsHeld), meta.LeaseLost}},
+		effects: steps{renewLease},
+		reply:   steps{leaseSection},
+	},
+	meta.OpRelease: {
+		find:    steps{theLease},
+		refuse:  clauses{{not(leaseIsHeld), meta.LeaseLost}},
+		effects: steps{releaseLease},
+	},
+	meta.OpAcquire: {
+		find:    steps{theSubject},
+		refuse:  join(subject, guard, notGrantable),
+		effects: steps{grantLease},
+		reply:   steps{leaseSection},
+	},
+	meta.OpGetLease: {
+		find:   steps{theLease},
+		refuse: clauses{{either(not(leaseExists), leaseIsDead), meta.LeaseLost}},
+		reply:  steps{holderSection, leaseSection},
+	},
+	meta.OpOpen: {
+		find: steps{theSubject},
+		refuse: join(subject, guard, where(not(all(flag(meta.Created), isOwned)), clauses{
+			{all(asksTo(meta.Read), not(may(toRead))), meta.AccessDenied},
+			{all(asksTo(meta.Write), not(may(toWrite))), meta.AccessDenied},
+		}), clauses{
+			{all(asksTo(meta.Write), is(meta.TypeDirectory)), meta.IsDirectory},
+			{all(asksTo(meta.Write), protectedFromChange), meta.Retained},
+			{outOf(live.HandleQuota), meta.NoSpace},
+		}, where(wantsLease, notGrantable)),
+		effects: steps{openSubject, only(wantsLease, grantLease)},
+		reply:   steps{attrSection, handleSection, only(wantsLease, leaseSection)},
+	},
+	meta.OpClose: {
+		find:    steps{theHandle, theLease},
+		refuse:  clauses{{not(handleExists), meta.BadHandle}},
+		draft:   steps{noteCharge, recharge, draftClosing},
+		effects: steps{closeHandle, only(leaseIsHeld, releaseLease)},
+		ahead:   steps{only(isOrphan, fetchBelongings)},
+	},
+
+	// Quotas (§10).
+
+	meta.OpUsage: {
+		find:   steps{theSubject},
+		refuse: subject,
+		reply:  steps{lookInside, usageSection, only(placeIsInVault, vaultSection)},
+	},
+	meta.OpSetQuota: {
+		find:    steps{theSubject},
+		refuse:  join(operator, subject, clauses{{not(canHaveAccount), meta.Invalid}}),
+		effects: steps{setQuota},
+	},
+	meta.OpSetUsage: {
+		find:    steps{theSubject},
+		refuse:  join(operator, subject, clauses{{not(hasAccount), meta.Invalid}}),
+		effects: steps{setUsage},
+	},
+	meta.OpSetShares:      {refuse: operator, effects: steps{setShares}},
+	meta.OpSetLongestTerm: {refuse: operator, effects: steps{setLongestTerm}},
+	meta.OpRevoke: {
+		refuse:  operator,
+		effects: steps{revokeSessions, revokeFeeds},
+		reply:   steps{only(leavesMore, moreSection)},
+	},
+
+	// Retention, holds and vaults (§11).
+
+	meta.OpMakeVault: {
+		find: steps{theSubject},
+		refuse: join(fenced, operator, subject, guard, clauses{
+			{not(is(meta.TypeDirectory)), meta.NotDirectory},
+			{isOrphan, meta.NotFound},
+			{either(isVault, isMember), meta.Exists},
+			{isRoot, meta.Invalid},
+			{hasEntries, meta.NotEmpty},
+			{isLocked, meta.Retained},
+		}),
+		draft:   changing(draftVault),
+		effects: steps{saveSubject, pinWay},
+		reply:   steps{attrSection},
+		ahead:   steps{fetchWay},
+	},
+	meta.OpRetain: {
+		find: steps{theSubject},
+		refuse: join(fenced, subject, guard, clauses{
+			{not(isOwned), meta.NotPermitted},
+			{all(underRules5, flag(meta.Default), not(is(meta.TypeDirectory))), meta.NotDirectory},
+			{all(underRules6, flag(meta.Default), either(givesRetainMode, isMember)), meta.Invalid},
+			{all(is(meta.TypeDirectory), either(isVault, isMember)), meta.Invalid},
+			{all(not(flag(meta.Default)), weakensRetention), meta.Retained},
+			{all(underRules6, givesRetainMode, untilHasPassed), meta.Invalid},
+		}, where(not(byOperator), clauses{
+			{all(not(flag(meta.Default)), exceedsLongestTerm), meta.NotPermitted},
+			{all(underRules5, flag(meta.Default), either(defaultIsTooLong, weakensDefault)), meta.NotPermitted},
+			{all(underRules6, flag(meta.Default), hasDefaultMode), meta.NotPermitted},
+		})),
+		draft:   changing(only(isMember, fixSubject), draftRetention),
+		effects: steps{saveSubject, only(isMember, fixWay)},
+		reply:   steps{attrSection, only(givesRetainMode, askForPins)},
+		ahead:   steps{fetchAudience, fetchWay},
+	},
+	meta.OpHold: {
+		find: steps{theSubject},
+		refuse: join(fenced, subject, guard, operator, clauses{
+			{hasHold, meta.Exists},
+			{hasMostHolds, meta.NoSpace},
+		}),
+		draft:   changing(only(isMember, fixSubject), addHold, only(needsPin, draftPin)),
+		effects: steps{saveSubject, only(isMember, fixWay), changePins},
+		reply:   steps{attrSection, askForPins},
+		ahead:   steps{fetchAudience, fetchWay},
+	},
+	meta.OpUnhold: {
+		find:    steps{theSubject},
+		refuse:  join(fenced, subject, guard, operator, clauses{{not(hasHold), meta.NotFound}}),
+		draft:   steps{only(all(hasOneHold, pinsParents), draftUnpin), only(not(leavesMore), changing(dropHold)...)},
+		effects: steps{saveSubject, changePins},
+		reply:   steps{attrSection, only(leavesMore, moreSection)},
+		ahead:   steps{fetchAudience, only(pinsParents, fetchUnpin)},
+	},
+	meta.OpPin: {
+		find:    steps{theSubject},
+		refuse:  join(operator, subject, guard),
+		draft:   steps{anchorWay, only(needsPin, draftPin)},
+		effects: steps{saveSubject, changePins},
+		reply:   steps{askForPins},
+		ahead:   steps{fetchWay},
+	},
+
+	// Feeds (§12).
+
+	meta.OpWatch: {
+		find: steps{theSubject, theFeed},
+		refuse: join(subject, clauses{
+			{not(is(meta.TypeDirectory)), meta.NotDirectory},
+			{isOrphan, meta.NotFound},
+			{not(isOwned), meta.NotPermitted},
+			{not(may(toRead | toSearch)), meta.AccessDenied},
+			{all(not(feedGoesOn), either(outOf(live.WatchQuota), wayHasMostFeeds)), meta.NoSpace},
+		}),
+		effects: steps{only(not(feedGoesOn), beginFeed)},
+		reply:   steps{attrSection, nextCursorSection},
+	},
+	meta.OpUnwatch: {
+		find: steps{theSubject, theFeed},
+		refuse: join(subject, clauses{
+			{not(isOwned), meta.NotPermitted},
+			{all(bySuperuser, not(byOperator), feedHasAnotherName), meta.NotPermitted},
+		}),
+		effects: steps{endOwnFeed, only(overrides, endBothFeeds)},
+	},
+	meta.OpChanges: {
+		find: steps{theSubject, theFeed},
+		refuse: join(subject, clauses{
+			{not(isOwned), meta.NotPermitted},
+			{not(feedIsCallers), meta.Invalid},
+			{not(may(toRead | toSearch)), meta.AccessDenied},
+			{either(feedIsForeign, all(feedIsStale, cursorIsAtEnd)), meta.CursorExpired},
+			{all(underRules5, cursorIsAhead), meta.Invalid},
+			{not(cursorNamesSequence), meta.CursorExpired},
+		}),
+		reply: steps{eventSections},
+		ahead: steps{eventSections},
+	},
+}
+
+// The rows that a flag or a field selects.
+var (
+	acquireLock = operation{
+		find: steps{theSubject, theRivalLock},
+		refuse: join(subject, guard, clauses{
+			{not(handleAllowsLock), meta.AccessDenied},
+			{leaseExists, meta.Conflict},
+			{either(hasMostLocks, outOf(live.LeaseQuota)), meta.NoSpace},
+		}, where(all(not(handleMay(meta.Write)), not(isOwned)), clauses{
+			{hasMostReaderLocks, meta.NoSpace},
+			{all(not(byAdministrator), nameHasMostLocks), meta.NoSpace},
+		})),
+		effects: steps{grantLock},
+		reply:   steps{leaseSection},
+	}
+	testLock = operation{
+		find:   steps{theSubject, theRivalLock},
+		refuse: join(subject, clauses{{not(handleMay(meta.Read | meta.Write)), meta.AccessDenied}}),
+		reply:  steps{only(leaseExists, holderSection, leaseSection, rangeSection)},
+	}
+	pinFurther = operation{
+		find:    steps{theNextParent},
+		refuse:  operator,
+		draft:   steps{only(hasPlace, anchorWay, draftFurtherPin)},
+		effects: steps{only(hasPlace, saveSubject, changePins)},
+		reply:   steps{only(hasPlace, moreSection, nextParentSection)},
+		ahead:   steps{only(hasPlace, fetchWay, fetchFurtherPin)},
+	}
+	setAndClose = operation{
+		find:    steps{theSubject, theLease},
+		refuse:  notSettable,
+		draft:   slices.Concat(draftSetting, steps{draftClosing}),
+		effects: steps{saveSubject, closeHandle, only(leaseIsHeld, releaseLease)},
+		reply:   steps{attrSection},
+		ahead:   slices.Concat(fetchSetting, steps{only(isOrphan, fetchBelongings)}),
+	}
+)

@@ -1,0 +1,206 @@
+package rules
+
+import (
+	"slices"
+
+	"ledgerline/internal/variant/isam/field"
+	"ledgerline/internal/variant/isam/live"
+	"ledgerline/meta"
+)
+
+// purgeTasks is the purge (§13).
+var purgeTasks = steps{purgeSessions, purgeRetries, purgeFeed, purgeJobs}
+
+// costlyClosing is the cost of closing a handle that may change a node.
+const costlyClosing = 8
+
+func (r *request) drawNumber() {
+	r.number = r.globals.Base
+	r.globals.Base++
+}
+
+func purgeSessions(r *request) {
+	for spent := 0; spent < meta.PurgeWork && !r.live.EndedSessions.Empty(); {
+		session := r.live.EndedSessions.Next(r.globals.SessionCursor)
+		r.globals.SessionCursor = session
+		for spent < meta.PurgeWork && r.live.Sessions.Get(session).Exists {
+			spent += r.purgeRecord(session)
+		}
+	}
+}
+
+// purgeRecord deletes the next of a session's records, and returns the cost.
+func (r *request) purgeRecord(session uint64) int {
+	lease := r.live.LeasesBySession.First(session)
+	if lease != 0 {
+		r.live.Leases.Delete(lease)
+		return 1
+	}
+	handle := r.live.HandlesBySession.First(session)
+	if handle != 0 {
+		return r.purgeHandle(session, handle)
+	}
+	slots := r.live.Slots(session)
+	if len(slots) > 0 {
+		r.live.Retries.Delete(live.RetryKey{Session: session, Slot: uint64(slots[0])})
+	} else {
+		r.live.Sessions.Delete(session)
+	}
+	return 1
+}
+
+func (r *request) purgeHandle(session, handle uint64) (cost int) {
+	r.ownCall = meta.Call{Request: meta.Request{Session: session, Handle: handle, Flags: meta.Abandon}}
+	r.begin(&r.ownCall, foresight{noted: r.noted})
+	r.draft.reset()
+	r.run(steps{theHandle, noteCharge, recharge, draftClosing})
+	f := &r.subject
+	cost = 1
+	if r.handle.Access&depositing != 0 || f.isOrphan() {
+		cost = costlyClosing
+	}
+	if r.draft.doomed != nil {
+		cost += int(f.largeXattrs)
+	}
+	if closingStamps(r, f) {
+		r.drawNumber()
+	}
+	r.run(steps{closeHandle, chargeAccount})
+	return cost
+}
+
+func purgeRetries(r *request) {
+	g := &r.globals
+	if g.RetryTime+meta.PurgeRetryMillis > r.leaseTime {
+		return
+	}
+	g.RetryTime = r.leaseTime
+	r.warmRetries()
+	sessions := 0
+	records := 0
+	// Raising a floor leaves the index as it is.
+	for session := range r.live.AllSessions.Under(0, g.RetryCursor+1) {
+		sessions++
+		records += r.purgeRetriesOf(session)
+		if sessions == meta.PurgeSessions || records >= meta.PurgeRetries {
+			g.RetryCursor = session
+			return
+		}
+	}
+	g.RetryCursor = 0
+}
+
+// purgeRetriesOf returns how many retry records the session had.
+func (r *request) purgeRetriesOf(number uint64) int {
+	slots := r.live.Slots(number)
+	var floor uint64
+	// Deleting a slot moves only those after it.
+	for _, slot := range slices.Backward(slots) {
+		key := live.RetryKey{Session: number, Slot: uint64(slot)}
+		retry := r.live.Retries.Get(key)
+		if retry.LeaseTime+meta.RetryKeepMillis <= r.leaseTime {
+			r.live.Retries.Delete(key)
+			floor = max(floor, retry.ID)
+		}
+	}
+	if floor != 0 {
+		session := r.live.Sessions.Get(number)
+		session.Floor = max(session.Floor, floor)
+		r.live.Sessions.Set(number, session)
+	}
+	return len(slots)
+}
+
+func purgeFeed(r *request) {
+	number := r.live.EndedFeedSet.Next(r.globals.FeedCursor)
+	if number == 0 {
+		return
+	}
+	r.globals.FeedCursor = number
+	feed := r.live.EndedFeeds.Get(number)
+	for range min(feed.Next-feed.First, meta.PurgeEvents) {
+		r.deleteEvent(number, feed.First)
+		feed.First++
+	}
+	if feed.First == feed.Next {
+		feed = live.EndedFeed{}
+	}
+	r.live.EndedFeeds.Set(number, feed)
+}
+
+// nextJob takes the next after a cursor. It returns one of inode 0 if there is none.
+func (r *request) nextJob(cursor uint64) job {
+	s := r.scanFrom(0, r.key(field.Jobs, cursor, ""), true, 1)
+	if s.key == nil {
+		s = r.scanFrom(0, r.key(field.Jobs, 0, ""), true, 1)
+	}
+	if s.key == nil {
+		return job{}
+	}
+	number := field.Reader(s.key[1:])
+	return decodeJob(number.Be64(), s.value)
+}
+
+func purgeJobs(r *request) {
+	counted := 0
+	for turns := 0; r.hasJobs && turns < meta.PurgeTurns && counted < meta.PurgeSteps; turns++ {
+		j := r.nextJob(r.globals.JobCursor)
+		if j.inode == 0 {
+			break
+		}
+		r.globals.JobCursor = j.inode
+		counted += r.turn(&j)
+	}
+	r.hasJobs = r.hasJobs && r.nextJob(r.globals.JobCursor).inode != 0
+}
+
+// turn moves a job on by one place, and returns the steps that it counts.
+func (r *request) turn(j *job) int {
+	j.position = r.backlinkAfter(j.inode, j.position)
+	isOver := j.position == place{}
+	if isOver && !j.again {
+		r.changes.Write(r.key(field.Jobs, j.inode, ""), j.stored, nil)
+		return 0
+	}
+	j.again = j.again && !isOver
+	r.saveJob(j)
+	if isOver || j.position == j.origin {
+		return 0
+	}
+	way := r.nearWay(j.position.parent)
+	if way == nil {
+		return meta.MaxSteps
+	}
+	r.drawNumber()
+	r.draft.reset()
+	r.address(&event{body: j.body, at: j.position}, way)
+	deliverEvents(r)
+	return way.depth + 1
+}
+
+// foreseePurge fetches what the purge would read if it ran now.
+func (r *request) foreseePurge() {
+	for _, handle := range r.live.Upcoming(meta.PurgeWork) {
+		r.findings = findings{}
+		r.handle = handle
+		r.findOpened()
+		if r.subject.isOrphan() {
+			fetchBelongings(r)
+		}
+	}
+	cursor := r.live.Globals.At(r.epoch, struct{}{}).JobCursor
+	positions := map[uint64]place{}
+	for range meta.PurgeTurns {
+		j := r.nextJob(cursor)
+		if j.inode == 0 {
+			return
+		}
+		cursor = j.inode
+		position, visited := positions[j.inode]
+		if !visited {
+			position = j.position
+		}
+		positions[j.inode] = r.backlinkAfter(j.inode, position)
+		r.nearWay(positions[j.inode].parent)
+	}
+}

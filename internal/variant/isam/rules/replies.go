@@ -1,0 +1,393 @@
+package rules
+
+import (
+	"bytes"
+	"iter"
+
+	"ledgerline/internal/variant/isam/field"
+	"ledgerline/meta"
+)
+
+// The tags of a reply's sections (§6).
+const (
+	attrTag = iota + 1
+	entryTag
+	moreTag
+	sessionTag
+	handleTag
+	leaseTag
+	valueTag
+	nameTag
+	eventTag
+	cursorTag
+	rangeTag
+	xattrTag
+	detailTag
+	usageTag
+	vaultTag
+	placeTag
+)
+
+// The extras of attributes.
+const (
+	digestExtra = 1 << iota
+	locatorExtra
+	textExtra
+	deviceExtra
+	xattrsExtra
+	retentionExtra
+	holdsExtra
+	watchedExtra
+)
+
+// section begins one, with its leading numbers.
+func (r *request) section(tag byte, numbers ...uint64) *field.Writer {
+	r.out.Byte(tag)
+	for _, n := range numbers {
+		r.out.Uint(n)
+	}
+	return &r.out
+}
+
+func attrSection(r *request) {
+	r.section(attrTag, r.subject.inode).Bytes(r.attributes(&r.subject, nil))
+}
+
+// attributes returns them in scratch. A listing gives the name of the place apart, as bytes.
+func (r *request) attributes(f *found, listedName []byte) []byte {
+	w := &r.scratch
+	*w = append((*w)[:0], byte(f.kind))
+	f.ownership.encode(w)
+	w.Uint(f.nlink())
+	w.Uint(f.size)
+	w.Uint(max(f.parent, bit(meta.Root, f.inode == meta.Root)))
+	w.Uint(f.version - f.inode)
+	f.encodeTimes(w)
+
+	extrasAt := len(*w)
+	w.Byte(0)
+	extra := func(mask byte) { (*w)[extrasAt] |= mask }
+	digest, locator := r.shownContents(f)
+	if len(digest) > 0 {
+		extra(digestExtra)
+		w.Raw(digest)
+	}
+	if len(locator) > 0 {
+		extra(locatorExtra)
+		w.Bytes(locator)
+	}
+	if f.kind == meta.TypeSymlink {
+		extra(textExtra)
+		w.Bytes(f.target)
+	}
+	if f.isDirectory() && f.parent != 0 {
+		extra(textExtra)
+		w.Uint(uint64(len(f.name) + len(listedName)))
+		w.Rest(f.name)
+		w.Raw(listedName)
+	}
+	if f.device != 0 {
+		extra(deviceExtra)
+		w.Uint(f.device)
+	}
+	xattrs := f.smallXattrs.count + f.largeXattrs
+	if xattrs > 0 {
+		extra(xattrsExtra)
+		w.Uint(xattrs)
+	}
+	effective := r.effectiveRetention(f)
+	shownDefault := r.defaultOf(f)
+	if effective != (retention{}) || shownDefault != (defaults{}) {
+		extra(retentionExtra)
+		encodeRetention(w, effective, shownDefault)
+	}
+	if f.holds.count > 0 {
+		extra(holdsExtra)
+		f.holds.encode(w)
+	}
+	if f.isDirectory() && r.watched.Any(f.inode) {
+		extra(watchedExtra)
+	}
+	return *w
+}
+
+func (r *request) shownContents(f *found) (digest, locator []byte) {
+	switch {
+	case r.accessTo(f)&meta.Read != 0 || !r.hidesContents(f.ownership):
+		return f.digest, f.locator
+	case len(f.digest) > 0:
+		return meta.HiddenDigest[:], nil
+	}
+	return nil, nil
+}
+
+func moreSection(r *request)       { r.section(moreTag) }
+func newSessionSection(r *request) { r.section(sessionTag, r.number) }
+func holderSection(r *request)     { r.section(sessionTag, r.lease.Session) }
+func handleSection(r *request)     { r.section(handleTag).Be64(r.draft.newHandle) }
+func rangeSection(r *request)      { r.section(rangeTag, r.lease.Start, r.lease.Length) }
+func targetSection(r *request)     { r.section(valueTag).Bytes(r.subject.target) }
+func nextCursorSection(r *request) { r.section(cursorTag, cursorOf(&r.watch, r.watch.Next)) }
+
+// The cursors of Pin.
+
+func firstParentSection(r *request) { r.section(cursorTag, 1) }
+func nextParentSection(r *request)  { r.section(cursorTag, r.subject.parent+1) }
+
+func leaseSection(r *request) {
+	w := r.section(leaseTag, r.lease.number, r.lease.Inode)
+	w.Byte(byte(r.lease.Mode))
+	w.Uint(r.lease.Deadline)
+}
+
+func nonceSection(r *request) {
+	nonce := r.random(r.position, 0)
+	r.section(valueTag).Bytes(nonce[:])
+}
+
+func vaultSection(r *request) {
+	v := r.subject.vault()
+	v.encode(r.section(vaultTag, v.inode))
+}
+
+// lookInside has the sections after it describe the places in the subject, if it has any.
+func lookInside(r *request) {
+	f := &r.subject
+	if f.isDirectory() && !f.isOrphan() {
+		*f = found{way: describe(f.way, f.name, f.traits())}
+	}
+}
+
+func usageSection(r *request) {
+	number := r.accountOf(&r.subject)
+	account := r.live.Accounts.At(r.epoch, number)
+	w := r.section(usageTag, number)
+	w.Int(account.Files)
+	w.Int(account.Bytes)
+	w.Uint(account.FileLimit)
+	w.Uint(account.ByteLimit)
+}
+
+func xattrValueSection(r *request) {
+	value := r.xattr.value
+	if !r.xattr.isSmall {
+		value = r.get(r.key(field.LargeValues, r.subject.inode, r.call.Name))
+	}
+	r.section(valueTag).Bytes(value)
+}
+
+func xattrNameSections(r *request) {
+	small := field.Reader(r.subject.smallXattrs.items)
+	next, _ := withValues.item(&small)
+	smallBelow := func(end []byte) {
+		for len(next) > 0 && (end == nil || bytes.Compare(next, end) < 0) {
+			r.xattrNameSection(next)
+			next, _ = withValues.item(&small)
+		}
+	}
+	for name := range r.largeXattrsOf(&r.subject) {
+		smallBelow(name)
+		r.xattrNameSection(name)
+	}
+	smallBelow(nil)
+}
+
+func (r *request) xattrNameSection(name []byte) {
+	if !r.hidesXattr(name) {
+		r.section(nameTag).Bytes(name)
+	}
+}
+
+func placeSections(r *request) {
+	s := r.scanFrom(0, r.longKey(field.Backlinks, r.call.At, r.call.HintAt, r.call.HintName), true, meta.MaxPlaces)
+	for shown := 0; s.key != nil && shown < meta.MaxPlaces; shown++ {
+		tail := s.tail()
+		r.section(placeTag, tail.Be64())
+		r.out.Bytes(tail)
+		s.advance()
+	}
+	if s.key != nil {
+		moreSection(r)
+	}
+}
+
+func (r *request) limit() int {
+	if r.call.Limit == 0 {
+		return meta.MaxList
+	}
+	return int(r.call.Limit)
+}
+
+func (r *request) isFull(shown int) bool {
+	return shown == r.limit() || len(r.out)-r.replyStart >= meta.PageBytes
+}
+
+// entryTable is what a directory's counts say of one of the two tables that hold its entries.
+type entryTable struct {
+	table        byte
+	hasAny       bool
+	expectedRows int
+}
+
+func (r *request) entryTables() [2]entryTable {
+	f := &r.subject
+	holding := func(table byte, count uint64) entryTable {
+		return entryTable{table, count > 0, int(count * uint64(r.limit()) / max(f.size, uint64(r.limit())))}
+	}
+	return [2]entryTable{holding(field.Directories, f.subdirectories), holding(field.Entries, f.size-f.subdirectories)}
+}
+
+// entries yields the scan that is at each of the subject's entries after Name.
+func (r *request) entries() iter.Seq[*scan] {
+	return func(yield func(*scan) bool) {
+		for which, t := range r.entryTables() {
+			r.scans[which].key = nil
+			if t.hasAny {
+				r.scanFrom(which, r.key(t.table, r.subject.inode, r.call.Name), true, t.expectedRows)
+			}
+		}
+		directories := &r.scans[0]
+		files := &r.scans[1]
+		for files.key != nil || directories.key != nil {
+			next := files
+			if files.key == nil || directories.key != nil && bytes.Compare(directories.tail(), files.tail()) < 0 {
+				next = directories
+			}
+			if !yield(next) {
+				return
+			}
+			next.advance()
+		}
+	}
+}
+
+func entrySections(r *request) {
+	entry := &r.target
+	entry.parent = r.subject.inode
+	// Only a member's attributes depend on its way.
+	if r.subject.isVault || r.subject.isMember {
+		entry.way = describe(r.subject.way, r.subject.name, r.subject.traits())
+	}
+	shown := 0
+	stubs := 0
+	for s := range r.entries() {
+		if isStub(s.value) {
+			stubs++
+		}
+		if r.isFull(shown) || stubs > meta.MaxStubs {
+			moreSection(r)
+			return
+		}
+		shown++
+		copied := r.copyPlainEntry(s.tail(), s.value)
+		if copied {
+			continue
+		}
+		r.take(entry, s.key[0], s.value)
+		w := r.section(entryTag)
+		w.Bytes(s.tail())
+		w.Uint(entry.inode)
+		w.Bytes(r.attributes(entry, s.tail()))
+		if !r.has(meta.WithXattrs) || !entry.grants(r.user(), toRead) {
+			continue
+		}
+		for name, value := range entry.smallXattrs.all(withValues) {
+			if !r.hidesXattr(name) {
+				r.section(xattrTag).Bytes(name)
+				w.Bytes(value)
+			}
+		}
+	}
+}
+
+// copyPlainEntry makes the section of a regular file that has nothing but contents, as most have, without decoding its node.
+func (r *request) copyPlainEntry(name []byte, node field.Reader) bool {
+	kind := node.Byte()
+	parts := node.Uint()
+	if meta.Type(kind) != meta.TypeFile || parts&^(digestPart|locatorPart|prefixPart) != 0 {
+		return false
+	}
+	inode := node.Numbers(1)
+	version := node.Numbers(1)
+	owners := node.Numbers(3)
+	unread := field.Reader(owners)
+	if r.hidesContents(readOwnership(&unread)) {
+		return false
+	}
+	size := node.Numbers(1)
+	times := node.Numbers(3)
+	w := &r.scratch
+	*w = append((*w)[:0], kind)
+	w.Raw(owners)
+	w.Uint(1) // nlink
+	w.Raw(size)
+	w.Uint(r.subject.inode)
+	w.Raw(version)
+	w.Raw(times)
+	w.Byte(byte(bit(digestExtra, parts&digestPart != 0) | bit(locatorExtra, parts&locatorPart != 0)))
+	w.Raw(node.Raw(bit(uint64(len(meta.Digest{})), parts&digestPart != 0)))
+	if parts&locatorPart != 0 {
+		w.Bytes(node.Bytes())
+	}
+	r.section(entryTag).Bytes(name)
+	r.out.Raw(inode)
+	r.out.Bytes(*w)
+	return true
+}
+
+// fetchEntries asks for the pages that entrySections will probably read. The nodes of stubs are left to the read.
+func fetchEntries(r *request) {
+	s := &r.scans[0]
+	for _, t := range r.entryTables() {
+		if t.hasAny {
+			s.bound(r.key(t.table, r.subject.inode, r.call.Name), true)
+			r.query.Expect(s.start, s.end, t.expectedRows)
+		}
+	}
+}
+
+func eventSections(r *request) {
+	sequence, _ := sequenceOf(&r.watch, r.call.Cursor)
+	if sequence < r.watch.Next {
+		sequence = r.eventsFrom(sequence)
+	}
+	if sequence < r.watch.Next || r.hasJobs && underRules6(r, nil) {
+		moreSection(r)
+	}
+	r.section(cursorTag, cursorOf(&r.watch, sequence))
+}
+
+// eventsFrom returns the sequence after the last event that it shows.
+func (r *request) eventsFrom(sequence uint64) uint64 {
+	s := r.scanFrom(0, r.longKey(field.Events, r.watch.Feed, sequence, ""), false, r.limit())
+	for shown := 0; s.key != nil && !r.isFull(shown); shown++ {
+		head, detail, path := splitEvent(s.value)
+		w := r.section(eventTag, cursorOf(&r.watch, sequence))
+		w.Raw(head)
+		w.Bytes(path)
+		if r.has(meta.WithDetails) {
+			r.section(detailTag).Raw(detail)
+		}
+		sequence++
+		s.advance()
+	}
+	return sequence
+}
+
+// splitEvent cuts an event's record into the runs of fields that its two sections copy.
+func splitEvent(record []byte) (head, detail, path []byte) {
+	r := field.Reader(record)
+	r.Byte()  // kind
+	r.Int()   // time
+	r.Bytes() // caller's name
+	r.Uint()  // uid
+	r.Uint()  // inode
+	head = record[:len(record)-len(r)]
+	r.Byte()  // operation
+	r.Uint()  // flags
+	r.Uint()  // detail
+	r.Int()   // term
+	r.Bytes() // text
+	r.Uint()  // directory
+	return head, record[len(head) : len(record)-len(r)], r
+}

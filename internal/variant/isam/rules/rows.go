@@ -1,0 +1,285 @@
+package rules
+
+import (
+	"bytes"
+	"slices"
+
+	"ledgerline/internal/variant/isam/field"
+	"ledgerline/internal/variant/isam/live"
+	"ledgerline/internal/variant/isam/recent"
+	"ledgerline/internal/variant/isam/store"
+)
+
+// rows reads the paged tables as of one epoch. A row comes from the recent versions if they have
+// it, or else from the store, whose answer a plan may have noted. Either way it is valid until the query ends.
+type rows struct {
+	epoch  live.Epoch
+	recent recent.Stack
+	// sincePlan is the end of recent. Only it can have a row of which the plan has a note.
+	sincePlan recent.Stack
+	// written is nil except for the worker, who alone sees what the present round has not yet published.
+	written *recent.Rows
+	gaps    *recent.Gaps
+	query   *store.Query
+	// notes are added to only while planning. noted is those of the present call.
+	notes    *notes
+	noted    span
+	planning bool
+
+	keyBuffer field.Writer
+	scans     [2]scan
+}
+
+// present is the value of a backlink, and stands for any value that is replaced unread.
+var present = []byte{}
+
+// rest keeps a request that is not in use from keeping old generations and layouts alive.
+func (r *rows) rest() {
+	clear(r.recent)
+	for i := range r.scans {
+		r.scans[i].stored.Close()
+	}
+}
+
+// key returns a key that is valid until the next is made.
+func (r *rows) key(table byte, number uint64, name string) []byte {
+	r.keyBuffer = append(r.keyBuffer[:0], table)
+	r.keyBuffer.Be64(number)
+	r.keyBuffer.Rest(name)
+	return r.keyBuffer
+}
+
+// longKey is key for the tables that have two numbers.
+func (r *rows) longKey(table byte, first, second uint64, name string) []byte {
+	r.key(table, first, "")
+	r.keyBuffer.Be64(second)
+	r.keyBuffer.Rest(name)
+	return r.keyBuffer
+}
+
+// get returns nil if there is no such row.
+func (r *rows) get(key []byte) []byte {
+	hash := recent.HashOf(key)
+	if r.written != nil {
+		value, known := r.written.Get(key, hash)
+		if known {
+			return value
+		}
+	}
+	noted, isNoted := r.notes.find(r.noted, hash, key)
+	generations := r.recent
+	if isNoted {
+		generations = r.sincePlan
+	}
+	value, known := generations.Get(key, hash, r.epoch)
+	if known {
+		return value
+	}
+	if isNoted {
+		return noted
+	}
+	lacks := r.query.Lacks
+	value = r.query.Get(key)
+	if r.planning && r.query.Lacks == lacks {
+		r.noted = r.notes.add(r.noted, hash, key, value)
+	}
+	return value
+}
+
+// notes are the store's answers to a plan's questions, which spare the serial stage the store's
+// indexes. Those of one call lie together, so that the worker reads memory in order.
+type notes struct {
+	hashes  []recent.Hash
+	answers []answer
+	text    []byte
+}
+
+type answer struct{ key, value []byte }
+
+// span is the notes of one call.
+type span struct{ from, to int }
+
+func (n *notes) find(within span, hash recent.Hash, key []byte) (value []byte, found bool) {
+	for i := within.from; i < within.to; i++ {
+		if n.hashes[i] == hash && bytes.Equal(n.answers[i].key, key) {
+			return n.answers[i].value, true
+		}
+	}
+	return nil, false
+}
+
+// add moves a call's notes to the end, unless they are there.
+func (n *notes) add(to span, hash recent.Hash, key, value []byte) span {
+	if to.to != len(n.hashes) {
+		from := len(n.hashes)
+		n.hashes = append(n.hashes, n.hashes[to.from:to.to]...)
+		n.answers = append(n.answers, n.answers[to.from:to.to]...)
+		to.from = from
+	}
+	const mostCopiedBytes = 512
+	noted := answer{n.copy(key), value}
+	if len(value) > 0 && len(value) <= mostCopiedBytes {
+		noted.value = n.copy(value)
+	}
+	n.hashes = append(n.hashes, hash)
+	n.answers = append(n.answers, noted)
+	return span{to.from, len(n.hashes)}
+}
+
+func (n *notes) copy(b []byte) []byte {
+	n.text = append(n.text, b...)
+	return slices.Clip(n.text[len(n.text)-len(b):])
+}
+
+func (n *notes) reset() {
+	clear(n.answers)
+	*n = notes{n.hashes[:0], n.answers[:0], n.text[:0]}
+}
+
+// scan visits a range of rows, through the recent versions and the store together.
+type scan struct {
+	// key is valid until the next row. It is nil once there is none.
+	key, value []byte
+
+	over         *rows
+	expectedRows int
+	recent       recent.Cursor
+	stored       store.Cursor
+	// inStore says that stored is at a row. A cursor that is spent is at the present row, and must move before the next.
+	inStore, recentSpent, storedSpent bool
+	start, end, firstDeleted          []byte
+}
+
+// scanFrom uses one of the two scans for the rows from a key on, of those that have its table and first number.
+// With after, the key itself is left out.
+func (r *rows) scanFrom(which int, key []byte, after bool, expectedRows int) *scan {
+	s := &r.scans[which]
+	s.bound(key, after)
+	if r.written != nil {
+		r.written.Publish()
+	}
+	s.over = r
+	s.expectedRows = expectedRows
+	s.open()
+	s.advance()
+	return s
+}
+
+func (s *scan) open() {
+	s.over.recent.Open(&s.recent, s.start, s.end, s.over.epoch)
+	s.over.query.Open(&s.stored, s.start, s.end, s.expectedRows)
+	s.recentSpent = false
+	s.storedSpent = true
+}
+
+func (s *scan) bound(key []byte, after bool) {
+	s.start = append(s.start[:0], key...)
+	if after {
+		s.start = append(s.start, 0)
+	}
+	s.end = append(s.end[:0], key[:field.OwnerBytes]...)
+	if key[0] == field.Jobs {
+		s.end = s.end[:1]
+	}
+	for s.end[len(s.end)-1] == 0xff {
+		s.end = s.end[:len(s.end)-1]
+	}
+	s.end[len(s.end)-1]++
+}
+
+func (s *scan) advance() {
+	s.step()
+	if s.atDeletion() {
+		s.passDeletions()
+	}
+}
+
+func (s *scan) atDeletion() bool { return s.key != nil && s.value == nil }
+
+// passDeletions leaps over the gaps that earlier scans have found, and adds one if that still took long.
+func (s *scan) passDeletions() {
+	// These are counted in steps.
+	const askEvery, costOfLeap, worthRemembering = 16, 32, 128
+	r := s.over
+	s.firstDeleted = append(s.firstDeleted[:0], s.key...)
+	cost := 0
+	for s.atDeletion() {
+		cost++
+		beyond := ""
+		if cost%askEvery == 0 {
+			beyond = r.gaps.Beyond(s.key, r.epoch)
+		}
+		if beyond == "" {
+			s.step()
+			continue
+		}
+		cost += costOfLeap
+		s.leapTo(beyond)
+	}
+	// The worker's round is not over, and a stalled scan has not seen everything.
+	if cost < worthRemembering || r.epoch == live.Head || s.stored.Stalled() {
+		return
+	}
+	if s.key == nil {
+		r.gaps.Add(s.firstDeleted, s.end, r.epoch)
+	} else {
+		r.gaps.Add(s.firstDeleted, s.key, r.epoch)
+	}
+}
+
+func (s *scan) leapTo(key string) {
+	s.key = nil
+	if key < string(s.end) {
+		s.start = append(s.start[:0], key...)
+		s.open()
+		s.step()
+	}
+}
+
+// step moves to the next row or deletion.
+func (s *scan) step() {
+	if s.recentSpent {
+		s.recent.Advance()
+	}
+	if s.storedSpent {
+		s.inStore = s.stored.Next()
+	}
+	s.recentSpent = s.recent.Key != nil
+	s.storedSpent = s.inStore
+	if s.recentSpent && s.storedSpent {
+		order := bytes.Compare(s.recent.Key, s.stored.Key)
+		s.recentSpent = order <= 0
+		s.storedSpent = order >= 0
+	}
+	switch {
+	case s.stored.Stalled():
+		s.key = nil
+	case s.recentSpent:
+		s.key = s.recent.Key
+		s.value = s.recent.Value
+	case s.storedSpent:
+		s.key = s.stored.Key
+		s.value = s.stored.Value
+	default:
+		s.key = nil
+	}
+}
+
+// tail returns what follows the first number of the present row's key.
+func (s *scan) tail() field.Reader { return s.key[field.OwnerBytes:] }
+
+// place is a name in a directory.
+type place struct {
+	parent uint64
+	name   string
+}
+
+// backlinkAfter returns a file's first backlink after a place, or the zero place.
+func (r *rows) backlinkAfter(inode uint64, after place) place {
+	s := r.scanFrom(0, r.longKey(field.Backlinks, inode, after.parent, after.name), true, 1)
+	if s.key == nil {
+		return place{}
+	}
+	tail := s.tail()
+	return place{tail.Be64(), tail.Rest()}
+}

@@ -1,0 +1,158 @@
+package rules
+
+import (
+	"cmp"
+
+	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/isam/live"
+	"ledgerline/internal/variant/isam/warm"
+	"ledgerline/meta"
+)
+
+// The worker would spend most of its time waiting for memory, one line after another. So it first asks for what
+// some dozens of writes will need, in passes, each of which follows the pointers that the last has loaded.
+// Nothing here has any effect but on speed.
+
+const warmAtOnce = live.WarmAtOnce
+
+func (r *request) warmDecisions(timers []variant.Timer) {
+	for _, timer := range timers {
+		r.live.Leases.Warm(&r.wanted, timer.ID)
+	}
+	r.wanted.Load()
+	var leases [warmAtOnce]live.Lease
+	for i, timer := range timers {
+		leases[i] = r.live.Leases.Get(timer.ID)
+		r.live.WarmLease(&r.wanted, &leases[i])
+	}
+	r.wanted.Load()
+	for i := range timers {
+		r.live.WarmLeasePairs(&r.wanted, &leases[i])
+	}
+	r.wanted.Load()
+}
+
+// warmWrites is told the number of the first write.
+func (r *request) warmWrites(writes []meta.Call, known []foresight, number uint64) {
+	warm.Slice(&r.wanted, known)
+	for i := range writes {
+		warm.Object(&r.wanted, &writes[i])
+		warm.Slice(&r.wanted, r.notes.hashes[known[i].noted.from:known[i].noted.to])
+		warm.Slice(&r.wanted, r.notes.answers[known[i].noted.from:known[i].noted.to])
+		warm.Object(&r.wanted, known[i].trails[0])
+		warm.Object(&r.wanted, known[i].trails[1])
+	}
+	r.wanted.Load()
+	for i := range writes {
+		r.warmCells(&writes[i], &known[i], number+uint64(i))
+	}
+	r.wanted.Load()
+	var leases [warmAtOnce]live.Lease
+	for i := range writes {
+		leases[i] = r.warmBeyondCells(&writes[i], &known[i], number+uint64(i))
+	}
+	r.wanted.Load()
+	for i := range writes {
+		r.live.WarmLeasePairs(&r.wanted, &leases[i])
+	}
+	r.wanted.Load()
+}
+
+func touchesHandle(call *meta.Call) bool {
+	return call.Op == meta.OpOpen || call.Handle != 0 || call.Flags&meta.AndOpen != 0
+}
+
+func (r *request) warmCells(call *meta.Call, known *foresight, number uint64) {
+	l := &r.wanted
+	for i, path := range [...]string{call.Path, call.ToPath} {
+		if known.trails[i] != nil {
+			l.String(path[min(len(known.trails[i].path), len(path)):])
+			warm.Object(l, known.trails[i].to)
+		}
+	}
+	l.String(call.Value)
+	r.sincePlan.WarmBuckets(l, r.notes.hashes[known.noted.from:known.noted.to])
+	for _, noted := range r.notes.answers[known.noted.from:known.noted.to] {
+		warm.Slice(l, noted.key)
+		warm.Slice(l, noted.value)
+	}
+	if known.inode != 0 && (touchesHandle(call) || call.Op == meta.OpUnlink) {
+		r.live.Openers.Warm(l, known.inode)
+	}
+	if call.Session == 0 {
+		return
+	}
+	r.live.Sessions.Warm(l, call.Session)
+	r.live.Retries.Warm(l, slotOf(call))
+	if touchesHandle(call) {
+		r.live.Handles.Warm(l, r.likelyHandle(call, number))
+		r.live.HandlesBySession.WarmBucket(l, call.Session)
+		r.live.WarmUse(l, call.Session)
+	}
+	if call.Lease != 0 || call.LeaseMode != 0 {
+		r.live.Leases.Warm(l, cmp.Or(call.Lease, number))
+	}
+}
+
+func (r *request) likelyHandle(call *meta.Call, number uint64) live.HandleKey {
+	if call.Handle != 0 {
+		return live.HandleKey{Session: call.Session, Handle: call.Handle}
+	}
+	return live.HandleKey{Session: call.Session, Handle: r.drawHandle(uint32(number-r.globals.Base), 0)}
+}
+
+// warmBeyondCells returns about the lease that the write will make or delete, if any.
+func (r *request) warmBeyondCells(call *meta.Call, known *foresight, number uint64) (lease live.Lease) {
+	l := &r.wanted
+	for _, t := range known.trails {
+		if t != nil {
+			warm.Slice(l, t.to.marks)
+			l.String(t.to.name)
+			warm.Object(l, t.to.up)
+		}
+	}
+	r.sincePlan.WarmRows(l, r.notes.hashes[known.noted.from:known.noted.to])
+	if touchesHandle(call) {
+		r.live.HandlesBySession.WarmPairs(l, call.Session)
+	}
+	if call.Op == meta.OpKeepAlive {
+		r.live.Deadlines.Warm(l, live.Pair{Major: r.live.Sessions.Get(call.Session).Deadline, Minor: call.Session})
+	}
+	if call.Lease != 0 {
+		lease = r.live.Leases.Get(call.Lease)
+		r.live.Deadlines.Warm(l, live.Pair{Major: lease.Deadline, Minor: call.Lease})
+	}
+	if call.LeaseMode != 0 {
+		lease = live.Lease{Inode: cmp.Or(known.inode, number), Session: call.Session, Mode: call.LeaseMode}
+	}
+	if call.LeaseMode != 0 || call.Op == meta.OpRenew {
+		r.live.Deadlines.Warm(l, live.Pair{Major: r.deadlineFor(uint64(call.TTL)), Minor: cmp.Or(call.Lease, number)})
+	}
+	r.live.WarmLease(&r.wanted, &lease)
+	return lease
+}
+
+// warmRetries is for the sessions that the purge is about to visit.
+func (r *request) warmRetries() {
+	sessions := make([]uint64, 0, meta.PurgeSessions)
+	for session := range r.live.AllSessions.Under(0, r.globals.RetryCursor+1) {
+		if len(sessions) == cap(sessions) {
+			break
+		}
+		sessions = append(sessions, session)
+		r.live.WarmUse(&r.wanted, session)
+	}
+	r.wanted.Load()
+	for _, session := range sessions {
+		warm.Slice(&r.wanted, r.live.Slots(session))
+	}
+	r.wanted.Load()
+	records := 0
+	for i := 0; i < len(sessions) && records < meta.PurgeRetries; i++ {
+		for _, slot := range r.live.Slots(sessions[i]) {
+			r.live.Retries.Warm(&r.wanted, live.RetryKey{Session: sessions[i], Slot: uint64(slot)})
+			records++
+		}
+	}
+	r.wanted.Load()
+}

@@ -1,0 +1,141 @@
+package rules
+
+import (
+	"bytes"
+
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/isam/field"
+	"ledgerline/internal/variant/isam/live"
+	"ledgerline/internal/variant/isam/recent"
+	"ledgerline/internal/variant/isam/warm"
+	"ledgerline/meta"
+)
+
+// writer is the part of a request that only the worker has.
+type writer struct {
+	changes *recent.Rows
+	wanted  warm.List
+
+	// These belong to the round. globals is saved at its end.
+	applying live.Epoch
+	seed     [32]byte
+	globals  live.Globals
+	// arena is only appended to, so what is in it lasts until the round ends.
+	arena field.Writer
+	batch record.Batch
+
+	// These belong to the write.
+	position uint32
+	number   uint64
+	session  live.Session
+	retry    live.Retry
+	draft    draft
+
+	// spare holds a directory that an effect changes in passing.
+	spare found
+	chain []*directory
+	// ownCall is one that the purge makes.
+	ownCall meta.Call
+}
+
+// draft is what a write would do, beyond the changes to the nodes that it has found.
+type draft struct {
+	bill bill
+	// doomed is the inode that it destroys, or nil.
+	doomed         *found
+	deliveries     []delivery
+	eventBytes     int
+	jobBody        []byte
+	addsLargeXattr bool
+	// spread is that of the file whose change it announces, as far as it was counted.
+	spread int
+	// raised lists the directories whose anchors it raises to the subject's retention.
+	raised []*directory
+	// pinWay has its pins changed by pinChange.
+	pinWay    *directory
+	pinChange int64
+
+	// The effects leave these for the reply.
+	newHandle  uint64
+	leavesMore bool
+}
+
+func (d *draft) reset() { *d = draft{deliveries: d.deliveries[:0], raised: d.raised[:0]} }
+
+func (w *writer) bytesOf(s string) []byte {
+	w.arena.Rest(s)
+	return w.arena[len(w.arena)-len(s):]
+}
+
+// apply executes a round (§3).
+func (r *request) apply(round *variant.Round, p *plan, out *variant.Results) {
+	r.rules = round.Rules
+	r.now = round.WallTime
+	r.leaseTime = round.LeaseTime
+	r.seed = round.Seed
+	r.arena = r.arena[:0]
+	r.out = r.out[:0]
+	r.globals = r.live.Globals.Get(struct{}{})
+	if r.globals.Base == 0 {
+		r.genesis()
+	}
+	r.leap = r.globals.Leap
+	if underRules6(r, nil) {
+		r.giveSlots()
+	}
+	for i, timer := range round.Decisions {
+		if i%warmAtOnce == 0 {
+			r.warmDecisions(round.Decisions[i:min(i+warmAtOnce, len(round.Decisions))])
+		}
+		took := r.decide(timer.ID, timer.Deadline)
+		if !took {
+			out.Void = append(out.Void, i)
+		}
+	}
+	if round.Purge {
+		r.begin(&r.ownCall, p.calls[len(round.Writes)])
+		r.run(purgeTasks)
+	}
+	for i := 0; i < len(round.Writes) && r.query.Err == nil; i++ {
+		if i%warmAtOnce == 0 {
+			end := min(i+warmAtOnce, len(round.Writes))
+			r.warmWrites(round.Writes[i:end], p.calls[i:end], r.globals.Base+uint64(i))
+		}
+		r.position = uint32(i)
+		r.number = r.globals.Base + uint64(i)
+		r.begin(&round.Writes[i], p.calls[i])
+		r.write()
+		out.Ends = append(out.Ends, len(r.out))
+	}
+	r.globals.Base += uint64(len(round.Writes))
+	r.live.Globals.Set(struct{}{}, r.globals)
+
+	r.changes.Publish()
+	r.gatherChanges()
+	// The worker's own buffers are in the processor's cache, and have long since grown.
+	out.Replies = append(out.Replies, r.out...)
+	out.Changes = append(out.Changes, r.batch...)
+}
+
+func (r *request) genesis() {
+	root := found{home: field.Directories}
+	root.node = node{kind: meta.TypeDirectory, inode: meta.Root, version: 1, ctime: r.now, mtime: r.now, atime: r.now}
+	root.mode = sticky | 0o777
+	r.save(&root)
+	r.live.Accounts.Set(meta.Root, live.Account{Exists: true})
+	r.globals = live.Globals{Base: meta.Root + 1, LongestTermSeconds: meta.LongestTermSeconds}
+}
+
+func (r *request) gatherChanges() {
+	r.batch = r.batch[:0]
+	for c := range r.changes.Changes() {
+		switch {
+		case c.After == nil && c.Before != nil:
+			r.batch.Delete(c.Key)
+		case c.After != nil && (c.Before == nil || c.Key[0] == field.LargeValues || !bytes.Equal(c.Before, c.After)):
+			r.batch.Put(c.Key, c.After)
+		}
+	}
+	r.live.AppendChanges(&r.batch)
+}

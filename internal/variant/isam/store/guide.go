@@ -1,0 +1,102 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"ledgerline/internal/variant/isam/warm"
+)
+
+// guide finds the position of a key among sorted ones, and seldom has to look at any of those.
+//
+// They all begin with the stem, and heads has the eight bytes that follow it in each.
+type guide struct {
+	heads     []uint64
+	stem      [16]byte
+	stemBytes int
+}
+
+// cover shortens the stem, or makes one if there are no heads, so that it begins two keys and all between them.
+// It reports whether the heads are still right.
+func (g *guide) cover(first, last []byte) bool {
+	common := first[:commonPrefix(first, last)]
+	if len(g.heads) == 0 {
+		g.stemBytes = copy(g.stem[:], common)
+		return true
+	}
+	before := g.stemBytes
+	g.stemBytes = commonPrefix(g.stem[:before], common)
+	return g.stemBytes == before
+}
+
+// derive makes new heads for so many keys.
+func (g *guide) derive(count int, keyAt func(int) []byte) {
+	g.heads = make([]uint64, count)
+	for i := range g.heads {
+		g.heads[i] = g.headOf(keyAt(i))
+	}
+}
+
+// headOf takes a key that begins with the stem. It never reverses the order of two.
+func (g *guide) headOf(key []byte) uint64 {
+	text := key[g.stemBytes:]
+	if len(text) >= 8 {
+		return binary.BigEndian.Uint64(text)
+	}
+	var head [8]byte
+	copy(head[:], text)
+	return binary.BigEndian.Uint64(head[:])
+}
+
+// rank returns the position of the first key that is not below the given one, and whether it is that one.
+func (g *guide) rank(key []byte, keyAt func(int) []byte) (rank int, found bool) {
+	switch bytes.Compare(key[:min(len(key), g.stemBytes)], g.stem[:g.stemBytes]) {
+	case -1:
+		return 0, false
+	case +1:
+		return len(g.heads), false
+	}
+	rank, _ = slices.BinarySearch(g.heads, g.headOf(key))
+	return g.breakTie(rank, key, keyAt)
+}
+
+// warm asks for the heads that rank will look at.
+func (g *guide) warm(l *warm.List, key []byte) {
+	if len(key) >= g.stemBytes {
+		l.Search(g.heads, g.headOf(key))
+	}
+}
+
+// rankFrom is rank for a key that begins with the stem, is above all before from, and is probably within so many of it.
+func (g *guide) rankFrom(from, within int, key []byte, keyAt func(int) []byte) (rank int, found bool) {
+	head := g.headOf(key)
+	// Unlike the steps of a binary search, those of one stride wait for memory together.
+	for stride := 1 << ((bits.Len(uint(within|1)) - 1) / 3 * 3); stride > 0; stride /= 8 {
+		for from+stride <= len(g.heads) && g.heads[from+stride-1] < head {
+			from += stride
+		}
+	}
+	return g.breakTie(from, key, keyAt)
+}
+
+// breakTie starts from the first head that is not below the key's.
+func (g *guide) breakTie(from int, key []byte, keyAt func(int) []byte) (rank int, found bool) {
+	head := g.headOf(key)
+	if from == len(g.heads) || g.heads[from] > head {
+		return from, false
+	}
+	order := bytes.Compare(keyAt(from), key)
+	if order >= 0 {
+		return from, order == 0
+	}
+	rank, found = sort.Find(len(g.heads)-from, func(i int) int {
+		if g.heads[from+i] > head {
+			return -1
+		}
+		return bytes.Compare(key, keyAt(from+i))
+	})
+	return from + rank, found
+}

@@ -1,0 +1,58 @@
+package live
+
+import (
+	"github.com/tidwall/btree"
+
+	"ledgerline/internal/variant/lsm/layout"
+)
+
+// holding is how many handles one session has on one inode.
+type holding struct {
+	inode, session uint64
+	handles        int32
+}
+
+// holdings has every holding that is not 0, by inode and then session. It is read under the tables' lock.
+type holdings struct{ tree *btree.BTreeG[holding] }
+
+func newHoldings() holdings {
+	less := func(a, b holding) bool { return a.inode < b.inode || a.inode == b.inode && a.session < b.session }
+	return holdings{btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})}
+}
+
+func (h holdings) add(inode, session uint64, handles int32) {
+	held := holding{inode, session, handles}
+	earlier, _ := h.tree.Get(held)
+	held.handles += earlier.handles
+	if held.handles == 0 {
+		h.tree.Delete(held)
+	} else {
+		h.tree.Set(held)
+	}
+}
+
+// link returns a record of layout.Holders.
+func (h holdings) link(inode, session uint64) (value []byte) {
+	_, holds := h.tree.Get(holding{inode: inode, session: session})
+	if !holds && session != 0 {
+		return nil
+	}
+	h.tree.Ascend(holding{inode: inode, session: session + 1}, func(next holding) bool {
+		if next.inode == inode {
+			value = layout.Writer(nil).Uint(next.session)
+		}
+		return false
+	})
+	return value
+}
+
+// before returns an inode's highest holder below a session, or 0.
+func (h holdings) before(inode, session uint64) (holder uint64) {
+	h.tree.Descend(holding{inode: inode, session: session - 1}, func(previous holding) bool {
+		if previous.inode == inode {
+			holder = previous.session
+		}
+		return false
+	})
+	return holder
+}

@@ -1,0 +1,264 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/lsm/layout"
+)
+
+// reading is one pass over several runs at once, which yields the newest record of each key.
+type reading struct {
+	disk   *Disk
+	source Source
+	end    []byte
+	err    error
+
+	// The first used of the cursors have been placed. The others are kept for their buffers.
+	cursors []*cursor
+	used    int
+	// order has the cursors that have a record, by key and then newest first.
+	order []*cursor
+
+	batch  []variant.Read
+	bound  []byte
+	sifted []*run
+	// glimpsed keeps the compiler from dropping the loads that are made ahead.
+	glimpsed byte
+}
+
+// cursor reads one run.
+type cursor struct {
+	decoder
+	age  int
+	from []byte
+	// block is the next to open, in the first of the tables.
+	tables []*table
+	block  int
+	// ahead is how many blocks the next read is for.
+	ahead int
+
+	// window has the pages of the blocks from block on, as far as they have been read.
+	buffer *[]byte
+	window []byte
+}
+
+var readings = sync.Pool{New: func() any { return new(reading) }}
+
+func (t *Tree) newReading(source Source, end []byte) *reading {
+	r := readings.Get().(*reading)
+	r.disk = t.disk
+	r.source = source
+	if source == nil {
+		r.source = t.disk.reader
+	}
+	r.end = end
+	return r
+}
+
+// finish ends the use of the reading, and returns its error.
+func (r *reading) finish() error {
+	err := r.err
+	for _, c := range r.cursors[:r.used] {
+		r.disk.giveBack(c.buffer)
+		*c = cursor{decoder: decoder{key: c.key, unpacked: c.unpacked}}
+	}
+	clear(r.sifted)
+	clear(r.batch[:cap(r.batch)])
+	*r = reading{cursors: r.cursors, order: r.order[:0], batch: r.batch[:0], bound: r.bound, sifted: r.sifted[:0]}
+	readings.Put(r)
+	return err
+}
+
+// place adds a cursor that is older than those before it. The first of the tables has a key from the given one on.
+func (r *reading) place(tables []*table, from []byte, ahead int) *cursor {
+	if r.used == len(r.cursors) {
+		r.cursors = append(r.cursors, new(cursor))
+	}
+	c := r.cursors[r.used]
+	c.age = r.used
+	c.from = from
+	c.tables = tables
+	block, glimpsed := tables[0].blockOf(from)
+	r.glimpsed += glimpsed
+	c.block = block
+	c.ahead = ahead
+	r.used++
+	return c
+}
+
+// placeAll adds a cursor for each run that may have keys from one on.
+func (r *reading) placeAll(runs []*run, from []byte, ahead int) {
+	for _, run := range runs {
+		start := higher(from, run.floor)
+		tables := run.from(start)
+		if len(tables) > 0 && isBelow(higher(start, tables[0].first()), r.end) {
+			r.place(tables, start, ahead)
+		}
+	}
+}
+
+// sift returns the runs whose first table from a key on may have a hash. It loads a line of every filter
+// before it looks at any, so that the waits for memory overlap.
+func (r *reading) sift(runs []*run, from []byte, hash uint64) []*run {
+	type candidate struct {
+		*run
+		filter
+	}
+	candidates := make([]candidate, 0, maxRuns)
+	for _, run := range runs {
+		tables := run.from(from)
+		if len(tables) > 0 {
+			candidates = append(candidates, candidate{run, tables[0].filter})
+		}
+	}
+	for _, c := range candidates {
+		r.glimpsed += c.glimpse(hash)
+	}
+	for _, c := range candidates {
+		if c.mayHave(hash) {
+			r.sifted = append(r.sifted, c.run)
+		}
+	}
+	return r.sifted
+}
+
+// begin reads the first blocks of all cursors in one batch, and moves each to its first record.
+func (r *reading) begin() {
+	for _, c := range r.cursors[:r.used] {
+		r.request(c)
+	}
+	for _, c := range r.cursors[:r.used] {
+		if c.tables[0].file == nil {
+			r.glimpsed += byte(layout.Glimpse(c.tables[0].blocks[c.block]))
+		}
+	}
+	r.read()
+	for _, c := range r.cursors[:r.used] {
+		found := r.seek(c)
+		if found {
+			r.order = slices.Insert(r.order, 0, c)
+			r.sink(0)
+		}
+	}
+}
+
+func (r *reading) seek(c *cursor) (found bool) {
+	for r.advance(c) {
+		if bytes.Compare(c.key, c.from) >= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// top returns the cursor that has the current record, or nil at the end.
+func (r *reading) top() *cursor {
+	if r.err != nil || len(r.order) == 0 || !isBelow(r.order[0].key, r.end) {
+		return nil
+	}
+	return r.order[0]
+}
+
+// next moves to the next key.
+func (r *reading) next() {
+	for len(r.order) > 1 && bytes.Equal(r.order[1].key, r.order[0].key) {
+		r.move(1)
+	}
+	r.move(0)
+}
+
+func (r *reading) move(at int) {
+	found := r.advance(r.order[at])
+	if found {
+		r.sink(at)
+	} else {
+		r.order = slices.Delete(r.order, at, at+1)
+	}
+}
+
+// sink moves a cursor back to its place in the order. One run usually has most of the keys, so that takes one comparison.
+func (r *reading) sink(at int) {
+	c := r.order[at]
+	for ; at+1 < len(r.order); at++ {
+		other := r.order[at+1]
+		comparison := bytes.Compare(c.key, other.key)
+		if comparison < 0 || comparison == 0 && c.age < other.age {
+			return
+		}
+		r.order[at] = other
+		r.order[at+1] = c
+	}
+}
+
+func (r *reading) advance(c *cursor) (found bool) {
+	if len(c.rest) == 0 {
+		r.open(c)
+	}
+	if len(c.rest) == 0 {
+		return false
+	}
+	c.decode()
+	return true
+}
+
+// open gives a cursor the records of its next block, if it has one before the end.
+func (r *reading) open(c *cursor) {
+	if c.block == c.tables[0].blockCount() && len(c.tables) > 1 {
+		c.tables = c.tables[1:]
+		c.block = 0
+	}
+	t := c.tables[0]
+	if r.err != nil || c.block == t.blockCount() || !isBelow(t.start(c.block), r.end) {
+		return
+	}
+	if t.file == nil {
+		c.rest = t.blocks[c.block]
+		c.block++
+		return
+	}
+	r.request(c)
+	r.read()
+	page := t.marks[c.block].page
+	block := c.window[:int(t.marks[c.block+1].page-page)*pageBytes]
+	if r.err == nil && !isIntact(t.number, page, block) {
+		r.err = damage("page %d of %s fails its checksum", page, tableName(t.number))
+	}
+	if r.err != nil {
+		return
+	}
+	c.rest = recordsOf(block)
+	c.window = c.window[len(block):]
+	c.block++
+}
+
+// request gives a cursor a window that has its next block, at the latest once the batch has been read.
+func (r *reading) request(c *cursor) {
+	t := c.tables[0]
+	if t.file == nil || len(c.window) > 0 {
+		return
+	}
+	page := t.marks[c.block].page
+	stop := c.block + 1
+	for stop < min(c.block+c.ahead, t.blockCount()) && t.marks[stop+1].page-page <= chunkPages && isBelow(t.start(stop), r.end) {
+		stop++
+	}
+	pages := int(t.marks[stop].page - page)
+	if c.buffer == nil || len(*c.buffer) < pages*pageBytes {
+		r.disk.giveBack(c.buffer)
+		c.buffer = r.disk.borrow(pages)
+	}
+	c.window = (*c.buffer)[:pages*pageBytes]
+	r.batch = append(r.batch, variant.Read{File: t.file, Offset: int64(page) * pageBytes, Into: c.window})
+	// A caller who comes back for more may want much more.
+	c.ahead = min(2*c.ahead, chunkPages)
+}
+
+func (r *reading) read() {
+	if r.err == nil {
+		r.err = readAll(r.source, r.batch)
+	}
+	r.batch = r.batch[:0]
+}

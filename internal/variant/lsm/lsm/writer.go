@@ -1,0 +1,235 @@
+package lsm
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"ledgerline/internal/variant/lsm/layout"
+)
+
+const (
+	// chunkPages is the size of a merge's reads and writes.
+	chunkPages = 128
+	// upperFilterBits is for all runs but the oldest. They may be many, and a lookup passes through all of them.
+	upperFilterBits = 14
+	// familyFilterBits takes its place in a tree whose filters have only families. That is seldom read, and may have a family for each file.
+	familyFilterBits = 8
+	// A block in memory is short, so that a search of it is. Its overhead is its place in the lists, and its share of the filter.
+	memoryBlockBytes, memoryBlockOverhead = 768, 96
+	// maxHashes bounds the memory for building the filter of a file of very small records.
+	maxHashes = 1 << 20
+)
+
+// target says what kind of table to write.
+type target struct {
+	inMemory bool
+	// isOldest says that nothing lies beneath it, so that it needs no deletions.
+	isOldest bool
+	// pace, unless nil, is told the size of each write to the file.
+	pace func(bytes int)
+}
+
+func (t *Tree) filterBits(to target) int {
+	switch {
+	case to.isOldest && !to.inMemory:
+		return t.options.FilterBits
+	case t.options.FilterBits == 0:
+		return familyFilterBits
+	}
+	return upperFilterBits
+}
+
+// writer makes one table. After an error it does nothing, and finish returns that.
+type writer struct {
+	tree *Tree
+	target
+	table *table
+	err   error
+
+	encoder
+	hashes []uint64
+
+	file *os.File
+	// The chunk holds the filled bytes that have yet to be written.
+	chunk  *[]byte
+	filled int
+}
+
+var writers = sync.Pool{New: func() any { return new(writer) }}
+
+func (t *Tree) newWriter(to target) *writer {
+	w := writers.Get().(*writer)
+	*w = writer{tree: t, target: to, table: &table{filterBits: t.filterBits(to)}, encoder: w.encoder, hashes: w.hashes[:0]}
+	w.reset()
+	w.packs = t.options.HasNodes && !to.inMemory
+	return w
+}
+
+// add takes records in the order of their keys. A nil value is a deletion.
+func (w *writer) add(key, value []byte) {
+	t := w.table
+	if value == nil && w.isOldest {
+		return
+	}
+	if !w.extendBlock(key, value) {
+		w.beginBlock(key)
+		w.encoder.add(nil, key, value)
+	}
+	if t.filterBits != 0 {
+		w.noteHashes(key)
+	}
+	t.last = append(t.last[:0], key...)
+	t.records++
+	if value == nil {
+		t.deletions++
+	}
+}
+
+func (w *writer) noteHashes(key []byte) {
+	if step(w.table.last, key) != 1 {
+		w.hashes = append(w.hashes, w.tree.familyHash(key))
+	}
+	if w.tree.options.FilterBits != 0 && len(key) > layout.FamilyBytes {
+		w.hashes = append(w.hashes, w.tree.hash(key))
+	}
+}
+
+func (t *Tree) familyHash(key []byte) uint64 {
+	return xxh3.HashSeed(key[:min(len(key), layout.FamilyBytes)], t.seed)
+}
+
+// hash returns what the filters have for a key.
+func (t *Tree) hash(key []byte) uint64 {
+	if t.options.FilterBits == 0 {
+		return t.familyHash(key)
+	}
+	return xxh3.HashSeed(key, t.seed)
+}
+
+// extendBlock adds a record to the open block, unless that should end here. It takes another page only if it would otherwise waste much.
+func (w *writer) extendBlock(key, value []byte) (added bool) {
+	const wasteShare = 6
+	if w.inMemory && len(w.block) >= memoryBlockBytes {
+		w.endBlock()
+	}
+	if w.isEmpty() {
+		return false
+	}
+	before := len(w.block)
+	room := pagesFor(before) * pageBytes
+	w.encoder.add(w.table.last, key, value)
+	if w.inMemory || len(w.block) <= room || (room-before)*wasteShare > room {
+		return true
+	}
+	w.block = w.block[:before]
+	w.endBlock()
+	return false
+}
+
+func (w *writer) beginBlock(key []byte) {
+	t := w.table
+	if t.records > 0 {
+		key = key[:sharedBytes(t.last, key)+1]
+	}
+	t.add(key, t.dataPages)
+}
+
+func (w *writer) endBlock() {
+	t := w.table
+	if w.inMemory {
+		t.blocks = append(t.blocks, slices.Clone(w.block[headerBytes:]))
+		t.blockBytes += int64(len(w.block) + memoryBlockOverhead)
+	} else {
+		w.create()
+		w.write(w.seal(t.number, t.dataPages))
+		t.dataPages += uint32(pagesFor(len(w.block)))
+	}
+	w.reset()
+}
+
+// create makes the file, once there is something to put in it.
+func (w *writer) create() {
+	if w.chunk == nil {
+		w.chunk = w.tree.disk.borrow(chunkPages)
+		w.table.number = w.tree.lastNumber.Add(1)
+		w.file, w.err = os.OpenFile(w.tree.pathOf(tableName(w.table.number)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	}
+}
+
+func (w *writer) write(pages []byte) {
+	for len(pages) > 0 {
+		copied := copy((*w.chunk)[w.filled:], pages)
+		pages = pages[copied:]
+		w.filled += copied
+		if w.filled == len(*w.chunk) {
+			w.drain()
+		}
+	}
+}
+
+func (w *writer) drain() {
+	if w.err == nil {
+		_, w.err = w.file.Write((*w.chunk)[:w.filled])
+	}
+	if w.err == nil {
+		w.err = writeBack(w.file)
+	}
+	if w.pace != nil {
+		w.pace(w.filled)
+	}
+	w.filled = 0
+}
+
+func (w *writer) isFull() bool {
+	return !w.inMemory && (w.table.bytes() >= w.tree.options.TableBytes || len(w.hashes) >= maxHashes)
+}
+
+// finish ends the use of the writer. It returns the table, synced and open, or nil if there were no records.
+// It only cleans up if the caller has met an error, and leaves the file for the next Open to remove.
+func (w *writer) finish(err error) (*table, error) {
+	defer w.release()
+	t := w.table
+	w.err = errors.Join(w.err, err)
+	if t.records == 0 || w.err != nil {
+		return nil, w.err
+	}
+	w.endBlock()
+	t.end(t.dataPages)
+	t.raiseFences()
+	t.filter = newFilter(w.hashes, t.filterBits)
+	if w.inMemory {
+		return t, nil
+	}
+	trailer := t.trailer()
+	t.trailerPages = uint32(pagesFor(len(trailer)))
+	t.seal = checksum(t.number, t.dataPages, trailer)
+	w.write(trailer)
+	w.drain()
+	if w.err != nil {
+		return nil, w.err
+	}
+	err = w.file.Sync()
+	if err != nil {
+		return nil, err
+	}
+	err = w.tree.attach(t)
+	if err != nil {
+		return nil, err
+	}
+	w.tree.keepFilter(t, w.isOldest)
+	return t, nil
+}
+
+func (w *writer) release() {
+	if w.file != nil {
+		// The sync has reported whatever could go wrong.
+		_ = w.file.Close()
+	}
+	w.tree.disk.giveBack(w.chunk)
+	*w = writer{encoder: w.encoder, hashes: w.hashes}
+	writers.Put(w)
+}

@@ -1,0 +1,170 @@
+package lsm
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/lsm/lsm"
+	"ledgerline/internal/variant/lsm/rules"
+	"ledgerline/internal/variant/lsm/txn"
+	"ledgerline/meta"
+)
+
+// guess is a call's transaction, and the outcome of its last run.
+type guess struct {
+	tx txn.Tx
+	rules.Outcome
+}
+
+var guesses = sync.Pool{New: func() any { return new(guess) }}
+
+func newGuess() *guess { return guesses.Get().(*guess) }
+
+func (g *guess) release() {
+	g.tx.Reset()
+	guesses.Put(g)
+}
+
+func (g *guess) write(round *variant.Round, base uint64, position int) (err error) {
+	g.Outcome, err = rules.Write(&g.tx, round, base, position, g.Reply)
+	return err
+}
+
+func (g *guess) read(clock rules.Clock, call *meta.Call) (err error) {
+	g.Outcome, err = rules.Read(&g.tx, clock, call, g.Reply)
+	return err
+}
+
+// plan is a guess for each call of a round or bundle. Its pin keeps all that is needed to check them, however old they grow.
+type plan struct {
+	pin     txn.Pin
+	guesses []*guess
+
+	// readRules are those that the reads were guessed under. A view of others must run them again.
+	readRules meta.Rules
+	// base is the one that the writes were numbered from.
+	base uint64
+	// replies is a copy of the writes' replies, back to back, which the serial stage reads far faster. Reply i lies between bounds i and i+1.
+	replies []byte
+	bounds  []int
+	// purge is the rehearsal of the round's purge, or nil.
+	purge *guess
+}
+
+func (m *machine) newPlan(calls int) *plan {
+	p := &plan{pin: m.history.Pin(), guesses: make([]*guess, calls)}
+	for i := range p.guesses {
+		p.guesses[i] = newGuess()
+	}
+	return p
+}
+
+func (p *plan) guessFor(index int) *guess {
+	if index >= len(p.guesses) {
+		return nil
+	}
+	return p.guesses[index]
+}
+
+func (p *plan) gatherReplies() {
+	p.bounds = make([]int, len(p.guesses)+1)
+	for i, g := range p.guesses {
+		p.bounds[i+1] = p.bounds[i] + len(g.Reply)
+	}
+	p.replies = make([]byte, 0, p.bounds[len(p.guesses)])
+	for _, g := range p.guesses {
+		p.replies = append(p.replies, g.Reply...)
+	}
+}
+
+func (p *plan) seal() {
+	all := make([]*txn.Tx, len(p.guesses))
+	for i, g := range p.guesses {
+		all[i] = &g.tx
+	}
+	txn.Seal(all...)
+}
+
+func (p *plan) reply(index int) []byte { return p.replies[p.bounds[index]:p.bounds[index+1]] }
+
+func (p *plan) Release() {
+	for _, g := range p.guesses {
+		g.release()
+	}
+	if p.purge != nil {
+		p.purge.release()
+	}
+	p.pin.Release()
+}
+
+func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
+	guessed := m.forecast.expect(round)
+	m.history.AwaitTidier()
+	p := m.newPlan(len(round.Writes))
+	err := m.guessWrites(p, round)
+	if err == nil {
+		err = m.guessStrays(p, round)
+	}
+	close(guessed)
+	// An earlier round may have come to be known meanwhile. Guessing again is cheap now, and is not the serial stage's time.
+	if err == nil && p.base != m.forecast.base(round.Number, m.history) {
+		err = m.guessWrites(p, round)
+	}
+	if err == nil && round.Purge {
+		p.purge = newGuess()
+		p.purge.tx.Guess(p.pin, nil)
+		err = rules.RehearsePurge(&p.purge.tx, rules.ClockOf(round))
+	}
+	p.gatherReplies()
+	p.seal()
+	return p, err
+}
+
+func (m *machine) guessWrites(p *plan, round *variant.Round) error {
+	p.base = m.forecast.base(round.Number, m.history)
+	return m.crew.each(len(p.guesses), func(i int, source lsm.Source) error { return p.guessWrite(round, i, source) })
+}
+
+func (p *plan) guessWrite(round *variant.Round, position int, source lsm.Source) error {
+	g := p.guesses[position]
+	g.tx.GuessWrite(p.pin, source)
+	return g.write(round, p.base, position)
+}
+
+// guessStrays runs again the guesses that missed a directory, once the moves before them have been foretold.
+// A stray may itself move a directory that another needs, so there can be several passes.
+func (m *machine) guessStrays(p *plan, round *variant.Round) error {
+	const maxPasses = 6
+	var strays []int
+	for i, g := range p.guesses {
+		if g.tx.HasStrayed() {
+			strays = append(strays, i)
+		}
+	}
+	if len(strays) == 0 {
+		return nil
+	}
+	m.forecast.awaitEarlier(round.Number)
+	for range maxPasses {
+		err := m.crew.each(len(strays), func(i int, source lsm.Source) error { return p.guessWrite(round, strays[i], source) })
+		anyMoves := slices.ContainsFunc(strays, func(i int) bool { return p.guesses[i].tx.HasForetold() })
+		if err != nil || !anyMoves {
+			return err
+		}
+		strays = slices.DeleteFunc(strays, func(i int) bool { return !p.guesses[i].tx.HasStrayed() })
+	}
+	return nil
+}
+
+func (m *machine) PrepareReads(calls []meta.Call) (variant.Plan, error) {
+	p := m.newPlan(len(calls))
+	p.readRules = cmp.Or(meta.Rules(m.latestRules.Load()), meta.NewestRules)
+	return p, m.crew.each(len(calls), func(i int, source lsm.Source) error {
+		g := p.guesses[i]
+		g.tx.Guess(p.pin, source)
+		// The view's times are not known yet, and a read that looks at them is run again.
+		return g.read(rules.Clock{Rules: p.readRules}, &calls[i])
+	})
+}

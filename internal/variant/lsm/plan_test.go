@@ -1,0 +1,110 @@
+package lsm
+
+import (
+	"testing"
+
+	"ledgerline/internal/daemon/pagecache"
+	"ledgerline/internal/variant"
+	"ledgerline/meta"
+)
+
+// bench runs rounds of the superuser's writes on a store of its own.
+type bench struct {
+	*testing.T
+	store   variant.Store
+	machine variant.Machine
+	reader  *pagecache.Reader
+	rounds  uint64
+}
+
+type planned struct {
+	round *variant.Round
+	plan  variant.Plan
+}
+
+func newBench(t *testing.T) *bench {
+	b := &bench{T: t}
+	dir := t.TempDir()
+	b.reader = pagecache.New(dir)
+	var err error
+	b.store, err = Open(variant.Options{Dir: dir, MemoryBytes: 256 << 20, Reader: b.reader})
+	b.check(err)
+	b.machine, err = b.store.Start(0, 0)
+	b.check(err)
+	t.Cleanup(func() {
+		b.machine.Stop()
+		b.check(b.store.Close())
+	})
+	return b
+}
+
+func (b *bench) check(err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+func (b *bench) prepare(requests ...meta.Request) planned {
+	b.rounds++
+	round := &variant.Round{Number: b.rounds, Rules: meta.NewestRules}
+	for _, request := range requests {
+		round.Writes = append(round.Writes, meta.Call{Caller: meta.Caller{Name: "root", Admin: true}, Request: request})
+	}
+	plan, err := b.machine.Prepare(round)
+	b.check(err)
+	return planned{round, plan}
+}
+
+// apply expects one answer to every write, and returns the serial stage's fetches. It stores the round.
+func (b *bench) apply(p planned, want meta.Code) (fetches int) {
+	b.Helper()
+	var out variant.Results
+	view, err := b.machine.Apply(p.round, p.plan, 0, &out)
+	b.check(err)
+	view.Release()
+	p.plan.Release()
+	for i := range p.round.Writes {
+		got := meta.Code(out.Reply(i)[0])
+		if got != want {
+			b.Errorf("%s: %v, want %v", p.round.Writes[i].Path, got, want)
+		}
+	}
+	b.check(b.store.Apply(p.round.Number, out.Changes.Sorted()))
+	b.machine.Stored(p.round.Number)
+	return out.Fetches
+}
+
+func (b *bench) makeTree() {
+	b.apply(b.prepare(
+		meta.Request{Op: meta.OpMkdir, Path: "/v"},
+		meta.Request{Op: meta.OpMkdir, Path: "/v/a"},
+		meta.Request{Op: meta.OpMkdir, Path: "/v/a/b"},
+		meta.Request{Op: meta.OpCreate, Path: "/v/a/b/file"},
+	), meta.OK)
+}
+
+func rename(from, to string) meta.Request {
+	return meta.Request{Op: meta.OpRename, Path: from, ToPath: to}
+}
+
+func TestGuessesFollowMovingDirectories(t *testing.T) {
+	b := newBench(t)
+	b.makeTree()
+	first := b.prepare(rename("/v/a", "/v/c"))
+	second := b.prepare(rename("/v/c/b", "/v/c/d"), rename("/v/c/d/file", "/v/c/d/other"))
+	fetches := b.apply(first, meta.OK) + b.apply(second, meta.OK)
+	if fetches != 0 {
+		t.Errorf("the serial stage fetched %d records", fetches)
+	}
+}
+
+func TestGuessFailsIfItsDirectoryNeverMoves(t *testing.T) {
+	b := newBench(t)
+	b.makeTree()
+	dropped := b.prepare(rename("/v/a", "/v/c"))
+	b.rounds--
+	misled := b.prepare(meta.Request{Op: meta.OpUnlink, Path: "/v/c/b/file"})
+	dropped.plan.Release()
+	b.apply(misled, meta.NotFound)
+}

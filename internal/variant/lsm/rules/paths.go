@@ -1,0 +1,146 @@
+package rules
+
+import (
+	"time"
+
+	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/meta"
+)
+
+func secondOf(wallTime int64) uint64 { return uint64(wallTime) / uint64(time.Second) }
+
+// isAnchored reports whether a retention beneath a directory keeps it from moving (§11).
+func (r *request) isAnchored(directory *layout.Node) bool {
+	now := secondOf(r.Now)
+	return directory.ComplianceSecond > now || directory.GovernanceSecond > now && !r.overrides()
+}
+
+// anchor anchors a way for an inode whose retention is as the write leaves it.
+func (r *request) anchor(i *inode, w way) {
+	mode := i.Retention.Mode
+	if i.IsMember || !r.lasts(i.Retention) {
+		return
+	}
+	second := secondOf(i.Retention.Until) + 1
+	for ; len(w) > 1 && !r.overworked; w = w[:len(w)-1] {
+		// The shape is asked first, since reading the whole node conflicts with every neighbour.
+		shape := w.last().part(layout.HasAnchor)
+		if *shape.SecondFor(mode) >= second {
+			continue
+		}
+		r.amend(w, func(directory *layout.Node) {
+			// A Link may have raised it already, on its other way.
+			if *directory.SecondFor(mode) < second {
+				*directory.SecondFor(mode) = second
+				r.raised++
+			}
+		})
+		r.overworked = !r.heavy && r.raised > meta.LightAnchors
+	}
+}
+
+// pin adds to the pins of every directory of a near way.
+func (r *request) pin(w way, pins int) {
+	for range len(w.near()) {
+		r.amend(w, func(directory *layout.Node) { directory.Pins += uint64(pins) })
+		w = w[:len(w)-1]
+	}
+}
+
+// beginPins pins the way of an inode that has a hold, unless one of its ways is pinned already. The caller puts the node.
+func (r *request) beginPins(i *inode) (begun bool) {
+	if i.Holds.Count == 0 || i.IsMember || len(i.way) == 0 || i.FirstPinned != 0 {
+		return false
+	}
+	i.FirstPinned = i.way.directory()
+	i.LastPinned = i.FirstPinned
+	r.pin(i.way, +1)
+	return true
+}
+
+// unpinFirst unpins the first of an inode's pinned parents, if it has any. The caller puts the node.
+func (r *request) unpinFirst(i *inode) {
+	if i.FirstPinned == 0 {
+		return
+	}
+	r.pin(r.anyWayInto(i.FirstPinned), -1)
+	if i.FirstPinned == i.LastPinned {
+		i.FirstPinned = 0
+		i.LastPinned = 0
+	} else {
+		i.FirstPinned = r.parentAfter(i, i.FirstPinned)
+	}
+}
+
+// parentFrom returns the lowest of a file's parents that is not below a number, or 0.
+func (r *request) parentFrom(file *inode, lowest uint64) uint64 {
+	backlink := r.Scan(layout.Backlink(file.Inode, layout.Place{Directory: lowest}), 1)
+	if !backlink.Valid() {
+		return 0
+	}
+	return backlink.Key.Minor
+}
+
+// parentAfter returns the next in the ring of a file's parents.
+func (r *request) parentAfter(file *inode, parent uint64) uint64 {
+	next := r.parentFrom(file, parent+1)
+	if next == 0 {
+		next = r.parentFrom(file, 0)
+	}
+	r.Expect(next != 0)
+	return next
+}
+
+// replyOtherPaths ends a reply with where Pin is to go on, if the subject has other links.
+func (r *request) replyOtherPaths(subject *inode) {
+	if r.hasRules6() && subject.Links > 1 {
+		r.replyMore()
+		r.replyNumber(cursorTag, 1)
+	}
+}
+
+// protectPath is Pin.
+func (r *request) protectPath() {
+	if r.Cursor != 0 {
+		r.protectOtherPath()
+		return
+	}
+	subject := r.guardedSubject()
+	if subject == nil {
+		return
+	}
+	r.anchor(subject, subject.way)
+	begun := r.beginPins(subject)
+	if begun {
+		r.putNode(subject)
+	}
+	r.replyOtherPaths(subject)
+}
+
+func (r *request) protectOtherPath() {
+	node := r.Get(layout.SharedFiles.Of(r.At))
+	if node == nil {
+		return
+	}
+	file := r.newInode(node, place{})
+	parent := r.parentFrom(file, r.Cursor)
+	if parent == 0 {
+		return
+	}
+	r.anchor(file, r.anyWayInto(parent))
+	if file.FirstPinned != 0 {
+		r.pinNext(file)
+	}
+	r.replyMore()
+	r.replyNumber(cursorTag, parent+1)
+}
+
+// pinNext pins one more parent of a shared file whose pins have begun, unless the ring is closed.
+func (r *request) pinNext(file *inode) {
+	next := r.parentAfter(file, file.LastPinned)
+	if next != file.FirstPinned {
+		r.pin(r.anyWayInto(next), +1)
+		file.LastPinned = next
+		r.putNode(file)
+	}
+}

@@ -1,0 +1,213 @@
+package rules
+
+import (
+	"cmp"
+
+	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/internal/variant/lsm/live"
+	"ledgerline/internal/variant/lsm/txn"
+	"ledgerline/meta"
+)
+
+// purge is §13. Each of its steps depends on the last, so it commits as it goes.
+type purge struct {
+	*request
+	globals layout.GlobalValues
+	commit  func()
+}
+
+// nobody makes the requests that no client sent.
+var nobody = meta.Call{Request: meta.Request{Flags: meta.Heavy}}
+
+func runPurge(tx *txn.Tx, clock Clock, commit func(), tasks ...func(*purge)) error {
+	p := &purge{request: newRequest(tx, clock, &nobody, nil), commit: commit}
+	defer p.finish()
+	return tx.Run(func() {
+		p.globals = layout.ParseGlobals(p.Must(globalsKey))
+		for _, task := range tasks {
+			task(p)
+		}
+		p.Put(globalsKey, p.globals.Encode())
+		p.settle()
+	})
+}
+
+// Purge runs in the serial stage. Commit makes the transaction's effects so far.
+func Purge(tx *txn.Tx, clock Clock, commit func()) error {
+	return runPurge(tx, clock, commit, (*purge).endedSessions, (*purge).oldRetries, (*purge).endedFeed, (*purge).jobs)
+}
+
+// RehearsePurge runs the tasks that read the store and commits nothing, so that the transaction has most of what Purge will need.
+func RehearsePurge(tx *txn.Tx, clock Clock) error {
+	return runPurge(tx, clock, func() {}, (*purge).rehearseEndedSessions, (*purge).jobs)
+}
+
+// rehearseEndedSessions keeps no effects, since every read would have to look through them.
+func (p *purge) rehearseEndedSessions() {
+	var first uint64
+	for spent := 0; spent < meta.PurgeWork; {
+		session, value := p.takeNext(layout.Sessions, &p.globals.SessionCursor)
+		if value == nil || session.Major == first {
+			return
+		}
+		first = cmp.Or(first, session.Major)
+		for _, key := range p.belongings(session, spent) {
+			if key.Table == layout.Handles && spent < meta.PurgeWork {
+				spent += p.closeHandle(key, p.stampAbandoned)
+				p.Discard()
+			} else {
+				spent++
+			}
+		}
+	}
+}
+
+func (p *purge) belongings(session layout.Key, spent int) []layout.Key {
+	return txn.Survey(p.Tx, func(t *live.Tables) []layout.Key { return t.Belongings(session.Major, meta.PurgeWork-spent) })
+}
+
+// settle ends one step. The purge only ever lowers an account's figures.
+func (p *purge) settle() {
+	p.Charge(p.charge)
+	p.commit()
+	p.charge = txn.Charge{}
+}
+
+// takeNext returns the key and value of a task's next record. The value is nil if there is
+// none, or if a rehearsal has come round to one that it deleted.
+func (p *purge) takeNext(table layout.Table, cursor *uint64) (layout.Key, []byte) {
+	number := txn.Survey(p.Tx, func(t *live.Tables) uint64 { return t.Next(table, *cursor) })
+	if number == 0 {
+		return layout.Key{}, nil
+	}
+	*cursor = number
+	return table.Of(number), p.Get(table.Of(number))
+}
+
+func (p *purge) draw() {
+	p.n = p.globals.Base
+	p.globals.Base++
+}
+
+func (p *purge) endedSessions() {
+	for spent := 0; spent < meta.PurgeWork; {
+		session, value := p.takeNext(layout.Sessions, &p.globals.SessionCursor)
+		if value == nil {
+			return
+		}
+		for _, key := range p.belongings(session, spent) {
+			if spent < meta.PurgeWork {
+				spent += p.deleteBelonging(key)
+			}
+		}
+		p.settle()
+	}
+}
+
+// deleteBelonging makes a step of each handle, since only closing one reads what the steps before it did.
+func (p *purge) deleteBelonging(key layout.Key) (cost int) {
+	if key.Table != layout.Handles {
+		p.Delete(key)
+		return 1
+	}
+	p.settle()
+	cost = p.closeHandle(key, p.stampAbandoned)
+	p.settle()
+	return cost
+}
+
+func (p *purge) stampAbandoned(file *layout.Node) {
+	p.draw()
+	p.stamp(file)
+	p.abandon(file)
+}
+
+func (p *purge) oldRetries() {
+	if p.globals.RetryTime+meta.PurgeRetryMillis > p.LeaseTime {
+		return
+	}
+	p.globals.RetryTime = p.LeaseTime
+	sessions := txn.Survey(p.Tx, func(t *live.Tables) []uint64 { return t.SessionsAbove(p.globals.RetryCursor, meta.PurgeSessions) })
+	var seen int
+	for visited, number := range sessions {
+		seen += p.expireRetries(number)
+		if visited+1 == meta.PurgeSessions || seen >= meta.PurgeRetries {
+			p.globals.RetryCursor = number
+			return
+		}
+	}
+	p.globals.RetryCursor = 0
+}
+
+// expireRetries returns how many retry records the session had.
+func (p *purge) expireRetries(number uint64) int {
+	var floor uint64
+	had := txn.Survey(p.Tx, func(t *live.Tables) (had int) {
+		for slot, value := range t.RetriesOf(number) {
+			had++
+			kept := layout.ParseRetry(value)
+			if kept.LeaseTime+meta.RetryKeepMillis <= p.LeaseTime {
+				floor = max(floor, kept.ID)
+				p.Delete(layout.Retries.Pair(number, slot))
+			}
+		}
+		return had
+	})
+	if floor != 0 {
+		p.settle()
+		p.amendSession(number, func(session *layout.Session) { session.Floor = max(session.Floor, floor) })
+		p.settle()
+	}
+	return had
+}
+
+func (p *purge) endedFeed() {
+	key, value := p.takeNext(layout.EndedFeeds, &p.globals.FeedCursor)
+	if value == nil {
+		return
+	}
+	feed := layout.ParseEndedFeed(value)
+	for range min(feed.Next-feed.First, meta.PurgeEvents) {
+		p.Drop(layout.Events.Pair(key.Major, feed.First))
+		feed.First++
+	}
+	if feed.First == feed.Next {
+		p.Delete(key)
+	} else {
+		p.Put(key, feed.Encode())
+	}
+	p.settle()
+}
+
+func (p *purge) jobs() {
+	for turns, steps := 0, 0; turns < meta.PurgeTurns && steps < meta.PurgeSteps; turns++ {
+		key, value := p.takeNext(layout.Jobs, &p.globals.JobCursor)
+		if value == nil {
+			return
+		}
+		steps += p.advance(key, layout.ParseJob(value))
+		p.settle()
+	}
+}
+
+// advance gives a job one turn, and returns the steps that it counts.
+func (p *purge) advance(key layout.Key, job layout.Job) (steps int) {
+	backlink := p.Scan(layout.Backlink(key.Major, job.Position).Successor(), 1)
+	switch {
+	case !backlink.Valid() && !job.Again:
+		p.Delete(key)
+		return 0
+	case !backlink.Valid():
+		p.Put(key, layout.Job{Origin: job.Origin, Body: job.Body}.Encode())
+		return 0
+	}
+	job.Position = layout.Place{Directory: backlink.Key.Minor, Name: backlink.Key.Name}
+	p.Put(key, job.Encode())
+	if job.Position == job.Origin {
+		return 0
+	}
+	w := p.anyWayInto(job.Position.Directory).near()
+	p.draw()
+	p.broadcast(job.Body, place{w, job.Position.Name}, 0)
+	return len(w)
+}

@@ -1,0 +1,146 @@
+package rules
+
+import (
+	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/internal/variant/lsm/live"
+	"ledgerline/internal/variant/lsm/txn"
+	"ledgerline/meta"
+)
+
+func (i *inode) isDirectoryInRoot() bool { return i.IsDirectory() && len(i.way) == 1 }
+
+func (r *request) isVolume(i *inode) bool {
+	return i.isDirectoryInRoot() && r.Settings().HasAccount(i.Inode)
+}
+
+// accountAt returns, to a write, the account of the places in a way's last directory.
+func (r *request) accountAt(w way) uint64 {
+	if len(w) > 1 && r.Settings().HasAccount(w[1].Inode) {
+		return w[1].Inode
+	}
+	return meta.Root
+}
+
+// recharge has an inode's account follow a change of its charge.
+func (r *request) recharge(i *inode, before uint64) {
+	after := i.Charge()
+	if after == before {
+		return
+	}
+	r.charge.Account = i.Account
+	if !i.IsOrphan() {
+		r.charge.Account = r.accountAt(i.way)
+	}
+	r.charge.Gained = after - min(before, after)
+	r.charge.Lost = before - min(before, after)
+}
+
+func (r *request) usage() {
+	subject := r.subject()
+	if subject == nil {
+		return
+	}
+	w := subject.way
+	if subject.IsDirectory() && !subject.IsOrphan() {
+		w = subject.into()
+	}
+	number := max(subject.Account, meta.Root)
+	if len(w) > 1 && r.Get(layout.Accounts.Of(w[1].Inode)) != nil {
+		number = w[1].Inode
+	}
+	account := layout.ParseAccount(r.Get(layout.Accounts.Of(number)))
+	r.reply = r.reply.Byte(usageTag).Uint(number).Raw(account.Encode())
+	r.replyVault(w)
+}
+
+func forOperators(operation func(*request)) func(*request) {
+	return func(r *request) {
+		r.refuse(meta.NotPermitted, !r.isOperator())
+		if !r.refused() {
+			operation(r)
+		}
+	}
+}
+
+func (r *request) setQuota() {
+	subject := r.subject()
+	if subject == nil {
+		return
+	}
+	r.refuse(meta.Invalid, subject.Inode != meta.Root && !subject.isDirectoryInRoot())
+	if r.refused() {
+		return
+	}
+	key := layout.Accounts.Of(subject.Inode)
+	account := layout.ParseAccount(r.Get(key))
+	account.FileLimit = r.Files
+	account.ByteLimit = r.Size
+	r.Put(key, account.Encode())
+}
+
+func (r *request) setUsage() {
+	subject := r.subject()
+	if subject == nil {
+		return
+	}
+	key := layout.Accounts.Of(subject.Inode)
+	value := r.Get(key)
+	r.refuse(meta.Invalid, value == nil)
+	if r.refused() {
+		return
+	}
+	account := layout.ParseAccount(value)
+	if subject.Inode != meta.Root {
+		rest := layout.ParseAccount(r.Get(layout.Accounts.Of(meta.Root)))
+		rest.Files = balanced(rest.Files, account.Files, int64(r.Files))
+		rest.Bytes = balanced(rest.Bytes, account.Bytes, int64(r.Size))
+		r.Put(layout.Accounts.Of(meta.Root), rest.Encode())
+	}
+	account.Files = int64(r.Files)
+	account.Bytes = int64(r.Size)
+	r.Put(key, account.Encode())
+}
+
+// balanced returns what a figure of account 1 becomes when SetUsage changes a volume's.
+func balanced(figure, before, after int64) int64 {
+	if layout.IsLost(before) || layout.IsLost(after) {
+		return figure
+	}
+	return layout.Moved(figure, uint64(before), uint64(after))
+}
+
+func (r *request) setShares() {
+	var value []byte
+	if r.Limit > 1 {
+		value = layout.Writer(nil).Uint(uint64(r.Limit))
+	}
+	r.Put(layout.Shares.Named(0, r.Name), value)
+}
+
+func (r *request) setLongestTerm() {
+	globals := layout.ParseGlobals(r.Must(globalsKey))
+	globals.LongestTerm = r.Period
+	r.Put(globalsKey, globals.Encode())
+}
+
+func (r *request) revoke() {
+	name := r.Name
+	override := r.has(meta.Override)
+	sessions := txn.Survey(r.Tx, func(t *live.Tables) []uint64 { return t.SessionsOf(name, override, meta.RevokeBatch+1) })
+	for _, number := range sessions[:min(len(sessions), meta.RevokeBatch)] {
+		lingers := !override && txn.Survey(r.Tx, func(t *live.Tables) bool { return t.HasLeases(number) })
+		r.amendSession(number, func(session *layout.Session) {
+			session.TTL = 0
+			if !lingers {
+				session.Deadline = 0
+			}
+		})
+	}
+	watches := r.Settings().WatchesOf(name, meta.RevokeBatch+1)
+	for _, key := range watches[:min(len(watches), meta.RevokeBatch)] {
+		r.endFeed(key)
+	}
+	if max(len(sessions), len(watches)) > meta.RevokeBatch {
+		r.replyMore()
+	}
+}

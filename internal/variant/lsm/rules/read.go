@@ -1,0 +1,103 @@
+package rules
+
+import (
+	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/meta"
+)
+
+func (r *request) stat() {
+	subject := r.subject()
+	if subject != nil {
+		r.replyAttr(subject)
+	}
+}
+
+func (r *request) readlink() {
+	subject := r.subject()
+	if subject == nil {
+		return
+	}
+	r.refuse(meta.Invalid, subject.Type != meta.TypeSymlink)
+	r.replyValue(subject.Target)
+}
+
+func (r *request) list() {
+	directory := r.subject()
+	if directory == nil {
+		return
+	}
+	r.refuse(meta.NotDirectory, !directory.IsDirectory())
+	r.refuse(meta.AccessDenied, !r.may(toRead|toSearch, directory.Access))
+	if r.refused() {
+		return
+	}
+	firstDirectory := layout.Directories.Named(directory.Inode, r.Name).Successor()
+	firstFile := layout.Entries.Named(directory.Inode, r.Name).Successor()
+	// A few more than a page make up for some that were deleted of late.
+	most := uint64(r.pageLimit()) + 3
+	directoryCount := min(directory.Subdirectories, most)
+	fileCount := min(directory.Size-directory.Subdirectories, most)
+	if r.IsGuess() {
+		r.rehearseScan(firstDirectory, directoryCount)
+		r.rehearseScan(firstFile, fileCount)
+		return
+	}
+	directories := r.scanSome(firstDirectory, directoryCount)
+	files := r.scanSome(firstFile, fileCount)
+	entry := inode{place: place{way: directory.into()}}
+	for listed, stubs := 0, 0; directories.Valid() || files.Valid(); listed++ {
+		next := &files
+		if !files.Valid() || directories.Valid() && directories.Key.Name < files.Key.Name {
+			next = &directories
+		}
+		if layout.IsStub(next.Value) {
+			stubs++
+		}
+		if r.isFull(listed) || stubs > meta.MaxStubs {
+			r.replyMore()
+			return
+		}
+		entry.Parse(r.behind(next.Value))
+		entry.name = next.Key.Name
+		r.replyEntry(&entry)
+		next.Next()
+	}
+}
+
+// rehearseScan only fetches what a page will need. A busy directory would have changed before the guess was checked, and the page be made twice.
+func (r *request) rehearseScan(from layout.Key, count uint64) {
+	stubs := 0
+	for _, entry := range r.Rehearse(from, batchFor(count)) {
+		if layout.IsStub(entry.Value) && stubs < meta.MaxStubs {
+			r.Get(layout.SharedFiles.Of(layout.InodeOf(entry.Value)))
+			stubs++
+		}
+	}
+}
+
+func (r *request) replyEntry(entry *inode) {
+	r.reply = r.reply.Byte(entryTag).String(entry.name)
+	r.appendAttributes(entry)
+	if r.has(meta.WithXattrs) && r.may(toRead, entry.Access) {
+		for name, value := range entry.SmallXattrs.Pairs() {
+			if !r.hidesXattr(string(name)) {
+				r.reply = r.reply.Byte(xattrTag).Bytes(name).Bytes(value)
+			}
+		}
+	}
+}
+
+func (r *request) places() {
+	r.refuse(meta.NotPermitted, !r.Caller.Admin)
+	if r.refused() {
+		return
+	}
+	backlink := r.Scan(layout.Backlink(r.At, r.hint()).Successor(), meta.MaxPlaces+1)
+	for listed := 0; backlink.Valid() && listed < meta.MaxPlaces; listed++ {
+		r.reply = r.reply.Byte(placeTag).Uint(backlink.Key.Minor).String(backlink.Key.Name)
+		backlink.Next()
+	}
+	if backlink.Valid() {
+		r.replyMore()
+	}
+}

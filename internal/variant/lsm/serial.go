@@ -1,0 +1,109 @@
+package lsm
+
+import (
+	"slices"
+
+	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/lsm/live"
+	"ledgerline/internal/variant/lsm/rules"
+	"ledgerline/internal/variant/lsm/txn"
+)
+
+// serialStage applies one round, in the order of §3.
+type serialStage struct {
+	*txn.Round
+	round *variant.Round
+	plan  *plan
+	spare *guess
+	live  *live.Tables
+	out   *variant.Results
+}
+
+func (s *serialStage) run() error {
+	tx := &s.enter(nil).tx
+	rules.Genesis(tx, rules.ClockOf(s.round))
+	s.Commit(tx, 0)
+	rules.GiveSlots(tx, rules.ClockOf(s.round), func() { s.Commit(tx, 0) })
+	s.decide(tx)
+	err := s.purge()
+	if err != nil {
+		return err
+	}
+	err = s.write(rules.Base(tx))
+	if err != nil {
+		return err
+	}
+	rules.RaiseBase(tx, len(s.round.Writes))
+	s.Commit(tx, 0)
+	return nil
+}
+
+// enter begins a run against the present state: of a guess again, or of the spare if that is nil.
+func (s *serialStage) enter(g *guess) *guess {
+	if g == nil {
+		g = s.spare
+		g.tx.Reset()
+	}
+	s.Enter(&g.tx)
+	return g
+}
+
+func (s *serialStage) decide(tx *txn.Tx) {
+	for i, timer := range s.round.Decisions {
+		if i%txn.Lookahead == 0 {
+			s.ApproachDecisions(s.round.Decisions[i:min(i+txn.Lookahead, len(s.round.Decisions))])
+		}
+		ended, void := rules.Decide(tx, timer)
+		if void {
+			s.out.Void = append(s.out.Void, i)
+			continue
+		}
+		s.live.Decided(ended)
+		s.Commit(tx, 0)
+	}
+}
+
+func (s *serialStage) purge() error {
+	if !s.round.Purge {
+		return nil
+	}
+	tx := &s.enter(s.plan.purge).tx
+	return rules.Purge(tx, rules.ClockOf(s.round), func() { s.Commit(tx, 0) })
+}
+
+// approach brings the guesses from a position on into the processor's cache.
+func (s *serialStage) approach(from int) {
+	coming := make([]*txn.Tx, 0, txn.Lookahead)
+	for i := from; i < min(from+txn.Lookahead, len(s.plan.guesses)); i++ {
+		coming = append(coming, &s.plan.guesses[i].tx)
+	}
+	s.Approach(coming)
+}
+
+func (s *serialStage) write(base uint64) error {
+	s.out.Ends = slices.Grow(s.out.Ends, len(s.round.Writes))
+	s.out.Replies = slices.Grow(s.out.Replies, len(s.plan.replies))
+	for i := range s.round.Writes {
+		if i%txn.Lookahead == 0 {
+			s.approach(i)
+		}
+		g := s.plan.guessFor(i)
+		if g != nil && (s.plan.base == base || !g.Numbered) && s.Holds(&g.tx) {
+			s.commit(g, base+uint64(i), s.plan.reply(i))
+			continue
+		}
+		g = s.enter(g)
+		err := g.write(s.round, base, i)
+		if err != nil {
+			return err
+		}
+		s.commit(g, base+uint64(i), g.Reply)
+	}
+	return nil
+}
+
+func (s *serialStage) commit(g *guess, number uint64, reply []byte) {
+	s.Commit(&g.tx, number)
+	s.out.Replies = append(s.out.Replies, reply...)
+	s.out.Ends = append(s.out.Ends, len(s.out.Replies))
+}

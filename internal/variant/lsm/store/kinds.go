@@ -1,0 +1,46 @@
+package store
+
+import "ledgerline/internal/variant/lsm/lsm"
+
+// kind describes one of the trees. Tables that are written and read in different ways lie apart.
+type kind struct {
+	folder string
+	tables string
+	// filterBits and hasNodes are as in lsm.Options.
+	filterBits int
+	hasNodes   bool
+	// memoryShare is the share of the memory at which the tree is flushed, as a divisor.
+	memoryShare int64
+}
+
+var (
+	// liveKind is written constantly, and read when the store opens.
+	liveKind = &kind{folder: "live", tables: "aghjlorsuwz", memoryShare: 64}
+	// treeKind is read when the directory cache misses.
+	treeKind = &kind{folder: "tree", tables: "dq", filterBits: 10, hasNodes: true, memoryShare: 256}
+	// filesKind is nearly all the reads.
+	filesKind = &kind{folder: "files", tables: "enx", filterBits: 10, hasNodes: true, memoryShare: 40}
+	// asideKind is seldom read, and never for a record that may be missing, so most of it needs no filters.
+	asideKind = &kind{folder: "aside", tables: "cpy", memoryShare: 256}
+
+	kinds = []*kind{liveKind, treeKind, filesKind, asideKind}
+)
+
+// The other shares of Options.MemoryBytes, as divisors.
+const (
+	filterShare    = 4
+	directoryShare = 12
+	fileShare      = 16
+	tableShare     = 128
+)
+
+func (k *kind) options(memoryBytes int64) lsm.Options {
+	const mostTableBytes = 64 << 20
+	return lsm.Options{
+		Folder:      k.folder,
+		FilterBits:  k.filterBits,
+		HasNodes:    k.hasNodes,
+		MemoryBytes: memoryBytes / k.memoryShare,
+		TableBytes:  min(memoryBytes/tableShare, mostTableBytes),
+	}
+}

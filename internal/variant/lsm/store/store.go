@@ -1,0 +1,315 @@
+// Package store keeps the records of a checkpoint in four LSM trees, and keeps in memory what a machine will need of them.
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/internal/variant/lsm/live"
+	"ledgerline/internal/variant/lsm/lsm"
+)
+
+// engine is one of the trees.
+type engine struct {
+	*lsm.Tree
+	kind *kind
+}
+
+// Store is all of variant.Store but Start. Reads may run at any time, on any goroutine.
+//
+// The directory cache agrees with the trees whenever no Apply or Load is running. So do the live tables, unless they are lent.
+type Store struct {
+	engines     []*engine
+	engineOf    [256]*engine
+	directories *directoryCache
+	// files is nil unless the live tables are lent, since a standby reads nothing.
+	files     fileCache
+	fileBytes int64
+
+	dir string
+	// checked is the engine whose files were last looked for.
+	checked int
+
+	// writing orders Apply and Load with the lending of the live tables.
+	writing sync.Mutex
+	live    *live.Tables
+	lent    bool
+	// broken is set if the live tables could not be put back as they were.
+	broken error
+	// glimpsed keeps the compiler from dropping the loads of Approach.
+	glimpsed uint64
+}
+
+// Open opens or creates a store, and loads the live tables, every filter and index, and as many directories as fit.
+func Open(options variant.Options) (*Store, error) {
+	err := claimFolder(options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{dir: options.Dir, live: live.New(), directories: newDirectoryCache(options.MemoryBytes / directoryShare), fileBytes: options.MemoryBytes / fileShare}
+	disk := lsm.NewDisk(options, options.MemoryBytes/filterShare)
+	for _, kind := range kinds {
+		tree, err := lsm.Open(disk, kind.options(options.MemoryBytes))
+		if err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		e := &engine{tree, kind}
+		s.engines = append(s.engines, e)
+		for _, table := range []byte(kind.tables) {
+			s.engineOf[table] = e
+		}
+	}
+	err = s.preload()
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) preload() error {
+	liveErr := s.engineOf[layout.Globals].Scan(nil, nil, func(key, value []byte) bool {
+		s.live.Set(layout.ParseKey(key), append([]byte{}, value...))
+		return true
+	})
+	directoriesErr := s.engineOf[layout.Directories].Scan(nil, []byte{byte(layout.Directories) + 1}, func(key, value []byte) bool {
+		return s.directories.preload(layout.ParseKey(key), value)
+	})
+	return errors.Join(liveErr, directoriesErr)
+}
+
+// Marks implements variant.Store.
+func (s *Store) Marks() (oldest, newest uint64) {
+	oldest = ^uint64(0)
+	for _, e := range s.engines {
+		mark := e.Mark()
+		oldest = min(oldest, mark)
+		newest = max(newest, mark)
+	}
+	return oldest, newest
+}
+
+// Apply implements variant.Store.
+func (s *Store) Apply(checkpoint uint64, changes record.Batch) error {
+	err := s.checkFiles()
+	if err != nil {
+		return err
+	}
+	return s.write(changes, func(e *engine, parts []record.Batch) error {
+		if e.IsPast(checkpoint) {
+			return nil
+		}
+		defer s.rememberAll(e, parts)
+		return e.Apply(checkpoint, parts)
+	})
+}
+
+// checkFiles looks for deleted files in one tree a call. There are four, which is as many calls as variant.Store allows.
+func (s *Store) checkFiles() error {
+	s.checked = (s.checked + 1) % len(s.engines)
+	_, err := os.Stat(filepath.Join(s.dir, formatFile))
+	return errors.Join(lsm.MissingIsDamage(err), s.engines[s.checked].CheckFiles())
+}
+
+// Load implements variant.Store.
+func (s *Store) Load(records record.Batch) error {
+	return s.write(records, func(e *engine, parts []record.Batch) (err error) {
+		for _, part := range parts {
+			err = errors.Join(err, e.Load(part))
+		}
+		s.rememberAll(e, parts)
+		return err
+	})
+}
+
+// write gives each tree its parts of a batch, side by side.
+func (s *Store) write(changes record.Batch, write func(*engine, []record.Batch) error) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	parts := map[*engine][]record.Batch{}
+	for table, part := range byTable(changes) {
+		e := s.engineOf[table]
+		if e == nil {
+			return fmt.Errorf("a change to table %q, which the specification lacks", table)
+		}
+		parts[e] = append(parts[e], part)
+	}
+	var group errgroup.Group
+	for _, e := range s.engines {
+		group.Go(func() error { return write(e, parts[e]) })
+	}
+	return errors.Join(group.Wait(), s.broken)
+}
+
+// byTable cuts a sorted batch where the table changes.
+func byTable(changes record.Batch) iter.Seq2[byte, record.Batch] {
+	return func(yield func(byte, record.Batch) bool) {
+		for {
+			first, rest, ok := changes.Next()
+			if !ok {
+				return
+			}
+			for next, after, ok := rest.Next(); ok && next.Key[0] == first.Key[0]; next, after, ok = rest.Next() {
+				rest = after
+			}
+			if !yield(first.Key[0], changes[:len(changes)-len(rest)]) {
+				return
+			}
+			changes = rest
+		}
+	}
+}
+
+func (s *Store) rememberAll(e *engine, parts []record.Batch) {
+	switch {
+	case e.kind == treeKind:
+		for change := range each(parts) {
+			s.directories.follow(layout.ParseKey(change.Key), change.Value, s.lent)
+		}
+	case e.kind == liveKind && !s.lent:
+		s.setLive(parts)
+	case e.kind == filesKind && s.lent:
+		for change := range each(parts) {
+			s.files.forget(layout.HashEncoded(change.Key))
+		}
+	}
+}
+
+// setLive sets records a few at a time, having loaded what they will need.
+func (s *Store) setLive(parts []record.Batch) {
+	const atOnce = 32
+	var coming live.Coming
+	records := make([]layout.Record, 0, atOnce)
+	setAll := func() {
+		s.glimpsed += s.live.Approach(&coming)
+		for _, r := range records {
+			s.live.Set(r.Key, r.Value)
+		}
+		records = records[:0]
+	}
+	for change := range each(parts) {
+		r := layout.Record{Key: layout.ParseKey(change.Key)}
+		if !change.Deleted {
+			r.Value = append([]byte{}, change.Value...)
+		}
+		coming.Add(r.Key, r.Value, false)
+		records = append(records, r)
+		if len(records) == atOnce {
+			setAll()
+		}
+	}
+	setAll()
+}
+
+func each(parts []record.Batch) iter.Seq[record.Change] {
+	return func(yield func(record.Change) bool) {
+		for _, part := range parts {
+			for change := range part.All() {
+				if !yield(change) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Lend hands the live tables to a machine, which changes them round by round. Checkpoints leave them alone meanwhile.
+func (s *Store) Lend() (*live.Tables, error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.lent = s.broken == nil
+	if s.lent {
+		s.files = newFileCache(s.fileBytes)
+	}
+	return s.live, s.broken
+}
+
+// Reclaim takes the live tables back, and undoes what no checkpoint has confirmed. Changed must yield all such keys.
+func (s *Store) Reclaim(changed iter.Seq[layout.Key]) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.lent = false
+	s.files = nil
+	for key := range changed {
+		value, err := s.Fetch(nil, key)
+		if err != nil {
+			s.broken = err
+			return
+		}
+		s.live.Set(key, value)
+	}
+}
+
+// Cached returns the value of a directory or parent record, if memory knows it or knows that there is none.
+func (s *Store) Cached(key layout.Key, hash uint64) (value []byte, known bool) {
+	return s.directories.find(key, hash)
+}
+
+// Fetch returns a record, which may take a read of the disk. The source may be nil, here and below.
+func (s *Store) Fetch(source lsm.Source, key layout.Key) ([]byte, error) {
+	e := s.engineOf[key.Table]
+	get := func(key layout.Key) ([]byte, error) {
+		var buffer [layout.MaxKeyBytes]byte
+		return e.Get(source, key.Append(buffer[:0]))
+	}
+	switch {
+	case e.kind == treeKind:
+		return s.directories.fill(key, get)
+	case e.kind != filesKind || s.files == nil:
+		return get(key)
+	}
+	return s.files.get(key, get)
+}
+
+// Scan implements variant.Store.
+func (s *Store) Scan(start, end []byte, yield func(key, value []byte) bool) error {
+	wanted := true
+	for table, e := range s.engineOf {
+		if e == nil || !wanted {
+			continue
+		}
+		lower := slices.MaxFunc([][]byte{start, {byte(table)}}, bytes.Compare)
+		upper := []byte{byte(table) + 1}
+		if end != nil && bytes.Compare(end, upper) < 0 {
+			upper = end
+		}
+		if bytes.Compare(lower, upper) >= 0 {
+			continue
+		}
+		err := e.Scan(lower, upper, func(key, value []byte) bool {
+			wanted = yield(key, value)
+			return wanted
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Flush implements variant.Store.
+func (s *Store) Flush() error {
+	var group errgroup.Group
+	for _, e := range s.engines {
+		group.Go(e.Flush)
+	}
+	return group.Wait()
+}
+
+// Close implements variant.Store.
+func (s *Store) Close() error {
+	for _, e := range s.engines {
+		e.Close()
+	}
+	return nil
+}

@@ -1,0 +1,56 @@
+package txn
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"ledgerline/internal/variant/lsm/layout"
+)
+
+// TestOrderMergesItsRuns puts two families on one shelf, adds keys more than once, and forgets as it goes.
+func TestOrderMergesItsRuns(t *testing.T) {
+	const ticks, keysInTick, kept = 200, 70, 40
+	random := rand.New(rand.NewPCG(1, 2))
+	draw := func() layout.Key {
+		return layout.Backlink(2+random.Uint64N(2), layout.Place{Directory: 1, Name: fmt.Sprint(random.IntN(2000))})
+	}
+	o := new(order)
+	lastAdded := map[layout.Key]Tick{}
+	for tick := Tick(kept); tick < kept+ticks; tick++ {
+		for range keysInTick {
+			key := draw()
+			o.add(&change{tick: tick, effect: effect{key: key, shelf: o.shelfOf(key)}})
+			lastAdded[key] = tick
+		}
+		from := draw()
+		o.shelfOf(from).forget(tick - kept)
+		after := tick - Tick(random.IntN(kept+1))
+		limit := 1 + random.IntN(150)
+
+		var end *layout.Key
+		if tick%2 == 0 {
+			end = new(draw())
+			end.Major = from.Major
+		}
+
+		var want, got []layout.Key
+		for key, added := range lastAdded {
+			if added > after && key.SameFamily(from) && key.Compare(from) >= 0 && (end == nil || key.Compare(*end) < 0) {
+				want = append(want, key)
+			}
+		}
+		slices.SortFunc(want, layout.Key.Compare)
+		for _, found := range o.from(from, end, limit, after) {
+			got = append(got, found.Key)
+		}
+		if !slices.Equal(got, want[:min(len(want), limit)]) {
+			t.Fatalf("at tick %d, %d keys from %v after tick %d: %v", tick, limit, from, after, got)
+		}
+		runs := len(o.shelfOf(from).runs)
+		if runs > kept*keysInTick/runKeys+1 {
+			t.Fatalf("at tick %d the shelf still has %d runs", tick, runs)
+		}
+	}
+}

@@ -1,0 +1,203 @@
+package txn
+
+import (
+	"slices"
+	"sort"
+
+	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/internal/variant/lsm/store"
+)
+
+// Cursor reads one family in order. It does not see the transaction's own writes. The zero Cursor has no records.
+//
+// It works in windows. Stored is what the store has of the present one, and added what the history has added to it. If more is set, the next begins at from.
+type Cursor struct {
+	tx            *Tx
+	stored, added []layout.Record
+	from          layout.Key
+	more          bool
+	batch         int
+	// changed says that the store may lack some change to the family.
+	changed bool
+
+	// dead counts the deleted records since the last that exists, and trailing those that the store stepped over at the window's end.
+	dead, trailing int
+	// No record exists from deadFrom on, or from just after it if isAfter is set, as far as the cursor has come.
+	deadFrom layout.Key
+	isAfter  bool
+
+	// Record is the current record. Its value is nil at the end.
+	layout.Record
+}
+
+// Scan returns a cursor at the first record of a family from a key on. It reads the store in batches of the size that the caller expects to need.
+func (tx *Tx) Scan(from layout.Key, expected int) Cursor {
+	order := tx.pin.history.order
+	shelf := order.shelfOf(from)
+	lastChange := Tick(shelf.tick.Load())
+	changed := lastChange > tx.pin.stored.Tick
+	if tx.serial != nil && lastChange == tx.at {
+		order.catchUp(tx.at - 1)
+		tx.serial.sortOwnKeys()
+	} else {
+		order.catchUp(min(lastChange, tx.at))
+	}
+	if tx.guessing {
+		tx.scans = append(tx.scans, shelf)
+	}
+	c := Cursor{tx: tx, from: from, more: true, batch: expected, changed: changed, deadFrom: from}
+	c.Next()
+	return c
+}
+
+// Valid reports whether there is a current record.
+func (c *Cursor) Valid() bool { return c.Value != nil }
+
+// Next moves to the next record.
+func (c *Cursor) Next() {
+	c.Value = nil
+	for c.Value == nil {
+		switch {
+		case len(c.stored) > 0 || len(c.added) > 0:
+			c.take()
+		case c.more:
+			c.refill()
+		default:
+			c.noteGap(c.deadFrom.NextFamily())
+			return
+		}
+	}
+	c.noteGap(c.Key)
+	c.dead = 0
+	c.deadFrom = c.Key
+	c.isAfter = true
+}
+
+// take makes the lowest key of the window the current record, which may have been deleted.
+func (c *Cursor) take() {
+	if len(c.added) == 0 || len(c.stored) > 0 && c.stored[0].Key.Compare(c.added[0].Key) <= 0 {
+		c.Record = c.stored[0]
+		c.stored = c.stored[1:]
+	} else {
+		c.Record = c.added[0]
+	}
+	if len(c.added) > 0 && c.added[0].Key == c.Key {
+		c.added = c.added[1:]
+	}
+	if c.changed {
+		last, _ := c.tx.pin.history.around(c.Key, c.Key.Hash(), c.tx.at)
+		if last != nil {
+			c.Value = last.value
+		}
+	}
+	if c.Value == nil {
+		c.dead++
+	}
+}
+
+// noteGap tells of the deleted records up to a key. Only a view does, since a guess may see a torn state, and the serial stage half a round.
+func (c *Cursor) noteGap(end layout.Key) {
+	if c.dead < leastGap || c.tx.guessing || c.tx.serial != nil {
+		return
+	}
+	first := c.deadFrom
+	if c.isAfter {
+		first = first.Successor()
+	}
+	if first.Compare(end) < 0 {
+		c.tx.pin.history.order.addGap(gap{first, end, c.tx.at})
+	}
+	c.deadFrom = end
+	c.isAfter = false
+}
+
+// refill moves to the next window. Windows grow with the deletions that have been met, as there may be very many.
+func (c *Cursor) refill() {
+	const mostBatch = 1024
+	tx := c.tx
+	c.dead += c.trailing
+	c.noteGap(c.from)
+	first := tx.skipGaps(c.from)
+	c.more = first.SameFamily(c.from)
+	if first != c.from {
+		c.deadFrom = first
+		c.isAfter = false
+	}
+	if !c.more {
+		c.dead = 0
+		return
+	}
+	batch := max(c.batch, min(c.dead, mostBatch))
+	c.batch = max(c.batch, leastGap)
+	c.more = false
+	c.trailing = 0
+	if !tx.isNewerThanStore(first) {
+		fetched := tx.fetchRange(first, batch, max(leastGap, min(c.dead, 4*mostBatch)))
+		c.stored = fetched.Records
+		c.from = fetched.Next
+		c.more = fetched.More
+		c.trailing = fetched.Trailing
+	}
+	if c.changed {
+		c.addFromHistory(first, batch)
+		c.approach()
+	}
+}
+
+// addFromHistory ends the window early if more than a batch was added to it.
+func (c *Cursor) addFromHistory(first layout.Key, batch int) {
+	var end *layout.Key
+	if c.more {
+		end = &c.from
+	}
+	c.added = c.tx.pin.history.order.from(first, end, batch, c.tx.pin.stored.Tick)
+	if len(c.added) < batch {
+		return
+	}
+	c.from = c.added[batch-1].Key.Successor()
+	c.more = true
+	c.trailing = 0
+	c.stored = c.stored[:sort.Search(len(c.stored), func(i int) bool { return c.stored[i].Key.Compare(c.from) >= 0 })]
+}
+
+func (tx *Tx) skipGaps(from layout.Key) layout.Key {
+	return tx.pin.history.order.skip(from, tx.at, tx.pin.stored.Tick)
+}
+
+// approach loads what looking for changes to the stored records will need.
+func (c *Cursor) approach() {
+	const atOnce = 128
+	for records := range slices.Chunk(c.stored, atOnce) {
+		hashes := make([]uint64, 0, atOnce)
+		for i := range records {
+			hashes = append(hashes, records[i].Key.Hash())
+		}
+		c.tx.pin.history.glimpse(hashes)
+	}
+}
+
+// IsGuess reports whether the run will be checked, and perhaps repeated.
+func (tx *Tx) IsGuess() bool { return tx.guessing }
+
+// Rehearse makes a guess fetch the first batch of a scan, which it returns as the store has it. The guess then never holds.
+func (tx *Tx) Rehearse(from layout.Key, expected int) []layout.Record {
+	tx.unchecked = true
+	first := tx.skipGaps(from)
+	if expected == 0 || tx.isNewerThanStore(from) || !first.SameFamily(from) {
+		return nil
+	}
+	return tx.fetchRange(first, expected, leastGap).Records
+}
+
+func (tx *Tx) fetchRange(from layout.Key, limit, patience int) *store.Range {
+	for _, known := range tx.memo.ranges {
+		if known.From == from {
+			return known
+		}
+	}
+	tx.countFetch()
+	fetched, err := tx.pin.history.store.FetchRange(tx.source, from, limit, patience)
+	check(err)
+	tx.memo.ranges = append(tx.memo.ranges, fetched)
+	return fetched
+}

@@ -1,0 +1,152 @@
+package txn
+
+import (
+	"math/bits"
+	"slices"
+
+	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/internal/variant/lsm/live"
+	"ledgerline/meta"
+)
+
+// touch is what making or removing an entry does to its directory.
+type touch struct {
+	// effect has the directory's key, and as old its node when the transaction read its shape.
+	effect
+	rise rise
+}
+
+type rise struct{ entries, subdirectories int8 }
+
+// Touch stamps a directory and adds to its counts, whatever they are when the transaction commits.
+// Node is what GetShape returned for it. The transaction does not see the result.
+func (tx *Tx) Touch(key layout.Key, node []byte, entries, subdirectories int) {
+	tx.touches = append(tx.touches, touch{tx.pin.history.newEffect(key, node, nil), rise{int8(entries), int8(subdirectories)}})
+}
+
+func (r *Round) applyTouch(c *change, number uint64) {
+	last, _ := r.history.around(c.key, c.hash, r.Tick)
+	if last != nil {
+		c.old = last.value
+	}
+	node := layout.ParseNode(c.old)
+	node.Size += uint64(c.rise.entries)
+	node.Subdirectories += uint64(c.rise.subdirectories)
+	node.Version = number
+	node.Ctime = r.wallTime
+	node.Mtime = r.wallTime
+	c.value = node.Encode()
+	r.apply(c)
+}
+
+// Charge is what a write adds to an account. Bytes gained and lost are kept apart, because a loss can be too large for a signed number.
+type Charge struct {
+	Account      uint64
+	Files        int64
+	Gained, Lost uint64
+}
+
+// Charge adds to an account's figures when the transaction commits, and reports whether its limits allow that. A guess assumes so.
+func (tx *Tx) Charge(charge Charge) (allowed bool) {
+	if charge.Files == 0 && charge.Gained == charge.Lost {
+		return true
+	}
+	tx.charge = charge
+	return tx.guessing || !tx.serial.exceedsLimit(charge)
+}
+
+func (r *Round) exceedsLimit(c Charge) bool {
+	if c.Account == 0 {
+		return false
+	}
+	account := layout.ParseAccount(r.history.live.Get(layout.Accounts.Of(c.Account)))
+	return c.Files > 0 && exceeds(account.Files, uint64(c.Files), account.FileLimit) ||
+		c.Gained > c.Lost && exceeds(account.Bytes, c.Gained-c.Lost, account.ByteLimit)
+}
+
+// exceeds reports whether figure + rise is above a limit other than 0. A lost figure is above them all.
+func exceeds(figure int64, rise, limit uint64) bool {
+	sum, carry := bits.Add64(uint64(figure), rise, 0)
+	return limit != 0 && (layout.IsLost(figure) || carry != 0 || sum > limit)
+}
+
+func (r *Round) applyCharge(charge Charge) {
+	key := layout.Accounts.Of(charge.Account)
+	value := r.history.live.Get(key)
+	if value == nil {
+		return
+	}
+	account := layout.ParseAccount(value)
+	account.Files = layout.Moved(account.Files, uint64(max(charge.Files, 0)), uint64(max(-charge.Files, 0)))
+	account.Bytes = layout.Moved(account.Bytes, charge.Gained, charge.Lost)
+	r.put(key, nil, account.Encode())
+}
+
+// prolonging is the least deadline that a session is to have.
+type prolonging struct{ session, deadline uint64 }
+
+// Prolong raises a live session's deadline to at least the given one when the transaction commits.
+// It reads nothing, so the leases of one session do not conflict.
+func (tx *Tx) Prolong(session, deadline uint64) { tx.prolonged = prolonging{session, deadline} }
+
+func (r *Round) applyProlonging(p prolonging) {
+	key := layout.Sessions.Of(p.session)
+	session := layout.ParseSession(r.history.live.Get(key))
+	if session.Deadline < p.deadline {
+		session.Deadline = p.deadline
+		r.put(key, nil, session.Encode())
+	}
+}
+
+// post is an event that has yet to be given its sequence.
+type post struct {
+	watch layout.Key
+	// The event lies between these positions of the transaction's events.
+	start, end int
+}
+
+// Post appends an event, which is the parts joined, to a feed when the transaction commits. It returns the event's length.
+func (tx *Tx) Post(watch layout.Key, parts ...[]byte) (length int) {
+	start := len(tx.events)
+	for _, part := range parts {
+		tx.events = append(tx.events, part...)
+	}
+	tx.posts = append(tx.posts, post{watch, start, len(tx.events)})
+	return len(tx.events) - start
+}
+
+// HasPosted reports whether the transaction has an event for a feed.
+func (tx *Tx) HasPosted(watch layout.Key) bool {
+	return slices.ContainsFunc(tx.posts, func(p post) bool { return p.watch == watch })
+}
+
+var feedCapacity = [live.Classes]uint64{meta.SuperuserEvents, meta.OwnerEvents}
+
+// applyPosts makes the events and their changes in one piece each, and sets each watch record once, since a write may have many.
+func (r *Round) applyPosts(tx *Tx) {
+	events := slices.Clone(tx.events)
+	changes := make([]change, len(tx.posts))
+	for first, p := range tx.posts {
+		if changes[first].value != nil {
+			continue
+		}
+		watch := layout.ParseWatch(r.history.live.Get(p.watch))
+		watch.Jump(r.history.live.Settings().Leap)
+		for i, other := range tx.posts {
+			if other.watch == p.watch {
+				changes[i].effect = r.history.newEffect(layout.Events.Pair(watch.Number, watch.Next), nil, events[other.start:other.end:other.end])
+				watch.Next++
+			}
+		}
+		for ; watch.Next-watch.First > feedCapacity[p.watch.Minor]; watch.First++ {
+			r.put(layout.Events.Pair(watch.Number, watch.First), []byte{}, nil)
+		}
+		r.put(p.watch, nil, watch.Encode())
+	}
+	for i := range changes {
+		r.glimpsed += r.history.bucketOf(changes[i].hash).summary.Load()
+	}
+	for i := range changes {
+		r.apply(&changes[i])
+	}
+}

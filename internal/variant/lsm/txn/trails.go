@@ -1,0 +1,129 @@
+package txn
+
+import (
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+
+	"ledgerline/internal/variant/lsm/layout"
+)
+
+const (
+	// maxTrailBytes bounds one trail. Longer ways are walked every time.
+	maxTrailBytes = 3 << 10
+	stepBytes     = 32
+	// memoryForTrail keeps all the trails to a twentieth of the memory at worst.
+	memoryForTrail = 20 * maxTrailBytes
+)
+
+// trails remembers the directories that paths led through, so that a deep path costs a few waits for memory, and not a few for each step.
+type trails []atomic.Pointer[Trail]
+
+// Trail is the shapes of a chain of directories at one tick. It is named by a directory and a path from there,
+// or with no path by the directory at its end, and then begins at the root. It never changes once it has been left.
+type Trail struct {
+	directory uint64
+	path      string
+	tick      Tick
+	steps     []step
+	names     string
+	shapes    []byte
+}
+
+// step says where its name and shape end. They begin where those of the step before end.
+type step struct {
+	head              layout.Head
+	hash              uint32
+	nameEnd, shapeEnd uint16
+}
+
+// Waypoint is a directory on a trail.
+type Waypoint struct {
+	layout.Head
+	Name string
+	// Node may have any tally. On a trail it is empty if the head has all of the shape.
+	Node []byte
+}
+
+func (t trails) slot(directory uint64, path string) *atomic.Pointer[Trail] {
+	return &t[layout.Directories.Named(directory, path).Hash()%uint64(len(t))]
+}
+
+// Trail returns a trail that is true for the transaction, which then depends on it, or nil.
+func (tx *Tx) Trail(directory uint64, path string) *Trail {
+	h := tx.pin.history
+	trail := h.trails.slot(directory, path).Load()
+	if trail == nil || trail.directory != directory || trail.path != path || len(tx.writes) > 0 {
+		return nil
+	}
+	before := len(tx.passed)
+	for i := range trail.steps {
+		tx.passed = append(tx.passed, trail.steps[i].hash)
+	}
+	if !h.reshaped.areIntact(tx.passed[before:], min(trail.tick, tx.at)) {
+		tx.passed = tx.passed[:before]
+		return nil
+	}
+	return trail
+}
+
+// Len returns the number of the trail's directories.
+func (t *Trail) Len() int { return len(t.steps) }
+
+// Load gives one of the trail's directories.
+func (t *Trail) Load(i int, into *Waypoint) {
+	var before step
+	if i > 0 {
+		before = t.steps[i-1]
+	}
+	s := &t.steps[i]
+	into.Head = s.head
+	into.Name = t.names[before.nameEnd:s.nameEnd]
+	into.Node = t.shapes[before.shapeEnd:s.shapeEnd:s.shapeEnd]
+}
+
+// LeaveTrail offers a chain of so many directories that the transaction has just read, of which the first lies in parent.
+func (tx *Tx) LeaveTrail(directory uint64, path string, parent uint64, length int, at func(int) *Waypoint) {
+	// Making a trail costs more than a walk, so a path that is seldom used should seldom take the place of another.
+	const triesToDisplace = 8
+	if tx.serial != nil || len(tx.writes) > 0 || len(tx.foreseen) > 0 {
+		return
+	}
+	slot := tx.pin.history.trails.slot(directory, path)
+	present := slot.Load()
+	isAnother := present != nil && (present.directory != directory || present.path != path)
+	if isAnother && rand.IntN(triesToDisplace) != 0 {
+		return
+	}
+	textBytes := len(path)
+	shapeBytes := 0
+	for i := range length {
+		textBytes += len(at(i).Name)
+		shapeBytes += len(shapeOf(at(i)))
+	}
+	if textBytes+shapeBytes+length*stepBytes > maxTrailBytes {
+		return
+	}
+	trail := &Trail{directory: directory, tick: tx.at, steps: make([]step, length), shapes: make([]byte, 0, shapeBytes)}
+	var text strings.Builder
+	text.Grow(textBytes)
+	text.WriteString(path)
+	for i := range length {
+		point := at(i)
+		text.WriteString(point.Name)
+		trail.shapes = append(trail.shapes, shapeOf(point)...)
+		hash := layout.Directories.Named(parent, point.Name).Hash()
+		trail.steps[i] = step{point.Head, uint32(hash), uint16(text.Len() - len(path)), uint16(len(trail.shapes))}
+		parent = point.Inode
+	}
+	trail.path = text.String()[:len(path)]
+	trail.names = text.String()[len(path):]
+	slot.Store(trail)
+}
+
+func shapeOf(point *Waypoint) []byte {
+	if point.Parts&^layout.HasSubdirectories == 0 {
+		return nil
+	}
+	return point.Node
+}

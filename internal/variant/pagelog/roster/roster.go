@@ -1,0 +1,174 @@
+// Package roster lists leases by their session and by their inode. Each list is a ring of rows in one
+// slice, and nothing holds a pointer, so the collector ignores a roster.
+package roster
+
+import (
+	"iter"
+
+	"ledgerline/internal/variant/pagelog/keyed"
+	"ledgerline/internal/variant/pagelog/text"
+)
+
+// Kind is that of a list.
+type Kind uint8
+
+// Every lease is on its session's list, in the order of their numbers. One that is no lock is also on a list of its inode's.
+const (
+	OfSession Kind = iota
+	SharedOn
+	ExclusiveOn
+	kinds
+	// Lock stands for no list of an inode's.
+	Lock = kinds
+)
+
+// Lease is what a roster knows of one.
+type Lease struct {
+	ID, Session, Inode uint64
+	On                 Kind
+}
+
+// row is an index into a roster's entries. Row 0 stands for none.
+type row = uint32
+
+type entry struct {
+	Lease
+	// links has its neighbours in its session's ring, and then in its inode's.
+	links [2]link
+}
+
+type link struct{ previous, next row }
+
+// Roster is a set of leases.
+type Roster struct {
+	entries   []entry
+	firstFree row // the free rows are chained by their first link
+	rows      keyed.Table
+	firsts    [kinds]keyed.Table
+	highest   uint64 // of any lease that was ever added
+	// hints has the lease that last joined a session's list out of order. A resync brings them in ascending stretches.
+	hints map[uint64]uint64
+}
+
+// New returns an empty roster.
+func New(mixer *keyed.Mixer) *Roster {
+	r := &Roster{entries: make([]entry, 1), rows: keyed.NewTable(mixer), hints: map[uint64]uint64{}}
+	for kind := range r.firsts {
+		r.firsts[kind] = keyed.NewTable(mixer)
+	}
+	return r
+}
+
+func (r *Roster) link(at row, kind Kind) *link { return &r.entries[at].links[min(kind, 1)] }
+
+// Prefetch starts to load the memory that adding or removing a lease will need.
+func (r *Roster) Prefetch(l Lease) {
+	r.rows.Prefetch(l.ID)
+	r.firsts[OfSession].Prefetch(l.Session)
+	r.firsts[SharedOn].Prefetch(l.Inode)
+	r.firsts[ExclusiveOn].Prefetch(l.Inode)
+}
+
+// PrefetchMore goes on with what could not be found before Prefetch.
+func (r *Roster) PrefetchMore(l Lease) {
+	text.PrefetchAt(&r.entries[r.rows.Get(l.ID)])
+	text.PrefetchAt(&r.entries[r.firsts[OfSession].Get(l.Session)])
+}
+
+// Add lists a lease that is not listed.
+func (r *Roster) Add(l Lease) {
+	at := r.firstFree
+	if at == 0 {
+		at = row(len(r.entries))
+		r.entries = append(r.entries, entry{})
+	}
+	r.firstFree = r.link(at, OfSession).next
+	r.entries[at].Lease = l
+	r.rows.Set(l.ID, at)
+	r.highest = max(r.highest, l.ID)
+	r.joinSession(at)
+	if l.On != Lock {
+		r.join(at, l.On, l.Inode, r.firsts[l.On].Get(l.Inode))
+	}
+}
+
+func (r *Roster) joinSession(at row) {
+	l := r.entries[at].Lease
+	first := r.firsts[OfSession].Get(l.Session)
+	// The last lease of a session is a miss of the processor's cache, which a new highest number is spared.
+	if first == 0 || l.ID == r.highest || r.entries[r.link(first, OfSession).previous].ID < l.ID {
+		r.join(at, OfSession, l.Session, first)
+		return
+	}
+	next := r.rows.Get(r.hints[l.Session])
+	if next == 0 || r.entries[next].Session != l.Session || r.entries[next].ID >= l.ID {
+		next = first
+	}
+	for r.entries[next].ID < l.ID {
+		next = r.link(next, OfSession).next
+	}
+	r.join(at, OfSession, l.Session, next)
+	r.hints[l.Session] = l.ID
+	if next == first {
+		r.firsts[OfSession].Set(l.Session, at)
+	}
+}
+
+// join puts a row before another in its ring, or makes a ring of it if that is 0.
+func (r *Roster) join(at row, kind Kind, owner uint64, next row) {
+	if next == 0 {
+		*r.link(at, kind) = link{at, at}
+		r.firsts[kind].Set(owner, at)
+		return
+	}
+	previous := r.link(next, kind).previous
+	*r.link(at, kind) = link{previous, next}
+	r.link(previous, kind).next = at
+	r.link(next, kind).previous = at
+}
+
+// Remove takes away a lease that is listed.
+func (r *Roster) Remove(id uint64) {
+	at := r.rows.Get(id)
+	r.rows.Set(id, 0)
+	l := r.entries[at].Lease
+	if r.link(at, OfSession).next == at {
+		delete(r.hints, l.Session)
+	}
+	r.leave(at, OfSession, l.Session)
+	if l.On != Lock {
+		r.leave(at, l.On, l.Inode)
+	}
+	r.link(at, OfSession).next = r.firstFree
+	r.firstFree = at
+}
+
+func (r *Roster) leave(at row, kind Kind, owner uint64) {
+	neighbours := *r.link(at, kind)
+	if neighbours.next == at {
+		r.firsts[kind].Set(owner, 0)
+		return
+	}
+	r.link(neighbours.previous, kind).next = neighbours.next
+	r.link(neighbours.next, kind).previous = neighbours.previous
+	if r.firsts[kind].Get(owner) == at {
+		r.firsts[kind].Set(owner, neighbours.next)
+	}
+}
+
+// First returns the lowest lease of a session, or 0.
+func (r *Roster) First(session uint64) uint64 { return r.entries[r.firsts[OfSession].Get(session)].ID }
+
+// Holders yields the session of each lease of one kind on an inode.
+func (r *Roster) Holders(kind Kind, inode uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		first := r.firsts[kind].Get(inode)
+		for at := first; at != 0; {
+			more := yield(r.entries[at].Session)
+			at = r.link(at, kind).next
+			if !more || at == first {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,431 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+
+	"ledgerline/internal/variant/pagelog/roster"
+	"ledgerline/meta"
+)
+
+// checkAll is the second pass. It changes nothing, and leaves out the last table of §6, which is about effects.
+func (w *writer) checkAll() {
+	r := &w.run
+	for i := range r.calls {
+		r.admissions[i], r.refusals[i] = r.admit(i)
+	}
+	for i := range r.calls {
+		c := &r.calls[i]
+		if r.admissions[i] == admitted && c.Lease != 0 && r.leases[i] == "" && isFenced(c) {
+			r.refusals[i] = meta.LeaseLost
+		}
+	}
+	for i := range r.calls {
+		if r.admissions[i] == admitted && r.refusals[i] == meta.OK {
+			w.consult(r.notes[i])
+			r.refusals[i] = w.check(i)
+		}
+	}
+}
+
+func (r *run) admit(i int) (admission, meta.Code) {
+	c := &r.calls[i]
+	if !isInSession(c) {
+		return admitted, meta.OK
+	}
+	refusal := refuseSession(r.sessions[i], c)
+	if refusal == meta.OK && r.retryKeys[i] != "" {
+		kept := readRetry(r.retries[i])
+		if kept.id == c.ID {
+			return repeated, meta.OK
+		}
+		refusal = cmp.Or(
+			refuse(kept.id > c.ID || c.ID <= r.sessions[i].floor, meta.StaleRequest),
+			refuse(r.retries[i] == "" && r.allowances[i].outOf(retryQuota), meta.Overloaded),
+			refuse(r.allowances[i].overdrawn, meta.Overloaded))
+	}
+	if refusal != meta.OK {
+		return turnedAway, refusal
+	}
+	return admitted, meta.OK
+}
+
+func isFenced(c *meta.Call) bool {
+	return c.Op >= meta.OpCreate && c.Op <= meta.OpUnhold || c.Op == meta.OpMakeVault || c.Op == meta.OpClose && c.Flags&meta.AndSet != 0
+}
+
+// check returns the first of an operation's own refusals.
+func (w *writer) check(i int) meta.Code {
+	r := &w.run
+	c := &r.calls[i]
+	f := &r.subjects[i]
+	a := &r.allowances[i]
+	if c.Op >= meta.OpMakeVault && !isOperator(&c.Caller) {
+		return meta.NotPermitted
+	}
+	if f.refusal != meta.OK {
+		return f.refusal
+	}
+	switch c.Op {
+	case meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink:
+		return w.checkMake(c, f, a)
+	case meta.OpLink:
+		return cmp.Or(guard(c, &f.node), w.checkLink(c, f, &r.targets[i]))
+	case meta.OpUnlink, meta.OpRmdir:
+		return w.checkRemove(c, f)
+	case meta.OpRename:
+		return w.checkRename(c, f, &r.targets[i])
+	case meta.OpSetAttr:
+		return cmp.Or(guard(c, &f.node), w.checkSetAttr(c, f))
+	case meta.OpClose:
+		if c.Flags&meta.AndSet != 0 {
+			return cmp.Or(guard(c, &f.node), w.checkSetAttr(c, f))
+		}
+	case meta.OpSetXattr, meta.OpRemoveXattr:
+		return cmp.Or(guard(c, &f.node), w.checkXattr(c, f))
+	case meta.OpRetain:
+		return cmp.Or(guard(c, &f.node), w.checkRetain(c, f))
+	case meta.OpHold, meta.OpUnhold:
+		return cmp.Or(guard(c, &f.node), checkHold(c, f))
+	case meta.OpPin:
+		return refuse(c.Cursor == 0, guard(c, &f.node))
+	case meta.OpMakeVault:
+		return cmp.Or(guard(c, &f.node), w.checkMakeVault(c, f))
+	case meta.OpOpen:
+		return cmp.Or(guard(c, &f.node), w.checkOpen(c, f, a))
+	case meta.OpAcquire:
+		return cmp.Or(guard(c, &f.node), w.checkAcquire(c, f, a))
+	case meta.OpWatch:
+		return w.checkWatch(c, f, a)
+	case meta.OpUnwatch:
+		return w.checkUnwatch(c, f)
+	case meta.OpOpenSession:
+		return refuse(a.outOf(sessionQuota), meta.NoSpace)
+	case meta.OpRenew, meta.OpRelease:
+		return refuse(r.leases[i] == "", meta.LeaseLost)
+	case meta.OpSetQuota:
+		return refuse(!f.isDirectory() || f.isOrphan() || len(f.way) > 1, meta.Invalid)
+	case meta.OpSetUsage:
+		return refuse(!w.hasAccount(f.inode), meta.Invalid)
+	}
+	return meta.OK
+}
+
+func guard(c *meta.Call, n *node) meta.Code {
+	return refuse(c.IfInode != 0 && c.IfInode != n.inode || c.IfVersion != 0 && c.IfVersion != n.version, meta.VersionMismatch)
+}
+
+// refuseEntry is for a caller who wants to make or remove an entry at a place.
+func refuseEntry(c *meta.Call, at *found) meta.Code {
+	return refuse(!at.way.last().allow(&c.Caller.User, mayWrite), meta.AccessDenied)
+}
+
+func (w *writer) checkMake(c *meta.Call, at *found, a *allowance) meta.Code {
+	guarded := meta.OK
+	if c.IfInode != 0 || c.IfVersion != 0 {
+		var parent found
+		w.loadDirectory(&parent, at.way.last().place)
+		guarded = guard(c, &parent.node)
+	}
+	opens := c.Op == meta.OpCreate && c.Flags&meta.AndOpen != 0
+	return cmp.Or(
+		refuse(at.exists(), meta.Exists),
+		refuseEntry(c, at),
+		guarded,
+		refuse(c.Op == meta.OpMknod && isDevice(c.Type) && c.Caller.UID != 0, meta.NotPermitted),
+		refuse(opens && (a.outOf(handleQuota) || c.LeaseMode != 0 && a.outOf(leaseQuota)), meta.NoSpace),
+		w.refuseDefault(at.way.last().inherited()))
+}
+
+func (w *writer) checkLink(c *meta.Call, f, to *found) meta.Code {
+	if to.refusal != meta.OK {
+		return to.refusal
+	}
+	heeded := *c
+	if !w.isVersion5() {
+		heeded.Flags &^= meta.Override
+	}
+	return cmp.Or(
+		refuse(to.exists(), meta.Exists),
+		refuseEntry(c, to),
+		refuse(f.isDirectory(), meta.NotPermitted),
+		refuse(f.isOrphan(), meta.NotFound),
+		refuse(f.way.vaultIndex() >= 0 || to.way.vaultIndex() >= 0, meta.NotPermitted),
+		refuse(w.accountAt(f.way) != w.accountAt(to.way), meta.CrossVolume),
+		refuse(f.nlink() >= meta.MaxLinks, meta.TooManyLinks),
+		w.refuseChange(&heeded, f),
+		refuse(!f.ownedBy(&c.Caller.User), meta.NotPermitted),
+		w.refuseDefault(to.way.last().inherited()),
+		// Only version 5 comes this far with a default.
+		refuse(f.kind == meta.TypeFile && entersDefault(f, to) && f.inherited.isWeakerThan(to.way.last().inherited()), meta.CrossVolume))
+}
+
+// isForward is for an inode that has a place (§8).
+func (f *found) isForward() bool {
+	return f.kind == meta.TypeSymlink && f.place.directory == meta.Root && meta.IsForwardTarget(f.target)
+}
+
+// refuseTaking is for a caller who wants to take an entry from its directory.
+func (w *writer) refuseTaking(c *meta.Call, f *found) meta.Code {
+	user := &c.Caller.User
+	parent := f.way.last()
+	return cmp.Or(
+		refuseEntry(c, f),
+		refuse(parent.mode&sticky != 0 && !parent.ownedBy(user) && !f.ownedBy(user), meta.NotPermitted),
+		refuse((w.isVolume(f) || f.isForward()) && !isOperator(&c.Caller), meta.NotPermitted))
+}
+
+// refuseKind is for an entry that is removed by something that wants a directory there, or does not.
+func refuseKind(f *found, wantsDirectory bool) meta.Code {
+	return cmp.Or(
+		refuse(f.isDirectory() && !wantsDirectory, meta.IsDirectory),
+		refuse(!f.isDirectory() && wantsDirectory, meta.NotDirectory),
+		refuse(f.isDirectory() && f.size != 0, meta.NotEmpty))
+}
+
+func (w *writer) checkRemove(c *meta.Call, f *found) meta.Code {
+	if !f.exists() {
+		return meta.NotFound
+	}
+	return cmp.Or(guard(c, &f.node), w.refuseTaking(c, f), w.refuseRemoval(c, f), refuseKind(f, c.Op == meta.OpRmdir))
+}
+
+func (w *writer) checkRename(c *meta.Call, from, to *found) meta.Code {
+	exchanges := c.Flags&meta.Exchange != 0
+	refusal := cmp.Or(
+		to.refusal,
+		refuse(!from.exists(), meta.NotFound),
+		guard(c, &from.node),
+		refuse(to.exists() && c.Flags&meta.NoReplace != 0, meta.Exists),
+		refuse(!to.exists() && exchanges, meta.NotFound))
+	if refusal != meta.OK || from.inode == to.inode {
+		return refusal
+	}
+	crosses := from.place.directory != to.place.directory
+	// carries reports whether something holds of a directory that moves into another.
+	carries := func(holds func(*found) bool) bool {
+		return crosses && (from.isDirectory() && holds(from) || exchanges && to.isDirectory() && holds(to))
+	}
+	encloses := to.isDirectory() && from.way.has(to.inode)
+	fromVault, _ := from.way.vault()
+	toVault, _ := to.way.vault()
+	return cmp.Or(
+		refuse(from.isDirectory() && to.way.has(from.inode), meta.Invalid),
+		refuse(encloses && exchanges, meta.Invalid),
+		refuse(encloses, meta.NotEmpty),
+		refuse(crosses && w.accountAt(from.way) != w.accountAt(to.way), meta.CrossVolume),
+		refuse(fromVault != toVault || carries(w.isVolume), meta.CrossVolume),
+		w.refuseTaking(c, from),
+		w.refuseMove(c, from),
+		w.refuseTarget(c, from, to),
+		refuse(carries(func(f *found) bool { return !f.allow(&c.Caller.User, mayWrite) }), meta.AccessDenied),
+		refuse(carries(func(*found) bool { return fromVault != 0 }), meta.CrossVolume),
+		refuse((entersDefault(from, to) || exchanges && entersDefault(to, from)), meta.CrossVolume))
+}
+
+func (w *writer) refuseTarget(c *meta.Call, from, to *found) meta.Code {
+	switch {
+	case !to.exists():
+		return refuseEntry(c, to)
+	case c.Flags&meta.Exchange != 0:
+		return cmp.Or(w.refuseTaking(c, to), w.refuseMove(c, to))
+	}
+	return cmp.Or(w.refuseTaking(c, to), w.refuseRemoval(c, to), refuseKind(to, from.isDirectory()))
+}
+
+func (w *writer) checkSetAttr(c *meta.Call, f *found) meta.Code {
+	if c.Set == 0 {
+		return meta.OK
+	}
+	user := &c.Caller.User
+	given := func(set meta.Set) bool { return c.Set&set != 0 }
+	rewrites := given(meta.SetContent | meta.SetSize)
+	owns := f.ownedBy(user)
+	writable := f.allow(user, mayWrite) || f.access&meta.Write != 0
+	datesContents := given(meta.SetContent) && !w.isVersion5()
+	beliesDigest := given(meta.SetSize) && !given(meta.SetContent) && f.digest != "" && c.Size != 0 && c.Size != f.size
+	return cmp.Or(
+		w.refuseChange(c, f),
+		refuse(rewrites && f.isDirectory(), meta.IsDirectory),
+		refuse(rewrites && f.kind != meta.TypeFile, meta.Invalid),
+		refuse(rewrites && !writable, meta.AccessDenied),
+		refuse(beliesDigest, meta.Invalid),
+		refuse(given(meta.SetUID) && user.UID != 0 && !(owns && c.UID == f.uid), meta.NotPermitted),
+		refuse(given(meta.SetGID) && user.UID != 0 && !(owns && (c.GID == f.gid || inGroup(user, c.GID))), meta.NotPermitted),
+		refuse(given(meta.SetMode) && !owns, meta.NotPermitted),
+		refuse(given(meta.SetMode) && f.kind == meta.TypeSymlink, meta.Invalid),
+		refuse((given(meta.SetAtime) || given(meta.SetMtime) && !datesContents) && !owns, meta.NotPermitted),
+		refuse(given(meta.SetAtimeNow|meta.SetMtimeNow) && !owns && !writable, meta.AccessDenied),
+		refuse(rewrites, w.refuseDefault(w.defaultOf(&f.node))))
+}
+
+// storeXattr is the one xattr that no lock on the root keeps from operators (§8).
+const storeXattr = "system.ledgerline.store"
+
+func (w *writer) checkXattr(c *meta.Call, f *found) meta.Code {
+	_, isSmall := f.smallXattrs.find(c.Name, xattrWidth)
+	_, isLarge := w.largeXattr(&f.node, c.Name)
+	has := isSmall || isLarge
+	removes := c.Op == meta.OpRemoveXattr
+	exempt := f.inode == meta.Root && c.Name == storeXattr && isOperator(&c.Caller)
+	reserved := f.kind == meta.TypeSymlink && !f.ownedBy(&c.Caller.User) || meta.IsPrivilegedXattr(c.Name) && c.Caller.UID != 0
+	return cmp.Or(
+		refuse(!exempt && w.refuseChange(c, f) != meta.OK, meta.Retained),
+		refuse(reserved, meta.NotPermitted),
+		refuse(f.isDirectory() && f.mode&sticky != 0 && !f.ownedBy(&c.Caller.User), meta.NotPermitted),
+		refuse(!f.allow(&c.Caller.User, mayWrite), meta.AccessDenied),
+		refuse(has && !removes && c.Flags&meta.NoReplace != 0, meta.Exists),
+		refuse(!has && (removes || c.Flags&meta.MustExist != 0), meta.NoAttribute),
+		refuse(!has && f.xattrs() >= meta.MaxXattrs, meta.NoSpace))
+}
+
+func (w *writer) checkRetain(c *meta.Call, f *found) meta.Code {
+	if !f.ownedBy(&c.Caller.User) {
+		return meta.NotPermitted
+	}
+	if c.Flags&meta.Default != 0 {
+		return w.checkDefault(c, f)
+	}
+	old := w.dueRetention(f)
+	_, v := f.way.vault()
+	tooLong := c.Until > later(w.now, w.globals.longestTermSeconds+v.periodSeconds)
+	return cmp.Or(
+		refuse(f.isVault() || f.isDirectory() && f.membership != outside, meta.Invalid),
+		refuse(w.isInForce(c, old) && (c.RetainMode < old.mode || c.Until < old.until), meta.Retained),
+		refuse(c.RetainMode != 0 && c.Until <= w.now && !w.isVersion5(), meta.Invalid),
+		refuse(tooLong && !isOperator(&c.Caller), meta.NotPermitted))
+}
+
+// checkDefault is for an owner's Retain that clears a default, or under version 5 sets one.
+func (w *writer) checkDefault(c *meta.Call, f *found) meta.Code {
+	ofVault := f.isVault() || f.membership != outside
+	if !w.isVersion5() {
+		return cmp.Or(
+			refuse(c.RetainMode != 0 || ofVault, meta.Invalid),
+			refuse(f.inherited.mode != 0 && !isOperator(&c.Caller), meta.NotPermitted))
+	}
+	needsOperator := c.Period > w.globals.longestTermSeconds || term{c.RetainMode, c.Period}.isWeakerThan(f.inherited)
+	return cmp.Or(
+		refuse(!f.isDirectory(), meta.NotDirectory),
+		refuse(ofVault, meta.Invalid),
+		refuse(needsOperator && !isOperator(&c.Caller), meta.NotPermitted))
+}
+
+func checkHold(c *meta.Call, f *found) meta.Code {
+	_, has := f.holds.find(c.Name, holdWidth)
+	adds := c.Op == meta.OpHold
+	return cmp.Or(
+		refuse(!isOperator(&c.Caller), meta.NotPermitted),
+		refuse(adds && has, meta.Exists),
+		refuse(adds && f.holds.count() >= meta.MaxHolds, meta.NoSpace),
+		refuse(!adds && !has, meta.NotFound))
+}
+
+func (w *writer) checkMakeVault(c *meta.Call, f *found) meta.Code {
+	return cmp.Or(
+		refuse(!f.isDirectory(), meta.NotDirectory),
+		refuse(f.isOrphan(), meta.NotFound),
+		refuse(f.isVault() || f.membership != outside, meta.Exists),
+		refuse(f.inode == meta.Root, meta.Invalid),
+		refuse(f.size != 0, meta.NotEmpty),
+		refuse(w.isLocked(c, f), meta.Retained))
+}
+
+func (w *writer) checkOpen(c *meta.Call, f *found, a *allowance) meta.Code {
+	user := &c.Caller.User
+	writes := c.Access&meta.Write != 0
+	rights := uint32(bit(mayRead, c.Access&meta.Read != 0) | bit(mayWrite, writes))
+	refusal := refuse(!f.allow(user, rights) && !(f.ownedBy(user) && c.Flags&meta.Created != 0), meta.AccessDenied)
+	if writes {
+		refusal = cmp.Or(refusal, refuse(f.isDirectory(), meta.IsDirectory), w.refuseChange(c, f))
+	}
+	refusal = cmp.Or(refusal, refuse(a.outOf(handleQuota), meta.NoSpace))
+	if refusal != meta.OK || c.LeaseMode == 0 {
+		return refusal
+	}
+	return w.checkLease(c, f, a)
+}
+
+func (w *writer) checkAcquire(c *meta.Call, f *found, a *allowance) meta.Code {
+	if c.Space == 0 {
+		return w.checkLease(c, f, a)
+	}
+	enough := meta.Read | meta.Write
+	if c.Space == meta.Fcntl && c.LeaseMode == meta.Shared {
+		enough = meta.Read
+	} else if c.Space == meta.Fcntl {
+		enough = meta.Write
+	}
+	conflicting, count := w.conflictingLock(c, f.inode)
+	return cmp.Or(
+		refuse(f.access&enough == 0, meta.AccessDenied),
+		refuse(conflicting != 0, meta.Conflict),
+		refuse(count >= meta.MaxLocks || a.outOf(leaseQuota) || w.crowdsLocks(c, f, count), meta.NoSpace))
+}
+
+// crowdsLocks reports whether a mere reader would take a lock that is kept for others (§9), of an inode that has so many.
+func (w *writer) crowdsLocks(c *meta.Call, f *found, count int) bool {
+	switch {
+	case f.access&meta.Write != 0 || f.ownedBy(&c.Caller.User):
+		return false
+	case count >= meta.ReaderLocks:
+		return true
+	case c.Caller.Admin || count < meta.NameLocks:
+		return false
+	}
+	held := 0
+	start, end := w.under(locks, f.inode)
+	w.scan(start, end, count, func(_, value string) bool {
+		if w.session(readLease(value).session).name == c.Caller.Name {
+			held++
+		}
+		return held < meta.NameLocks
+	})
+	return held >= meta.NameLocks
+}
+
+func (w *writer) checkLease(c *meta.Call, f *found, a *allowance) meta.Code {
+	exclusive := c.LeaseMode == meta.Exclusive
+	rights := uint32(mayRead)
+	if exclusive {
+		rights = mayWrite
+	}
+	return cmp.Or(
+		refuse(!f.allow(&c.Caller.User, rights), meta.AccessDenied),
+		refuse(w.hasRival(f.inode, exclusive), meta.Conflict),
+		refuse(a.outOf(leaseQuota), meta.NoSpace))
+}
+
+// hasRival reports whether an inode's leases stop another.
+func (w *writer) hasRival(inode uint64, exclusive bool) bool {
+	dead := 0
+	for _, kind := range [...]roster.Kind{roster.ExclusiveOn, roster.SharedOn} {
+		for holder := range w.indexes.leases.Holders(kind, inode) {
+			dead++
+			if !w.isDead(holder) || exclusive && dead > meta.MaxDeadLeases {
+				return true
+			}
+		}
+		if !exclusive {
+			break
+		}
+	}
+	return false
+}
+
+func (w *writer) checkWatch(c *meta.Call, f *found, a *allowance) meta.Code {
+	_, has := w.soundFeed(c, f.inode)
+	above := slices.DeleteFunc(slices.Clone(f.way), func(d *directory) bool { return !w.watched[d.inode].has(classOf(c)) })
+	return cmp.Or(
+		refuse(!f.isDirectory(), meta.NotDirectory),
+		refuse(f.isOrphan(), meta.NotFound),
+		refuse(!f.ownedBy(&c.Caller.User), meta.NotPermitted),
+		refuse(!f.allow(&c.Caller.User, mayRead|maySearch), meta.AccessDenied),
+		refuse(!has && (a.outOf(watchQuota) || len(above) >= meta.MaxFeeds), meta.NoSpace))
+}
+
+func (w *writer) checkUnwatch(c *meta.Call, f *found) meta.Code {
+	record := w.watchRecord(feedID{f.inode, superuserClass})
+	isAnothers := record != "" && readWatch(record).name != c.Caller.Name
+	return refuse(!f.ownedBy(&c.Caller.User) || c.Caller.UID == 0 && !c.Caller.Admin && isAnothers, meta.NotPermitted)
+}

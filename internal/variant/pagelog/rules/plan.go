@@ -1,0 +1,341 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+
+	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/pagelog/store"
+	"ledgerline/internal/variant/pagelog/text"
+	"ledgerline/meta"
+)
+
+// hastyPasses is how often a plan fetches in a batch. A request that is still not done, being very deep
+// and cold, waits for each page by itself, since every pass takes it from its start again.
+const hastyPasses = 12
+
+// notesPerRequest is room for the records of a request whose directories are cached.
+const notesPerRequest = 6
+
+// plan is the notes for each of some requests. A round's are for its writes, then its decisions, then its purge.
+// Its memory is used again once it is released, so nothing that a round keeps may point into it.
+type plan struct {
+	machine *machine
+	held    version
+	notes   []notes
+	room    []note
+	strings text.Arena
+}
+
+// Release implements variant.Plan.
+func (p *plan) Release() {
+	p.machine.history.release(p.held)
+	clear(p.notes)
+	clear(p.room)
+	p.strings.Reset()
+	p.machine.plans.Put(p)
+}
+
+func (m *machine) newPlan(count int) *plan {
+	p, ok := m.plans.Get().(*plan)
+	if !ok {
+		p = &plan{machine: m}
+	}
+	p.held = m.history.hold()
+	p.notes = slices.Grow(p.notes[:0], count)[:count]
+	p.room = slices.Grow(p.room[:0], count*notesPerRequest)[:count*notesPerRequest]
+	since := sequence(m.history.last.Load())
+	for i := range p.notes {
+		p.notes[i].since = since
+		p.notes[i].records = p.room[i*notesPerRequest:][:0:notesPerRequest]
+	}
+	return p
+}
+
+// notesFor returns nil if there is no plan.
+func (p *plan) notesFor(index int) *notes {
+	if p == nil {
+		return nil
+	}
+	return &p.notes[index]
+}
+
+// makePlan rehearses each of some requests without looking up any record but a directory's, looks up
+// all that they asked for together, and does so again with those that asked for anything.
+func (m *machine) makePlan(rules meta.Rules, count int, rehearse func(r *reader, index int)) (variant.Plan, error) {
+	p := m.newPlan(count)
+	r := m.borrowReader(moment{version: newest, last: sequence(m.history.last.Load()), rules: rules})
+	r.whole = version(m.history.whole.Load())
+	r.planning = true
+	r.Arena, p.strings = p.strings, r.Arena
+	unfinished := make([]int, count)
+	for i := range unfinished {
+		unfinished[i] = i
+	}
+	for pass := 0; len(unfinished) > 0 && r.disk.Err == nil; pass++ {
+		r.disk.Hasty = pass < hastyPasses
+		missed := unfinished[:0]
+		for _, i := range unfinished {
+			r.disk.Missed = false
+			r.lost = false
+			asked := len(r.asked)
+			r.consult(&p.notes[i])
+			rehearse(r, i)
+			// An earlier request that is unfinished may turn out to rename the directory that is missing.
+			if r.disk.Missed || len(r.asked) > asked || r.lost && len(missed) > 0 {
+				missed = append(missed, i)
+			}
+		}
+		unfinished = missed
+		r.answerAsked()
+	}
+	r.Arena, p.strings = p.strings, r.Arena
+	err := m.returnReader(r)
+	if err != nil {
+		p.Release()
+		return nil, err
+	}
+	return p, nil
+}
+
+// question is a note that has yet to be given its value.
+type question struct {
+	notes *notes
+	row   int
+}
+
+func (q question) note() *note { return &q.notes.records[q.row] }
+
+// answerAsked fills in the notes that were asked for, one stage of the lookup at a time.
+func (r *reader) answerAsked() {
+	for _, q := range r.asked {
+		r.history.prefetchLatest(q.note().hash)
+	}
+	lookups := r.lookups[:0]
+	stored := r.asked[:0]
+	for _, q := range r.asked {
+		n := q.note()
+		n.unknown = false
+		c := r.history.find(n.key, n.hash, newest, 0)
+		if c != nil {
+			n.value = c.Value
+			text.Prefetch(c.Value[:min(len(c.Value), maxPrefetchedBytes)])
+			continue
+		}
+		lookups = append(lookups, store.Lookup{Key: n.key})
+		stored = append(stored, q)
+	}
+	r.disk.Fetch(lookups)
+	for i, q := range stored {
+		q.note().value = lookups[i].Value
+		q.note().stored = true
+	}
+	clear(lookups)
+	clear(r.asked)
+	r.lookups = lookups
+	r.asked = r.asked[:0]
+}
+
+// rehearseWrite reads what a write will, whether or not it is going to be refused.
+func (r *reader) rehearseWrite(round *variant.Round, position int) {
+	c := &round.Writes[position]
+	if isInSession(c) {
+		r.session(c.Session)
+	}
+	if isInSession(c) && c.Op.NeedsID() {
+		r.value(r.retryKey(c.Session, c.ID))
+	}
+	if c.Lease != 0 {
+		r.value(r.key(leases, c.Lease))
+	}
+	if c.Op == meta.OpOpen || c.Op == meta.OpCreate && c.Flags&meta.AndOpen != 0 {
+		r.newHandle(c.Session, &round.Seed, position)
+	}
+	var subject, target found
+	r.resolvePaths(c, &subject, &target)
+	if subject.refusal != meta.OK || target.refusal != meta.OK {
+		return
+	}
+	if c.Op == meta.OpPin && c.Cursor != 0 {
+		r.rehearsePin(c)
+	}
+	if c.Op == meta.OpRename {
+		r.guessMove(subject.place, target.place)
+	}
+	switch shapeOf(c) {
+	case aPlace, twoPlaces, subjectAndPlace:
+		r.rehearseEntry(&subject)
+		r.rehearseEntry(&target)
+		r.rehearseAnchors(c, &subject, &target)
+	case aClosingHandle:
+		r.largeXattrsOf(&subject.node)
+	case aSubject:
+		r.rehearseChange(c, &subject)
+		r.rehearseAnchors(c, &subject, &target)
+	}
+}
+
+// guessMove does not wait for the next pass to learn whether a directory moves, since the plans of later rounds are being made meanwhile.
+func (r *reader) guessMove(from, to place) {
+	value := r.valueNow(r.named(directories, from.name, from.directory))
+	if value != "" {
+		var n node
+		n.read(value)
+		r.cache.movingTo(to).Store(r.describe(&n, to))
+	}
+}
+
+// rehearseDecision makes the lease's record its first note.
+func (r *reader) rehearseDecision(timer variant.Timer) {
+	record := r.value(r.key(leases, timer.ID))
+	if !r.unknown {
+		r.session(cmp.Or(readLease(record).session, timer.ID))
+	}
+}
+
+// rehearseEntry is for a place that may gain or lose an entry.
+func (r *reader) rehearseEntry(f *found) {
+	if len(f.way) == 0 {
+		return
+	}
+	r.rehearseWay(f.way[len(f.way)-1:])
+	r.largeXattrsOf(&f.node)
+	if f.isVault() {
+		r.rehearseWay(f.way)
+	}
+	if f.isShared() {
+		r.value(r.key(jobs, f.inode))
+	}
+}
+
+func (r *reader) rehearseChange(c *meta.Call, f *found) {
+	switch c.Op {
+	case meta.OpOpen, meta.OpAcquire:
+		return
+	case meta.OpSetXattr, meta.OpRemoveXattr:
+		r.largeXattr(&f.node, c.Name)
+	case meta.OpRetain, meta.OpHold, meta.OpMakeVault, meta.OpPin:
+		r.rehearseWay(f.way)
+	case meta.OpUnhold:
+		r.rehearseParent(f.anchor.firstPinned)
+		if f.anchor.firstPinned != f.anchor.lastPinned {
+			r.parentAfter(f.inode, f.anchor.firstPinned)
+		}
+	case meta.OpClose:
+		r.largeXattrsOf(&f.node)
+	}
+	if f.isShared() {
+		r.value(r.key(jobs, f.inode))
+	}
+	if f.links > 1 {
+		r.rehearseSpread(c, f)
+	}
+}
+
+// rehearsePin is for a Pin that has a cursor.
+func (r *reader) rehearsePin(c *meta.Call) {
+	var f found
+	if !r.load(&f, r.key(sharedFiles, c.At)) {
+		return
+	}
+	r.rehearseParent(r.parentFrom(f.inode, c.Cursor))
+	if f.anchor.lastPinned != 0 {
+		r.rehearseParent(r.parentAfter(f.inode, f.anchor.lastPinned))
+	}
+}
+
+// rehearseParent is given 0 for none.
+func (r *reader) rehearseParent(parent uint64) {
+	if parent != 0 {
+		r.rehearseWay(r.nearWay(parent))
+	}
+}
+
+// rehearseAnchors is for a write that may start a file's default.
+func (r *reader) rehearseAnchors(c *meta.Call, subject, target *found) {
+	starts := false
+	switch c.Op {
+	case meta.OpCreate:
+		starts = len(subject.way) > 0 && subject.way.last().inherited().mode != 0
+	case meta.OpLink, meta.OpSetAttr, meta.OpClose:
+		starts = subject.inherited.mode != 0
+	}
+	if starts && r.isVersion5() {
+		r.rehearseWay(subject.way)
+		r.rehearseWay(target.way)
+	}
+}
+
+// rehearseSpread brings the directories above a file's places into the cache. It takes no notes, which would be too many to search.
+func (r *reader) rehearseSpread(c *meta.Call, f *found) {
+	left := spreadLimit(c)
+	if f.links-1 > uint64(left) || r.first(startOf(watches), endOf(watches)).Key == "" {
+		return
+	}
+	notes := r.notes
+	r.planning = false
+	r.consult(nil)
+	for _, backlink := range r.backlinksAfter(f.inode, place{}, int(f.links)) {
+		p := placeIn(backlink.Key)
+		if p != f.place && left > 0 {
+			r.climb(r.directoryNumbered(p.directory), min(left, meta.MaxSteps))
+			left -= len(r.path)
+		}
+	}
+	r.consult(notes)
+	r.planning = true
+}
+
+// rehearseWay reads the records of directories that a write may amend.
+func (r *reader) rehearseWay(w way) {
+	for _, d := range w {
+		r.value(r.named(directories, d.place.name, d.place.directory))
+	}
+}
+
+// rehearsePurge reads about what the next purge will. It takes no notes of handles, which would be too many to search.
+func (r *reader) rehearsePurge(x indexes, lastPurged *string) {
+	r.planning = false
+	r.consult(nil)
+	g := readGlobals(r.value(startOf(globalTable)))
+	r.rehearseEndedSessions(x, g.sessionCursor, lastPurged)
+	r.rehearseJobs(g.jobCursor)
+	r.planning = true
+}
+
+func (r *reader) rehearseEndedSessions(x indexes, cursor uint64, lastPurged *string) {
+	var f found
+	var first string
+	for left := meta.PurgeWork; left > 0; left-- {
+		next, ok := r.nextAfter(x.listed.First, endedSessions, cursor)
+		if !ok || next.Key == first {
+			return
+		}
+		if first == "" {
+			first = next.Key
+		}
+		cursor = numberIn(next.Key, 0)
+		start, end := r.under(handles, cursor)
+		if lastPurged != nil && *lastPurged < end {
+			start = max(start, *lastPurged)
+		}
+		for _, open := range r.collect(nil, start, end, left) {
+			r.findClosing(&f, readHandle(open.Value))
+			r.largeXattrsOf(&f.node)
+			left--
+		}
+	}
+}
+
+func (r *reader) rehearseJobs(cursor uint64) {
+	upcoming := r.collect(nil, r.key(jobs, cursor+1), endOf(jobs), meta.PurgeTurns+1)
+	if len(upcoming) <= meta.PurgeTurns {
+		upcoming = r.collect(upcoming, startOf(jobs), r.key(jobs, cursor+1), meta.PurgeTurns+1-len(upcoming))
+	}
+	for _, record := range upcoming {
+		turns := meta.PurgeTurns/len(upcoming) + 1
+		for _, backlink := range r.backlinksAfter(numberIn(record.Key, 0), readJob(record.Value).position, turns) {
+			r.climb(r.directoryNumbered(placeIn(backlink.Key).directory), meta.PurgeSteps)
+		}
+	}
+}

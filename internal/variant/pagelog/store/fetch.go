@@ -1,0 +1,151 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"ledgerline/internal/variant/pagelog/text"
+)
+
+// Lookup is a Get that is made with others.
+type Lookup struct {
+	Key, Value string
+
+	at slot
+	// address is that of the page, if the index cannot tell the value.
+	address address
+	cached  page
+}
+
+const (
+	// stageLookups is how many lookups go through the stages together. What they load must stay in the processor's cache.
+	stageLookups = 32
+	// deltaHeadBytes holds the tags and offsets of a usual delta.
+	deltaHeadBytes = 120
+)
+
+// Fetch makes some lookups, and brings into the cache the pages that hasty reads have missed. It reads the disk in one batch.
+func (r *Reader) Fetch(lookups []Lookup) {
+	for some := range slices.Chunk(lookups, stageLookups) {
+		r.store.locate(some)
+		r.lookInMemory(some)
+	}
+	kept := len(r.wanted)
+	for i := range lookups {
+		if lookups[i].address != (address{}) {
+			r.wanted = append(r.wanted, lookups[i].address)
+		}
+	}
+	if len(r.wanted) == 0 {
+		return
+	}
+	r.Waits++
+	loan := r.store.segments.newLoan()
+	defer loan.end()
+	pages, err := loan.read(r.wanted)
+	r.Err = cmp.Or(r.Err, err)
+	for i, p := range pages[:min(kept, len(pages))] {
+		if p != "" {
+			r.tables[i].keep(r.wanted[i], p)
+		}
+	}
+	r.wanted = r.wanted[:0]
+	r.tables = r.tables[:0]
+	if err == nil {
+		r.lookInLoan(lookups, pages[kept:])
+	}
+}
+
+// locate takes all the lookups down one level of their indexes at a time.
+func (s *Store) locate(lookups []Lookup) {
+	for i := range lookups {
+		l := &lookups[i]
+		l.at = slot{s.tables[l.Key[0]].index.Load(), -1}
+	}
+	for descending := true; descending; {
+		descending = false
+		for i := range lookups {
+			at := &lookups[i].at
+			if at.i >= 0 {
+				continue
+			}
+			next := at.leaf.search(lookups[i].Key)
+			if at.leaf.children != nil {
+				at.leaf = at.leaf.children[next]
+				text.PrefetchAt(&at.leaf.directions)
+				descending = true
+				continue
+			}
+			at.i = next
+			text.PrefetchAt(at.cell())
+			text.PrefetchAt(&at.leaf.pages[next])
+			text.Prefetch(string(at.leaf.item(next)))
+		}
+	}
+}
+
+// lookInMemory leaves an address in the lookups that need the disk.
+func (r *Reader) lookInMemory(lookups []Lookup) {
+	for i := range lookups {
+		lookups[i].at.cell().Prefetch(deltaHeadBytes)
+	}
+	for i := range lookups {
+		lookups[i].at.delta().prefetch(r.store.mixer, lookups[i].Key)
+	}
+	for i := range lookups {
+		l := &lookups[i]
+		l.Value, l.address = r.lookBeside(l.at, l.Key)
+		if l.address != (address{}) {
+			l.at.leaf.pages[l.at.i].Prefetch(0)
+		}
+	}
+	for i := range lookups {
+		l := &lookups[i]
+		if l.address != (address{}) && l.at.isCached() {
+			l.cached = l.at.use()
+		}
+		if l.cached != "" {
+			l.cached.prefetchEnds()
+		}
+	}
+	for i := range lookups {
+		if lookups[i].cached != "" {
+			lookups[i].cached.prefetchRestarts()
+		}
+	}
+	for i := range lookups {
+		l := &lookups[i]
+		if l.cached != "" {
+			l.Value = r.lookIn(l.cached, l.Key)
+			l.address = address{}
+		}
+	}
+}
+
+// lookInLoan is given a page for each lookup that has an address.
+func (r *Reader) lookInLoan(lookups []Lookup, pages []page) {
+	hasty := r.Hasty
+	r.Hasty = false
+	for i := range lookups {
+		l := &lookups[i]
+		if l.address == (address{}) {
+			continue
+		}
+		p := pages[0]
+		pages = pages[1:]
+		if p == "" {
+			l.Value = r.Get(l.Key)
+			continue
+		}
+		l.Value = r.lookIn(p, l.Key)
+		if r.cursor.pattern == "" {
+			l.Value = r.values.Copy(l.Value)
+		}
+		t := &r.store.tables[l.Key[0]]
+		deserving := t.cache.deserves(r.store.mixer.Number(l.address.position()))
+		if deserving {
+			t.keep(l.address, p)
+		}
+	}
+	r.Hasty = hasty
+}

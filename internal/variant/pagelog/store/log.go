@@ -1,0 +1,385 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"ledgerline/internal/variant/pagelog/text"
+)
+
+const (
+	// A segment is sealed at this fraction of the log, within these bounds.
+	segmentFraction = 32
+	minSegmentBytes = 1 << 20
+	maxSegmentBytes = 64 << 20
+	// Cleaning keeps replaced pages below this fraction of the current ones.
+	wasteFraction = 10
+)
+
+// pageLog appends pages to segments, and keeps the index naming the newest page of each span. It is used under Store.logMu.
+//
+// A segment is its pages and then a table of contents, with the span and label of each. The pages in the index
+// cover every key, and each is the newest in the log over its whole span. So reading the tables of contents
+// from oldest to newest gives the index back, whichever segments have been cleaned away.
+type pageLog struct {
+	store    *Store
+	rewriter rewriter
+	uses     map[fileNumber]*segmentUse
+	// liveBytes is the size of the pages in the index. Any goroutine may read it.
+	liveBytes atomic.Int64
+	// slackBytes of replaced pages are borne even beyond wasteFraction, unless they outweigh the current ones.
+	// Otherwise a small log would be cleaned of pages that the lap is about to replace.
+	slackBytes int64
+
+	// file is the open segment, or nil. It has offset bytes, and contents lists its pages.
+	file     Appender
+	number   fileNumber
+	offset   int64
+	contents []byte
+	// unwritten holds the pages of drafts, which the index does not name yet.
+	unwritten []byte
+	drafts    []draft
+	arena     text.Arena
+}
+
+type draft struct {
+	lower, upper string
+	label        label
+	// warm says that it should be cached.
+	warm bool
+}
+
+type segmentUse struct {
+	contents  extent // zero until it is sealed
+	liveBytes int64
+}
+
+// listing is one line of a table of contents: the table, and as strings a page's lower bound and its item in the index.
+type listing struct {
+	table        byte
+	lower, upper string
+	item         text.Fields
+	// cached, unless nil, has the page.
+	cached *text.Atomic
+}
+
+func readListings(fields text.Fields) (listings []listing) {
+	for fields != "" {
+		l := listing{table: fields.Byte(), lower: fields.Text(), item: text.Fields(fields.Text())}
+		l.upper = upperOf(l.item)
+		listings = append(listings, l)
+	}
+	return listings
+}
+
+func (l *listing) label() label {
+	item := l.item
+	item.Text()
+	return readLabel(item)
+}
+
+func (g *pageLog) readContents(e extent) ([]listing, error) {
+	read, err := g.store.segments.read([]address{{e.file, uint32(e.start), uint32(e.end - e.start)}})
+	if err != nil {
+		return nil, err
+	}
+	return readListings(text.Fields(read[0])), nil
+}
+
+// ascending returns how many listings from the first on are of one table, and ascend.
+func ascending(listings []listing) int {
+	count := 1
+	for count < len(listings) && listings[count].table == listings[0].table && listings[count].lower >= listings[count-1].upper {
+		count++
+	}
+	return count
+}
+
+func (g *pageLog) recover(sealed []extent) error {
+	for _, e := range sealed {
+		g.uses[e.file] = &segmentUse{contents: e}
+		err := g.store.segments.add(e.file)
+		if err != nil {
+			return err
+		}
+		listings, err := g.readContents(e)
+		if err != nil {
+			return err
+		}
+		for len(listings) > 0 {
+			count := ascending(listings)
+			t := &g.store.tables[listings[0].table]
+			t.index.Store(g.splice(t, listings[:count]))
+			listings = listings[count:]
+		}
+	}
+	g.packIndexes()
+	return nil
+}
+
+// collectedLogBytes is the size of log from which packIndexes is worth a collection of garbage.
+const collectedLogBytes = 32 << 20
+
+// packIndexes builds each index anew, with full nodes. The old ones are collected first, or the new would be strewn among their remains.
+func (g *pageLog) packIndexes() {
+	tables := &g.store.tables
+	flat := make([][]byte, len(tables))
+	for i := range tables {
+		tables[i].index.Swap(nil).each("", func(at slot) bool {
+			flat[i] = text.AppendString(flat[i], string(at.leaf.item(at.i)))
+			return true
+		})
+	}
+	if g.liveBytes.Load() > collectedLogBytes {
+		runtime.GC()
+	}
+	for i := range tables {
+		var leaves, members []member
+		for items := text.Fields(text.Of(flat[i])); items != ""; {
+			members = append(members, member{item: text.Fields(items.Text())})
+			if len(members) == fanout || items == "" {
+				leaves = gather(leaves, members)
+				members = members[:0]
+			}
+		}
+		tables[i].index.Store(rootOver(leaves))
+	}
+}
+
+// splice returns a table's index with new pages in it, and counts them in and the old ones out.
+func (g *pageLog) splice(t *table, listings []listing) *node {
+	for i := range listings {
+		l := listings[i].label()
+		g.count(l.segment, int64(l.bytes))
+	}
+	return t.index.Load().splice(listings, func(old slot) {
+		t.cache.leave(old)
+		_, l := old.read()
+		if l.address != (address{}) {
+			g.count(l.segment, -int64(l.bytes))
+		}
+	})
+}
+
+func (g *pageLog) count(segment fileNumber, liveBytes int64) {
+	g.uses[segment].liveBytes += liveBytes
+	g.liveBytes.Add(liveBytes)
+}
+
+// draft adds a page, which build appends to a buffer. The drafts between two
+// calls of publish are of one table, ascend, and together cover the spans of whole old pages.
+func (g *pageLog) draft(lower, upper string, l label, warm bool, build func([]byte) []byte) {
+	start := len(g.unwritten)
+	g.unwritten = appendChecksum(build(g.unwritten), start)
+	l.offset = uint32(g.offset) + uint32(start)
+	l.bytes = uint32(len(g.unwritten) - start)
+	g.drafts = append(g.drafts, draft{g.arena.Copy(lower), g.arena.Copy(upper), l, warm})
+}
+
+// publish writes the drafts and puts them into the index in place of some old pages. They are durable once their segment is sealed.
+func (g *pageLog) publish(t *table, olds []oldPage) error {
+	err := g.openSegment()
+	if err != nil {
+		return err
+	}
+	// No block is written twice, because somebody may be reading it.
+	g.unwritten = append(g.unwritten, make([]byte, wholeBlocks(int64(len(g.unwritten)))-int64(len(g.unwritten)))...)
+	err = g.write(g.unwritten)
+	if err != nil {
+		return err
+	}
+	listed := len(g.contents)
+	var item []byte
+	for _, d := range g.drafts {
+		d.label.segment = g.number
+		item = d.label.appendTo(text.AppendString(item[:0], d.upper))
+		g.contents = text.AppendString(text.AppendString(append(g.contents, t.name), d.lower), text.Of(item))
+	}
+	listings := readListings(text.Fields(text.Of(g.contents[listed:])))
+	for i, d := range g.drafts {
+		if t.favoured || d.warm {
+			listings[i].cached = new(text.Atomic)
+			listings[i].cached.Store(g.unwritten[int64(d.label.offset)-g.offset:][:d.label.bytes-checksumBytes])
+		}
+	}
+	g.install(t, listings, olds)
+	g.offset += int64(len(g.unwritten))
+	g.unwritten = g.unwritten[:0]
+	g.drafts = slices.Delete(g.drafts, 0, len(g.drafts))
+	return nil
+}
+
+// install hands the new pages the changes that have come since the old ones were chosen.
+func (g *pageLog) install(t *table, listings []listing, olds []oldPage) {
+	s := g.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t.cache.mu.Lock()
+	defer t.cache.mu.Unlock()
+	root := g.splice(t, listings)
+	for i := range olds {
+		present := olds[i].slot.delta()
+		s.deltaBytes.Add(-int64(len(present)))
+		later := present.since(olds[i].delta)
+		for len(later) > 0 {
+			later, _ = s.holdInPage(root, later)
+		}
+	}
+	t.index.Store(root)
+	for _, l := range listings {
+		if l.cached != nil {
+			t.cache.enter(t, l.label().address, page(l.cached.Load()))
+		}
+	}
+	t.cache.makeRoom()
+	signal(s.drained)
+}
+
+// write keeps the log from getting more than a piece ahead of the disk.
+func (g *pageLog) write(data []byte) error {
+	for piece := range slices.Chunk(data, pieceBytes) {
+		err := g.file.Wait()
+		if err != nil {
+			return err
+		}
+		_, err = g.file.Write(piece)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *pageLog) openSegment() error {
+	if g.file != nil {
+		return nil
+	}
+	g.number = g.store.nextFile()
+	file, err := g.store.disk.Create(g.number.name(segmentSuffix))
+	if err != nil {
+		return err
+	}
+	g.file = file
+	g.uses[g.number] = new(segmentUse)
+	return g.store.segments.add(g.number)
+}
+
+func (g *pageLog) segmentBytes() int64 {
+	return min(max(g.liveBytes.Load()/segmentFraction, minSegmentBytes), maxSegmentBytes)
+}
+
+func (g *pageLog) isFull() bool { return g.offset >= g.segmentBytes() }
+
+// seal ends the open segment, commits, and removes the segments that hold no current page.
+func (g *pageLog) seal() error {
+	if g.file != nil {
+		g.contents = appendChecksum(g.contents, 0)
+		err := g.write(g.contents)
+		err = errors.Join(err, g.file.Sync(), g.file.Close())
+		g.file = nil
+		if err != nil {
+			return err
+		}
+		g.uses[g.number].contents = extent{g.number, g.offset, g.offset + int64(len(g.contents))}
+		g.offset = 0
+		g.contents = g.contents[:0]
+	}
+	var kept []extent
+	var unused []fileNumber
+	for _, number := range slices.Sorted(maps.Keys(g.uses)) {
+		if g.uses[number].liveBytes > 0 {
+			kept = append(kept, g.uses[number].contents)
+		} else {
+			unused = append(unused, number)
+		}
+	}
+	g.store.mu.Lock()
+	g.store.standing.segments = kept
+	g.store.mu.Unlock()
+	err := g.store.commit()
+	for _, number := range unused {
+		if err == nil {
+			delete(g.uses, number)
+			// Removing shrinks the file, so it waits for the last reader. If it fails, the next Open tries again.
+			g.store.segments.remove(number, func() { _ = g.store.disk.Remove(number.name(segmentSuffix)) })
+		}
+	}
+	return err
+}
+
+// tidy leaves the log durable and within its bounds.
+func (g *pageLog) tidy() error {
+	err := g.clean()
+	if err != nil {
+		return err
+	}
+	return g.seal()
+}
+
+// clean empties the most wasteful segments until the log is within its bounds. The next seal removes them.
+func (g *pageLog) clean() error {
+	for victim := g.victim(); victim != nil; victim = g.victim() {
+		listings, err := g.readContents(victim.contents)
+		if err != nil {
+			return err
+		}
+		for len(listings) > 0 && err == nil {
+			listings, err = g.move(listings)
+		}
+		if err != nil {
+			return err
+		}
+		if victim.liveBytes > 0 {
+			return corrupt(victim.contents.file.name(segmentSuffix), "does not list its pages")
+		}
+	}
+	return nil
+}
+
+// victim returns the sealed segment that should be cleaned next, or nil.
+func (g *pageLog) victim() *segmentUse {
+	var emptiest, smallest *segmentUse
+	var wastedBytes, count int64
+	for _, use := range g.uses {
+		if use.liveBytes == 0 || use.contents.end == 0 {
+			continue
+		}
+		count++
+		wastedBytes += use.contents.start - use.liveBytes
+		if emptiest == nil || use.liveBytes*emptiest.contents.start < emptiest.liveBytes*use.contents.start {
+			emptiest = use
+		}
+		if smallest == nil || use.liveBytes < smallest.liveBytes {
+			smallest = use
+		}
+	}
+	switch liveBytes := g.liveBytes.Load(); {
+	case wastedBytes > max(liveBytes/wasteFraction, min(g.slackBytes, liveBytes))+minSegmentBytes:
+		return emptiest
+	case count > 4*liveBytes/g.segmentBytes()+8:
+		return smallest
+	}
+	return nil
+}
+
+// move rewrites a step's worth of the listed pages that are still current, and returns the other listings.
+func (g *pageLog) move(listings []listing) ([]listing, error) {
+	t := &g.store.tables[listings[0].table]
+	var next step
+	for left := ascending(listings[:min(len(listings), 4*stepPages)]); left > 0 && !next.isFull(); left-- {
+		at := t.find(listings[0].lower)
+		_, current := at.read()
+		if current.address == listings[0].label().address {
+			next.add(at)
+		}
+		listings = listings[1:]
+	}
+	err := g.rewriter.rewrite(t, next)
+	if err == nil && g.isFull() {
+		err = g.seal()
+	}
+	return listings, err
+}

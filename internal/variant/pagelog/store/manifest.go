@@ -1,0 +1,95 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/pagelog/keyed"
+	"ledgerline/internal/variant/pagelog/text"
+)
+
+const (
+	manifestName = "manifest"
+	draftName    = "manifest.draft"
+	// format begins the manifest, and is the version of every file that it lists. A later
+	// format must keep the checksum at the manifest's end, which tells it from damage.
+	format = "ledgerline page log 4\n"
+)
+
+// manifest says what is durable. Every byte that it lists was synced before it was, so
+// anything wrong with one is damage; and whatever it does not list is ignored.
+type manifest struct {
+	filterKey  keyed.Key
+	checkpoint uint64
+	segments   []extent // oldest first
+	journals   []extent // oldest first
+}
+
+// extent is the part of a file that counts: a segment's table of contents, or a journal from its start.
+type extent struct {
+	file       fileNumber
+	start, end int64
+}
+
+func (m *manifest) write(disk Disk) error {
+	encoded := append([]byte(format), m.filterKey[:]...)
+	encoded = text.AppendUint(encoded, m.checkpoint)
+	encoded = appendExtents(encoded, m.segments)
+	encoded = appendExtents(encoded, m.journals)
+	draft, err := disk.Create(draftName)
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(appendChecksum(encoded, 0))
+	// The folder is synced first as well, for the names of the files that are listed.
+	err = errors.Join(err, draft.Sync(), draft.Close(), disk.Sync())
+	if err != nil {
+		return err
+	}
+	return errors.Join(disk.Rename(draftName, manifestName), disk.Sync())
+}
+
+func readManifest(disk Disk) (m manifest, err error) {
+	file, err := disk.Open(manifestName)
+	if err != nil {
+		return m, err
+	}
+	defer file.Close()
+	sealed, err := io.ReadAll(file)
+	if err != nil {
+		return m, err
+	}
+	encoded, ok := verified(sealed)
+	if !ok {
+		return m, corrupt(manifestName, "has a wrong checksum")
+	}
+	fields := text.Fields(encoded)
+	found := fields.Take(uint64(len(format)))
+	if found != format {
+		return m, fmt.Errorf("%w: %q", variant.ErrForeignFormat, found)
+	}
+	copy(m.filterKey[:], fields.Take(uint64(len(m.filterKey))))
+	m.checkpoint = fields.Uint()
+	m.segments = readExtents(&fields)
+	m.journals = readExtents(&fields)
+	return m, nil
+}
+
+func appendExtents(dst []byte, extents []extent) []byte {
+	dst = text.AppendUint(dst, uint64(len(extents)))
+	for _, e := range extents {
+		dst = text.AppendUint(dst, uint64(e.file))
+		dst = text.AppendInt(dst, e.start)
+		dst = text.AppendInt(dst, e.end)
+	}
+	return dst
+}
+
+func readExtents(fields *text.Fields) (extents []extent) {
+	for range fields.Uint() {
+		extents = append(extents, extent{fileNumber(fields.Uint()), fields.Int(), fields.Int()})
+	}
+	return extents
+}

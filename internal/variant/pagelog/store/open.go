@@ -1,0 +1,201 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/pagelog/keyed"
+)
+
+// Options configure a store.
+type Options struct {
+	Disk Disk
+	// Reader reads the same files as Disk.
+	Reader      variant.Reader
+	MemoryBytes int64
+	// Filtered lists the tables in which absent keys are looked for.
+	Filtered string
+	// Favoured lists the tables that have a cache to themselves. Open fills it, in this order.
+	Favoured string
+	// Pinned lists the tables whose pages are all kept in memory, outside the shares of MemoryBytes.
+	Pinned string
+	// Packed lists the tables whose values are mostly nodes.
+	Packed string
+}
+
+// The shares of Options.MemoryBytes.
+const (
+	deltaShare    = 4
+	lapShare      = 6
+	favouredShare = 12
+	commonShare   = 24
+	// slackShare is of disk. A lap replaces pages in proportion to the deltas that memory holds.
+	slackShare = 4
+)
+
+// preloadBytes is the most that Open reads into the favoured cache. A file has two records, so it comes to 1.3 bytes a file.
+func (s *Store) preloadBytes() int64 {
+	var records int64
+	for i := range s.tables {
+		s.tables[i].index.Load().each("", func(at slot) bool {
+			_, l := at.read()
+			records += int64(l.records)
+			return true
+		})
+	}
+	return records * 2 / 3
+}
+
+// Open opens a store, or makes one in an empty folder.
+func Open(options Options) (*Store, error) {
+	names, err := options.Disk.List()
+	if err != nil {
+		return nil, err
+	}
+	m, err := findManifest(options.Disk, names)
+	if err != nil {
+		return nil, err
+	}
+	s := newStore(options, m)
+	err = s.recover(names)
+	if err == nil {
+		err = s.preload(options.Pinned, math.MaxInt64)
+	}
+	if err == nil {
+		err = s.preload(options.Favoured, min(options.MemoryBytes/favouredShare, s.preloadBytes()))
+	}
+	if err != nil {
+		_ = s.closeFiles() // the failure matters more
+		return nil, err
+	}
+	s.background.Go(s.commitWhenWanted)
+	s.background.Go(s.tendWhenWanted)
+	return s, nil
+}
+
+func isLogFile(name string) bool {
+	return strings.HasSuffix(name, segmentSuffix) || strings.HasSuffix(name, journalSuffix)
+}
+
+func findManifest(disk Disk, names []string) (manifest, error) {
+	if slices.Contains(names, manifestName) {
+		return readManifest(disk)
+	}
+	if slices.ContainsFunc(names, isLogFile) {
+		return manifest{}, corrupt(manifestName, "is missing")
+	}
+	for _, name := range names {
+		if name != draftName {
+			return manifest{}, fmt.Errorf("%w: it has the file %q", variant.ErrForeignFormat, name)
+		}
+	}
+	m := manifest{filterKey: keyed.NewKey()}
+	return m, m.write(disk)
+}
+
+func newStore(options Options, m manifest) *Store {
+	s := &Store{
+		disk:          options.Disk,
+		filterKey:     m.filterKey,
+		segments:      segments{reader: options.Reader, open: map[fileNumber]*segmentFile{}},
+		maxDeltaBytes: options.MemoryBytes / deltaShare,
+		maxLapBytes:   options.MemoryBytes / lapShare,
+		replayed:      len(m.journals) > 0,
+		standing:      m,
+		workWanted:    make(chan struct{}, 1),
+		commitWanted:  make(chan struct{}, 1),
+		closing:       make(chan struct{}),
+		drained:       make(chan struct{}, 1),
+		stopped:       make(chan struct{}),
+	}
+	s.mixer = keyed.NewMixer()
+	s.builder.mixer = s.mixer
+	s.mark.Store(m.checkpoint)
+	s.log = &pageLog{store: s, uses: map[fileNumber]*segmentUse{}, slackBytes: options.MemoryBytes / slackShare}
+	s.log.rewriter = rewriter{log: s.log, hasher: keyed.NewHasher(m.filterKey)}
+	favoured := &cache{spareBytes: options.MemoryBytes / favouredShare}
+	pinned := &cache{pinned: true}
+	common := newChoosyCache(options.MemoryBytes / commonShare)
+	for i := range s.tables {
+		t := &s.tables[i]
+		t.name = byte(i)
+		t.index.Store(emptyIndex())
+		t.packed = strings.IndexByte(options.Packed, byte(i)) >= 0
+		t.filtered = strings.IndexByte(options.Filtered, byte(i)) >= 0
+		t.cache = common
+		if strings.IndexByte(options.Favoured, t.name) >= 0 {
+			t.cache = favoured
+		}
+		if strings.IndexByte(options.Pinned, t.name) >= 0 {
+			t.cache = pinned
+		}
+		t.favoured = t.cache != common
+	}
+	return s
+}
+
+// recover rebuilds the index and the deltas, and removes the files that a crash left unlisted.
+func (s *Store) recover(names []string) error {
+	listed := map[string]bool{}
+	for _, e := range s.standing.segments {
+		listed[e.file.name(segmentSuffix)] = true
+		s.lastFile.Store(max(s.lastFile.Load(), uint32(e.file)))
+	}
+	for _, e := range s.standing.journals {
+		listed[e.file.name(journalSuffix)] = true
+		s.lastFile.Store(max(s.lastFile.Load(), uint32(e.file)))
+	}
+	err := s.log.recover(s.standing.segments)
+	if err != nil {
+		return err
+	}
+	// The manifest that was read may not have been synced, and an older one may need those files.
+	err = s.disk.Sync()
+	for _, name := range names {
+		if err == nil && isLogFile(name) && !listed[name] {
+			err = s.disk.Remove(name)
+		}
+	}
+	for _, e := range s.standing.journals {
+		if err == nil {
+			err = replay(s.disk, e, s.holdReplayed)
+		}
+	}
+	return err
+}
+
+// holdReplayed rewrites bloated pages as it goes, or the last of a growing table would be copied whole for each batch.
+// Such a page may go back to an older value for a while. That does no harm, since the journals stay until a lap has passed.
+func (s *Store) holdReplayed(changes record.Batch) error {
+	s.hold(changes)
+	bloated := s.bloated
+	s.bloated = nil
+	return s.rewriteAt(bloated)
+}
+
+func (s *Store) preload(tables string, budgetBytes int64) error {
+	r := s.NewReader(nil)
+	for _, name := range []byte(tables) {
+		t := &s.tables[name]
+		t.index.Load().each("", func(at slot) bool {
+			_, l := at.read()
+			budgetBytes -= int64(l.bytes)
+			if budgetBytes < 0 {
+				return false
+			}
+			if l.records > 0 {
+				r.want(t, l.address)
+			}
+			if len(r.wanted) == maxReadAhead {
+				r.Fetch(nil)
+			}
+			return true
+		})
+	}
+	r.Fetch(nil)
+	return r.Err
+}

@@ -1,0 +1,205 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+
+	"ledgerline/internal/variant/pagelog/text"
+)
+
+// page holds all the records of one span of keys, and never changes. It is the span's lower bound and a template as strings, the records,
+// and the offsets of a few records at which a search may start, in two bytes each and 0 for none. On disk a checksum follows.
+//
+// A record is twice the number of bytes that its key shares with the one before, the rest of its key as a string, and its value
+// as a string. That number is odd if the key has an echo: it differs in one byte and then agrees again, as the backlinks of one
+// directory do. The string then begins with the length of the echo, which it leaves out. Values are packed unless the template is empty.
+type page string
+
+const (
+	restarts = 3
+	// minEcho is worth the byte that says so.
+	minEcho = 3
+)
+
+// cursor passes through the records of a page.
+type cursor struct {
+	lower string
+	unpacker
+	rest text.Fields
+	// key is empty at the end. It is overwritten by the next.
+	key    []byte
+	stored string
+}
+
+// prefetchEnds and then prefetchRestarts load what open reads first.
+func (p page) prefetchEnds() {
+	text.Prefetch(string(p[:min(len(p), 64)]))
+	text.Prefetch(string(p[len(p)-2*restarts:]))
+}
+
+func (p page) prefetchRestarts() {
+	for offsets := text.Bytes(string(p[len(p)-2*restarts:])); len(offsets) > 0; offsets = offsets[2:] {
+		record := p[binary.LittleEndian.Uint16(offsets):]
+		text.Prefetch(string(record[:min(len(record), 32)]))
+	}
+}
+
+// open moves to the first record whose key is at or above one.
+func (c *cursor) open(p page, start string) {
+	offsets := text.Bytes(string(p[max(len(p)-2*restarts, 0):]))
+	body := text.Fields(p[:len(p)-len(offsets)])
+	c.rest = body
+	c.lower = c.rest.Text()
+	c.reset(c.rest.Text())
+	for ; len(offsets) > 0; offsets = offsets[2:] {
+		offset := int(binary.LittleEndian.Uint16(offsets))
+		if offset == 0 {
+			break
+		}
+		record := body[offset+1:]
+		key := record.Text()
+		if key > start {
+			break
+		}
+		c.rest = body[offset:]
+	}
+	text.Prefetch(string(c.rest[:min(len(c.rest), len(p)/(restarts+1))]))
+	c.next()
+	for len(c.key) > 0 && text.Of(c.key) < start {
+		c.next()
+	}
+}
+
+func (c *cursor) next() {
+	if c.rest == "" {
+		c.key = c.key[:0]
+		return
+	}
+	form, suffix, stored := nextRecord(&c.rest)
+	shared := form / 2
+	if form%2 != 0 {
+		c.key[shared] = suffix[1]
+		shared += 1 + int(suffix[0])
+		suffix = suffix[2:]
+	}
+	c.key = append(c.key[:shared], suffix...)
+	c.stored = stored
+}
+
+// value returns the value that is stored so in the cursor's page. It may point into the page.
+func (c *cursor) value(stored string, arena *text.Arena) string {
+	if c.pattern == "" {
+		return stored
+	}
+	return arena.End(c.appendUnpacked(arena.Begin(), stored))
+}
+
+func nextRecord(records *text.Fields) (form int, suffix, value string) {
+	s := string(*records)
+	if len(s) > 2 && s[0]|s[1] < 0x80 && s[2+s[1]] < 0x80 { // nearly always
+		valueAt := 3 + int(s[1])
+		end := valueAt + int(s[valueAt-1])
+		*records = text.Fields(s[end:])
+		return int(s[0]), s[2 : valueAt-1], s[valueAt:end]
+	}
+	return int(records.Uint()), records.Text(), records.Text()
+}
+
+// appendPage appends a page of so many records. Their values need be valid only until the next is asked for.
+func appendPage(dst []byte, lower, pattern string, count int, record func(i int) (key, stored string)) []byte {
+	start := len(dst)
+	dst = text.AppendString(text.AppendString(dst, lower), pattern)
+	offsets := make([]byte, 0, 2*restarts)
+	stride := count/(restarts+1) + 1
+	previous := ""
+	for i := range count {
+		if i == stride*(len(offsets)/2+1) && len(dst)-start <= math.MaxUint16 {
+			offsets = binary.LittleEndian.AppendUint16(offsets, uint16(len(dst)-start))
+			previous = ""
+		}
+		key, stored := record(i)
+		dst = text.AppendString(appendKey(dst, previous, key), stored)
+		previous = key
+	}
+	return append(dst, offsets[:2*restarts]...)
+}
+
+func appendKey(dst []byte, previous, key string) []byte {
+	shared := text.SharedPrefix(previous, key)
+	echo := 0
+	if shared < len(previous) {
+		echo = min(text.SharedPrefix(previous[shared+1:], key[shared+1:]), math.MaxUint8)
+	}
+	if echo < minEcho {
+		return text.AppendString(text.AppendUint(dst, uint64(2*shared)), key[shared:])
+	}
+	rest := key[shared+1+echo:]
+	dst = text.AppendUint(text.AppendUint(dst, uint64(2*shared+1)), uint64(2+len(rest)))
+	return append(append(dst, byte(echo), key[shared]), rest...)
+}
+
+// address is where some sealed bytes lie in the log. No address is used twice while a store is open.
+type address struct {
+	segment       fileNumber
+	offset, bytes uint32
+}
+
+func (a address) position() uint64 { return uint64(a.segment)<<32 | uint64(a.offset) }
+
+// label is what the index keeps of a page, under the page's upper bound.
+type label struct {
+	address
+	records int
+	// hashed counts the keys in the filter, of which some may have been deleted since.
+	hashed int
+	filter filter
+}
+
+func (l *label) appendTo(dst []byte) []byte {
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(l.segment))
+	dst = binary.LittleEndian.AppendUint32(dst, l.offset)
+	dst = text.AppendUint(dst, uint64(l.bytes))
+	dst = text.AppendUint(dst, uint64(l.records))
+	dst = text.AppendUint(dst, uint64(l.hashed))
+	return append(dst, l.filter...)
+}
+
+func readLabel(fields text.Fields) (l label) {
+	l.segment = fileNumber(binary.LittleEndian.Uint32(text.Bytes(fields.Take(4))))
+	l.offset = binary.LittleEndian.Uint32(text.Bytes(fields.Take(4)))
+	l.bytes = uint32(fields.Uint())
+	l.records = int(fields.Uint())
+	l.hashed = int(fields.Uint())
+	l.filter = filter(fields)
+	return l
+}
+
+// filter is a Bloom filter of one byte a key, which passes about one absent key in 45.
+// Pages of a table in which nobody looks for absent keys have an empty one.
+type filter string
+
+const filterProbes = 5
+
+// probe returns the bit that a hash selects, and the hash for the next probe.
+func probe(hash uint64, filterBytes int) (bit, next uint64) {
+	return (hash >> 32) * uint64(8*filterBytes) >> 32, hash * 0x9e3779b97f4a7c15
+}
+
+func addToFilter(bits []byte, hash uint64) {
+	for range filterProbes {
+		var bit uint64
+		bit, hash = probe(hash, len(bits))
+		bits[bit/8] |= 1 << (bit % 8)
+	}
+}
+
+func (f filter) passes(hash uint64) bool {
+	for range filterProbes {
+		var bit uint64
+		bit, hash = probe(hash, len(f))
+		if f[bit/8]&(1<<(bit%8)) == 0 {
+			return false
+		}
+	}
+	return true
+}
