@@ -17,6 +17,7 @@ export CGO_ENABLED = 0
 build:
 	go build -o bin/ ./cmd/...
 	go build -tags faults -o bin/faults/ ./cmd/...
+	scripts/link-former-names bin bin/faults
 
 run: build
 	bin/ledgerline up --dir $(DIR)

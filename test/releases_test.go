@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"ledgerline/internal/lab/celltest"
 
@@ -171,7 +172,8 @@ func (r *rig) installFirst(s setup) {
 func (r *rig) install(from release, names ...string) {
 	r.Helper()
 	dir := r.programsOf(from)
-	if len(names) == 0 {
+	whole := len(names) == 0
+	if whole {
 		names = []string{"ledgerline"}
 		executors, _ := filepath.Glob(filepath.Join(dir, executorOf("*")))
 		for _, path := range executors {
@@ -183,6 +185,9 @@ func (r *rig) install(from release, names ...string) {
 		draft := filepath.Join(r.installed, "new")
 		r.must(exec.Command("cp", filepath.Join(dir, name), draft).Run())
 		r.must(os.Rename(draft, filepath.Join(r.installed, name)))
+	}
+	if whole && slices.Contains(names, executorOf("lsm")) {
+		r.must(exec.Command("../scripts/link-former-names", r.installed).Run())
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"ledgerline/client"
+	"ledgerline/internal/core/quorum"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/warden"
@@ -210,7 +211,7 @@ func (o *upOptions) checkShape(layout *cluster.Layout) error {
 	cell := layout.Cells[0].Describe()
 	sameVariants := len(o.shape.Variants) > 0
 	for i, executor := range cell.Executors {
-		sameVariants = sameVariants && executor.Variant == o.shape.Variants[i%len(o.shape.Variants)]
+		sameVariants = sameVariants && quorum.SameVariant(executor.Variant, o.shape.Variants[i%len(o.shape.Variants)])
 	}
 	for flag, same := range map[string]bool{
 		"cells":    o.shape.Cells >= len(layout.Cells),

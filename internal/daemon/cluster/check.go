@@ -55,7 +55,7 @@ func (l *Layout) Check() error {
 			return fmt.Errorf("%s: %w", c.Name, err)
 		}
 	}
-	return nil
+	return l.checkVariantNames()
 }
 
 func (c *Cell) check(machines, ids names) error {

@@ -26,7 +26,7 @@ const maxOfAKind = 256
 // Local lays a cluster out on one machine. It still needs its cells' settings,
 // and ChoosePorts.
 func Local(shape Shape) (*Layout, error) {
-	return unplaced(shape, func(int) int { return minMonitors })
+	return unplaced(shape.namedAsIn(nil), func(int) int { return minMonitors })
 }
 
 // unplaced makes a layout of one machine, with so many monitors in each cell, by its index.

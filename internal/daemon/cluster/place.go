@@ -52,7 +52,9 @@ func (p *Plan) Place(running *Layout) (*Layout, []Move, error) {
 
 // newPlacer begins a layout whose nodes have no machines.
 func (p *Plan) newPlacer(running *Layout) (*placer, error) {
-	layout, err := unplaced(p.Shape, func(cell int) int {
+	named := *p
+	named.Shape = p.namedAsIn(running)
+	layout, err := unplaced(named.Shape, func(cell int) int {
 		if running != nil && cell < len(running.Cells) {
 			return len(running.Cells[cell].Describe().Monitors)
 		}
@@ -61,7 +63,7 @@ func (p *Plan) newPlacer(running *Layout) (*placer, error) {
 	if err != nil {
 		return nil, err
 	}
-	pl := &placer{Plan: p, layout: layout}
+	pl := &placer{Plan: &named, layout: layout}
 	layout.Machines, layout.FirstPort = nil, p.FirstPort
 	cores := 0
 	for i, h := range p.Hosts {

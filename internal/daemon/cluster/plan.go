@@ -102,7 +102,7 @@ func (p *Plan) checkHost(h *Host, addresses map[string]bool) error {
 	}
 	known := append([]string{string(node.Monitor), string(node.Gateway), string(node.Executor)}, p.Variants...)
 	for _, role := range h.Roles {
-		if !slices.Contains(known, role) {
+		if !hasRole(known, role) {
 			return fmt.Errorf("unknown role %q: the roles are %s", role, strings.Join(known, ", "))
 		}
 	}
@@ -120,5 +120,5 @@ func nameFor(address string) string {
 // takes reports whether the machine may run a node.
 func (h *Host) takes(cell string, n *Node) bool {
 	return !h.Drain && (len(h.Cells) == 0 || slices.Contains(h.Cells, cell)) &&
-		(len(h.Roles) == 0 || slices.Contains(h.Roles, string(n.Kind)) || slices.Contains(h.Roles, n.Variant))
+		(len(h.Roles) == 0 || hasRole(h.Roles, string(n.Kind)) || hasRole(h.Roles, n.Variant))
 }

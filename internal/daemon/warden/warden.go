@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -31,6 +32,7 @@ import (
 	"gopkg.in/natefinch/lumberjack.v2"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/quorum"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/pki"
@@ -141,13 +143,24 @@ type Programs struct {
 func (p Programs) of(n cluster.Node) (string, error) {
 	path := p.Ledgerline
 	if n.Kind == node.Executor {
-		path = filepath.Join(p.ExecutorDir, "ledgerline-executor-"+n.Variant)
+		path = p.executorOf(n.Variant)
 	}
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return "", err
 	}
 	return exec.LookPath(path)
+}
+
+// executorOf prefers the name that the layout has. A release links each former name to the current
+// one, and going back to a release that knows only the former names replaces just those links.
+func (p Programs) executorOf(variant string) string {
+	prefix := filepath.Join(p.ExecutorDir, "ledgerline-executor-")
+	_, err := os.Stat(prefix + variant)
+	if errors.Is(err, fs.ErrNotExist) {
+		return prefix + quorum.CurrentName(variant)
+	}
+	return prefix + variant
 }
 
 // Run keeps the machine's nodes running until ctx ends, and returns when they

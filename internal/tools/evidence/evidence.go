@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"ledgerline/client"
+	"ledgerline/internal/core/quorum"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
 )
@@ -81,7 +82,7 @@ func hear(trust pki.Trust, cell string, item client.Evidence) (t testimony, err 
 }
 
 func weigh(accused, first, second testimony) (proof string, err error) {
-	if first.signer.Variant == second.signer.Variant {
+	if quorum.SameVariant(first.signer.Variant, second.signer.Variant) {
 		return "", errors.New("both witnesses are of one variant")
 	}
 	if accused.Kind == wire.Statement_REPLY {
