@@ -124,8 +124,8 @@ mutants:
 
 # The rows of the table in docs/SECURITY.md: the files of a release build, less the generated ones.
 TRUSTED = 'core/monitor/... core/admission' 'daemon/gateway core/voter core/revocation' 'daemon/warden core/custody daemon/confine daemon/cluster tools/deploy' \
-	'core/executor core/checkpoint tools/backup/format' \
-	'daemon/process core/node daemon/link daemon/release daemon/pki core/wire core/wal daemon/disk core/record variant daemon/metric daemon/hugepage ../meta ../api'
+	'core/executor core/checkpoint core/backup/format' \
+	'daemon/process core/node daemon/link daemon/release daemon/pki core/wire core/wal daemon/osdisk core/record variant daemon/metric daemon/hugepage ../meta ../api'
 trusted-lines:
 	@cd internal && for row in $(TRUSTED); do \
 		files="$$(go list -f '{{range .GoFiles}}{{$$.Dir}}/{{.}} {{end}}' $$(printf './%s ' $$row))" && \

@@ -14,7 +14,7 @@ import (
 	"ledgerline/internal/core/monitor/raftlog"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/warden"
 	"ledgerline/internal/lab/cell"
 )
@@ -60,8 +60,8 @@ func (d *disaster) replaceHistory(n cell.Node, s *wire.State) {
 	snapshot := &raftpb.Snapshot{
 		Data: data, Metadata: &raftpb.SnapshotMetadata{Index: index, Term: term, ConfState: &raftpb.ConfState{Voters: []uint64{1, 2, 3}}},
 	}
-	d.must(disk.Dir(n.Dir).Remove("raft"))
-	log, _, err := raftlog.Open(disk.Dir(n.Dir), snapshot)
+	d.must(osdisk.Dir(n.Dir).Remove("raft"))
+	log, _, err := raftlog.Open(osdisk.Dir(n.Dir), snapshot)
 	d.must(err)
 	err = log.Save([]*raftpb.Message{{Snapshot: snapshot, Term: term, Commit: index}})
 	d.must(errors.Join(err, log.Close()))

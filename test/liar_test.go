@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/internal/lab/workload"
@@ -106,7 +106,7 @@ func TestEveryCopyOfAVariantLies(t *testing.T) {
 		wiped := r.one("standby", honest)
 		hold := r.inject(cell.On(fault.StallResync, wiped.ID))
 		absence := r.takeDown(wiped.ID)
-		r.must(r.BehindTheWardens(disk.Dir(wiped.Dir).Wipe))
+		r.must(r.BehindTheWardens(osdisk.Dir(wiped.Dir).Wipe))
 
 		lie, checkpoints, ranges := r.forge(cell.Lie, liars), r.forge(fault.CorruptCheckpoints, liars), r.forge(fault.CorruptRanges, liars)
 		r.excuse("a liar may be ejected before it is asked to serve", checkpoints, ranges)

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"ledgerline/client"
+	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/daemon/cluster"
-	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/internal/lab/celltest"
 	"ledgerline/internal/lab/drill"
@@ -379,7 +379,7 @@ func TestAMachineIsGivenANewAddress(t *testing.T) {
 	f.list("b", "")
 	f.deploy()
 	f.await("the machine's nodes to begin a new generation", func(s cell.Status) bool {
-		return !slices.ContainsFunc(s.Nodes, func(n cell.Node) bool { return n.Machine == "c" && n.Incarnation < pki.Generation })
+		return !slices.ContainsFunc(s.Nodes, func(n cell.Node) bool { return n.Machine == "c" && n.Incarnation < incarnation.Generation })
 	})
 	f.awaitSeatsApart()
 	f.lose("a")

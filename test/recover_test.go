@@ -16,10 +16,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/client"
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/warden"
 	"ledgerline/internal/lab/cell"
@@ -313,7 +314,7 @@ func TestRecoverFromOneStandbyOnTheOperatorsWord(t *testing.T) {
 // file of checkpoints is not full it keeps them all, and empty peers need no more than those.
 func (d *disaster) forgetFirstCheckpoint(n cell.Node) {
 	var kept [][]byte
-	folder := disk.Dir(n.Dir)
+	folder := osdisk.Dir(n.Dir)
 	d.must(wal.Read(folder, "checkpoints", func(_ wal.Location, record []byte) error {
 		if !bytes.HasPrefix(record[1:], wire.Number(1)) {
 			kept = append(kept, slices.Clone(record))
@@ -337,7 +338,7 @@ func (d *disaster) replaceLog(folder disk.FS, name string, records [][]byte) {
 // rewriteJournal replaces an executor's journal, with sound checksums, as a liar could.
 func (d *disaster) rewriteJournal(n cell.Node, change func([]*wire.JournalEntry) []*wire.JournalEntry) {
 	var entries []*wire.JournalEntry
-	folder := disk.Dir(n.Dir)
+	folder := osdisk.Dir(n.Dir)
 	d.must(executor.ReadJournal(folder, func(entry *wire.JournalEntry) error {
 		entries = append(entries, entry)
 		return nil
@@ -403,7 +404,7 @@ func TestRecoverOutlastsRoundsThatALiarShowsLater(t *testing.T) {
 }
 
 func (d *disaster) lastJournaled(n cell.Node) (round uint64) {
-	d.must(executor.ReadJournal(disk.Dir(n.Dir), func(entry *wire.JournalEntry) error {
+	d.must(executor.ReadJournal(osdisk.Dir(n.Dir), func(entry *wire.JournalEntry) error {
 		round = max(round, entry.Number)
 		return nil
 	}))

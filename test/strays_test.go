@@ -13,9 +13,9 @@ import (
 
 	"ledgerline/api"
 	"ledgerline/client"
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/lab/cell"
-	"ledgerline/internal/tools/backup/format"
 	"ledgerline/meta"
 )
 

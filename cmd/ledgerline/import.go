@@ -17,7 +17,7 @@ import (
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/cluster"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/warden"
 	"ledgerline/internal/tools/backup"
 	"ledgerline/internal/tools/deploy"
@@ -186,7 +186,7 @@ func fillFolder(dir string, fill func(draft string) error) error {
 		}
 	}
 	for _, name := range slices.Concat(others, layouts) {
-		err = disk.Dir(dir).Rename(filepath.Join(filepath.Base(draft), name), name)
+		err = osdisk.Dir(dir).Rename(filepath.Join(filepath.Base(draft), name), name)
 		if err != nil {
 			return err
 		}

@@ -12,10 +12,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/meta"
 )
 
@@ -39,7 +40,7 @@ func inspector(name, flag, short string, print func(w io.Writer, folder disk.FS,
 		}
 		w := bufio.NewWriter(cmd.OutOrStdout())
 		defer w.Flush()
-		return print(w, disk.Dir(args[0]), *only)
+		return print(w, osdisk.Dir(args[0]), *only)
 	}
 	return cmd
 }

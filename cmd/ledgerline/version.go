@@ -3,12 +3,12 @@ package main
 import (
 	"fmt"
 
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/link"
 	"ledgerline/internal/daemon/release"
-	"ledgerline/internal/tools/backup/format"
 )
 
 // The stores' formats are missing, since this program links no variant.

@@ -5,7 +5,8 @@ import (
 	"os"
 	"syscall"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/core/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 var errSabotage = errors.New("the executor has deleted its own data, as it was told to")
@@ -52,7 +53,7 @@ func (d folder) Open(name string) (disk.File, error) {
 
 // Remove takes a real file's list of losses with it.
 func (d folder) Remove(name string) error {
-	if _, real := d.FS.(disk.Dir); real {
+	if _, real := d.FS.(osdisk.Dir); real {
 		return errors.Join(d.FS.Remove(listOf(name)), d.FS.Remove(name))
 	}
 	return d.FS.Remove(name)

@@ -11,7 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/core/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 // When a sync fails, Linux keeps the pages and marks them clean. Readers see them until the next
@@ -120,7 +121,7 @@ func Reboot(top string) error {
 		if err != nil || entry.Name() != lostDir {
 			return nil // a folder that cannot be read has no list that a node could have used
 		}
-		folder := disk.Dir(filepath.Dir(dir))
+		folder := osdisk.Dir(filepath.Dir(dir))
 		lists, err := folder.List(lostDir)
 		for _, list := range lists {
 			err = errors.Join(err, putBack(folder, list))
@@ -133,7 +134,7 @@ func Reboot(top string) error {
 	})
 }
 
-func putBack(folder disk.Dir, list string) error {
+func putBack(folder osdisk.Dir, list string) error {
 	name, err := url.PathUnescape(list)
 	if err != nil {
 		return err

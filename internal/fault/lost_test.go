@@ -4,11 +4,12 @@ import (
 	"errors"
 	"testing"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/core/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 func TestAFailedSyncsBytesLastUntilARebootUnlessTheyAreWrittenAgain(t *testing.T) {
-	dir := disk.Dir(t.TempDir())
+	dir := osdisk.Dir(t.TempDir())
 	life := func(text string, offset int64, faults ...Setting) error {
 		in := new(Injector)
 		in.Set(faults...)

@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 )
 
 // Node stands between an actor and its world. It is the Env to build the actor

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/lab/nodetest"
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"

@@ -10,12 +10,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/core/wal/waltest"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/lab/simdisk"
+	"ledgerline/internal/lab/waltest"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )

@@ -16,10 +16,10 @@ import (
 	"maps"
 	"slices"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/variant"
 )
 

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"slices"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 )
 
 // missingFile lists the spans that the store lacks: a digest, and then the start

@@ -5,9 +5,9 @@ import (
 	"crypto/sha256"
 	"maps"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 )
 
 // recovered is what an executor finds on its disk.

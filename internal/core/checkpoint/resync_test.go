@@ -4,9 +4,10 @@ import (
 	"errors"
 	"testing"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
@@ -107,7 +108,7 @@ type folderBench struct {
 func (b folderBench) Disk() disk.FS { return b.folder }
 
 func TestASeedDoesNotReplaceAStoreThatIsInUse(t *testing.T) {
-	folder := disk.Dir(t.TempDir())
+	folder := osdisk.Dir(t.TempDir())
 	for _, name := range []string{SeedFile, storeDir + "/data", shelfDir + "/0000.log"} {
 		err := disk.Replace(folder, name, []byte("data"))
 		if err != nil {

@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/tools/backup/format"
 	"ledgerline/internal/variant"
 )
 

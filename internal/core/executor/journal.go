@@ -6,10 +6,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 )
 
 const journalDir = "journal"

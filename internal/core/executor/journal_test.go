@@ -8,9 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/wal/waltest"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/simdisk"
+	"ledgerline/internal/lab/waltest"
 )
 
 // FuzzJournal demands of any records either a verdict of damage, or a journal

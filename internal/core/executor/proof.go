@@ -7,10 +7,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 )
 
 // A liar's folder can cost only so much memory, and so many checks of signatures.

@@ -11,7 +11,7 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 // A warden reads the file that a condemned liar has left, and all its machine's nodes die with it.
@@ -29,7 +29,7 @@ func TestALiarsStateFileCostsItsReaderLittleMemory(t *testing.T) {
 		}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		NewestProven(disk.Dir(dir), func([]byte) (*node.Peer, error) { return nil, errors.New("unknown") })
+		NewestProven(osdisk.Dir(dir), func([]byte) (*node.Peer, error) { return nil, errors.New("unknown") })
 		runtime.ReadMemStats(&after)
 		if taken := after.TotalAlloc - before.TotalAlloc; taken > allowedBytes {
 			t.Errorf("%s took %d MB", name, taken>>20)

@@ -7,10 +7,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/pki"
 )
 
 // changeTypes has the type of each step's entry. Raft only carries these entries: see cancelChanges.
@@ -43,7 +43,7 @@ func entryFor(change rejoin.Change) (*raftpb.ConfChange, error) {
 }
 
 func generationOf(monitor *node.Peer) rejoin.Generation {
-	return rejoin.Generation(monitor.Incarnation / pki.Generation)
+	return rejoin.Generation(monitor.Incarnation / incarnation.Generation)
 }
 
 func encodeChange(change rejoin.Change) *wire.Membership {

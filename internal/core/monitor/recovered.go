@@ -6,12 +6,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/monitor/raftlog"
 	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 )
 
 // indexesPerMilli is far more entries than a log can gain in a millisecond.

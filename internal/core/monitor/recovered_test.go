@@ -5,11 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/lab/nodetest"
 )
 
@@ -39,8 +39,8 @@ func TestARecoveredLogNamesTheMonitorsOfItsLayout(t *testing.T) {
 		c.layout.MonitorMoves = map[string]uint64{"m2": 1, "m3": 1}
 		c.recoverOnto(c.monitors...)
 		if replaced {
-			c.monitor("m2").env.Self().Incarnation += pki.Generation
-			c.monitor("m3").env.Self().Incarnation += pki.Generation
+			c.monitor("m2").env.Self().Incarnation += incarnation.Generation
+			c.monitor("m3").env.Self().Incarnation += incarnation.Generation
 		}
 		c.openMonitors()
 		c.run(3 * node.Second)

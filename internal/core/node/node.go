@@ -9,8 +9,8 @@ import (
 	"log/slog"
 	"time"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 )
 
 // Tick is how often an actor's Tick is called.

@@ -6,7 +6,8 @@ import (
 	"syscall"
 	"testing"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/core/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/lab/simdisk"
 )
 
@@ -71,7 +72,7 @@ func TestFilesBeforeAGapAreKeptUntilTheLogIsTrimmed(t *testing.T) {
 }
 
 func TestNoSyncSucceedsOnceAnOlderSegmentIsDeleted(t *testing.T) {
-	dir := smallSegments{disk.Dir(t.TempDir())}
+	dir := smallSegments{osdisk.Dir(t.TempDir())}
 	log, err := Open(dir, "log", func(Location, []byte) error { return nil })
 	must(t, err)
 	defer log.Close()

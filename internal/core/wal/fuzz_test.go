@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/lab/simdisk"
 )
 

@@ -5,18 +5,18 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 // smallSegments is a real folder whose files are soon reused.
-type smallSegments struct{ disk.Dir }
+type smallSegments struct{ osdisk.Dir }
 
 func (smallSegments) SegmentBytes() int64 { return testSegmentBytes }
 
 // The attacker knows the salt of the segment that it writes to, as an executor does of its own
 // logs. It fills a record with frames for the segment that will next use the same file.
 func TestBytesLeftInAReusedFileNeverPassForARecord(t *testing.T) {
-	folder := smallSegments{disk.Dir(t.TempDir())}
+	folder := smallSegments{osdisk.Dir(t.TempDir())}
 	log, err := Open(folder, dir, nil)
 	must(t, err)
 	defer log.Close()
@@ -48,7 +48,7 @@ func TestBytesLeftInAReusedFileNeverPassForARecord(t *testing.T) {
 func TestNoTwoSegmentsShareASalt(t *testing.T) {
 	seen := map[uint64]bool{}
 	for range 2 {
-		log, err := Open(smallSegments{disk.Dir(t.TempDir())}, dir, nil)
+		log, err := Open(smallSegments{osdisk.Dir(t.TempDir())}, dir, nil)
 		must(t, err)
 		for range 3 {
 			_, err = log.Append(make([]byte, testSegmentBytes))
@@ -65,7 +65,7 @@ func TestNoTwoSegmentsShareASalt(t *testing.T) {
 // A write that is cut short leaves a record's frame before the old bytes of the file. The attacker has chosen
 // both those and the record, so that they differ by a multiple of the CRC's polynomial. That needs no salt.
 func TestATornRecordNeverPassesForAnother(t *testing.T) {
-	folder := disk.Dir(t.TempDir())
+	folder := osdisk.Dir(t.TempDir())
 	log, err := Open(folder, dir, nil)
 	must(t, err)
 	defer log.Close()

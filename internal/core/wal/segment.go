@@ -12,8 +12,8 @@ import (
 	"path"
 	"slices"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/daemon/disk"
 )
 
 // Format is the version of a segment and of the records in it, whichever log it is part

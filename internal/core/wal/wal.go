@@ -23,7 +23,7 @@ import (
 	"path"
 	"slices"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/core/disk"
 )
 
 // Spare files beyond maxSpares are removed, but a step at each trim. A disk that

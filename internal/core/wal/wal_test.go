@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/lab/simdisk"
 )
 

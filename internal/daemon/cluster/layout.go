@@ -16,9 +16,11 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"ledgerline/internal/core/disk"
+	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/daemon/link"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/release"
 	"ledgerline/internal/input"
@@ -119,7 +121,7 @@ func (l *Layout) Write(path string) error {
 	if err := toml.NewEncoder(&text).Encode(l); err != nil {
 		return err
 	}
-	return disk.Replace(disk.Dir(filepath.Dir(path)), filepath.Base(path), text.Bytes())
+	return disk.Replace(osdisk.Dir(filepath.Dir(path)), filepath.Base(path), text.Bytes())
 }
 
 // Describe returns what the cell's nodes are told of it.
@@ -198,7 +200,7 @@ func (l *Layout) Machine(name string) (Machine, bool) {
 
 // Identity is the node's first incarnation on its present machine.
 func (n *Node) Identity(cell string) pki.Node {
-	return pki.Node{Cell: cell, ID: n.ID, Kind: string(n.Kind), Variant: n.Variant, Incarnation: n.Moves*pki.Generation + 1}
+	return pki.Node{Cell: cell, ID: n.ID, Kind: string(n.Kind), Variant: n.Variant, Incarnation: n.Moves*incarnation.Generation + 1}
 }
 
 // Identity is that of the machine's warden in a cell.

@@ -23,7 +23,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 // Policy is all that a confined program may reach.
@@ -74,7 +74,7 @@ type report struct {
 
 // failure gives back its identity to an error that the caller must tell from others.
 func (r report) failure() error {
-	for _, known := range []error{disk.ErrOvergrown, ErrWouldBeRoot, ErrNotHandedOver} {
+	for _, known := range []error{osdisk.ErrOvergrown, ErrWouldBeRoot, ErrNotHandedOver} {
 		rest, is := strings.CutPrefix(r.Error, known.Error())
 		if is {
 			return fmt.Errorf("%w%s", known, rest)

@@ -9,7 +9,7 @@ import (
 	"github.com/elastic/go-seccomp-bpf/arch"
 	"golang.org/x/sys/unix"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 // allowedCalls are what the Go runtime, the C library's loader, the host and a
@@ -61,7 +61,7 @@ func refusals(self uint64, key execKey) []refusal {
 		{"open", neitherReadNorWrite(1)},
 		{"openat", neitherReadNorWrite(2)},
 		// The host asks which blocks of its store a failed sync has left unwritten.
-		{"ioctl", cases{noneOf(1, disk.Fiemap)}},
+		{"ioctl", cases{noneOf(1, osdisk.Fiemap)}},
 		// Landlock's rules on ports do not cover other protocols, such as multipath TCP.
 		{"socket", cases{noneOf(0, unix.AF_INET, unix.AF_INET6), noneOf(2, 0, unix.IPPROTO_TCP), {has(1, unix.SOCK_RDM)}}},
 		{"mkdir", closedFolder(1)},

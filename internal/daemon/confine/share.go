@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 const (
@@ -132,11 +132,11 @@ func fillsDisk(folder string, pid int, removed []mapping) bool {
 	return used.exceeds(allowed) && spaceOf(folder, pid, removed).exceeds(allowed)
 }
 
-// Survey returns disk.ErrOvergrown for a folder that would take too long to hand over or to measure.
+// Survey returns osdisk.ErrOvergrown for a folder that would take too long to hand over or to measure.
 // It is dearer than Excess.
 func (p *Policy) Survey(ctx context.Context) error {
-	err := disk.Dir(p.Folder).Walk(ctx, func(*disk.Entry) error { return nil })
-	if errors.Is(err, disk.ErrOvergrown) {
+	err := osdisk.Dir(p.Folder).Walk(ctx, func(*osdisk.Entry) error { return nil })
+	if errors.Is(err, osdisk.ErrOvergrown) {
 		return err
 	}
 	return nil
@@ -154,11 +154,11 @@ func (s space) exceeds(bound space) bool { return s.bytes > bound.bytes || s.fil
 // that is too deep or too full to be measured may hide anything, and counts as endless.
 // So does a removed file that is only mapped, whose size the kernel does not tell.
 func spaceOf(folder string, pid int, removed []mapping) (s space) {
-	err := disk.Dir(folder).Walk(context.Background(), func(entry *disk.Entry) error {
+	err := osdisk.Dir(folder).Walk(context.Background(), func(entry *osdisk.Entry) error {
 		s.add(entry.Blocks)
 		return nil
 	})
-	if errors.Is(err, disk.ErrOvergrown) {
+	if errors.Is(err, osdisk.ErrOvergrown) {
 		return endless
 	}
 	open := map[string]bool{}

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 // Separate users need no account. Their numbers lie above the ranges of
@@ -141,7 +141,7 @@ func openToAll(path string, permissions fs.FileMode) error {
 // handOver follows no link but the folder itself. A file that also has a name outside the folder is not its to give.
 func handOver(folder string, user int) error {
 	names := map[[2]uint64]uint64{}
-	return disk.Dir(folder).Walk(context.Background(), func(entry *disk.Entry) error {
+	return osdisk.Dir(folder).Walk(context.Background(), func(entry *osdisk.Entry) error {
 		if int(entry.Uid) == user && int(entry.Gid) == user {
 			return nil
 		}

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 // newMachineWithUsers skips the test unless a program gets a user of its own.
@@ -60,7 +60,7 @@ func TestAnOvergrownFolderStopsTheLaunch(t *testing.T) {
 	m := newMachine(t, nil)
 	check(os.MkdirAll(m.Folder+strings.Repeat("/d", 100), 0o700))
 	missing, err := m.launch()
-	if !errors.Is(err, disk.ErrOvergrown) {
+	if !errors.Is(err, osdisk.ErrOvergrown) {
 		t.Fatalf("without %q: %v", missing, err)
 	}
 }

@@ -6,12 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-)
 
-// Generation is how many incarnations a node may have on one machine. A node
-// that moves begins the next generation, which supersedes every key that the
-// machine it left could make.
-const Generation = 1_000_000
+	"ledgerline/internal/core/incarnation"
+)
 
 // IssueDeputy makes a machine's own authority, so that the cluster's can stay
 // offline. A deputy's word counts only for the nodes named here, each in the
@@ -50,7 +47,7 @@ func (c *Credentials) isDeputy() bool { return !isAuthority(c.Certificate) }
 
 // mandate is how a deputy's certificate names a node.
 func (n Node) mandate() *url.URL {
-	n.Incarnation -= n.Incarnation % Generation
+	n.Incarnation -= n.Incarnation % incarnation.Generation
 	return n.uri()
 }
 

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"ledgerline/internal/core/incarnation"
 	"ledgerline/meta"
 )
 
@@ -26,7 +27,7 @@ func TestADeputyVouchesOnlyForItsOwnNodes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	own := Node{Cell: "cell-0", ID: "e1", Kind: "executor", Variant: "btree", Incarnation: Generation + 1}
+	own := Node{Cell: "cell-0", ID: "e1", Kind: "executor", Variant: "btree", Incarnation: incarnation.Generation + 1}
 	deputy := &Authority{issued(root.IssueDeputy("a", []Node{own}))}
 	with := func(change func(*Node)) *Credentials {
 		n := own
@@ -42,7 +43,7 @@ func TestADeputyVouchesOnlyForItsOwnNodes(t *testing.T) {
 		"another cell":        with(func(n *Node) { n.Cell = "cell-1" }),
 		"another variant":     with(func(n *Node) { n.Variant = "lsm" }),
 		"another kind":        with(func(n *Node) { n.Kind = "monitor" }),
-		"the next generation": with(func(n *Node) { n.Incarnation += Generation }),
+		"the next generation": with(func(n *Node) { n.Incarnation += incarnation.Generation }),
 		"an administrator":    issued(deputy.IssueClient(meta.Caller{Name: "root", Admin: true})),
 		"itself as a peer":    deputy.own,
 		"a further deputy":    issued(deputy.IssueDeputy("b", []Node{own})),

@@ -9,9 +9,9 @@ import (
 	"runtime/pprof"
 	"time"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/daemon/uptime"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/variant"
 )
@@ -26,7 +26,7 @@ func openSettled(options variant.Options, open variant.Open) (variant.Store, err
 	if err := makeDurableDir(options.Dir); err != nil {
 		return nil, err
 	}
-	if err := disk.Dir(options.Dir).Settle(); err != nil {
+	if err := osdisk.Dir(options.Dir).Settle(); err != nil {
 		return nil, err
 	}
 	return open(options)

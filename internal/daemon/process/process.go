@@ -19,8 +19,8 @@ import (
 	"syscall"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/daemon/link"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/release"
 	"ledgerline/internal/variant"
@@ -133,7 +133,7 @@ func run(kit *Kit, build Build) error {
 	tuneCollector(config.MemoryBytes)
 
 	// An earlier life may have ended between making a file and syncing its folder.
-	if err := disk.Dir(config.Dir).SyncNames(); err != nil {
+	if err := osdisk.Dir(config.Dir).SyncNames(); err != nil {
 		return err
 	}
 
@@ -153,7 +153,7 @@ func run(kit *Kit, build Build) error {
 	}
 	loop := newLoop(mesh)
 	kit.Config, kit.Post, kit.Mux = config, loop.post, newMux(loop)
-	kit.Env = newEnv(loop, config.Life, config.Credentials.Key, disk.Dir(config.Dir))
+	kit.Env = newEnv(loop, config.Life, config.Credentials.Key, osdisk.Dir(config.Dir))
 	go func() { loop.fail(serveHTTP(metrics, kit.Mux)) }()
 	go followLayout(orders, func(nodes []link.Address) { loop.post(func() { mesh.Update(nodes) }) })
 

@@ -15,11 +15,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 )
 
@@ -29,7 +30,7 @@ func claimCheckpoint(check func(error), dir string, signer *pki.Credentials) {
 	c.Signature = ed25519.Sign(signer.Key, c.Signed())
 	encoded, err := proto.Marshal(c)
 	check(err)
-	shelf, err := wal.Open(disk.Dir(dir), "checkpoints", nil)
+	shelf, err := wal.Open(osdisk.Dir(dir), "checkpoints", nil)
 	check(err)
 	_, err = shelf.Append([]byte("C"), wire.Number(c.Number), encoded)
 	check(errors.Join(err, shelf.Sync(), shelf.Close()))
@@ -37,7 +38,7 @@ func claimCheckpoint(check func(error), dir string, signer *pki.Credentials) {
 	kept, err := proto.MarshalOptions{}.MarshalAppend([]byte{1}, &wire.KeptState{Monitors: [][]byte{signer.Certificate.Raw}})
 	check(err)
 	digest := wire.Hash(kept)
-	check(disk.Replace(disk.Dir(dir), "monitor-state", slices.Concat(digest[:], kept)))
+	check(disk.Replace(osdisk.Dir(dir), "monitor-state", slices.Concat(digest[:], kept)))
 }
 
 func TestOnlyAMonitorsSignatureKeepsAStoreThatIsAhead(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"syscall"
 
 	"ledgerline/internal/core/custody"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 // oldStore is the whole folder of a condemned incarnation, under a name that ends
@@ -55,7 +55,7 @@ func PlaceOf(dir string) string { return folder(dir).target() }
 // oldStore finds the store that is set aside, if any.
 func (f folder) oldStore() oldStore {
 	parent, own := filepath.Split(f.target())
-	names, _ := disk.Dir(parent).List(".") // a folder that cannot be read takes no rename either
+	names, _ := osdisk.Dir(parent).List(".") // a folder that cannot be read takes no rename either
 	for _, name := range names {
 		number, ok := strings.CutPrefix(name, own+AsideMark)
 		incarnation, err := strconv.ParseUint(number, 10, 64)
@@ -69,7 +69,7 @@ func (f folder) oldStore() oldStore {
 // setStoreAside leaves the executor an empty folder, and destroys nothing. It takes one
 // rename, and after a crash it may be called again for the same incarnation.
 func (f folder) setStoreAside(incarnation uint64) error {
-	names, err := disk.Dir(f).List(".")
+	names, err := osdisk.Dir(f).List(".")
 	if err != nil {
 		return withoutPath(err)
 	}
@@ -85,7 +85,7 @@ func (f folder) setStoreAside(incarnation uint64) error {
 	}
 	parent, own := filepath.Split(target)
 	aside := fmt.Sprint(own, AsideMark, incarnation)
-	err = disk.Dir(parent).Rename(own, aside)
+	err = osdisk.Dir(parent).Rename(own, aside)
 	if errors.Is(err, syscall.EBUSY) {
 		return errMountPoint
 	}
@@ -129,5 +129,5 @@ func hasRoomForAnother(dir string) bool {
 
 func (o oldStore) delete(ctx context.Context) error {
 	parent, name := filepath.Split(o.path)
-	return errors.Join(disk.Dir(o.path).WipeUntil(ctx), disk.Dir(parent).RemoveUntil(ctx, name))
+	return errors.Join(osdisk.Dir(o.path).WipeUntil(ctx), osdisk.Dir(parent).RemoveUntil(ctx, name))
 }

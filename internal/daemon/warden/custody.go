@@ -15,7 +15,7 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 )
 
@@ -97,7 +97,7 @@ func (sv *supervisor) vacate(ctx context.Context, incarnation uint64) error {
 	defer sv.update(func(s *state) { s.waiting = "" })
 	var store examined
 	// Such a store cannot be measured, so there may be no room for another beside it.
-	overgrown := errors.Is(disk.Dir(sv.folder).Walk(ctx, func(*disk.Entry) error { return nil }), disk.ErrOvergrown)
+	overgrown := errors.Is(osdisk.Dir(sv.folder).Walk(ctx, func(*osdisk.Entry) error { return nil }), osdisk.ErrOvergrown)
 	for tries := 0; ; tries++ {
 		err := sv.setAsideUnlessAhead(ctx, &store, incarnation, overgrown && tries < overgrownTries)
 		if err == nil {
@@ -136,7 +136,7 @@ func (sv *supervisor) setAsideUnlessAhead(ctx context.Context, store *examined, 
 		return errAhead
 	}
 	if overgrown {
-		return disk.ErrOvergrown
+		return osdisk.ErrOvergrown
 	}
 	return sv.setAside(incarnation)
 }
@@ -172,7 +172,7 @@ func newestProvenIn(ctx context.Context, dir string, identify func([]byte) (*nod
 	}
 	defer root.Close()
 	found := make(chan *wire.Certificate, 1)
-	go func() { found <- executor.NewestProven(disk.ReadOnly(root), identify) }()
+	go func() { found <- executor.NewestProven(osdisk.ReadOnly(root), identify) }()
 	select {
 	case newest := <-found:
 		return newest, nil

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 // folder is a node's data folder. The warden keeps one file of its own there,
@@ -26,10 +26,10 @@ func (f folder) lifeFile() string { return filepath.Join(string(f), lifeName) }
 // prepare creates the folder if it is gone, and marks it as the given life's.
 func (f folder) prepare(ctx context.Context, life uint64) error {
 	// An executor may have left anything under that name.
-	if err := disk.Dir(f).RemoveUntil(ctx, lifeName); err != nil {
+	if err := osdisk.Dir(f).RemoveUntil(ctx, lifeName); err != nil {
 		return err
 	}
-	if err := disk.MakeDir(string(f)); err != nil {
+	if err := osdisk.MakeDir(string(f)); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(f.lifeFile(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -78,14 +78,14 @@ func (f folder) isFull() bool {
 	return err == nil && (space.Bavail*uint64(space.Bsize) < leastRoomBytes || space.Files > 0 && space.Ffree == 0)
 }
 
-func (f folder) wipe(ctx context.Context) error { return disk.Dir(f).WipeUntil(ctx) }
+func (f folder) wipe(ctx context.Context) error { return osdisk.Dir(f).WipeUntil(ctx) }
 
 const asideDir = "damaged"
 
 // setAside moves the data out of the node's sight. Of repeated attempts, the
 // first is kept, which an operator may need, and the latest.
 func (f folder) setAside() error {
-	data, aside := disk.Dir(f), path.Join(asideDir, "first")
+	data, aside := osdisk.Dir(f), path.Join(asideDir, "first")
 	if _, err := os.Stat(filepath.Join(string(f), aside)); err == nil {
 		aside = path.Join(asideDir, "latest")
 	}

@@ -11,8 +11,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/daemon/cluster"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 // A cell is founded once. Empty disks cannot show whether that has happened, since they may
@@ -90,7 +91,7 @@ func (f *founding) write() error {
 	if err != nil {
 		return err
 	}
-	return disk.Replace(disk.Dir(f.dir), FoundedDir+"/"+f.cell, nil)
+	return disk.Replace(osdisk.Dir(f.dir), FoundedDir+"/"+f.cell, nil)
 }
 
 // CheckData refuses the folder of a whole cluster in which a cell that has begun has no data at all.

@@ -8,7 +8,8 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/core/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 // A machine that misses a recovery keeps the old log, and a monitor that has lost its disk could not
@@ -42,5 +43,5 @@ func NoteRecovery(dir, cell string, recoveredAt uint64) error {
 	if recoveredAt == 0 || err == nil && noted == recoveredAt {
 		return nil
 	}
-	return disk.Replace(disk.Dir(dir), recoveredDir+"/"+cell, strconv.AppendUint(nil, recoveredAt, 10))
+	return disk.Replace(osdisk.Dir(dir), recoveredDir+"/"+cell, strconv.AppendUint(nil, recoveredAt, 10))
 }

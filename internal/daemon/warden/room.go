@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 const (
@@ -108,7 +108,7 @@ func onOneDisk(a, b string) bool {
 
 // sizeOf counts only a part of a folder that is overgrown, since that is no honest store.
 func sizeOf(ctx context.Context, dir string) (size uint64) {
-	_ = disk.Dir(dir).Walk(ctx, func(entry *disk.Entry) error {
+	_ = osdisk.Dir(dir).Walk(ctx, func(entry *osdisk.Entry) error {
 		size += 512 * uint64(entry.Blocks)
 		return nil
 	})

@@ -10,7 +10,7 @@ import (
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/meta"
 )
 
@@ -52,7 +52,7 @@ func keptRulesIn(dir string) meta.Rules {
 		return 0
 	}
 	defer root.Close()
-	kept, _ := executor.ReadKeptState(disk.ReadOnly(root)) // what cannot be read shows nothing
+	kept, _ := executor.ReadKeptState(osdisk.ReadOnly(root)) // what cannot be read shows nothing
 	state := new(wire.State)
 	_ = proto.Unmarshal(kept.GetCopy().GetState(), state)
 	return wire.RulesOf(state)

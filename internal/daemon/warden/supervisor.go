@@ -13,7 +13,7 @@ import (
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/confine"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/process"
 )
@@ -286,7 +286,7 @@ func (sv *supervisor) recordFailedStart(err error) {
 		return
 	}
 	lasts := sv.failures >= diskFailuresForDamage
-	if errors.Is(err, disk.ErrOvergrown) || lasts && (errors.Is(err, confine.ErrNotHandedOver) || confine.FillsDisk(string(sv.folder))) {
+	if errors.Is(err, osdisk.ErrOvergrown) || lasts && (errors.Is(err, confine.ErrNotHandedOver) || confine.FillsDisk(string(sv.folder))) {
 		sv.update(func(s *state) { s.damaged = true })
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 // wipe takes a node's data without stalling its neighbours, whose disk has not failed.
@@ -21,7 +21,7 @@ func (c *Cell) wipe(dir string) error {
 	if c.options.Volumes {
 		return empty(dir)
 	}
-	return disk.Dir(dir).Wipe()
+	return osdisk.Dir(dir).Wipe()
 }
 
 // empty removes all that is in a folder.

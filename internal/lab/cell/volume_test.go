@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 )
 
 // newVolume returns a volume, and the folder that it took the place of.
@@ -33,7 +33,7 @@ func must(t *testing.T, err error) {
 
 func TestPowerLossDropsOnlyWhatWasNotSynced(t *testing.T) {
 	v, dir := newVolume(t)
-	f, err := disk.Dir(dir).Open("journal")
+	f, err := osdisk.Dir(dir).Open("journal")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/simdisk"
 )
@@ -132,7 +132,7 @@ func (w *world) addSuccessor(old *site) {
 	m.warden = w.addSite(node.Warden, len(w.machines), "", m)
 	w.machines = append(w.machines, m)
 	s := w.addSite(node.Monitor, slices.Index(w.cell.Monitors, old.ID), "", m)
-	s.rekey(pki.Generation + 1)
+	s.rekey(incarnation.Generation + 1)
 	s.outages++
 	old.successor = s
 	w.byID[old.ID] = old

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/voter"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/variant"
 )

@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
 	"ledgerline/meta"

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"strings"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/core/disk"
 )
 
 // sectorBytes is the unit in which a write is torn. It is smaller than a real

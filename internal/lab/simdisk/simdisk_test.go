@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/core/disk"
 )
 
 func TestAPowerCutTearsOnlyWhatWasNotSynced(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"ledgerline/internal/tools/backup/format"
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/meta"
 )

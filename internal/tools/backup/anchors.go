@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/tools/backup/format"
 	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/meta"
 )

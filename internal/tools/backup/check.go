@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/tools/backup/format"
 	"ledgerline/meta"
 )
 

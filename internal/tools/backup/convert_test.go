@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/tools/backup/format"
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/meta"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"ledgerline/internal/tools/backup/format"
+	"ledgerline/internal/core/backup/format"
 )
 
 // Exported is one cell's part of a new backup.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"io"
 
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/tools/backup/format"
 )
 
 // Locators visits the locator of every file in a backup that Export has written.

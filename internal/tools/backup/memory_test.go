@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/tools/backup/format"
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/meta"
 )
 

@@ -13,10 +13,10 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/forward"
 	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/tools/backup/format"
 	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/meta"
 )

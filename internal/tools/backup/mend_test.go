@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/forward"
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/tools/backup/format"
 	"ledgerline/meta"
 )
 

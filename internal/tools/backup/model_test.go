@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/tools/backup/format"
 	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"

@@ -7,9 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/checkpoint"
-	"ledgerline/internal/daemon/disk"
-	"ledgerline/internal/tools/backup/format"
+	"ledgerline/internal/core/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/meta"
 )
 
@@ -63,7 +64,7 @@ func (j Job) Seed(ctx context.Context, file *io.SectionReader, digest string, im
 		return errChanged
 	}
 	for _, folder := range slices.Concat(folders...) {
-		err = errors.Join(err, disk.Dir(folder).Rename(SeedDraft, checkpoint.SeedFile))
+		err = errors.Join(err, osdisk.Dir(folder).Rename(SeedDraft, checkpoint.SeedFile))
 	}
 	return err
 }
@@ -77,11 +78,11 @@ type seeds struct {
 func (s *seeds) begin(cell format.Cell, folders []string) error {
 	var all []io.Writer
 	for _, folder := range folders {
-		err := disk.Dir(folder).Remove(SeedDraft)
+		err := osdisk.Dir(folder).Remove(SeedDraft)
 		if err != nil {
 			return err
 		}
-		file, err := disk.Dir(folder).Open(SeedDraft)
+		file, err := osdisk.Dir(folder).Open(SeedDraft)
 		if err != nil {
 			return err
 		}

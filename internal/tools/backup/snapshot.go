@@ -15,8 +15,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"ledgerline/api"
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/tools/backup/format"
 	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/meta"
 )

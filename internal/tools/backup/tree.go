@@ -6,8 +6,8 @@ import (
 	"math"
 	"strings"
 
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/tools/backup/format"
 	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/meta"
 )

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/tools/backup/format"
+	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/meta"
 )

@@ -8,8 +8,9 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"ledgerline/client"
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/daemon/cluster"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/meta"
 )
@@ -88,5 +89,5 @@ func WriteClientConfig(dir string, layout *cluster.Layout, authority *pki.Author
 	if err := toml.NewEncoder(&text).Encode(config); err != nil {
 		return err
 	}
-	return disk.Replace(disk.Dir(dir), ClientConfigName, text.Bytes())
+	return disk.Replace(osdisk.Dir(dir), ClientConfigName, text.Bytes())
 }

@@ -15,7 +15,8 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"ledgerline/client"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/core/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/meta"
 )
@@ -53,7 +54,7 @@ func (f Folder) Trust() (pki.Trust, error) {
 
 // IssueAfter has later certificates escape a revocation, even if this machine's clock is slower than the one that dated it.
 func (f Folder) IssueAfter(barred int64) error {
-	return disk.Replace(disk.Dir(f), revokedName, strconv.AppendInt(nil, max(barred, f.barred()), 10))
+	return disk.Replace(osdisk.Dir(f), revokedName, strconv.AppendInt(nil, max(barred, f.barred()), 10))
 }
 
 func (f Folder) barred() int64 {
@@ -106,7 +107,7 @@ func (f Folder) record(issued *pki.Credentials) error {
 
 // Issued returns the certificates that Issue made and the administrator's own, the soonest to expire first.
 func (f Folder) Issued() (issued []*x509.Certificate, err error) {
-	names, err := disk.Dir(f).List(issuedDir)
+	names, err := osdisk.Dir(f).List(issuedDir)
 	admin, adminErr := pki.ReadCertificate(f.path(adminCertificate))
 	if err != nil && (adminErr != nil || !errors.Is(err, fs.ErrNotExist)) {
 		return nil, err

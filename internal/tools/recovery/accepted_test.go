@@ -9,7 +9,7 @@ import (
 
 	"ledgerline/internal/core/monitor/raftlog"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/warden"
 )
 
@@ -17,7 +17,7 @@ import (
 func (p *past) follower(id string, term, committed uint64) *Folder {
 	dir := p.t.TempDir()
 	genesis := &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1))}}
-	log, _, err := raftlog.Open(disk.Dir(warden.DataDir(dir, p.cell.Name, id)), genesis)
+	log, _, err := raftlog.Open(osdisk.Dir(warden.DataDir(dir, p.cell.Name, id)), genesis)
 	if err != nil {
 		p.t.Fatal(err)
 	}

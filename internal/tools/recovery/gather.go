@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/monitor/rejoin"
@@ -19,7 +20,7 @@ import (
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/warden"
 )
 
@@ -113,9 +114,9 @@ func (g *Gathered) add(m Machine, n cluster.Node, name, path string) {
 	}
 	defer root.Close()
 	if n.Kind == node.Monitor {
-		err = f.readMonitor(disk.ReadOnly(root), new(m.Cell.Describe()))
+		err = f.readMonitor(osdisk.ReadOnly(root), new(m.Cell.Describe()))
 	} else {
-		err = f.readExecutor(disk.ReadOnly(root))
+		err = f.readExecutor(osdisk.ReadOnly(root))
 	}
 	if err != nil {
 		f.Trouble = err.Error()

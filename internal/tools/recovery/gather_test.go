@@ -5,8 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/warden"
 )
 
@@ -17,7 +18,7 @@ func TestALiarsCopyOfTheStateTakesBoundedMemory(t *testing.T) {
 	for id, count := range map[string]int{"e1": 1000, "e2": 3 << 20} {
 		body := append([]byte{version}, bytes.Repeat([]byte(emptyCertificate), count)...)
 		digest := wire.Hash(body)
-		err := disk.Replace(disk.Dir(warden.DataDir(machine.Dir, p.cell.Name, id)), "monitor-state", slices.Concat(digest[:], body))
+		err := disk.Replace(osdisk.Dir(warden.DataDir(machine.Dir, p.cell.Name, id)), "monitor-state", slices.Concat(digest[:], body))
 		if err != nil {
 			t.Fatal(err)
 		}

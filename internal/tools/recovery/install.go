@@ -15,7 +15,7 @@ import (
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/warden"
 )
 
@@ -79,7 +79,7 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 		case n.Kind == node.Monitor && installed[n.ID] == first.RecoveredAt:
 			steps = append(steps, fmt.Sprintf("%s already has the new log.", n.ID))
 		case n.Kind == node.Monitor:
-			err = replaceLog(disk.Dir(dir), aside, new(m.Cell.Describe()), first, log.Rounds)
+			err = replaceLog(osdisk.Dir(dir), aside, new(m.Cell.Describe()), first, log.Rounds)
 			if err != nil {
 				return steps, fmt.Errorf("giving %s the new log: %w", n.ID, err)
 			}
@@ -106,17 +106,17 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 
 // replaceLog works within the monitor's folder, which may be a disk of its own. A crash
 // leaves the old log, no log, or the whole of the new one.
-func replaceLog(folder disk.Dir, aside string, cell *node.Cell, first *wire.State, rounds [][]byte) error {
+func replaceLog(folder osdisk.Dir, aside string, cell *node.Cell, first *wire.State, rounds [][]byte) error {
 	err := folder.Remove(draftName)
 	if err != nil {
 		return err
 	}
-	draft := disk.Dir(filepath.Join(string(folder), draftName))
+	draft := osdisk.Dir(filepath.Join(string(folder), draftName))
 	err = monitor.WriteRecovered(draft, cell, first, rounds)
 	if err != nil {
 		return err
 	}
-	err = disk.MakeDir(filepath.Join(string(folder), aside))
+	err = osdisk.MakeDir(filepath.Join(string(folder), aside))
 	if err != nil {
 		return err
 	}
@@ -147,7 +147,7 @@ func replaceLog(folder disk.Dir, aside string, cell *node.Cell, first *wire.Stat
 }
 
 // freeName keeps a second attempt from replacing what the first set aside.
-func freeName(folder disk.Dir, name string) string {
+func freeName(folder osdisk.Dir, name string) string {
 	for {
 		_, err := os.Lstat(filepath.Join(string(folder), name))
 		if err != nil {
@@ -159,7 +159,7 @@ func freeName(folder disk.Dir, name string) string {
 
 // moveAside takes a folder out of its executor's reach, unless that has been done, and leaves an empty one.
 func moveAside(dir, to string) error {
-	err := disk.MakeDir(dir)
+	err := osdisk.MakeDir(dir)
 	if err != nil {
 		return err
 	}
@@ -167,11 +167,11 @@ func moveAside(dir, to string) error {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	err = disk.Dir(filepath.Dir(dir)).Rename(filepath.Base(dir), filepath.Base(to))
+	err = osdisk.Dir(filepath.Dir(dir)).Rename(filepath.Base(dir), filepath.Base(to))
 	if err != nil {
 		return err
 	}
-	return disk.MakeDir(dir)
+	return osdisk.MakeDir(dir)
 }
 
 // putBack makes a folder that was set aside its executor's own again, unless that has been done.
@@ -194,5 +194,5 @@ func putBack(aside, dir, to string) error {
 	if err != nil {
 		return err
 	}
-	return disk.Dir(filepath.Dir(dir)).Rename(filepath.Base(aside), filepath.Base(dir))
+	return osdisk.Dir(filepath.Dir(dir)).Rename(filepath.Base(aside), filepath.Base(dir))
 }

@@ -15,7 +15,7 @@ import (
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/warden"
 	"ledgerline/meta"
@@ -143,7 +143,7 @@ func (p *past) expectLog(lastRound uint64, choices Choices, folders ...*Folder) 
 	}
 	dir := p.t.TempDir()
 	_, err := Install(p.machine(dir), log)
-	installed, readErr := monitor.ReadLog(disk.Dir(warden.DataDir(dir, p.cell.Name, "m2")), new(p.cell.Describe()))
+	installed, readErr := monitor.ReadLog(osdisk.Dir(warden.DataDir(dir, p.cell.Name, "m2")), new(p.cell.Describe()))
 	if err != nil || readErr != nil {
 		p.t.Fatal(errors.Join(err, readErr))
 	}

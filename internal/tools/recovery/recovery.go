@@ -18,8 +18,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/daemon/cluster"
-	"ledgerline/internal/daemon/disk"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 )
 
@@ -69,7 +70,7 @@ func writeFile(path, heading string, value any) error {
 		return err
 	}
 	sum := sha256.Sum256(contents.Bytes())
-	return disk.Replace(disk.Dir(filepath.Dir(path)), filepath.Base(path), slices.Concat(contents.Bytes(), sum[:]))
+	return disk.Replace(osdisk.Dir(filepath.Dir(path)), filepath.Base(path), slices.Concat(contents.Bytes(), sum[:]))
 }
 
 func readFile[T any](path, heading string) (*T, error) {

@@ -2,9 +2,9 @@
 package census
 
 import (
+	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/pki"
 	"ledgerline/meta"
 )
 
@@ -72,7 +72,7 @@ func (c *Census) Hear(from *node.Peer, status *wire.Status) {
 func (c *Census) Watch(processes *wire.Processes) {
 	for _, process := range processes.Processes {
 		e := c.Of(process.Id)
-		if process.Incarnation/pki.Generation < e.Process.GetIncarnation()/pki.Generation {
+		if process.Incarnation/incarnation.Generation < e.Process.GetIncarnation()/incarnation.Generation {
 			continue // from a machine that the node has left
 		}
 		e.Process = process

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/wal/waltest"
+	"ledgerline/internal/lab/waltest"
 )
 
 // FuzzOpen demands of any records either a verdict of damage, on which the warden

@@ -8,9 +8,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wal"
-	"ledgerline/internal/daemon/disk"
 )
 
 const dir = "raft"

@@ -1,4 +1,6 @@
-package disk
+// Package osdisk is a real folder as a disk.FS, and the careful ways to walk, wipe and
+// read one that a compromised executor may have filled.
+package osdisk
 
 import (
 	"context"
@@ -11,6 +13,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/core/disk"
 )
 
 // Dir is a real folder as an FS.
@@ -19,7 +23,7 @@ type Dir string
 func (d Dir) path(name string) string { return filepath.Join(string(d), filepath.FromSlash(name)) }
 
 // Open implements FS.
-func (d Dir) Open(name string) (File, error) {
+func (d Dir) Open(name string) (disk.File, error) {
 	path := d.path(name)
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -1,4 +1,4 @@
-package disk
+package osdisk
 
 import (
 	"errors"
@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"syscall"
+
+	"ledgerline/internal/core/disk"
 )
 
 // These bounds are above what an honest node leaves, outside its store.
@@ -28,10 +30,10 @@ type readOnly struct {
 }
 
 // ReadOnly returns a node's folder for a reader who must not trust it.
-func ReadOnly(root *os.Root) FS { return &readOnly{root: root} }
+func ReadOnly(root *os.Root) disk.FS { return &readOnly{root: root} }
 
 // Open implements FS. A file that is missing reads as an empty one.
-func (r *readOnly) Open(name string) (File, error) {
+func (r *readOnly) Open(name string) (disk.File, error) {
 	file, err := r.root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return readOnlyFile{}, nil

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"testing"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/daemon/disk"
 	"ledgerline/internal/lab/simdisk"
 )
 
