@@ -62,3 +62,16 @@ not run again: at one ejection in nine starts, a few more would show nothing. Th
 
 The judge followed its rule, since the seat was truly 2 s behind. But it ejected without knowing that a successor does better, and
 any other stall would meet the same rule. That needs a judge that replaces a seat only once another executor has overtaken it.
+
+## The rot that a seat did not see: cause shown
+
+`TestAWriteOverARottenRecordStopsWritesAndARecoveryMendsIt` failed once in a whole run. It makes a record rot in the stores of two seats, writes over it, and waits for the third seat to be outvoted.
+That time one of the two answered from the sound record, so the other was outvoted.
+
+The first guess was a race in the injector, which reported the rot just before the store took it. That race is real and is mended, but it was not the cause.
+A machine may keep what it wrote in memory after its store has taken it, and two variants do. Driven through their interface, with 0 to 40 checkpoints before and after the rot, a running `pagelog` machine
+never saw it (0 of 36), a `btree` one in 12 of 36, and the other two always. A machine that was started after the store had the record saw it in all 144 cases.
+Which variants sit first depends on who is heard first, and the fourth rarely does. With it named second in `--variants`, the test failed at the first try, as it had in CI.
+
+The system was right, and the test's scene was not set. It now restarts the cell once every store has the record, and demands all that it did. It then passed 12 of 12 runs with the race detector, over six choices of variants.
+Handing the seats on by `rotate` would have been quicker to write, but a small pool refuses that.

@@ -50,10 +50,28 @@ func (c *damagedCell) awaitEffects(incidents []int) {
 	})
 }
 
+// forgetRecentWrites restarts the cell once every store has all writes so far, and returns its status when it is whole.
+// A seat may keep what it wrote in memory for as long as it runs, and would not notice that its store had rotted.
+func (c *damagedCell) forgetRecentWrites() cell.Status {
+	c.Helper()
+	// An export ends only when a checkpoint with every earlier write is certified.
+	c.admin.run("export", filepath.Join(c.TempDir(), "backup"))
+	certified := c.await("the cell to be whole", cell.Status.Whole).Checkpoint
+	before := c.await("every store to have the writes", func(s cell.Status) bool {
+		return !slices.ContainsFunc(executorsOf(s), func(n cell.Node) bool { return n.Checkpoint <= certified })
+	})
+	c.inject(cell.OnMachine(cell.Kill, c.Machines()[0]))
+	whole := c.await("the cell to be whole again", func(s cell.Status) bool {
+		return s.Whole() && !slices.ContainsFunc(s.Nodes, func(n cell.Node) bool { return n.PID == before.Node(n.ID).PID })
+	})
+	c.admin = dialAs(c.T, c.Config(), 0)
+	return whole
+}
+
 func startDamagedCell(t *testing.T, up []string) *damagedCell {
 	c := &damagedCell{cellOfUsers: startCellOfUsers(t, up...)}
 	inode := c.admin.do(meta.Request{Op: meta.OpCreate, Path: "deed", Mode: 0o600}).Attr.Inode
-	whole := c.await("the cell to be whole", cell.Status.Whole)
+	whole := c.forgetRecentWrites()
 	seats := whole.With("active")
 	rotten, liar, sound := seats[0], seats[1], seats[2]
 

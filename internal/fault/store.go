@@ -85,7 +85,8 @@ func (s store) Apply(checkpoint uint64, changes record.Batch) error {
 			return err
 		}
 		if len(altered) > 0 {
-			s.in.strike(&setting)
+			// The rot has had its effect only once the store shows it.
+			defer s.in.strike(&setting)
 			changes = record.Merge(altered, changes)
 		}
 	}
