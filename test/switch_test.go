@@ -33,6 +33,7 @@ func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
 	r.age()
 	h.rollTo(current)
 	r.awaitAttested(meta.Rules6)
+	r.expectDeployKeepsFormerNames()
 
 	h.expectRefusal(", /kept/default/sub\n", "switch-rules", "6")
 	r.mustCommand("retain", "-r", "--default", "0", "--mode", "none", "/kept/default")
@@ -150,6 +151,7 @@ func (h *holdings) rollTo(to release) {
 			h.demand(meta.OK, meta.Request{Op: meta.OpUnhold, Path: "/busy/f", Name: "passing"})
 			h.demand(meta.OK, meta.Request{Op: meta.OpRetain, Path: "/busy/f", RetainMode: meta.Governance, Until: 1})
 			h.addEvent()
+			h.expectFormerNames(s)
 			return s.Node(n.ID).Release != former && s.Node(n.ID).Release != ""
 		})
 	}

@@ -48,7 +48,7 @@ func (p *Poll[E]) Claims() []Claim[E] { return p.claims }
 func (p *Poll[E]) Majority() (first, second Claim[E], found bool) {
 	for i, later := range p.claims {
 		for _, earlier := range p.claims[:i] {
-			if earlier.Variant != later.Variant && earlier.Agrees(later) {
+			if !SameVariant(earlier.Variant, later.Variant) && earlier.Agrees(later) {
 				return earlier, later, true
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/quorum"
 	"ledgerline/internal/core/wire"
 )
 
@@ -85,7 +86,9 @@ func (b *box) noteCheat(executor string) {
 func (v *Voter) placeOf(b ballot) int { return slices.IndexFunc(v.view.GetSeats(), b.isFrom) }
 
 // variantOf is for a ballot that has a place.
-func (v *Voter) variantOf(b ballot) string { return v.view.Seats[v.placeOf(b)].Variant }
+func (v *Voter) variantOf(b ballot) string {
+	return quorum.CurrentName(v.view.Seats[v.placeOf(b)].Variant)
+}
 
 // placed appends the ballots from the seats before a place.
 func (v *Voter) placed(ballots []ballot, b *box, before int) []ballot {

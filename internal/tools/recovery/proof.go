@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/quorum"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
 )
@@ -74,7 +75,7 @@ func (p *prover) hold(f *Folder, c claim) {
 	if !held {
 		p.firstHolder[c] = f.Variant
 	}
-	if held && first != f.Variant || slices.Contains(p.trusted, f.Name) {
+	if held && !quorum.SameVariant(first, f.Variant) || slices.Contains(p.trusted, f.Name) {
 		p.proven[c] = true
 	}
 }
