@@ -68,7 +68,7 @@ func TestThePageInABrowser(t *testing.T) {
 		{ID: "e3", Kind: "executor", Role: "active", Variant: "isam"}, {ID: "e4", Kind: "executor", Role: "standby", Variant: "pagelog"},
 	}}
 	c.observe(began.Add(20*time.Second), &client.Status{Cells: []client.CellStatus{healthy}}, nil)
-	expect(t, "healthy", url, "Healthy 3 of 3 seats voting", "pagelog in reserve e4 standby current btree no standby")
+	expect(t, "healthy", url, "Healthy 3 of 3 seats voting", "btree no standby", "lsm no standby pagelog in reserve e4 standby current")
 	expect(t, "connecting", open(t, newConsole(), nil), "The cluster cannot be heard: connecting")
 }
 
