@@ -122,15 +122,9 @@ AT_ONCE ?= 3
 mutants:
 	go test ./internal/lab/mutants -count 1 -timeout 0 -v -run 'TestMutants|Applies' -mutants '$(MUTANTS)' -at-once $(AT_ONCE)
 
-# The rows of the table in docs/SECURITY.md: the files of a release build, less the generated ones.
-TRUSTED = 'core/monitor/... core/admission' 'daemon/gateway core/voter core/revocation' 'daemon/warden core/custody daemon/confine daemon/cluster tools/deploy' \
-	'core/executor core/checkpoint core/backup/format' \
-	'daemon/process core/node daemon/link daemon/release daemon/pki core/wire core/wal daemon/osdisk core/record variant daemon/metric daemon/hugepage ../meta ../api'
+# The figure in docs/SECURITY.md, and each package's part of it.
 trusted-lines:
-	@cd internal && for row in $(TRUSTED); do \
-		files="$$(go list -f '{{range .GoFiles}}{{$$.Dir}}/{{.}} {{end}}' $$(printf './%s ' $$row))" && \
-		echo "$$(cat $$(grep -L '^// Code generated' $$files) | wc -l) $$row"; \
-	done | awk '{ print; total += $$1 } END { print total, "in all" }'
+	@go test ./internal/deptest -count 1 -v -run TestTrustedCodeStaysSmall
 
 # These are targets of their own, so that `make --keep-going lint` shows every complaint.
 LINTS = lint-format lint-vet lint-released lint-faults lint-peers lint-scripts

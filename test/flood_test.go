@@ -59,7 +59,7 @@ func (r *rig) unleash(floods []flood) (stop func()) {
 	for _, f := range floods {
 		policy.Ports = append(policy.Ports, netip.MustParseAddrPort(f.Address).Port())
 	}
-	hostile := exec.Command(filepath.Join(programs, "ledgerline"))
+	hostile := exec.Command(filepath.Join(programs, "ledgerlined"))
 	orders, err := hostile.StdinPipe()
 	r.must(err)
 	_, err = confine.Start(hostile, policy, hostile.Start)

@@ -12,6 +12,7 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/orders"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/lab/cell"
@@ -154,7 +155,7 @@ func TestADeploymentsKeysAreRotatedUnderLoad(t *testing.T) {
 	layout, err := deploy.Folder(dir).Layout()
 	f.must(err)
 	name := layout.Cells[0].Name
-	old, err := deploy.ReadOrders(deploy.Folder(dir).Machine("a"))
+	old, err := orders.Read(deploy.Folder(dir).Machine("a"))
 	f.must(err)
 	// A thief of a deputy can claim any series for the keys that they make.
 	warden, err := old.Deputy.RotateKeys().IssueNode(old.Machine.Identity(name))

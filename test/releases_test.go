@@ -88,7 +88,7 @@ func edited(name string) release {
 				return nil, err
 			}
 			overlay, err := writeOverlay(sources, scratch)
-			return []string{"-tags", "faults", "-overlay", overlay, "../cmd/ledgerline", "../cmd/ledgerline-executor-..."}, err
+			return []string{"-tags", "faults", "-overlay", overlay, "../cmd/ledgerline", "../cmd/ledgerlined", "../cmd/ledgerline-executor-..."}, err
 		})
 	}
 }
@@ -174,7 +174,7 @@ func (r *rig) install(from release, names ...string) {
 	dir := r.programsOf(from)
 	whole := len(names) == 0
 	if whole {
-		names = []string{"ledgerline"}
+		names = []string{"ledgerlined", "ledgerline"}
 		executors, _ := filepath.Glob(filepath.Join(dir, executorOf("*")))
 		for _, path := range executors {
 			names = append(names, filepath.Base(path))
@@ -183,12 +183,21 @@ func (r *rig) install(from release, names ...string) {
 	for _, name := range names {
 		// Another process copies, so that no fork of this one holds the file open for writing.
 		draft := filepath.Join(r.installed, "new")
-		r.must(exec.Command("cp", filepath.Join(dir, name), draft).Run())
+		r.must(exec.Command("cp", programIn(dir, name), draft).Run())
 		r.must(os.Rename(draft, filepath.Join(r.installed, name)))
 	}
 	if whole && slices.Contains(names, executorOf("lsm")) {
 		r.must(exec.Command("../scripts/link-former-names", r.installed).Run())
 	}
+}
+
+// programIn follows the documented way back to the last release, whose "ledgerline" is its own daemon.
+func programIn(dir, name string) string {
+	_, err := os.Stat(filepath.Join(dir, name))
+	if name == "ledgerlined" && errors.Is(err, fs.ErrNotExist) {
+		name = "ledgerline"
+	}
+	return filepath.Join(dir, name)
 }
 
 func executorOf(variant string) string { return "ledgerline-executor-" + variant }

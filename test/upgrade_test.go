@@ -227,7 +227,7 @@ func programOf(n cell.Node) string {
 	if n.Kind == "executor" {
 		return executorOf(n.Variant)
 	}
-	return "ledgerline"
+	return "ledgerlined"
 }
 
 func (r *rig) programsBut(variant string) (names []string) {

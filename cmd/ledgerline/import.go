@@ -17,6 +17,7 @@ import (
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/orders"
 	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/warden"
 	"ledgerline/internal/tools/backup"
@@ -251,16 +252,16 @@ func foldersToSeed(layout *cluster.Layout, machine cluster.Machine, dir string) 
 
 // seedMachine needs to check no trees, since the layout names the one file whose trees were checked.
 func (o *importOptions) seedMachine(cmd *cobra.Command, out *printer, path string) error {
-	orders, err := deploy.ReadOrders(o.machine)
+	given, err := orders.Read(o.machine)
 	if err != nil {
 		return err
 	}
-	digest := orders.Layout.Backup
+	digest := given.Layout.Backup
 	if digest == "" {
 		return fmt.Errorf(`the cluster of %s was not made from a backup: make one with "import --cluster"`, o.machine)
 	}
 	return withStoppedWarden(o.data, func(dir string) error {
-		folders := foldersToSeed(orders.Layout, orders.Machine, dir)
+		folders := foldersToSeed(given.Layout, given.Machine, dir)
 		for _, cell := range folders {
 			for _, folder := range cell {
 				err := checkUnused(folder)
@@ -270,12 +271,12 @@ func (o *importOptions) seedMachine(cmd *cobra.Command, out *printer, path strin
 			}
 		}
 		err := withBackup(path, func(file *io.SectionReader) error {
-			return o.job(cmd, dir).Seed(cmd.Context(), file, digest, time.Unix(orders.Layout.ImportedAt, 0), folders)
+			return o.job(cmd, dir).Seed(cmd.Context(), file, digest, time.Unix(given.Layout.ImportedAt, 0), folders)
 		})
 		if err != nil {
 			return err
 		}
-		return out.record(map[string]string{"imported": o.data, "sha256": digest}, "imported on "+orders.Machine.Name+"; start its warden")
+		return out.record(map[string]string{"imported": o.data, "sha256": digest}, "imported on "+given.Machine.Name+"; start its warden")
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/orders"
 	"ledgerline/internal/daemon/warden"
 	"ledgerline/internal/tools/deploy"
 	"ledgerline/internal/tools/recovery"
@@ -216,16 +217,16 @@ func (o *machineOptions) addFlags(cmd *cobra.Command) {
 
 // withCell gives use this machine's part of a cell, while its warden is stopped.
 func (o *machineOptions) withCell(name string, use func(recovery.Machine) error) error {
-	orders, err := deploy.ReadOrders(o.machine)
+	given, err := orders.Read(o.machine)
 	if err != nil {
 		return err
 	}
-	cell, err := chooseCell(orders.Layout, name)
+	cell, err := chooseCell(given.Layout, name)
 	if err != nil {
 		return err
 	}
 	return withStoppedWarden(o.data, func(dir string) error {
-		return use(recovery.Machine{Name: orders.Machine.Name, Dir: dir, Orders: o.machine, Cell: cell, Trust: orders.Deputy.Trust()})
+		return use(recovery.Machine{Name: given.Machine.Name, Dir: dir, Orders: o.machine, Cell: cell, Trust: given.Deputy.Trust()})
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/daemon/orders"
 	"ledgerline/internal/tools/deploy"
 )
 
@@ -30,8 +31,8 @@ func TestDeployWritesWhatNodesWaitForWhileNoneMayMove(t *testing.T) {
 		t.Helper()
 		layout := gatewaytest.Must(folder.Layout())
 		for _, m := range layout.Machines {
-			orders, err := deploy.ReadOrders(folder.Machine(m.Name))
-			if err != nil || !reflect.DeepEqual(orders.Layout, layout) {
+			given, err := orders.Read(folder.Machine(m.Name))
+			if err != nil || !reflect.DeepEqual(given.Layout, layout) {
 				t.Fatalf("%s, the folder of %s is not that of the layout (%v)", when, m.Name, err)
 			}
 		}

@@ -5,13 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,6 +17,7 @@ import (
 	"ledgerline/internal/core/quorum"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/orders"
 	"ledgerline/internal/daemon/warden"
 	"ledgerline/internal/input"
 	"ledgerline/internal/tools/console"
@@ -29,6 +26,7 @@ import (
 
 type upOptions struct {
 	dir, programs  string
+	daemon         string
 	console        string
 	equalShares    bool
 	shape          cluster.Shape
@@ -53,14 +51,20 @@ DIR/contents becomes the store of files' contents, unless the cluster names anot
 The same DIR again resumes the cluster, with the nodes and settings in DIR/cluster.toml;
 a higher --cells adds cells to it. Its gateways keep their ports, and it waits 30 s for one that is taken.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return o.run(command) },
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			o.daemon, err = findDaemon()
+			if err != nil {
+				return err
+			}
+			return o.run(command)
+		},
 	}
 	o.addFlags(command)
 	o.flags.IntVar(&o.shape.Cells, "cells", 1, "the number of cells")
 	o.flags.StringVar(&o.programs, "programs", "", "the folder of the executors' programs (default this program's)")
 	o.flags.StringVar(&o.console, "console", "127.0.0.1:0", "the loopback `ADDRESS` of the console; port 0 is any that is free")
-	// The comment on equalSharesUsage says what this gains, why it is off and when to turn it on (journal/containment.md).
-	o.flags.BoolVar(&o.equalShares, "equal-shares", false, equalSharesUsage)
+	// The comment on warden.EqualSharesUsage says what this gains, why it is off and when to turn it on (journal/containment.md).
+	o.flags.BoolVar(&o.equalShares, "equal-shares", false, warden.EqualSharesUsage)
 	command.MarkFlagRequired("dir")
 	root.AddCommand(command)
 }
@@ -81,10 +85,6 @@ func (o *upOptions) addFlags(command *cobra.Command) {
 }
 
 func (o *upOptions) run(command *cobra.Command) error {
-	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
 	// A folder that this release cannot run must stay as it is, and a warden would write to it.
 	kept, err := cluster.Read(filepath.Join(o.dir, deploy.LocalLayoutName))
 	if err == nil {
@@ -114,10 +114,14 @@ func (o *upOptions) run(command *cobra.Command) error {
 		return err
 	}
 	go renewAdministrator(command, deploy.Folder(o.dir))
-	announcer := &announcer{to: command.OutOrStdout(), warnings: command.ErrOrStderr(), line: "ready: export LEDGERLINE_CONFIG=" + filepath.Join(o.dir, deploy.ClientConfigName), cells: len(layout.Cells), whole: map[string]bool{}}
-	announcer.prepare = func() error { return provideStore(command.Context(), o.dir) }
-	programs := warden.Programs{Ledgerline: self, ExecutorDir: cmp.Or(o.programs, filepath.Dir(self)), EqualShares: o.equalShares}
-	return obey(command, w, deploy.Folder(o.dir).LocalOrders(layout, w.Authority()), programs, announcer)
+	announcer := &orders.Announcer{
+		To:       command.OutOrStdout(),
+		Warnings: command.ErrOrStderr(),
+		Line:     "ready: export LEDGERLINE_CONFIG=" + filepath.Join(o.dir, deploy.ClientConfigName),
+		Prepare:  func() error { return provideStore(command.Context(), o.dir) },
+	}
+	programs := warden.Programs{Daemon: o.daemon, ExecutorDir: cmp.Or(o.programs, filepath.Dir(o.daemon)), EqualShares: o.equalShares}
+	return deploy.Folder(o.dir).LocalOrders(layout, w.Authority()).Obey(command.Context(), w, programs, announcer)
 }
 
 // renewAdministrator keeps the folder's certificate good, however long the cluster runs.
@@ -224,48 +228,4 @@ func (o *upOptions) checkShape(layout *cluster.Layout) error {
 		}
 	}
 	return nil
-}
-
-// announcer says once that the cluster is ready, when every cell is whole,
-// and once each what confinement its executors lack.
-type announcer struct {
-	to, warnings io.Writer
-	line         string
-	cells        int
-	// prepare, if not nil, is run on the whole cluster before the line is printed.
-	prepare func() error
-
-	mu     sync.Mutex
-	whole  map[string]bool
-	once   sync.Once
-	warned []string
-}
-
-func (a *announcer) observe(cell *cluster.Cell, view *wire.View) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, member := range view.Members {
-		for _, measure := range member.Process.GetUnconfined() {
-			if !slices.Contains(a.warned, measure) {
-				a.warned = append(a.warned, measure)
-				fmt.Fprintln(a.warnings, "warning: confinement that could not be applied:", measure)
-			}
-		}
-	}
-	if a.whole[cell.Name] = true; !view.Whole() {
-		delete(a.whole, cell.Name)
-	}
-	if len(a.whole) >= a.cells {
-		a.once.Do(func() { go a.announce() })
-	}
-}
-
-func (a *announcer) announce() {
-	if a.prepare != nil {
-		err := a.prepare()
-		if err != nil {
-			fmt.Fprintln(a.warnings, "warning:", err)
-		}
-	}
-	fmt.Fprintln(a.to, a.line)
 }

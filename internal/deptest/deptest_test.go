@@ -1,6 +1,7 @@
 // Package deptest has the tests of the import graph. They prove that the
-// variants share no logic, so that one bug cannot win a vote. They find variants
-// and programs by their folders: a new one is covered without being named here.
+// variants share no logic, so that one bug cannot win a vote, and that trusted code
+// links nothing else. They find variants and programs by their folders: a new one is
+// covered without being named here.
 package deptest
 
 import (
@@ -28,14 +29,6 @@ const (
 // shared is all that a variant may import from this repository. None of it
 // holds namespace, session, lease or timer logic.
 var shared = []string{"ledgerline/meta", "ledgerline/internal/core/record", "ledgerline/internal/variant"}
-
-// engines has the import path of the storage engine that each variant is named for. No other may link it.
-var engines = map[string]string{
-	"pagelog": "github.com/dgraph-io/badger",
-	"btree":   "go.etcd.io/bbolt",
-	"lsm":     "github.com/cockroachdb/pebble",
-	"isam":    "modernc.org/sqlite",
-}
 
 // pkg is a package of this repository, without its tests.
 type pkg struct {
@@ -100,7 +93,6 @@ func TestImportGraph(t *testing.T) {
 		switch {
 		case isVariant:
 			checkBlind(t, p, variantsPrefix+name)
-			checkEngine(t, p, name)
 		case within(p.ImportPath, model):
 			checkBlind(t, p, model)
 		case p.Name == "main" && within(p.ImportPath, "ledgerline/cmd"):
@@ -123,21 +115,30 @@ func TestTheOutsideCheckerUsesOnlyTheAPI(t *testing.T) {
 	}
 }
 
-func checkBlind(t *testing.T, p pkg, own string) {
-	for _, dep := range p.Deps {
-		if within(dep, "ledgerline") && !within(dep, own) && !slices.Contains(shared, dep) {
-			t.Errorf("%s imports %s: a bug in shared logic would make every variant wrong alike", p.ImportPath, dep)
+// TestVariantsShareNoModule covers any library that a variant may come to use, such as a storage engine.
+func TestVariantsShareNoModule(t *testing.T) {
+	user := map[string]string{}
+	for _, p := range list(t) {
+		name, isVariant := p.variant()
+		if !isVariant || p.ImportPath != variantsPrefix+name {
+			continue
+		}
+		for _, module := range modulesOf(t, p.ImportPath) {
+			if module == "ledgerline" || slices.Contains(strings.Fields(everyNode), module) {
+				continue
+			}
+			if user[module] != "" {
+				t.Errorf("%s and %s both link %s: a bug in it would reach two seats", user[module], name, module)
+			}
+			user[module] = name
 		}
 	}
 }
 
-func checkEngine(t *testing.T, p pkg, name string) {
-	if engines[name] == "" {
-		t.Errorf("no engine is listed for %s, so the rules on engines do not cover it", p.ImportPath)
-	}
-	for other, engine := range engines {
-		if other != name && p.links(engine) {
-			t.Errorf("%s links %s: a bug in that engine would reach two seats", p.ImportPath, engine)
+func checkBlind(t *testing.T, p pkg, own string) {
+	for _, dep := range p.Deps {
+		if within(dep, "ledgerline") && !within(dep, own) && !slices.Contains(shared, dep) {
+			t.Errorf("%s imports %s: a bug in shared logic would make every variant wrong alike", p.ImportPath, dep)
 		}
 	}
 }
@@ -151,8 +152,8 @@ func checkProgram(t *testing.T, p pkg, variants []string) {
 		t.Errorf("%s does not link the variant that it is named for", p.ImportPath)
 	}
 	for _, name := range variants {
-		if name != own && (p.links(variantsPrefix+name) || p.links(engines[name])) {
-			t.Errorf("%s links the %s variant or its engine: a flaw in either must stay within %s",
+		if name != own && p.links(variantsPrefix+name) {
+			t.Errorf("%s links the %s variant: a flaw in it must stay within %s",
 				p.ImportPath, name, path.Base(executorPrefix+name))
 		}
 	}

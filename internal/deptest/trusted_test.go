@@ -1,6 +1,11 @@
 package deptest
 
 import (
+	"bytes"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"maps"
 	"os"
 	"os/exec"
 	"slices"
@@ -22,13 +27,6 @@ const (
 		github.com/BurntSushi/toml gopkg.in/natefinch/lumberjack.v2
 		github.com/landlock-lsm/go-landlock kernel.org/pub/linux/libs/security/libcap/psx
 		github.com/elastic/go-seccomp-bpf golang.org/x/net`
-	// commandsOnly serve the command line and the mount. No node calls them, but their init functions run.
-	commandsOnly = `
-		github.com/spf13/cobra github.com/spf13/pflag golang.org/x/term github.com/dustin/go-humanize github.com/hanwen/go-fuse/v2
-		github.com/minio/minio-go/v7 github.com/minio/crc64nvme github.com/minio/md5-simd github.com/google/uuid
-		github.com/klauspost/compress github.com/klauspost/cpuid/v2 github.com/klauspost/crc32
-		github.com/philhofer/fwd github.com/tinylib/msgp github.com/rs/xid github.com/zeebo/xxh3
-		go.yaml.in/yaml/v3 gopkg.in/ini.v1 golang.org/x/crypto`
 )
 
 func TestTrustedCodeLinksOnlyPinnedModules(t *testing.T) {
@@ -38,7 +36,7 @@ func TestTrustedCodeLinksOnlyPinnedModules(t *testing.T) {
 		"internal/core/monitor":   everyNode + monitorOnly,
 		"internal/daemon/gateway": everyNode + gatewayOnly,
 		"internal/daemon/warden":  everyNode + wardenOnly,
-		"cmd/ledgerline":          everyNode + monitorOnly + gatewayOnly + wardenOnly + commandsOnly,
+		"cmd/ledgerlined":         everyNode + monitorOnly + gatewayOnly + wardenOnly,
 	} {
 		for _, module := range modulesOf(t, "ledgerline/"+trusted) {
 			if module != "ledgerline" && !slices.Contains(strings.Fields(pinned), module) {
@@ -48,12 +46,63 @@ func TestTrustedCodeLinksOnlyPinnedModules(t *testing.T) {
 	}
 }
 
-func modulesOf(t *testing.T, importPath string) []string {
-	list := exec.Command("go", "list", "-deps", "-f", "{{with .Module}}{{.Path}}{{end}}", importPath)
+// maxTrustedLines leaves room for ordinary work. It is there to catch an import that brings a whole
+// subsystem with it. Whoever raises it should renew the figure in docs/SECURITY.md.
+const maxTrustedLines = 48_000
+
+// TestTrustedCodeStaysSmall counts every line of ours, but for generated ones, that the compiler
+// reads for a release of the daemon and of the executors' host.
+func TestTrustedCodeStaysSmall(t *testing.T) {
+	visitSources(t)
+	const ourFiles = `{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.ImportPath}} {{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
+	lines := map[string]int{}
+	for line := range strings.Lines(listDeps(t, ourFiles, daemon, host)) {
+		importPath, file, _ := strings.Cut(strings.TrimSpace(line), " ")
+		lines[importPath] += writtenLines(t, file)
+	}
+	total := 0
+	for _, importPath := range slices.Sorted(maps.Keys(lines)) {
+		t.Logf("%6d %s", lines[importPath], importPath)
+		total += lines[importPath]
+	}
+	t.Logf("%6d in all, and %d other modules", total, len(modulesOf(t, daemon, host))-1)
+	for _, part := range []string{"quorum", "voter", "monitor", "executor"} {
+		if lines[core+"/"+part] == 0 {
+			t.Errorf("the count leaves out core/%s", part)
+		}
+	}
+	if total > maxTrustedLines {
+		t.Errorf("%d lines can make the service lie, which is over %d", total, maxTrustedLines)
+	}
+}
+
+// writtenLines is the length of a Go file, or 0 if it is generated.
+func writtenLines(t *testing.T, path string) int {
+	source, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	head, err := parser.ParseFile(token.NewFileSet(), path, source, parser.PackageClauseOnly|parser.ParseComments)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if ast.IsGenerated(head) {
+		return 0
+	}
+	return bytes.Count(source, []byte("\n"))
+}
+
+func modulesOf(t *testing.T, importPaths ...string) []string {
+	return slices.Compact(slices.Sorted(strings.FieldsSeq(listDeps(t, "{{with .Module}}{{.Path}}{{end}}", importPaths...))))
+}
+
+// listDeps describes some packages and all that a release of them links.
+func listDeps(t *testing.T, format string, importPaths ...string) string {
+	list := exec.Command("go", append([]string{"list", "-deps", "-f", format}, importPaths...)...)
 	list.Env = append(os.Environ(), "CGO_ENABLED=0")
 	out, err := list.Output()
 	if err != nil || len(out) == 0 {
 		t.Fatal("go list: ", err)
 	}
-	return slices.Compact(slices.Sorted(strings.FieldsSeq(string(out))))
+	return string(out)
 }

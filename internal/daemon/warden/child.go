@@ -53,7 +53,7 @@ func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, life ui
 		addresses = append(addresses, sv.node.Clients)
 		first.Cells = cfg.directory
 	}
-	command := exec.Command(sv.ledgerline)
+	command := exec.Command(sv.daemon)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: sv.group.programs.EqualShares}
 	command.Stdout, command.Stderr = output, output
 	command.ExtraFiles = []*os.File{sv.warden.lock}

@@ -125,7 +125,7 @@ func TestAnExecutorThatHasHadItsOwnUserIsNeverStartedAsRoot(t *testing.T) {
 	m := newMachine(t)
 	m.stop()
 	program := filepath.Join(m.programs.ExecutorDir, "ledgerline-executor-a")
-	m.check(errors.Join(os.Remove(program), exec.Command("cp", m.programs.Ledgerline, program).Run(), os.Chmod(program, 0o755)))
+	m.check(errors.Join(os.Remove(program), exec.Command("cp", m.programs.Daemon, program).Run(), os.Chmod(program, 0o755)))
 	m.start()
 	old := m.after("e1", nil)
 	if !confine.HasOwnUser(old.Unconfined) {

@@ -36,7 +36,7 @@ func TestANewProgramThatCrashesSaysNothingAgainstTheData(t *testing.T) {
 	last, kept := m.leave("e1", "crash")
 	installed := filepath.Join(m.programs.ExecutorDir, "ledgerline-executor-a")
 	// Another process copies, so that no fork of this one holds the file open for writing.
-	m.check(exec.Command("cp", m.programs.Ledgerline, installed+".new").Run())
+	m.check(exec.Command("cp", m.programs.Daemon, installed+".new").Run())
 	m.check(os.Rename(installed+".new", installed))
 	m.kill(last)
 	for range crashesForDamage + 2 {

@@ -36,11 +36,11 @@ type supervisor struct {
 	warden *Warden
 	group  *cellGroup
 	node   cluster.Node
-	// ledgerline is what is started, and program what an executor then becomes.
-	ledgerline string
-	program    programFile
-	folder     folder
-	log        *slog.Logger
+	// daemon is what is started, and program what an executor then becomes.
+	daemon  string
+	program programFile
+	folder  folder
+	log     *slog.Logger
 	// sentenced holds a value when condemned, dismissed or renewed has risen.
 	sentenced chan struct{}
 
@@ -84,7 +84,7 @@ type state struct {
 
 func newSupervisor(w *Warden, g *cellGroup, n cluster.Node, programs Programs) (sv *supervisor, err error) {
 	sv = &supervisor{
-		warden: w, group: g, node: n, ledgerline: programs.Ledgerline, folder: folder(DataDir(w.dir, g.name, n.ID)),
+		warden: w, group: g, node: n, daemon: programs.Daemon, folder: folder(DataDir(w.dir, g.name, n.ID)),
 		log: g.log.With("node", n.ID), sentenced: make(chan struct{}, 1),
 	}
 	if sv.program.path, err = programs.of(n); err != nil {

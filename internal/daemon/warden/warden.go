@@ -129,9 +129,9 @@ func (w *Warden) openLog(names ...string) io.WriteCloser {
 
 // Programs says where the nodes' programs are, and how they run.
 type Programs struct {
-	// Ledgerline runs monitors and gateways, with its "node" command, and is the
-	// launcher that confines executors.
-	Ledgerline string
+	// Daemon is ledgerlined. It runs monitors and gateways, with its "node" command,
+	// and is the launcher that confines executors.
+	Daemon string
 	// ExecutorDir holds ledgerline-executor-VARIANT for each variant.
 	ExecutorDir string
 	// EqualShares gives every node a session, and so an equal share of a busy
@@ -139,9 +139,16 @@ type Programs struct {
 	EqualShares bool
 }
 
+// EqualSharesUsage describes the flag that sets Programs.EqualShares.
+//
+// With --equal-shares, one thread beside a neighbour's sixteen got half of a core, where without it it got 3 to 4%. The effect on a
+// cell at full load was not measured. It is off because all of a terminal's programs, clients among them, then weigh as much as one
+// node. Turn it on where a machine runs only nodes, as the systemd unit does (journal/containment.md).
+const EqualSharesUsage = "give each node as much of a busy processor as any other session of the machine"
+
 // of returns the program that a node ends up running.
 func (p Programs) of(n cluster.Node) (string, error) {
-	path := p.Ledgerline
+	path := p.Daemon
 	if n.Kind == node.Executor {
 		path = p.executorOf(n.Variant)
 	}

@@ -39,7 +39,7 @@ func newMachineOf(t *testing.T, standbys int) *machine {
 	variants := []string{"a", "b", "c"}
 	self, err := os.Executable()
 	m.check(err)
-	m.programs = Programs{Ledgerline: self, ExecutorDir: t.TempDir()}
+	m.programs = Programs{Daemon: self, ExecutorDir: t.TempDir()}
 	for _, variant := range variants {
 		m.check(os.Symlink(self, filepath.Join(m.programs.ExecutorDir, "ledgerline-executor-"+variant)))
 	}

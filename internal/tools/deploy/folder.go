@@ -18,20 +18,19 @@ import (
 	"cmp"
 	_ "embed"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/orders"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/warden"
 )
 
 const (
-	layoutName    = "layout.toml"
+	layoutName    = orders.LayoutName
 	authorityName = "authority.pem"
-	deputyName    = "deputy.pem"
 	unitName      = "ledgerline.service"
 )
 
@@ -75,7 +74,7 @@ func (f Folder) Write(layout *cluster.Layout) error {
 			return err
 		}
 		dir := f.Machine(m.Name)
-		if err := errors.Join(deputy.Write(filepath.Join(dir, deputyName)), layout.Write(filepath.Join(dir, layoutName)),
+		if err := errors.Join(deputy.Write(filepath.Join(dir, orders.DeputyName)), layout.Write(filepath.Join(dir, layoutName)),
 			os.WriteFile(filepath.Join(dir, unitName), unit, 0o644)); err != nil {
 			return err
 		}
@@ -112,49 +111,14 @@ func (f Folder) passOnRecoveries(layout *cluster.Layout) error {
 // IsWritten reports whether every machine's folder is that of a layout.
 func (f Folder) IsWritten(layout *cluster.Layout) bool {
 	return !slices.ContainsFunc(layout.Machines, func(m cluster.Machine) bool {
-		orders, err := ReadOrders(f.Machine(m.Name))
-		return err != nil || orders.Layout.Serial != layout.Serial
+		written, err := orders.Read(f.Machine(m.Name))
+		return err != nil || written.Layout.Serial != layout.Serial
 	})
 }
 
-// Orders are what a machine's folder tells its warden.
-type Orders struct {
-	// Dir is the folder that they are from.
-	Dir     string
-	Layout  *cluster.Layout
-	Machine cluster.Machine
-	// Deputy is the authority itself, if the machine is the whole cluster.
-	Deputy *pki.Authority
-
-	// reread returns what the folder says now.
-	reread func() (*Orders, error)
-}
-
-// ReadOrders reads a machine's folder, and checks that its files belong together.
-func ReadOrders(dir string) (*Orders, error) {
-	layout, err := cluster.Read(filepath.Join(dir, layoutName))
-	if err != nil {
-		return nil, err
-	}
-	deputy, err := pki.ReadAuthority(filepath.Join(dir, deputyName))
-	if err != nil {
-		return nil, err
-	}
-	machine, ok := layout.Machine(deputy.Machine())
-	if !ok {
-		return nil, fmt.Errorf("the layout in %s has no machine %s", dir, deputy.Machine())
-	}
-	for _, n := range layout.Identities(machine) {
-		if !deputy.Covers(n) {
-			return nil, fmt.Errorf("%s and %s in %s were not written together: %s of %s is in only one", layoutName, deputyName, dir, n.ID, n.Cell)
-		}
-	}
-	return &Orders{Dir: dir, Layout: layout, Machine: machine, Deputy: deputy, reread: func() (*Orders, error) { return ReadOrders(dir) }}, nil
-}
-
 // LocalOrders are those of `up`, in whose folder only the authority and the secret may change.
-func (f Folder) LocalOrders(layout *cluster.Layout, authority *pki.Authority) *Orders {
-	return &Orders{Dir: string(f), Layout: layout, Machine: layout.Machines[0], Deputy: authority, reread: func() (*Orders, error) {
+func (f Folder) LocalOrders(layout *cluster.Layout, authority *pki.Authority) *orders.Orders {
+	return &orders.Orders{Dir: string(f), Layout: layout, Machine: layout.Machines[0], Deputy: authority, Reread: func() (*orders.Orders, error) {
 		latest, err := f.authority()
 		next := *layout
 		if written, err := cluster.Read(f.path(LocalLayoutName)); err == nil {

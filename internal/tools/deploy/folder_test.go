@@ -26,7 +26,7 @@ func TestARunningUpTakesUpANewSecret(t *testing.T) {
 	must(layout.Write(f.path(LocalLayoutName)))
 	orders := f.LocalOrders(layout, authority)
 	must(f.Rotate(false))
-	next, err := orders.reread()
+	next, err := orders.Reread()
 	must(err)
 	if next.Layout.Secret == layout.Secret {
 		t.Error("the nodes keep the old passes")

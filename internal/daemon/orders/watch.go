@@ -1,4 +1,4 @@
-package deploy
+package orders
 
 import (
 	"context"
@@ -22,7 +22,7 @@ func (o *Orders) Watch(ctx context.Context, report func(*Orders, error)) {
 		case <-ctx.Done():
 			return
 		}
-		next, err := o.reread()
+		next, err := o.Reread()
 		if err == nil {
 			err = next.checkFollows(o)
 		}

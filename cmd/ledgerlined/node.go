@@ -1,0 +1,30 @@
+package main
+
+import (
+	"fmt"
+
+	"ledgerline/internal/core/monitor"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/gateway"
+	"ledgerline/internal/daemon/process"
+)
+
+// runNode runs a monitor or a gateway for the warden that started it. It returns only an error.
+func runNode(kind string) error {
+	switch node.Kind(kind) {
+	case node.Monitor:
+		process.Main(buildMonitor)
+	case node.Gateway:
+		process.Main(buildGateway)
+	}
+	return fmt.Errorf("%q is neither %s nor %s", kind, node.Monitor, node.Gateway)
+}
+
+func buildMonitor(kit *process.Kit) (node.Actor, error) {
+	return monitor.New(kit.Env, &kit.Config.Cell, kit.Note)
+}
+
+func buildGateway(kit *process.Kit) (node.Actor, error) {
+	c := kit.Config
+	return gateway.New(kit.Env, kit.Post, kit.Clients, &gateway.Setting{Credentials: c.Credentials, Cell: c.Cell.Name, Cells: c.Cells, Added: c.Cell.Added})
+}

@@ -1,0 +1,55 @@
+package orders
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
+)
+
+// Announcer says once that the cluster is ready, when every cell is whole,
+// and once each what confinement its executors lack.
+type Announcer struct {
+	To, Warnings io.Writer
+	Line         string
+	// Prepare, if not nil, is run on the whole cluster before the line is printed.
+	Prepare func() error
+
+	cells  int
+	mu     sync.Mutex
+	whole  map[string]bool
+	once   sync.Once
+	warned []string
+}
+
+func (a *Announcer) observe(cell *cluster.Cell, view *wire.View) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, member := range view.Members {
+		for _, measure := range member.Process.GetUnconfined() {
+			if !slices.Contains(a.warned, measure) {
+				a.warned = append(a.warned, measure)
+				fmt.Fprintln(a.Warnings, "warning: confinement that could not be applied:", measure)
+			}
+		}
+	}
+	if a.whole[cell.Name] = true; !view.Whole() {
+		delete(a.whole, cell.Name)
+	}
+	if len(a.whole) >= a.cells {
+		a.once.Do(func() { go a.announce() })
+	}
+}
+
+func (a *Announcer) announce() {
+	if a.Prepare != nil {
+		err := a.Prepare()
+		if err != nil {
+			fmt.Fprintln(a.Warnings, "warning:", err)
+		}
+	}
+	fmt.Fprintln(a.To, a.Line)
+}

@@ -1,0 +1,48 @@
+package deptest
+
+import "testing"
+
+const (
+	core    = "ledgerline/internal/core"
+	daemons = "ledgerline/internal/daemon"
+	tools   = "ledgerline/internal/tools"
+	labs    = "ledgerline/internal/lab"
+
+	// daemon is the program of the trusted nodes, and host what every executor's program wraps around its variant.
+	daemon = "ledgerline/cmd/ledgerlined"
+	host   = daemons + "/process"
+)
+
+// forbidden lists what the packages in a folder may not link, directly or through others. Their tests may.
+var forbidden = []struct{ from, to, reason string }{
+	{core, daemons, "the simulator could not stand in for that I/O"},
+	{core, tools, "a tool would become trusted code"},
+	{core, labs, "the lab's code would be in a release"},
+	{daemons, tools, "a tool would become trusted code"},
+	{daemons, labs, "the lab's code would be in a release"},
+	{tools, labs, "the lab's code would be in a release"},
+	{daemon, tools, "its init functions would run in the voter"},
+	{daemon, labs, "the lab's code would be in a release"},
+	{daemon, "ledgerline/client", "no node is a client, so it would be trusted for nothing"},
+	{daemon, "ledgerline/blob", "nodes never touch files' contents, and it brings the S3 library"},
+	{"ledgerline/cmd/ledgerline", labs, "the lab's code would be in a release"},
+}
+
+func TestImportsRunOneWay(t *testing.T) {
+	packages := list(t)
+	for _, rule := range forbidden {
+		covered := false
+		for _, p := range packages {
+			if !within(p.ImportPath, rule.from) {
+				continue
+			}
+			covered = true
+			if p.links(rule.to) {
+				t.Errorf("%s links %s: %s", p.ImportPath, rule.to, rule.reason)
+			}
+		}
+		if !covered {
+			t.Errorf("there is no package in %s", rule.from)
+		}
+	}
+}
