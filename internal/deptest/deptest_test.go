@@ -117,6 +117,8 @@ func TestTheOutsideCheckerUsesOnlyTheAPI(t *testing.T) {
 
 // TestVariantsShareNoModule covers any library that a variant may come to use, such as a storage engine.
 func TestVariantsShareNoModule(t *testing.T) {
+	// docs/SECURITY.md names these. cpuid only tells other libraries which instructions the processor has.
+	common := append(strings.Fields(everyNode), "ledgerline", "github.com/klauspost/cpuid/v2")
 	user := map[string]string{}
 	for _, p := range list(t) {
 		name, isVariant := p.variant()
@@ -124,7 +126,7 @@ func TestVariantsShareNoModule(t *testing.T) {
 			continue
 		}
 		for _, module := range modulesOf(t, p.ImportPath) {
-			if module == "ledgerline" || slices.Contains(strings.Fields(everyNode), module) {
+			if slices.Contains(common, module) {
 				continue
 			}
 			if user[module] != "" {
