@@ -56,7 +56,8 @@ type CellStatus struct {
 	AttestedRules uint32 `protobuf:"varint,81,opt,name=attested_rules,json=attestedRules,proto3" json:"attested_rules,omitempty"`
 	// This gateway has had no voted reply for 0.7 s. If it has no clients, it asks for itself.
 	NotAnswering bool `protobuf:"varint,170,opt,name=not_answering,json=notAnswering,proto3" json:"not_answering,omitempty"`
-	// If a recovery may have lost writes, their versions and inodes were below this, in the cell's own numbers.
+	// 0 unless a recovery or an admission may have lost writes. Their versions and inodes were then below
+	// this, in the cell's own numbers. This release gives the highest number, since no lower bound is sure.
 	LostBelow     uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -253,8 +253,10 @@ func (k *collector) checkRoom(ctx context.Context) error {
 
 // isOursAlone reports whether no other history can point at a blob.
 func (k *collector) isOursAlone(o origin) bool {
-	l := k.lineages[meta.CellOf(o.inode)]
-	return l != nil && l.isAloneWith(o.reign) && !mayBeOfLostWrite(k.status, o)
+	cell := meta.CellOf(o.inode)
+	l := k.lineages[cell]
+	heard := k.status.Cells[cell].Round != 0
+	return l != nil && heard && l.isAloneWith(o.reign)
 }
 
 func (k *collector) surveyCell(ctx context.Context, index int) error {

@@ -41,6 +41,7 @@ type CellStatus struct {
 	Ejections []Ejection `json:"ejections"`
 	Counters  Counters   `json:"counters"`
 	// LostBelow is 0 until the cell is recovered. The versions and inodes of any writes that were lost were below it, in the cell's own numbers.
+	// This release gives meta.MaxNumber, since no lower bound is sure.
 	LostBelow uint64 `json:"lost_below,omitempty"`
 	// Rules is the version of the specification that the cell follows. It is 0 until the first round, and never falls.
 	Rules meta.Rules `json:"rules"`

@@ -106,12 +106,29 @@ With two clocks far apart, the leap waited and the leader refused every order, s
 **Held, by reading.** A demotion, a marker or a withdrawal that the last release left, also beside a move. An accepted round of a deposed leader, which `recover` takes only where no committed round follows.
 The check for contradictions, which no true leader's append, heartbeat or snapshot trips.
 
-**Found by reading, and not mended.**
+**Found by reading, and [mended later](#the-two-that-were-found-by-reading).**
 
 - A leader of the last release adds no leap to a log that this release recovered. So a cell that goes back before it has served again neither skips the lost numbers nor sets `lost_below`.
-  This has no test, since it needs a real cell with that release's monitors.
 - `lost_below` is the line at the leap's date, as in the last release. Where the base is above the line, it does not cover the lost writes
   (K30f, `monitor.TestLostBelowCoversWritesThatWereAboveTheLine`). That test shows the monitors' figure, and runs no `collect`.
 
 We first wrote that `collect` removes the lost writes' contents in both cases. By a further reading, [the check of reigns](bugs/R18c-collect-in-another-history.md) still spares them:
 a recovery forgets every earlier reign, and after `admit` a confirmed save has left a trace from beyond its reign's end.
+
+## The two that were found by reading
+
+**K30f.** `collect` had two ways to spare a lost write's contents, by number and by reign, and the monitors cannot know the number.
+
+| Option | Verdict |
+|---|---|
+| Two seats report the base after the leap | A new message, a vote on it, and no figure after each election or beside the last release's executors. |
+| The monitors track a bound from the import on | Cells that the last release imported have none. |
+| Every leap forgets the earlier reigns, as a recovery already did | Chosen. `collect` no longer looks at the number, and needs no trace of the lost write. |
+
+`lost_below` stays in the status as the highest number, which is true and says only that writes may have been lost. That alone passes K30f's test, so `TestAnAdmissionForgetsEveryEarlierReign` checks the mechanism.
+
+**Going back before the leap.** The last release cannot be taught to leap, so it must refuse, and only until the leap, since a cell may go back until it is switched.
+A record of an unknown kind would stay in the log until its segment went. But that release also refuses a snapshot whose rules it lacks, and reads only the latest. So a recovered log of rules 5 begins with a snapshot that says 1005.
+Our first draft marked only rules 5, and the real test failed once in seven runs: a cell with no certified checkpoint is recovered from the first state, which says 4. That is now 1004.
+We first left it to the next compaction to replace that. The test's cell had none in 30 s, and a cell that is short of executors may never have one. So the log now begins with an empty entry, at which each monitor saves the true snapshot once it has applied the leap.
+`TestTheLastReleaseRefusesARecoveredCellUntilItHasLeapt` runs that release's own programs, before the leap and after it.

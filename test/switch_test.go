@@ -11,7 +11,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/monitor/raftlog"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
@@ -105,6 +112,55 @@ func TestACellOfRules4IsRefusedUntilTheLastReleaseHasSwitchedIt(t *testing.T) {
 	h.expectPathsProtected()
 	h.expectStillBarred()
 	r.mustCommand("fsck")
+}
+
+// Its leaders add no leap to a recovered log, and so would draw the numbers of lost rounds again.
+func TestTheLastReleaseRefusesARecoveredCellUntilItHasLeapt(t *testing.T) {
+	r := prepare(t)
+	dir := t.TempDir()
+	r.installFirst(setup{release: lastRelease})
+	r.bootInstalled(dir)
+	r.do(meta.Request{Op: meta.OpCreate, Path: "kept"})
+	logs := filepath.Join(r.inCell(), "logs")
+	r.halt()
+	printed, err := exec.CommandContext(r.patiently(), filepath.Join(programs, "ledgerline"), "recover", "--dir", filepath.Join(dir, "cell"), "--accept-loss").CombinedOutput()
+	if err != nil {
+		t.Fatalf("recover gave %v: %s", err, printed)
+	}
+
+	up := exec.Command(filepath.Join(r.installed, "ledgerline"), slices.Concat([]string{"up", "--dir", filepath.Join(dir, "cell")}, noStandbys.up)...)
+	r.must(up.Start())
+	refused := false
+	for deadline := time.Now().Add(patience); !refused && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		refused = exec.Command("grep", "-rq", "follows rules 100[45]", logs).Run() == nil
+	}
+	r.must(up.Process.Signal(os.Interrupt))
+	_ = up.Wait() // it may say that the cell never started
+	if !refused {
+		t.Fatal("the last release's monitors did not refuse the log")
+	}
+
+	r.install(current)
+	r.bootInstalled(dir)
+	r.await("every monitor to save its true rules", func(s cell.Status) bool {
+		return s.Whole() && !slices.ContainsFunc(append(s.With("leader"), s.With("follower")...), barsTheLastRelease)
+	})
+	r.halt()
+	r.install(lastRelease)
+	r.bootInstalled(dir)
+	r.do(meta.Request{Op: meta.OpStat, Path: "kept"})
+}
+
+// barsTheLastRelease reads the log of a monitor that runs, and says yes if that fails.
+func barsTheLastRelease(monitor cell.Node) bool {
+	storage, err := raftlog.Read(osdisk.Dir(monitor.Dir), new(raftpb.Snapshot))
+	if err != nil {
+		return true
+	}
+	snapshot, _ := storage.Snapshot()
+	saved := new(wire.State)
+	err = proto.Unmarshal(snapshot.Data, saved)
+	return err != nil || wire.RulesOf(saved) > meta.Rules5
 }
 
 func TestABackupOfTheLastReleaseIsImported(t *testing.T) {

@@ -28,9 +28,8 @@ func (l *leader) admit(bundles []*wire.Bundle) {
 }
 
 // mayMisdate reports whether a bundle could begin a retention at a wall time that is in doubt.
-// Only the executors know which writes begin one, so all wait but renewals and keepalives.
 func (l *leader) mayMisdate(bundle *wire.Bundle) bool {
-	return l.clock.MayBeBehind() && !bundle.Reads && !bundle.Urgent
+	return l.clock.MayBeBehind() && needsDate(bundle)
 }
 
 // maySpreadDamage reports whether a bundle would build on a history that two variants contradict.
@@ -64,7 +63,7 @@ func (l *leader) tickGate() {
 	pool.SecondStore, pool.SlowestStore = l.judge.StoreLags()
 	// What waits for want of a majority must not be called an overload, which clients hardly retry.
 	if l.lacksMajority() || l.replica.isolation() >= silenceTicks {
-		l.refuse(wire.Refusal_NO_MAJORITY, l.gate.Drain())
+		l.refuse(wire.Refusal_NO_MAJORITY, l.drain())
 	}
 	l.refuse(wire.Refusal_OVERLOADED, l.gate.Tick(l.backlogs(), pool))
 }

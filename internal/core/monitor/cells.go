@@ -33,7 +33,7 @@ func (l *leader) countCells() {
 	l.cells = cells
 	l.roundDue = true
 	if cells > 1 {
-		l.refuse(wire.Refusal_NO_MAJORITY, l.gate.Drain()) // they were admitted by the lower number
+		l.refuse(wire.Refusal_NO_MAJORITY, l.drain()) // they were admitted by the lower number
 	}
 }
 
@@ -43,7 +43,7 @@ func (l *leader) admitFrom(gateway string, submission *wire.Submission) {
 		l.refuse(wire.Refusal_NO_MAJORITY, submission.Bundles)
 		return
 	}
-	l.admit(submission.Bundles)
+	l.admit(l.holdUndated(submission))
 }
 
 func (l *leader) describeCells(view *wire.View) {

@@ -15,7 +15,7 @@ import (
 // answerProbe follows a leader's probe, which may be this monitor's own.
 func (m *Monitor) answerProbe(probe *wire.ClockProbe) *wire.Reading {
 	m.joiner.hearProbe(probe)
-	elapsed := m.env.Now() + m.env.Slept()
+	elapsed := m.elapsed()
 	confirmed := clock.Confirmation{Wall: probe.ConfirmedWallTime, Elapsed: time.Duration(probe.ConfirmedElapsed)}
 	return &wire.Reading{
 		Serial: probe.Serial, Monotonic: int64(m.env.Now()), WallTime: m.env.Wall().UnixNano(),
@@ -24,6 +24,9 @@ func (m *Monitor) answerProbe(probe *wire.ClockProbe) *wire.Reading {
 	}
 }
 
+// elapsed is the time since this monitor started, suspensions included.
+func (m *Monitor) elapsed() time.Duration { return m.env.Now() + m.env.Slept() }
+
 func (l *leader) readClock(monitor int, reading *wire.Reading) {
 	l.clock.Read(monitor, reading.Serial, clock.Reading{
 		Monotonic: time.Duration(reading.Monotonic), Wall: reading.WallTime,
@@ -31,30 +34,15 @@ func (l *leader) readClock(monitor int, reading *wire.Reading) {
 	})
 }
 
-// noticeSleep must come before the clock is used.
-func (l *leader) noticeSleep() {
-	slept := l.env.Slept()
-	if slept-l.slept > clock.Tolerance {
-		l.clock.Wake()
-	}
-	l.slept = slept
-	l.clock.Glance(l.env.Wall().UnixNano())
-}
-
 // probeClocks advances lease time by the last readings, and asks for the next.
 func (l *leader) probeClocks() {
-	l.noticeSleep()
-	doubted := l.clock.MayBeBehind()
 	l.clock.Miss(l.env.Missed())
 	serial := l.clock.Tick(l.acceptsRenewals(), l.fitness.Distance().Furthest.Duration())
-	if !doubted && l.clock.MayBeBehind() {
-		// These were admitted before the clocks were read.
-		l.refuse(wire.Refusal_NO_MAJORITY, l.gate.Drain())
-	}
 	l.readClock(0, l.answerProbe(l.probeFor(0, serial)))
 	for i, peer := range l.peers() {
 		l.env.Send(peer, &wire.Message{Body: &wire.Message_ClockProbe{ClockProbe: l.probeFor(1+i, serial)}})
 	}
+	l.admitDated()
 }
 
 func (l *leader) probeFor(monitor int, serial uint64) *wire.ClockProbe {

@@ -8,6 +8,9 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/lab/nodetest"
+
+	"google.golang.org/protobuf/proto"
 )
 
 const weekend = 60 * time.Hour
@@ -346,4 +349,86 @@ func TestALeapOfTheWrongClockHidesNoPauseOfTheMachines(t *testing.T) {
 	c.run(node.Tenth)
 	c.stepClocks(weekend)
 	c.expectNoWriteDatedDaysAgo()
+}
+
+func TestALeapOfTheLeadersOwnClockHidesNoPauseOfTheMachines(t *testing.T) {
+	c := newCell(t)
+	c.monitor(c.view.Leader).env.WallStep += time.Hour
+	c.run(node.Tenth)
+	c.stepClocks(weekend)
+	c.expectNoWriteDatedDaysAgo()
+}
+
+// One monitor is away, and the other follower's clock stood still through the first of two pauses.
+func TestAShortPauseOfACellThatIsBehindMisdatesNoWrite(t *testing.T) {
+	// The most that is promised is 65 s, and the 1.3 s for which a reading counts.
+	const pause, promised = 55 * time.Second, 67 * time.Second
+	c := newCell(t)
+	right := c.monitor(c.loseAFollower()[0]).env
+	right.Clock += pause
+	c.run(2 * node.Second)
+	c.stepClocks(pause)
+	sent := right.Wall()
+	c.submitOne(&wire.Bundle{Id: 1})
+	for _, round := range c.roundsOf(node.Second) {
+		age := sent.Sub(time.Unix(0, round.WallTime))
+		if len(round.Writes) > 0 && age > promised {
+			t.Errorf("a retention that began just now has already run for %v", age)
+		}
+	}
+}
+
+// pauseBesideAStillLeader pauses every machine for two hours, through which all the leader's clocks stand still.
+func (c *cell) pauseBesideAStillLeader() (now time.Time) {
+	for _, m := range c.monitors {
+		if m.env.Self().ID != c.view.Leader {
+			m.env.Clock += 2 * time.Hour
+			now = m.env.Wall()
+		}
+	}
+	return now
+}
+
+// expectAWriteDated submits one through a gateway whose clock reads a time, and demands that it is dated near another.
+func (c *cell) expectAWriteDated(gatewayReads, now time.Time) {
+	c.t.Helper()
+	bundle := &wire.Bundle{Gateway: gateway.ID, Id: 1, Cost: 1, Count: 1}
+	submission := &wire.Submission{Bundles: []*wire.Bundle{bundle}, WallTime: gatewayReads.UnixNano()}
+	c.tellLeader(&wire.Message{Body: &wire.Message_Submission{Submission: submission}})
+	rounds := c.roundsOf(node.Second)
+	at := slices.IndexFunc(rounds, func(r *wire.Round) bool { return len(r.Writes) > 0 })
+	if at < 0 {
+		c.t.Fatalf("the write was not ordered; the refusals are %v", c.refusals)
+	}
+	off := now.Sub(time.Unix(0, rounds[at].WallTime))
+	if off.Abs() > time.Second {
+		c.t.Errorf("a retention that began just now has already run for %v", off)
+	}
+}
+
+func TestAGatewaysClockShowsAPauseThatTheLeadersHide(t *testing.T) {
+	c := newCell(t)
+	now := c.pauseBesideAStillLeader()
+	c.expectAWriteDated(now, now)
+}
+
+func TestAGatewaysClockThatIsAheadNeitherDatesNorStopsAWrite(t *testing.T) {
+	c := newCell(t)
+	now := c.monitor(c.view.Leader).env.Wall()
+	c.expectAWriteDated(now.Add(weekend), now)
+}
+
+func TestAWriteWaitsForNoReadingWhileTheClocksAreSound(t *testing.T) {
+	c := newCell(t)
+	c.submitOne(&wire.Bundle{Id: 1})
+	leader := c.monitor(c.view.Leader)
+	leader.Flush()
+	proposed := slices.ContainsFunc(leader.env.TakeSent(), func(letter nodetest.Letter) bool {
+		round := new(wire.Round)
+		err := proto.Unmarshal(letter.GetDeliveries().GetPreview().GetRound(), round)
+		return err == nil && len(round.Writes) == 1
+	})
+	if !proposed {
+		t.Error("the leader did not propose the write at once")
+	}
 }

@@ -56,6 +56,8 @@ type leader struct {
 	pause       pause
 	nextPauseAt node.Ticks
 
+	// undated are the writes that wait for the clocks to be read, oldest first.
+	undated []undatedWrite
 	// inFlight are the rounds not yet committed.
 	inFlight   []proposal
 	proposedAt node.Ticks
@@ -63,8 +65,6 @@ type leader struct {
 	closedAt time.Duration
 	// The last round was committed at committedAt, commitTook after its proposal.
 	committedAt, commitTook node.Ticks
-	// slept is what the Env said of that when this leader last ran.
-	slept time.Duration
 	// wait is how long rounds have lately taken from their proposal to a majority.
 	wait time.Duration
 	// roundDue asks for a round, even an empty one.
@@ -100,7 +100,7 @@ type decisions struct {
 
 func newLeader(m *Monitor) *leader {
 	l := &leader{
-		Monitor: m, term: m.applied.Term, slept: m.env.Slept(),
+		Monitor: m, term: m.applied.Term,
 		clock: clock.New(len(m.cell.Monitors), node.Draw(m.env), clock.Stamps{
 			LeaseMillis: m.state.LeaseTime, UnprovenMillis: m.state.UnprovenMs, WallTime: m.state.WallTime,
 		}),

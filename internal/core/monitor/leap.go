@@ -23,12 +23,12 @@ const skippedTerms = 200
 // owesLeap reports whether this leader's next round must be a leap. Only its first can be.
 func (l *leader) owesLeap() bool { return len(l.inFlight) == 0 && l.mayLackRounds() }
 
-// lostBelow is as in wire.State. Until the leap is committed, no number is known to be above those that were lost.
+// lostBelow is as in wire.View. Only executors know the numbers, so the monitors can name no lower bound that is sure.
 func (l *leader) lostBelow() uint64 {
-	if l.mayLackRounds() {
+	if l.mayLackRounds() || l.state.LostBelow != 0 {
 		return meta.MaxNumber
 	}
-	return l.state.LostBelow
+	return 0
 }
 
 func (l *leader) mayLackRounds() bool {

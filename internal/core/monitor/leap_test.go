@@ -211,3 +211,41 @@ func TestASecondRecoveryOfTheSameFoldersLeapsPastTheFirst(t *testing.T) {
 		t.Errorf("the first recovery can have drawn %d to %d, and the second begins at %d", first, first+drawn, second)
 	}
 }
+
+// An import by a clock that was a month fast left the base above the line.
+func TestLostBelowCoversWritesThatWereAboveTheLine(t *testing.T) {
+	c := newCell(t)
+	now := c.monitor("m2").env.Wall()
+	lostVersion := numbering.LineAt(now.AddDate(0, 1, 0)) + 1
+	c.recoverAsOf(now.UnixNano(), c.monitors...)
+	c.openMonitors()
+	c.run(node.Second)
+	c.expectOneLeap(1)
+	if c.view.LostBelow <= lostVersion {
+		t.Errorf("the lost version %d is not below lost_below, %d", lostVersion, c.view.LostBelow)
+	}
+}
+
+// "collect" removes only the blobs of reigns that the cell knows, and a lost write may point at any from before the leap.
+func TestAnAdmissionForgetsEveryEarlierReign(t *testing.T) {
+	c, _ := waitingForM1(t)
+	reigns := func() []*wire.Reign {
+		log, err := monitor.ReadLog(c.monitor("m2").env.Disk(), c.layout)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return log.State.Reigns
+	}
+	before := reigns()
+	c.admit()
+	c.run(node.Second)
+	after := reigns()
+	if len(before) == 0 || len(after) == 0 {
+		t.Fatalf("the reigns went from %v to %v", before, after)
+	}
+	for _, old := range before {
+		if slices.ContainsFunc(after, func(r *wire.Reign) bool { return r.Id == old.Id }) {
+			t.Errorf("the cell still claims %v, of which it may have lost rounds", old)
+		}
+	}
+}

@@ -39,9 +39,11 @@ type Monitor struct {
 	// wardens are those that have linked, in the order they did.
 	wardens []string
 
-	state   *state.State
-	past    past
-	applied *wire.Position
+	state *state.State
+	past  past
+	// unmarked is set while the log's snapshot has leapOwedMark.
+	unmarked *cut
+	applied  *wire.Position
 
 	replica  *replica
 	fitness  *fitness.Table
@@ -115,6 +117,9 @@ func (m *Monitor) install(snapshot *raftpb.Snapshot) error {
 	m.applied = &wire.Position{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
 	m.past = past{}
 	if err := proto.Unmarshal(snapshot.Data, m.state.State); err != nil {
+		return err
+	}
+	if err := m.unmarkRules(); err != nil {
 		return err
 	}
 	return node.CheckRecords(wire.RulesOf(m.state))
@@ -338,6 +343,7 @@ func (m *Monitor) Flush() {
 		m.leader.flush()
 		m.replica.run()
 	}
+	m.saveUnmarked()
 	if cut, ok := m.past.trim(m.state.Trimmed); ok {
 		m.replica.compact(cut.index, cut.state)
 	}
@@ -355,7 +361,7 @@ func (m *Monitor) followRaft() {
 func (m *Monitor) stepDown() {
 	if m.leader != nil && (!m.replica.leads() || m.leader.term != m.replica.term()) {
 		m.env.Log().Info("no longer leading", "term", m.leader.term)
-		m.refuse(wire.Refusal_NOT_LEADER, m.leader.gate.Drain())
+		m.refuse(wire.Refusal_NOT_LEADER, m.leader.drain())
 		m.leader = nil
 	}
 }

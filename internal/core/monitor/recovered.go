@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"errors"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -12,10 +13,35 @@ import (
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 // indexesPerMilli is far more entries than a log can gain in a millisecond.
 const indexesPerMilli = 1000
+
+// leapOwedMark is added to the rules in the snapshot with which a recovered log begins, if the last
+// release has those. It would lead that log without a leap, and refuses only rules that it lacks.
+const leapOwedMark = 1000
+
+// unmarkRules follows the installing of a snapshot, and prepares the one that replaces it after the leap.
+func (m *Monitor) unmarkRules() error {
+	m.unmarked = nil
+	if m.state.Rules < leapOwedMark {
+		return nil
+	}
+	m.state.Rules -= leapOwedMark
+	encoded, err := proto.Marshal(m.state.State)
+	m.unmarked = &cut{index: m.applied.Index + 1, state: encoded}
+	return err
+}
+
+// saveUnmarked lets the last release open the log again, once the leap is committed.
+func (m *Monitor) saveUnmarked() {
+	if m.unmarked != nil && m.state.Round > m.state.RecoveredThrough {
+		m.replica.compact(m.unmarked.index, m.unmarked.state)
+		m.unmarked = nil
+	}
+}
 
 // WriteRecovered begins a log in an empty folder: a state that state.Recovered
 // made, and the encoded rounds that follow it, all committed.
@@ -35,6 +61,9 @@ func WriteRecovered(fs disk.FS, cell *node.Cell, first *wire.State, rounds [][]b
 	}
 	first = proto.CloneOf(first)
 	first.Membership = encodeChange(roster)
+	if wire.RulesOf(first) <= meta.Rules5 {
+		first.Rules += leapOwedMark
+	}
 	encoded, err := proto.Marshal(first)
 	if err != nil {
 		return err
@@ -45,7 +74,8 @@ func WriteRecovered(fs disk.FS, cell *node.Cell, first *wire.State, rounds [][]b
 		Metadata: &raftpb.SnapshotMetadata{Index: new(index), Term: new(term), ConfState: voters(len(cell.Monitors))},
 	}
 	contents := &raftpb.Message{Snapshot: snapshot, Term: new(term)}
-	for _, round := range rounds {
+	// A snapshot gives way only to a later one, so an empty entry leaves a place for saveUnmarked's.
+	for _, round := range slices.Concat([][]byte{nil}, rounds) {
 		index++
 		contents.Entries = append(contents.Entries, &raftpb.Entry{Term: new(term), Index: new(index), Data: round})
 	}

@@ -41,7 +41,6 @@ func (l *leader) flush() {
 		return
 	}
 	l.deliver()
-	l.noticeSleep()
 	if l.owesLeap() {
 		l.leap()
 		return

@@ -194,6 +194,7 @@ func (v *Voter) submit(submission *wire.Submission) {
 	}
 	submission.AnsweredBelow = v.answeredBelow
 	submission.Cells = v.Cells
+	submission.WallTime = v.env.Wall().UnixNano()
 	v.env.Send(v.leader, &wire.Message{Body: &wire.Message_Submission{Submission: submission}})
 }
 

@@ -172,6 +172,8 @@ func (w *world) Self() *node.Peer   { return &node.Peer{ID: "g1"} }
 func (w *world) Random([]byte)      {}
 func (w *world) Now() time.Duration { return w.voter.ticks.Duration() }
 
+func (w *world) Wall() time.Time { return time.Unix(0, 0) }
+
 func (w *world) Send(to string, m *wire.Message) {
 	for _, bundle := range m.GetSubmission().GetBundles() {
 		w.note("send %s %d to %s", map[bool]string{false: "bundle", true: "relayed bundle"}[bundle.Relay], bundle.Id, to)

@@ -1244,7 +1244,9 @@ type Submission struct {
 	Receipt       *Receipt `protobuf:"bytes,161,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Callers       *Callers `protobuf:"bytes,290,opt,name=callers,proto3" json:"callers,omitempty"`
 	// How many cells the gateway tells its clients of. The last release's sends 0.
-	Cells         uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
+	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
+	// The gateway's time of day, or 0. It dates nothing, but may show the leader that its own is behind.
+	WallTime      int64 `protobuf:"varint,481,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1310,6 +1312,13 @@ func (x *Submission) GetCallers() *Callers {
 func (x *Submission) GetCells() uint32 {
 	if x != nil {
 		return x.Cells
+	}
+	return 0
+}
+
+func (x *Submission) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
 	}
 	return 0
 }
@@ -3291,7 +3300,7 @@ type State struct {
 	RecoveredAt uint64 `protobuf:"varint,90,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
 	// The last round that the recovery took from those folders.
 	RecoveredThrough uint64 `protobuf:"varint,91,opt,name=recovered_through,json=recoveredThrough,proto3" json:"recovered_through,omitempty"`
-	// Rounds that a recovery or an admission may have lost drew only numbers below this. It is 0 if none may have, and only rises.
+	// Not 0 once a recovery or an admission may have lost rounds.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
 	// The most that any round has named.
 	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
@@ -6435,7 +6444,7 @@ type View struct {
 	DistanceMs uint32 `protobuf:"varint,292,opt,name=distance_ms,json=distanceMs,proto3" json:"distance_ms,omitempty"`
 	// The two fastest seats have lately shown that they cannot do the rated load.
 	Starved bool `protobuf:"varint,293,opt,name=starved,proto3" json:"starved,omitempty"`
-	// As in State.
+	// The highest number once a recovery or an admission may have lost rounds, and otherwise 0.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
 	// The id of the last round's reign.
 	Reign         uint64 `protobuf:"fixed64,540,opt,name=reign,proto3" json:"reign,omitempty"`
@@ -7358,14 +7367,15 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05relay\x18\a \x01(\bR\x05relay\x12\x12\n" +
 	"\x04cost\x18\b \x01(\rR\x04cost\x12\x14\n" +
 	"\x05count\x18\t \x01(\rR\x05count\x12\x17\n" +
-	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\"\xe8\x01\n" +
+	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\"\x86\x02\n" +
 	"\n" +
 	"Submission\x121\n" +
 	"\abundles\x18\x01 \x03(\v2\x17.ledgerline.wire.BundleR\abundles\x12&\n" +
 	"\x0eanswered_below\x18\xa0\x01 \x01(\x04R\ransweredBelow\x123\n" +
 	"\areceipt\x18\xa1\x01 \x01(\v2\x18.ledgerline.wire.ReceiptR\areceipt\x123\n" +
 	"\acallers\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.CallersR\acallers\x12\x15\n" +
-	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\"9\n" +
+	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x12\x1c\n" +
+	"\twall_time\x18\xe1\x03 \x01(\x03R\bwallTime\"9\n" +
 	"\aCallers\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\x06R\x05names\"6\n" +

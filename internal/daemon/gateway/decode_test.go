@@ -61,6 +61,8 @@ type recorder struct {
 
 func (r *recorder) Now() time.Duration { return 0 }
 
+func (r *recorder) Wall() time.Time { return time.Unix(0, 0) }
+
 func (r *recorder) Self() *node.Peer { return &node.Peer{ID: "g1"} }
 
 func (r *recorder) Random([]byte) {}

@@ -98,6 +98,8 @@ type probe struct {
 	proven time.Duration
 	// ceiling is the stamp, or the proven time while lease time stands still.
 	ceiling time.Duration
+	// own is the leader's answer, which it gives before the others are asked.
+	own Reading
 }
 
 // source is what is known of one monitor's clock.
@@ -107,13 +109,11 @@ type source struct {
 	serial  uint64
 	ceiling time.Duration
 	tally   time.Duration
-	// answered is set by the first reading since the leader began or woke, and fresh by each until it has been used.
+	// answered is set by the first reading since the leader began, and fresh by each until it has been used.
 	answered, fresh bool
 	// still counts the round trips for which its reading has not changed. The next is that of a probe after stillAt.
 	still   int
 	stillAt uint64
-	// leaptAt is the probe after which its leap last had all clocks read again.
-	leaptAt uint64
 }
 
 func (s *source) stopped() bool { return s.still >= stillTrips }
@@ -157,18 +157,6 @@ func (c *Clock) Stamp() int64 {
 // that is too far to follow without an operator, and otherwise 0.
 func (c *Clock) WithheldStep() time.Duration { return c.wall.withheld }
 
-// Wake says that much time may have passed unseen, so the clocks must be
-// read again. Answers to the probes that are open may be from before.
-func (c *Clock) Wake() {
-	c.read = false
-	c.doubt.askedAt = c.serial
-	for i := range c.sources {
-		c.sources[i].serial = c.serial
-		c.sources[i].answered = false
-		c.sources[i].fresh = false
-	}
-}
-
 // AcceptStep lets wall time take the step that is withheld now. A clock that
 // jumps much further meanwhile is not covered by it.
 func (c *Clock) AcceptStep() {
@@ -181,13 +169,17 @@ func (c *Clock) Read(monitor int, serial uint64, reading Reading) {
 	if serial <= s.serial || serial > c.serial || c.serial-serial >= openProbes {
 		return
 	}
-	leapt := s.Wall != 0 && since(s.Wall, reading.Wall) > Tolerance
+	if s.answered {
+		c.noteStep(s, since(s.Wall, reading.Wall))
+	}
+	if monitor == 0 {
+		c.probes[serial%openProbes].own = reading
+	}
 	asked := c.probes[serial%openProbes]
 	elapsed := min(max(reading.Monotonic-s.Monotonic, 0), maxLead)
 	tally := min(s.tally+elapsed, s.ceiling)
 	next := source{Reading: reading, serial: serial, ceiling: asked.ceiling, tally: max(tally, asked.proven), answered: true, fresh: true}
 	next.stillAt = c.serial
-	next.leaptAt = s.leaptAt
 	switch {
 	case reading.Monotonic != s.Monotonic:
 	case serial > s.stillAt:
@@ -197,9 +189,6 @@ func (c *Clock) Read(monitor int, serial uint64, reading Reading) {
 		next.stillAt = s.stillAt
 	}
 	*s = next
-	if leapt {
-		c.noteLeap(s)
-	}
 }
 
 // Miss says how many ticks were left out before the next. A busy leader misses a few all the time, which would

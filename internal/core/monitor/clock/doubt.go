@@ -13,6 +13,8 @@ const (
 	Accord = 5 * time.Second
 	// awaitedProbes is how long a doubt waits for the clocks that have only just been asked.
 	awaitedProbes = uint64(3 * node.Tenth)
+	// ReadingLife is how long a reading counts.
+	ReadingLife node.Ticks = openProbes
 )
 
 // doubt decides whether wall time may be behind the true time (journal/time-in-doubt.md).
@@ -23,6 +25,10 @@ type doubt struct {
 	stands bool
 	// The clocks were asked afresh after the probe askedAt.
 	askedAt uint64
+	// borneAt is the latest probe after whose sending two monitors bore wall time out, or 0. It only rises.
+	borneAt uint64
+	// A clock was last seen to step ahead after the probe steppedAt, so earlier readings may be from before a pause.
+	steppedAt uint64
 	// named is the clock that an operator says is right, or nil. It counts as two.
 	named *source
 	// surveyed has each monitor's Elapsed as it was known at the probe surveyedAt, or 0.
@@ -66,24 +72,38 @@ func (c *Clock) awaitsClocks() bool {
 	return c.doubt.stands && c.wall.withheld == 0 && c.serial-c.doubt.askedAt < awaitedProbes
 }
 
-// Glance takes the leader's own time of day, before a round is dated. A paused
-// virtual machine may run again between two ticks, and its kernel counts no suspension.
-func (c *Clock) Glance(wall int64) {
-	own := &c.sources[0]
-	if own.answered && since(own.Wall, wall) > Tolerance {
-		c.noteLeap(own)
+// IsCurrent reports whether a write that arrives now may be dated without a new reading: two monitors have borne
+// wall time out, and no clock shows that more than ReadingLife has passed since. Ticks cannot tell, as a paused
+// machine counts none. It takes the leader's clocks as of now, and the time of day of the write's gateway.
+func (c *Clock) IsCurrent(own Reading, gatewayWall int64) bool {
+	d := &c.doubt
+	if d.stands || d.borneAt <= d.steppedAt || c.serial-d.borneAt >= openProbes {
+		return false
 	}
+	then := c.probes[d.borneAt%openProbes].own
+	passed := max(since(then.Wall, own.Wall), own.Elapsed-then.Elapsed)
+	return passed <= ReadingLife.Duration() && since(c.wall.now, gatewayWall) <= Tolerance
 }
 
-// noteLeap has the clocks read again, but not so often that one which keeps leaping could stop the cell.
-// Each clock has its own bound, or the wrong one's leaps would hide a true leap of the others.
-func (c *Clock) noteLeap(s *source) {
-	if c.doubt.named == s {
-		c.doubt.named = nil
+// LastProbe returns the serial of the latest probe.
+func (c *Clock) LastProbe() uint64 { return c.serial }
+
+// IsBorneOutAfter reports whether two monitors have borne wall time out in answer to later probes than this one.
+func (c *Clock) IsBorneOutAfter(serial uint64) bool { return c.doubt.borneAt > serial }
+
+// noteStep takes how far a clock has moved from one reading to the next. One that keeps
+// stepping makes each write wait for new readings, and cannot prolong the wait of a doubt.
+func (c *Clock) noteStep(s *source, step time.Duration) {
+	d := &c.doubt
+	if step <= ReadingLife.Duration() {
+		return
 	}
-	if s.leaptAt == 0 || c.serial-s.leaptAt >= openProbes {
-		s.leaptAt = c.serial
-		c.Wake()
+	d.steppedAt = c.serial
+	if !d.stands {
+		d.askedAt = c.serial
+	}
+	if step > Tolerance && d.named == s {
+		d.named = nil
 	}
 }
 
@@ -120,9 +140,16 @@ func (c *Clock) weighDoubt() {
 	if now == 0 {
 		return
 	}
-	d.stands = c.wall.withheld > 0 || !c.twoSay(func(s *source) bool {
+	bearsOut := func(s *source) bool {
 		return since(now, s.Wall) <= Tolerance || s.Reckoned != 0 && since(now, s.Reckoned) <= Tolerance
-	})
+	}
+	d.stands = c.wall.withheld > 0 || !c.twoSay(bearsOut)
+	for i := range c.sources {
+		serial := c.sources[i].serial
+		if !d.stands && c.twoSay(func(s *source) bool { return s.serial >= serial && bearsOut(s) }) {
+			d.borneAt = max(d.borneAt, serial)
+		}
+	}
 	// Only times of day confirm, or each reckoning would add its error to the last.
 	if !c.twoSay(func(s *source) bool { return s.serial > d.surveyedAt && since(now, s.Wall) <= Accord }) {
 		return

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
@@ -120,7 +119,9 @@ func (s *State) Apply(round *wire.Round, data []byte) {
 	s.followRules(round)
 	s.Cells = max(s.Cells, round.Cells)
 	if round.LeapAt != 0 {
-		s.LostBelow = max(s.LostBelow, numbering.LineAt(time.UnixMilli(round.LeapAt)))
+		// A lost write may point at a blob of any earlier reign, and "collect" spares those of reigns that the cell does not know.
+		s.Reigns = nil
+		s.LostBelow = meta.MaxNumber
 	}
 	s.count(round)
 	if round.Control != nil {

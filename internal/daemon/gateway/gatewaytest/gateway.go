@@ -87,6 +87,8 @@ func (l *life) Self() *node.Peer {
 
 func (l *life) Now() time.Duration { return time.Since(l.cell.began) }
 
+func (l *life) Wall() time.Time { return time.Now() }
+
 func (l *life) Random(p []byte) { _, _ = rand.Read(p) }
 
 func (l *life) Send(_ string, m *wire.Message) { l.sent = append(l.sent, m) }

@@ -1,0 +1,78 @@
+package monitor
+
+import (
+	"slices"
+
+	"ledgerline/internal/core/monitor/clock"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// A write may begin a retention, so it is admitted only once two monitors have borne out the cell's time as of its
+// arrival. In a sound cell their last readings are fresh enough. Otherwise it waits here for the next (journal/time-in-doubt.md).
+
+// maxUndated bounds the bundles that wait. They usually do so for two ticks and a round trip.
+const maxUndated = 4096
+
+// undatedWrite is a bundle that arrived at a tick, when probe was the latest.
+type undatedWrite struct {
+	bundle *wire.Bundle
+	at     node.Ticks
+	probe  uint64
+}
+
+// needsDate reports whether a bundle could begin a retention. Only the
+// executors know which writes do, so that is all but renewals and keepalives.
+func needsDate(bundle *wire.Bundle) bool { return !bundle.Reads && !bundle.Urgent }
+
+// holdUndated keeps the writes that must wait for new readings, and returns the other bundles.
+func (l *leader) holdUndated(submission *wire.Submission) (others []*wire.Bundle) {
+	own := clock.Reading{Wall: l.env.Wall().UnixNano(), Elapsed: l.elapsed()}
+	if l.clock.IsCurrent(own, submission.WallTime) || l.refusesWrites() {
+		return submission.Bundles
+	}
+	for i, bundle := range submission.Bundles {
+		switch {
+		case !needsDate(bundle):
+			others = append(others, bundle)
+		case len(l.undated) >= maxUndated:
+			l.refuse(wire.Refusal_OVERLOADED, submission.Bundles[i:i+1])
+		default:
+			l.undated = append(l.undated, undatedWrite{bundle: bundle, at: l.ticks, probe: l.clock.LastProbe()})
+		}
+	}
+	return others
+}
+
+// refusesWrites reports whether admit would turn away any write now.
+func (l *leader) refusesWrites() bool { return l.clock.MayBeBehind() || l.lacksMajority() }
+
+// admitDated ends the wait of the writes that can now be dated, or never will be.
+func (l *leader) admitDated() {
+	var dated, refused []*wire.Bundle
+	l.undated = slices.DeleteFunc(l.undated, func(w undatedWrite) bool {
+		switch {
+		case l.clock.IsBorneOutAfter(w.probe):
+			dated = append(dated, w.bundle)
+		case l.clock.MayBeBehind() || l.ticks-w.at > clock.ReadingLife:
+			refused = append(refused, w.bundle)
+		default:
+			return false
+		}
+		return true
+	})
+	l.refuse(wire.Refusal_NO_MAJORITY, refused)
+	if len(dated) > 0 {
+		l.admit(dated)
+	}
+}
+
+// drain gives up every bundle that has yet to be ordered.
+func (l *leader) drain() []*wire.Bundle {
+	bundles := l.gate.Drain()
+	for _, w := range l.undated {
+		bundles = append(bundles, w.bundle)
+	}
+	l.undated = nil
+	return bundles
+}
