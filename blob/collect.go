@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/client"
+	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
@@ -361,44 +362,19 @@ func isDead(ctx context.Context, c *client.Client, o origin) (bool, error) {
 
 // reprieve spares every blob that a file in the tree points at. It finds none unless a locator was given to another inode than its own.
 func reprieve(ctx context.Context, c *client.Client, condemned map[string]bool) error {
-	return walk(ctx, c, func(_ string, attr *meta.Attr) error {
-		delete(condemned, nameOf(attr.Locator))
+	return eachEntry(ctx, c, func(e *walk.Entry) error {
+		delete(condemned, nameOf(e.Attr.Locator))
 		return nil
 	})
 }
 
-// walk visits every entry in the tree that is not too deep to be listed, until a visit fails.
-func walk(ctx context.Context, c *client.Client, visit func(name string, attr *meta.Attr) error) error {
-	type listing struct {
-		meta.Request
-		depth int
-	}
-	for lists := []listing{{Request: meta.Request{Op: meta.OpList, At: meta.Root}}}; len(lists) > 0; {
-		list := lists[len(lists)-1]
-		lists = lists[:len(lists)-1]
-		if list.depth > meta.LightSteps {
-			list.Flags = meta.Heavy // it would otherwise be sent twice
+// eachEntry visits all in the tree that are not too deep to be listed, until a visit fails.
+func eachEntry(ctx context.Context, c *client.Client, visit func(*walk.Entry) error) error {
+	w := walk.Walker{Bulk: c.Bulk(), Visit: visit, Leave: func(dir *walk.Entry, failure error) error {
+		if errors.Is(failure, meta.NotFound) || errors.Is(failure, meta.Loop) {
+			return nil
 		}
-		reply, err := c.Do(ctx, &list.Request)
-		if errors.Is(err, meta.NotFound) || errors.Is(err, meta.Loop) {
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		list.Name = reply.Page.Last
-		if reply.More {
-			lists = append(lists, list)
-		}
-		for name, attr := range reply.Page.All() {
-			err = visit(name, attr)
-			if err != nil {
-				return err
-			}
-			if attr.Type == meta.TypeDirectory {
-				lists = append(lists, listing{meta.Request{Op: meta.OpList, At: attr.Inode}, list.depth + 1})
-			}
-		}
-	}
-	return nil
+		return dir.About(failure)
+	}}
+	return w.Walk(ctx, &walk.Entry{Name: "/", Attr: meta.Attr{Inode: meta.Root, Type: meta.TypeDirectory}})
 }

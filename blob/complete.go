@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/client"
+	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
@@ -41,12 +42,12 @@ type inspection struct {
 func (in *inspection) checkTree(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inspectWidth)
-	err := walk(ctx, in.client, func(name string, file *meta.Attr) error {
-		inode, digest := file.Inode, file.Digest
+	err := eachEntry(ctx, in.client, func(e *walk.Entry) error {
+		file := &e.Attr
 		o, isBlob := parseLocator(file.Locator)
-		if isBlob && o.inode == inode && !in.isVerified(o.name) {
+		if isBlob && o.inode == file.Inode && !in.isVerified(o.name) {
 			group.Go(func() error {
-				return in.verify(ctx, o, digest, fmt.Sprintf("%q, inode %d, points at", name, inode))
+				return in.verify(ctx, o, file.Digest, fmt.Sprintf("%q, inode %d, points at", e.Path(), file.Inode))
 			})
 		}
 		return ctx.Err()
@@ -167,7 +168,8 @@ func (s *Store) digestOf(ctx context.Context, o origin) (meta.Digest, error) {
 
 // findOriginals notes the clusters whose blobs the next store has for this one, as checkTree would, but demands none.
 func (in *inspection) findOriginals(ctx context.Context) error {
-	return walk(ctx, in.client, func(_ string, file *meta.Attr) error {
+	return eachEntry(ctx, in.client, func(e *walk.Entry) error {
+		file := &e.Attr
 		o, isBlob := parseLocator(file.Locator)
 		if !isBlob || o.inode != file.Inode || in.clusters[o.cluster] {
 			return nil

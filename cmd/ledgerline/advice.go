@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/blob"
 	"ledgerline/client"
+	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
@@ -73,28 +74,6 @@ func advise(err error) error {
 	return err
 }
 
-// isOutage reports whether an error is about the cell, and not about the request.
-func isOutage(err error) bool {
-	var code meta.Code
-	return errors.As(err, &code) && (code.Refused() || code == meta.OutcomeUnknown)
-}
+func isOutage(err error) bool { return client.IsOutage(err) }
 
-// pathError names the path that an error is about.
-type pathError struct {
-	path *treePath
-	error
-}
-
-func (e pathError) Error() string { return printable(e.path.String()) + ": " + e.error.Error() }
-
-func (e pathError) Unwrap() error { return e.error }
-
-// about names a path in an error, unless that names one already.
-func about(path string, err error) error { return (&treePath{name: path}).about(err) }
-
-func (path *treePath) about(err error) error {
-	if err == nil || errors.As(err, new(pathError)) {
-		return err
-	}
-	return pathError{path, err}
-}
+func about(path string, err error) error { return walk.About(path, err) }

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"slices"
 
+	"ledgerline/client"
+	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
@@ -22,41 +25,33 @@ func (in *invocation) depthOf(dir *meta.Attr) int {
 
 // hoist moves a directory whose entries lie too deep into the highest directory of the
 // command's tree that takes it. It returns the new place, or nil if nothing was moved.
-func (in *invocation) hoist(entry *treePath, attr *meta.Attr) (*treePath, error) {
-	if attr.Type != meta.TypeDirectory || attr.Size == 0 || entry.depth < meta.MaxSteps {
+func hoist(ctx context.Context, bulk *client.Bulk, entry *walk.Entry) (*walk.Entry, error) {
+	attr := &entry.Attr
+	if !entry.IsDir() || attr.Size == 0 || entry.Depth < meta.MaxSteps {
 		return nil, nil
 	}
-	var above []*treePath
-	for dir := entry.parent; dir.parent != nil && dir.parent.inode != meta.Root && !dir.shields(attr); dir = dir.parent {
-		above = append(above, dir.parent)
+	var above []*walk.Entry
+	for dir := entry.Parent; dir.Parent != nil && dir.Parent.Attr.Inode != meta.Root && !shields(&dir.Attr, attr); dir = dir.Parent {
+		above = append(above, dir.Parent)
 	}
 	for _, dir := range slices.Backward(above) {
-		to := dir.child(fmt.Sprintf("too-deep-%d-%.8s", attr.Inode, rand.Text()))
-		_, err := in.session.Do(in.ctx, &meta.Request{
-			Op: meta.OpRename, At: entry.parent.inode, Path: entry.name, IfInode: attr.Inode, ToAt: dir.inode, ToPath: to.name, Flags: meta.NoReplace,
+		to := dir.Child(fmt.Sprintf("too-deep-%d-%.8s", attr.Inode, rand.Text()), attr)
+		_, err := bulk.Do(ctx, &meta.Request{
+			Op: meta.OpRename, At: entry.Parent.Attr.Inode, Path: entry.Name, IfInode: attr.Inode, ToAt: dir.Attr.Inode, ToPath: to.Name, Flags: meta.NoReplace,
 		})
 		if isOutage(err) {
-			return nil, entry.about(err)
+			return nil, entry.About(err)
 		}
 		if err == nil {
-			dir.refilled = true
 			return to, nil
 		}
 	}
 	return nil, nil
 }
 
-// shields reports whether somebody may be kept from a directory only by this one above it.
-func (p *treePath) shields(beneath *meta.Attr) bool {
-	isOpen := p.mode&0o055 == 0o055
-	isAsPrivate := beneath.Mode&0o077 == 0 && beneath.UID == p.uid
+// shields reports whether somebody may be kept from a directory only by one above it.
+func shields(above, beneath *meta.Attr) bool {
+	isOpen := above.Mode&0o055 == 0o055
+	isAsPrivate := beneath.Mode&0o077 == 0 && beneath.UID == above.UID
 	return !isOpen && !isAsPrivate
-}
-
-// weight spares a request for something deep the round in which it would be found too light.
-func (p *treePath) weight() meta.Flags {
-	if p.depth > meta.LightSteps+1 {
-		return meta.Heavy
-	}
-	return 0
 }

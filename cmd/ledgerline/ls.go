@@ -1,14 +1,16 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"fmt"
-	"path"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
@@ -18,7 +20,8 @@ const maxColumnNames = 2000
 // lister is one run of ls.
 type lister struct {
 	*invocation
-	long, all, plain, itself, xattrs bool
+	long, all, plain, itself, xattrs, recursive bool
+	report                                      *report
 	// held are the names that have yet to be set in columns.
 	held    []string
 	started bool
@@ -32,13 +35,16 @@ func init() {
 	cmd.Flags().BoolVarP(&l.plain, "one", "1", false, "print one name a line, even on a terminal")
 	cmd.Flags().BoolVarP(&l.itself, "directory", "d", false, "show a directory itself, not its entries")
 	cmd.Flags().BoolVarP(&l.xattrs, "xattrs", "x", false, "as -l, with digests, and with the small extended attributes of a directory's entries")
+	cmd.Flags().BoolVarP(&l.recursive, "recursive", "R", false, "also list every directory beneath")
+	progressFlag(cmd)
 	root.AddCommand(reading(cmd, func(in *invocation) error {
 		l.invocation, l.started = in, false
 		l.long = l.long || l.xattrs
+		l.report = newListingReport(in, cmd, "listed")
 		if len(in.args) == 0 {
-			return l.list("/")
+			return l.report.end(l.list("/"))
 		}
-		return in.eachPath(in.args, l.list)
+		return l.report.end(in.eachPath(in.args, l.list))
 	}))
 }
 
@@ -56,26 +62,98 @@ func (l *lister) list(dir string) error {
 	if attr.Type != meta.TypeDirectory || l.itself {
 		return l.print(dir, dir, attr)
 	}
-	if len(l.args) > 1 && !l.out.json {
-		if l.started {
-			fmt.Fprintln(l.out)
-		}
-		fmt.Fprintf(l.out, "%s:\n", l.out.name(dir))
-		l.started = true
+	if l.recursive {
+		return l.listTree(&walk.Entry{Name: dir, Attr: *attr})
 	}
-	list := l.List
+	if len(l.args) > 1 {
+		l.printHeading(dir)
+	}
+	return l.listAfter(&walk.Entry{Name: dir, Attr: *attr}, "")
+}
+
+func (l *lister) printHeading(dir string) {
+	l.printColumns()
+	if l.out.json {
+		return
+	}
+	if l.started {
+		fmt.Fprintln(l.out)
+	}
+	fmt.Fprintf(l.out, "%s:\n", l.out.name(dir))
+	l.started = true
+}
+
+func (l *lister) flags() meta.Flags {
 	if l.xattrs {
-		list = l.ListWithXattrs
+		return meta.WithXattrs
 	}
-	for entry, err := range list(l.ctx, dir) {
-		if err == nil && (l.all || !strings.HasPrefix(entry.Name, ".")) {
-			err = l.print(path.Join(dir, entry.Name), entry.Name, &entry.Attr)
-		}
+	return 0
+}
+
+func (l *lister) hides(name string) bool { return !l.all && strings.HasPrefix(name, ".") }
+
+func (l *lister) printEntry(e *walk.Entry) error {
+	if l.hides(e.Name) {
+		return nil
+	}
+	l.report.Add(0)
+	if l.out.json {
+		return l.print(e.Path(), e.Name, &e.Attr)
+	}
+	return l.print("", e.Name, &e.Attr)
+}
+
+// listAfter prints a directory's own entries from a name on.
+func (l *lister) listAfter(dir *walk.Entry, after string) error {
+	for {
+		reply, err := l.Do(l.ctx, &meta.Request{Op: meta.OpList, At: dir.Attr.Inode, Name: after, Flags: l.flags()})
 		if err != nil {
 			return err
 		}
+		for name, attr := range reply.Page.All() {
+			err = l.printEntry(&walk.Entry{Parent: dir, Name: name, Attr: *attr})
+			if err != nil {
+				return err
+			}
+		}
+		if !reply.More {
+			return nil
+		}
+		after = reply.Page.Last
 	}
-	return nil
+}
+
+// listTree prints all of a directory before anything beneath it. So if the walk is about to go
+// down with pages still to come, those are listed twice, which costs time where keeping them would cost memory.
+func (l *lister) listTree(top *walk.Entry) error {
+	type printed struct{}
+	w := walk.Walker{Bulk: l.Bulk(), Flags: l.flags()}
+	w.Prepare = func(_ context.Context, page *walk.Page) error {
+		for _, e := range page.Entries {
+			e.Skip = l.hides(e.Name)
+		}
+		return nil
+	}
+	w.Open = func(page *walk.Page) (err error) {
+		if page.Dir.Note == (printed{}) {
+			return nil
+		}
+		if page.After == "" {
+			l.printHeading(page.Dir.Path())
+		}
+		goesDown := false
+		for _, e := range page.Entries {
+			goesDown = goesDown || e.IsDir() && !e.Skip
+			err = cmp.Or(err, l.printEntry(e))
+		}
+		if err != nil || !goesDown || !page.More {
+			return err
+		}
+		page.Dir.Note = printed{}
+		return l.report.Fail(page.Dir.About(unlessGone(l.listAfter(page.Dir, page.Entries[len(page.Entries)-1].Name))))
+	}
+	w.Leave = func(dir *walk.Entry, failure error) error { return l.report.Fail(dir.About(unlessGone(failure))) }
+	return w.Walk(l.ctx, top)
 }
 
 func (l *lister) print(path, name string, a *meta.Attr) error {

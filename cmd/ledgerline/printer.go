@@ -6,15 +6,14 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
-	"strings"
 	"time"
 	"unicode"
-	"unicode/utf8"
 
 	"golang.org/x/term"
 
 	"ledgerline/client"
+	"ledgerline/client/archive"
+	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
@@ -53,21 +52,7 @@ func (p *printer) name(name string) string {
 	return printable(name)
 }
 
-// printable quotes a string that is empty or would not show as itself on one line.
-func printable(s string) string {
-	if s == "" || !utf8.ValidString(s) || strings.ContainsFunc(s, func(r rune) bool { return !unicode.IsPrint(r) }) {
-		return strconv.Quote(s)
-	}
-	return s
-}
-
-var (
-	typeNames = map[meta.Type]string{
-		meta.TypeFile: "file", meta.TypeDirectory: "directory", meta.TypeSymlink: "symlink", meta.TypeFIFO: "fifo",
-		meta.TypeSocket: "socket", meta.TypeCharDevice: "character device", meta.TypeBlockDevice: "block device",
-	}
-	retainModeNames = map[meta.RetainMode]string{meta.Governance: "governance", meta.Compliance: "compliance"}
-)
+func printable(s string) string { return walk.Printable(s) }
 
 // fileRecord is an inode as --json shows it.
 type fileRecord struct {
@@ -94,7 +79,7 @@ type fileRecord struct {
 	DefaultPeriodS uint64    `json:"default_period_s,omitempty"`
 	Holds          []string  `json:"holds,omitempty"`
 	Watched        bool      `json:"watched,omitempty"`
-	// InheritedHolds come only with stat.
+	// InheritedHolds come only with stat and find.
 	InheritedHolds []client.InheritedHold `json:"inherited_holds,omitempty"`
 	// SmallXattrs come only with a listing that asks for them. They are all there if they are as many as Xattrs.
 	SmallXattrs []xattrRecord `json:"small_xattrs,omitempty"`
@@ -109,10 +94,10 @@ func utc(nanos int64) time.Time { return time.Unix(0, nanos).UTC() }
 
 func fileOf(path string, a *meta.Attr) fileRecord {
 	f := fileRecord{
-		Path: path, Inode: a.Inode, Type: typeNames[a.Type], Mode: fmt.Sprintf("%04o", a.Mode), UID: a.UID, GID: a.GID,
+		Path: path, Inode: a.Inode, Type: archive.TypeNames[a.Type], Mode: fmt.Sprintf("%04o", a.Mode), UID: a.UID, GID: a.GID,
 		Nlink: a.Nlink, Size: a.Size, Version: a.Version, Atime: utc(a.Atime), Mtime: utc(a.Mtime), Ctime: utc(a.Ctime),
-		Locator: a.Locator, Device: a.Device, Xattrs: a.Xattrs, RetainMode: retainModeNames[a.RetainMode],
-		DefaultMode: retainModeNames[a.DefaultMode], DefaultPeriodS: a.DefaultPeriod, Holds: a.Holds, Watched: a.Watched,
+		Locator: a.Locator, Device: a.Device, Xattrs: a.Xattrs, RetainMode: archive.RetainModeNames[a.RetainMode],
+		DefaultMode: archive.RetainModeNames[a.DefaultMode], DefaultPeriodS: a.DefaultPeriod, Holds: a.Holds, Watched: a.Watched,
 	}
 	switch a.Digest {
 	case meta.Digest{}:

@@ -2,22 +2,25 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"ledgerline/client"
+	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
 const (
-	// changesAtOnce is how many entries of one directory are being changed at a time.
-	changesAtOnce = 128
+	// statsAtOnce is how many directories are being checked for changes at a time.
+	statsAtOnce = 128
 	// maxPasses is how often a recursive run goes back to directories that have changed.
 	maxPasses = 8
 )
@@ -27,12 +30,13 @@ var errUnsettled = errors.New("its entries keep changing, so some may have been 
 // protectFlag adds -r to hold or retain, and returns the way to send their request for some paths.
 func protectFlag(cmd *cobra.Command) func(in *invocation, paths []string, request meta.Request) error {
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "also change all that is now beneath a directory, following no symlink there")
+	progressFlag(cmd)
 	return func(in *invocation, paths []string, request meta.Request) error {
-		p := &protector{invocation: in, request: request, warnings: cmd.ErrOrStderr()}
+		p := &protector{invocation: in, bulk: in.session.Bulk(), request: request, progress: newReport(in, cmd, "changed")}
 		if *recursive || p.repeats() {
-			return adviseRepeating(p.changeTrees(paths))
+			return adviseRepeating(p.progress.end(p.changeTrees(paths)))
 		}
-		return adviseRepeating(in.eachPath(paths, p.changeAlone))
+		return adviseRepeating(p.progress.end(in.eachPath(paths, p.changeAlone)))
 	}
 }
 
@@ -47,25 +51,27 @@ func adviseRepeating(err error) error {
 // protector is one run of hold or retain.
 type protector struct {
 	*invocation
+	bulk     *client.Bulk
 	request  meta.Request
-	warnings io.Writer
+	progress *report
 	// changed says that some request of a recursive run has taken effect.
 	changed atomic.Bool
 	// failed counts the paths that a recursive run could not change, and first says why one could not.
 	failed int
 	first  error
 
+	// mu guards the rest during a walk, and each listing's marks.
+	mu sync.Mutex
 	// listed has the directories of the tree in hand, by inode, and refused the inodes that could not be changed.
 	listed  map[uint64]*listing
 	refused map[uint64]bool
 	// hoisted are directories that have been moved within reach, and are yet to be changed.
-	hoisted []*treeEntry
+	hoisted []*walk.Entry
 }
 
 // listing is a directory whose every entry has been dealt with, if it still has that version.
 type listing struct {
-	shown   *treePath
-	inode   uint64
+	*walk.Entry
 	version uint64
 	// done says that there is no going back to it, and stale that there must be.
 	done, stale bool
@@ -93,7 +99,7 @@ func (p *protector) changeAlone(name string) error {
 		return err
 	}
 	if reply.Attr.Type == meta.TypeDirectory && !p.clearsDefault() && !p.isInVault(name) {
-		fmt.Fprintf(p.warnings, "warning: %s is a directory: this changed the directory itself and not what is in it; add -r for that\n", printable(name))
+		p.progress.warn("%s is a directory: this changed the directory itself and not what is in it; add -r for that", printable(name))
 	}
 	return p.out.record(fileOf(name, &reply.Attr), "")
 }
@@ -109,11 +115,9 @@ func (p *protector) changeTrees(paths []string) error {
 	for _, name := range paths {
 		attr, err := p.Stat(p.ctx, name)
 		if err == nil {
-			top := &treeEntry{shown: &treePath{name: name, depth: p.depthOf(attr)}, attr: *attr}
-			top.err = p.change(top, 0, name, meta.Follow)
-			err = p.changeTree(top)
+			err = p.changeTree(&walk.Entry{Name: name, Attr: *attr, Depth: p.depthOf(attr)})
 		} else {
-			err = p.report(&treePath{name: name}, err)
+			err = p.report(&walk.Entry{Name: name}, err)
 		}
 		if err != nil {
 			return err
@@ -135,10 +139,10 @@ func (p *protector) noSuchHold() error {
 // changeTree goes on until no directory has changed since before it was listed.
 // There was then a moment at which the tree held only what the run has dealt with.
 // One pass is not enough: even a locked directory's entries can be renamed, to where the walk has been.
-func (p *protector) changeTree(top *treeEntry) error {
+func (p *protector) changeTree(top *walk.Entry) error {
 	p.listed, p.refused = map[uint64]*listing{}, map[uint64]bool{}
 	p.hoisted = nil
-	if err := p.descend(top); err != nil {
+	if err := p.changeFrom(top); err != nil {
 		return err
 	}
 	for pass := 0; ; pass++ {
@@ -156,7 +160,7 @@ func (p *protector) changeTree(top *treeEntry) error {
 			if pass < maxPasses {
 				err = p.list(dir, true)
 			} else {
-				err = p.report(dir.shown, errUnsettled)
+				err = p.report(dir.Entry, errUnsettled)
 			}
 			if err != nil {
 				return err
@@ -173,8 +177,7 @@ func (p *protector) changeHoisted() error {
 	for len(p.hoisted) > 0 {
 		e := p.hoisted[0]
 		p.hoisted = p.hoisted[1:]
-		e.err = p.change(e, e.shown.parent.inode, e.shown.name, 0)
-		err := p.descend(e)
+		err := p.changeFrom(e)
 		if err != nil {
 			return err
 		}
@@ -183,20 +186,19 @@ func (p *protector) changeHoisted() error {
 }
 
 // hoistLater comes before a directory is changed, since one that is locked cannot be moved.
-func (p *protector) hoistLater(e *treeEntry) (moved bool) {
+func (p *protector) hoistLater(ctx context.Context, e *walk.Entry) (moved bool, err error) {
 	if p.repeats() {
-		return false // only -r asks for everything to be reached
+		return false, nil // only -r asks for everything to be reached
 	}
-	from := e.shown
-	to, err := p.hoist(from, &e.attr)
-	e.err = err
+	to, err := hoist(ctx, p.bulk, e)
 	if to == nil {
-		return false
+		return false, err
 	}
-	fmt.Fprintf(p.warnings, "warning: %s is now %s, since nothing in it could be reached at that depth\n", printable(from.String()), printable(to.String()))
-	e.shown = to
-	p.hoisted = append(p.hoisted, e)
-	return true
+	p.progress.warn("%s is now %s, since nothing in it could be reached at that depth", printable(e.Path()), printable(to.Path()))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.hoisted = append(p.hoisted, to)
+	return true, nil
 }
 
 // listRootAgain makes up for the root's version, which is one cell's and says nothing of the others' entries.
@@ -213,16 +215,16 @@ func (p *protector) listRootAgain() error {
 
 // staleListings returns those whose directories have changed, with their new versions.
 func (p *protector) staleListings() (stale []*listing, err error) {
-	dirs := slices.SortedFunc(maps.Values(p.listed), func(a, b *listing) int { return cmp.Compare(a.inode, b.inode) })
+	dirs := slices.SortedFunc(maps.Values(p.listed), func(a, b *listing) int { return cmp.Compare(a.Attr.Inode, b.Attr.Inode) })
 	dirs = slices.DeleteFunc(dirs, func(dir *listing) bool { return dir.done })
 	failures := make([]error, len(dirs))
 	reads, ctx := errgroup.WithContext(p.ctx)
-	reads.SetLimit(changesAtOnce)
+	reads.SetLimit(statsAtOnce)
 	for i, dir := range dirs {
 		reads.Go(func() error {
-			reply, err := p.Do(ctx, &meta.Request{Op: meta.OpStat, At: dir.inode, Flags: dir.shown.weight()})
+			reply, err := p.bulk.Do(ctx, dir.Request(meta.OpStat))
 			if isOutage(err) {
-				return dir.shown.about(err)
+				return dir.About(err)
 			}
 			if failures[i] = err; err == nil && reply.Attr.Version != dir.version {
 				dir.version, dir.stale = reply.Attr.Version, true
@@ -252,11 +254,13 @@ func (p *protector) giveUp(dir *listing, failure error) error {
 	if errors.Is(failure, meta.NotFound) {
 		return nil
 	}
-	return p.report(dir.shown, failure)
+	return p.report(dir.Entry, failure)
 }
 
 // isDealtWith reports whether a later pass can leave an entry alone.
 func (p *protector) isDealtWith(attr *meta.Attr) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	r := &p.request
 	switch {
 	case attr.Type == meta.TypeDirectory:
@@ -271,31 +275,36 @@ func (p *protector) isDealtWith(attr *meta.Attr) bool {
 	return slices.Contains(attr.Holds, r.Name) == (r.Op == meta.OpHold)
 }
 
-// treeEntry is an inode that a recursive run has met, and what became of it.
-type treeEntry struct {
-	shown *treePath
-	attr  meta.Attr
-	err   error
+// outcome is the note on an entry that a recursive run has tried to change.
+type outcome struct {
+	err error
+	// listing is that of a directory which has not been met before.
+	listing *listing
 }
 
 // change acts only on the inode that was listed, so that nothing put in its
 // place meanwhile can lead out of the tree. A hold that is already as wanted is
 // no failure: the file may have two names, or the command be run again.
-func (p *protector) change(e *treeEntry, dir uint64, name string, flags meta.Flags) error {
+func (p *protector) change(ctx context.Context, e *walk.Entry) error {
 	request := p.request
-	request.At = dir
-	request.Path = name
-	request.IfInode = e.attr.Inode
-	request.Flags |= flags | e.shown.weight()
-	if p.leavesAlone(&e.attr) {
+	request.Path = e.Name
+	request.IfInode = e.Attr.Inode
+	request.Flags |= e.Weight()
+	if e.Parent == nil {
+		request.Flags |= meta.Follow
+	} else {
+		request.At = e.Parent.Attr.Inode
+	}
+	if p.leavesAlone(&e.Attr) {
 		return nil
 	}
-	reply, err := p.session.Do(p.ctx, &request)
+	reply, err := p.bulk.Do(ctx, &request)
 	switch {
 	case err == nil && p.repeats(): // which has changed no attribute
 	case err == nil:
 		p.changed.Store(true)
-		e.attr = reply.Attr
+		p.progress.Add(0)
+		e.Attr = e.Child("", &reply.Attr).Attr // which keeps no part of the reply
 	case p.clearsDefault() && errors.Is(err, meta.NotDirectory): // rules 5 clear no file's
 	case request.Op == meta.OpHold && errors.Is(err, meta.Exists):
 	case request.Op == meta.OpUnhold && errors.Is(err, meta.NotFound): // or it has moved, which a later pass finds
@@ -305,80 +314,86 @@ func (p *protector) change(e *treeEntry, dir uint64, name string, flags meta.Fla
 	return nil
 }
 
-// descend reports on an entry, and changes what is beneath it.
-func (p *protector) descend(e *treeEntry) error {
-	var err error
-	if e.err != nil {
-		p.refused[e.attr.Inode] = true
-		err = p.report(e.shown, e.err)
-	} else if p.out.json {
-		err = p.out.record(fileOf(e.shown.String(), &e.attr), "")
-	}
-	if err != nil || e.attr.Type != meta.TypeDirectory || p.listed[e.attr.Inode] != nil {
+// changeFrom changes an entry that no listing has led to, and what is beneath it.
+func (p *protector) changeFrom(e *walk.Entry) error {
+	p.noteOutcome(e, p.change(p.ctx, e))
+	err := p.show(e)
+	if err != nil || e.Skip {
 		return err
 	}
-	e.shown.enter(&e.attr)
-	dir := &listing{shown: e.shown, inode: e.attr.Inode, version: e.attr.Version}
-	p.listed[dir.inode] = dir
-	return p.list(dir, false)
+	return p.list(e.Note.(outcome).listing, false)
 }
 
-// list changes a directory's entries, or if it has been listed before, those that are left.
-func (p *protector) list(dir *listing, again bool) error {
-	dir.stale = false
-	list := meta.Request{Op: meta.OpList, At: dir.inode, Flags: dir.shown.weight()}
-	for {
-		reply, err := p.Do(p.ctx, &list)
-		if err != nil {
-			return p.giveUp(dir, err)
-		}
-		for _, child := range p.changePage(dir, reply.Page, again) {
-			if errors.Is(child.err, meta.NotFound) || errors.Is(child.err, meta.VersionMismatch) {
-				dir.stale = true // it has left its name since it was listed
-			} else if err = p.descend(child); err != nil {
-				return err
-			}
-		}
-		if !reply.More {
-			return p.ctx.Err()
-		}
-		list.Name = reply.Page.Last
+// noteOutcome has a directory listed if it is new to the run, with the version that its change has left.
+func (p *protector) noteOutcome(e *walk.Entry, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	note := outcome{err: err}
+	if err != nil {
+		p.refused[e.Attr.Inode] = true
 	}
+	e.Skip = !e.IsDir() || p.listed[e.Attr.Inode] != nil
+	if !e.Skip {
+		note.listing = &listing{Entry: e, version: e.Attr.Version}
+		p.listed[e.Attr.Inode] = note.listing
+	}
+	e.Note = note
 }
 
-func (p *protector) changePage(dir *listing, page meta.Page, again bool) (entries []*treeEntry) {
-	changes, outage := errgroup.WithContext(p.ctx)
-	changes.SetLimit(changesAtOnce)
-	for name, attr := range page.All() {
-		if outage.Err() != nil {
-			break
-		}
-		if p.clearsDefault() && p.leavesAlone(attr) && attr.Type != meta.TypeDirectory || again && p.isDealtWith(attr) {
-			continue
-		}
-		e := &treeEntry{shown: dir.shown.child(name), attr: *attr}
-		if p.hoistLater(e) {
-			continue
-		}
-		entries = append(entries, e)
-		if e.err != nil {
-			break
-		}
-		changes.Go(func() error {
-			e.err = p.change(e, dir.inode, name, 0)
-			if isOutage(e.err) {
-				return e.err
-			}
+func (p *protector) show(e *walk.Entry) error {
+	note, wasTried := e.Note.(outcome)
+	switch {
+	case note.err != nil:
+		return p.report(e, note.err)
+	case wasTried && p.out.json:
+		return p.out.record(fileOf(e.Path(), &e.Attr), "")
+	}
+	return nil
+}
+
+// list changes all that is beneath a directory, or if it has been listed before, the entries that are left.
+func (p *protector) list(top *listing, again bool) error {
+	top.stale = false
+	w := walk.Walker{Bulk: p.bulk, Ahead: readAhead, Visit: p.show}
+	w.Prepare = func(ctx context.Context, page *walk.Page) error {
+		return page.Each(func(e *walk.Entry) error { return p.changeListed(ctx, e, again && page.Dir == top.Entry) })
+	}
+	w.Leave = func(dir *walk.Entry, failure error) error {
+		if failure == nil {
 			return nil
-		})
+		}
+		return p.giveUp(dir.Note.(outcome).listing, failure)
 	}
-	_ = changes.Wait() // the entry that met the outage holds it
-	return entries
+	return w.Walk(p.ctx, top.Entry)
+}
+
+// changeListed returns an error only if the run cannot go on.
+func (p *protector) changeListed(ctx context.Context, e *walk.Entry, again bool) error {
+	e.Skip = true
+	if p.clearsDefault() && p.leavesAlone(&e.Attr) && !e.IsDir() || again && p.isDealtWith(&e.Attr) {
+		return nil
+	}
+	moved, err := p.hoistLater(ctx, e)
+	if moved || err != nil {
+		return err
+	}
+	err = p.change(ctx, e)
+	switch {
+	case isOutage(err):
+		return e.About(err)
+	case errors.Is(err, meta.NotFound) || errors.Is(err, meta.VersionMismatch):
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		e.Parent.Note.(outcome).listing.stale = true // it has left its name since it was listed
+	default:
+		p.noteOutcome(e, err)
+	}
+	return nil
 }
 
 // report prints a failure. It returns an error only if the run cannot go on.
-func (p *protector) report(name *treePath, failure error) error {
-	named := name.about(failure)
+func (p *protector) report(e *walk.Entry, failure error) error {
+	named := e.About(failure)
 	if isOutage(failure) || p.ctx.Err() != nil {
 		return named
 	}
@@ -386,5 +401,5 @@ func (p *protector) report(name *treePath, failure error) error {
 		p.first = named
 	}
 	p.failed++
-	return p.out.record(map[string]string{"path": name.String(), "error": failure.Error()}, "not changed: "+named.Error())
+	return p.out.record(map[string]string{"path": e.Path(), "error": failure.Error()}, "not changed: "+named.Error())
 }

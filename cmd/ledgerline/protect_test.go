@@ -21,6 +21,7 @@ func TestARecursiveLockCoversAFileThatMovesToWhereItHasBeen(t *testing.T) {
 	} {
 		t.Run(line, func(t *testing.T) {
 			cell, c, s := startWithSession(t)
+			listInOrder(t)
 			ctx := t.Context()
 			must(s.MkdirAll(ctx, "/case/a", 0o755))
 			last := must(s.MkdirAll(ctx, "/case/z", 0o755))

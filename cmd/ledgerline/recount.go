@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
+	"ledgerline/client"
+	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
@@ -24,9 +27,12 @@ const maxCounts = 200
 // behind it, so the counter reads the volume's feed, and lists again what that names.
 type counter struct {
 	*invocation
+	bulk    *client.Bulk
 	account uint64
 	// cursor is where the feed's unread events begin.
 	cursor uint64
+	// mu guards listed and linked during a walk.
+	mu sync.Mutex
 	// listed has the directories, and linked the charges of the files with several links, by inode.
 	listed map[uint64]*subtotal
 	linked map[uint64]linkedFile
@@ -65,7 +71,7 @@ func (in *invocation) recount(path string) error {
 	if dir.Inode == meta.Root && len(status.Cells) > 1 {
 		return fmt.Errorf("%w: the root of several cells cannot be recounted", meta.CrossVolume)
 	}
-	c := &counter{invocation: in, account: dir.Inode, listed: map[uint64]*subtotal{}, linked: map[uint64]linkedFile{}}
+	c := &counter{invocation: in, bulk: in.Bulk(), account: dir.Inode, listed: map[uint64]*subtotal{}, linked: map[uint64]linkedFile{}}
 	unwatch, err := c.watch()
 	if err != nil {
 		return err
@@ -208,7 +214,7 @@ func (c *counter) countTree(inode uint64) error {
 		dir = new(subtotal)
 		c.listed[inode] = dir
 		err := c.list(inode, dir)
-		if err != nil && !errors.Is(err, meta.NotFound) { // or it has gone meanwhile
+		if err != nil {
 			return err
 		}
 	}
@@ -282,6 +288,7 @@ func (c *counter) accountIn(dir uint64) (uint64, error) {
 	return reply.Usage.Account, nil
 }
 
+// list counts a directory, and all beneath it that have not been listed.
 func (c *counter) list(inode uint64, dir *subtotal) error {
 	if inode == meta.Root {
 		// All of its own count as large, since no listing shows which are small.
@@ -293,28 +300,34 @@ func (c *counter) list(inode uint64, dir *subtotal) error {
 			return err
 		}
 	}
-	list := meta.Request{Op: meta.OpList, Flags: meta.WithXattrs, At: inode}
-	for {
-		reply, err := c.Do(c.ctx, &list)
-		if err != nil {
-			return err
-		}
-		for name, attr := range reply.Page.All() {
-			err = c.add(dir, meta.Place{Directory: inode, Name: name}, attr)
-			if err != nil && !errors.Is(err, meta.NotFound) { // or it has gone meanwhile
-				return err
-			}
-		}
-		if !reply.More {
-			return nil
-		}
-		list.Name = reply.Page.Last
+	w := walk.Walker{Bulk: c.bulk, Flags: meta.WithXattrs, Ahead: readAhead}
+	w.Prepare = func(_ context.Context, page *walk.Page) error {
+		return page.Each(func(e *walk.Entry) error { return unlessGone(c.add(e)) })
 	}
+	w.Leave = func(_ *walk.Entry, failure error) error { return unlessGone(failure) }
+	return w.Walk(c.ctx, &walk.Entry{Name: fmt.Sprint("directory ", inode), Attr: meta.Attr{Inode: inode, Type: meta.TypeDirectory}, Note: dir})
 }
 
-func (c *counter) add(dir *subtotal, place meta.Place, attr *meta.Attr) error {
-	dir.files++
+// unlessGone passes over what has been removed meanwhile, which the feed will tell of.
+func unlessGone(err error) error {
+	if errors.Is(err, meta.NotFound) {
+		return nil
+	}
+	return err
+}
+
+func (c *counter) add(e *walk.Entry) error {
+	e.Skip = true
+	attr, place := &e.Attr, meta.Place{Directory: e.Parent.Attr.Inode, Name: e.Name}
 	bytes, err := c.chargeOf(place, attr)
+	account := c.account
+	if err == nil && e.IsDir() && place.Directory == meta.Root {
+		account, err = c.accountIn(attr.Inode)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	dir := e.Parent.Note.(*subtotal)
+	dir.files++
 	if err != nil {
 		return err
 	}
@@ -325,16 +338,15 @@ func (c *counter) add(dir *subtotal, place meta.Place, attr *meta.Attr) error {
 		return nil
 	}
 	dir.bytes = addBytes(dir.bytes, bytes)
-	if attr.Type != meta.TypeDirectory {
+	if !e.IsDir() || account != c.account {
 		return nil
 	}
-	if place.Directory == meta.Root {
-		account, err := c.accountIn(attr.Inode)
-		if err != nil || account != meta.Root {
-			return err
-		}
-	}
 	dir.subdirectories = append(dir.subdirectories, attr.Inode)
+	if c.listed[attr.Inode] == nil {
+		beneath := new(subtotal)
+		c.listed[attr.Inode] = beneath
+		e.Note, e.Skip = beneath, false
+	}
 	return nil
 }
 
@@ -349,7 +361,7 @@ func (c *counter) chargeOf(place meta.Place, attr *meta.Attr) (bytes uint64, err
 	if int(attr.Xattrs) == len(attr.SmallXattrs) {
 		return bytes, nil
 	}
-	listed, err := c.Do(c.ctx, &meta.Request{Op: meta.OpListXattr, At: place.Directory, Path: place.Name})
+	listed, err := c.bulk.Do(c.ctx, &meta.Request{Op: meta.OpListXattr, At: place.Directory, Path: place.Name})
 	if err != nil {
 		return 0, err
 	}
@@ -357,7 +369,7 @@ func (c *counter) chargeOf(place meta.Place, attr *meta.Attr) (bytes uint64, err
 		if slices.ContainsFunc(attr.SmallXattrs, func(small meta.Xattr) bool { return small.Name == name }) {
 			continue
 		}
-		reply, err := c.Do(c.ctx, &meta.Request{Op: meta.OpGetXattr, At: place.Directory, Path: place.Name, Name: name})
+		reply, err := c.bulk.Do(c.ctx, &meta.Request{Op: meta.OpGetXattr, At: place.Directory, Path: place.Name, Name: name})
 		switch {
 		case err == nil:
 			bytes = addBytes(bytes, uint64(len(name)+len(reply.Value)))

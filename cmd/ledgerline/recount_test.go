@@ -134,6 +134,7 @@ func TestWhatChangesBehindACountIsCounted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			cell, reader, s := startWithSession(t)
+			listInOrder(t)
 			ctx := t.Context()
 			must(s.MkdirAll(ctx, "/v/a", 0o755))
 			must(s.MkdirAll(ctx, "/v/z/d", 0o755))

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/client"
+	"ledgerline/client/archive"
 	"ledgerline/internal/input"
 	"ledgerline/meta"
 )
@@ -62,7 +63,9 @@ A user may ask for at most 366 days, until "ledgerline quota longest-term" chang
 
 var completeRetainMode = cobra.FixedCompletions([]string{"governance", "compliance", "none"}, cobra.ShellCompDirectiveNoFileComp)
 
-func retainModeName(mode meta.RetainMode) string { return cmp.Or(retainModeNames[mode], "none") }
+func retainModeName(mode meta.RetainMode) string {
+	return cmp.Or(archive.RetainModeNames[mode], "none")
+}
 
 func parseRetainMode(name string) (meta.RetainMode, error) {
 	for mode := range meta.Compliance + 1 {

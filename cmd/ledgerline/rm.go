@@ -2,23 +2,43 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"ledgerline/client"
+	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
-// unlinksAtOnce is how many files of one directory are being removed at a time.
-const unlinksAtOnce = 128
+// rmdirsAtOnce is how many directories may be waiting for those beneath them to go.
+const rmdirsAtOnce = 256
 
 // remover is one run of rm.
 type remover struct {
 	*invocation
-	flags meta.Flags
+	bulk   *client.Bulk
+	flags  meta.Flags
+	report *report
+	rmdirs *errgroup.Group
+}
+
+// emptying is the note on a directory that is being removed.
+type emptying struct {
+	// subdirectories counts those that are yet to be removed or given up.
+	subdirectories sync.WaitGroup
+	// kept says that something beneath it could not be removed, and has been reported.
+	kept atomic.Bool
+
+	mu sync.Mutex
+	// hoisted are the directories that have been moved into it.
+	hoisted []*walk.Entry
 }
 
 func init() {
@@ -26,18 +46,23 @@ func init() {
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "remove directories and all that they hold")
 	force := cmd.Flags().BoolP("force", "f", false, "accept a path that does not exist")
 	override := overrideFlag(cmd)
+	progressFlag(cmd)
 	root.AddCommand(writing(cmd, func(in *invocation) error {
-		r := remover{in, override()}
-		return in.eachPath(in.args, func(path string) error {
+		r := &remover{invocation: in, bulk: in.session.Bulk(), flags: override(), report: newReport(in, cmd, "removed")}
+		return r.report.end(in.eachPath(in.args, func(path string) error {
 			var err error
 			if strings.HasSuffix(path, "/") {
 				_, err = in.entry(path)
 			}
 			if err == nil {
-				err = r.remove(meta.OpUnlink, meta.Root, path)
+				err = r.remove(in.ctx, meta.OpUnlink, &walk.Entry{Name: path})
 			}
 			if *recursive && errors.Is(err, meta.IsDirectory) {
-				err = r.removeTree(meta.Root, path, &treePath{name: path})
+				var gone bool
+				gone, err = r.removeTree(path)
+				if err == nil && !gone {
+					return nil // the report has why
+				}
 			}
 			switch {
 			case *force && errors.Is(err, meta.NotFound):
@@ -50,89 +75,117 @@ func init() {
 				return err
 			}
 			return in.out.record(map[string]string{"removed": path}, "")
-		})
+		}))
 	}))
 }
 
-func (r remover) remove(op meta.Op, dir uint64, name string) error {
-	_, err := r.session.Do(r.ctx, &meta.Request{Op: op, At: dir, Path: name, Flags: r.flags})
+// placeOf names an entry by its directory's number, so that a symlink put in that directory's place cannot lead elsewhere.
+func placeOf(op meta.Op, e *walk.Entry) *meta.Request {
+	request := &meta.Request{Op: op, At: meta.Root, Path: e.Name, Flags: e.Weight()}
+	if e.Parent != nil {
+		request.At = e.Parent.Attr.Inode
+	}
+	return request
+}
+
+func (r *remover) remove(ctx context.Context, op meta.Op, e *walk.Entry) error {
+	request := placeOf(op, e)
+	request.Flags |= r.flags
+	_, err := r.bulk.Do(ctx, request)
+	if err == nil {
+		r.report.Add(0)
+	}
 	return err
 }
 
-// removeTree works from inode numbers, so that a symlink put in a directory's
-// place meanwhile cannot lead it elsewhere. Like rm, it removes all that it can.
-func (r remover) removeTree(parent uint64, name string, shown *treePath) error {
-	found, err := r.Do(r.ctx, &meta.Request{Op: meta.OpStat, At: parent, Path: name, Flags: shown.weight()})
+// removeTree removes all that it can, like rm.
+func (r *remover) removeTree(path string) (gone bool, err error) {
+	attr, err := r.Lstat(r.ctx, path)
 	if err != nil {
-		return shown.about(err)
+		return false, err
 	}
-	shown.enter(&found.Attr)
-	if shown.parent == nil {
-		shown.depth = r.depthOf(&found.Attr)
-	}
-	err = r.empty(shown)
-	for shown.refilled && !isOutage(err) {
-		shown.refilled = false
-		err = r.empty(shown)
-	}
-	if err != nil {
-		return err
-	}
-	return shown.about(r.remove(meta.OpRmdir, parent, name))
+	note := new(emptying)
+	var ctx context.Context
+	r.rmdirs, ctx = errgroup.WithContext(r.ctx)
+	r.rmdirs.SetLimit(rmdirsAtOnce)
+	err = r.walk(ctx, &walk.Entry{Name: path, Attr: *attr, Depth: r.depthOf(attr), Note: note})
+	return !note.kept.Load(), cmp.Or(r.rmdirs.Wait(), err)
 }
 
-// empty goes through a directory's entries once.
-func (r remover) empty(dir *treePath) (first error) {
-	for list := (meta.Request{Op: meta.OpList, At: dir.inode, Flags: dir.weight()}); ; {
-		reply, err := r.Do(r.ctx, &list)
-		if err != nil {
-			return dir.about(err)
+func (r *remover) walk(ctx context.Context, top *walk.Entry) error {
+	w := walk.Walker{Bulk: r.bulk, Ahead: readAhead, Enter: r.checkInPlace, Prepare: r.removeFiles}
+	w.Leave = func(dir *walk.Entry, failure error) error { return r.removeDirectory(ctx, dir, failure) }
+	return w.Walk(ctx, top)
+}
+
+// checkInPlace spares a directory that has been moved away since its parent was listed.
+func (r *remover) checkInPlace(ctx context.Context, dir *walk.Entry) error {
+	found, err := r.bulk.Do(ctx, placeOf(meta.OpStat, dir))
+	if err == nil && found.Attr.Inode != dir.Attr.Inode {
+		return meta.NotFound
+	}
+	return err
+}
+
+func (r *remover) removeFiles(ctx context.Context, page *walk.Page) error {
+	return page.Each(func(e *walk.Entry) error {
+		if !e.IsDir() {
+			return r.note(e, r.remove(ctx, meta.OpUnlink, e))
 		}
-		if err = r.removePage(list.At, reply.Page, dir); isOutage(err) {
+		e.Note = new(emptying)
+		moved, err := hoist(ctx, r.bulk, e)
+		if moved != nil {
+			e.Skip = true
+			moved.Note = e.Note
+			into := moved.Parent.Note.(*emptying)
+			into.mu.Lock()
+			defer into.mu.Unlock()
+			into.hoisted = append(into.hoisted, moved)
+		}
+		return err
+	})
+}
+
+// removeDirectory does not wait for the removal, so that a tree of small directories does not cost a round for each.
+func (r *remover) removeDirectory(ctx context.Context, dir *walk.Entry, failure error) error {
+	note := dir.Note.(*emptying)
+	for len(note.hoisted) > 0 { // all that could add to it meanwhile has ended
+		moved := note.hoisted[0]
+		note.hoisted = note.hoisted[1:]
+		note.subdirectories.Wait() // the listing may have met it too
+		err := r.walk(ctx, moved)
+		if err != nil {
 			return err
 		}
-		if first, list.Name = cmp.Or(first, err), reply.Page.Last; !reply.More {
-			return first
-		}
 	}
-}
-
-// removeSubtree leaves one that it hoists to the directory that takes it.
-func (r remover) removeSubtree(entry *treePath, attr *meta.Attr) error {
-	moved, err := r.hoist(entry, attr)
-	if moved != nil || err != nil {
-		return err
+	if failure != nil {
+		return r.note(dir, failure)
 	}
-	return r.removeTree(entry.parent.inode, entry.name, entry)
-}
-
-// removePage returns the failure of the first name that has one, or an outage at once.
-func (r remover) removePage(dir uint64, page meta.Page, shown *treePath) error {
-	unlinks, outage := errgroup.WithContext(r.ctx)
-	unlinks.SetLimit(unlinksAtOnce)
-	failures, next := make([]error, page.Len), 0
-	for name, attr := range page.All() {
-		failure, shown := &failures[next], shown.child(name)
-		next++
-		note := func(err error) error {
-			if err = shown.about(err); isOutage(err) {
-				return err
-			}
-			if !errors.Is(err, meta.NotFound) {
-				*failure = err
-			}
+	siblings := new(sync.WaitGroup)
+	if dir.Parent != nil {
+		siblings = &dir.Parent.Note.(*emptying).subdirectories
+	}
+	siblings.Add(1)
+	r.rmdirs.Go(func() error {
+		defer siblings.Done()
+		note.subdirectories.Wait()
+		if note.kept.Load() {
 			return nil
 		}
-		if outage.Err() != nil {
-			break
-		} else if attr.Type != meta.TypeDirectory {
-			unlinks.Go(func() error { return note(r.remove(meta.OpUnlink, dir, name)) })
-		} else if err := note(r.removeSubtree(shown, attr)); err != nil {
-			return cmp.Or(unlinks.Wait(), err)
+		return r.note(dir, r.remove(ctx, meta.OpRmdir, dir))
+	})
+	return nil
+}
+
+// note reports a failure, and gives up the directories above it. It returns an error only if the run cannot go on.
+func (r *remover) note(e *walk.Entry, failure error) error {
+	if failure == nil || errors.Is(failure, meta.NotFound) {
+		return nil
+	}
+	for dir := e; dir != nil; dir = dir.Parent {
+		if dir.IsDir() {
+			dir.Note.(*emptying).kept.Store(true)
 		}
 	}
-	if err := unlinks.Wait(); err != nil {
-		return err
-	}
-	return cmp.Or(cmp.Or(failures...), r.ctx.Err())
+	return r.report.Fail(e.About(failure))
 }

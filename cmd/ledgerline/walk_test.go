@@ -25,6 +25,12 @@ func startWithSession(t *testing.T) (*gatewaytest.Cell, *client.Client, *client.
 	return cell, c, must(c.OpenSession(t.Context(), time.Hour))
 }
 
+// listInOrder has walks list one directory at a time, so that a test can change a tree between two listings.
+func listInOrder(t *testing.T) {
+	readAhead = 1
+	t.Cleanup(func() { readAhead = 0 })
+}
+
 func liveBytes() int {
 	var stats runtime.MemStats
 	runtime.GC()

@@ -1,0 +1,252 @@
+// Package walk goes through a tree of any size, across cells, in bounded memory.
+//
+// A walk visits entries one at a time: depth first, and by name within a directory. It lists many directories
+// ahead of that, at once. It goes by inode numbers, so no symlink can lead it out of the tree. An entry that
+// stays where it is throughout is visited exactly once. One that moves may be missed, or met twice.
+package walk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+const (
+	// defaultAhead is about 50 MB of entries.
+	defaultAhead = 128 << 10
+	// pageCost is what a page counts for beside its entries, which bounds the number of small directories in hand.
+	pageCost = 64
+	// entriesAtOnce is how many of one page Each has in hand.
+	entriesAtOnce = 128
+)
+
+// Walker says what to do in a tree. Every step is optional, and an error from any but Enter ends the walk.
+type Walker struct {
+	Bulk *client.Bulk
+	// Flags go with each listing. meta.WithXattrs is the one of use.
+	Flags meta.Flags
+	// Ahead bounds the entries that have been listed and not yet reached. Zero is a good default.
+	// One page of each directory above the entry in hand comes on top of that.
+	Ahead int
+
+	// Enter and Prepare run ahead of the other steps, on many goroutines at once, so requests belong there.
+	// Enter comes before a directory is listed, and its error counts as the listing's.
+	// Prepare comes before anything beneath the page's entries is listed.
+	Enter   func(ctx context.Context, dir *Entry) error
+	Prepare func(ctx context.Context, page *Page) error
+
+	// These run in order, on the caller's goroutine. Open comes before a page's entries are visited.
+	// Visit is for every entry but the top. Leave is for every directory that was not skipped, the top too,
+	// with the error that kept it from being listed to its end. Without Leave, that error ends the walk.
+	Open  func(page *Page) error
+	Visit func(entry *Entry) error
+	Leave func(dir *Entry, failure error) error
+}
+
+// Page is a run of one directory's entries.
+type Page struct {
+	Dir     *Entry
+	Entries []*Entry
+	// After is the name that it follows, and is empty for the first. More says that another follows.
+	After string
+	More  bool
+
+	// cost is what it counts for against Walker.Ahead, once it has been started.
+	cost  int
+	ready chan struct{}
+	// failure is the listing's error, and fatal that of Prepare.
+	failure, fatal error
+	// next is the directory's next page, and behind the page that the walk will need after this one, as far as is known.
+	next, behind *Page
+}
+
+func newPage(dir *Entry, after string) *Page {
+	return &Page{Dir: dir, After: after, ready: make(chan struct{})}
+}
+
+// expectedCost takes a directory's size for its number of entries.
+func (p *Page) expectedCost() int {
+	if p.After != "" {
+		return pageCost + meta.MaxList
+	}
+	return pageCost + int(min(p.Dir.Attr.Size, meta.MaxList))
+}
+
+// run is one walk.
+type run struct {
+	*Walker
+	ctx     context.Context
+	fetches sync.WaitGroup
+
+	mu sync.Mutex
+	// front begins the pages that are known and have not been reached, in the order in which they will be.
+	front *Page
+	// held is the cost of those among them that have been started.
+	held int
+}
+
+// Walk goes through what is beneath top, if that is a directory. No step is running when it returns.
+func (w *Walker) Walk(ctx context.Context, top *Entry) error {
+	if !top.IsDir() {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	r := &run{Walker: w, ctx: ctx}
+	defer r.fetches.Wait()
+	defer cancel()
+	first := newPage(top, "")
+	r.change(func() { r.front = first })
+	return r.directory(first)
+}
+
+// directory goes through a directory from its first page.
+func (r *run) directory(page *Page) error {
+	dir := page.Dir
+	for {
+		<-page.ready
+		r.change(func() {
+			r.front, page.behind = page.behind, nil
+			r.held -= page.cost
+		})
+		err := cmp.Or(r.ctx.Err(), page.fatal)
+		if err == nil && page.failure == nil {
+			err = r.visit(page)
+		}
+		switch {
+		case err != nil:
+			return err
+		case page.next != nil:
+			// The first page is still the caller's, and must not keep all the others.
+			done := page
+			page, done.next, done.Entries = done.next, nil, nil
+		case r.Leave == nil || client.IsOutage(page.failure):
+			return dir.About(page.failure)
+		default:
+			return r.Leave(dir, page.failure)
+		}
+	}
+}
+
+func (r *run) visit(page *Page) (err error) {
+	if r.Open != nil {
+		err = r.Open(page)
+	}
+	for _, entry := range page.Entries {
+		if err == nil && r.Visit != nil {
+			err = r.Visit(entry)
+		}
+		if first := entry.first; err == nil && first != nil {
+			entry.first = nil
+			err = r.directory(first)
+		}
+	}
+	return err
+}
+
+// change alters the order of pages, and starts those that are needed soonest.
+//
+// Pages that were started early can be passed by what turns up ahead of them, and are then held for long. So the nearest
+// pages get only a part of the room that is free, which leaves some for each deeper level. The front is always started.
+func (r *run) change(alter func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	alter()
+	ahead := cmp.Or(r.Ahead, defaultAhead)
+	nearer := 0
+	for page := r.front; page != nil; page = page.behind {
+		nearer += cmp.Or(page.cost, page.expectedCost())
+		if page != r.front && (nearer > (ahead-r.held)/3 || r.ctx.Err() != nil) {
+			return
+		}
+		if page.cost == 0 {
+			page.cost = page.expectedCost()
+			r.held += page.cost
+			r.fetches.Go(func() { r.fetch(page) })
+		}
+	}
+}
+
+func (r *run) fetch(page *Page) {
+	defer close(page.ready)
+	page.failure = r.list(page)
+	if page.failure != nil {
+		return
+	}
+	if page.More {
+		page.next = newPage(page.Dir, page.Entries[len(page.Entries)-1].Name)
+	}
+	r.change(func() {
+		r.held += pageCost + len(page.Entries) - page.cost
+		page.cost = pageCost + len(page.Entries)
+		if page.next != nil {
+			page.next.behind, page.behind = page.behind, page.next
+		}
+	})
+	if r.Prepare != nil {
+		page.fatal = r.Prepare(r.ctx, page)
+	}
+	var first, last *Page
+	for _, entry := range page.Entries {
+		if !entry.IsDir() || entry.Skip || page.fatal != nil {
+			continue
+		}
+		entry.first = newPage(entry, "")
+		if last != nil {
+			last.behind = entry.first
+		}
+		first, last = cmp.Or(first, entry.first), entry.first
+	}
+	if first != nil {
+		r.change(func() { last.behind, page.behind = page.behind, first })
+	}
+}
+
+var errEmptyPage = errors.New("its listing does not advance")
+
+func (r *run) list(page *Page) error {
+	dir := page.Dir
+	if page.After == "" && r.Enter != nil {
+		err := r.Enter(r.ctx, dir)
+		if err != nil {
+			return err
+		}
+	}
+	reply, err := r.Bulk.Do(r.ctx, &meta.Request{Op: meta.OpList, At: dir.Attr.Inode, Name: page.After, Flags: r.Flags | dir.Weight()})
+	if err != nil {
+		return err
+	}
+	page.More = reply.More
+	page.Entries = make([]*Entry, 0, reply.Page.Len)
+	files := make([]Entry, 0, reply.Page.Len)
+	for name, attr := range reply.Page.All() {
+		if attr.Type == meta.TypeDirectory {
+			page.Entries = append(page.Entries, dir.Child(name, attr))
+			continue
+		}
+		files = append(files, Entry{Parent: dir, Name: name, Attr: *attr, Depth: dir.Depth + 1})
+		page.Entries = append(page.Entries, &files[len(files)-1])
+	}
+	if page.More && len(page.Entries) == 0 {
+		return errEmptyPage
+	}
+	return nil
+}
+
+// Each does something for all of a page's entries at once, and returns the first error. Once there is one, it starts no more.
+func (p *Page) Each(do func(*Entry) error) error {
+	group, failed := errgroup.WithContext(context.Background())
+	group.SetLimit(entriesAtOnce)
+	for _, entry := range p.Entries {
+		if failed.Err() != nil {
+			break
+		}
+		group.Go(func() error { return do(entry) })
+	}
+	return group.Wait()
+}
