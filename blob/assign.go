@@ -102,7 +102,10 @@ func (s *Store) checkMarker(ctx context.Context) error {
 
 // checkAssigned asks an inode's own cell whether this is still its store, so that a save needs no other cell.
 func (s *Store) checkAssigned(ctx context.Context, inode uint64) error {
-	a, err := assignmentOrNone(ctx, s.client, meta.CellOf(inode))
+	cell := meta.CellOf(inode)
+	a, err := s.questionsFor(cell).assignment.ask(ctx, func(ctx context.Context) (assignment, error) {
+		return assignmentOrNone(ctx, s.client, cell)
+	})
 	switch {
 	case errors.Is(err, meta.NotFound):
 		return nil // the client knows no such cell, so it can point no file there at the blob

@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -225,24 +224,4 @@ func (f *folder) space() (totalBytes, freeBytes uint64, err error) {
 	var stat syscall.Statfs_t
 	err = syscall.Statfs(f.path, &stat)
 	return stat.Blocks * uint64(stat.Bsize), stat.Bavail * uint64(stat.Bsize), err
-}
-
-var zeros [64 << 10]byte
-
-// copySparse leaves holes for runs of zeros, and so the file may end early.
-func copySparse(to *os.File, from io.Reader) (size int64, err error) {
-	block := make([]byte, len(zeros))
-	for {
-		n, err := from.Read(block)
-		if !bytes.Equal(block[:n], zeros[:n]) {
-			if _, err := to.WriteAt(block[:n], size); err != nil {
-				return size, err
-			}
-		}
-		if size += int64(n); err == io.EOF {
-			return size, nil
-		} else if err != nil {
-			return size, err
-		}
-	}
 }

@@ -53,6 +53,16 @@ func askLineage(ctx context.Context, c *client.Client, cell int, past bool, want
 // presentReign gives the last that was heard if no gateway tells in time, since a wrong
 // one only keeps blobs from being collected. A cell of an older release has none.
 func (s *Store) presentReign(ctx context.Context, cell int) reign {
+	r, err := s.questionsFor(cell).reign.ask(ctx, func(ctx context.Context) (reign, error) { return s.askReign(ctx, cell), nil })
+	if err == nil {
+		return r
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.reigns[cell]
+}
+
+func (s *Store) askReign(ctx context.Context, cell int) reign {
 	ctx, cancel := context.WithTimeout(ctx, reignPatience)
 	defer cancel()
 	l, err := askLineage(ctx, s.client, cell, false, func(client.Lineage) bool { return true })

@@ -7,6 +7,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"math"
 	"os"
 	"sync"
 
@@ -21,8 +23,15 @@ import (
 	"ledgerline/meta"
 )
 
-// ErrCorrupt says that a blob is not what the cell voted for.
-var ErrCorrupt = errors.New("the stored contents do not match the size and digest")
+var (
+	// ErrCorrupt says that a blob is not what the cell voted for.
+	ErrCorrupt = errors.New("the stored contents do not match the size and digest")
+	// ErrForeign says that a file's contents lie in no store of this package.
+	ErrForeign = errors.New("the locator was not made for this file")
+)
+
+// Meter is told the length of each piece of a blob that has been read. It may wait, or end the reading with an error.
+type Meter func(bytes int) error
 
 // backend is a place for blobs, by locator.
 type backend interface {
@@ -34,6 +43,8 @@ type backend interface {
 	find(ctx context.Context, locator string) error
 	// put returns once the blob is durable. A failure may leave part of it.
 	put(ctx context.Context, locator string, data *io.SectionReader) error
+	// replace is put for a blob that may be there, damaged.
+	replace(ctx context.Context, o origin, data *io.SectionReader) error
 	get(ctx context.Context, locator string) (io.ReadCloser, error)
 	// remove succeeds if there is no such blob.
 	remove(ctx context.Context, locator string) error
@@ -63,6 +74,10 @@ type Store struct {
 	// id is that of the assignment. An empty blob that is named after it shows this to be the cluster's store.
 	id string
 
+	// questions has a *cellQuestions for each cell.
+	questions sync.Map
+	hasMarker question[struct{}]
+
 	mu sync.Mutex
 	// reigns and tracers are by cell.
 	reigns  map[int]reign
@@ -74,18 +89,19 @@ type Store struct {
 // meta.VersionMismatch: once the version has moved on, they may be collected.
 // The contents are saved once Confirm has succeeded after that.
 func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size int64) (client.Content, error) {
-	hash := sha256.New()
-	if _, err := io.CopyN(hash, io.NewSectionReader(data, 0, size), size); err != nil {
-		return client.Content{}, err
-	}
+	hashing := newDigesting(data)
+	data = hashing
 	name := newName(s.cluster, file, s.presentReign(ctx, meta.CellOf(file.Inode)))
-	content := client.Content{Size: uint64(size), Digest: meta.Digest(hash.Sum(nil)), Locator: name}
+	content := client.Content{Size: uint64(size), Locator: name}
 	if !s.hidesNames() {
 		k := newKey()
 		data = encrypted{k, data}
 		content.Locator += "+" + string(k)
 	}
 	err := s.put(ctx, name, io.NewSectionReader(data, 0, size))
+	if err == nil {
+		content.Digest, err = hashing.digest(size)
+	}
 	if err == nil {
 		err = s.checkOrRemove(ctx, file.Inode, name)
 	}
@@ -97,7 +113,7 @@ func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size
 
 // checkOrRemove takes a new blob back if the folder was unmounted, or the cluster given another store, since Open.
 func (s *Store) checkOrRemove(ctx context.Context, inode uint64, locator string) error {
-	err := s.checkMarker(ctx)
+	err := s.Reachable(ctx)
 	if err == nil {
 		err = s.checkAssigned(ctx, inode)
 	}
@@ -124,24 +140,34 @@ func (s *Store) Confirm(ctx context.Context, file *meta.Attr) error {
 // been checked against its digest. A file with no digest holds only zeros.
 // Contents that the file has left behind since may be gone.
 func (s *Store) Fetch(ctx context.Context, file *meta.Attr) (*os.File, error) {
-	if file.Digest == meta.HiddenDigest {
-		return nil, fmt.Errorf("%w: the caller may not see the contents of inode %d", meta.AccessDenied, file.Inode)
-	}
 	scratch, err := newScratch()
 	if err != nil {
 		return nil, err
 	}
-	if file.Digest != (meta.Digest{}) {
-		err = s.copyOwn(ctx, scratch, file)
-	}
-	if err == nil {
-		err = scratch.Truncate(int64(file.Size))
-	}
+	err = s.FetchTo(ctx, scratch, file, nil)
 	if err != nil {
 		scratch.Close()
-		return nil, fmt.Errorf("the contents of inode %d, at %q: %w", file.Inode, nameOf(file.Locator), err)
+		return nil, err
 	}
 	return scratch, nil
+}
+
+// FetchTo is Fetch into an empty file, which must not be used if it fails. The meter may be nil.
+func (s *Store) FetchTo(ctx context.Context, to *os.File, file *meta.Attr, meter Meter) (err error) {
+	if file.Digest != (meta.Digest{}) {
+		var o origin
+		o, err = ownOrigin(file)
+		if err == nil {
+			err = s.copyChecked(ctx, to, o, file.Size, file.Digest, meter)
+		}
+	}
+	if err == nil {
+		err = to.Truncate(int64(file.Size))
+	}
+	if err != nil {
+		return fmt.Errorf("the contents of inode %d, at %q: %w", file.Inode, nameOf(file.Locator), err)
+	}
+	return nil
 }
 
 // newScratch returns an empty file with no name.
@@ -157,29 +183,35 @@ func newScratch() (*os.File, error) {
 	return scratch, nil
 }
 
-func (s *Store) copyOwn(ctx context.Context, to *os.File, file *meta.Attr) error {
+// ownOrigin returns that of a file's blob.
+func ownOrigin(file *meta.Attr) (origin, error) {
+	if file.Digest == meta.HiddenDigest {
+		return origin{}, fmt.Errorf("%w: the caller may not see them", meta.AccessDenied)
+	}
 	// Whoever has learnt a locator must not have root's mount read it, by giving
 	// it to a file of their own. A restored file has another cluster's, but keeps its number.
 	o, ok := parseLocator(file.Locator)
 	if !ok || o.inode != file.Inode {
-		return errors.New("the locator was not made for this file")
+		return origin{}, ErrForeign
 	}
-	return s.copyChecked(ctx, to, o, file.Size, file.Digest)
+	return o, nil
 }
 
 // copyChecked may leave the copy short of the zeros at its end.
-func (s *Store) copyChecked(ctx context.Context, to *os.File, o origin, size uint64, digest meta.Digest) error {
+func (s *Store) copyChecked(ctx context.Context, to *os.File, o origin, size uint64, digest meta.Digest, meter Meter) error {
 	stored, err := s.get(ctx, o.name)
 	if err != nil {
 		return err
 	}
 	defer stored.Close()
-	hash := sha256.New()
-	copied, err := copySparse(to, io.TeeReader(io.LimitReader(o.key.decrypt(stored), int64(size)+1), hash))
-	if err == nil && (uint64(copied) != size || meta.Digest(hash.Sum(nil)) != digest) {
-		return ErrCorrupt
-	}
-	return err
+	sum := &checksum{hash: sha256.New(), meter: meter}
+	_, err = copySparse(to, io.TeeReader(o.contents(stored, size), sum))
+	return cmp.Or(err, sum.compare(size, digest))
+}
+
+// contents reads a byte more than there should be, if there is one.
+func (o origin) contents(stored io.Reader, size uint64) io.Reader {
+	return io.LimitReader(o.key.decrypt(stored), int64(min(size+1, math.MaxInt64)))
 }
 
 // PutCopy is Put for contents that lie in the store already. Their locator is another file's, or the path of
@@ -197,7 +229,7 @@ func (s *Store) PutCopy(ctx context.Context, file *meta.Attr, source client.Cont
 		return client.Content{}, err
 	}
 	defer scratch.Close()
-	err = s.copyChecked(ctx, scratch, o, source.Size, source.Digest)
+	err = s.copyChecked(ctx, scratch, o, source.Size, source.Digest, nil)
 	if err == nil {
 		err = scratch.Truncate(int64(source.Size))
 	}

@@ -62,6 +62,8 @@ type Client struct {
 	linked chan struct{}
 	// reporting is held, before a cell's lock, by whoever runs callbacks.
 	reporting sync.Mutex
+	// pairing is held, before a cell's lock, to fill a frame, and to queue two calls that must share one.
+	pairing sync.Mutex
 
 	// mu is held to change known, whose slices are never changed.
 	mu     sync.Mutex

@@ -202,6 +202,8 @@ func (c *cell) busy(l *link) bool {
 // fill moves unsent calls into the link's frame, and reports whether it should be sent.
 // If not, the sender must end.
 func (c *cell) fill(l *link) bool {
+	c.client.pairing.Lock()
+	defer c.client.pairing.Unlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l.frame = append(l.frame[:0], make([]byte, api.BareHeaderBytes)...)

@@ -41,10 +41,7 @@ func init() {
 		l.invocation, l.started = in, false
 		l.long = l.long || l.xattrs
 		l.report = newListingReport(in, cmd, "listed")
-		if len(in.args) == 0 {
-			return l.report.end(l.list("/"))
-		}
-		return l.report.end(in.eachPath(in.args, l.list))
+		return l.report.eachTree(in.args, l.list)
 	}))
 }
 

@@ -133,11 +133,14 @@ func (r *report) erase() {
 	}
 }
 
-func (r *report) warn(format string, args ...any) {
+func (r *report) warn(format string, args ...any) { r.note("warning: " + fmt.Sprintf(format, args...)) }
+
+// note prints a line on standard error.
+func (r *report) note(line string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.erase()
-	fmt.Fprintf(r.log, "warning: "+format+"\n", args...)
+	fmt.Fprintln(r.log, line)
 }
 
 // record is printer.record, at once and clear of the line of progress.

@@ -49,7 +49,7 @@ func init() {
 	progressFlag(cmd)
 	root.AddCommand(writing(cmd, func(in *invocation) error {
 		r := &remover{invocation: in, bulk: in.session.Bulk(), flags: override(), report: newReport(in, cmd, "removed")}
-		return r.report.end(in.eachPath(in.args, func(path string) error {
+		return r.report.eachTree(in.args, func(path string) error {
 			var err error
 			if strings.HasSuffix(path, "/") {
 				_, err = in.entry(path)
@@ -75,7 +75,7 @@ func init() {
 				return err
 			}
 			return in.out.record(map[string]string{"removed": path}, "")
-		}))
+		})
 	}))
 }
 
@@ -109,11 +109,16 @@ func (r *remover) removeTree(path string) (gone bool, err error) {
 	r.rmdirs, ctx = errgroup.WithContext(r.ctx)
 	r.rmdirs.SetLimit(rmdirsAtOnce)
 	err = r.walk(ctx, &walk.Entry{Name: path, Attr: *attr, Depth: r.depthOf(attr), Note: note})
-	return !note.kept.Load(), cmp.Or(r.rmdirs.Wait(), err)
+	err = cmp.Or(r.rmdirs.Wait(), err)
+	return !note.kept.Load(), err
 }
 
 func (r *remover) walk(ctx context.Context, top *walk.Entry) error {
 	w := walk.Walker{Bulk: r.bulk, Ahead: readAhead, Enter: r.checkInPlace, Prepare: r.removeFiles}
+	w.Visit = func(e *walk.Entry) error {
+		failure, _ := e.Note.(error)
+		return r.note(e, failure)
+	}
 	w.Leave = func(dir *walk.Entry, failure error) error { return r.removeDirectory(ctx, dir, failure) }
 	return w.Walk(ctx, top)
 }
@@ -130,7 +135,12 @@ func (r *remover) checkInPlace(ctx context.Context, dir *walk.Entry) error {
 func (r *remover) removeFiles(ctx context.Context, page *walk.Page) error {
 	return page.Each(func(e *walk.Entry) error {
 		if !e.IsDir() {
-			return r.note(e, r.remove(ctx, meta.OpUnlink, e))
+			err := r.remove(ctx, meta.OpUnlink, e)
+			if isOutage(err) {
+				return e.About(err)
+			}
+			e.Note = err // for Visit, so that failures come in order
+			return nil
 		}
 		e.Note = new(emptying)
 		moved, err := hoist(ctx, r.bulk, e)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -13,10 +14,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/client"
+	"ledgerline/client/archive"
 )
 
-// shownEjections is how many of the latest fit in a glance. --json has them all.
-const shownEjections = 5
+const (
+	// shownEjections is how many of the latest fit in a glance, and shownFindings how many bad files. --json has more.
+	shownEjections = 5
+	shownFindings  = 5
+	contentsTime   = 2 * time.Second
+)
 
 func init() {
 	root.AddCommand(reading(&cobra.Command{
@@ -31,12 +37,32 @@ func init() {
 		if err != nil {
 			return err
 		}
+		contents := contentsOf(in, status)
+		archive.AddAlarm(status, contents)
 		var cells []string
 		for _, cell := range status.Cells {
 			cells = append(cells, describeCell(cell))
 		}
-		return in.out.record(status, strings.Join(cells, "\n\n"))
+		for _, f := range contents {
+			cells = append(cells, "contents of "+describeFixity(f, 1, shownFindings))
+		}
+		return in.out.record(struct {
+			*client.Status
+			Contents []archive.Fixity `json:"contents,omitempty"`
+		}{status, contents}, strings.Join(cells, "\n\n"))
 	}))
+}
+
+// contentsOf returns the results of verify. They take a voted read, which must not hold up the status of a cell in trouble.
+func contentsOf(in *invocation, status *client.Status) []archive.Fixity {
+	first := status.Cells[0]
+	if in.User().UID != 0 || first.Voting < 2 || first.NotAnswering {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(in.ctx, contentsTime)
+	defer cancel()
+	contents, _ := archive.History(ctx, in.Client) // the rest of the status says what is wrong
+	return contents
 }
 
 func describeCell(cell client.CellStatus) string {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"ledgerline/client"
+	"ledgerline/client/archive"
 )
 
 const pollEvery = time.Second
@@ -27,6 +28,8 @@ type state struct {
 	// Error says why no cell could be asked. The cells are then as last heard.
 	Error string `json:"error,omitempty"`
 	Cells []cell `json:"cells"`
+	// Contents is nil until something has been verified.
+	Contents *contents `json:"contents,omitempty"`
 }
 
 type cell struct {
@@ -38,6 +41,9 @@ type cell struct {
 type console struct {
 	state     atomic.Pointer[state]
 	histories map[string]*history
+	// verified is what was last read of the results of verify, at verifiedAt.
+	verified   []archive.Fixity
+	verifiedAt time.Time
 }
 
 func newConsole() *console {
@@ -68,7 +74,7 @@ func (c *console) follow(ctx context.Context, config *client.Config) {
 			err = c.poll(ctx, cluster)
 		}
 		if err != nil {
-			c.state.Store(&state{At: time.Now(), Error: err.Error(), Cells: c.state.Load().Cells})
+			c.state.Store(&state{At: time.Now(), Error: err.Error(), Cells: c.state.Load().Cells, Contents: c.state.Load().Contents})
 		}
 		select {
 		case <-ticker.C:
@@ -84,6 +90,7 @@ func (c *console) follow(ctx context.Context, config *client.Config) {
 func (c *console) poll(ctx context.Context, cluster *client.Client) error {
 	status, err := cluster.Status(ctx)
 	if err == nil {
+		c.readVerified(ctx, cluster, status)
 		now := time.Now()
 		c.observe(now, status, cluster.Traffic(ctx))
 	}
@@ -91,7 +98,8 @@ func (c *console) poll(ctx context.Context, cluster *client.Client) error {
 }
 
 func (c *console) observe(now time.Time, status *client.Status, traffic []client.Traffic) {
-	next := &state{At: now}
+	next := &state{At: now, Contents: contentsOf(c.verified)}
+	archive.AddAlarm(status, c.verified)
 	for _, s := range status.Cells {
 		if c.histories[s.Name] == nil {
 			c.histories[s.Name] = newHistory()
@@ -120,6 +128,7 @@ func (c *console) handler() http.Handler {
 	page, _ := fs.Sub(embedded, "page")
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
+	mux.HandleFunc("GET /metrics", c.serveMetrics)
 	mux.HandleFunc("GET /state.json", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(c.state.Load()) // fails only if the browser has gone

@@ -94,6 +94,16 @@ function trusted(cell) {
   return html("div.thirds", html("div.card.row", group("Monitors", "monitor")), html("div.card.row", group("Gateways", "gateway")));
 }
 
+function contents(c) {
+  if (!c) return html("div.card.quiet", "No result of ledgerline verify is known. Only an administrator's console is shown them.");
+  const date = (time) => `${time.slice(0, 10)} ${clock(time)} UTC`;
+  return html("div.card.row",
+    html(`span.tag.${c.bad > 0 ? "bad" : "good"}`, c.bad > 0 ? `${whole(c.bad)} damaged or missing` : "none found damaged"),
+    c.ended && html("span", `${whole(c.files)} files and ${whole(c.bytes)} bytes were read by ${date(c.ended)}`),
+    c.unfinished && html("span.quiet", "a run is unfinished"),
+    c.due && html("span.quiet.push", `next due ${date(c.due)}`));
+}
+
 function draw(state) {
   const cell = state.cells.find((c) => `#${c.name}` === location.hash) ?? state.cells[0];
   document.body.classList.toggle("stale", Boolean(state.error || cell?.error || cell?.stale));
@@ -107,6 +117,7 @@ function draw(state) {
   show("plots", plots(cell, Date.parse(state.at)));
   show("pool", pool(cell));
   show("trusted", trusted(cell));
+  show("contents", contents(state.contents));
   show("ejections", ejections(cell));
 }
 

@@ -1,0 +1,114 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/meta"
+)
+
+// Check reads a file's contents back, and tells a Meter of each piece. It fails with ErrCorrupt, fs.ErrNotExist or
+// ErrForeign, or with whatever kept it from reading. A folder's blob is read from the disk, and not from the kernel's cache.
+func (s *Store) Check(ctx context.Context, file *meta.Attr, meter Meter) error {
+	if file.Digest == (meta.Digest{}) {
+		return nil
+	}
+	o, err := ownOrigin(file)
+	if err != nil {
+		return err
+	}
+	stored, err := s.get(ctx, o.name)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	if onDisk, is := stored.(*os.File); is {
+		evict := func() { _ = unix.Fadvise(int(onDisk.Fd()), 0, 0, unix.FADV_DONTNEED) } // it is only a hint
+		evict()
+		defer evict() // or a long check would push all else out of the cache
+	}
+	sum := &checksum{hash: sha256.New(), meter: meter}
+	err = eachBlock(o.contents(stored, file.Size), func(data []byte) error {
+		_, err := sum.Write(data)
+		return err
+	})
+	return cmp.Or(err, sum.compare(file.Size, file.Digest))
+}
+
+// Reachable fails if the store as a whole is away, as an unmounted folder is. A failure to read a blob then says nothing of the blob.
+func (s *Store) Reachable(ctx context.Context) error {
+	_, err := s.hasMarker.ask(ctx, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.checkMarker(ctx) })
+	return err
+}
+
+// Replica is a copy of the store that something else keeps, such as rsync or a bucket's replication. It need not be whole or intact.
+type Replica struct{ store *Store }
+
+// OpenReplica opens a folder or a bucket, which is only read.
+func (s *Store) OpenReplica(ctx context.Context, where string) (*Replica, error) {
+	other, err := reach(ctx, s.client, "", where)
+	if err != nil {
+		return nil, err
+	}
+	if _, isFolder := other.backend.(*folder); isFolder {
+		_, err = os.Stat(other.where)
+	}
+	return &Replica{other}, err
+}
+
+// Repair replaces a file's blob with the replica's, once that has been found to match the voted digest.
+// The file itself does not change, so it may be locked. The temporary folder must have room for it.
+func (s *Store) Repair(ctx context.Context, file *meta.Attr, from *Replica) error {
+	o, err := ownOrigin(file)
+	if err != nil {
+		return err
+	}
+	good, err := from.store.Fetch(ctx, file)
+	if err != nil {
+		return fmt.Errorf("in %s: %w", from.store.where, err)
+	}
+	defer good.Close()
+	var data io.ReaderAt = good
+	if o.key != "" {
+		data = encrypted{o.key, good}
+	}
+	replace := func() error { return s.replace(ctx, o, io.NewSectionReader(data, 0, int64(file.Size))) }
+	err = replace()
+	if errors.Is(err, fs.ErrNotExist) && s.checkMarker(ctx) == nil {
+		err = errors.Join(s.prepare(ctx, o.cluster), replace()) // its whole subfolder was lost
+	}
+	if err != nil {
+		return err
+	}
+	return s.Check(ctx, file, nil)
+}
+
+// replace removes the damaged object first, since put replaces nothing. A bucket with versions keeps it.
+func (b *bucket) replace(ctx context.Context, o origin, data *io.SectionReader) error {
+	err := b.remove(ctx, o.name)
+	if err != nil {
+		return err
+	}
+	return b.put(ctx, o.name, data)
+}
+
+func (f *folder) replace(_ context.Context, o origin, data *io.SectionReader) error {
+	top, err := os.Stat(f.path)
+	if err != nil {
+		return err
+	}
+	dir, err := f.parent(o.name)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return replaceIn(dir, o, data, top)
+}

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"ledgerline/client/archive"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "put LOCAL REMOTE",
+		Short: "Copy a local file or tree into the archive",
+		Long: `Copy a local file or tree into the archive, with its attributes and links. REMOTE is the copy's own path.
+
+A file gets its name only once it is whole. Files that differ are replaced, and those that
+do not are left alone, so running the command again resumes it.`,
+		Example:           "  ledgerline put scans /deeds/1871\n  ledgerline put bag /bags/0042 --manifest bag",
+		GroupID:           namespaceGroup,
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeCopy(1),
+	}
+	manifest := cmd.Flags().String("manifest", "", "deposit only files that match a `FILE` of sha256sum or its kin, or a bag's manifest; name any that it lacks or that are missing")
+	trustTimes, openStore := trustTimesFlag(cmd), storeFlag(cmd)
+	progressFlag(cmd)
+	root.AddCommand(writing(cmd, func(in *invocation) (err error) {
+		deposit := &archive.Deposit{Session: in.session, TrustTimes: *trustTimes}
+		if *manifest != "" {
+			deposit.Manifest, err = archive.ReadManifest(*manifest, in.args[0])
+		}
+		if err == nil {
+			deposit.Store, err = openStore(in.ctx, in.Client)
+		}
+		if err != nil {
+			return err
+		}
+		r := newReport(in, cmd, "copied")
+		return r.endCopy(archive.Put(in.ctx, deposit, in.args[0], in.args[1], r))
+	}))
+}
+
+// trustTimesFlag gains the reading of every file that was copied before, which is most of a second run's time. It is off because a file
+// that changed and kept its size and time would be missed. Turn it on to resume a very large copy (journal/archive-tools.md).
+func trustTimesFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("trust-times", false, "take a copy that has the right size and time for unchanged, without comparing digests")
+}
+
+// completeCopy completes paths of the archive for one argument, and local ones for the other.
+func completeCopy(remote int) cobra.CompletionFunc {
+	return func(cmd *cobra.Command, args []string, prefix string) ([]string, cobra.ShellCompDirective) {
+		if len(args) == remote {
+			return completePath(cmd, args, prefix)
+		}
+		return nil, cobra.ShellCompDirectiveDefault
+	}
+}
+
+// endCopy is end, and prints what a copy has done.
+func (r *report) endCopy(t archive.Totals, err error) error {
+	if err != nil && r.ctx.Err() != nil {
+		err = advised{fmt.Errorf("%w; run the command again to resume", r.ctx.Err())}
+	}
+	err = r.end(err)
+	if err != nil && t == (archive.Totals{}) {
+		return err
+	}
+	text := fmt.Sprintf("files copied: %s (%s); unchanged: %s; directories: %s", commas(t.Copied), humanize.IBytes(t.Bytes), commas(t.Unchanged), commas(t.Directories))
+	return cmp.Or(err, r.record(t, text))
+}
