@@ -91,3 +91,14 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Leases in {{ $labels.cell }} end over a second late"}
+
+      # These two come from the console, and are about the whole cluster.
+      - alert: ContentsDamaged
+        expr: max(ledgerline_verify_bad_files) > 0
+        labels: {severity: page}
+        annotations: {summary: "The contents of {{ $value }} files are damaged or missing"}
+
+      - alert: VerifyOverdue
+        expr: max(ledgerline_verify_due_timestamp_seconds) > 0 and time() - max(ledgerline_verify_due_timestamp_seconds) > 7 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A scheduled run of verify has not ended a week after it was due"}

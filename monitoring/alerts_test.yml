@@ -49,3 +49,14 @@ tests:
       - expr: count by (cell) (ALERTS{alertname="NoLeader",alertstate="firing"})
         eval_time: 30s
         exp_samples: [{labels: '{cell="cut"}', value: 1}, {labels: '{cell="down"}', value: 1}]
+
+  - name: bad contents page at once, and a cluster with no schedule is never overdue
+    interval: 1m
+    input_series:
+      - {series: ledgerline_verify_bad_files, values: "0 2 2"}
+      - {series: ledgerline_verify_due_timestamp_seconds, values: "0 0 0"}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 30s, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90s
+        exp_samples: [{labels: '{alertname="ContentsDamaged"}', value: 1}]

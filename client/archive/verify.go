@@ -88,10 +88,7 @@ type check struct {
 // If the caller is uid 0, it keeps its progress and its result in the cluster.
 func Verify(ctx context.Context, how *Verification, name string, o Observer) (Result, error) {
 	v := &verifier{Verification: how, o: o, bulk: how.Session.Bulk(), large: make(chan struct{}, largeAtOnce), roomLeft: problemBytes}
-	v.pace = rate.NewLimiter(rate.Inf, 0)
-	if how.BytesPerSecond > 0 {
-		v.pace = rate.NewLimiter(rate.Limit(how.BytesPerSecond), int(max(how.BytesPerSecond/20, leastCharge)))
-	}
+	v.pace = newPace(how.BytesPerSecond)
 	c := v.bulk.Client()
 	attr, err := c.Stat(ctx, name)
 	if err != nil {
@@ -266,6 +263,10 @@ func (v *verifier) read(ctx context.Context, k *check) {
 		return
 	}
 	k.finding = Finding{Condition: Repaired, Detail: "it was " + k.finding.Condition}
+}
+
+func newPace(bytesPerSecond int64) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), int(max(bytesPerSecond/20, leastCharge)))
 }
 
 // wait keeps the pace. It pays by the burst, since the limiter refuses more at once.

@@ -45,7 +45,7 @@ func TestWatchingARealCell(t *testing.T) {
 		if err := json.Unmarshal([]byte(output(t, program, "targets")), &targets); err != nil {
 			t.Fatal(err)
 		}
-		var scraped string
+		scraped := get(t, "http://"+consoleAddress+"/metrics")
 		for _, node := range targets {
 			scraped += get(t, "http://"+node.Targets[0]+"/metrics")
 		}

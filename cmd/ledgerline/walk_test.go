@@ -2,7 +2,9 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -133,5 +135,76 @@ func TestRepeatingLocksMovesNothing(t *testing.T) {
 	t.Logf("%.200v", err)
 	if must(c.Do(t.Context(), &meta.Request{Op: meta.OpStat, At: letters.Inode})).Attr.Parent != letters.Parent {
 		t.Error("it moved a directory for good")
+	}
+}
+
+func TestRemovingATreeSparesADirectoryThatIsMovedOutInTime(t *testing.T) {
+	cell, c, s := startWithSession(t)
+	listInOrder(t)
+	first := must(s.MkdirAll(t.Context(), "/t/a", 0o755))
+	must(s.MkdirAll(t.Context(), "/t/z/deed", 0o755))
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(call meta.Call) bool { return call.Op == meta.OpList && call.At == first.Inode }) {
+			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRename, Path: "/t/z", ToPath: "/saved"}})
+		}
+		return gatewaytest.Answered
+	})
+	must(0, runLine(t, io.Discard, "rm -r /t"))
+	must(c.Stat(t.Context(), "/saved/deed"))
+}
+
+// A listing has several pages, and the walk goes down from the first.
+func TestARecursiveListingKeepsALargeDirectoryTogether(t *testing.T) {
+	cell, _, s := startWithSession(t)
+	must(s.MkdirAll(t.Context(), "/t/a/inner", 0o755))
+	must(s.MkdirAll(t.Context(), "/t/z", 0o755))
+	want := "/t:\na\n"
+	for i := range meta.MaxList + 1 {
+		name := fmt.Sprintf("f%04d", i)
+		cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpCreate, Path: "/t/" + name}})
+		want += name + "\n"
+	}
+	want += "z\n\n/t/a:\ninner\n\n/t/a/inner:\n\n/t/z:\n"
+	var got strings.Builder
+	must(0, runLine(t, &got, "ls -R /t"))
+	if got.String() != want {
+		t.Errorf("the listing has %d bytes of %d, and ends with %q", got.Len(), len(want), got.String()[max(got.Len()-60, 0):])
+	}
+}
+
+// The other tests of changes during a walk fix the order of its listings. This one leaves it free.
+func TestALockAndACountAreRightWhileDirectoriesMove(t *testing.T) {
+	cell, c, s := startWithSession(t)
+	ctx := t.Context()
+	const shelves, boxes = 8, 24
+	var at [boxes]int
+	for box := range at {
+		at[box] = box % shelves
+		dir := fmt.Sprintf("/v/%d/deep/box%d", at[box], box)
+		must(s.MkdirAll(ctx, dir, 0o755))
+		must(s.Create(ctx, dir+"/deed", 0o644, client.Content{Size: 10}))
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, line := range []string{"quota set /v --bytes 1M", "hold -r case /v"} {
+		moves := 0
+		cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+			if moves < maxPasses-2 && slices.ContainsFunc(calls, func(call meta.Call) bool { return call.Op == meta.OpList }) {
+				moves++
+				for box, from := range at {
+					at[box] = random.IntN(shelves)
+					rename := meta.Request{Op: meta.OpRename, Path: fmt.Sprintf("/v/%d/deep/box%d", from, box), ToPath: fmt.Sprintf("/v/%d/deep/box%d", at[box], box)}
+					cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: rename})
+				}
+			}
+			return gatewaytest.Answered
+		})
+		must(0, runLine(t, io.Discard, line))
+		cell.Decide(nil)
+	}
+	usage := must(c.Do(ctx, &meta.Request{Op: meta.OpUsage, Path: "/v"})).Usage
+	var held strings.Builder
+	must(0, runLine(t, &held, "find /v --type f --hold case"))
+	if count := strings.Count(held.String(), "\n"); count != boxes || usage.Bytes != 10*boxes || usage.Files != 2*shelves+2*boxes {
+		t.Errorf("%d files are held, and the count is %+v", count, usage)
 	}
 }

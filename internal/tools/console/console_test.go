@@ -1,10 +1,14 @@
 package console
 
 import (
+	"net/http/httptest"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"ledgerline/client"
+	"ledgerline/client/archive"
 )
 
 func TestNoStatementsSubjectIsPublished(t *testing.T) {
@@ -14,5 +18,24 @@ func TestNoStatementsSubjectIsPublished(t *testing.T) {
 	shown := c.state.Load().Cells[0].Ejections[0].Evidence[0]
 	if shown.Subject != nil || shown.Kind != "audit" {
 		t.Errorf("the console shows %+v", shown)
+	}
+}
+
+func TestBadContentsShowWithoutTheirPaths(t *testing.T) {
+	c := newConsole()
+	c.verified = []archive.Fixity{{
+		Path: "/informants", Bad: 2, Findings: []archive.Finding{{Path: "/informants/list", Condition: archive.Missing}},
+		Results: []archive.Result{{Files: 9, Ended: time.Unix(1234, 0)}},
+	}}
+	c.observe(time.Now(), &client.Status{Cells: []client.CellStatus{{}}}, nil)
+	for address, want := range map[string]string{
+		"/state.json": `"alarms":\["files whose contents are damaged or missing: 2.*"contents":\{"bad":2,"files":9,`,
+		"/metrics":    `(?s)\nledgerline_verify_bad_files 2\n.*\nledgerline_verify_ended_timestamp_seconds 1234\n`,
+	} {
+		answer := httptest.NewRecorder()
+		c.handler().ServeHTTP(answer, httptest.NewRequest("GET", address, nil))
+		if body := answer.Body.String(); !regexp.MustCompile(want).MatchString(body) || strings.Contains(body, "informants") {
+			t.Errorf("%s gave %s", address, body)
+		}
 	}
 }

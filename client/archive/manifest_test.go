@@ -1,0 +1,69 @@
+package archive
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"ledgerline/meta"
+)
+
+func (r *rig) putChecked(local, remote, manifest string) Totals {
+	deposit := &Deposit{Session: r.session, Store: r.store, Manifest: must(ReadManifest(r.local(manifest), r.local(local)))}
+	return must(Put(r.Context(), deposit, r.local(local), remote, r))
+}
+
+func TestManifestsAreReadAsPeopleSaveThem(t *testing.T) {
+	r := newRig(t)
+	r.shell(`mkdir -p t/sub; cd t; echo 1 > 'two words'; echo 2 > sub/f; echo 3 > $'caf\xc3\xa9'; : > none; ln sub/f link`)
+	const list = "(cd t; find . -type f -print0 | xargs -0 %s)"
+	plain := fmt.Sprintf(list, "sha256sum")
+	for i, script := range []string{
+		plain,
+		fmt.Sprintf(list, "sha256sum --tag"), fmt.Sprintf(list, "sha256sum --binary"), fmt.Sprintf(list, "sha256sum --zero"),
+		fmt.Sprintf(list, "md5sum"), fmt.Sprintf(list, "sha512sum"),
+		"find t -type f -exec sha256sum {} +", "find $(pwd -P)/t -type f -exec sha256sum {} +",
+		`printf '\xef\xbb\xbf# made by hand\r\n\r\n'; ` + plain + ` | sed 's/$/\r/; s/^[0-9a-f]*/\U&/; s|\./||; s|/|\\|'`,
+		plain + " | iconv -t UTF-16",
+		plain + ` | sed 's/  /\t/; s/$/ /' | head -c -1`,
+		plain + ` | sed 's/\xc3\xa9/e\xcc\x81/'`,
+		plain + ` | tr '\n' '\r'`,
+	} {
+		r.shell("{ " + script + "; } > sums")
+		r.equal(script, r.putChecked("t", fmt.Sprint("/", i), "sums").Copied, uint64(5))
+		r.failed(nil)
+	}
+	r.shell(plain + " > sums")
+	r.equal("a second run", r.putChecked("t", "/0", "sums").Unchanged, uint64(5))
+	r.shell("sha256sum t/sub/f t/none > sums")
+	r.equal("one file of a list", r.putChecked("t/sub/f", "/single", "sums").Copied, uint64(1))
+	r.failed(nil)
+
+	for text, want := range map[string]string{"": "lists nothing", "\n\nabc  t/f": "line 3 is not", strings.Repeat("a", 64) + "  none\n" + strings.Repeat("b", 64) + "  ./none": "lines 1 and 2"} {
+		r.shell(fmt.Sprintf("printf %q > sums", text))
+		_, err := ReadManifest(r.local("sums"), r.local("t"))
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gave %v", text, err)
+		}
+	}
+}
+
+func TestOnlyWhatMatchesAManifestIsDeposited(t *testing.T) {
+	for _, sum := range []string{"sha256", "md5"} {
+		r := newRig(t)
+		r.shell(`mkdir -p bag/data; cd bag; echo 'BagIt-Version: 1.0' > bagit.txt
+			for f in good altered lost emptied; do echo $f > data/$f; done; ` + sum + `sum data/* > list
+			echo $(echo x | ` + sum + `sum | cut -d' ' -f1) data/a%0Ab%25 >> list; echo x > $'data/a\nb%'; mv list manifest-` + sum + `.txt
+			echo other > data/altered; : > data/emptied; rm data/lost; echo extra > data/extra; ln data/good data/link`)
+		must(r.session.Mkdir(t.Context(), "/v", 0o755))
+		must(r.session.MakeVault(t.Context(), "/v", meta.Compliance, time.Hour, time.Hour))
+		for _, top := range []string{"/b", "/v"} {
+			r.putChecked("bag", top, "bag")
+			r.failed(map[string]error{
+				"bag/data/altered": ErrMismatch, "bag/data/emptied": ErrMismatch, "bag/data/lost": ErrNotThere, "bag/data/extra": ErrUnlisted, "bag/data/link": ErrUnlisted,
+			})
+			r.equal(sum, r.find(top, Query{}, "type", "f"), []string{top + "/bagit.txt", top + "/data/a\nb%", top + "/data/good", top + "/manifest-" + sum + ".txt"})
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"ledgerline/blob"
+)
+
+func TestADamagedDepositShowsInTheStatusUntilItIsRepaired(t *testing.T) {
+	_, c, _ := startWithSession(t)
+	t.Chdir(t.TempDir())
+	must(0, os.Mkdir("store", 0o700))
+	must(0, blob.Assign(t.Context(), c, "store", blob.RequireContents))
+	must(0, os.Mkdir("scans", 0o755))
+	must(0, os.WriteFile("scans/deed", []byte("abc"), 0o644))
+	run := func(line string, fails bool, parts ...string) string {
+		t.Helper()
+		var out strings.Builder
+		err := runLine(t, &out, line)
+		if (err != nil) != fails {
+			t.Errorf("%s: %v", line, err)
+		}
+		mustHold(t, out.String(), parts...)
+		return out.String()
+	}
+	run("put scans /scans --json", false, `{"copied":1,"bytes":3,"unchanged":0,"directories":1}`)
+	const manifest = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad  deed\n"
+	if got := run("verify /scans --manifest sha256sum", false); got != manifest {
+		t.Errorf("the manifest is %q", got)
+	}
+	must(0, os.CopyFS("second", os.DirFS("store")))
+	must(0, os.Remove(filepath.Join("store", must(c.Stat(t.Context(), "/scans/deed")).Locator)))
+
+	run("verify", true, "missing: /scans/deed\n")
+	run("get /scans back --json", true, `"path":"/scans/deed"`)
+	run("status", false, "DEGRADED", "damaged or missing: 1;", "missing: /scans/deed")
+	run("status --json", false, `"findings":[{"path":"/scans/deed","condition":"missing"}]`)
+	run("verify /scans --repair-from second", false, "repaired: /scans/deed")
+	run("verify --history /", false, "; 1 bad")
+	if status := run("status", false); strings.Contains(status, "missing") {
+		t.Errorf("the alarm has stayed:\n%s", status)
+	}
+	must(0, runLine(t, io.Discard, "get /scans back"))
+	mustHold(t, read(t, "back/deed"), "abc")
+}
