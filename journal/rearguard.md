@@ -8,6 +8,8 @@ An earlier attempt had other copies replay the round. It failed whenever b1 was 
 
 ## The mechanism
 
+This is the first design. [The last section](#every-round-without-a-third-matching-vote) extends it to seats that never voted, and widens the tie.
+
 1. **Hold back.** The log records `agreed`, the newest checkpoint on whose rounds no third vote is still awaited. One standby of each seated variant, its *rearguard*, applies
    nothing later. It waits for ten checkpoints at most, which is longer than a holder may be late, and keeps it current. The variant whose vote is missing is not held, nor is the one in reserve, so no successor is.
 2. **Record the dissent.** The entry that ejects an outvoted executor records what it signed, the last checkpoint that it agreed with, and one standby of each other variant that has not passed that checkpoint.
@@ -62,7 +64,7 @@ The audit of suspects stays whole, since a disputed read cannot be replayed: the
 ## What remains
 
 - The first wrong answers, which are a limit ([PROMISES.md](../docs/PROMISES.md)). A recovery executes those writes again, and may give them other results than their clients saw.
-- If the third seat dies or is overtaken before it has voted on the round, nobody dissents, and nothing is replayed. That is three faults at once.
+- A false write that no third variant can vote on or replay stops no later write (L3d, see the last section).
 - During a tie reads go on, from the certified history.
 
 ## Cost
@@ -99,7 +101,7 @@ The first store cannot go without an order, since a lone liar and a sound seat t
 
 One guess was wrong: a short digest in a complaint does not crash the leader, since it does not count as signed. No order of events was found in which a lone liar makes a tie.
 
-These remain:
+These remained, and the last section closes the first four:
 
 - The third seat is lost before it has answered (L3d). Replaying after every failover would find it, so this is a bug and no limit.
 - After `stat` and `chmod` the replays contradict the certificate but back no answer. That raises an alarm and keeps the stores, but writes go on and the log is trimmed (L3e).
@@ -113,9 +115,43 @@ If both of an executor's dissents lapse, the second ends as redundant, and it is
 That store has taken only certified checkpoints, and has one vote, as a rebuilt one would. It was played against the real control in pools of three and four, with and without a rebuilt witness.
 In three of those the store was condemned within a minute. In the pool of four with a rebuilt witness it kept its seat, until it next lied or differed in an audit. In all, the first store stayed, three seats voted, and the log was trimmed.
 
-## Two leads from the trace of ruse seed 469
+## Every round without a third matching vote
 
-Neither has been shown by a test.
+L3d, L3e and L3g had one cause: all protection hung on a signed answer of the third seat. A replay began only with one, a tie needed a replay to repeat it, and an order looked only at its signer. Two rules replace that.
 
-- A resync prefers standbys as its sources, and does not know that one is held back. So a pending replay may delay it. In that trace one copied nothing for 1.5 s, but other faults overlapped.
-- The limits of 5 s and 30 s on a replay are counted in checkpoints, so they do not pass in a cell that has stopped. A rearguard stayed held back there for 45 s.
+1. **A dissent is any stretch of rounds without a third matching vote.** An entry that removes a holder or challenger, or seats its rival, records one with no answer, unless three variants cover those rounds anyway.
+   It ends at the successor's base, so a crash costs a checkpoint or two and an orderly handover nothing.
+2. **A tie is any two variants against the seats**, by a vote, a reply or a replay, that the replays under way cannot outweigh. One liar is one variant. Every store on that side is frozen, and `rebuild` refuses a frozen store.
+
+After a crash one differing replay is only one variant. The second is the variant in reserve, or the lost seat's own. So a variant's last standby is now held back whenever it has another copy to offer as a successor,
+and the lost executor waits at the base when it returns. Its variant executes the rounds only after another replay has differed, so a request that crashes one variant still costs one process.
+
+| Option | Why not |
+|---|---|
+| A tie at any replay that differs | After a crash, a lone liar could stop writes. |
+| Let the lost seat's variant replay at once | It would meet the request that felled the seat. |
+| Wait for a replayer that is away, as for an outvoted seat | The returning executor would be kept out of the pool for 30 s, and a replayer that the rounds crash would try again and again. |
+| Replay all the time while a seat is vacant and has no challenger | Standbys would execute the whole load in a cell that is already short of copies, and with two variants no result could make a tie. |
+
+A liar beside a rotten replayer can now stop writes until an order, where it only raised an alarm before. That is two faults, and nothing tells it from a rotten seat.
+
+**Wrong guesses.** One standby of the lost variant seemed enough, but after an election the new leader named it as a rival, so the lost executor is named as well. An executor that was down counted among the replays that could
+outweigh a tie, which put that off for 30 s. A challenger that slept while its rival was seated left rounds that nobody replayed. The simulator's oracle took every differing replay for a bug (seed 13),
+since no liar's variant had ever been asked for one. It now excuses liars, and still forbids every tie.
+
+**The limit.** With no third variant to vote or replay, a sound standby against a rotten seat and a liar sends what a lying standby sends against two sound seats. `TestALoneReplayThatDiffersKeepsItsStoreAndStopsNoWrite` plays both.
+That store is kept, and writes go on. Rounds are not replayed at all if no third variant was named for the seat then, or if their vote had been missing for over 2.5 s when the seat changed hands. That follows from the rule that standbys
+execute no requests and stay current, and not from that proof.
+
+**L3f** had another cause. A frozen store waited for its witnesses to be borne out, which a condemned witness never is. Its dissent keeps that store anyway, so it now goes aside.
+
+**The two leads** from ruse seed 469 were both real. In a stopped cell a resync copied nothing for 4 s, waiting for sources that were held back, so it now asks those last. And a replay's deadlines did not pass there,
+so they now pass by the leader's time as well as by checkpoints. That of a dissent which needs proof begins only once it can be replayed.
+
+**Cost.** `ingest` ran at 2,000 operations a second for 12 s on five cores of a shared machine, and one seat was killed. Old and new alternated. No difference shows. The rated load, and a hung seat under load, were not timed.
+
+| | Before | After |
+|---|---|---|
+| Three votes again, ms | 209, 175, 123 | 109, 129, 160 |
+| The worst window's p99 of writes, ms | 36, 34, 42 | 29, 38, 46 |
+| Cores | 4.23, 4.25, 4.27 | 4.25, 4.24, 4.22 |

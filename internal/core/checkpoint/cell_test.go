@@ -59,6 +59,7 @@ type executor struct {
 	// An executor that is away has no links, and one that lies is not checked.
 	active, away, lies bool
 	condemned          uint64
+	heldAt             *uint64
 	// audits are the digests that it has sent the leader.
 	audits [][]byte
 	// swept is where its last audit says that the sweep goes on.
@@ -187,7 +188,7 @@ func (c *cell) announce() {
 	view := &wire.View{Leader: leader.ID, Certified: c.certified(), Forgotten: c.forgotten}
 	for _, e := range c.executors {
 		self := e.env.Self()
-		member := &wire.Member{Id: self.ID, Variant: self.Variant, Condemned: e.condemned}
+		member := &wire.Member{Id: self.ID, Variant: self.Variant, Condemned: e.condemned, HeldAt: e.heldAt}
 		if !e.away {
 			member.Status = e.status()
 		}

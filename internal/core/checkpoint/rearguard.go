@@ -1,5 +1,7 @@
 package checkpoint
 
+import "ledgerline/internal/core/wire"
+
 // The leader holds some standbys back, so that they can replay rounds whose certified result is disputed.
 
 // busyLag is how far behind one that is held back still serves ranges. Whoever asks waits for it, and would take it for a dawdler.
@@ -21,6 +23,11 @@ func (k *Keeper) refuseRangesIfHeld() {
 		k.refuseRange(order)
 	}
 	k.server.ranges = nil
+}
+
+// keepsWaiting reports whether a peer is held so far back that it would refuse a range, or never reach it.
+func (k *Keeper) keepsWaiting(peer *wire.Member) bool {
+	return peer.HeldAt != nil && (*peer.HeldAt+busyLag < k.certified || *peer.HeldAt < k.certified && k.cellHasStopped())
 }
 
 // IsAt reports whether a checkpoint is the last that the store has been given.

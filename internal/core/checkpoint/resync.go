@@ -200,7 +200,7 @@ func (k *Keeper) flushCopy() {
 func (k *Keeper) askForRanges() {
 	r := k.resync
 	checkpoint := k.certified + leadCheckpoints
-	if k.ticks-k.certifiedAt > node.Second && k.shelved == k.certified && k.ticks-r.askedAt > node.Tenth {
+	if k.cellHasStopped() && k.shelved == k.certified && k.ticks-r.askedAt > node.Tenth {
 		checkpoint = k.certified
 	} else if checkpoint <= r.askedFor {
 		return
@@ -217,6 +217,8 @@ func (k *Keeper) askForRanges() {
 		}
 	}
 }
+
+func (k *Keeper) cellHasStopped() bool { return k.ticks-k.certifiedAt > node.Second }
 
 // rangesFor gives way to the clients: one range fewer for each millisecond too many.
 func rangesFor(waitMs uint32) int {

@@ -45,7 +45,7 @@ func (k *Keeper) trusts(peers []*wire.Member) bool {
 }
 
 // pickSources returns some of the peers: of up to that many variants and at least
-// two, standbys before actives; or the one copy that is trusted; or nil.
+// two, standbys before actives, and those before any that is held back; or the one copy that is trusted; or nil.
 func (k *Keeper) pickSources(peers []*wire.Member, variants int, first string) (sources []*source) {
 	if k.trusts(peers) {
 		return []*source{{id: k.view.Trusted}}
@@ -54,6 +54,8 @@ func (k *Keeper) pickSources(peers []*wire.Member, variants int, first string) (
 		switch {
 		case m.Id == first:
 			return -1
+		case k.keepsWaiting(m):
+			return int(k.shunned(m.Id) + 2*node.Second)
 		case m.Role == wire.Member_ACTIVE:
 			return int(k.shunned(m.Id) + node.Second)
 		}

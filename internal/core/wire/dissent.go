@@ -2,6 +2,22 @@ package wire
 
 import "slices"
 
+// Outvoted reports whether the executor gave another answer. Otherwise it left without giving any.
+func (d *Dissent) Outvoted() bool { return len(d.Answer) > 0 }
+
+// Dissenters lists those that contradict the seats: the outvoted executor, and then the replayers.
+func (d *Dissent) Dissenters() (executors []string) {
+	if d.Outvoted() {
+		executors = append(executors, d.Executor)
+	}
+	for _, check := range d.Checks {
+		if check.Contradicts() {
+			executors = append(executors, check.Executor)
+		}
+	}
+	return executors
+}
+
 // CheckOf returns the replay that an executor was asked for, or nil.
 func (d *Dissent) CheckOf(executor string) *Dissent_Check {
 	for _, check := range d.Checks {

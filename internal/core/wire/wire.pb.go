@@ -2629,24 +2629,26 @@ func (x *Suspect) GetOutvotes() uint32 {
 	return 0
 }
 
-// Dissent is what an outvoted executor signed, kept until replays have shown that the certified history is sound.
+// Dissent stands for rounds that lack a third matching vote, because an executor was outvoted or left its place.
+// It is kept until replays have shown that the certified history is sound.
 type Dissent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those of the ejection.
+	// No two dissents of a log have the same.
 	Serial      uint64   `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	Executor    string   `protobuf:"bytes,2,opt,name=executor,proto3" json:"executor,omitempty"`
 	Incarnation uint64   `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Witnesses   []string `protobuf:"bytes,4,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// The answer is its vote on this round or, if there is a question, the digest of its reply to that.
+	// It is empty if the executor left without voting on the round.
 	Round    uint64 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
 	Question []byte `protobuf:"bytes,6,opt,name=question,proto3" json:"question,omitempty"`
 	Answer   []byte `protobuf:"bytes,7,opt,name=answer,proto3" json:"answer,omitempty"`
-	// It had agreed through checkpoint base. Checkpoint through is the first that was cut without it.
+	// It had agreed through checkpoint base. Checkpoint through is the first that was cut without it, or its successor's base.
 	Base    uint64 `protobuf:"varint,8,opt,name=base,proto3" json:"base,omitempty"`
 	Through uint64 `protobuf:"varint,9,opt,name=through,proto3" json:"through,omitempty"`
-	// At most one for each variant, and none for the outvoted executor's.
+	// At most one for each variant, and none for an outvoted executor's. One that left without voting has its own besides.
 	Checks []*Dissent_Check `protobuf:"bytes,10,rep,name=checks,proto3" json:"checks,omitempty"`
-	// A replay backs it, and the others cannot outweigh that. Writes are refused, and no store is deleted.
+	// Two variants contradict the seats, and the other replays cannot outweigh that. Writes are refused, and no store is deleted.
 	Tied bool `protobuf:"varint,11,opt,name=tied,proto3" json:"tied,omitempty"`
 	// It is about a write, or a replay has contradicted the certificate. Any other ends once no replay is pending.
 	NeedsProof bool `protobuf:"varint,12,opt,name=needs_proof,json=needsProof,proto3" json:"needs_proof,omitempty"`

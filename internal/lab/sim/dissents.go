@@ -14,7 +14,7 @@ func (o *oracle) dissented(d *wire.Dissent) {
 		o.w.violate(Serves, "one liar has made a tie: %v", d)
 	}
 	for _, check := range d.Checks {
-		if check.Contradicts() {
+		if check.Contradicts() && !o.w.byID[check.Executor].lied {
 			o.w.violate(Identical, "the replay by %s contradicts the certified history: %v", check.Executor, d)
 		}
 	}

@@ -41,8 +41,8 @@ type Certifier struct {
 	audits          audits
 	// covered is by executor, and counts only while that is a suspect.
 	covered map[string]*coverage
-	// writtenBefore has, by serial, the judge's count of written bytes when this leader first waited for a dissent's replay.
-	writtenBefore map[uint64]uint64
+	// waits are by serial.
+	waits map[uint64]replayWait
 
 	straggler      string
 	stragglerUntil node.Ticks
@@ -54,7 +54,7 @@ func New(cell *node.Cell, s *state.State, heard *census.Census, j *judge.Judge, 
 		cell: cell, state: s, census: heard, judge: j, draw: draw,
 		polls: map[uint64]*judge.Statements{}, attested: map[string]uint64{}, inherited: s.Certified, oldestInherited: s.Forgotten(),
 		audits: audits{cursor: s.AuditCursor, missed: map[string]int{}}, covered: map[string]*coverage{},
-		writtenBefore: map[uint64]uint64{},
+		waits: map[uint64]replayWait{},
 	}
 }
 

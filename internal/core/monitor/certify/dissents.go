@@ -10,14 +10,17 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/quorum"
 	"ledgerline/internal/core/wire"
 )
 
-// Standbys that have not applied the rounds around a dissent execute them again. These hold (journal/rearguard.md):
+// Standbys execute again the rounds that lack a third matching vote, whether the third seat
+// was outvoted or left without voting. These hold (journal/rearguard.md):
 //
-//  1. A replay starts from a checkpoint that the outvoted executor agreed with, and is by another variant.
-//  2. A dissent is tied only if a replay gave its answer. That is two variants on each side, which one liar cannot arrange.
+//  1. A replay starts from a checkpoint that the third seat agreed with. A copy of that seat's variant
+//     replays only if the seat was not outvoted, and only once another replay has contradicted the certificate.
+//  2. A dissent is tied only if two variants contradict the seats, which one liar cannot arrange.
 //  3. One that needs proof ends only when a sound copy must be among those that reached the certified history, on an order,
 //     or when an earlier store of its executor is kept in its stead.
 //  4. The log reaches back to the base of each dissent that is being replayed, or is tied.
@@ -29,7 +32,15 @@ const (
 	maxReplayWaitBytes = 256 << 20
 	// Beyond maxDissents, only those that need proof are recorded. An executor has at most two of them.
 	maxDissents = 32
+	// A dissent's serial is its entry's round, followed by so many bits for its place in that entry.
+	serialBits = 16
 )
+
+// replayWait has the judge's time, and its count of written bytes, when this leader began to wait for a dissent's replays.
+type replayWait struct {
+	since   node.Ticks
+	written uint64
+}
 
 // decideDissents adds to an entry, whose seatings are decided, the dissents that begin, change or end.
 func (c *Certifier) decideDissents(entry *wire.Control) {
@@ -42,10 +53,11 @@ func (c *Certifier) decideDissents(entry *wire.Control) {
 		entry.Agreed = agreed
 	}
 	for _, old := range c.state.Dissents {
+		c.noteWait(old)
 		d := proto.CloneOf(old)
 		for _, check := range d.Checks {
 			if check.Pending() {
-				check.Outcome = c.outcome(d, check)
+				check.Outcome = c.outcome(d, check, entry)
 			}
 		}
 		switch {
@@ -56,30 +68,48 @@ func (c *Certifier) decideDissents(entry *wire.Control) {
 			entry.Dissents = append(entry.Dissents, d)
 		}
 	}
-	maps.DeleteFunc(c.writtenBefore, func(serial, _ uint64) bool { return slices.Contains(entry.Closed, serial) })
-	for i, e := range entry.Ejections {
-		d := c.judge.DissentOf(e)
-		if d == nil || !d.NeedsProof && len(c.state.Dissents) >= maxDissents {
-			continue
-		}
-		d.Serial = c.state.LastSerial() + 1 + uint64(i)
-		d.Through = c.state.LastCut() + 1
+	maps.DeleteFunc(c.waits, func(serial uint64, _ replayWait) bool { return slices.Contains(entry.Closed, serial) })
+	for i, d := range slices.Concat(c.outvotedBy(entry), c.judge.Unvoted(entry)) {
+		d.Serial = (c.state.Round+1)<<serialBits + uint64(i)
 		d.Checks = c.chooseReplayers(d, entry)
-		entry.Dissents = append(entry.Dissents, d)
+		if d.NeedsProof || len(c.state.Dissents) < maxDissents && (d.Outvoted() || c.awaitsReplay(d)) {
+			entry.Dissents = append(entry.Dissents, d)
+		}
 	}
 }
 
-// chooseReplayers asks one standby of each other variant. One that is away will do if no other can, since it may be back in time.
+// outvotedBy returns the dissents of those that an entry ejects.
+func (c *Certifier) outvotedBy(entry *wire.Control) (dissents []*wire.Dissent) {
+	for _, e := range entry.Ejections {
+		d := c.judge.DissentOf(e)
+		if d != nil {
+			d.Through = c.state.LastCut() + 1
+			dissents = append(dissents, d)
+		}
+	}
+	return dissents
+}
+
+// chooseReplayers names one standby of each variant but an outvoted one. One that is away will do if no other can, since it may be back in time.
+// An executor that left without voting is named as well, since its variant's standbys may be needed for the seat.
 func (c *Certifier) chooseReplayers(d *wire.Dissent, entry *wire.Control) (checks []*wire.Dissent_Check) {
-	variants := []string{c.judge.VariantOf(d.Executor)}
+	checkBy := func(executor string) *wire.Dissent_Check {
+		return &wire.Dissent_Check{Executor: executor, Incarnation: c.census.Of(executor).Process.GetIncarnation()}
+	}
+	var variants []string
+	if d.Outvoted() {
+		variants = append(variants, c.judge.VariantOf(d.Executor))
+	} else if c.canReplay(d, checkBy(d.Executor), entry) {
+		checks = append(checks, checkBy(d.Executor))
+	}
 	for _, present := range []bool{true, false} {
 		for _, member := range slices.Backward(c.cell.Executors) {
 			named := slices.ContainsFunc(entry.Seatings, func(s *wire.Seating) bool { return s.Seat.GetExecutor() == member.ID })
-			if named || c.judge.Present(member.ID) != present || slices.Contains(variants, member.Variant) || slices.Contains(d.Witnesses, member.ID) {
+			if named || member.ID == d.Executor || c.judge.Present(member.ID) != present || slices.Contains(variants, member.Variant) || slices.Contains(d.Witnesses, member.ID) {
 				continue
 			}
-			check := &wire.Dissent_Check{Executor: member.ID, Incarnation: c.census.Of(member.ID).Process.GetIncarnation()}
-			if c.canReplay(d, check) {
+			check := checkBy(member.ID)
+			if c.canReplay(d, check, entry) {
 				checks = append(checks, check)
 				variants = append(variants, member.Variant)
 			}
@@ -89,16 +119,26 @@ func (c *Certifier) chooseReplayers(d *wire.Dissent, entry *wire.Control) (check
 }
 
 // canReplay is false only on evidence: an executor that is silent or starting may still hold the base.
-func (c *Certifier) canReplay(d *wire.Dissent, check *wire.Dissent_Check) bool {
+// But while nobody has contradicted the seats, none that is away is waited for. The replay may be what ended it.
+func (c *Certifier) canReplay(d *wire.Dissent, check *wire.Dissent_Check, entry *wire.Control) bool {
 	s, status := c.state, c.census.Of(check.Executor).Status
 	gone := check.Incarnation <= s.SentenceOf(check.Executor).GetCondemned() || status.GetPhase() == wire.Status_REBUILDING
-	passed := status.GetApplied() > d.Base || s.SeatOf(check.Executor) >= 0
+	ejected := slices.IndexFunc(entry.Ejections, func(e *wire.Ejection) bool { return e.Executor == check.Executor })
+	gone = gone || ejected >= 0 && entry.Ejections[ejected].Rebuild
+	passed := status.GetApplied() > d.Base || s.SeatOf(check.Executor) >= 0 && (ejected < 0 || check.Executor != d.Executor)
+	away := len(d.Dissenters()) == 0 && !c.judge.Present(check.Executor) && !c.isSpared(d, check)
 	cutOff := d.Base < s.Trimmed || status.GetPhase() == wire.Status_WHOLE && status.Applied < s.Forgotten()
-	return !gone && !passed && !cutOff && !s.Frozen(check.Executor)
+	return !gone && !passed && !away && !cutOff && !s.Frozen(check.Executor)
+}
+
+// isSpared reports whether a replayer only waits at the base. The rounds may hold a request that
+// fells its variant, so it executes them only if its word is needed against another replay's.
+func (c *Certifier) isSpared(d *wire.Dissent, check *wire.Dissent_Check) bool {
+	return len(d.Dissenters()) == 0 && c.judge.VariantOf(check.Executor) == c.judge.VariantOf(d.Executor)
 }
 
 // outcome returns what has become of a check that was pending.
-func (c *Certifier) outcome(d *wire.Dissent, check *wire.Dissent_Check) wire.Dissent_Check_Outcome {
+func (c *Certifier) outcome(d *wire.Dissent, check *wire.Dissent_Check, entry *wire.Control) wire.Dissent_Check_Outcome {
 	heard := c.census.Of(check.Executor)
 	replayed, through := heard.Status.GetReplayed(), c.state.Checkpoint(d.Through)
 	done := replayed.GetSerial() == d.Serial && heard.Peer.Incarnation == check.Incarnation &&
@@ -106,64 +146,88 @@ func (c *Certifier) outcome(d *wire.Dissent, check *wire.Dissent_Check) wire.Dis
 	switch {
 	case done && bytes.Equal(replayed.Chain, through.Chain):
 		return wire.Dissent_Check_AGREES
-	case done && bytes.Equal(replayed.Answer, d.Answer):
+	case done && d.Outvoted() && bytes.Equal(replayed.Answer, d.Answer):
 		return wire.Dissent_Check_BACKS
 	case done:
 		return wire.Dissent_Check_DIFFERS
-	case !c.canReplay(d, check) || c.overdue(d):
+	case !c.canReplay(d, check, entry) || c.overdue(d):
 		return wire.Dissent_Check_LAPSED
 	}
 	return wire.Dissent_Check_PENDING
 }
 
-func (c *Certifier) overdue(d *wire.Dissent) bool {
-	_, known := c.writtenBefore[d.Serial]
+// noteWait starts a dissent's time. That of one which needs proof runs only once its replays can be made.
+func (c *Certifier) noteWait(d *wire.Dissent) {
+	wait, known := c.waits[d.Serial]
 	if !known {
-		c.writtenBefore[d.Serial] = c.judge.WriteBytes()
+		wait.written = c.judge.WriteBytes()
 	}
-	return c.state.Certified > d.Through+maxReplayWait || c.judge.WriteBytes()-c.writtenBefore[d.Serial] > maxReplayWaitBytes
+	if !known || d.NeedsProof && d.Through > c.state.Certified {
+		wait.since = c.judge.Now()
+	}
+	c.waits[d.Serial] = wait
+}
+
+// hasWaited reports whether so many checkpoints have followed a dissent's, or the time for them has passed.
+// The count outlasts an election, and the time passes in a cell that has stopped.
+func (c *Certifier) hasWaited(d *wire.Dissent, checkpoints uint64) bool {
+	wait, known := c.waits[d.Serial]
+	return c.state.Certified >= d.Through+checkpoints || known && c.judge.Now()-wait.since >= node.Ticks(checkpoints)*cutTicks
+}
+
+func (c *Certifier) overdue(d *wire.Dissent) bool {
+	return c.hasWaited(d, maxReplayWait) || c.judge.WriteBytes()-c.waits[d.Serial].written > maxReplayWaitBytes
 }
 
 // weighDissent draws the conclusions from a dissent's checks, and reports whether it ends.
 func (c *Certifier) weighDissent(d *wire.Dissent) (ends bool) {
 	d.NeedsProof = d.NeedsProof && !c.judge.Refuted(c.judge.VariantOf(d.Executor)) || slices.ContainsFunc(d.Checks, (*wire.Dissent_Check).Contradicts)
-	// A liar may back a seat that has rotted. That must stop no write while other replays could outweigh the two.
-	d.Tied = len(replayers(d, wire.Dissent_Check_BACKS)) > 0 && !c.corroborated(d, wire.Dissent_Check_AGREES, wire.Dissent_Check_PENDING)
-	return c.corroborated(d, wire.Dissent_Check_AGREES) || !d.NeedsProof && !awaitsReplay(d)
+	agreeing := slices.Concat(d.Witnesses, replayers(d, wire.Dissent_Check_AGREES))
+	// A liar may back a copy that has rotted. That must stop no write while replays that are under way could outweigh the two.
+	underWay := slices.DeleteFunc(replayers(d, wire.Dissent_Check_PENDING), func(executor string) bool { return !c.judge.Present(executor) })
+	against := slices.Compact(c.variantsOf(d.Dissenters()))
+	d.Tied = len(against) >= 2 && !c.corroborated(slices.Concat(agreeing, underWay))
+	return c.corroborated(agreeing) || !d.NeedsProof && !c.awaitsReplay(d)
 }
 
-// corroborated reports whether a sound copy is among a dissent's witnesses and the replayers with these outcomes.
-func (c *Certifier) corroborated(d *wire.Dissent, outcomes ...wire.Dissent_Check_Outcome) bool {
-	var variants []string
-	for _, executor := range slices.Concat(d.Witnesses, replayers(d, outcomes...)) {
-		variants = append(variants, c.judge.VariantOf(executor))
-	}
+// corroborated reports whether a sound copy must be among executors that agree.
+func (c *Certifier) corroborated(executors []string) bool {
+	variants := c.variantsOf(executors)
 	return quorum.Corroborated(variants, "")
 }
 
-func replayers(d *wire.Dissent, outcomes ...wire.Dissent_Check_Outcome) (executors []string) {
+// variantsOf returns one for each executor, sorted.
+func (c *Certifier) variantsOf(executors []string) (variants []string) {
+	for _, executor := range executors {
+		variants = append(variants, c.judge.VariantOf(executor))
+	}
+	slices.Sort(variants)
+	return variants
+}
+
+func replayers(d *wire.Dissent, outcome wire.Dissent_Check_Outcome) (executors []string) {
 	for _, check := range d.Checks {
-		if slices.Contains(outcomes, check.Outcome) {
+		if check.Outcome == outcome {
 			executors = append(executors, check.Executor)
 		}
 	}
 	return executors
 }
 
-func awaitsReplay(d *wire.Dissent) bool {
-	return slices.ContainsFunc(d.Checks, (*wire.Dissent_Check).Pending)
+func (c *Certifier) awaitsReplay(d *wire.Dissent) bool {
+	return slices.ContainsFunc(d.Checks, func(check *wire.Dissent_Check) bool { return check.Pending() && !c.isSpared(d, check) })
 }
 
 // AwaitsOperator reports whether only an order or a recovery can end a dissent.
 func (c *Certifier) AwaitsOperator(d *wire.Dissent) bool {
-	return d.Tied || d.NeedsProof && !awaitsReplay(d)
+	return d.Tied || d.NeedsProof && !c.awaitsReplay(d)
 }
 
 // replayableFrom returns the newest checkpoint at which the log may be trimmed, for the dissents' sake.
 func (c *Certifier) replayableFrom(added ...*wire.Dissent) uint64 {
 	from := c.state.Certified
 	for _, d := range slices.Concat(c.state.Dissents, added) {
-		if d.Tied || awaitsReplay(d) {
+		if d.Tied || c.awaitsReplay(d) {
 			from = min(from, d.Base)
 		}
 	}
@@ -171,15 +235,17 @@ func (c *Certifier) replayableFrom(added ...*wire.Dissent) uint64 {
 }
 
 // Replay returns the one that an executor is to make now, or nil. It leaves the processors to
-// the outvoted seat's successor, unless that has been outvoted as well.
+// the third seat's successor, if it has one and that has not been outvoted as well.
 func (c *Certifier) Replay(executor string) *wire.Replay {
 	s := c.state
 	d := s.NextReplay(executor)
-	if d == nil || d.Through > s.Certified || d.Through < s.Forgotten() {
+	if d == nil || d.Through > s.Certified || d.Through < s.Forgotten() || c.isSpared(d, d.CheckOf(executor)) {
 		return nil
 	}
 	begun := c.census.Of(executor).Status.GetReplayed().GetSerial() == d.Serial
-	if !begun && c.judge.Voting() < wire.SeatCount && d == s.Dissents[len(s.Dissents)-1] && s.Certified < d.Through+replayDelay {
+	challenged := slices.ContainsFunc(s.Seats[wire.SeatCount:], func(seat *wire.Seat) bool { return !seat.Empty() })
+	outvotedSince := slices.ContainsFunc(s.Dissents, func(later *wire.Dissent) bool { return later.Serial > d.Serial && later.Outvoted() })
+	if !begun && c.judge.Voting() < wire.SeatCount && challenged && !outvotedSince && !c.hasWaited(d, replayDelay) {
 		return nil
 	}
 	return &wire.Replay{Serial: d.Serial, Base: d.Base, Round: d.Round, Question: d.Question, LastRound: s.Checkpoint(d.Through).Round}
@@ -190,17 +256,26 @@ func (c *Certifier) dissentAlarms() (alarms []string) {
 		if !c.AwaitsOperator(d) {
 			continue
 		}
-		finding := "too few standbys could replay it, so that store is kept"
-		differing := replayers(d, wire.Dissent_Check_DIFFERS)
-		switch {
-		case d.Tied:
-			finding = fmt.Sprintf("the replay by %s backs %s, so writes are refused and no store is deleted",
-				strings.Join(replayers(d, wire.Dissent_Check_BACKS), " and "), d.Executor)
-		case len(differing) > 0:
-			finding = fmt.Sprintf("the replay by %s contradicts them, so those stores are kept", strings.Join(differing, " and "))
+		event := fmt.Sprintf("outvoted it in round %d", d.Round)
+		if !d.Outvoted() {
+			event = fmt.Sprintf("agreed from round %d on without %s", d.Round, d.Executor)
 		}
-		alarms = append(alarms, fmt.Sprintf("the dissent of %s is unresolved: %s outvoted it in round %d, and %s: see docs/OPERATIONS.md",
-			d.Executor, cmp.Or(strings.Join(d.Witnesses, " and "), "two seats"), d.Round, finding))
+		alarms = append(alarms, fmt.Sprintf("the dissent of %s is unresolved: %s %s, and %s: see docs/OPERATIONS.md",
+			d.Dissenters()[0], cmp.Or(strings.Join(d.Witnesses, " and "), "two seats"), event, describeReplays(d)))
 	}
 	return alarms
+}
+
+func describeReplays(d *wire.Dissent) string {
+	backing := strings.Join(replayers(d, wire.Dissent_Check_BACKS), " and ")
+	differing := strings.Join(replayers(d, wire.Dissent_Check_DIFFERS), " and ")
+	switch {
+	case d.Tied && backing != "":
+		return fmt.Sprintf("the replay by %s backs %s, so writes are refused and no store is deleted", backing, d.Executor)
+	case d.Tied:
+		return fmt.Sprintf("the replay by %s contradicts them, so writes are refused and no store is deleted", differing)
+	case differing != "":
+		return fmt.Sprintf("the replay by %s contradicts them, so that store is kept", differing)
+	}
+	return "too few standbys could replay it, so that store is kept"
 }

@@ -65,7 +65,7 @@ func (c *Control) Command(command *wire.Command) error {
 // unresolved returns the serials of an executor's dissents that wait for an operator.
 func (c *Control) unresolved(executor string) (serials []uint64) {
 	for _, d := range c.state.Dissents {
-		if d.Executor == executor && c.Certifier.AwaitsOperator(d) {
+		if c.Certifier.AwaitsOperator(d) && d.Dissenters()[0] == executor {
 			serials = append(serials, d.Serial)
 		}
 	}
@@ -126,6 +126,10 @@ func (c *Control) rebuildOnOrder(executor string, distrusted bool) error {
 	process := c.census.Of(executor).Process
 	if process == nil {
 		return fmt.Errorf("the warden of %s has not been heard from", executor)
+	}
+	if c.state.Frozen(executor) {
+		return fmt.Errorf("%s may hold records that the other copies have lost: wait for the replays, and if an alarm "+
+			"then says that a dissent is unresolved, choose a side as docs/OPERATIONS.md says", executor)
 	}
 	err := cmp.Or(c.Judge.CheckGivingUp(executor, distrusted), c.Seating.CheckReplaceable(executor))
 	if err != nil {

@@ -132,7 +132,7 @@ func TestAnOrderEndsATieOfHistories(t *testing.T) {
 // The sound seat is ejected for a read, and so never votes on the write that follows it.
 func TestAWriteJustAfterADisputedReadIsReplayedToo(t *testing.T) {
 	c := cellOf(t, threeVariants, "b1: become mute", "ask", "round", "b1: dissent a1 c1", "round", "a1 c1: work lying", "run 40s")
-	if c.mayDelete("b1") || !c.state.Frozen("a3") || !strings.Contains(c.status(), "contradicts them, so those stores are kept") {
+	if c.mayDelete("b1") || !c.state.Frozen("a3") || !strings.Contains(c.status(), "contradicts them, so writes are refused and no store is deleted") {
 		t.Errorf("with the dissents %v: %s", c.state.Dissents, c.status())
 	}
 }

@@ -12,9 +12,10 @@ func TestARottenSeatAndALiarGiveNoWrongAnswer(t *testing.T) {
 	}
 }
 
-func TestARottenSeatAndALiarAreFoundThoughTheThirdSeatNeverAnswers(t *testing.T) {
-	c := cellOf(t, twoOfEach, "b1: become hung", "a1 c1: become lying", "run 200ms", "a1 c1: become honest", "b1: crash", "run 1s", "b1: restart", "run 10s")
-	if c.state.Checkpoint(c.puppet("a2").holds).Round >= c.damagedIn {
-		t.Errorf("the rearguard has taken the damage too: %s", c.status())
+// This is a limit: TestALoneReplayThatDiffersKeepsItsStoreAndStopsNoWrite shows the two histories that nobody can tell apart.
+func TestARottenSeatAndALiarStopWritesThoughNoThirdVariantCanReplay(t *testing.T) {
+	c := cellOf(t, oneSpareEach, "c2: become lying", "b1: become hung", "a1 c1: become lying", "run 200ms", "a1 c1: become honest", "b1: crash", "run 35s")
+	if !c.state.HistoryIsTied() {
+		t.Errorf("writes go on: %s", c.status())
 	}
 }

@@ -218,5 +218,5 @@ func (j *Judge) worthRebuilding(executor string) bool {
 		useless := e.Reason == wire.Ejection_DAMAGED || e.Reason == wire.Ejection_STRANDED
 		return e.Executor == executor && useless && j.state.WallTime-e.WallTime < int64(rewipeAfter)
 	})
-	return !j.Current(executor) && j.CanSpare(executor) && !j.KeepsOldStore(executor) && !justWiped
+	return !j.Current(executor) && j.CanSpare(executor) && !j.KeepsOldStore(executor) && !justWiped && !j.state.Frozen(executor)
 }

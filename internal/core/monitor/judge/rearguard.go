@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"ledgerline/internal/core/wire"
@@ -53,36 +54,106 @@ func (j *Judge) HeldAt(executor string) (checkpoint uint64, held bool) {
 	case owed != nil:
 		return owed.Base, true
 	}
-	holder := j.guardedBy(executor)
-	if holder == nil {
+	copies := j.spareCopies(j.VariantOf(executor))
+	if !j.isRearguard(executor, copies) {
 		return 0, false
 	}
-	checkpoint = max(s.Agreed, s.Certified-min(s.Certified, maxHeld))
+	checkpoint = max(s.Agreed, j.oldestHeld())
+	if len(copies) > 1 {
+		return checkpoint, true
+	}
+	// A variant's only spare copy must be ready to succeed, if its variant is in reserve or its vote is the missing one.
+	seat := slices.IndexFunc(j.holders(), func(t *tenure) bool { return t != nil && t.Variant == j.VariantOf(executor) })
+	if seat < 0 {
+		return 0, false
+	}
+	holder := j.tenures[seat]
 	if checkpoint < s.Certified && holder.Proved && holder.agreed() < s.Checkpoint(checkpoint+1).GetRound() {
-		// Its own variant's vote is the missing one. Its replay would not count, and it may be needed as the successor.
 		return s.Certified, true
 	}
 	return checkpoint, true
 }
 
-// guardedBy returns the holder whose rearguard an executor is, or nil. That is the last current
-// standby of the holder's variant, since seating prefers the first.
-func (j *Judge) guardedBy(executor string) *tenure {
-	variant := j.VariantOf(executor)
-	seat := slices.IndexFunc(j.holders(), func(t *tenure) bool { return t != nil && t.Variant == variant })
-	if seat < 0 {
-		return nil
-	}
-	for _, member := range slices.Backward(j.cell.Executors) {
-		switch {
-		case member.Variant != variant || j.state.SeatOf(member.ID) >= 0 || j.state.Frozen(member.ID) || !j.Current(member.ID):
-		case member.ID == executor:
-			return j.tenures[seat]
-		default:
-			return nil
+// oldestHeld is the oldest checkpoint at which a rearguard still waits for a vote.
+func (j *Judge) oldestHeld() uint64 { return j.state.Certified - min(j.state.Certified, maxHeld) }
+
+// spareCopies lists a variant's current standbys and challengers.
+func (j *Judge) spareCopies(variant string) (copies []string) {
+	for _, member := range j.cell.Executors {
+		if member.Variant == variant && !j.state.Holds(member.ID) && !j.state.Frozen(member.ID) && j.Current(member.ID) {
+			copies = append(copies, member.ID)
 		}
 	}
-	return nil
+	return copies
+}
+
+// isRearguard reports whether an executor is the last standby among its variant's spare copies. Seating prefers the first.
+func (j *Judge) isRearguard(executor string, copies []string) bool {
+	for _, spare := range slices.Backward(copies) {
+		if j.state.SeatOf(spare) < 0 {
+			return spare == executor
+		}
+	}
+	return false
+}
+
+// Unvoted returns a dissent without an answer for each holder or challenger that an entry removes
+// or passes over without having outvoted it, if that leaves rounds on which no three variants have voted.
+func (j *Judge) Unvoted(entry *wire.Control) (dissents []*wire.Dissent) {
+	var leaving []*tenure
+	var staying []*wire.Seat
+	for place, t := range j.tenures {
+		if t == nil {
+			continue
+		}
+		ejection := slices.IndexFunc(entry.Ejections, func(e *wire.Ejection) bool { return e.Executor == t.Executor })
+		replaced := slices.ContainsFunc(entry.Seatings, func(s *wire.Seating) bool { return int(s.Index) == place })
+		passedOver := place >= wire.SeatCount && slices.ContainsFunc(entry.Promotions, func(p *wire.Promotion) bool { return p.Seat == t.Challenges }) &&
+			!slices.ContainsFunc(entry.Promotions, func(p *wire.Promotion) bool { return p.Executor == t.Executor })
+		switch {
+		case ejection < 0 && !replaced && !passedOver && entry.Retire != t.Executor:
+			staying = append(staying, t.Seat)
+		case ejection < 0 || j.DissentOf(entry.Ejections[ejection]) == nil:
+			leaving = append(leaving, t)
+		}
+	}
+	for _, t := range leaving {
+		agreed := max(t.agreed(), j.state.Checkpoint(j.state.Agreed).GetRound())
+		d := &wire.Dissent{
+			Executor: t.Executor, Incarnation: t.Incarnation, Round: agreed + 1,
+			Base: max(j.agreedThrough(agreed, j.state.Certified), j.oldestHeld()), Through: j.threeVoteAfter(staying, entry),
+		}
+		if d.Through <= d.Base || d.Through <= j.state.LastCut() && j.state.Checkpoint(d.Through).GetRound() <= agreed {
+			continue
+		}
+		for _, seat := range staying {
+			if j.state.Holds(seat.Executor) && seat.Base <= d.Base {
+				d.Witnesses = append(d.Witnesses, seat.Executor)
+			}
+		}
+		dissents = append(dissents, d)
+	}
+	return dissents
+}
+
+// threeVoteAfter returns the checkpoint after which three variants execute every round, of
+// those that stay and those that an entry names. If there are fewer, it is the next to be cut.
+func (j *Judge) threeVoteAfter(staying []*wire.Seat, entry *wire.Control) uint64 {
+	seats := slices.Clone(staying)
+	for _, seating := range entry.Seatings {
+		if !seating.Seat.Empty() {
+			seats = append(seats, seating.Seat)
+		}
+	}
+	slices.SortStableFunc(seats, func(a, b *wire.Seat) int { return cmp.Compare(a.Base, b.Base) })
+	variants := map[string]bool{}
+	for _, seat := range seats {
+		variants[seat.Variant] = true
+		if len(variants) == wire.SeatCount {
+			return seat.Base
+		}
+	}
+	return j.state.LastCut() + 1
 }
 
 // DissentOf returns what the holder or challenger of a finding had signed, if it was outvoted; or nil.

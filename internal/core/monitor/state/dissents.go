@@ -8,7 +8,8 @@ import (
 )
 
 // A write that a rotten seat and a liar agree on replaces the record in every store, so no audit finds it.
-// The third seat's dissent therefore stays in the state until standbys have replayed those rounds (journal/rearguard.md).
+// So rounds that the third seat disputed, or never voted on, stay in the state as a dissent until
+// standbys have replayed those rounds (journal/rearguard.md).
 
 // HasRearguards reports whether dissents are recorded and replayed. Monitors that lack rules 6 would forget them.
 func (s *State) HasRearguards() bool { return wire.RulesOf(s) >= meta.Rules6 }
@@ -19,16 +20,18 @@ func (s *State) HistoryIsTied() bool { return slices.ContainsFunc(s.Dissents, (*
 // HasTie reports whether nobody knows which stores are the sound ones, after an audit or a replay.
 func (s *State) HasTie() bool { return len(s.Ties) > 0 || s.HistoryIsTied() }
 
-// HasDissent reports whether one that an incarnation made is open.
+// HasDissent reports whether an incarnation was outvoted, and that dissent is open.
 func (s *State) HasDissent(executor string, incarnation uint64) bool {
-	return slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool { return d.Executor == executor && d.Incarnation == incarnation })
+	return slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool {
+		return d.Outvoted() && d.Executor == executor && d.Incarnation == incarnation
+	})
 }
 
 // Redundant reports whether a dissent has lapsed while an earlier store of its executor is kept for the operator. If both
 // stores are sound, the witness had rotted before the first was outvoted, so the first has every record that it lost.
 func (s *State) Redundant(d *wire.Dissent) bool {
 	kept := s.SentenceOf(d.Executor).GetKept()
-	return d.Lapsed() && kept < d.Incarnation && slices.ContainsFunc(s.Dissents, func(first *wire.Dissent) bool {
+	return d.Outvoted() && d.Lapsed() && kept < d.Incarnation && slices.ContainsFunc(s.Dissents, func(first *wire.Dissent) bool {
 		return first.Executor == d.Executor && first.Incarnation == kept && first.NeedsProof && first.Lapsed()
 	})
 }
@@ -42,7 +45,7 @@ func (s *State) Frozen(executor string) bool {
 	condemned := s.SentenceOf(executor).GetCondemned()
 	return slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool {
 		check := d.CheckOf(executor)
-		return d.Executor == executor && d.Incarnation > condemned && d.NeedsProof || check.Contradicts() && check.Incarnation > condemned
+		return d.Outvoted() && d.Executor == executor && d.Incarnation > condemned && d.NeedsProof || check.Contradicts() && check.Incarnation > condemned
 	})
 }
 
@@ -60,7 +63,7 @@ func (s *State) NextReplay(executor string) (next *wire.Dissent) {
 // has at most two such stores, so a seat that goes on outvoting cannot keep its successor busy for ever.
 func (s *State) StoreWaitsFor(executor string) bool {
 	return slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool {
-		return d.CheckOf(executor).Pending() && (d.NeedsProof || s.SentenceOf(d.Executor).GetKept() == d.Incarnation)
+		return d.CheckOf(executor).Pending() && (d.NeedsProof || d.Outvoted() && s.SentenceOf(d.Executor).GetKept() == d.Incarnation)
 	})
 }
 
@@ -80,7 +83,7 @@ func (s *State) noteDissents(c *wire.Control) {
 		}
 	}
 	for _, d := range s.Dissents {
-		if slices.Contains(c.Closed, d.Serial) && d.NeedsProof && !d.MayBeRead && !s.Redundant(d) {
+		if slices.Contains(c.Closed, d.Serial) && d.Outvoted() && d.NeedsProof && !d.MayBeRead && !s.Redundant(d) {
 			s.remember(d.Executor).Refuted = true
 		}
 	}

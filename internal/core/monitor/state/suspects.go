@@ -87,11 +87,13 @@ func (s *State) unproveLies(wrong *wire.Ejection) {
 }
 
 // Upheld reports whether audits have borne out all who outvoted an ejected executor, and no replay has contradicted them or still may.
+// A witness that has been condemned can never be borne out. That is no obstacle if a dissent will keep the store anyway.
 func (s *State) Upheld(e *wire.Ejection) bool {
+	kept := s.HasDissent(e.Executor, e.Incarnation)
 	unproven := func(witness *wire.Suspect) bool {
-		return s.Suspected(witness.Executor) || witness.Incarnation <= s.SentenceOf(witness.Executor).GetCondemned()
+		return s.Suspected(witness.Executor) || !kept && witness.Incarnation <= s.SentenceOf(witness.Executor).GetCondemned()
 	}
-	disputed := slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool { return d.Executor == e.Executor && !d.Lapsed() })
+	disputed := slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool { return d.Outvoted() && d.Executor == e.Executor && !d.Lapsed() })
 	return len(e.Witnesses) > 0 && !s.HasTie() && !disputed && !slices.ContainsFunc(e.Witnesses, unproven)
 }
 
