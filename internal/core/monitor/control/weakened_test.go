@@ -17,7 +17,7 @@ var weakened = flag.Bool("weakened", false, "run the model check against each we
 var weakenings = []struct{ name, file, rule, weaker, violation string }{
 	{
 		"one variant agrees with itself", "../../quorum/quorum.go",
-		"earlier.Variant != later.Variant && ", "", "false checkpoint|is found wrong|on false votes",
+		"!SameVariant(earlier.Variant, later.Variant) && ", "", "false checkpoint|is found wrong|on false votes",
 	},
 	{
 		"blame with two actives", "../../quorum/quorum.go",
