@@ -40,7 +40,6 @@ The word ends when that clock leaps ahead, falls silent or agrees with another, 
 
 - A cell on one machine takes no writes while its clock is over a day ahead.
 - With a monitor away, writes stop if another restarts with its clock over a minute ahead, or if its monotonic clock gains a minute. Each looks exactly like time that passed while the other clock stood still. Setting the time of day of a running machine stops nothing.
-- If every machine is paused, and the clocks of the leader and of a write's gateway all stand still, writes are dated by the old time until a follower's next reading arrives (O5e, below).
 - Leases still end late beside a crawling clock, for the reason that P12 gives.
 - The rounds no longer record a jump. A monitor of the last release has no reckoning and is sent no word that it could vouch by, so a mixed cell can only refuse more.
 
@@ -75,10 +74,10 @@ So the ration, the dropping of readings and the special case for a suspension ar
 | O5c, the leader's clock has just leapt | 60 h | refused until the step is accepted |
 | O5d, a short pause of a cell that is behind | 110 s | within the 67 s that are promised |
 | The leader's clocks stand still, and the gateway's do not | 2 h | under 1 s |
-| Both stand still (O5e) | 2 h | 2 h |
+| Both stand still (O5e) | 2 h | under 1 s |
 
 **O5e.** Take a gateway on the leader's machine. In one history nothing happens. In the other every machine is paused, and that machine's clocks stand still. Until a message comes from another machine, it has the same state and the same inputs in both.
-So it gives a write the same date in both, unless it always waits for such a message. This is a limit of any program that dates a write without that wait, and not of every program.
+So it gives a write the same date in both, unless it always waits for such a message. We first listed this as a limit, but it binds only a program that dates a write without that wait, so it was a bug.
 
 | Option for O5e | Verdict |
 |---|---|
@@ -86,3 +85,4 @@ So it gives a write the same date in both, unless it always waits for such a mes
 | Only writes that begin a period wait | Our first plan. But a vault's retention runs from a file's ctime, so any write may begin one, and a gateway cannot tell which. |
 | Followers refuse a round that is dated too far back | The round is already in the leader's log. With one monitor away, only that log can win an election, so the round is committed all the same. |
 | The gateway's clock as a witness | Chosen. It costs nothing, and covers every gateway on another machine. One that is ahead only makes writes wait. |
+| Only writes through a gateway on the leader's machine wait | Chosen for the rest. Every write is then dated on the word of two machines' clocks, read after it arrived. A cell whose monitors share one machine has no second clock to ask, and waits for nothing. |

@@ -43,7 +43,7 @@ func (l *leader) admitFrom(gateway string, submission *wire.Submission) {
 		l.refuse(wire.Refusal_NO_MAJORITY, submission.Bundles)
 		return
 	}
-	l.admit(l.holdUndated(submission))
+	l.admit(l.holdUndated(gateway, submission))
 }
 
 func (l *leader) describeCells(view *wire.View) {

@@ -412,6 +412,24 @@ func TestAGatewaysClockShowsAPauseThatTheLeadersHide(t *testing.T) {
 	c.expectAWriteDated(now, now)
 }
 
+// spreadOverMachines gives each monitor a machine of its name, and puts the gateway on one.
+func (c *cell) spreadOverMachines(gatewayBeside string) {
+	c.layout.MonitorMachines = map[string]string{}
+	for _, id := range c.layout.Monitors {
+		c.layout.MonitorMachines[id] = id
+	}
+	processes := &wire.Processes{Processes: []*wire.Process{{Id: gateway.ID, Pid: 1, Machine: gatewayBeside}}}
+	c.broadcast(warden, &wire.Message{Body: &wire.Message_Processes{Processes: processes}})
+}
+
+// The gateway is on the leader's machine, so the write meets only clocks that stood still.
+func TestAPauseThatNoClockOnAWritesWayShowsMisdatesNoWrite(t *testing.T) {
+	c := newCell(t)
+	c.spreadOverMachines(c.view.Leader)
+	now := c.pauseBesideAStillLeader()
+	c.expectAWriteDated(c.monitor(c.view.Leader).env.Wall(), now)
+}
+
 func TestAGatewaysClockThatIsAheadNeitherDatesNorStopsAWrite(t *testing.T) {
 	c := newCell(t)
 	now := c.monitor(c.view.Leader).env.Wall()
@@ -419,7 +437,15 @@ func TestAGatewaysClockThatIsAheadNeitherDatesNorStopsAWrite(t *testing.T) {
 }
 
 func TestAWriteWaitsForNoReadingWhileTheClocksAreSound(t *testing.T) {
-	c := newCell(t)
+	t.Run("on one machine", func(t *testing.T) { newCell(t).expectAWriteProposedAtOnce() })
+	t.Run("through another machine's gateway", func(t *testing.T) {
+		c := newCell(t)
+		c.spreadOverMachines("elsewhere")
+		c.expectAWriteProposedAtOnce()
+	})
+}
+
+func (c *cell) expectAWriteProposedAtOnce() {
 	c.submitOne(&wire.Bundle{Id: 1})
 	leader := c.monitor(c.view.Leader)
 	leader.Flush()
@@ -429,6 +455,6 @@ func TestAWriteWaitsForNoReadingWhileTheClocksAreSound(t *testing.T) {
 		return err == nil && len(round.Writes) == 1
 	})
 	if !proposed {
-		t.Error("the leader did not propose the write at once")
+		c.t.Error("the leader did not propose the write at once")
 	}
 }

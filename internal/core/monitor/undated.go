@@ -9,7 +9,8 @@ import (
 )
 
 // A write may begin a retention, so it is admitted only once two monitors have borne out the cell's time as of its
-// arrival. In a sound cell their last readings are fresh enough. Otherwise it waits here for the next (journal/time-in-doubt.md).
+// arrival. Their last readings will do if the clocks of the leader and of a gateway on another machine show that they
+// are fresh. Otherwise it waits here for the next (journal/time-in-doubt.md).
 
 // maxUndated bounds the bundles that wait. They usually do so for two ticks and a round trip.
 const maxUndated = 4096
@@ -26,9 +27,9 @@ type undatedWrite struct {
 func needsDate(bundle *wire.Bundle) bool { return !bundle.Reads && !bundle.Urgent }
 
 // holdUndated keeps the writes that must wait for new readings, and returns the other bundles.
-func (l *leader) holdUndated(submission *wire.Submission) (others []*wire.Bundle) {
+func (l *leader) holdUndated(gateway string, submission *wire.Submission) (others []*wire.Bundle) {
 	own := clock.Reading{Wall: l.env.Wall().UnixNano(), Elapsed: l.elapsed()}
-	if l.clock.IsCurrent(own, submission.WallTime) || l.refusesWrites() {
+	if l.isWitness(gateway) && l.clock.IsCurrent(own, submission.WallTime) || l.refusesWrites() {
 		return submission.Bundles
 	}
 	for i, bundle := range submission.Bundles {
@@ -42,6 +43,17 @@ func (l *leader) holdUndated(submission *wire.Submission) (others []*wire.Bundle
 		}
 	}
 	return others
+}
+
+// isWitness reports whether a gateway's clock would show a pause through which the leader's stood still.
+// One on the leader's machine would not. Where all monitors are on that machine, no reading would do better.
+func (l *leader) isWitness(gateway string) bool {
+	here := l.cell.MonitorMachines[l.env.Self().ID]
+	there := l.census.Of(gateway).Process.GetMachine()
+	if there != "" && there != here {
+		return true
+	}
+	return !slices.ContainsFunc(l.cell.Monitors, func(id string) bool { return l.cell.MonitorMachines[id] != here })
 }
 
 // refusesWrites reports whether admit would turn away any write now.
