@@ -12,21 +12,6 @@ import (
 	"ledgerline/meta"
 )
 
-func TestAnOwnerCannotKeepAHoldFromBeingLifted(t *testing.T) {
-	cell, ctx := gatewaytest.Start(t, 1), t.Context()
-	admin, ada := join(t, cell, gatewaytest.Admin, ample), join(t, cell, gatewaytest.User, ample)
-	linkEverywhere(t, ada.Session)
-	must(admin.Hold(ctx, "/d0/f", "case"))
-	atNth(cell, meta.OpUnhold, 2, func() gatewaytest.Fate {
-		cell.Interpose(meta.Call{Caller: gatewaytest.User, Request: meta.Request{Op: meta.OpRetain, Path: "/d0/f"}})
-		return gatewaytest.Answered
-	})
-	_, err := admin.client.Do(ctx, &meta.Request{Op: meta.OpUnhold, Path: "/d0/f", Name: "case"})
-	if holds := must(admin.client.Stat(ctx, "/d0/f")).Holds; len(holds) > 0 {
-		t.Errorf("the owner has kept the holds %q in place: lifting gave %v", holds, err)
-	}
-}
-
 func TestAHoldOnAFileInAThousandDirectoriesIsConfirmed(t *testing.T) {
 	cell, ctx := gatewaytest.Start(t, 1), t.Context()
 	admin := join(t, cell, gatewaytest.Admin, ample)
@@ -44,17 +29,5 @@ func TestAHoldOnAFileInAThousandDirectoriesIsConfirmed(t *testing.T) {
 	_, err := withUsualPatience.Hold(ctx, "/f", "case")
 	if err != nil {
 		t.Errorf("a healthy cell did not confirm the hold: %v", err)
-	}
-}
-
-func TestARetentionBeneathADirectoryThatAnOperatorMovesProtectsItsNewPath(t *testing.T) {
-	u, ctx := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample), t.Context()
-	must(u.Mkdir(ctx, "/new", 0o755))
-	must(u.Mkdir(ctx, "/box", 0o755))
-	must(u.Create(ctx, "/box/f", 0o644, client.Content{}))
-	must(u.Retain(ctx, "/box/f", meta.Governance, time.Now().Add(time.Hour)))
-	expect(t, u.Rename(ctx, "/box", "/new/box", meta.Override), meta.OK)
-	if u.Rename(ctx, "/new", "/gone", 0) == nil {
-		t.Error("the new path of a retained file was freed")
 	}
 }

@@ -136,7 +136,7 @@ const (
 	AndSet      // Close: first set attributes through the handle
 	WithXattrs  // List: add each entry's small xattrs
 	WithDetails // Changes: add what each event's write did
-	Abandon     // Close: the deposit failed, so a vault must not lock the file; needs Rules6
+	Abandon     // SetAttr that sets nothing: the contents are only a part, so a vault must not lock them; needs Rules6
 
 	allFlags = Abandon<<1 - 1
 )

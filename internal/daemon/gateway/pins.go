@@ -48,7 +48,7 @@ func (p *pinning) Deliver(_ uint64, answer []byte) {
 	p.answer = answer
 	switch op := p.write.Op; {
 	case reply.More && op == meta.OpUnhold:
-		p.next = func() { p.unpin(&reply.Attr) }
+		p.next = func() { p.unpin(&reply.Attr, reply.Cursor) }
 	case reply.More && op == meta.OpPin:
 		p.answer = meta.OK.Reply()
 		p.next = p.pinRest
@@ -71,7 +71,11 @@ func (p *pinning) confirm() { p.finish(p.answer) }
 
 // pinLinks ends, since a cursor only rises and a locked file gains no links.
 func (p *pinning) pinLinks(inode, cursor uint64, then func()) {
-	p.ask(operator, meta.Request{Op: meta.OpPin, At: inode, Cursor: cursor}, func(reply *meta.Reply) {
+	pin := meta.Request{Op: meta.OpPin, At: inode, Cursor: cursor}
+	if p.write.Op == meta.OpRetain {
+		pin.RetainMode = p.write.RetainMode // or else an owner could pin again what an Unhold has freed, and so keep it from ending
+	}
+	p.ask(operator, pin, func(reply *meta.Reply) {
 		if !reply.More {
 			then()
 			return
@@ -131,12 +135,12 @@ func (p *pinning) pinMoved() {
 }
 
 // unpin repeats an Unhold, as its caller, until the hold itself goes. The file is named by its
-// number, since its path can move once that is unpinned. The version keeps a later hold safe.
-func (p *pinning) unpin(file *meta.Attr) {
+// number, since its path can move once that is unpinned. The cursor keeps a later hold safe.
+func (p *pinning) unpin(file *meta.Attr, cursor uint64) {
 	w := &p.write
 	p.request = meta.Request{
 		Op: meta.OpUnhold, Flags: w.Flags & meta.Override, Name: w.Name, As: w.As,
-		At: file.Inode, HintAt: file.Parent, HintName: w.HintName, IfVersion: file.Version,
+		At: file.Inode, HintAt: file.Parent, HintName: w.HintName, Cursor: cursor,
 	}
 	if w.Path != "" {
 		p.request.HintName = path.Base(w.Path)
@@ -152,12 +156,12 @@ func (p *pinning) heedUnhold(reply *meta.Reply) {
 	case reply.Code == meta.OK:
 		p.finish(p.reply)
 	default:
-		p.request.Op, p.request.Name, p.request.IfVersion = meta.OpStat, "", 0
+		p.request.Op, p.request.Name, p.request.Cursor = meta.OpStat, "", 0
 		p.pursue(p.heedChanged)
 	}
 }
 
-// heedChanged takes the attributes of a file that another write changed while its hold was being lifted.
+// heedChanged takes the attributes of a file whose holds another write changed while one was being lifted.
 func (p *pinning) heedChanged(reply *meta.Reply) {
 	if reply.Code == meta.OK && !slices.Contains(reply.Attr.Holds, p.write.Name) {
 		p.finish(p.reply)

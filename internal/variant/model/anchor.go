@@ -39,11 +39,14 @@ func (r *request) anchorWay(p place, t retention) {
 	if !r.lasts(t) || p.enclosingVault() != nil {
 		return
 	}
-	until := secondOf(t.until) + 1
+	r.raiseWay(p, t.mode, secondOf(t.until)+1)
+}
+
+func (r *request) raiseWay(p place, mode meta.RetainMode, until uint64) {
 	for _, d := range p.nearWay() {
 		d = r.current(d)
-		if d.number != meta.Root && *d.second(t.mode) < until {
-			*d.second(t.mode) = until
+		if d.number != meta.Root && *d.second(mode) < until {
+			*d.second(mode) = until
 			r.save(d)
 			r.raisedAnchors++
 		}
@@ -91,11 +94,11 @@ func (s *state) parentAfter(file, directory uint64) uint64 {
 // replyMoreLinks tells the gateway that a lock has further paths to protect.
 func (r *request) replyMoreLinks(i *inode) {
 	if !r.isVersion5() && i.links > 1 {
-		r.replyPinFrom(1)
+		r.replyMoreFrom(1)
 	}
 }
 
-func (r *request) replyPinFrom(cursor uint64) {
+func (r *request) replyMoreFrom(cursor uint64) {
 	r.reply = r.section(moreTag)
 	r.reply = r.section(cursorTag).uint(cursor)
 }
@@ -110,6 +113,9 @@ func (r *request) pinPath() meta.Code {
 		return code
 	}
 	r.anchorWay(subject.place, subject.retention)
+	if subject.governanceSecond > secondOf(r.now) { // no directory moves while its compliance second lasts
+		r.raiseWay(subject.place, meta.Governance, subject.governanceSecond)
+	}
 	r.pinForHold(&subject.node, subject.place)
 	r.save(subject)
 	r.replyMoreLinks(subject)
@@ -124,11 +130,11 @@ func (r *request) pinNextParent() meta.Code {
 	file := r.inode(r.At)
 	r.anchorWay(r.inode(parent).inside(), file.retention)
 	next := r.parentAfter(file.number, file.lastPinned)
-	if file.firstPinned != 0 && next != file.firstPinned {
+	if r.RetainMode == 0 && file.firstPinned != 0 && next != file.firstPinned {
 		r.pin(r.inode(next).inside(), +1)
 		file.lastPinned = next
 		r.save(file)
 	}
-	r.replyPinFrom(parent + 1)
+	r.replyMoreFrom(parent + 1)
 	return meta.OK
 }

@@ -18,6 +18,9 @@ func (r *request) setAttr() meta.Code {
 		return code
 	}
 	if r.Set == 0 {
+		if r.flag(meta.Abandon) {
+			r.abandonPart(subject)
+		}
 		r.replyAttr(subject)
 		return meta.OK
 	}

@@ -84,9 +84,6 @@ func (r *request) close() meta.Code {
 	if unsettled != nil {
 		r.stamp(unsettled, r.number)
 	}
-	if unsettled != nil && r.flag(meta.Abandon) {
-		r.abandon(unsettled)
-	}
 	if r.holdsLease() {
 		r.delete(key(leaseTable, r.Lease))
 	}
@@ -117,6 +114,14 @@ func (s *state) abandon(file *inode) {
 	if file.kind == meta.TypeFile && isEmpty {
 		file.state = abandoned
 		s.save(file)
+	}
+}
+
+// abandonPart keeps a file from settling on the word of its writer, who has more to save.
+func (r *request) abandonPart(file *inode) {
+	if file.kind == meta.TypeFile && file.member && file.state != fixed && r.accessByHandle(file)&meta.Write != 0 {
+		file.state = abandoned
+		r.save(file)
 	}
 }
 

@@ -113,6 +113,8 @@ func (r *request) unhold() meta.Code {
 		return meta.NotPermitted
 	case !slices.Contains(subject.holds, r.Name):
 		return meta.NotFound
+	case !r.isVersion5() && r.Cursor != 0 && r.Cursor != subject.holdNumber+1:
+		return meta.VersionMismatch
 	}
 	n := subject.node
 	if len(n.holds) == 1 && n.firstPinned != 0 {
@@ -122,7 +124,7 @@ func (r *request) unhold() meta.Code {
 	if len(n.holds) == 1 && n.firstPinned != 0 {
 		r.save(&inode{n, subject.place})
 		r.replyAttr(subject)
-		r.reply = r.section(moreTag)
+		r.replyMoreFrom(n.holdNumber + 1)
 		return meta.OK
 	}
 	n.holds = slices.DeleteFunc(slices.Clone(n.holds), func(name string) bool { return name == r.Name })

@@ -92,7 +92,7 @@ var situations = map[string]situation{
 	"a partial feed":       partial(meta.OpChanges),
 	"some of the places":   partial(meta.OpPlaces),
 	"a partial revocation": partial(meta.OpRevoke),
-	"Abandon":              flagged(meta.OpClose, meta.Abandon),
+	"Abandon":              flagged(meta.OpSetAttr, meta.Abandon),
 	"a hold on links":      partial(meta.OpHold),
 	"a retention of links": partial(meta.OpRetain),
 	"a further pin":        partial(meta.OpPin),

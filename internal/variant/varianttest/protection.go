@@ -10,7 +10,7 @@ import (
 // These stories reach the rules that protect paths and attributes, and default retention (§19).
 
 // protectionStories are told in every profile, after one call in protectionEvery.
-var protectionStories = []func(*generator){draftTale, draftTale, heldByTwoLinks, lockedLinks, lockedLinks, leftoverDefault, strangersSave, deepAnchors, forwardTale, lockedRoot, closedReader}
+var protectionStories = []func(*generator){draftTale, draftTale, heldByTwoLinks, lockedLinks, lockedLinks, overriddenMove, leftoverDefault, strangersSave, deepAnchors, forwardTale, lockedRoot, closedReader}
 
 const protectionEvery = 150
 
@@ -103,13 +103,29 @@ func lockedLinks(g *generator) {
 		lock.Name = pick(g, "b", "b", "b", "a")
 		cursor := g.as(root, lock).Cursor
 		for pins := g.IntN(7); pins > 0 && cursor != 0; pins-- {
-			cursor = g.as(root, meta.Request{Op: meta.OpPin, At: file, Cursor: cursor}).Cursor
+			cursor = g.as(root, meta.Request{Op: meta.OpPin, At: file, Cursor: cursor, RetainMode: pick(g, 0, 0, 0, meta.Governance)}).Cursor
 		}
 	}
+	var cursor uint64
 	for range g.IntN(6) {
-		g.as(root, meta.Request{Op: meta.OpUnhold, At: file, Name: "b"})
+		cursor = g.as(root, meta.Request{Op: meta.OpUnhold, At: file, Name: "b", Cursor: pick(g, 0, cursor, cursor, cursor+1)}).Cursor
 	}
 	link()
+}
+
+// overriddenMove moves a directory in spite of a retention beneath it, and pins it as a gateway would.
+func overriddenMove(g *generator) {
+	above, name := g.anyDirectory(), g.freshName()
+	box := g.as(root, meta.Request{Op: meta.OpMkdir, At: above, Path: name, Mode: 0o777}).Attr.Inode
+	file := meta.Request{At: box, Path: g.freshName(), RetainMode: meta.Governance, Until: g.rig.next.WallTime + pick[int64](g, 1, 2e9)}
+	for _, file.Op = range []meta.Op{meta.OpCreate, meta.OpRetain} {
+		g.as(root, file)
+	}
+	g.as(root, meta.Request{Op: meta.OpRename, At: above, Path: name, ToAt: g.anyDirectory(), ToPath: g.freshName(), Flags: meta.Override})
+	for range g.IntN(10) {
+		g.send(g.call())
+	}
+	g.as(root, meta.Request{Op: meta.OpPin, At: box})
 }
 
 // leftoverDefault comes back to an inode that was seen to have a default, which after a switch is no longer applied.

@@ -165,6 +165,7 @@ func (g *generator) fitArguments(call *meta.Call, subject *meta.Attr) {
 	case meta.OpList:
 		r.Name = pick(g, "", "", g.name())
 	case meta.OpHold, meta.OpUnhold:
+		r.Cursor = pick(g, 0, 0, 0, 0, 1, subject.Version+1)
 		r.Name = pick(g, "b", "b", "b", "b", "a")
 	case meta.OpSymlink:
 		r.Value = pick(g, g.name(), g.blindPath(), "/"+pickRecent(g, g.paths), "/"+pickRecent(g, g.paths), "/", "..", r.Path)

@@ -278,7 +278,7 @@ func deposit(g *generator) {
 	}
 }
 
-// failedDeposit leaves a file without contents, as a full quota or tar does, and then changes it.
+// failedDeposit leaves a file without all its contents, as a full quota or tar does, and then changes it.
 func failedDeposit(g *generator) {
 	c := g.newClient(pick(g, alice, root))
 	directory := g.anyDirectory()
@@ -288,7 +288,13 @@ func failedDeposit(g *generator) {
 	create.Size = pick[uint64](g, 0, 0, 3)
 	create.Digest[0] = pick[byte](g, 0, 0, 0, 1)
 	handle := g.in(c, create).Handle
+	reader := g.in(c, meta.Request{Op: meta.OpOpen, At: directory, Path: name, Access: meta.Read, Flags: meta.Created}).Handle
+	if g.oneIn(6) {
+		g.as(root, meta.Request{Op: meta.OpRetain, At: directory, Path: name})
+	}
+	g.in(c, meta.Request{Op: meta.OpSetAttr, Handle: pick(g, handle, handle, reader), Flags: pick(g, 0, meta.Abandon, meta.Abandon), Set: pick(g, 0, 0, 0, meta.SetMtimeNow)})
 	g.in(c, meta.Request{Op: meta.OpClose, Handle: handle, Flags: pick(g, 0, meta.Abandon, meta.Abandon|meta.AndSet), Set: meta.SetSize})
+	g.in(c, meta.Request{Op: meta.OpClose, Handle: reader})
 	g.in(c, meta.Request{Op: meta.OpSetAttr, At: directory, Path: name, Set: pick(g, 0, meta.SetMode, meta.SetMtimeNow), Mode: pick[uint32](g, 0, 0o644)})
 	g.about(c, directory, name, g.IntN(2))
 }
