@@ -30,12 +30,15 @@ type Watcher struct {
 	idle   bool
 	// warned says that ErrMissed has been returned for the first of the events.
 	warned bool
+	// refusal says that the cursor is not taken with the path that Watch was given.
+	refusal error
 }
 
 // Watch resumes at a cursor. With cursor 0 it starts now, and makes the cell
 // record the directory's changes until Unwatch. Only its owner may watch it.
 //
 // If another directory has been renamed to the path, Next fails with meta.CursorExpired. Resume follows the old one instead.
+// Next also fails so with any cursor from before the cell's switch to rules 6, which only Resume takes.
 func (c *Client) Watch(ctx context.Context, path string, cursor uint64) (*Watcher, error) {
 	request := &meta.Request{Op: meta.OpStat, Path: path, Flags: meta.Follow}
 	if cursor == 0 {
@@ -45,7 +48,20 @@ func (c *Client) Watch(ctx context.Context, path string, cursor uint64) (*Watche
 	if err != nil {
 		return nil, err
 	}
-	return &Watcher{client: c, dir: reply.Attr.Inode, path: path, cursor: max(cursor, reply.Cursor)}, nil
+	w := &Watcher{client: c, dir: reply.Attr.Inode, path: path, cursor: max(cursor, reply.Cursor)}
+	// Next reads by number, so the gateway would not see that the cursor came with a path.
+	byPath := &meta.Request{Op: meta.OpChanges, Path: path, Flags: meta.Follow, Cursor: cursor, Limit: 1}
+	if !byPath.HasAmbiguousCursor() {
+		return w, nil
+	}
+	_, err = c.Do(ctx, byPath)
+	if errors.Is(err, meta.CursorExpired) {
+		w.refusal = fmt.Errorf("%w: cursor %d is too old, or is from before the switch to rules 6 and does not say which directory it is of; "+
+			"if the watched directory is still at this path, resume by its inode, %d", meta.CursorExpired, cursor, w.dir)
+	} else if err != nil && !errors.Is(err, meta.Invalid) { // Next explains that one
+		return nil, err
+	}
+	return w, nil
 }
 
 // Resume goes on from a watcher's Directory and Cursor, wherever that directory is now.
@@ -81,6 +97,9 @@ func (s *Session) Unwatch(ctx context.Context, path string) error {
 // loses nothing. An error that is meta.CursorExpired says that changes were missed: the watcher
 // fell too far behind, or its feed has ended. Unless it is ErrMissed, the caller must watch anew.
 func (w *Watcher) Next(ctx context.Context) (meta.Event, error) {
+	if w.refusal != nil {
+		return meta.Event{}, w.refusal
+	}
 	for len(w.events) == 0 {
 		if w.idle && !sleep(ctx, watchPollEvery) {
 			return meta.Event{}, ctx.Err()

@@ -54,3 +54,20 @@ On a real cell, `cp -p` of a read-only file over a vault's quota left it unlocke
 `{ /bin/echo head; cat scan; } > vault/f` broke it. The first child's exit saved 5 bytes, `cat` got `ENOSPC`, and those 5 bytes were locked for ten years (M33).
 The flag `Abandon` of `Close` cannot help, since it too spares only a file with no digest. The short session is still needed under rules 5, so the mount does not send the flag.
 A cure needs a rule that lets confirmed contents stay unlocked, at the price named above.
+
+## A part of a deposit (M33)
+
+Only the last option was built. No speed was measured.
+
+| Option | Result |
+|---|---|
+| `Close` with `Abandon` spares a file with contents too. | One line in each variant, but too late: a mount that dies or is cut off never closes. To send it early, on a second handle, stamps the file. A depositor who may not read her file then sees a new version with a hidden digest, and her draft conflicts with it. |
+| Empty the file after a failure, and abandon it as before. | It needs no rule, but destroys bytes that an `fsync` confirmed. |
+| The purge abandons every file that a dead session was writing. | A file that was saved whole would stay unlocked, and nobody would know. |
+| `SetAttr` with `Abandon` and nothing to set, sent at the first change after a save. | Chosen. It stamps nothing, and is guarded by the version, so another writer's whole file is left alone. The next save takes it back. `Close` lost the flag, which nothing sent. |
+
+The mount sends it before it answers the write, so a failed write, a failed save and a dead mount are one case. It costs one voted write each time that a writer in a vault saves and goes on. A plain copy sends none.
+The price named above is paid: a depositor can leave her own file unlocked. She could already, by keeping it open or touching it, or could remove it.
+
+**What no program can tell.** One writer saves "ab" as its whole file and dies. Another saves "ab", means to add "cd", and dies first, or its mount is cut off until the file has settled. The cell gets the same requests from both.
+The first must be locked, so the second is too (`v/whole` in `TestADeadMountsDepositIsLockedUnlessItHadMoreToSave`).

@@ -3,6 +3,7 @@ package meta
 import (
 	"encoding/binary"
 	"math"
+	"strings"
 )
 
 // cellCursors keeps the cursors of different cells apart, as slots do those of one cell's feeds (spec/SPEC.md §17).
@@ -49,4 +50,10 @@ func WithCursorsInCell(cell int, reply []byte) []byte {
 		replaceCursor()
 	}
 	return append(out, src...)
+}
+
+// HasAmbiguousCursor reports whether a request pairs a path with a cursor of rules 5. Several feeds can have given out
+// such a cursor, and another directory can have taken the path since, so nothing says which feed is meant.
+func (r *Request) HasAmbiguousCursor() bool {
+	return r.Op == OpChanges && r.Cursor != 0 && r.Cursor < SlotCursors && strings.Trim(r.Path, "/") != ""
 }

@@ -25,8 +25,9 @@ type holdings struct {
 	// described is all beneath /kept, by path.
 	described map[string]string
 	// cursors has the one that was given out before each event of the feed of /fed, and the next.
-	cursors      []uint64
-	lease, draft uint64
+	cursors []uint64
+	// fed is the inode of /fed, which a cursor of rules 5 needs.
+	fed, lease, draft uint64
 }
 
 // writtenFiles each hold their own path. All but the first are locked.
@@ -55,7 +56,8 @@ func (r *rig) fillHoldings(authority string) *holdings {
 	h.old("retain", "--until", "2200-01-01T00:00:00Z", "--mode", "governance", "/kept/governed/f")
 	h.old("quota", "set", "/limited", "--bytes", "1000")
 	h.demand(meta.OK, meta.Request{Op: meta.OpCreate, Path: "/limited/f", Size: 600})
-	h.cursors = []uint64{h.demand(meta.OK, meta.Request{Op: meta.OpWatch, Path: "/fed"}).Cursor}
+	watch := h.demand(meta.OK, meta.Request{Op: meta.OpWatch, Path: "/fed"})
+	h.fed, h.cursors = watch.Attr.Inode, []uint64{watch.Cursor}
 	h.addEvent()
 	h.lease = h.demand(meta.OK, meta.Request{Op: meta.OpAcquire, Path: "/kept/plain/f", LeaseMode: meta.Exclusive, TTL: meta.MaxTTLMillis}).Lease.ID
 
@@ -135,7 +137,7 @@ func (h *holdings) addDefault() {
 func (h *holdings) addEvent() {
 	count := len(h.cursors) - 1
 	h.demand(meta.OK, meta.Request{Op: meta.OpCreate, Path: fmt.Sprint("/fed/", count)})
-	h.cursors = append(h.cursors, h.do(meta.Request{Op: meta.OpChanges, Path: "/fed", Cursor: h.cursors[count]}).Cursor)
+	h.cursors = append(h.cursors, h.do(meta.Request{Op: meta.OpChanges, At: h.fed, Cursor: h.cursors[count]}).Cursor)
 }
 
 // rejoin follows a restart of the rig's client, which has given up the lease.
@@ -205,7 +207,7 @@ func (h *holdings) expectCursorsGood() {
 	h.addEvent()
 	last := len(h.cursors) - 1
 	for i, cursor := range h.cursors[:last] {
-		events := h.do(meta.Request{Op: meta.OpChanges, Path: "/fed", Cursor: cursor, Limit: 2}).Events
+		events := h.do(meta.Request{Op: meta.OpChanges, At: h.fed, Cursor: cursor, Limit: 2}).Events
 		if len(events) != min(2, last-i) || events[0].Path != fmt.Sprint(i) || events[len(events)-1].Path != fmt.Sprint(i+len(events)-1) {
 			h.Fatalf("the cursor before event %d gives %+v", i, events)
 		}

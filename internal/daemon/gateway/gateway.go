@@ -59,7 +59,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, awaitsList, overQuota, guests, lanes, turnstile and the constant id, cells and cellIndex.
+// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, guests, lanes, turnstile and the constant id, cells and cellIndex.
 type gateway struct {
 	*voter.Voter
 	id     string
@@ -70,6 +70,8 @@ type gateway struct {
 	cutOff atomic.Bool
 	// cellIndex is its own cell's among cells.
 	cellIndex int
+	// cursorsHaveSlots says that the cell has been seen to follow rules 6.
+	cursorsHaveSlots atomic.Bool
 	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations.
 	awaitsList atomic.Bool
 	guests     *guests
@@ -163,6 +165,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 	if view, _, _ := g.View(); view != nil && view == m.GetView() {
 		g.ticksSinceView = 0
 		g.room = roomIn(view)
+		g.cursorsHaveSlots.Store(wire.RulesOf(view) >= meta.Rules6)
 		g.guests.expire(time.Unix(0, view.WallTime))
 		g.company.see(view, g.id, g.ticks)
 	}
@@ -199,6 +202,10 @@ func (g *gateway) submitPaced(who *identity, r voter.Request) {
 
 // submitNow is submit for a request that needs no place in a window, or has them all.
 func (g *gateway) submitNow(who *identity, r voter.Request) {
+	if r.Op == meta.OpChanges && g.refusesCursor(requestIn(who, r)) {
+		r.To.Deliver(r.Tag, meta.CursorExpired.Reply())
+		return
+	}
 	r = g.withLocalCursors(who, r)
 	r.To = withPins(who, r)
 	if r.Weight == meta.HeavyWeight {

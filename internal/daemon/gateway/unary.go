@@ -57,6 +57,9 @@ func (s metadataService) do(ctx context.Context, request *meta.Request) (*meta.R
 		return nil, api.StatusError(err)
 	}
 	request.IfVersion = ifVersion
+	if s.refusesCursor(request) {
+		return nil, api.StatusError(errAmbiguousCursor) // the bare code would not say what to do
+	}
 	call := request.Append(append([]byte(nil), who.encoded...))
 	_, weight, err := check(call)
 	if err != nil {
@@ -151,6 +154,9 @@ func pause(ctx context.Context, length time.Duration) error {
 // beginWatch gives a request for changes its cursor, and names its directory by
 // number, since the path may lead to another by the next poll.
 func (s metadataService) beginWatch(ctx context.Context, changes *meta.Request) error {
+	if s.refusesCursor(changes) {
+		return api.StatusError(errAmbiguousCursor)
+	}
 	find := *changes
 	find.Op = meta.OpStat
 	found, err := s.do(ctx, &find)

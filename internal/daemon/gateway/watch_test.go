@@ -3,11 +3,14 @@ package gateway_test
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"ledgerline/api"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
@@ -58,4 +61,27 @@ func TestAClientMayKeepItsConnectionAlive(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 	}
+}
+
+func TestACursorOfRules5IsTakenOnlyWithAnInode(t *testing.T) {
+	cell, ctx := gatewaytest.StartUnder(t, 1, meta.Rules5), t.Context()
+	conn := dial(t, cell, gatewaytest.Admin)
+	m := api.NewMetadataClient(conn)
+	dir := must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/d"}))
+	cursor := must(must(m.Watch(ctx, &api.ChangesRequest{Path: "/d"})).Recv()).Cursor
+	byPath, byInode := &api.ChangesRequest{Path: "/d", Cursor: cursor}, &api.ChangesRequest{At: dir.Inode, Cursor: cursor}
+	must(must(m.Watch(ctx, byPath)).Recv())
+
+	cell.Follow(meta.Rules6)
+	gatewaytest.Eventually(t, "the gateway hears of the switch", func() bool {
+		return meta.Rules(must(api.NewCellClient(conn).Status(ctx, &emptypb.Empty{})).Rules) == meta.Rules6
+	})
+	for _, err := range []error{errorOf(m.Changes(ctx, byPath)), errorOf(must(m.Watch(ctx, byPath)).Recv())} {
+		expect(t, err, meta.CursorExpired)
+		if !strings.Contains(fmt.Sprint(err), "inode") {
+			t.Errorf("%q does not say how to go on", err)
+		}
+	}
+	must(m.Changes(ctx, byInode))
+	must(must(m.Watch(ctx, byInode)).Recv())
 }

@@ -309,6 +309,7 @@ func (fs *filesystem) edit(h *handle, end uint64, apply change) error {
 }
 
 func (fs *filesystem) editLocked(h *handle, end uint64, apply change) (err error) {
+	defer func() { fs.noteChange(h, err) }()
 	if end > maxFileBytes {
 		return syscall.EFBIG
 	}

@@ -3,10 +3,13 @@ package mount
 import (
 	"context"
 	"errors"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"ledgerline/client"
 	"ledgerline/meta"
 )
 
@@ -53,12 +56,65 @@ func (fs *filesystem) isUnfilledDeposit(n *node) bool {
 	return attr.Digest == meta.Digest{} && attr.Nlink > 0 && fs.mayBeInVault(n)
 }
 
+// progress is how far the writer of a file has got with saving it.
+type progress struct {
+	// saved has its last save that the cell confirmed, and any later ones that are in doubt.
+	saved []client.Content
+	// unfinished says that it has changed the file, or failed to, since its last save that succeeded.
+	unfinished bool
+	// reported says that the mount has tried to tell the cell of that, since the last save was sent.
+	reported bool
+}
+
+// noteSent follows a save that the cell has confirmed, or may have taken.
+func (p *progress) noteSent(content client.Content, confirmed bool) {
+	if confirmed {
+		p.saved = p.saved[:0]
+	}
+	p.saved = append(p.saved, content)
+	p.reported = false
+}
+
+// isPartOfDeposit reports whether a file in a vault holds what a writer saved before it went on. It needs the work lock.
+func (fs *filesystem) isPartOfDeposit(h *handle, attr *meta.Attr) bool {
+	isStored := func(c client.Content) bool { return c.Size == attr.Size && (c.Digest == attr.Digest || isHidden(attr)) }
+	return h.progress.unfinished && slices.ContainsFunc(h.progress.saved, isStored) && attr.Nlink > 0 && fs.mayBeInVault(h.node)
+}
+
+// noteChange follows a change of the contents, even one that failed. The cell hears
+// of it before the writer does, since the mount may be dead or cut off by the time of the save. It needs the work lock.
+func (fs *filesystem) noteChange(h *handle, err error) {
+	if err == syscall.EOPNOTSUPP || err == syscall.EINVAL {
+		return // the writer only learns what cannot be asked for
+	}
+	h.progress.unfinished = true
+	if !h.progress.reported {
+		h.progress.reported = true
+		fs.keepPartUnlocked(h)
+	}
+}
+
+// keepPartUnlocked keeps a part of a deposit from settling, until the next save. Contents that another
+// writer has saved since are left alone. Rules 5 refuse the request. It needs the work lock.
+func (fs *filesystem) keepPartUnlocked(h *handle) {
+	for range maxCommits {
+		attr := h.node.stored()
+		if h.session == nil || !fs.isPartOfDeposit(h, &attr) {
+			return
+		}
+		_, err := fs.through(h, meta.Request{Op: meta.OpSetAttr, Flags: meta.Abandon, IfVersion: attr.Version, As: h.user})
+		if !errors.Is(err, meta.VersionMismatch) || fs.refresh(h.node) != nil {
+			return // the release tries once more
+		}
+	}
+}
+
 // breakOffDeposit follows a write that failed. Otherwise the close would save the part before it, and the vault would lock that.
 func (fs *filesystem) breakOffDeposit(h *handle, why error) {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	if h.failure != nil || !fs.isUnfilledDeposit(n) {
+	if h.failure != nil || !fs.isUnfilledDeposit(n) && !fs.isPartOfDeposit(h, new(n.stored())) {
 		return
 	}
 	_ = fs.abandon(n, why)

@@ -90,7 +90,8 @@ func TestAVaultDoesNotLockWhatAFailedDepositLeaves(t *testing.T) {
 		r.ok(m.write("v/empty", ""))
 		kept := r.open(m.path("v/kept"))
 		must(kept.WriteString("text"))
-		r.ok(kept.Sync())
+		r.ok(kept.Close())
+		kept = r.openWith(m.path("v/kept"), os.O_WRONLY|os.O_APPEND)
 		must(kept.WriteString(tooMuch))
 		r.want(kept.Close(), syscall.ENOSPC)
 		r.awaitReleases(m)
@@ -127,4 +128,103 @@ func TestAVaultDoesNotLockADepositThatHadNoRoomOnItsMachine(t *testing.T) {
 	r.awaitReleases(m)
 	r.awaitSettlingTime("d/witness")
 	r.ok(m.write("d/f", "text"))
+}
+
+func TestAVaultDoesNotLockADepositWhoseLastSaveFailed(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
+	m := r.mount()
+	file := r.open(m.path("v/f"))
+	must(file.WriteString("the first half"))
+	r.ok(closeCopy(file))
+	must(file.WriteString(tooMuch))
+	r.want(file.Close(), syscall.ENOSPC)
+	r.awaitReleases(m)
+	r.awaitSettlingTime("v/witness")
+	if r.isLocked("v/f") {
+		t.Error("half a deposit is locked")
+	}
+}
+
+// depositPart saves the beginning of a file in the vault v, and leaves it open.
+func (r *rig) depositPart(m *Mount, name string) *os.File {
+	file := r.open(m.path(name))
+	must(file.WriteString("part"))
+	r.ok(file.Sync())
+	return file
+}
+
+func TestAPartOfADepositIsKeptButNotLocked(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
+	m, other := r.mountAs(gatewaytest.User, 0), r.mount()
+
+	file := r.depositPart(m, "v/store")
+	must(file.WriteString("rest"))
+	r.want(r.withoutStore(m, file.Close), syscall.EIO)
+
+	file = r.depositPart(m, "v/write")
+	_, err := file.WriteAt([]byte("rest"), maxFileBytes)
+	r.want(err, syscall.EFBIG)
+	r.want(file.Close(), syscall.EFBIG)
+
+	// Its maker may not read this one, and so is shown no digest.
+	file = must(os.OpenFile(m.path("v/hidden"), os.O_WRONLY|os.O_CREATE, 0o200))
+	must(file.WriteString("part"))
+	r.ok(file.Sync())
+	must(file.WriteString(tooMuch))
+	r.want(file.Close(), syscall.ENOSPC)
+
+	r.awaitReleases(m)
+	r.awaitSettlingTime("v/witness")
+	for _, name := range []string{"v/store", "v/write", "v/hidden"} {
+		r.holds(other.path(name), "part")
+		r.ok(m.write(name, "the whole"))
+	}
+	for _, name := range []string{"v/store", "v/write", "v/hidden"} {
+		r.awaitLock(name)
+	}
+}
+
+func TestAWholeDepositIsLockedWhateverFailsAfterIt(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
+	m, other := r.mount(), r.mount()
+
+	r.ok(m.write("v/reopened", "text"))
+	file := r.openWith(m.path("v/reopened"), os.O_WRONLY|os.O_APPEND)
+	must(file.WriteString(tooMuch))
+	r.want(file.Close(), syscall.ENOSPC)
+
+	file = r.depositPart(m, "v/replaced")
+	must(file.WriteString(tooMuch))
+	r.ok(other.write("v/replaced", "another's"))
+	if file.Close() == nil {
+		t.Error("too much was saved")
+	}
+
+	r.awaitReleases(m)
+	r.awaitLock("v/reopened")
+	r.awaitLock("v/replaced")
+}
+
+// The files stay open, so the cell hears no more of them than it would from a mount that was killed.
+func TestADeadMountsDepositIsLockedUnlessItHadMoreToSave(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	m := r.mount()
+	whole, part := r.depositPart(m, "v/whole"), r.depositPart(m, "v/part")
+	must(whole.WriteString("rest"))
+	r.ok(whole.Sync())
+	must(part.WriteString("rest"))
+	m.fs.cell.closed.Store(true) // it opens nothing again
+	r.endSession(m)
+	r.awaitLock("v/whole")
+	r.awaitSettlingTime("v/witness")
+	if r.isLocked("v/part") {
+		t.Error("half a deposit is locked")
+	}
 }

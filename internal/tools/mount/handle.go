@@ -35,6 +35,8 @@ type handle struct {
 	owner uint32
 	// keepsUnsettled says that it only reads, but has a writer's handle in the cell.
 	keepsUnsettled bool
+	// progress says how much of a deposit has been saved. The work lock guards it.
+	progress progress
 	// place is the link that it was opened by.
 	place place
 
@@ -411,6 +413,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 		h.closesEarly = false
 		err = fs.commit(n, h)
 	}
+	fs.keepPartUnlocked(h)
 	fs.endPause(h)
 	if n.edits != nil {
 		n.edits.writers = slices.DeleteFunc(n.edits.writers, func(other *handle) bool { return other == h })

@@ -91,24 +91,6 @@ func TestSyncfsDoesNotWaitForAPausedMount(t *testing.T) {
 	r.ok(server.Process.Signal(unix.SIGCONT))
 }
 
-// TestAVaultDoesNotLockADepositWhoseLastSaveFailed is explained in journal/times-and-failed-saves.md.
-func TestAVaultDoesNotLockADepositWhoseLastSaveFailed(t *testing.T) {
-	r := newRig(t)
-	r.makeVault("v")
-	r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
-	m := r.mount()
-	file := r.open(m.path("v/f"))
-	must(file.WriteString("the first half"))
-	r.ok(closeCopy(file))
-	must(file.WriteString(tooMuch))
-	r.want(file.Close(), unix.ENOSPC)
-	r.awaitReleases(m)
-	r.awaitSettlingTime("v/witness")
-	if r.isLocked("v/f") {
-		t.Error("half a deposit is locked")
-	}
-}
-
 // TestAHiddenAppendBesideALockOverwritesNothing is explained in journal/an-inode-for-each-version.md. It plays the kernel, which
 // chose the offset of an RWF_APPEND before another thread locked the same descriptor, for a caller that /proc does not show.
 func TestAHiddenAppendBesideALockOverwritesNothing(t *testing.T) {

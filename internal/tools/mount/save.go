@@ -82,6 +82,11 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	var reply *meta.Reply
 	sent := time.Now()
 	n.whileSaving(func() { reply, err = fs.point(n, &attr, content, closing) })
+	if err == nil || errors.Is(err, meta.OutcomeUnknown) {
+		for _, h := range n.edits.writers {
+			h.progress.noteSent(content, err == nil)
+		}
+	}
 	misdated := err == nil && !n.clock.check(sent, reply.Attr.Ctime)
 	if err == nil && !d.blank {
 		err = fs.store.Confirm(context.Background(), &reply.Attr)
@@ -94,6 +99,9 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	}
 	n.fetched = content
 	n.failed.Store(false)
+	for _, h := range n.edits.writers {
+		h.progress.unfinished = false
+	}
 	n.endSavedDraft(&reply.Attr)
 	if misdated {
 		fs.redate(n, d, reply.Attr.Version)
