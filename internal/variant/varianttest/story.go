@@ -281,7 +281,8 @@ func deposit(g *generator) {
 // failedDeposit leaves a file without all its contents, as a full quota or tar does, and then changes it.
 func failedDeposit(g *generator) {
 	c := g.newClient(pick(g, alice, root))
-	directory := g.anyDirectory()
+	vault := g.rig.ask(meta.Request{Op: meta.OpStat, Path: pick(g, "compliance", "slow")}).Attr.Inode
+	directory := pick(g, vault, vault, g.anyDirectory())
 	name := g.freshName()
 	create := meta.Request{Op: meta.OpCreate, At: directory, Path: name, Flags: meta.AndOpen, Access: meta.Write}
 	create.Mode = pick[uint32](g, 0, 0, 0o2000, 0o666)
@@ -290,7 +291,7 @@ func failedDeposit(g *generator) {
 	handle := g.in(c, create).Handle
 	reader := g.in(c, meta.Request{Op: meta.OpOpen, At: directory, Path: name, Access: meta.Read, Flags: meta.Created}).Handle
 	if g.oneIn(6) {
-		g.as(root, meta.Request{Op: meta.OpRetain, At: directory, Path: name})
+		g.as(root, meta.Request{Op: meta.OpRetain, At: directory, Path: name, Flags: meta.Override, RetainMode: meta.Compliance, Until: g.rig.next.WallTime + 5e9})
 	}
 	g.in(c, meta.Request{Op: meta.OpSetAttr, Handle: pick(g, handle, handle, reader), Flags: pick(g, 0, meta.Abandon, meta.Abandon), Set: pick(g, 0, 0, 0, meta.SetMtimeNow)})
 	g.in(c, meta.Request{Op: meta.OpClose, Handle: handle, Flags: pick(g, 0, meta.Abandon, meta.Abandon|meta.AndSet), Set: meta.SetSize})
