@@ -18,6 +18,7 @@ func (r *request) setAttr() {
 		return
 	}
 	if r.Set == 0 {
+		r.abandonPart(subject)
 		r.replyAttr(subject)
 		return
 	}
@@ -52,6 +53,15 @@ func (r *request) setAttr() {
 	r.setTimes(&subject.Node, owner)
 	r.recharge(subject, before)
 	r.saveAndReply(subject)
+}
+
+// abandonPart keeps a deposit from settling if its writer says that what it has saved is not the whole file.
+func (r *request) abandonPart(file *inode) {
+	asked := r.hasRules6() && r.Op == meta.OpSetAttr && r.has(meta.Abandon)
+	if asked && file.Type == meta.TypeFile && file.isUnfixedDeposit() && file.handle&meta.Write != 0 {
+		file.State = layout.Abandoned
+		r.putNode(file)
+	}
 }
 
 // beliesDigest reports whether the request would give a file another size, and leave it the digest of the old one.

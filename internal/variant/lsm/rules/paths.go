@@ -17,11 +17,13 @@ func (r *request) isAnchored(directory *layout.Node) bool {
 
 // anchor anchors a way for an inode whose retention is as the write leaves it.
 func (r *request) anchor(i *inode, w way) {
-	mode := i.Retention.Mode
-	if i.IsMember || !r.lasts(i.Retention) {
-		return
+	if !i.IsMember && r.lasts(i.Retention) {
+		r.raise(w, i.Retention.Mode, secondOf(i.Retention.Until)+1)
 	}
-	second := secondOf(i.Retention.Until) + 1
+}
+
+// raise brings a mode's second up to the given one in the directories of a way, but for the root.
+func (r *request) raise(w way, mode meta.RetainMode, second uint64) {
 	for ; len(w) > 1 && !r.overworked; w = w[:len(w)-1] {
 		// The shape is asked first, since reading the whole node conflicts with every neighbour.
 		shape := w.last().part(layout.HasAnchor)
@@ -110,6 +112,10 @@ func (r *request) protectPath() {
 		return
 	}
 	r.anchor(subject, subject.way)
+	if subject.GovernanceSecond > secondOf(r.Now) {
+		// An override may have moved the directory from under the ones that its contents anchored.
+		r.raise(subject.way, meta.Governance, subject.GovernanceSecond)
+	}
 	begun := r.beginPins(subject)
 	if begun {
 		r.putNode(subject)
@@ -128,7 +134,7 @@ func (r *request) protectOtherPath() {
 		return
 	}
 	r.anchor(file, r.anyWayInto(parent))
-	if file.FirstPinned != 0 {
+	if r.RetainMode == 0 && file.FirstPinned != 0 {
 		r.pinNext(file)
 	}
 	r.replyMore()

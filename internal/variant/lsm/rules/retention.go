@@ -207,6 +207,7 @@ func (r *request) changeHolds() {
 	r.refuse(meta.Exists, adds && held)
 	r.refuse(meta.NoSpace, adds && len(names) >= meta.MaxHolds)
 	r.refuse(meta.NotFound, !adds && !held)
+	r.refuse(meta.VersionMismatch, !adds && r.hasRules6() && r.Cursor != 0 && r.Cursor != subject.HoldNumber+1)
 	if r.refused() {
 		return
 	}
@@ -228,6 +229,7 @@ func (r *request) changeHolds() {
 		r.putNode(subject)
 		r.replyAttr(subject)
 		r.replyMore()
+		r.replyNumber(cursorTag, subject.HoldNumber+1)
 		return
 	}
 	subject.Holds = layout.ListOfNames(slices.Delete(names, at, at+1))

@@ -118,27 +118,9 @@ func (r *request) close() {
 	if r.refused() {
 		return
 	}
-	r.closeHandle(key, r.stampClosed)
+	r.closeHandle(key, r.stamp)
 	if r.Lease != 0 && r.holdsLease() {
 		r.Delete(layout.Leases.Of(r.Lease))
-	}
-}
-
-func (r *request) stampClosed(file *layout.Node) {
-	r.stamp(file)
-	if r.has(meta.Abandon) {
-		r.abandon(file)
-	}
-}
-
-// abandon keeps a deposit that has no contents from settling (§9).
-func (r *request) abandon(file *layout.Node) {
-	lacksContents := len(file.Digest) == 0 && len(file.Locator) == 0
-	if !r.hasRules6() {
-		lacksContents = file.Size == 0
-	}
-	if file.Type == meta.TypeFile && lacksContents {
-		file.State = layout.Abandoned
 	}
 }
 
