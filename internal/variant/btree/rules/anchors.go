@@ -52,3 +52,17 @@ func (t *task) raiseAnchors() {
 		t.save(directory)
 	}
 }
+
+// carryAnchor anchors the way of a directory that Override may have moved, for the retentions below it.
+func (t *task) carryAnchor(moved *inode) {
+	if moved.governanceSecond <= secondOf(t.now) {
+		return
+	}
+	for depth, s := range moved.way {
+		directory := t.directoryAt(moved.way[:depth+1])
+		if s.number != meta.Root && directory.governanceSecond < moved.governanceSecond {
+			directory.governanceSecond = moved.governanceSecond
+			t.save(directory)
+		}
+	}
+}

@@ -120,6 +120,7 @@ func (op pin) begin(t *task) meta.Code {
 		return code
 	}
 	op.anchor(t, i, i.way)
+	t.carryAnchor(i)
 	t.beginPins(i)
 	t.save(i)
 	t.askForPins(i)
@@ -137,7 +138,7 @@ func (pin) nextWays(t *task) (file *inode, toAnchor, toPin way) {
 		return nil, nil, nil
 	}
 	next := t.nextToPin(file)
-	if next != 0 {
+	if next != 0 && t.RetainMode == 0 {
 		toPin = t.nearWayInto(next)
 	}
 	return file, t.nearWayInto(parent), toPin

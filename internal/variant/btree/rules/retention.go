@@ -372,12 +372,17 @@ func (unhold) run(t *task) meta.Code {
 		return code
 	case !isHeld:
 		return meta.NotFound
+	case t.isSince6() && t.Cursor != 0 && t.Cursor != i.holdNumber+1:
+		return meta.VersionMismatch
 	case i.holds.count == 1 && i.firstPinned != i.lastPinned:
 		// The last hold outlasts its pins, so that the parents cannot change meanwhile.
 		t.unpinFirst(i)
 		t.save(i)
 		t.replyAttr(i)
 		t.reply = t.reply.byte(moreSection)
+		if t.isSince6() {
+			t.reply = t.reply.byte(cursorSection).uint(i.holdNumber + 1)
+		}
 		return meta.OK
 	}
 	return t.protect(i, func() {

@@ -233,12 +233,6 @@ func (op closeHandle) run(t *task) meta.Code {
 	if code != meta.OK {
 		return code
 	}
-	if c.deposit != nil && t.has(meta.Abandon) {
-		// It is read again, since AndSet may have given it contents.
-		file := t.inodeOf(h)
-		t.abandon(file)
-		t.save(file)
-	}
 	t.close(c)
 	if t.Lease != 0 && t.ownLease().mode != 0 {
 		t.ledger.setLease(t.Lease, lease{})

@@ -12,6 +12,10 @@ func (op setAttr) run(t *task) meta.Code {
 		return code
 	}
 	if t.Set == 0 {
+		if t.has(meta.Abandon) && i.isRegular() && i.isLooseFile() && t.cameByHandle(meta.Write) {
+			i.state = abandoned
+			t.save(i)
+		}
 		t.replyAttr(i)
 		return meta.OK
 	}
