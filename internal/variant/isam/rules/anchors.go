@@ -43,8 +43,26 @@ func (r *request) anchorBelow(way, done *directory) {
 func raiseAnchors(r *request) {
 	term := r.subject.retention
 	for _, d := range r.draft.raised {
-		r.readDirectory(&r.spare, d)
-		*r.spare.anchor.second(term.mode) = secondOf(term.until) + 1
+		r.raise(d, term.mode, secondOf(term.until)+1)
+	}
+}
+
+// passAnchorUp protects the new path of an anchored directory that an operator has moved.
+func passAnchorUp(r *request) {
+	second := r.subject.anchor.governanceSecond
+	if second <= secondOf(r.now) {
+		return
+	}
+	for d := r.subject.way; d != nil && d.inode != meta.Root; d = d.up {
+		r.raise(d, meta.Governance, second)
+	}
+}
+
+// raise never lowers an anchor, since Pin may raise one twice.
+func (r *request) raise(d *directory, mode meta.RetainMode, second uint64) {
+	r.readDirectory(&r.spare, d)
+	if current := r.spare.anchor.second(mode); *current < second {
+		*current = second
 		r.save(&r.spare)
 	}
 }

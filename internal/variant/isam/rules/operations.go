@@ -16,6 +16,8 @@ func operationOf(call *meta.Call) *operation {
 		return &testLock
 	case call.Op == meta.OpClose && call.Flags&meta.AndSet != 0:
 		return &setAndClose
+	case call.Op == meta.OpSetAttr && call.Set == 0 && call.Flags&meta.Abandon != 0:
+		return &abandonPart
 	case call.Op == meta.OpPin && call.Cursor != 0:
 		return &pinFurther
 	}
@@ -402,18 +404,21 @@ var operations = [meta.LastOp + 1]operation{
 		ahead:   steps{fetchAudience, fetchWay},
 	},
 	meta.OpUnhold: {
-		find:    steps{theSubject},
-		refuse:  join(fenced, subject, guard, operator, clauses{{not(hasHold), meta.NotFound}}),
+		find: steps{theSubject},
+		refuse: join(fenced, subject, guard, operator, clauses{
+			{not(hasHold), meta.NotFound},
+			{all(underRules6, cursorNamesOtherHold), meta.VersionMismatch},
+		}),
 		draft:   steps{only(all(hasOneHold, pinsParents), draftUnpin), only(not(leavesMore), changing(dropHold)...)},
 		effects: steps{saveSubject, changePins},
-		reply:   steps{attrSection, only(leavesMore, moreSection)},
+		reply:   steps{attrSection, only(leavesMore, moreSection, holdCursorSection)},
 		ahead:   steps{fetchAudience, only(pinsParents, fetchUnpin)},
 	},
 	meta.OpPin: {
 		find:    steps{theSubject},
 		refuse:  join(operator, subject, guard),
 		draft:   steps{anchorWay, only(needsPin, draftPin)},
-		effects: steps{saveSubject, changePins},
+		effects: steps{saveSubject, changePins, passAnchorUp},
 		reply:   steps{askForPins},
 		ahead:   steps{fetchWay},
 	},
@@ -478,10 +483,16 @@ var (
 	pinFurther = operation{
 		find:    steps{theNextParent},
 		refuse:  operator,
-		draft:   steps{only(hasPlace, anchorWay, draftFurtherPin)},
+		draft:   steps{only(hasPlace, anchorWay, only(not(givesRetainMode), draftFurtherPin))},
 		effects: steps{only(hasPlace, saveSubject, changePins)},
 		reply:   steps{only(hasPlace, moreSection, nextParentSection)},
 		ahead:   steps{only(hasPlace, fetchWay, fetchFurtherPin)},
+	}
+	abandonPart = operation{
+		find:    steps{theSubject},
+		refuse:  join(fenced, subject, guard),
+		effects: steps{only(all(is(meta.TypeFile), isMember, not(isFixed), handleMay(meta.Write)), abandon, saveSubject)},
+		reply:   steps{attrSection},
 	}
 	setAndClose = operation{
 		find:    steps{theSubject, theLease},

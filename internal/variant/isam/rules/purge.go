@@ -49,8 +49,11 @@ func (r *request) purgeRecord(session uint64) int {
 	return 1
 }
 
+// abandonBrokenDeposit lets a deposit be repeated whose session ended before it gave contents.
+var abandonBrokenDeposit = only(all(closingStamps, is(meta.TypeFile), lacksContents), abandon, saveSubject)
+
 func (r *request) purgeHandle(session, handle uint64) (cost int) {
-	r.ownCall = meta.Call{Request: meta.Request{Session: session, Handle: handle, Flags: meta.Abandon}}
+	r.ownCall = meta.Call{Request: meta.Request{Session: session, Handle: handle}}
 	r.begin(&r.ownCall, foresight{noted: r.noted})
 	r.draft.reset()
 	r.run(steps{theHandle, noteCharge, recharge, draftClosing})
@@ -65,7 +68,7 @@ func (r *request) purgeHandle(session, handle uint64) (cost int) {
 	if closingStamps(r, f) {
 		r.drawNumber()
 	}
-	r.run(steps{closeHandle, chargeAccount})
+	r.run(steps{closeHandle, abandonBrokenDeposit, chargeAccount})
 	return cost
 }
 

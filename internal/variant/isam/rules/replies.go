@@ -134,6 +134,9 @@ func nextCursorSection(r *request) { r.section(cursorTag, cursorOf(&r.watch, r.w
 func firstParentSection(r *request) { r.section(cursorTag, 1) }
 func nextParentSection(r *request)  { r.section(cursorTag, r.subject.parent+1) }
 
+// holdCursorSection keeps the next Unhold from lifting a later hold.
+func holdCursorSection(r *request) { r.section(cursorTag, r.subject.holdNumber+1) }
+
 func leaseSection(r *request) {
 	w := r.section(leaseTag, r.lease.number, r.lease.Inode)
 	w.Byte(byte(r.lease.Mode))

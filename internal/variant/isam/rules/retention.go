@@ -134,6 +134,10 @@ func hasHold(r *request, f *found) bool {
 	return has
 }
 
+func cursorNamesOtherHold(r *request, f *found) bool {
+	return r.call.Cursor != 0 && r.call.Cursor != f.holdNumber+1
+}
+
 func hasOneHold(_ *request, f *found) bool   { return f.holds.count == 1 }
 func hasMostHolds(_ *request, f *found) bool { return f.holds.count >= meta.MaxHolds }
 

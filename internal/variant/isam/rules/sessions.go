@@ -168,9 +168,6 @@ func closeHandle(r *request) {
 		return
 	}
 	r.stamp(f)
-	if r.has(meta.Abandon) && f.kind == meta.TypeFile && lacksContents(r, f) {
-		abandon(r)
-	}
 	r.save(f)
 }
 
