@@ -51,9 +51,14 @@ func (w *writer) anchorWay(n *node, along way) {
 	if n.membership != outside || n.retention.mode == 0 || n.retention.until <= w.now {
 		return
 	}
+	w.anchorUntil(n.retention.mode, secondOf(n.retention.until)+1, along)
+}
+
+// anchorUntil adds the directories of a way whose second for a mode is lower to the raising.
+func (w *writer) anchorUntil(mode meta.RetainMode, second uint64, along way) {
 	r := &w.raising
-	r.mode = n.retention.mode
-	r.second = secondOf(n.retention.until) + 1
+	r.mode = mode
+	r.second = second
 	earlier := way(r.directories)
 	var above node
 	for _, d := range along {

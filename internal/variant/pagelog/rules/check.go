@@ -86,7 +86,7 @@ func (w *writer) check(i int) meta.Code {
 	case meta.OpRetain:
 		return cmp.Or(guard(c, &f.node), w.checkRetain(c, f))
 	case meta.OpHold, meta.OpUnhold:
-		return cmp.Or(guard(c, &f.node), checkHold(c, f))
+		return cmp.Or(guard(c, &f.node), w.checkHold(c, f))
 	case meta.OpPin:
 		return refuse(c.Cursor == 0, guard(c, &f.node))
 	case meta.OpMakeVault:
@@ -311,14 +311,16 @@ func (w *writer) checkDefault(c *meta.Call, f *found) meta.Code {
 		refuse(needsOperator && !isOperator(&c.Caller), meta.NotPermitted))
 }
 
-func checkHold(c *meta.Call, f *found) meta.Code {
+func (w *writer) checkHold(c *meta.Call, f *found) meta.Code {
 	_, has := f.holds.find(c.Name, holdWidth)
 	adds := c.Op == meta.OpHold
+	meansAnother := c.Cursor != 0 && c.Cursor != f.unholdCursor() && !w.isVersion5()
 	return cmp.Or(
 		refuse(!isOperator(&c.Caller), meta.NotPermitted),
 		refuse(adds && has, meta.Exists),
 		refuse(adds && f.holds.count() >= meta.MaxHolds, meta.NoSpace),
-		refuse(!adds && !has, meta.NotFound))
+		refuse(!adds && !has, meta.NotFound),
+		refuse(!adds && meansAnother, meta.VersionMismatch))
 }
 
 func (w *writer) checkMakeVault(c *meta.Call, f *found) meta.Code {

@@ -245,6 +245,7 @@ func (w *writer) move(f *found, to place, number uint64) {
 // emitChange is for the writes that announce a change of their subject. The last handle of an orphan may be about to close.
 func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, destroys bool) ([]byte, meta.Code) {
 	if c.Op == meta.OpSetAttr && c.Set == 0 {
+		w.abandonPart(c, f)
 		return w.appendAttr(dst, c, f), meta.OK
 	}
 	changed := w.changedNode(c, f, number)
@@ -443,7 +444,7 @@ func (w *writer) emitClose(dst []byte, i int) ([]byte, meta.Code) {
 		w.destroyOrphan(f)
 	}
 	if closingStamps(readHandle(r.handles[i]), f) {
-		w.stampClosed(f, r.number(i), c.Flags&meta.Abandon != 0)
+		w.stampClosed(f, r.number(i), false)
 	}
 	if r.leases[i] != "" {
 		w.deleteLease(c.Lease, r.leases[i], c.Caller.Name)

@@ -77,6 +77,9 @@ func (w *writer) emitLock(dst []byte, c *meta.Call, f *found, number uint64) ([]
 	return dst, refusal
 }
 
+// unholdCursor keeps an Unhold that is sent again from lifting a later hold.
+func (n *node) unholdCursor() uint64 { return n.holdNumber + 1 }
+
 // emitUnhold keeps the only hold for as long as it pins more than one parent.
 func (w *writer) emitUnhold(dst []byte, c *meta.Call, f *found, number uint64) ([]byte, meta.Code) {
 	if f.holds.count() > 1 || f.anchor.firstPinned == f.anchor.lastPinned {
@@ -84,7 +87,11 @@ func (w *writer) emitUnhold(dst []byte, c *meta.Call, f *found, number uint64) (
 	}
 	w.unpinFirst(f)
 	w.save(f)
-	return append(w.appendAttr(dst, c, f), tagMore), meta.OK
+	dst = append(w.appendAttr(dst, c, f), tagMore)
+	if !w.isVersion5() {
+		dst = appendNumber(dst, tagCursor, f.unholdCursor())
+	}
+	return dst, meta.OK
 }
 
 // emitPin need not settle, since a Pin is heavy and neither announces nor charges anything.
@@ -94,6 +101,12 @@ func (w *writer) emitPin(dst []byte, c *meta.Call, f *found) []byte {
 	}
 	w.anchorWay(&f.node, f.way)
 	w.raise()
+	// An override may have moved a directory with the retentions beneath it.
+	if f.anchor.governance > secondOf(w.now) {
+		w.raising.reset()
+		w.anchorUntil(meta.Governance, f.anchor.governance, f.way)
+		w.raise()
+	}
 	w.beginPins(f)
 	w.save(f)
 	if f.links > 1 {
@@ -113,7 +126,10 @@ func (w *writer) emitFurtherPin(dst []byte, c *meta.Call) []byte {
 	}
 	w.anchorWay(&f.node, w.nearWay(parent))
 	w.raise()
-	w.pinNext(&f)
+	// A Pin that follows a Retain must put back no pin of a hold that is being lifted.
+	if c.RetainMode == 0 {
+		w.pinNext(&f)
+	}
 	w.save(&f)
 	return appendPinFrom(dst, parent+1)
 }

@@ -188,7 +188,7 @@ func closingStamps(h handle, f *found) bool {
 	return h.access&depositing != 0 && !f.isOrphan() && f.membership != fixed
 }
 
-// stampClosed stamps a file whose handle is closed. If the deposit failed and left no contents, the file is abandoned (§9).
+// stampClosed stamps a file whose handle is closed. If the deposit failed and left no contents, the file is abandoned (§13).
 func (w *writer) stampClosed(f *found, number uint64, failed bool) {
 	w.stamp(&f.node, number)
 	isEmpty := f.digest == "" && f.locator == ""
@@ -199,6 +199,14 @@ func (w *writer) stampClosed(f *found, number uint64, failed bool) {
 		f.membership = abandoned
 	}
 	w.save(f)
+}
+
+// abandonPart keeps a file from settling if its writer says that what it has saved is not the whole (§8). Version 5 never sees the flag.
+func (w *writer) abandonPart(c *meta.Call, f *found) {
+	if c.Flags&meta.Abandon != 0 && f.kind == meta.TypeFile && f.membership == plain && f.access&meta.Write != 0 {
+		f.membership = abandoned
+		w.save(f)
+	}
 }
 
 func (w *writer) deleteHandle(key, record, holder string) {
