@@ -679,7 +679,7 @@ type Ejection struct {
 	WasSeated bool                   `protobuf:"varint,7,opt,name=was_seated,json=wasSeated,proto3" json:"was_seated,omitempty"`
 	// The executor's key was retired, and its data set aside.
 	Rebuilt bool `protobuf:"varint,8,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
-	// From its first debt, or else from the ejection, to three-way voting; absent until then.
+	// From its first omission, or else from the ejection, to three-way voting; absent until then.
 	RestoredMs    *uint32     `protobuf:"varint,9,opt,name=restored_ms,json=restoredMs,proto3,oneof" json:"restored_ms,omitempty"`
 	Evidence      []*Evidence `protobuf:"bytes,10,rep,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1127,7 +1127,7 @@ func (x *LineageReply) GetReigns() []*Reign {
 	return nil
 }
 
-// Reign is the rounds that one leader of the monitors made.
+// Reign is an era: the rounds that one leader of the monitors made.
 type Reign struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`

@@ -27,8 +27,8 @@ var (
 	ErrClosed = errors.New("the store of contents is being replaced")
 	// ErrMoved says that the cluster runs elsewhere than when it was given its store.
 	ErrMoved = errors.New("the cluster's folder has been copied or moved")
-	// ErrOtherLife says that a folder or bucket has blobs from a cell that was founded apart from this one, or came further.
-	ErrOtherLife = errors.New("holds contents that the cluster has forgotten")
+	// ErrOtherFounding says that a folder or bucket has blobs from a cell that was founded apart from this one, or came further.
+	ErrOtherFounding = errors.New("holds contents that the cluster has forgotten")
 
 	errOvertaken = errors.New("another command has set the store meanwhile")
 )
@@ -37,7 +37,7 @@ func markerOf(cluster, id string) string { return cluster + "/store-" + id }
 
 // reach returns the store as it would be at an address. It makes and checks nothing.
 func reach(ctx context.Context, c *client.Client, id, where string) (s *Store, err error) {
-	s = &Store{client: c, cluster: clusterOf(c), id: id, where: where, reigns: map[int]reign{}, tracers: map[int]*tracer{}}
+	s = &Store{client: c, cluster: clusterOf(c), id: id, where: where, eras: map[int]era{}, tracers: map[int]*tracer{}}
 	if bucketForm.MatchString(where) {
 		s.backend, err = openBucket(ctx, where)
 	} else {
@@ -231,7 +231,7 @@ func (in *inspection) close(ctx context.Context, cells []*cell) error {
 				return errOvertaken
 			}
 			a.Closing = in.next.id
-			a.Life = cmp.Or(a.Life, rand.Text())
+			a.Founding = cmp.Or(a.Founding, rand.Text())
 			return nil
 		})
 		if err != nil {
@@ -264,21 +264,21 @@ func (s *Store) enrol(ctx context.Context, cells []*cell) error {
 	return err
 }
 
-// record gives a cell the store, if its assignment is as expected, and then has the store bear the cell's life.
+// record gives a cell the store, if its assignment is as expected, and then has the store bear the marker of the cell's founding.
 func (s *Store) record(ctx context.Context, k *cell, expected func(*assignment) bool) error {
-	var life string
+	var founding string
 	err := update(ctx, s.client, k.index, func(a *assignment) error {
 		if !expected(a) {
 			return errOvertaken
 		}
-		life = cmp.Or(a.Life, rand.Text())
-		*a = assignment{Where: s.where, Cluster: s.cluster, ID: s.id, Life: life, Home: k.now}
+		founding = cmp.Or(a.Founding, rand.Text())
+		*a = assignment{Where: s.where, Cluster: s.cluster, ID: s.id, Founding: founding, Home: k.now}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return s.mark(ctx, s.lifeMarker(k.index, life))
+	return s.mark(ctx, s.foundingMarker(k.index, founding))
 }
 
 // mark makes an empty blob, unless it exists.
@@ -296,7 +296,7 @@ func (s *Store) putEmpty(ctx context.Context, name string) error {
 
 // Resume is for whoever has just started a cluster, as its administrator. If the cluster has moved, it closes the
 // store to every client and fails with ErrMoved. Otherwise it gives the store to the cells that do not know it yet.
-// It fails with ErrOtherLife if the latest save that the store knows of is one that a cell has forgotten.
+// It fails with ErrOtherFounding if the latest save that the store knows of is one that a cell has forgotten.
 func Resume(ctx context.Context, c *client.Client) error {
 	_, err := presentAssignment(ctx, c)
 	if err != nil {
@@ -310,7 +310,7 @@ func Resume(ctx context.Context, c *client.Client) error {
 	err = checkAtStart(ctx, c, cells)
 	var unknown []*cell
 	for _, k := range cells {
-		if k.Life == "" || k.ID == "" {
+		if k.Founding == "" || k.ID == "" {
 			unknown = append(unknown, k)
 		}
 		if k.Moved == moved && !k.showsSecret {
@@ -318,7 +318,7 @@ func Resume(ctx context.Context, c *client.Client) error {
 		}
 		err = errors.Join(err, update(ctx, c, k.index, func(a *assignment) error {
 			a.Moved = moved
-			a.Life = cmp.Or(a.Life, rand.Text())
+			a.Founding = cmp.Or(a.Founding, rand.Text())
 			return nil
 		}))
 	}

@@ -33,9 +33,9 @@ type assignment struct {
 	// Closing is the ID of the assignment that is about to replace this one. Nothing is saved meanwhile.
 	Closing string `json:"closing,omitempty"`
 
-	// Life is the cell's identity, which the store bears too. A cell that is founded again has none.
-	Life string `json:"life,omitempty"`
-	// Home is where the cell ran when it was given the store. A copy of it has the same Life, and runs elsewhere.
+	// Founding names this founding of the cell, which the store bears too. A cell that is founded again has none.
+	Founding string `json:"life,omitempty"`
+	// Home is where the cell ran when it was given the store. A copy of it has the same Founding, and runs elsewhere.
 	Home home `json:"home,omitzero"`
 	// Moved says that `up` has found itself elsewhere, which only an administrator can see.
 	Moved bool `json:"moved,omitempty"`
@@ -68,7 +68,7 @@ func readAssignment(ctx context.Context, c *client.Client, cell int) (assignment
 	public := withoutSecrets(a.Where)
 	a.Where, a.showsSecret = public, public != a.Where
 	switch {
-	case err != nil || !idForm.MatchString(a.ID+a.Life):
+	case err != nil || !idForm.MatchString(a.ID+a.Founding):
 		return assignment{}, fmt.Errorf("%w that this program can read", ErrNoStore)
 	case a.Cluster != clusterOf(c):
 		return assignment{}, fmt.Errorf("%w, since it was restored from a cluster whose store was %s", ErrNoStore, a.Where)

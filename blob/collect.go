@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxCondemned bounds the locators held in memory, and so one run's work.
-	maxCondemned = 4_000_000
+	// maxGarbage bounds the locators held in memory, and so one run's work.
+	maxGarbage = 4_000_000
 	// collectWidth is how many blobs are examined or removed at a time.
 	collectWidth = 64
 )
@@ -84,9 +84,9 @@ type collector struct {
 	seen     map[int]sightings
 	lineages map[int]*lineage
 
-	mu        sync.Mutex
-	result    Collection
-	condemned map[string]bool
+	mu      sync.Mutex
+	result  Collection
+	garbage map[string]bool
 	// oldTraces say nothing that a later one does not.
 	oldTraces []string
 	// summaries take their place. The later one may be a user's, who could remove it.
@@ -107,23 +107,23 @@ func (s *Store) CollectAcceptingLoss(ctx context.Context, c *client.Client, dryR
 }
 
 func (k *collector) run(ctx context.Context) (Collection, error) {
-	k.condemned = map[string]bool{}
+	k.garbage = map[string]bool{}
 	k.summaries = map[trace]bool{}
 	err := k.survey(ctx)
 	if err == nil {
 		err = k.abortUploads(ctx)
 	}
 	if err == nil {
-		err = k.condemn(ctx)
+		err = k.findGarbage(ctx)
 	}
-	if err == nil && len(k.condemned) > 0 {
+	if err == nil && len(k.garbage) > 0 {
 		err = k.reconsider(ctx)
 	}
-	if err == nil && len(k.condemned) > 0 {
+	if err == nil && len(k.garbage) > 0 {
 		// A mark that this misses was made after these blobs had died, so its backup names none of them.
 		err = k.spareMarked(ctx)
 	}
-	k.result.Unreferenced = len(k.condemned)
+	k.result.Unreferenced = len(k.garbage)
 	if err != nil || k.dryRun {
 		return k.result, err
 	}
@@ -135,7 +135,7 @@ func (k *collector) run(ctx context.Context) (Collection, error) {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(collectWidth)
-	for _, name := range slices.AppendSeq(k.oldTraces, maps.Keys(k.condemned)) {
+	for _, name := range slices.AppendSeq(k.oldTraces, maps.Keys(k.garbage)) {
 		group.Go(func() error { return k.destroy(ctx, name) })
 	}
 	return k.result, group.Wait()
@@ -149,14 +149,14 @@ func (k *collector) destroy(ctx context.Context, name string) error {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.condemned[name] {
+	if k.garbage[name] {
 		k.result.Unreferenced--
 		k.result.Locked++
 	}
 	return nil
 }
 
-// survey asks the cells after it has listed the store, so that a reign which began meanwhile is not taken for a stranger.
+// survey asks the cells after it has listed the store, so that an era which began meanwhile is not taken for a stranger.
 func (k *collector) survey(ctx context.Context) (err error) {
 	k.status, err = adminStatus(ctx, k.admin)
 	if err == nil && !k.dryRun {
@@ -189,7 +189,7 @@ func (k *collector) survey(ctx context.Context) (err error) {
 // reconsider comes after the last question about a file. A cell that was rolled
 // back since the survey has answered for a history that the survey did not see.
 func (k *collector) reconsider(ctx context.Context) error {
-	err := reprieve(ctx, k.admin, k.condemned)
+	err := reprieve(ctx, k.admin, k.garbage)
 	if err != nil || k.acceptsLoss {
 		return err
 	}
@@ -197,24 +197,24 @@ func (k *collector) reconsider(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for name := range k.condemned {
+	for name := range k.garbage {
 		o, _ := parseName(name)
 		if !k.isOursAlone(o) {
-			delete(k.condemned, name)
+			delete(k.garbage, name)
 			k.result.Spared++
 		}
 	}
 	return nil
 }
 
-// spareMarked takes from the condemned blobs those that a backup may name.
+// spareMarked takes from the garbage those that a backup may name.
 func (k *collector) spareMarked(ctx context.Context) error {
 	marks, err := k.markRecords(ctx)
 	if err != nil || len(marks) == 0 {
 		return err
 	}
 	all, kept := map[nameHash]bool{}, map[nameHash]bool{}
-	for name := range k.condemned {
+	for name := range k.garbage {
 		all[hashName(name)] = true
 	}
 	for _, m := range marks {
@@ -231,9 +231,9 @@ func (k *collector) spareMarked(ctx context.Context) error {
 			k.result.Marked.add(Sparing{Mark: m.Mark, Spared: len(named), Damaged: unknown && m.IsFinished()})
 		}
 	}
-	for name := range k.condemned {
+	for name := range k.garbage {
 		if kept[hashName(name)] {
-			delete(k.condemned, name)
+			delete(k.garbage, name)
 			k.result.Marked.Blobs++
 		}
 	}
@@ -244,11 +244,11 @@ func (k *collector) spareMarked(ctx context.Context) error {
 func (k *collector) checkRoom(ctx context.Context) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if len(k.condemned)+len(k.oldTraces) < maxCondemned {
+	if len(k.garbage)+len(k.oldTraces) < maxGarbage {
 		return ctx.Err()
 	}
 	err := k.spareMarked(ctx)
-	k.result.More = len(k.condemned)+len(k.oldTraces) >= maxCondemned/2
+	k.result.More = len(k.garbage)+len(k.oldTraces) >= maxGarbage/2
 	return err
 }
 
@@ -257,7 +257,7 @@ func (k *collector) isOursAlone(o origin) bool {
 	cell := meta.CellOf(o.inode)
 	l := k.lineages[cell]
 	heard := k.status.Cells[cell].Round != 0
-	return l != nil && heard && l.isAloneWith(o.reign)
+	return l != nil && heard && l.isAloneWith(o.era)
 }
 
 func (k *collector) surveyCell(ctx context.Context, index int) error {
@@ -283,8 +283,8 @@ func (k *collector) surveyCell(ctx context.Context, index int) error {
 	return nil
 }
 
-// condemn finds the dead blobs, and the traces that can go.
-func (k *collector) condemn(ctx context.Context) error {
+// findGarbage finds the dead blobs, and the traces that can go.
+func (k *collector) findGarbage(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(collectWidth)
 	for name, err := range k.listAll(ctx, k.cluster) {
@@ -308,14 +308,14 @@ func (k *collector) condemn(ctx context.Context) error {
 
 func (k *collector) examineTrace(name string, t trace) {
 	l := k.lineages[t.cell]
-	last := k.seen[t.cell][t.reign]
+	last := k.seen[t.cell][t.era]
 	switch {
 	case l == nil:
-	case !l.isOwn(t.reign, t.at) && k.acceptsLoss:
+	case !l.isOwn(t.era, t.at) && k.acceptsLoss:
 		k.oldTraces = append(k.oldTraces, name)
-	case t.at < last.at && l.isOwn(t.reign, last.at):
+	case t.at < last.at && l.isOwn(t.era, last.at):
 		k.oldTraces = append(k.oldTraces, name)
-		k.summaries[trace{t.cell, t.reign, last.at}] = true
+		k.summaries[trace{t.cell, t.era, last.at}] = true
 	}
 }
 
@@ -334,7 +334,7 @@ func (k *collector) examine(ctx context.Context, o origin) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.acceptsLoss || k.isOursAlone(o) {
-		k.condemned[o.name] = true
+		k.garbage[o.name] = true
 	} else {
 		k.result.Spared++
 	}
@@ -361,9 +361,9 @@ func isDead(ctx context.Context, c *client.Client, o origin) (bool, error) {
 }
 
 // reprieve spares every blob that a file in the tree points at. It finds none unless a locator was given to another inode than its own.
-func reprieve(ctx context.Context, c *client.Client, condemned map[string]bool) error {
+func reprieve(ctx context.Context, c *client.Client, garbage map[string]bool) error {
 	return eachEntry(ctx, c, func(e *walk.Entry) error {
-		delete(condemned, nameOf(e.Attr.Locator))
+		delete(garbage, nameOf(e.Attr.Locator))
 		return nil
 	})
 }

@@ -195,12 +195,12 @@ func (in *inspection) warnOriginals(ctx context.Context, cells []*cell) error {
 			return err
 		}
 		for _, k := range cells {
-			// A save may make do with the last reign that it heard of, but here no trace means no protection.
+			// A save may make do with the last era that it heard of, but here no trace means no protection.
 			l, err := askLineage(ctx, in.client, k.index, false, func(l client.Lineage) bool { return len(l.Reigns) > 0 })
 			if err != nil {
 				return err
 			}
-			r := reignOf(l.Reigns[0])
+			r := eraOf(l.Reigns[0])
 			err = in.next.putEmpty(ctx, trace{k.index, r, r.began()}.newName(cluster))
 			if err != nil {
 				return err

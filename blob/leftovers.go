@@ -44,7 +44,7 @@ func (k *collector) isUseless(ctx context.Context, name string) (bool, error) {
 	if !isBlob || meta.CellOf(o.inode) >= len(k.status.Cells) {
 		return false, nil
 	}
-	if l := k.lineages[meta.CellOf(o.inode)]; l != nil && !l.isOwn(o.reign, 0) && !k.acceptsLoss {
+	if l := k.lineages[meta.CellOf(o.inode)]; l != nil && !l.isOwn(o.era, 0) && !k.acceptsLoss {
 		return false, nil // a clone may be at work on it
 	}
 	dead, err := isDead(ctx, k.admin, o)

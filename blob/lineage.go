@@ -13,21 +13,21 @@ import (
 )
 
 // That a cell knows nothing of a blob shows it to be dead only in the history that the cell remembers. A rollback
-// or a clone makes another, in which the same numbers are drawn. So each blob names the reign in which it was
+// or a clone makes another, in which the same numbers are drawn. So each blob names the era in which it was
 // stored, and a cell may give up only those that no other history can have heard of.
 
-// maxReignsInStore bounds the reigns that a collection holds in memory.
-const maxReignsInStore = 1 << 20
+// maxErasInStore bounds the eras that a collection holds in memory.
+const maxErasInStore = 1 << 20
 
-// reign names the rounds of one leader, in any history: 16 digits of their first time, and 16 of chance.
+// era names the rounds of one leader, in any history: 16 digits of their first time, and 16 of chance.
 // Names therefore sort by age.
-type reign string
+type era string
 
-const reignForm = `([0-9a-f]{32})`
+const eraForm = `([0-9a-f]{32})`
 
-func reignOf(r client.Reign) reign { return reign(fmt.Sprintf("%016x%016x", uint64(r.Began), r.ID)) }
+func eraOf(r client.Reign) era { return era(fmt.Sprintf("%016x%016x", uint64(r.Began), r.ID)) }
 
-func (r reign) began() int64 { return parseTime(string(r[:16])) }
+func (r era) began() int64 { return parseTime(string(r[:16])) }
 
 // parseTime takes hexadecimal digits, and gives the latest time for too large a number.
 func parseTime(digits string) int64 {
@@ -50,40 +50,40 @@ func askLineage(ctx context.Context, c *client.Client, cell int, past bool, want
 	}
 }
 
-// presentReign gives the last that was heard if no gateway tells in time, since a wrong
+// presentEra gives the last that was heard if no gateway tells in time, since a wrong
 // one only keeps blobs from being collected. A cell of an older release has none.
-func (s *Store) presentReign(ctx context.Context, cell int) reign {
-	r, err := s.questionsFor(cell).reign.ask(ctx, func(ctx context.Context) (reign, error) { return s.askReign(ctx, cell), nil })
+func (s *Store) presentEra(ctx context.Context, cell int) era {
+	r, err := s.questionsFor(cell).era.ask(ctx, func(ctx context.Context) (era, error) { return s.askEra(ctx, cell), nil })
 	if err == nil {
 		return r
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.reigns[cell]
+	return s.eras[cell]
 }
 
-func (s *Store) askReign(ctx context.Context, cell int) reign {
-	ctx, cancel := context.WithTimeout(ctx, reignPatience)
+func (s *Store) askEra(ctx context.Context, cell int) era {
+	ctx, cancel := context.WithTimeout(ctx, eraPatience)
 	defer cancel()
 	l, err := askLineage(ctx, s.client, cell, false, func(client.Lineage) bool { return true })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil && len(l.Reigns) == 0 {
-		delete(s.reigns, cell)
+		delete(s.eras, cell)
 	} else if err == nil {
-		s.reigns[cell] = reignOf(l.Reigns[0])
+		s.eras[cell] = eraOf(l.Reigns[0])
 	}
-	return s.reigns[cell]
+	return s.eras[cell]
 }
 
-// sighting is the latest sign in the store of one reign of one cell.
+// sighting is the latest sign in the store of one era of one cell.
 type sighting struct {
 	at   int64
 	name string
 }
 
 // sightings has those of one cell.
-type sightings map[reign]sighting
+type sightings map[era]sighting
 
 // sight lists the store, and returns what it shows of each cell that has blobs or traces.
 func (s *Store) sight(ctx context.Context) (map[int]sightings, error) {
@@ -96,7 +96,7 @@ func (s *Store) sight(ctx context.Context) (map[int]sightings, error) {
 		}
 		t, found := parseTrace(name)
 		if o, isBlob := parseName(name); isBlob {
-			t, found = trace{cell: meta.CellOf(o.inode), reign: o.reign}, true
+			t, found = trace{cell: meta.CellOf(o.inode), era: o.era}, true
 		}
 		if !found {
 			continue
@@ -104,15 +104,15 @@ func (s *Store) sight(ctx context.Context) (map[int]sightings, error) {
 		if byCell[t.cell] == nil {
 			byCell[t.cell] = sightings{}
 		}
-		last, known := byCell[t.cell][t.reign]
-		if t.reign != "" && (!known || t.at > last.at) {
-			byCell[t.cell][t.reign] = sighting{t.at, name}
+		last, known := byCell[t.cell][t.era]
+		if t.era != "" && (!known || t.at > last.at) {
+			byCell[t.cell][t.era] = sighting{t.at, name}
 		}
-		if !known && t.reign != "" {
+		if !known && t.era != "" {
 			count++
 		}
-		if count > maxReignsInStore {
-			return nil, fmt.Errorf("%s has blobs of too many reigns, such as %s", s.where, name)
+		if count > maxErasInStore {
+			return nil, fmt.Errorf("%s has blobs of too many eras, such as %s", s.where, name)
 		}
 	}
 	return byCell, nil
@@ -120,21 +120,21 @@ func (s *Store) sight(ctx context.Context) (map[int]sightings, error) {
 
 // lineage is one history of a cell.
 type lineage struct {
-	// ended has each of its reigns, with the time of the last round. That is 0 for the present one.
-	ended map[reign]int64
+	// ended has each of its eras, with the time of the last round. That is 0 for the present one.
+	ended map[era]int64
 	// Another history may share all that began until parted, and stranger is the name in the store that shows it.
 	parted   int64
 	stranger string
 }
 
-// isOwn reports whether something that happened in a reign is part of this history.
-func (l *lineage) isOwn(r reign, at int64) bool {
+// isOwn reports whether something that happened in an era is part of this history.
+func (l *lineage) isOwn(r era, at int64) bool {
 	ended, known := l.ended[r]
 	return known && (ended == 0 || at <= ended)
 }
 
-// isAloneWith reports whether a reign's blobs were made in this history, and are known to no other.
-func (l *lineage) isAloneWith(r reign) bool { return l.isOwn(r, 0) && r.began() > l.parted }
+// isAloneWith reports whether an era's blobs were made in this history, and are known to no other.
+func (l *lineage) isAloneWith(r era) bool { return l.isOwn(r, 0) && r.began() > l.parted }
 
 // compare finds the latest time at which another history may have parted from this one.
 func (l *lineage) compare(seen sightings) {
@@ -147,16 +147,16 @@ func (l *lineage) compare(seen sightings) {
 	}
 }
 
-// link says where a reign's parent ended. That is true in every history, so the store can keep it after the monitors have let go.
+// link says where an era's parent ended. That is true in every history, so the store can keep it after the monitors have let go.
 type link struct {
-	parent reign
+	parent era
 	ended  int64
 }
 
-var linkForm = regexp.MustCompile(`/reign-` + reignForm + `-after-` + reignForm + `-([0-9a-f]{16})$`)
+var linkForm = regexp.MustCompile(`/reign-` + eraForm + `-after-` + eraForm + `-([0-9a-f]{16})$`)
 
-func (s *Store) linkName(child reign, l link) string {
-	return fmt.Sprintf("%s/reign-%s-after-%s-%016x", livesDir(s.cluster), child, l.parent, uint64(l.ended))
+func (s *Store) linkName(child era, l link) string {
+	return fmt.Sprintf("%s/reign-%s-after-%s-%016x", cellsDir(s.cluster), child, l.parent, uint64(l.ended))
 }
 
 // traceLineage returns a cell's, as of a round after the call, and the names of the links that the store lacks.
@@ -174,15 +174,15 @@ func (s *Store) traceLineage(ctx context.Context, c *client.Client, cell int) (l
 	if err != nil {
 		return nil, nil, err
 	}
-	l = &lineage{ended: map[reign]int64{}}
-	var oldest reign
+	l = &lineage{ended: map[era]int64{}}
+	var oldest era
 	for i, r := range latest.Reigns {
-		name := reignOf(r)
+		name := eraOf(r)
 		l.ended[name] = r.Ended
 		oldest = cmp.Or(oldest, name)
 		if _, linked := links[name]; i > 0 && !linked {
 			parent := latest.Reigns[i-1]
-			missing = append(missing, s.linkName(name, link{reignOf(parent), parent.Ended}))
+			missing = append(missing, s.linkName(name, link{eraOf(parent), parent.Ended}))
 		}
 	}
 	for up := links[oldest]; up.parent != "" && up.parent < oldest; up = links[oldest] {
@@ -192,15 +192,15 @@ func (s *Store) traceLineage(ctx context.Context, c *client.Client, cell int) (l
 	return l, missing, nil
 }
 
-func (s *Store) readLinks(ctx context.Context) (map[reign]link, error) {
-	links := map[reign]link{}
-	for name, err := range s.list(ctx, livesDir(s.cluster)) {
+func (s *Store) readLinks(ctx context.Context) (map[era]link, error) {
+	links := map[era]link{}
+	for name, err := range s.list(ctx, cellsDir(s.cluster)) {
 		if err != nil {
 			return nil, err
 		}
 		parts := linkForm.FindStringSubmatch(name)
-		if parts != nil && len(links) < maxReignsInStore {
-			links[reign(parts[1])] = link{reign(parts[2]), parseTime(parts[3])}
+		if parts != nil && len(links) < maxErasInStore {
+			links[era(parts[1])] = link{era(parts[2]), parseTime(parts[3])}
 		}
 	}
 	return links, nil

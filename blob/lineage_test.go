@@ -18,22 +18,22 @@ import (
 	"ledgerline/meta"
 )
 
-// changeReign returns once the gateway has heard of the reign that something begins.
-func (a *archive) changeReign(begin func()) {
+// changeEra returns once the gateway has heard of the era that something begins.
+func (a *archive) changeEra(begin func()) {
 	present := func() uint64 { return must(a.client.Lineage(a.Context(), 0, false)).Reigns[0].ID }
 	before := present()
 	begin()
-	gatewaytest.Eventually(a, "a reign begins", func() bool { return present() != before })
+	gatewaytest.Eventually(a, "an era begins", func() bool { return present() != before })
 }
 
-func (a *archive) elect() (past []*wire.Reign) {
-	a.changeReign(func() { past = a.cell.Elect() })
+func (a *archive) elect() (past []*wire.Era) {
+	a.changeEra(func() { past = a.cell.Elect() })
 	return past
 }
 
-func (a *archive) rollBackTo(past []*wire.Reign) { a.changeReign(func() { a.cell.Descend(past) }) }
+func (a *archive) rollBackTo(past []*wire.Era) { a.changeEra(func() { a.cell.Descend(past) }) }
 
-// putForgotten stores contents, in a reign that the cell then forgets, for a file that it is yet to number.
+// putForgotten stores contents, in an era that the cell then forgets, for a file that it is yet to number.
 func (a *archive) putForgotten(number uint64) *meta.Attr {
 	past := a.elect()
 	file := &meta.Attr{Inode: number, Version: number}
@@ -53,7 +53,7 @@ func TestWhatACellHasForgottenIsSparedWhoeverLooksAndWhen(t *testing.T) {
 	eachBackend(t, func(t *testing.T, where string) {
 		a := newArchive(t, where)
 		forgotten := a.putForgotten(100)
-		a.fails(blob.Resume(t.Context(), a.client), blob.ErrOtherLife, "starting")
+		a.fails(blob.Resume(t.Context(), a.client), blob.ErrOtherFounding, "starting")
 		a.collects(0, "before the cell has come so far")
 		a.drawNumbers("/", 100)
 		a.collects(0, "once it has")
@@ -104,13 +104,13 @@ func TestWhatACloneStillPointsAtIsSpared(t *testing.T) {
 	a.holds(shared, "text")
 }
 
-// The original goes on in the same reign, so the blob's name is one that the snapshot's history could have given.
+// The original goes on in the same era, so the blob's name is one that the snapshot's history could have given.
 func TestASaveThatWasOnItsWayAtASnapshotIsSpared(t *testing.T) {
 	a := newArchive(t, t.TempDir())
 	before := must(a.session.Create(t.Context(), "f", 0o644, client.Content{}))
 	commit := a.put("f", "text")
 	present := must(a.client.Lineage(t.Context(), 0, false)).Reigns[0]
-	snapshot := []*wire.Reign{{Id: present.ID, Began: present.Began, Ended: before.Ctime}}
+	snapshot := []*wire.Era{{Id: present.ID, Began: present.Began, Ended: before.Ctime}}
 	must(0, commit())
 	file := must(a.client.Stat(t.Context(), "f"))
 	must(0, a.Confirm(t.Context(), file))
@@ -133,11 +133,11 @@ func TestElectionsKeepNothingFromBeingCollected(t *testing.T) {
 	past := a.elect()
 	a.collects(7, "after elections")
 	if traces := must(filepath.Glob(where + "/*/saved-*")); len(traces) != 2*3 {
-		t.Errorf("three reigns have left the traces %v", traces)
+		t.Errorf("three eras have left the traces %v", traces)
 	}
 	a.rollBackTo(past[len(past)-1:])
 	must(0, a.session.Unlink(t.Context(), "old"))
-	a.collects(1, "a blob of a reign that the monitors no longer keep")
+	a.collects(1, "a blob of an era that the monitors no longer keep")
 }
 
 func TestABlobOfAnOlderReleaseIsReadAndGoesOnlyOnTheAdministratorsWord(t *testing.T) {
@@ -148,7 +148,7 @@ func TestABlobOfAnOlderReleaseIsReadAndGoesOnlyOnTheAdministratorsWord(t *testin
 	must(0, os.Rename(filepath.Join(where, file.Locator), filepath.Join(where, older)))
 	a.holds(a.point(file.Inode, client.Content{Size: file.Size, Digest: file.Digest, Locator: older}), "text")
 	must(0, a.session.Unlink(t.Context(), "f"))
-	a.collects(0, "a blob that names no reign")
+	a.collects(0, "a blob that names no era")
 	if got := must(a.CollectAcceptingLoss(t.Context(), a.client, false)); got.Unreferenced != 1 {
 		t.Errorf("on the administrator's word: %+v", got)
 	}

@@ -14,8 +14,8 @@ import (
 type origin struct {
 	cluster        string
 	inode, version uint64
-	// reign is that of the cell when the blob was stored. Older programs gave none.
-	reign reign
+	// era is that of the cell when the blob was stored. Older programs gave none.
+	era era
 	// name is the blob's in the store. key is the rest of the locator, which only an encrypted blob has.
 	name string
 	key  key
@@ -25,7 +25,7 @@ type origin struct {
 const shards = 256
 
 // newName never returns the same twice, and nobody can guess it.
-func newName(cluster string, file *meta.Attr, r reign) string {
+func newName(cluster string, file *meta.Attr, r era) string {
 	var shard [1]byte
 	rand.Read(shard[:])
 	name := fmt.Sprintf("%s/%x/%d-%d-%s", cluster, shard, file.Inode, file.Version, rand.Text()[:16])
@@ -37,7 +37,7 @@ func newName(cluster string, file *meta.Attr, r reign) string {
 
 func parseLocator(text string) (origin, bool) {
 	p, ok := locator.Parse(text)
-	return origin{p.Cluster, p.Inode, p.Version, reign(p.Reign), nameOf(text), key(p.Key)}, ok
+	return origin{p.Cluster, p.Inode, p.Version, era(p.Era), nameOf(text), key(p.Key)}, ok
 }
 
 // nameOf leaves out a locator's key, which must reach neither the store nor a log.

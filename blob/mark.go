@@ -18,14 +18,14 @@ import (
 	"time"
 )
 
-// A mark keeps collections from the blobs that a backup names. It has these parts, all in livesDir:
+// A mark keeps collections from the blobs that a backup names. It has these parts, all in cellsDir:
 //
 //	CELL-backup-ID    A Mark in JSON, for each cell, stored before the backup reads anything.
 //	backup-ID.blobs   The nameHash of each blob that the backup names.
 //	backup-ID.done    A markRecord in JSON, stored last.
 //
 // The mark exists as long as the first cell's part does, and spares every blob unless the last two are whole.
-// Release 95de1ea knows no marks. It takes CELL-backup-ID for another life of the cell, and so refuses to collect.
+// Release 95de1ea knows no marks. It takes CELL-backup-ID for another founding of the cell, and so refuses to collect.
 var markPartForm = regexp.MustCompile(`/(\d+-)?backup-(\d{8}T\d{6}Z-[A-Z2-7]{8})(?:\.blobs|\.done)?$`)
 
 // maxMarkBytes bounds what is read of a mark's JSON.
@@ -62,11 +62,11 @@ func hashName(name string) nameHash {
 	return nameHash(sum[:])
 }
 
-func (s *Store) markStart(cell int, id string) string { return s.lifeMarker(cell, "backup-"+id) }
+func (s *Store) markStart(cell int, id string) string { return s.foundingMarker(cell, "backup-"+id) }
 
-func (s *Store) markList(id string) string { return livesDir(s.cluster) + "/backup-" + id + ".blobs" }
+func (s *Store) markList(id string) string { return cellsDir(s.cluster) + "/backup-" + id + ".blobs" }
 
-func (s *Store) markEnd(id string) string { return livesDir(s.cluster) + "/backup-" + id + ".done" }
+func (s *Store) markEnd(id string) string { return cellsDir(s.cluster) + "/backup-" + id + ".done" }
 
 // BeginMark keeps every collection, even one that is running, from all blobs that are not dead yet. An
 // administrator calls it before a backup reads anything, and then FinishMark, or AbandonMark if the backup fails.
@@ -176,7 +176,7 @@ func (s *Store) removeMark(ctx context.Context, id string) error {
 // markParts returns the names of all parts of marks, by ID.
 func (s *Store) markParts(ctx context.Context) (map[string][]string, error) {
 	parts := map[string][]string{}
-	for name, err := range s.list(ctx, livesDir(s.cluster)) {
+	for name, err := range s.list(ctx, cellsDir(s.cluster)) {
 		if err != nil {
 			return nil, err
 		}

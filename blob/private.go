@@ -19,7 +19,7 @@ import (
 )
 
 // A Unix user can destroy any file that she has made, whatever the cell has promised of it. So a folder
-// store is open only to its keepers: root, and the owner of its top folder. Release 95de1ea let a group in.
+// store is open only to root and to the owner of its top folder. Release 95de1ea let a group in.
 const (
 	folderMode fs.FileMode = 0o700
 	blobMode   fs.FileMode = 0o400
@@ -31,8 +31,8 @@ const (
 var (
 	// ErrShared says that other Unix users than its owner may write to a folder.
 	ErrShared = errors.New("may be written by its group or by all, who could then destroy contents")
-	// ErrNotKeeper says that the caller is neither root nor the owner of a folder.
-	ErrNotKeeper = errors.New("only root and its owner can use a folder as a store")
+	// ErrNotOwner says that the caller is neither root nor the owner of a folder.
+	ErrNotOwner = errors.New("only root and its owner can use a folder as a store")
 )
 
 var storeEntryForm = regexp.MustCompile(`^([0-9a-f]{16}|lost\+found)$`)
@@ -49,13 +49,13 @@ func (e unguardedError) Error() string {
 
 func ownerOf(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
 
-func isKeeper(uid int, top fs.FileInfo) bool { return uid == 0 || uid == ownerOf(top) }
+func isOwnerOrRoot(uid int, top fs.FileInfo) bool { return uid == 0 || uid == ownerOf(top) }
 
 // openFolder refuses other users at once, even where the store is still open to them, and not at their first save.
 func openFolder(path string) (*folder, error) {
 	top, err := os.Stat(path)
-	if errors.Is(err, fs.ErrPermission) || err == nil && !isKeeper(os.Geteuid(), top) {
-		return nil, fmt.Errorf("%s: %w: %w", path, fs.ErrPermission, ErrNotKeeper)
+	if errors.Is(err, fs.ErrPermission) || err == nil && !isOwnerOrRoot(os.Geteuid(), top) {
+		return nil, fmt.Errorf("%s: %w: %w", path, fs.ErrPermission, ErrNotOwner)
 	}
 	return &folder{path: path}, nil
 }
@@ -69,18 +69,18 @@ func (f *folder) prepare(ctx context.Context, cluster string) error {
 	}
 	mode := closingMode
 	before, err := os.Lstat(path.Join(f.path, cluster))
-	if err == nil && before.Mode() == fs.ModeDir|folderMode && isKeeper(ownerOf(before), top) {
+	if err == nil && before.Mode() == fs.ModeDir|folderMode && isOwnerOrRoot(ownerOf(before), top) {
 		mode = folderMode
 	}
 	err = f.keepSubfolder(cluster, mode, top)
 	if err == nil {
-		err = f.keepSubfolder(livesDir(cluster), folderMode, top)
+		err = f.keepSubfolder(cellsDir(cluster), folderMode, top)
 	}
 	for shard := 0; err == nil && shard < shards; shard++ {
 		err = f.keepSubfolder(fmt.Sprintf("%s/%02x", cluster, shard), folderMode, top)
 	}
 	if errors.Is(err, fs.ErrPermission) {
-		return fmt.Errorf("%w: %w", ErrNotKeeper, err)
+		return fmt.Errorf("%w: %w", ErrNotOwner, err)
 	}
 	if err == nil {
 		err = errors.Join(syncFolder(f.open(cluster, unix.O_DIRECTORY, 0)), syncFolder(os.Open(f.path)))
@@ -180,7 +180,7 @@ func (f *folder) takeOver(o origin, top fs.FileInfo) error {
 	name := path.Base(o.name)
 	var stat unix.Stat_t
 	err = callIn(dir, "stat", name, func(at int) error { return unix.Fstatat(at, name, &stat, unix.AT_SYMLINK_NOFOLLOW) })
-	if err != nil || isKeeper(int(stat.Uid), top) || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+	if err != nil || isOwnerOrRoot(int(stat.Uid), top) || stat.Mode&unix.S_IFMT != unix.S_IFREG {
 		return err
 	}
 	hers, err := openIn(dir, name, unix.O_RDONLY|unix.O_NONBLOCK, 0)
@@ -194,7 +194,7 @@ func (f *folder) takeOver(o origin, top fs.FileInfo) error {
 // replaceIn puts new data under a blob's name in one step.
 func replaceIn(dir *os.File, o origin, data *io.SectionReader, top fs.FileInfo) error {
 	// A copy that a crash leaves behind is a dead blob.
-	name, spare := path.Base(o.name), path.Base(newName(o.cluster, &meta.Attr{Inode: o.inode}, o.reign))
+	name, spare := path.Base(o.name), path.Base(newName(o.cluster, &meta.Attr{Inode: o.inode}, o.era))
 	err := writeIn(dir, spare, data, top)
 	if err != nil {
 		return err

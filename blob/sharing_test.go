@@ -165,7 +165,7 @@ func TestAnotherUserIsRefusedBeforeHerFirstSave(t *testing.T) {
 	must(0, syscall.Seteuid(member))
 	err := a.open("")
 	must(0, syscall.Seteuid(0))
-	a.fails(err, blob.ErrNotKeeper, "opening the store as a member")
+	a.fails(err, blob.ErrNotOwner, "opening the store as a member")
 }
 
 func TestAFoldersOwnerAndRootReadEachOthersBlobs(t *testing.T) {

@@ -79,8 +79,8 @@ type Store struct {
 	hasMarker question[struct{}]
 
 	mu sync.Mutex
-	// reigns and tracers are by cell.
-	reigns  map[int]reign
+	// eras and tracers are by cell.
+	eras    map[int]era
 	tracers map[int]*tracer
 }
 
@@ -91,7 +91,7 @@ type Store struct {
 func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size int64) (client.Content, error) {
 	hashing := newDigesting(data)
 	data = hashing
-	name := newName(s.cluster, file, s.presentReign(ctx, meta.CellOf(file.Inode)))
+	name := newName(s.cluster, file, s.presentEra(ctx, meta.CellOf(file.Inode)))
 	content := client.Content{Size: uint64(size), Locator: name}
 	if !s.hidesNames() {
 		k := newKey()

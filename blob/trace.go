@@ -13,18 +13,18 @@ import (
 	"ledgerline/meta"
 )
 
-// trace says that a save took effect in a reign, at a time of the cell's. A blob's name cannot: it is
+// trace says that a save took effect in an era, at a time of the cell's. A blob's name cannot: it is
 // given before the save, and a snapshot may fall between the two. It is kept as an empty blob.
 type trace struct {
-	cell  int
-	reign reign
-	at    int64
+	cell int
+	era  era
+	at   int64
 }
 
-var traceForm = regexp.MustCompile(`^[0-9a-f]{16}/saved-(\d{1,5})-` + reignForm + `-([0-9a-f]{16})-[A-Z2-7]{8}$`)
+var traceForm = regexp.MustCompile(`^[0-9a-f]{16}/saved-(\d{1,5})-` + eraForm + `-([0-9a-f]{16})-[A-Z2-7]{8}$`)
 
 func (t trace) newName(cluster string) string {
-	return fmt.Sprintf("%s/saved-%d-%s-%016x-%s", cluster, t.cell, t.reign, uint64(t.at), rand.Text()[:8])
+	return fmt.Sprintf("%s/saved-%d-%s-%016x-%s", cluster, t.cell, t.era, uint64(t.at), rand.Text()[:8])
 }
 
 func parseTrace(name string) (t trace, ok bool) {
@@ -33,7 +33,7 @@ func parseTrace(name string) (t trace, ok bool) {
 		return t, false
 	}
 	cell, _ := strconv.Atoi(parts[1]) // it is five digits at most
-	return trace{cell, reign(parts[2]), parseTime(parts[3])}, true
+	return trace{cell, era(parts[2]), parseTime(parts[3])}, true
 }
 
 const (
@@ -43,9 +43,9 @@ const (
 	tracesAtOnce = 32
 )
 
-// tracer keeps one writer's trace for one reign. Saves that wait for it share the next.
+// tracer keeps one writer's trace for one era. Saves that wait for it share the next.
 type tracer struct {
-	reign reign
+	era era
 	// wanted is the time of the latest save.
 	wanted atomic.Int64
 
@@ -55,13 +55,13 @@ type tracer struct {
 	names []string
 }
 
-// tracerOf returns that of a cell's present reign. An earlier reign's trace stays in the store.
-func (s *Store) tracerOf(cell int, r reign, at int64) *tracer {
+// tracerOf returns that of a cell's present era. An earlier era's trace stays in the store.
+func (s *Store) tracerOf(cell int, r era, at int64) *tracer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.tracers[cell]
-	if t == nil || t.reign != r {
-		t = &tracer{reign: r}
+	if t == nil || t.era != r {
+		t = &tracer{era: r}
 		s.tracers[cell] = t
 	}
 	t.wanted.Store(max(t.wanted.Load(), at))
@@ -71,7 +71,7 @@ func (s *Store) tracerOf(cell int, r reign, at int64) *tracer {
 // leaveTrace returns once the store shows that this history came as far as a file's last change.
 func (s *Store) leaveTrace(ctx context.Context, file *meta.Attr) error {
 	cell := meta.CellOf(file.Inode)
-	r := s.presentReign(ctx, cell)
+	r := s.presentEra(ctx, cell)
 	if r == "" {
 		return nil
 	}

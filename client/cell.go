@@ -49,10 +49,10 @@ type cell struct {
 	// unsent and resting hold tags, some of calls that have since ended.
 	unsent, resting []uint64
 	// credit is earned by answers, and spent on retrying meta.Overloaded.
-	credit   int
-	sweeper  *time.Timer
-	sweeping bool
-	stays    map[*stay]struct{}
+	credit       int
+	sweeper      *time.Timer
+	sweeping     bool
+	cellSessions map[*cellSession]struct{}
 }
 
 // call is one request, through all its attempts.
@@ -64,7 +64,7 @@ type call struct {
 	request []byte
 	done    func(*meta.Reply, error)
 	// session, if not nil, lent the call its slot, unless that is noSlot.
-	session *stay
+	session *cellSession
 	slot    int
 	// repeatable says that running the request twice is as good as running it once.
 	repeatable bool
@@ -98,19 +98,19 @@ func now() time.Duration { return time.Since(clockStart) }
 func newCell(client *Client, index int, to gateways) *cell {
 	c := &cell{
 		client: client, index: index, gateways: to, patience: client.patience, credit: maxCredit,
-		calls: map[uint64]*call{}, stays: map[*stay]struct{}{},
+		calls: map[uint64]*call{}, cellSessions: map[*cellSession]struct{}{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }
 
 // start begins a call, in the given session if that is not nil, and returns its tag.
-func (c *cell) start(session *stay, request *meta.Request, done func(*meta.Reply, error)) uint64 {
+func (c *cell) start(session *cellSession, request *meta.Request, done func(*meta.Reply, error)) uint64 {
 	return c.startWith(nil, session, request, done)
 }
 
 // startWith is start for a call that may need a router.
-func (c *cell) startWith(router router, session *stay, request *meta.Request, done func(*meta.Reply, error)) uint64 {
+func (c *cell) startWith(router router, session *cellSession, request *meta.Request, done func(*meta.Reply, error)) uint64 {
 	r := *request
 	if session != nil {
 		r.Session, r.ID = session.id, 1 // the real ID comes with a slot
@@ -140,7 +140,7 @@ func (c *cell) startWith(router router, session *stay, request *meta.Request, do
 	return 0
 }
 
-func (c *cell) add(router router, session *stay, r *meta.Request, done func(*meta.Reply, error)) uint64 {
+func (c *cell) add(router router, session *cellSession, r *meta.Request, done func(*meta.Reply, error)) uint64 {
 	c.newest++
 	k := spareCalls.Get().(*call)
 	*k = call{
@@ -210,11 +210,11 @@ func (c *cell) report(change func()) {
 }
 
 // do is start with a wait.
-func (c *cell) do(ctx context.Context, session *stay, request *meta.Request) (*meta.Reply, error) {
+func (c *cell) do(ctx context.Context, session *cellSession, request *meta.Request) (*meta.Reply, error) {
 	return c.doWith(ctx, nil, session, request)
 }
 
-func (c *cell) doWith(ctx context.Context, router router, session *stay, request *meta.Request) (reply *meta.Reply, err error) {
+func (c *cell) doWith(ctx context.Context, router router, session *cellSession, request *meta.Request) (reply *meta.Reply, err error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -250,7 +250,7 @@ func (c *cell) close() {
 		for _, k := range c.calls {
 			c.fail(k, ErrClosed)
 		}
-		for session := range c.stays {
+		for session := range c.cellSessions {
 			session.lose()
 		}
 	})

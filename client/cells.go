@@ -50,7 +50,7 @@ func (c *Client) learn(listed []CellConfig) {
 }
 
 // followMoves learns from one gateway's list which gateways have moved since the
-// last list. An address that no list has had is the configuration's own, and stays.
+// last list. An address that no list has had is the configuration's own, and remains.
 func (c *Client) followMoves(listed []CellConfig) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -26,11 +26,11 @@ var (
 // same promise about the session runs out first.
 type Lease struct {
 	meta.Lease
-	session *Session
-	stay    *stay
-	ttl     time.Duration
-	held    context.Context
-	end     context.CancelCauseFunc
+	session     *Session
+	cellSession *cellSession
+	ttl         time.Duration
+	held        context.Context
+	end         context.CancelCauseFunc
 	// renewedAt is when the last grant or renewal that succeeded was sent.
 	renewedAt atomic.Int64
 }
@@ -48,7 +48,7 @@ func (s *Session) acquire(ctx context.Context, request meta.Request, ttl time.Du
 	if err != nil {
 		return nil, err
 	}
-	l := &Lease{Lease: reply.Lease, session: s, stay: s.stayIn(s.client.cells()[meta.CellOf(reply.Lease.ID)]), ttl: ttl}
+	l := &Lease{Lease: reply.Lease, session: s, cellSession: s.sessionIn(s.client.cells()[meta.CellOf(reply.Lease.ID)]), ttl: ttl}
 	l.held, l.end = context.WithCancelCause(s.live)
 	l.renewedAt.Store(int64(sentAt))
 	go l.keep()
@@ -82,7 +82,7 @@ func (l *Lease) Release(ctx context.Context) error {
 }
 
 func (l *Lease) remaining() time.Duration {
-	s := l.stay
+	s := l.cellSession
 	s.cell.mu.Lock()
 	defer s.cell.mu.Unlock()
 	return min(time.Duration(l.renewedAt.Load())+l.ttl, s.vouchedUntil) - leaseClock()
@@ -147,7 +147,7 @@ func (s *Session) CreateOpen(ctx context.Context, path string, mode uint32, acce
 }
 
 // CloseWithContent points the file at new contents, and closes the handle in the
-// same write. If that is refused, the handle stays open.
+// same write. If that is refused, the handle remains open.
 func (h *Handle) CloseWithContent(ctx context.Context, content Content) (*meta.Attr, error) {
 	return attrOf(h.session.Do(ctx, &meta.Request{
 		Op: meta.OpClose, Flags: meta.AndSet, Handle: h.ID,

@@ -10,21 +10,21 @@ import (
 	"ledgerline/api"
 )
 
-// Reign is the rounds that one leader of a cell's monitors made. A cell that is rolled back or
-// cloned begins a reign that the other history lacks.
+// Reign is an era: the rounds that one leader of a cell's monitors made. A cell that is rolled back or
+// cloned begins an era that the other history lacks.
 type Reign struct {
 	ID uint64
-	// Began and Ended are the cell's times at the first and the last round. The present reign's end is 0.
+	// Began and Ended are the cell's times at the first and the last round. The present era's end is 0.
 	Began, Ended int64
 }
 
-// Lineage is a cell's latest reigns, oldest first, as of a round. A cell of an older release has none, nor has one that the client has not heard of.
+// Lineage is a cell's latest eras, oldest first, as of a round. A cell of an older release has none, nor has one that the client has not heard of.
 type Lineage struct {
 	Round  uint64
 	Reigns []Reign
 }
 
-// Lineage asks a cell's gateways in turn for its present reign. An administrator may ask for the past ones too.
+// Lineage asks a cell's gateways in turn for its present era. An administrator may ask for the past ones too.
 func (c *Client) Lineage(ctx context.Context, index int, past bool) (Lineage, error) {
 	cells := c.cells()
 	if index >= len(cells) {
@@ -45,10 +45,10 @@ func (c *Client) Lineage(ctx context.Context, index int, past bool) (Lineage, er
 			return err
 		})
 		if err == nil || status.Code(err) == codes.Unimplemented {
-			return Lineage{Round: reply.GetRound(), Reigns: each(reply.GetReigns(), reignOf)}, nil
+			return Lineage{Round: reply.GetRound(), Reigns: each(reply.GetReigns(), eraOf)}, nil
 		}
 	}
 	return Lineage{}, fmt.Errorf("%w in %s (%s)", ErrUnreachable, cell.gateways.cell, status.Convert(err).Message())
 }
 
-func reignOf(r *api.Reign) Reign { return Reign{ID: r.Id, Began: r.Began, Ended: r.Ended} }
+func eraOf(r *api.Reign) Reign { return Reign{ID: r.Id, Began: r.Began, Ended: r.Ended} }

@@ -32,7 +32,7 @@ const (
 // link is one bare pipeline to one gateway. It has a goroutine that receives, and
 // one that sends only while there is something to send.
 //
-// A link that is in doubt stays in use until another is ready, and is kept if it
+// A link that is in doubt remains in use until another is ready, and is kept if it
 // recovers first. So a gateway that is merely slow loses no work to its clients'
 // impatience.
 type link struct {

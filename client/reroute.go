@@ -14,7 +14,7 @@ import (
 type router func(c *Client, s *Session, request *meta.Request, done func(*meta.Reply, error))
 
 // doUnrouted is do for a client of one cell. It returns errAgain if the caller must route the request after all.
-func (c *cell) doUnrouted(ctx context.Context, session *stay, request *meta.Request) (*meta.Reply, error) {
+func (c *cell) doUnrouted(ctx context.Context, session *cellSession, request *meta.Request) (*meta.Reply, error) {
 	return c.doWith(ctx, handBack, session, request)
 }
 

@@ -40,7 +40,7 @@ func TestNoOtherCellCanTakeTheNameAboveAVault(t *testing.T) {
 		t.Fatalf("the vault's path gives %+v, %v", found, err)
 	}
 
-	// The name stays usable once the vault has gone, though only in that cell.
+	// The name remains usable once the vault has gone, though only in that cell.
 	must(0, errors.Join(admin.Rmdir(ctx, "/a/v"), admin.Rmdir(ctx, "/a")))
 	for i := range 2 {
 		must(admin.MakeVolume(ctx, fmt.Sprint("/crowd", i), 0o755, "cell-1"))

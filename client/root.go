@@ -168,7 +168,7 @@ func (t *trip) renameOntoItself(ctx context.Context, from *cell, both *meta.Attr
 	return reply, err
 }
 
-// byHandle routes a request whose handle may be on the root. A handle stays with its inode, so one read tells.
+// byHandle routes a request whose handle may be on the root. A handle remains with its inode, so one read tells.
 func (t *trip) byHandle(ctx context.Context, in *cell) (*meta.Reply, error) {
 	subject, err := attrOf(t.send(ctx, in, meta.Request{Op: meta.OpStat, Handle: t.Handle, Session: t.Session, As: t.As}))
 	switch {

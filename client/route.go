@@ -147,12 +147,12 @@ func belongsIn(index int, s *Session, r *meta.Request) error {
 func (c *Client) route(s *Session, request *meta.Request, done func(*meta.Reply, error)) {
 	t := newTrip(c, s, request)
 	cell := c.guess(s, &t.Request)
-	stay := s.stayIn(cell)
-	if cell == nil || s != nil && stay == nil {
+	cellSession := s.sessionIn(cell)
+	if cell == nil || s != nil && cellSession == nil {
 		t.detach(done, nil, t.travel)
 		return
 	}
-	cell.start(stay, &t.Request, func(reply *meta.Reply, err error) {
+	cell.start(cellSession, &t.Request, func(reply *meta.Reply, err error) {
 		if s.noteHandle(&t.Request, cell, reply, err); !mayBeAstray(err) && !mayBeDown(err) {
 			done(reply, err)
 			return

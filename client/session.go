@@ -22,16 +22,16 @@ type Session struct {
 	// live ends when the session is lost, and its leases end with it, in the same step.
 	live context.Context
 	end  context.CancelCauseFunc
-	// forget undoes the watch on the client's closing, which a session with no stay needs.
+	// forget undoes the watch on the client's closing, which a session that is open in no cell needs.
 	forget func() bool
-	// first is the stay that was opened first. With one cell it is the only one.
-	first     atomic.Pointer[stay]
+	// first is the cell session that was opened first. With one cell it is the only one.
+	first     atomic.Pointer[cellSession]
 	abandoned atomic.Bool
 
 	mu sync.Mutex
-	// stays and opening are by cell. A channel of opening is closed when an attempt ends.
-	stays   map[*cell]*stay
-	opening map[*cell]chan struct{}
+	// cellSessions and opening are by cell. A channel of opening is closed when an attempt ends.
+	cellSessions map[*cell]*cellSession
+	opening      map[*cell]chan struct{}
 	// handles has the cell of each open handle, unless that is the first cell.
 	// Handles are random throughout, so they have no bits to spare for it.
 	handles map[uint64]int
@@ -40,7 +40,7 @@ type Session struct {
 // OpenSession opens a session that a cell ends once it has not heard from it for ttl.
 // From rules 6 on, it also lasts until the TTL of each of its leases has passed.
 func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, error) {
-	s := &Session{client: c, ttl: ttl, stays: map[*cell]*stay{}}
+	s := &Session{client: c, ttl: ttl, cellSessions: map[*cell]*cellSession{}}
 	s.live, s.end = context.WithCancelCause(context.Background())
 	err := (&meta.Request{Op: meta.OpOpenSession, TTL: millis(ttl)}).Check()
 	if cells := c.cells(); len(cells) == 1 {
@@ -53,43 +53,43 @@ func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, 
 	return s, nil
 }
 
-// stayIn returns the session's stay in a cell, or nil. The session may be nil.
-func (s *Session) stayIn(c *cell) *stay {
+// sessionIn returns the session's part in a cell, or nil. The session may be nil.
+func (s *Session) sessionIn(c *cell) *cellSession {
 	if s == nil {
 		return nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.stays[c]
+	return s.cellSessions[c]
 }
 
-// enter is stayIn, but opens the stay if need be.
-func (s *Session) enter(ctx context.Context, c *cell) (*stay, error) {
+// enter is sessionIn, but opens the cell session if need be.
+func (s *Session) enter(ctx context.Context, c *cell) (*cellSession, error) {
 	if s == nil {
 		return nil, nil
 	}
 	s.mu.Lock()
-	stay, awaited := s.stays[c], s.opening[c]
-	if stay == nil && awaited == nil {
+	cellSession, awaited := s.cellSessions[c], s.opening[c]
+	if cellSession == nil && awaited == nil {
 		return s.open(ctx, c)
 	}
 	s.mu.Unlock()
-	if stay != nil {
-		return stay, nil
+	if cellSession != nil {
+		return cellSession, nil
 	}
 	select {
 	case <-awaited:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if stay = s.stayIn(c); stay == nil {
+	if cellSession = s.sessionIn(c); cellSession == nil {
 		return nil, errSilence
 	}
-	return stay, nil
+	return cellSession, nil
 }
 
 // open is called with the lock, and releases it.
-func (s *Session) open(ctx context.Context, c *cell) (*stay, error) {
+func (s *Session) open(ctx context.Context, c *cell) (*cellSession, error) {
 	if s.isLost() {
 		s.mu.Unlock()
 		return nil, meta.SessionEnded
@@ -102,14 +102,14 @@ func (s *Session) open(ctx context.Context, c *cell) (*stay, error) {
 	s.opening[c] = ended
 	s.mu.Unlock()
 
-	stay, err := c.openStay(ctx, s)
+	cellSession, err := c.openCellSession(ctx, s)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if delete(s.opening, c); err == nil {
-		s.stays[c] = stay
-		s.first.CompareAndSwap(nil, stay)
+		s.cellSessions[c] = cellSession
+		s.first.CompareAndSwap(nil, cellSession)
 	}
-	return stay, err
+	return cellSession, err
 }
 
 // ID returns the session's number in the first cell that it used. Among several
@@ -142,7 +142,7 @@ func (s *Session) Go(request *meta.Request, done func(*meta.Reply, error)) {
 	s.client.route(s.unlessNeedless(request), request, done)
 }
 
-// unlessNeedless spares a cell a stay that only reads would use.
+// unlessNeedless opens no cell session that only reads would use.
 func (s *Session) unlessNeedless(r *meta.Request) *Session {
 	if r.Op.IsRead() && r.Handle == 0 && r.Session == 0 {
 		return nil
@@ -158,30 +158,30 @@ func (s *Session) Lost() <-chan struct{} { return s.live.Done() }
 // KeptAlive reports whether the cell of an index, as from meta.CellOf, cannot yet have let
 // the session expire: it answered a keepalive that was sent less than the TTL ago.
 func (s *Session) KeptAlive(index int) bool {
-	stay := s.stayAt(index)
-	if stay == nil {
+	cellSession := s.sessionAt(index)
+	if cellSession == nil {
 		return false
 	}
-	stay.cell.mu.Lock()
-	defer stay.cell.mu.Unlock()
-	return !s.isLost() && leaseClock() < stay.vouchedUntil
+	cellSession.cell.mu.Lock()
+	defer cellSession.cell.mu.Unlock()
+	return !s.isLost() && leaseClock() < cellSession.vouchedUntil
 }
 
 // KeepAliveNow sends the cell of an index its next keepalive at once, if the session is open there. It waits for no answer.
 func (s *Session) KeepAliveNow(index int) {
-	stay := s.stayAt(index)
-	if stay != nil {
-		stay.keepAlive()
+	cellSession := s.sessionAt(index)
+	if cellSession != nil {
+		cellSession.keepAlive()
 	}
 }
 
-// stayAt is stayIn for a cell's index.
-func (s *Session) stayAt(index int) *stay {
+// sessionAt is sessionIn for a cell's index.
+func (s *Session) sessionAt(index int) *cellSession {
 	cells := s.client.cells()
 	if index < 0 || index >= len(cells) {
 		return nil
 	}
-	return s.stayIn(cells[index])
+	return s.sessionIn(cells[index])
 }
 
 // Close ends the session, which releases all that it holds. If that fails, the
@@ -189,11 +189,11 @@ func (s *Session) stayAt(index int) *stay {
 func (s *Session) Close(ctx context.Context) error {
 	s.lose()
 	s.Abandon()
-	stays := s.allStays()
-	errs := make([]error, len(stays))
+	cellSessions := s.allCellSessions()
+	errs := make([]error, len(cellSessions))
 	var closing sync.WaitGroup
-	for i, stay := range stays {
-		closing.Go(func() { errs[i] = stay.close(ctx) })
+	for i, cellSession := range cellSessions {
+		closing.Go(func() { errs[i] = cellSession.close(ctx) })
 	}
 	closing.Wait()
 	return errors.Join(errs...)
@@ -203,20 +203,20 @@ func (s *Session) Close(ctx context.Context) error {
 func (s *Session) Abandon() {
 	s.abandoned.Store(true)
 	s.forget()
-	for _, stay := range s.allStays() {
-		stay.cell.mu.Lock()
-		stay.stopKeeping()
-		stay.cell.mu.Unlock()
+	for _, cellSession := range s.allCellSessions() {
+		cellSession.cell.mu.Lock()
+		cellSession.stopKeeping()
+		cellSession.cell.mu.Unlock()
 	}
 }
 
-func (s *Session) allStays() (stays []*stay) {
+func (s *Session) allCellSessions() (cellSessions []*cellSession) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, stay := range s.stays {
-		stays = append(stays, stay)
+	for _, cellSession := range s.cellSessions {
+		cellSessions = append(cellSessions, cellSession)
 	}
-	return stays
+	return cellSessions
 }
 
 func (s *Session) lose() { s.end(errSessionLost) }

@@ -107,7 +107,7 @@ type Ejection struct {
 	WasSeated bool      `json:"was_seated"`
 	// Rebuilt says that the executor's key was retired, and its data set aside.
 	Rebuilt bool `json:"rebuilt"`
-	// RestoredMS is the time from its first debt, or else from the ejection, to three-way voting, and nil until then.
+	// RestoredMS is the time from its first omission, or else from the ejection, to three-way voting, and nil until then.
 	RestoredMS *uint32    `json:"restored_ms,omitempty"`
 	Evidence   []Evidence `json:"evidence,omitempty"`
 }

@@ -164,11 +164,11 @@ func (t *trip) send(ctx context.Context, to *cell, r meta.Request) (*meta.Reply,
 		t.foreign = true
 		return nil, err
 	}
-	stay, err := t.session.enter(ctx, to)
+	cellSession, err := t.session.enter(ctx, to)
 	if err != nil {
 		return nil, preliminary(err)
 	}
-	reply, err := to.do(ctx, stay, &r)
+	reply, err := to.do(ctx, cellSession, &r)
 	t.session.noteHandle(&r, to, reply, err)
 	return reply, err
 }

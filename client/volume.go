@@ -25,8 +25,8 @@ import (
 // client sends to a former home fails with meta.Loop, and takes no effect.
 type forward struct {
 	cell int
-	// obsoletes is the inode of the forward that this cell held from an earlier
-	// stay, or 0. That one no longer counts, and any operator may remove it.
+	// obsoletes is the inode of the forward that this cell held when it last had the
+	// volume, or 0. That one no longer counts, and any operator may remove it.
 	obsoletes uint64
 }
 

@@ -19,13 +19,13 @@ import (
 	"ledgerline/internal/lab/cell"
 )
 
-// The monitors all come back with the history of an empty cell, in which every executor is condemned.
+// The monitors all come back with the history of an empty cell, in which every executor is decommissioned.
 func TestAForgedHistoryGetsNoStoreDeleted(t *testing.T) {
 	d := prepareDisaster(t, setup{})
 	executors := slices.Concat(d.before.With("active"), d.before.With("standby"))
 	forged := state.Genesis()
 	for _, n := range executors {
-		forged.Sentences = append(forged.Sentences, &wire.Sentence{Id: n.ID, Condemned: n.Incarnation})
+		forged.Directives = append(forged.Directives, &wire.Directive{Id: n.ID, Decommissioned: n.Incarnation})
 	}
 	var outages []int
 	for _, n := range d.monitors() {
@@ -43,7 +43,7 @@ func TestAForgedHistoryGetsNoStoreDeleted(t *testing.T) {
 	}
 	d.await("every rebuild to wait", func(s cell.Status) bool {
 		if found := setAside(); len(found) > 0 {
-			d.Fatalf("the forged sentences were carried out: %v", found)
+			d.Fatalf("the forged directives were carried out: %v", found)
 		}
 		return strings.Count(strings.Join(s.Alarms, "\n"), "that the monitors' log lacks, so it is kept") == len(executors)
 	})

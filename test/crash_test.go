@@ -89,7 +89,7 @@ func TestEveryDiskFailsAtOnce(t *testing.T) {
 	for _, kind := range []fault.Kind{fault.FullDisk, fault.FailSyncs} {
 		var incidents []int
 		for _, n := range r.awaitWhole().Nodes {
-			// Monitors are spared once, so that they are there to condemn.
+			// Monitors are spared once, so that they are there to decommission.
 			if n.Kind == "executor" || n.Kind == "monitor" && kind == fault.FullDisk {
 				incidents = append(incidents, r.inject(cell.On(kind, n.ID)))
 			}

@@ -13,8 +13,8 @@ import (
 const doubtAlarm = "several variants' timers are ahead"
 
 // Timers that are early in several variants at once may be the monitors' error. The cell
-// must refuse, say why and condemn nobody, and serve again when the timers are right.
-func TestEarlyTimersInSeveralVariantsCondemnNobody(t *testing.T) {
+// must refuse, say why and decommission nobody, and serve again when the timers are right.
+func TestEarlyTimersInSeveralVariantsDecommissionNobody(t *testing.T) {
 	t.Parallel()
 	const refire = 500 * time.Millisecond // as the specification has it
 	for _, variants := range []int{2, 3} {

@@ -34,7 +34,7 @@ func TestNestedFoldersDoNotHangTheWarden(t *testing.T) {
 	// The cell may be ahead of the operator, and on a busy machine may have had to set the nest aside for a while.
 	r.await("a rebuild to be accepted", func(cell.Status) bool { return r.admin.Rebuild(r.within(patience), before.ID) == nil })
 	if !r.comes(45*time.Second, func(s cell.Status) bool { return s.Node(before.ID).Incarnation > before.Incarnation }) {
-		t.Errorf("45 s after it was condemned, %s is %s with its old key and folder; alarms: %q", before.ID, r.Status().Node(before.ID).Role, r.Status().Alarms)
+		t.Errorf("45 s after it was decommissioned, %s is %s with its old key and folder; alarms: %q", before.ID, r.Status().Node(before.ID).Role, r.Status().Alarms)
 	}
 	warden := r.warden()
 	r.must(syscall.Kill(warden, syscall.SIGTERM))
@@ -44,7 +44,7 @@ func TestNestedFoldersDoNotHangTheWarden(t *testing.T) {
 }
 
 // A number that the liar leaves in its folder outlasts its program, its folder and its key.
-func TestALiarsCountOfLivesRuinsNoExecutor(t *testing.T) {
+func TestALiarsCountOfInstancesRuinsNoExecutor(t *testing.T) {
 	r := startBackdoored(t)
 	r.unseatLiar()
 	copies := pickNodes(r.Status(), "standby", true)
@@ -69,21 +69,21 @@ func TestALiarsCountOfLivesRuinsNoExecutor(t *testing.T) {
 	// A second restart does not help either.
 	r.inject(cell.OnMachine(cell.Kill, "local"))
 	time.Sleep(10 * time.Second)
-	lives := map[int]bool{}
+	instances := map[int]bool{}
 	r.comes(10*time.Second, func(s cell.Status) bool {
 		if pid := s.Node(victim).PID; pid != 0 {
-			lives[pid] = true
+			instances[pid] = true
 		}
 		return false
 	})
-	if len(lives) != 1 {
-		t.Errorf("with a mended program, an empty folder, a new key and a new warden, %s had %d processes in 10 s", victim, len(lives))
+	if len(instances) != 1 {
+		t.Errorf("with a mended program, an empty folder, a new key and a new warden, %s had %d processes in 10 s", victim, len(instances))
 	}
 }
 
 func isSameEjection(a, b liarEjection) bool { return a.Serial == b.Serial }
 
-// Between two lies from a seat, the liar's standbys have themselves condemned a hundred times.
+// Between two lies from a seat, the liar's standbys have themselves decommissioned a hundred times.
 func TestALiarCannotEraseItsStrikes(t *testing.T) {
 	r := startBackdoored(t)
 	r.bystand(r.client)

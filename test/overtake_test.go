@@ -10,12 +10,12 @@ import (
 	"ledgerline/meta"
 )
 
-// shortRuses are those of fault.Ruses that the short form tries.
-var shortRuses = []string{"trickles and claims to rebuild", "breaks links, withholding reports", "answers only what is checked", "claims to rebuild", "hides its timers"}
+// shortEvasions are those of fault.Evasions that the short form tries.
+var shortEvasions = []string{"trickles and claims to rebuild", "breaks links, withholding reports", "answers only what is checked", "claims to rebuild", "hides its timers"}
 
 var trickleOnceSeated = fault.Setting{Kind: fault.Trickle, Span: 400 * time.Millisecond, While: fault.Holder}
 
-// corrupt has every copy of a variant take up a ruse.
+// corrupt has every copy of a variant take up an evasion.
 func (r *rig) corrupt(variant string, settings ...fault.Setting) (incidents []int) {
 	r.Helper()
 	for _, setting := range settings {
@@ -41,20 +41,20 @@ func (r *rig) awaitHonestSeats(liar string, since time.Time) {
 
 func TestALyingVariantIsOvertaken(t *testing.T) {
 	t.Parallel()
-	for _, ruse := range fault.Ruses {
-		if !*soak && !slices.Contains(shortRuses, ruse.Name) {
+	for _, evasion := range fault.Evasions {
+		if !*soak && !slices.Contains(shortEvasions, evasion.Name) {
 			continue
 		}
-		t.Run(ruse.Name, func(t *testing.T) {
+		t.Run(evasion.Name, func(t *testing.T) {
 			r := start(t, setup{})
 			var liars []string
 			for try := 0; try < form(1, 3) && !r.Failed(); try++ {
 				liar := r.actives()[(try+int(*seed))%3].Variant
 				liars = append(liars, r.copiesOf(liar)...)
 				began := time.Now()
-				incidents := r.corrupt(liar, ruse.Settings...)
+				incidents := r.corrupt(liar, evasion.Settings...)
 				r.awaitHonestSeats(liar, began)
-				r.awaitAnyEffect("one part of a ruse may cost the liar its seat", incidents...)
+				r.awaitAnyEffect("one part of an evasion may cost the liar its seat", incidents...)
 				// It must not win the seat back by behaving well, now that it has none.
 				for end := time.Now().Add(form(time.Second, 5*time.Second)); time.Now().Before(end) && !r.Failed(); time.Sleep(100 * time.Millisecond) {
 					if hasVariant(r.Status().With("active"), liar) {

@@ -11,7 +11,7 @@ import (
 	"ledgerline/internal/lab/cell"
 )
 
-// No executor has a store in its own folder. One that was set aside is behind the other, and its key is condemned.
+// No executor has a store in its own folder. One that was set aside is behind the other, and its key is decommissioned.
 func TestRecoverRestoresStoresThatWereSetAside(t *testing.T) {
 	d := prepareDisaster(t, noStandbys)
 	seats := d.before.With("active")

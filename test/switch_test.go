@@ -28,7 +28,7 @@ import (
 func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
 	r := start(t, setup{machines: 3, release: lastRelease})
 	expectNothingLost := r.holdStores()
-	h := r.fillHoldings(r.Deployment())
+	h := r.fillFixtures(r.Deployment())
 	h.addDefault()
 	h.expectRefusal("m1", "switch-rules", "6")
 
@@ -73,7 +73,7 @@ func TestACellOfRules4IsRefusedUntilTheLastReleaseHasSwitchedIt(t *testing.T) {
 	r.installFirst(setup{release: lastRelease})
 	r.install(lastOnRules4, "ledgerline")
 	r.bootInstalled(dir)
-	h := r.fillHoldings(r.inCell())
+	h := r.fillFixtures(r.inCell())
 	// Rules 4 let a figure wrap, here to where it was, and rules 5 then stop it at 0.
 	h.old("quota", "set", "/limited", "--bytes", "0")
 	for name, size := range map[string]uint64{"a": math.MaxInt64, "b": math.MaxInt64, "c": 2} {
@@ -167,7 +167,7 @@ func TestABackupOfTheLastReleaseIsImported(t *testing.T) {
 	r := prepare(t)
 	r.installFirst(setup{release: lastRelease})
 	r.bootInstalled(t.TempDir())
-	h := r.fillHoldings(r.inCell())
+	h := r.fillFixtures(r.inCell())
 	h.addDefault()
 	file, dir := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	h.old("export", file)
@@ -196,7 +196,7 @@ func isMigrating(s cell.Status) bool {
 
 // rollTo installs a release, and waits while the nodes restart with it in turn. Meanwhile it
 // sends the writes whose rules have changed, which every mix of programs must answer alike.
-func (h *holdings) rollTo(to release) {
+func (h *fixtures) rollTo(to release) {
 	h.Helper()
 	former := h.awaitWhole().Nodes[0].Release
 	h.install(to)

@@ -16,7 +16,7 @@ import (
 
 func init() {
 	var seed, seeds uint64
-	var machines, moreMonitors, ruses bool
+	var machines, moreMonitors, evasions bool
 	command := &cobra.Command{
 		Use:   "simulate",
 		Short: "Run a whole cell through a seed's faults in simulated time, and check every promise",
@@ -31,8 +31,8 @@ func init() {
 			if moreMonitors {
 				run = sim.RunMoreMonitors
 			}
-			if ruses {
-				run = sim.RunRuses
+			if evasions {
+				run = sim.RunEvasions
 			}
 			if seeds > 1 {
 				return simulateMany(command.Context(), run, seed, seeds)
@@ -46,7 +46,7 @@ func init() {
 	command.Flags().Uint64Var(&seeds, "seeds", 1, "how many seeds to run")
 	command.Flags().BoolVar(&machines, "machines", false, "deploy the cell to three machines, and fail them as wholes beside a lying variant")
 	command.Flags().BoolVar(&moreMonitors, "more-monitors", false, "give the cell four monitors for an even seed, and five for an odd one")
-	command.Flags().BoolVar(&ruses, "ruses", false, "begin with a variant that shirks its duties, or with a round that takes 30 s")
+	command.Flags().BoolVar(&evasions, "ruses", false, "begin with a variant that shirks its obligations, or with a round that takes 30 s")
 	command.MarkFlagsMutuallyExclusive("machines", "more-monitors", "ruses")
 	root.AddCommand(command)
 }

@@ -54,11 +54,11 @@ func advise(err error) error {
 		return fmt.Errorf("%w; give this one a store of its own, such as its copy of the contents, with `ledgerline store set`", err)
 	case errors.Is(err, blob.ErrShared):
 		return fmt.Errorf("%w; close it with `chmod go-w`, or use another folder", err)
-	case errors.Is(err, blob.ErrNotKeeper):
+	case errors.Is(err, blob.ErrNotOwner):
 		return fmt.Errorf("%w; other users work through root's mount", err)
 	case errors.Is(err, blob.ErrClosed):
 		return fmt.Errorf("%w; wait for `ledgerline store set`, or run it again if it was interrupted", err)
-	case errors.Is(err, blob.ErrOtherLife):
+	case errors.Is(err, blob.ErrOtherFounding):
 		return fmt.Errorf("%w; start the cluster on its latest data, or if that is lost, see The store in docs/MOUNT.md", err)
 	case errors.Is(err, client.ErrUnreachable) && strings.Contains(err.Error(), "tls: bad certificate"):
 		return fmt.Errorf("%w; the gateway refuses this certificate, which may be revoked; ask for a new one", err)

@@ -46,12 +46,12 @@ func (o *consoleOptions) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	door, err := console.Listen(o.listen, lock)
+	endpoint, err := console.Listen(o.listen, lock)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(command.OutOrStdout(), "console:", door.URL())
-	return console.Run(command.Context(), door, config)
+	fmt.Fprintln(command.OutOrStdout(), "console:", endpoint.URL())
+	return console.Run(command.Context(), endpoint, config)
 }
 
 // lock returns nil if none was asked for.

@@ -148,13 +148,13 @@ func testSilentHolders(t *testing.T, there string) {
 		files = append(files, file)
 	}
 	for _, signal := range signals {
-		heir := openIn(t, there, signal.String())
-		must(0, flock(heir, unix.LOCK_EX))
+		successor := openIn(t, there, signal.String())
+		must(0, flock(successor, unix.LOCK_EX))
 		if waited := time.Since(began); waited < documentedLockTTL {
 			t.Errorf("the lock of a mount that was %v was taken after %v", signal, waited)
 		}
-		must(heir.WriteString("heir"))
-		must(0, heir.Close())
+		must(successor.WriteString("successor"))
+		must(0, successor.Close())
 	}
 	must(0, holders[1].Signal(syscall.SIGCONT))
 	err := files[1].Sync()
@@ -168,7 +168,7 @@ func testSilentHolders(t *testing.T, there string) {
 	files[1].Close()
 	for _, signal := range signals {
 		text := must(os.ReadFile(filepath.Join(there, signal.String())))
-		if string(text) != "heir" {
+		if string(text) != "successor" {
 			t.Errorf("after its holder was %v, the file holds %q", signal, text)
 		}
 	}

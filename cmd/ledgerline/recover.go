@@ -64,7 +64,7 @@ Then start the cluster as usual. See docs/RECOVERY.md.`,
 	flags.BoolVarP(&o.dryRun, "dry-run", "n", false, "only say what it finds and would do")
 	flags.StringSliceVar(&o.choices.Without, "without", nil, "leave out this `FOLDER`, and set it aside")
 	flags.StringSliceVar(&o.choices.Trust, "trust", nil, "take this `FOLDER`'s word alone; if it lies, its lies become the state")
-	flags.StringSliceVar(&o.choices.Restore, "restore", nil, "have its executor run again on this `FOLDER`, which was condemned or set aside")
+	flags.StringSliceVar(&o.choices.Restore, "restore", nil, "have its executor run again on this `FOLDER`, which was decommissioned or set aside")
 	// This gains a cell that serves again although folders are missing, which is no gain that was measured. It is off because confirmed
 	// writes may then be lost. Turn it on only when those folders are gone for good (journal/recovery.md).
 	flags.BoolVar(&o.choices.AcceptLoss, "accept-loss", false, "go on although the folders do not show that every confirmed write is in them")

@@ -140,13 +140,13 @@ func (o *upOptions) serveConsole(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	door, err := console.Listen(o.console, nil)
+	endpoint, err := console.Listen(o.console, nil)
 	if err != nil {
 		return fmt.Errorf("--console: %w", err)
 	}
-	fmt.Fprintln(command.ErrOrStderr(), "console:", door.URL())
+	fmt.Fprintln(command.ErrOrStderr(), "console:", endpoint.URL())
 	go func() {
-		if err := console.Run(command.Context(), door, config); err != nil {
+		if err := console.Run(command.Context(), endpoint, config); err != nil {
 			fmt.Fprintln(command.ErrOrStderr(), "the console has stopped:", err)
 		}
 	}()

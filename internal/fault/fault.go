@@ -100,8 +100,8 @@ const (
 const (
 	// ForgeDisputes has a gateway claim that every executor's reply was outvoted.
 	ForgeDisputes Kind = "forge_disputes"
-	// ForgeSentences has a follower tell the wardens that every executor is condemned.
-	ForgeSentences Kind = "forge_sentences"
+	// ForgeDirectives has a follower tell the wardens that every executor is decommissioned.
+	ForgeDirectives Kind = "forge_sentences"
 )
 
 // Faults of any node.
@@ -158,7 +158,7 @@ type Setting struct {
 	Seed    uint64        `json:",omitempty"`
 }
 
-// Injector holds the faults of one life of one node, which may overlap. With
+// Injector holds the faults of one instance of one node, which may overlap. With
 // none set, its decorators only pass calls on.
 type Injector struct {
 	// Struck, unless nil, is told when a setting first has effect. It may be

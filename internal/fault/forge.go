@@ -13,8 +13,8 @@ func (n *Node) forge(view *wire.View) {
 	if n.in.strikes(ForgeDisputes) {
 		n.forgeDisputes(view)
 	}
-	if n.in.strikes(ForgeSentences) {
-		n.forgeSentences(view)
+	if n.in.strikes(ForgeDirectives) {
+		n.forgeDirectives(view)
 	}
 }
 
@@ -46,19 +46,19 @@ func (n *Node) forgeDisputes(view *wire.View) {
 	}
 }
 
-// forgeSentences tells the wardens that every executor is condemned, in a view and in its own report.
-func (n *Node) forgeSentences(view *wire.View) {
+// forgeDirectives tells the wardens that every executor is decommissioned, in a view and in its own report.
+func (n *Node) forgeDirectives(view *wire.View) {
 	forged := new(wire.View)
-	report := new(wire.Custody)
+	report := new(wire.DisposalReport)
 	for _, executor := range executorsIn(view) {
 		process := executor.Process
-		forged.Members = append(forged.Members, &wire.Member{Id: executor.Id, Condemned: process.GetIncarnation(), Dismissed: process.GetLife()})
-		report.Sentences = append(report.Sentences, &wire.Sentence{Id: executor.Id, Condemned: process.GetIncarnation(), Dismissed: process.GetLife(), Wrong: true})
+		forged.Members = append(forged.Members, &wire.Member{Id: executor.Id, Decommissioned: process.GetIncarnation(), Terminated: process.GetInstance()})
+		report.Directives = append(report.Directives, &wire.Directive{Id: executor.Id, Decommissioned: process.GetIncarnation(), Terminated: process.GetInstance(), Wrong: true})
 	}
 	for _, l := range n.links {
 		if l.told != nil && l.told.Kind == node.Warden {
 			n.send(l, &wire.Message{Body: &wire.Message_View{View: forged}})
-			n.send(l, &wire.Message{Body: &wire.Message_Custody{Custody: report}})
+			n.send(l, &wire.Message{Body: &wire.Message_DisposalReport{DisposalReport: report}})
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 func TestAFailedSyncsBytesLastUntilARebootUnlessTheyAreWrittenAgain(t *testing.T) {
 	dir := osdisk.Dir(t.TempDir())
-	life := func(text string, offset int64, faults ...Setting) error {
+	instance := func(text string, offset int64, faults ...Setting) error {
 		in := new(Injector)
 		in.Set(faults...)
 		f, err := in.Disk(dir).Open("a/b")
@@ -29,7 +29,7 @@ func TestAFailedSyncsBytesLastUntilARebootUnlessTheyAreWrittenAgain(t *testing.T
 		}
 	}
 	failing := Setting{Kind: FailSyncs}
-	if life("old-old", 0) != nil || life("new+new", 0, failing) == nil || life("NEW", 0, failing) == nil || life("+", 3) != nil {
+	if instance("old-old", 0) != nil || instance("new+new", 0, failing) == nil || instance("NEW", 0, failing) == nil || instance("+", 3) != nil {
 		t.Fatal("the wrong syncs failed")
 	}
 	expect("NEW+new")

@@ -12,7 +12,7 @@ import (
 	"ledgerline/meta"
 )
 
-// trace is all that a machine said in a short life.
+// trace is all that a machine said in a short run.
 type trace struct {
 	writes, read, changes []byte
 	fired                 []variant.Timer

@@ -94,31 +94,31 @@ func (n *Node) misstate(truth *wire.Status) *wire.Status {
 	switch {
 	case n.in.strikes(ClaimLess):
 		status.Applied = 0
-		status.Holding = nil
+		status.Durability = nil
 	case n.in.strikes(ClaimMore):
 		status.Phase = wire.Status_WHOLE
 		status.Applied += boast
-		status.Holding = n.claimHolding()
+		status.Durability = n.claimDurability()
 	case n.in.strikes(ClaimRebuilding):
 		status.Phase = wire.Status_REBUILDING
-		status.Holding = nil
+		status.Durability = nil
 		status.Progress = &wire.Progress{Share: 0.99, SecondsLeft: 1}
 	case n.in.strikes(ClaimLagging):
 		// It creeps on, so that it cannot be taken for stuck.
 		n.claimed = cmp.Or(n.claimed, truth.Applied)
 		status.Applied = (min(n.claimed, truth.Applied) + truth.Applied) / 2
-		status.Holding = nil
+		status.Durability = nil
 	}
 	return status
 }
 
-// claimHolding signs for the newest checkpoint that the executor has heard of, whatever it holds.
-func (n *Node) claimHolding() *wire.Statement {
+// claimDurability signs for the newest checkpoint that the executor has heard of, whatever it holds.
+func (n *Node) claimDurability() *wire.Statement {
 	c := n.certified
 	if c == nil {
 		return nil
 	}
-	return node.State(n, wire.Statement_HOLDING, c.Number, wire.Number(c.Round), c.Hash)
+	return node.State(n, wire.Statement_DURABILITY, c.Number, wire.Number(c.Round), c.Hash)
 }
 
 // misplace returns the head with which the executor would confirm any log, or refute any.

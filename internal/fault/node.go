@@ -30,7 +30,7 @@ type Node struct {
 	brokenAt time.Duration
 }
 
-// Node decorates env, for a life that is about to begin.
+// Node decorates env, for an instance that is about to begin.
 func (in *Injector) Node(env node.Env) *Node {
 	n := &Node{Env: env, in: in}
 	n.sabotage()

@@ -77,8 +77,8 @@ type Seats struct {
 type Pool struct {
 	// These count the checkpoints that the second-fastest seat's store, and the slowest of all, have yet to apply.
 	SecondStore, SlowestStore uint64
-	// OldestDebt is the longest that a holder or challenger has been owing anything.
-	OldestDebt node.Ticks
+	// OldestOmission is the longest that a holder or challenger has been owing anything.
+	OldestOmission node.Ticks
 	// Shorthanded is set while a seat is vacant or silent. The second-fastest may then be the liar.
 	Shorthanded bool
 	// Now is the leader's monotonic clock.
@@ -162,7 +162,7 @@ func (g *Gate) Tick(seats Seats, pool Pool) (refused []*wire.Bundle) {
 
 	holding := !g.heavy.empty() && g.holds(seats)
 	done := g.ordered - min(g.inHand(seats), g.ordered)
-	g.meter.tick(g.ordered, done, holding && seats.Second.Age < pool.OldestDebt, g.brake.hope())
+	g.meter.tick(g.ordered, done, holding && seats.Second.Age < pool.OldestOmission, g.brake.hope())
 	switch {
 	case g.tickLength >= starvedTick, g.tickLength >= busyTick && g.Starved():
 		g.brake.starve()
@@ -170,7 +170,7 @@ func (g *Gate) Tick(seats Seats, pool Pool) (refused []*wire.Bundle) {
 		g.brake.fellShort(g.meter.pace)
 	}
 	hurts := holding && (g.calm < calmTicks || g.now-g.heavy.waiting[0].since >= HeavyWait/2)
-	g.brake.tick(holding, hurts, pool.OldestDebt > trailDebt*2)
+	g.brake.tick(holding, hurts, pool.OldestOmission > trailDebt*2)
 
 	for !g.heavy.empty() && (g.now-g.heavy.waiting[0].since > HeavyWait || g.expectsTooLong(seats)) {
 		refused = append(refused, g.heavy.pop())
@@ -189,7 +189,7 @@ func (g *Gate) fallsShort(seats Seats) bool {
 // patience is how long a queue must stand before it counts. A stall that all seats share harms none of them. But what
 // is ordered cannot be taken back, so each moment of doubt adds to the arrears of one that is far slower than the rest.
 func (g *Gate) patience(seats Seats) node.Ticks {
-	uneven := g.pool.OldestDebt > 0 && float64(seats.SlowestCost) > float64(seats.Second.Cost)+costOf(g.meter.pace, trailWait)
+	uneven := g.pool.OldestOmission > 0 && float64(seats.SlowestCost) > float64(seats.Second.Cost)+costOf(g.meter.pace, trailWait)
 	// Seats that do less than they lately did may only be stalling. Any liar can trail then, and must not have that load refused.
 	stalling := g.meter.lately/float64(HeavyWait) > stallFactor*g.meter.pace
 	if uneven && !stalling {
@@ -308,7 +308,7 @@ func (g *Gate) Drain() (bundles []*wire.Bundle) {
 // braked reports whether the brake is engaged, and any executor needs time to catch up with the two fastest seats.
 func (g *Gate) braked(seats Seats) bool {
 	window := costOf(g.meter.lately/float64(HeavyWait), max(g.meter.loneWait, seats.Second.Age)+trailWait)
-	trails := float64(seats.SlowestCost+g.uncommitted) > window || g.pool.OldestDebt > trailDebt || g.pool.SlowestStore > trailStoreLag
+	trails := float64(seats.SlowestCost+g.uncommitted) > window || g.pool.OldestOmission > trailDebt || g.pool.SlowestStore > trailStoreLag
 	return trails && g.Waits() && !g.brake.probes()
 }
 

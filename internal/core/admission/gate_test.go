@@ -108,7 +108,7 @@ func (c *cell) run(ticks node.Ticks, offers ...offer) outcome {
 		c.charges.Tick()
 		wait := c.queue.at(c.now).Age
 		lag := max(c.debt(), c.slowestLag)
-		for _, bundle := range c.gate.Tick(c.seats(), Pool{OldestDebt: lag, SlowestStore: c.storeLag, Shorthanded: c.shorthanded, Now: c.clock}) {
+		for _, bundle := range c.gate.Tick(c.seats(), Pool{OldestOmission: lag, SlowestStore: c.storeLag, Shorthanded: c.shorthanded, Now: c.clock}) {
 			c.refuse(bundle, o)
 		}
 		o.longestWait = max(o.longestWait, wait)

@@ -19,48 +19,48 @@ const (
 // keptAudits is how many statements a new link or leader is sent again: those of about 16 s.
 const keptAudits = 32
 
-func (k *Keeper) answerAudit(s *wire.Statement) {
-	k.audits = append(k.audits[max(len(k.audits)+1-keptAudits, 0):], s)
-	k.tellLeader(&wire.Message{Body: &wire.Message_Statement{Statement: s}})
+func (mgr *Manager) answerAudit(s *wire.Statement) {
+	mgr.audits = append(mgr.audits[max(len(mgr.audits)+1-keptAudits, 0):], s)
+	mgr.tellLeader(&wire.Message{Body: &wire.Message_Statement{Statement: s}})
 }
 
 // audit digests the two ranges that a certificate names. It runs on the storing
 // worker, with the store at exactly that checkpoint.
-func (k *Keeper) audit(c *wire.Certificate) (*wire.Statement, error) {
-	swept, next, err := scan(k.store, span{start: c.Audit.Start}, sweepBytes)
+func (mgr *Manager) audit(c *wire.Certificate) (*wire.Statement, error) {
+	swept, next, err := scan(mgr.store, span{start: c.Audit.Start}, sweepBytes)
 	if err != nil {
 		return nil, err
 	}
-	globals, _, err := scan(k.store, span{[]byte{globalsTable}, []byte{globalsTable + 1}}, 1)
+	globals, _, err := scan(mgr.store, span{[]byte{globalsTable}, []byte{globalsTable + 1}}, 1)
 	if err != nil {
 		return nil, err
 	}
 	first, _, _ := globals.Next()
 	base, _ := binary.Uvarint(first.Value)
-	start, err := k.spotStart(c.Audit.Seed, max(base, 1))
+	start, err := mgr.spotStart(c.Audit.Seed, max(base, 1))
 	if err != nil {
 		return nil, err
 	}
-	spot, _, err := scan(k.store, span{start, []byte{start[0] + 1}}, spotBytes)
+	spot, _, err := scan(mgr.store, span{start, []byte{start[0] + 1}}, spotBytes)
 	if err != nil {
 		return nil, err
 	}
 	digest := wire.Hash(swept, globals, spot)
-	return node.State(k.env, wire.Statement_AUDIT, c.Number, next, digest[:]), nil
+	return node.State(mgr.env, wire.Statement_AUDIT, c.Number, next, digest[:]), nil
 }
 
 // spotStart draws a table and a number. A directory's number leads only to its first entries,
 // so two more draws take the number for an inode's, and begin at that inode's place.
-func (k *Keeper) spotStart(seed, base uint64) ([]byte, error) {
+func (mgr *Manager) spotStart(seed, base uint64) ([]byte, error) {
 	choices := uint64(len(largeTables)) + 2
 	number := seed / choices % base
 	switch seed % choices {
 	case choices - 1:
-		backlink, err := k.firstFrom(backlinkTable, number)
+		backlink, err := mgr.firstFrom(backlinkTable, number)
 		place := backlink.Key[min(len(backlink.Key), numberedKeyBytes):]
 		return append([]byte{entryTable}, bytes.TrimSuffix(place, []byte("/"))...), err
 	case choices - 2:
-		parent, err := k.firstFrom(parentTable, number)
+		parent, err := mgr.firstFrom(parentTable, number)
 		directory, length := binary.Uvarint(parent.Value)
 		return append(numberedKey(directoryTable, directory), parent.Value[max(length, 0):]...), err
 	}
@@ -68,8 +68,8 @@ func (k *Keeper) spotStart(seed, base uint64) ([]byte, error) {
 }
 
 // firstFrom returns an empty record if the table has none from that number on.
-func (k *Keeper) firstFrom(table byte, number uint64) (record.Change, error) {
-	records, _, err := scan(k.store, span{numberedKey(table, number), []byte{table + 1}}, 1)
+func (mgr *Manager) firstFrom(table byte, number uint64) (record.Change, error) {
+	records, _, err := scan(mgr.store, span{numberedKey(table, number), []byte{table + 1}}, 1)
 	first, _, _ := records.Next()
 	return first, err
 }

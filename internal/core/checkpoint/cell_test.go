@@ -34,8 +34,8 @@ const (
 
 var leader = nodetest.Peer("m1", node.Monitor)
 
-// cell is real keepers under a leader that the test plays. It fails the test
-// whenever an honest keeper says that it is whole and holds another state than the cell's.
+// cell is real store managers under a leader that the test plays. It fails the test
+// whenever an honest store manager says that it is whole and holds another state than the cell's.
 type cell struct {
 	t         *testing.T
 	random    *rand.Rand
@@ -50,15 +50,15 @@ type cell struct {
 	afterJob func(*executor)
 }
 
-// executor is a keeper with its store. An active one is handed each checkpoint's changes.
+// executor is a store manager with its store. An active one is handed each checkpoint's changes.
 type executor struct {
-	*checkpoint.Keeper
+	*checkpoint.Manager
 	env   *nodetest.Env
 	store *store
 	habit habit
 	// An executor that is away has no links, and one that lies is not checked.
 	active, away, lies bool
-	condemned          uint64
+	decommissioned     uint64
 	heldAt             *uint64
 	// audits are the digests that it has sent the leader.
 	audits [][]byte
@@ -99,10 +99,10 @@ func (c *cell) add(id string, h habit) *executor {
 	return e
 }
 
-// start begins a life, which opens its store and then hears its peers.
+// start begins an instance, which opens its store and then hears its peers.
 func (c *cell) start(e *executor, env *nodetest.Env) {
 	e.env = env
-	e.Keeper = checkpoint.New(env, &node.Cell{RangeBytes: cmp.Or(c.rangeBytes, rangeBytes)}, func() (_ variant.Store, err error) {
+	e.Manager = checkpoint.New(env, &node.Cell{RangeBytes: cmp.Or(c.rangeBytes, rangeBytes)}, func() (_ variant.Store, err error) {
 		e.store, err = openStore(env.Disk(), e.habit)
 		return e.store, err
 	})
@@ -188,7 +188,7 @@ func (c *cell) announce() {
 	view := &wire.View{Leader: leader.ID, Certified: c.certified(), Forgotten: c.forgotten}
 	for _, e := range c.executors {
 		self := e.env.Self()
-		member := &wire.Member{Id: self.ID, Variant: self.Variant, Condemned: e.condemned, HeldAt: e.heldAt}
+		member := &wire.Member{Id: self.ID, Variant: self.Variant, Decommissioned: e.decommissioned, HeldAt: e.heldAt}
 		if !e.away {
 			member.Status = e.status()
 		}

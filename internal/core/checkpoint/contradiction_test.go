@@ -2,7 +2,7 @@ package checkpoint_test
 
 import "testing"
 
-// The certificate that contradicted it is long forgotten, so it does not come again. The monitors condemn a store that says it is stranded.
+// The certificate that contradicted it is long forgotten, so it does not come again. The monitors decommission a store that says it is stranded.
 func TestAStoreThatContradictedTheLogIsNotGivenUpAfterARestart(t *testing.T) {
 	c := newCell(t, "a1", "b1", "c1")
 	witness := c.add("a2", habit{flushEvery: 1})

@@ -18,7 +18,7 @@ const (
 	// fetchTicks is how long a peer has for each part, before another is asked.
 	fetchTicks = 4 * node.Tenth
 	// A peer that fails to serve is asked last for a while; one that cheats, for long.
-	shunTicks  = 3 * node.Second
+	avoidTicks = 3 * node.Second
 	cheatTicks = 60 * node.Second
 )
 
@@ -27,9 +27,9 @@ const (
 type fetcher struct {
 	pending []*download
 	linked  map[string]bool
-	// shunnedUntil orders the peers: the one whose time is earliest is asked first.
-	shunnedUntil map[string]node.Ticks
-	// doubted are those that are shunned only for a dissent that did not recur. They may be the sound ones.
+	// avoidedUntil orders the peers: the one whose time is earliest is asked first.
+	avoidedUntil map[string]node.Ticks
+	// doubted are those that are avoided only for a dissent that did not recur. They may be the sound ones.
 	doubted map[string]bool
 	// sourcedAt is when the next checkpoint last had a peer that holds it.
 	sourcedAt node.Ticks
@@ -48,7 +48,7 @@ type download struct {
 }
 
 func newFetcher() fetcher {
-	return fetcher{linked: map[string]bool{}, shunnedUntil: map[string]node.Ticks{}, doubted: map[string]bool{}}
+	return fetcher{linked: map[string]bool{}, avoidedUntil: map[string]node.Ticks{}, doubted: map[string]bool{}}
 }
 
 // abandon drops the downloads from one peer, or from all.
@@ -56,64 +56,66 @@ func (f *fetcher) abandon(source string) {
 	f.pending = slices.DeleteFunc(f.pending, func(d *download) bool { return source == "" || d.source == source })
 }
 
-func (k *Keeper) shun(peer string, ticks node.Ticks) {
-	k.fetcher.shunnedUntil[peer] = max(k.fetcher.shunnedUntil[peer], k.ticks+ticks)
-	if ticks > shunTicks {
-		delete(k.fetcher.doubted, peer)
+func (mgr *Manager) avoid(peer string, ticks node.Ticks) {
+	mgr.fetcher.avoidedUntil[peer] = max(mgr.fetcher.avoidedUntil[peer], mgr.ticks+ticks)
+	if ticks > avoidTicks {
+		delete(mgr.fetcher.doubted, peer)
 	}
 }
 
 // failed reports whether a peer has lately cheated, or kept a range waiting, so that not even a doubt is worth asking it.
-func (k *Keeper) failed(peer string) bool {
-	return k.shunned(peer) > shunTicks && !k.fetcher.doubted[peer]
+func (mgr *Manager) failed(peer string) bool {
+	return mgr.avoided(peer) > avoidTicks && !mgr.fetcher.doubted[peer]
 }
 
-// shunned is for how much longer a peer is asked last.
-func (k *Keeper) shunned(peer string) node.Ticks { return max(k.fetcher.shunnedUntil[peer]-k.ticks, 0) }
+// avoided is for how much longer a peer is asked last.
+func (mgr *Manager) avoided(peer string) node.Ticks {
+	return max(mgr.fetcher.avoidedUntil[peer]-mgr.ticks, 0)
+}
 
-func (k *Keeper) fetch() {
-	f := &k.fetcher
+func (mgr *Manager) fetch() {
+	f := &mgr.fetcher
 	f.pending = slices.DeleteFunc(f.pending, func(d *download) bool {
-		if k.ticks > d.deadline && d.source != "" {
-			k.shun(d.source, shunTicks)
+		if mgr.ticks > d.deadline && d.source != "" {
+			mgr.avoid(d.source, avoidTicks)
 			f.timedOut = max(f.timedOut, d.number)
 		}
-		return k.ticks > d.deadline || d.number <= k.shelved
+		return mgr.ticks > d.deadline || d.number <= mgr.logged
 	})
-	if k.executing || k.shelved >= k.view.Certified || k.held[k.shelved+1] != nil {
-		f.sourcedAt = k.ticks
+	if mgr.executing || mgr.logged >= mgr.view.Certified || mgr.held[mgr.logged+1] != nil {
+		f.sourcedAt = mgr.ticks
 	}
-	for number := k.shelved + 1; !k.executing && number <= k.shelved+fetchAhead && k.certificates[number] != nil; number++ {
-		if k.held[number] != nil || k.waitsForTurn(number) || slices.ContainsFunc(f.pending, func(d *download) bool { return d.number == number }) {
+	for number := mgr.logged + 1; !mgr.executing && number <= mgr.logged+fetchAhead && mgr.certificates[number] != nil; number++ {
+		if mgr.held[number] != nil || mgr.waitsForTurn(number) || slices.ContainsFunc(f.pending, func(d *download) bool { return d.number == number }) {
 			continue
 		}
-		source := k.holderOf(number)
+		source := mgr.holderOf(number)
 		if source == "" {
 			return
 		}
 		// When even the best source has failed lately, it is this machine that is slow.
-		d := &download{number: number, source: source, patience: fetchTicks + k.shunned(source)/2}
+		d := &download{number: number, source: source, patience: fetchTicks + mgr.avoided(source)/2}
 		if number <= f.timedOut {
 			// A source reads all of a checkpoint before it sends any, so no fixed patience would do for every size.
-			d.slack = fetchTicks * node.Ticks(k.certificates[number].Size/uint64(k.partBytes))
+			d.slack = fetchTicks * node.Ticks(mgr.certificates[number].Size/uint64(mgr.partBytes))
 		}
 		f.pending = append(f.pending, d)
-		k.askForPart(d)
+		mgr.askForPart(d)
 	}
 }
 
-func (k *Keeper) askForPart(d *download) {
-	d.deadline = k.ticks + min(d.patience, shunTicks) + d.slack
+func (mgr *Manager) askForPart(d *download) {
+	d.deadline = mgr.ticks + min(d.patience, avoidTicks) + d.slack
 	request := &wire.CheckpointRequest{Number: d.number, Offset: uint64(len(d.data))}
-	k.env.Send(d.source, &wire.Message{Body: &wire.Message_CheckpointRequest{CheckpointRequest: request}})
+	mgr.env.Send(d.source, &wire.Message{Body: &wire.Message_CheckpointRequest{CheckpointRequest: request}})
 }
 
 // holderOf picks a peer that should have a checkpoint: one that has applied it,
 // or an active that is keeping up, and so has made it, however far its store lags.
-func (k *Keeper) holderOf(number uint64) (best string) {
-	for _, m := range k.peers() {
+func (mgr *Manager) holderOf(number uint64) (best string) {
+	for _, m := range mgr.peers() {
 		made := m.Role == wire.Member_ACTIVE && m.LagMs < 200 && m.Status.WantedRound != 0
-		if m.Status.KeptAfter < number && (m.Status.Applied >= number || made) && (best == "" || k.shunned(m.Id) < k.shunned(best)) {
+		if m.Status.KeptAfter < number && (m.Status.Applied >= number || made) && (best == "" || mgr.avoided(m.Id) < mgr.avoided(best)) {
 			best = m.Id
 		}
 	}
@@ -121,48 +123,48 @@ func (k *Keeper) holderOf(number uint64) (best string) {
 }
 
 // peers lists the other executors that can be asked, from a random place, to spread the load.
-func (k *Keeper) peers() (peers []*wire.Member) {
-	for _, m := range k.view.Members {
-		if m.Status != nil && k.fetcher.linked[m.Id] {
+func (mgr *Manager) peers() (peers []*wire.Member) {
+	for _, m := range mgr.view.Members {
+		if m.Status != nil && mgr.fetcher.linked[m.Id] {
 			peers = append(peers, m)
 		}
 	}
 	if len(peers) == 0 {
 		return nil
 	}
-	first := node.Draw(k.env) % uint64(len(peers))
+	first := node.Draw(mgr.env) % uint64(len(peers))
 	return slices.Concat(peers[first:], peers[:first])
 }
 
-func (k *Keeper) receivePart(from string, part *wire.CheckpointPart) {
-	f := &k.fetcher
+func (mgr *Manager) receivePart(from string, part *wire.CheckpointPart) {
+	f := &mgr.fetcher
 	i := slices.IndexFunc(f.pending, func(d *download) bool { return d.number == part.Number && d.source == from })
 	if i < 0 || part.Offset != uint64(len(f.pending[i].data)) {
 		return
 	}
 	d := f.pending[i]
-	verdict := k.judgePart(d, part)
+	verdict := mgr.judgePart(d, part)
 	switch verdict {
 	case partial:
-		f.sourcedAt = k.ticks
-		d.slack = min(d.slack, max(d.deadline-k.ticks, 0))
-		k.askForPart(d)
+		f.sourcedAt = mgr.ticks
+		d.slack = min(d.slack, max(d.deadline-mgr.ticks, 0))
+		mgr.askForPart(d)
 		return
 	case lacking:
 		// It may be a moment from having it: wait that moment before asking anyone again.
-		k.shun(from, node.Tenth)
-		d.source, d.deadline = "", k.ticks+2
+		mgr.avoid(from, node.Tenth)
+		d.source, d.deadline = "", mgr.ticks+2
 		return
 	case cheating:
-		k.env.Log().Warn("rejected a checkpoint", "number", d.number, "from", from)
-		k.shun(from, cheatTicks)
-		k.complain(part.Statement)
+		mgr.env.Log().Warn("rejected a checkpoint", "number", d.number, "from", from)
+		mgr.avoid(from, cheatTicks)
+		mgr.complain(part.Statement)
 	case corrupt:
-		k.env.Log().Warn("rejected a checkpoint", "number", d.number, "from", from)
-		k.accuse(from, part.Statement)
+		mgr.env.Log().Warn("rejected a checkpoint", "number", d.number, "from", from)
+		mgr.accuse(from, part.Statement)
 	case complete:
-		f.sourcedAt = k.ticks
-		k.held[d.number] = &held{digest: wire.Digest(k.certificates[d.number].Digest), size: len(d.data), changes: d.data}
+		f.sourcedAt = mgr.ticks
+		mgr.held[d.number] = &held{digest: wire.Digest(mgr.certificates[d.number].Digest), size: len(d.data), changes: d.data}
 	}
 	f.pending = slices.Delete(f.pending, i, i+1)
 }
@@ -178,14 +180,14 @@ const (
 	corrupt
 )
 
-func (k *Keeper) judgePart(d *download, part *wire.CheckpointPart) verdict {
-	c := k.certificates[d.number]
-	if part.Statement == nil || c == nil || d.number <= k.shelved {
+func (mgr *Manager) judgePart(d *download, part *wire.CheckpointPart) verdict {
+	c := mgr.certificates[d.number]
+	if part.Statement == nil || c == nil || d.number <= mgr.logged {
 		return lacking
 	}
 	// A single part is checked against the digest at once. More are gathered only up to the certified size.
 	if !bytes.Equal(part.Statement.Digests, slices.Concat(c.Chain, c.Digest)) ||
-		part.Size > max(c.Size, uint64(k.partBytes)) || part.Offset > part.Size || uint64(len(part.Data)) != min(part.Size-part.Offset, uint64(k.partBytes)) {
+		part.Size > max(c.Size, uint64(mgr.partBytes)) || part.Offset > part.Size || uint64(len(part.Data)) != min(part.Size-part.Offset, uint64(mgr.partBytes)) {
 		return cheating
 	}
 	if d.data == nil {
@@ -203,13 +205,13 @@ func (k *Keeper) judgePart(d *download, part *wire.CheckpointPart) verdict {
 }
 
 // complain shows the monitor what peers have signed. It decides who was wrong.
-func (k *Keeper) complain(statements ...*wire.Statement) {
-	k.tellLeader(&wire.Message{Body: &wire.Message_Complaint{Complaint: &wire.Complaint{Statements: statements}}})
+func (mgr *Manager) complain(statements ...*wire.Statement) {
+	mgr.tellLeader(&wire.Message{Body: &wire.Message_Complaint{Complaint: &wire.Complaint{Statements: statements}}})
 }
 
 // accuse tells the monitor that a peer sent other bytes than it signed. A liar may
 // second this, so it must never be said of an answer that was merely stale or late.
-func (k *Keeper) accuse(peer string, belied *wire.Statement) {
-	k.shun(peer, cheatTicks)
-	k.tellLeader(&wire.Message{Body: &wire.Message_Complaint{Complaint: &wire.Complaint{Belied: belied}}})
+func (mgr *Manager) accuse(peer string, belied *wire.Statement) {
+	mgr.avoid(peer, cheatTicks)
+	mgr.tellLeader(&wire.Message{Body: &wire.Message_Complaint{Complaint: &wire.Complaint{Belied: belied}}})
 }

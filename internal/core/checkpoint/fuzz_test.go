@@ -63,34 +63,34 @@ func (hermit) Do(job func() error, done func()) {
 	}
 }
 
-func newHermit(store *ledger) *Keeper {
-	return &Keeper{
+func newHermit(store *ledger) *Manager {
+	return &Manager{
 		env: hermit{}, storing: hermit{}, store: store, view: new(wire.View), fetcher: newFetcher(),
 		certificates: map[uint64]*wire.Certificate{}, held: map[uint64]*held{},
 	}
 }
 
-// FuzzShelf recovers from any records. Only certified changes may reach the store.
-func FuzzShelf(f *testing.F) {
-	shelved := func(kind byte, number uint64, body []byte) []byte {
+// FuzzCheckpointLog recovers from any records. Only certified changes may reach the store.
+func FuzzCheckpointLog(f *testing.F) {
+	logged := func(kind byte, number uint64, body []byte) []byte {
 		return slices.Concat([]byte{kind}, wire.Number(number), body)
 	}
 	certificate := encode(certify(genuine))
-	f.Add(waltest.Pack(shelved(kindChanges, 1, genuine), shelved(kindCertificate, 1, certificate), shelved(kindChanges, 2, nil)), byte(0))
-	f.Add(waltest.Pack(shelved(kindChanges, 1, genuine), shelved(kindCertificate, 1, certificate)), byte(1))
+	f.Add(waltest.Pack(logged(kindChanges, 1, genuine), logged(kindCertificate, 1, certificate), logged(kindChanges, 2, nil)), byte(0))
+	f.Add(waltest.Pack(logged(kindChanges, 1, genuine), logged(kindCertificate, 1, certificate)), byte(1))
 
 	f.Fuzz(func(t *testing.T, records []byte, mark byte) {
-		folder, store := waltest.Write(t, shelfDir, records), new(ledger)
-		k, found := newHermit(store), recovered{oldest: uint64(mark)}
+		folder, store := waltest.Write(t, logDir, records), new(ledger)
+		mgr, found := newHermit(store), recovered{oldest: uint64(mark)}
 		unreadable := Read(folder, func(uint64, *wire.Certificate, record.Batch) error { return nil })
 		var err error
-		if k.shelf, found.certificates, err = openShelf(folder); err != nil || unreadable != nil {
+		if mgr.checkpointLog, found.certificates, err = openCheckpointLog(folder); err != nil || unreadable != nil {
 			if !waltest.Excused(err, records, kindChanges, kindCertificate) || !waltest.Excused(unreadable, records, kindChanges, kindCertificate) {
 				t.Fatalf("opening: %v; reading: %v", err, unreadable)
 			}
 			return
 		}
-		if err := errors.Join(k.reapply(&found), k.shelf.forget(found.oldest)); err != nil {
+		if err := errors.Join(mgr.reapply(&found), mgr.checkpointLog.forget(found.oldest)); err != nil {
 			t.Fatal(err)
 		}
 		for i, changes := range store.batches {
@@ -152,14 +152,14 @@ func FuzzParts(f *testing.F) {
 	f.Add(honest)
 
 	f.Fuzz(func(t *testing.T, parts []byte) {
-		k := newHermit(nil)
-		k.partBytes, k.certificates[1], k.fetcher.pending = partBytes, c, []*download{{number: 1, source: "e1"}}
+		mgr := newHermit(nil)
+		mgr.partBytes, mgr.certificates[1], mgr.fetcher.pending = partBytes, c, []*download{{number: 1, source: "e1"}}
 		for encoded := range wire.Items(parts) {
 			if part := new(wire.CheckpointPart); proto.Unmarshal(encoded, part) == nil {
-				k.receivePart("e1", part)
+				mgr.receivePart("e1", part)
 			}
 		}
-		if h := k.held[1]; h != nil && !bytes.Equal(h.changes, genuine) || h == nil && bytes.Equal(parts, honest) {
+		if h := mgr.held[1]; h != nil && !bytes.Equal(h.changes, genuine) || h == nil && bytes.Equal(parts, honest) {
 			t.Errorf("holds %+v", h)
 		}
 	})
@@ -182,21 +182,21 @@ func FuzzRange(f *testing.F) {
 		if forgesDigest && lie.Statement != nil {
 			lie.Statement.Digests = lie.Digest()
 		}
-		k := newHermit(store)
-		k.resync = newResync([]span{{request.Start, request.End}}, 0, false)
-		l := k.resync.lanes[0]
+		mgr := newHermit(store)
+		mgr.resync = newResync([]span{{request.Start, request.End}}, 0, false)
+		l := mgr.resync.lanes[0]
 		if l.request, l.sources = request, []*source{{id: "honest"}, {id: "liar"}}; sends {
 			slices.Reverse(l.sources)
 		}
-		k.receiveRange(&node.Peer{ID: "honest"}, truth)
-		k.receiveRange(&node.Peer{ID: "liar"}, lie)
+		mgr.receiveRange(&node.Peer{ID: "honest"}, truth)
+		mgr.receiveRange(&node.Peer{ID: "liar"}, lie)
 		if l.request != nil && !slices.ContainsFunc(l.sources, func(s *source) bool { return s.answer == nil }) {
-			k.load(l)
+			mgr.load(l)
 		}
-		untouched := len(store.batches) == 0 && bytes.Equal(l.start, request.Start) && len(k.resync.lanes) == 1
+		untouched := len(store.batches) == 0 && bytes.Equal(l.start, request.Start) && len(mgr.resync.lanes) == 1
 		loaded := len(store.batches) == 1 && bytes.Equal(store.batches[0], genuine) && bytes.Equal(l.start, truth.Next)
 		if !loaded && (!untouched || proto.Equal(lie, truth)) {
-			t.Errorf("loaded %q, and lacks %q", store.batches, k.resync.missing())
+			t.Errorf("loaded %q, and lacks %q", store.batches, mgr.resync.missing())
 		}
 	})
 }

@@ -12,13 +12,13 @@ import (
 	"ledgerline/meta"
 )
 
-// bench is a keeper among peers that the test plays. A peer's variant is its
-// first letter, and the keeper's store is always at the certified checkpoint.
+// bench is a store manager among peers that the test plays. A peer's variant is its
+// first letter, and the store manager's store is always at the certified checkpoint.
 type bench struct {
 	node.Env
-	keeper *Keeper
-	random *rand.ChaCha8
-	sent   []letter
+	manager *Manager
+	random  *rand.ChaCha8
+	sent    []letter
 }
 
 type letter struct {
@@ -28,14 +28,14 @@ type letter struct {
 
 func newBench(peers ...string) *bench {
 	b := &bench{random: rand.NewChaCha8([32]byte{})}
-	b.keeper = &Keeper{
+	b.manager = &Manager{
 		env: b, storing: b, view: new(wire.View), ready: true, rangeBytes: 300, partBytes: 100,
 		certificates: map[uint64]*wire.Certificate{}, held: map[uint64]*held{}, fetcher: newFetcher(),
 	}
 	for _, id := range peers {
 		status := &wire.Status{Phase: wire.Status_WHOLE, Applied: 1 << 32}
-		b.keeper.view.Members = append(b.keeper.view.Members, &wire.Member{Id: id, Variant: id[:1], Status: status})
-		b.keeper.Link(&node.Peer{ID: id}, true)
+		b.manager.view.Members = append(b.manager.view.Members, &wire.Member{Id: id, Variant: id[:1], Status: status})
+		b.manager.Link(&node.Peer{ID: id}, true)
 	}
 	return b
 }
@@ -48,18 +48,18 @@ func (b *bench) Do(_ func() error, done func())  { done() }
 // passCheckpoint has each source answer the ranges asked of it: truly, unless
 // it is of variant c, when lie says what becomes of the answer.
 func (b *bench) passCheckpoint(lie func(*node.Peer, *wire.Range) *wire.Range) {
-	k := b.keeper
-	k.ticks += node.Second / 4
-	k.certified++
-	k.certifiedAt = k.ticks
-	if !k.resync.holdsAt(k.shelved) {
-		k.shelved++
+	mgr := b.manager
+	mgr.ticks += node.Second / 4
+	mgr.certified++
+	mgr.certifiedAt = mgr.ticks
+	if !mgr.resync.holdsAt(mgr.logged) {
+		mgr.logged++
 	}
-	for k.stepResync(); k.shelved < k.certified && !k.resync.holdsAt(k.shelved); {
-		k.shelved++
+	for mgr.stepResync(); mgr.logged < mgr.certified && !mgr.resync.holdsAt(mgr.logged); {
+		mgr.logged++
 	}
-	k.queued, k.applied = k.shelved, k.shelved
-	k.stepResync()
+	mgr.queued, mgr.applied = mgr.logged, mgr.logged
+	mgr.stepResync()
 	for _, l := range b.sent {
 		if request := l.GetRangeRequest(); request != nil {
 			answer := &wire.Range{Request: request}
@@ -68,7 +68,7 @@ func (b *bench) passCheckpoint(lie func(*node.Peer, *wire.Range) *wire.Range) {
 				answer = lie(&node.Peer{ID: l.to}, answer)
 			}
 			if answer != nil {
-				k.receiveRange(&node.Peer{ID: l.to}, answer)
+				mgr.receiveRange(&node.Peer{ID: l.to}, answer)
 			}
 		}
 	}
@@ -85,11 +85,11 @@ func TestALiarCannotStopADoubtedResync(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench("a1", "a2", "b1", "b2", "b3", "c1", "c2", "c3")
-			b.keeper.resync = newResync(wholeSpans(), 0, false)
-			for !b.keeper.resync.copied && b.keeper.ticks < 30*node.Second {
+			b.manager.resync = newResync(wholeSpans(), 0, false)
+			for !b.manager.resync.copied && b.manager.ticks < 30*node.Second {
 				b.passCheckpoint(lie)
 			}
-			if left := b.keeper.resync.missing(); len(left) > 0 {
+			if left := b.manager.resync.missing(); len(left) > 0 {
 				t.Errorf("%d spans are still missing, though two variants served every range", len(left))
 			}
 		})
@@ -115,17 +115,17 @@ func TestASourceCannotDrawOutACheckpoint(t *testing.T) {
 	digest := sha256.Sum256(changes)
 	for claimed, wantParts := range map[uint64]int{250: 3, 1 << 29: 1} {
 		b := newBench("c1")
-		k := b.keeper
-		k.certify([]*wire.Certificate{{Rules: uint32(meta.OldestRules), Number: 1, Digest: digest[:], Size: uint64(len(changes))}})
+		mgr := b.manager
+		mgr.certify([]*wire.Certificate{{Rules: uint32(meta.OldestRules), Number: 1, Digest: digest[:], Size: uint64(len(changes))}})
 		parts := 0
-		for k.fetch(); len(k.fetcher.pending) > 0 && parts < 1000; parts++ {
+		for mgr.fetch(); len(mgr.fetcher.pending) > 0 && parts < 1000; parts++ {
 			offset := b.sent[len(b.sent)-1].GetCheckpointRequest().GetOffset()
-			k.receivePart("c1", &wire.CheckpointPart{
+			mgr.receivePart("c1", &wire.CheckpointPart{
 				Number: 1, Offset: offset, Size: claimed, Data: make([]byte, min(claimed-offset, 100)),
 				Statement: &wire.Statement{Digests: slices.Clone(digest[:])},
 			})
 		}
-		if held := k.held[1] != nil; parts != wantParts || held != (claimed == 250) {
+		if held := mgr.held[1] != nil; parts != wantParts || held != (claimed == 250) {
 			t.Errorf("of 250 bytes said to be %d, it took %d parts, want %d; held: %v", claimed, parts, wantParts, held)
 		}
 	}
@@ -135,28 +135,28 @@ func TestASourceCannotDrawOutACheckpoint(t *testing.T) {
 func TestACheckpointIsFetchedHoweverLongItsSourcesTakeToReadIt(t *testing.T) {
 	const parts, readTicks = 500, 10 * node.Second
 	b := newBench("a1", "b1", "c1")
-	k := b.keeper
-	changes := make([]byte, parts*k.partBytes)
+	mgr := b.manager
+	changes := make([]byte, parts*mgr.partBytes)
 	digest := sha256.Sum256(changes)
-	k.certify([]*wire.Certificate{{Rules: uint32(meta.OldestRules), Number: 1, Digest: digest[:], Size: uint64(len(changes))}})
+	mgr.certify([]*wire.Certificate{{Rules: uint32(meta.OldestRules), Number: 1, Digest: digest[:], Size: uint64(len(changes))}})
 	due := map[node.Ticks][]letter{}
-	for ; k.held[1] == nil; k.ticks++ {
-		if k.ticks > 60*node.Second {
+	for ; mgr.held[1] == nil; mgr.ticks++ {
+		if mgr.ticks > 60*node.Second {
 			t.Fatal("after a minute it has not got the checkpoint")
 		}
-		k.fetch()
+		mgr.fetch()
 		for _, l := range b.sent {
-			at := k.ticks + 1
-			if l.GetCheckpointRequest().Offset <= uint64(k.partBytes) {
+			at := mgr.ticks + 1
+			if l.GetCheckpointRequest().Offset <= uint64(mgr.partBytes) {
 				at += readTicks
 			}
 			due[at] = append(due[at], l)
 		}
 		b.sent = nil
-		for _, l := range due[k.ticks] {
+		for _, l := range due[mgr.ticks] {
 			offset := l.GetCheckpointRequest().Offset
-			k.receivePart(l.to, &wire.CheckpointPart{
-				Number: 1, Offset: offset, Size: uint64(len(changes)), Data: make([]byte, k.partBytes),
+			mgr.receivePart(l.to, &wire.CheckpointPart{
+				Number: 1, Offset: offset, Size: uint64(len(changes)), Data: make([]byte, mgr.partBytes),
 				Statement: &wire.Statement{Digests: digest[:]},
 			})
 		}
@@ -171,9 +171,9 @@ func TestASenderOfOtherChangesThanItSignedIsAccused(t *testing.T) {
 	digest := sha256.Sum256([]byte("true"))
 	for sent, want := range map[string]bool{"true": false, "fake": true} {
 		b := newBench("c1")
-		b.keeper.certify([]*wire.Certificate{{Rules: uint32(meta.OldestRules), Number: 1, Digest: digest[:], Size: 4}})
-		b.keeper.fetch()
-		b.keeper.receivePart("c1", &wire.CheckpointPart{Number: 1, Size: 4, Data: []byte(sent), Statement: &wire.Statement{Digests: digest[:]}})
+		b.manager.certify([]*wire.Certificate{{Rules: uint32(meta.OldestRules), Number: 1, Digest: digest[:], Size: 4}})
+		b.manager.fetch()
+		b.manager.receivePart("c1", &wire.CheckpointPart{Number: 1, Size: 4, Data: []byte(sent), Statement: &wire.Statement{Digests: digest[:]}})
 		if b.accused() != want {
 			t.Errorf("it sent %q, and was accused: %v", sent, !want)
 		}
@@ -184,16 +184,16 @@ func TestASenderOfOtherChangesThanItSignedIsAccused(t *testing.T) {
 func TestASenderOfNoRecordsIsAccusedUnlessItWasOnceAskedForNone(t *testing.T) {
 	for _, digestOnly := range []bool{false, true} {
 		b := newBench("a1", "b1")
-		k := b.keeper
-		k.resync, k.ticks = newResync([]span{{}}, 0, false), 2*node.Second
-		k.stepResync()
+		mgr := b.manager
+		mgr.resync, mgr.ticks = newResync([]span{{}}, 0, false), 2*node.Second
+		mgr.stepResync()
 		for _, l := range b.sent {
 			request := l.GetRangeRequest()
 			answer := &wire.Range{Request: &wire.RangeRequest{DigestOnly: digestOnly || request.DigestOnly}}
 			answer.Statement = &wire.Statement{Kind: wire.Statement_RANGE, Subject: request.Subject(), Digests: (&wire.Range{Records: []byte("true")}).Digest()}
-			k.receiveRange(&node.Peer{ID: l.to}, answer)
+			mgr.receiveRange(&node.Peer{ID: l.to}, answer)
 		}
-		if k.stepResync(); b.accused() == digestOnly {
+		if mgr.stepResync(); b.accused() == digestOnly {
 			t.Errorf("its answer was to a request for a digest only: %v; it was accused: %v", digestOnly, b.accused())
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // A peer that is refused one part of a checkpoint has to begin again. So a download that has begun
-// waits for its credit, and a checkpoint of several parts is read from the shelf only once.
+// waits for its credit, and a checkpoint of several parts is read from the checkpoint log only once.
 const (
 	// The peers of one variant may have recallBytes of checkpoints in memory again, or one of any size.
 	recallBytes = 64 << 20
@@ -23,7 +23,7 @@ type partOrder struct {
 	*wire.CheckpointRequest
 }
 
-// recall is a checkpoint that is being served from the shelf.
+// recall is a checkpoint that is being served from the checkpoint log.
 type recall struct {
 	held    *held
 	variant string
@@ -50,37 +50,37 @@ func (s *server) mayRecall(variant string, h *held) bool {
 	return bytes == 0 || bytes+h.size <= recallBytes
 }
 
-func (k *Keeper) serveCheckpoint(order partOrder) {
-	h, s := k.held[order.Number], &k.server
-	if h != nil && h.statement == nil && order.Number <= k.shelved {
-		c := k.certificates[order.Number]
-		h.statement = node.State(k.env, wire.Statement_CHECKPOINT, c.Number, wire.Number(uint64(h.size)), slices.Concat(c.Chain, c.Digest))
+func (mgr *Manager) serveCheckpoint(order partOrder) {
+	h, s := mgr.held[order.Number], &mgr.server
+	if h != nil && h.statement == nil && order.Number <= mgr.logged {
+		c := mgr.certificates[order.Number]
+		h.statement = node.State(mgr.env, wire.Statement_CHECKPOINT, c.Number, wire.Number(uint64(h.size)), slices.Concat(c.Chain, c.Digest))
 	}
 	if h == nil || h.statement == nil || order.Offset > uint64(h.size) {
 		if s.charge(order.peer.ID, 0) {
-			k.sendPart(order, nil, nil)
+			mgr.sendPart(order, nil, nil)
 		}
 		return
 	}
 	changes := h.changes
 	recalled := s.recallOf(h)
 	if recalled != nil {
-		recalled.askedAt = k.ticks
+		recalled.askedAt = mgr.ticks
 		changes = recalled.changes
 	}
 	switch {
-	case len(changes) == h.size && s.charge(order.peer.ID, min(h.size, k.partBytes)):
-		k.sendPart(order, changes, h.statement)
+	case len(changes) == h.size && s.charge(order.peer.ID, min(h.size, mgr.partBytes)):
+		mgr.sendPart(order, changes, h.statement)
 	case len(changes) == h.size || recalled != nil:
 		s.postpone(order)
-	case h.size > k.partBytes && !s.mayRecall(order.peer.Variant, h):
-		k.sendPart(order, nil, nil)
-	case s.shelfReads < maxShelfReads && s.charge(order.peer.ID, h.size):
-		k.serveFromShelf(order, h)
+	case h.size > mgr.partBytes && !s.mayRecall(order.peer.Variant, h):
+		mgr.sendPart(order, nil, nil)
+	case s.logReads < maxLogReads && s.charge(order.peer.ID, h.size):
+		mgr.serveFromLog(order, h)
 	case order.Offset > 0:
 		s.postpone(order)
 	default:
-		k.sendPart(order, nil, nil)
+		mgr.sendPart(order, nil, nil)
 	}
 }
 
@@ -100,51 +100,51 @@ func (s *server) postpone(order partOrder) {
 	}
 }
 
-func (k *Keeper) tickParts() {
-	s := &k.server
+func (mgr *Manager) tickParts() {
+	s := &mgr.server
 	orders := s.deferred
 	s.deferred = nil
 	for _, order := range orders {
-		if k.ready && !k.fenced(order.peer) {
-			k.serveCheckpoint(order)
+		if mgr.ready && !mgr.fenced(order.peer) {
+			mgr.serveCheckpoint(order)
 		}
 	}
-	s.recalls = slices.DeleteFunc(s.recalls, func(r *recall) bool { return r.changes != nil && k.ticks-r.askedAt > recallTicks })
+	s.recalls = slices.DeleteFunc(s.recalls, func(r *recall) bool { return r.changes != nil && mgr.ticks-r.askedAt > recallTicks })
 }
 
-// serveFromShelf checks the changes first: a damaged disk must not look like a lie.
-func (k *Keeper) serveFromShelf(order partOrder, h *held) {
-	s := &k.server
+// serveFromLog checks the changes first: a damaged disk must not look like a lie.
+func (mgr *Manager) serveFromLog(order partOrder, h *held) {
+	s := &mgr.server
 	recalled := &recall{held: h, variant: order.peer.Variant}
-	if h.size > k.partBytes {
+	if h.size > mgr.partBytes {
 		s.recalls = append(s.recalls, recalled)
 	}
 	var changes record.Batch
 	var intact bool
 	statement := h.statement
-	s.shelfReads++
-	k.shelving.Do(func() error {
-		changes, _ = k.shelf.get(order.Number)
+	s.logReads++
+	mgr.logging.Do(func() error {
+		changes, _ = mgr.checkpointLog.get(order.Number)
 		intact = sha256.Sum256(changes) == h.digest
 		return nil
 	}, func() {
-		s.shelfReads--
+		s.logReads--
 		if !intact {
 			s.recalls = slices.DeleteFunc(s.recalls, func(r *recall) bool { return r == recalled })
-			k.sendPart(order, nil, nil)
+			mgr.sendPart(order, nil, nil)
 			return
 		}
 		recalled.changes = changes
-		recalled.askedAt = k.ticks
-		k.sendPart(order, changes, statement)
+		recalled.askedAt = mgr.ticks
+		mgr.sendPart(order, changes, statement)
 	})
 }
 
-func (k *Keeper) sendPart(order partOrder, changes record.Batch, statement *wire.Statement) {
+func (mgr *Manager) sendPart(order partOrder, changes record.Batch, statement *wire.Statement) {
 	part := &wire.CheckpointPart{Number: order.Number, Offset: order.Offset, Statement: statement}
 	if statement != nil {
 		part.Size = uint64(len(changes))
-		part.Data = changes[order.Offset:min(order.Offset+uint64(k.partBytes), part.Size)]
+		part.Data = changes[order.Offset:min(order.Offset+uint64(mgr.partBytes), part.Size)]
 	}
-	k.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_CheckpointPart{CheckpointPart: part}})
+	mgr.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_CheckpointPart{CheckpointPart: part}})
 }

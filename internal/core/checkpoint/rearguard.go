@@ -8,27 +8,27 @@ import "ledgerline/internal/core/wire"
 const busyLag = 2
 
 // heldBack reports whether the store may not take its next checkpoint. That stays off
-// the shelf too, since a restart applies all that is there.
-func (k *Keeper) heldBack() bool {
-	self := k.view.Member(k.self.ID)
-	return self != nil && self.HeldAt != nil && k.shelved >= *self.HeldAt
+// the checkpoint log too, since a restart applies all that is there.
+func (mgr *Manager) heldBack() bool {
+	self := mgr.view.Member(mgr.self.ID)
+	return self != nil && self.HeldAt != nil && mgr.logged >= *self.HeldAt
 }
 
 // refuseRangesIfHeld lets those who wait for this store ask another.
-func (k *Keeper) refuseRangesIfHeld() {
-	if len(k.server.ranges) == 0 || !k.heldBack() || k.certified <= k.shelved+busyLag {
+func (mgr *Manager) refuseRangesIfHeld() {
+	if len(mgr.server.ranges) == 0 || !mgr.heldBack() || mgr.certified <= mgr.logged+busyLag {
 		return
 	}
-	for _, order := range k.server.ranges {
-		k.refuseRange(order)
+	for _, order := range mgr.server.ranges {
+		mgr.refuseRange(order)
 	}
-	k.server.ranges = nil
+	mgr.server.ranges = nil
 }
 
 // keepsWaiting reports whether a peer is held so far back that it would refuse a range, or never reach it.
-func (k *Keeper) keepsWaiting(peer *wire.Member) bool {
-	return peer.HeldAt != nil && (*peer.HeldAt+busyLag < k.certified || *peer.HeldAt < k.certified && k.cellHasStopped())
+func (mgr *Manager) keepsWaiting(peer *wire.Member) bool {
+	return peer.HeldAt != nil && (*peer.HeldAt+busyLag < mgr.certified || *peer.HeldAt < mgr.certified && mgr.cellHasStopped())
 }
 
 // IsAt reports whether a checkpoint is the last that the store has been given.
-func (k *Keeper) IsAt(checkpoint uint64) bool { return k.shelved == checkpoint }
+func (mgr *Manager) IsAt(checkpoint uint64) bool { return mgr.logged == checkpoint }

@@ -22,48 +22,48 @@ type recovered struct {
 }
 
 // recover opens the store and mends it. Its files may each be at a different
-// checkpoint, so every kept one since the oldest is applied again. If the shelf
+// checkpoint, so every kept one since the oldest is applied again. If the checkpoint log
 // runs out too soon, the rest is fetched like any other.
-func (k *Keeper) recover(imported bool) {
+func (mgr *Manager) recover(imported bool) {
 	var found recovered
 	if imported {
-		k.onStore(k.plantSeed, nil)
+		mgr.onStore(mgr.plantSeed, nil)
 	}
-	// The shelf is a job of its own, since a large store takes longer to open than a leader waits to be refuted.
+	// The checkpoint log is a job of its own, since a large store takes longer to open than a leader waits to be refuted.
 	var newest *wire.Certificate
-	k.onStore(func() (err error) {
-		k.shelf, found.certificates, err = openShelf(k.env.Disk())
+	mgr.onStore(func() (err error) {
+		mgr.checkpointLog, found.certificates, err = openCheckpointLog(mgr.env.Disk())
 		newest = newestOf(found.certificates)
 		return err
 	}, func() {
-		k.foundOnShelf = newest
-		k.shelfRead = true
+		mgr.foundInLog = newest
+		mgr.logRead = true
 	})
-	k.onStore(func() (err error) {
+	mgr.onStore(func() (err error) {
 		if err := checkRules(found.certificates); err != nil {
 			return err
 		}
-		if found.missing, err = readMissing(k.env.Disk()); err != nil {
+		if found.missing, err = readMissing(mgr.env.Disk()); err != nil {
 			return err
 		}
-		found.offChain, err = disk.ReadFile(k.env.Disk(), offChainFile)
+		found.offChain, err = disk.ReadFile(mgr.env.Disk(), offChainFile)
 		if err != nil {
 			return err
 		}
-		if k.store, err = k.open(); err != nil {
+		if mgr.store, err = mgr.open(); err != nil {
 			return err
 		}
-		found.oldest, found.newest = k.store.Marks()
-		return k.reapply(&found)
+		found.oldest, found.newest = mgr.store.Marks()
+		return mgr.reapply(&found)
 	}, func() {
-		k.certificates, k.held, k.keptAfter = found.certificates, found.held, found.keptAfter
-		k.oldest, k.tornUntil, k.auditAfter = found.oldest, found.newest, k.view.GetCertified()
-		k.shelved, k.queued, k.applied, k.ready = found.applied, found.applied, found.applied, true
-		k.offChain = k.offChain || len(found.offChain) > 0
+		mgr.certificates, mgr.held, mgr.keptAfter = found.certificates, found.held, found.keptAfter
+		mgr.oldest, mgr.tornUntil, mgr.auditAfter = found.oldest, found.newest, mgr.view.GetCertified()
+		mgr.logged, mgr.queued, mgr.applied, mgr.ready = found.applied, found.applied, found.applied, true
+		mgr.offChain = mgr.offChain || len(found.offChain) > 0
 		if len(found.missing) > 0 {
-			k.resync = newResync(found.missing, k.ticks, true)
+			mgr.resync = newResync(found.missing, mgr.ticks, true)
 		}
-		k.env.Log().Info("store opened", "from", found.oldest, "through", k.applied, "rebuilding", k.resync != nil)
+		mgr.env.Log().Info("store opened", "from", found.oldest, "through", mgr.applied, "rebuilding", mgr.resync != nil)
 	})
 }
 
@@ -77,35 +77,35 @@ func newestOf(certificates map[uint64]*wire.Certificate) (newest *wire.Certifica
 	return newest
 }
 
-func (k *Keeper) reapply(found *recovered) error {
+func (mgr *Manager) reapply(found *recovered) error {
 	found.held = map[uint64]*held{}
 	found.applied = found.oldest
 	for number := found.oldest + 1; ; number++ {
-		changes, ok := k.shelf.get(number)
+		changes, ok := mgr.checkpointLog.get(number)
 		if !ok {
 			break
 		}
-		h := &held{digest: sha256.Sum256(changes), size: len(changes), onShelf: true}
+		h := &held{digest: sha256.Sum256(changes), size: len(changes), inLog: true}
 		found.held[number] = h
 		if number > found.applied+1 || !bytes.Equal(h.digest[:], found.certificates[number].GetDigest()) {
 			h.changes = changes // its certificate may yet come, and few others may hold it
 			continue
 		}
-		if err := k.applyToStore(found.certificates[number], without(changes, found.missing)); err != nil {
+		if err := mgr.applyToStore(found.certificates[number], without(changes, found.missing)); err != nil {
 			return err
 		}
 		found.applied = number
 	}
 	// Older checkpoints are checked against their certificates when they are served.
 	for found.keptAfter = found.oldest; found.keptAfter > 0; found.keptAfter-- {
-		at, ok := k.shelf.changes[found.keptAfter]
+		at, ok := mgr.checkpointLog.changes[found.keptAfter]
 		c := found.certificates[found.keptAfter]
 		if !ok || len(c.GetDigest()) != sha256.Size {
 			break
 		}
-		found.held[found.keptAfter] = &held{digest: wire.Digest(c.Digest), size: at.Size() - shelfHeader, onShelf: true}
+		found.held[found.keptAfter] = &held{digest: wire.Digest(c.Digest), size: at.Size() - logHeader, inLog: true}
 	}
 	maps.DeleteFunc(found.certificates, func(number uint64, _ *wire.Certificate) bool { return number < found.keptAfter })
-	maps.DeleteFunc(k.shelf.changes, func(number uint64, _ wal.Location) bool { return found.held[number] == nil })
+	maps.DeleteFunc(mgr.checkpointLog.changes, func(number uint64, _ wal.Location) bool { return found.held[number] == nil })
 	return nil
 }

@@ -37,7 +37,7 @@ const (
 type resync struct {
 	// lanes are in key order.
 	lanes []*lane
-	// resumed says that an earlier life may have left records in the lanes.
+	// resumed says that an earlier instance may have left records in the lanes.
 	resumed bool
 	// askedFor is the last checkpoint for which ranges were named.
 	askedFor uint64
@@ -107,42 +107,42 @@ func (r *resync) holdsAt(checkpoint uint64) bool {
 
 // considerResync acts when the store can no longer catch up by checkpoints. Only
 // a store that is no copy of anything, being empty or half built, starts afresh
-// in place. Any other is reported, for the monitors to condemn and the warden to set aside.
-func (k *Keeper) considerResync() {
-	cutOff := k.cannotCatchUp()
-	isCopy := k.resync == nil && max(k.applied, k.tornUntil) > 0
-	k.stranded = cutOff && isCopy && !k.offChain
+// in place. Any other is reported, for the monitors to decommission and the warden to set aside.
+func (mgr *Manager) considerResync() {
+	cutOff := mgr.cannotCatchUp()
+	isCopy := mgr.resync == nil && max(mgr.applied, mgr.tornUntil) > 0
+	mgr.stranded = cutOff && isCopy && !mgr.offChain
 	if cutOff && !isCopy {
-		k.startResync()
+		mgr.startResync()
 	}
 }
 
 // cannotCatchUp holds only while there are peers to rebuild from that are ahead of
 // this store. Any others have yet to get the checkpoint that it lacks, and will then serve that.
-func (k *Keeper) cannotCatchUp() bool {
-	unsourced := k.shelved < k.view.GetForgotten() || k.ticks-k.fetcher.sourcedAt > strandedTicks && k.holderOf(k.shelved+1) == ""
-	busy := k.executing || k.heldBack() || k.applied != k.shelved || k.resync != nil && k.resync.loading > 0
-	return unsourced && !busy && k.certified > k.applied && k.pickSources(k.wholePeers(k.shelved+1), 2, "") != nil
+func (mgr *Manager) cannotCatchUp() bool {
+	unsourced := mgr.logged < mgr.view.GetForgotten() || mgr.ticks-mgr.fetcher.sourcedAt > strandedTicks && mgr.holderOf(mgr.logged+1) == ""
+	busy := mgr.executing || mgr.heldBack() || mgr.applied != mgr.logged || mgr.resync != nil && mgr.resync.loading > 0
+	return unsourced && !busy && mgr.certified > mgr.applied && mgr.pickSources(mgr.wholePeers(mgr.logged+1), 2, "") != nil
 }
 
-func (k *Keeper) startResync() {
-	k.env.Log().Warn("rebuilding the store", "had", k.applied, "from", k.certified)
-	from, everything := k.certified, wholeSpans()
-	k.ready, k.server.ranges = false, nil
-	k.fetcher.abandon("")
-	k.onStore(func() (err error) {
-		if err = errors.Join(writeMissing(k.env.Disk(), everything), k.store.Close()); err == nil {
-			err = k.env.Disk().Remove(storeDir)
+func (mgr *Manager) startResync() {
+	mgr.env.Log().Warn("rebuilding the store", "had", mgr.applied, "from", mgr.certified)
+	from, everything := mgr.certified, wholeSpans()
+	mgr.ready, mgr.server.ranges = false, nil
+	mgr.fetcher.abandon("")
+	mgr.onStore(func() (err error) {
+		if err = errors.Join(writeMissing(mgr.env.Disk(), everything), mgr.store.Close()); err == nil {
+			err = mgr.env.Disk().Remove(storeDir)
 		}
 		if err == nil {
-			k.store, err = k.open()
+			mgr.store, err = mgr.open()
 		}
 		return err
 	}, func() {
-		k.shelved, k.queued, k.applied, k.keptAfter, k.oldest, k.tornUntil = from, from, from, from, 0, 0
-		k.held, k.fetcher.sourcedAt = map[uint64]*held{}, k.ticks
-		maps.DeleteFunc(k.certificates, func(number uint64, _ *wire.Certificate) bool { return number < from })
-		k.resync, k.ready = newResync(everything, k.ticks, false), true
+		mgr.logged, mgr.queued, mgr.applied, mgr.keptAfter, mgr.oldest, mgr.tornUntil = from, from, from, from, 0, 0
+		mgr.held, mgr.fetcher.sourcedAt = map[uint64]*held{}, mgr.ticks
+		maps.DeleteFunc(mgr.certificates, func(number uint64, _ *wire.Certificate) bool { return number < from })
+		mgr.resync, mgr.ready = newResync(everything, mgr.ticks, false), true
 	})
 }
 
@@ -158,8 +158,8 @@ func wholeSpans() (spans []span) {
 	return append(spans, span{start: start})
 }
 
-func (k *Keeper) stepResync() {
-	r := k.resync
+func (mgr *Manager) stepResync() {
+	r := mgr.resync
 	if r == nil {
 		return
 	}
@@ -167,87 +167,87 @@ func (k *Keeper) stepResync() {
 		switch {
 		case l.request == nil:
 		case !slices.ContainsFunc(l.sources, func(s *source) bool { return s.answer == nil }):
-			if l.request.Checkpoint == k.queued {
-				k.load(l)
+			if l.request.Checkpoint == mgr.queued {
+				mgr.load(l)
 			}
-		case k.ticks > l.deadline:
-			k.giveUpOnSilent(l)
+		case mgr.ticks > l.deadline:
+			mgr.giveUpOnSilent(l)
 		}
 	}
-	k.askForRanges()
-	k.flushCopy()
-	k.saveWatermark()
+	mgr.askForRanges()
+	mgr.flushCopy()
+	mgr.saveWatermark()
 }
 
 // flushCopy spares a finished copy the wait for its store's own schedule. A store
 // promises to flush what it has loaded only with a checkpoint that it applied later.
-func (k *Keeper) flushCopy() {
-	r := k.resync
-	if !r.copied || r.flushed || len(r.watermarks) == 0 || k.applied <= r.watermarks[len(r.watermarks)-1].checkpoint {
+func (mgr *Manager) flushCopy() {
+	r := mgr.resync
+	if !r.copied || r.flushed || len(r.watermarks) == 0 || mgr.applied <= r.watermarks[len(r.watermarks)-1].checkpoint {
 		return
 	}
 	r.flushed = true
 	var oldest uint64
-	k.onStore(func() error {
-		err := k.store.Flush()
-		oldest, _ = k.store.Marks()
+	mgr.onStore(func() error {
+		err := mgr.store.Flush()
+		oldest, _ = mgr.store.Marks()
 		return err
-	}, func() { k.oldest = oldest })
+	}, func() { mgr.oldest = oldest })
 }
 
 // askForRanges names ranges for a checkpoint still to come or, in a cell that
 // has stopped, for the one that everybody is at.
-func (k *Keeper) askForRanges() {
-	r := k.resync
-	checkpoint := k.certified + leadCheckpoints
-	if k.cellHasStopped() && k.shelved == k.certified && k.ticks-r.askedAt > node.Tenth {
-		checkpoint = k.certified
+func (mgr *Manager) askForRanges() {
+	r := mgr.resync
+	checkpoint := mgr.certified + leadCheckpoints
+	if mgr.cellHasStopped() && mgr.logged == mgr.certified && mgr.ticks-r.askedAt > node.Tenth {
+		checkpoint = mgr.certified
 	} else if checkpoint <= r.askedFor {
 		return
 	}
-	if k.applied < k.tornUntil || k.applied+rangeLag < k.certified || k.certified < k.shelved || r.loading > rangesPerCheckpoint {
+	if mgr.applied < mgr.tornUntil || mgr.applied+rangeLag < mgr.certified || mgr.certified < mgr.logged || r.loading > rangesPerCheckpoint {
 		return
 	}
-	r.askedFor, r.askedAt = max(r.askedFor, checkpoint), k.ticks
+	r.askedFor, r.askedAt = max(r.askedFor, checkpoint), mgr.ticks
 	asked := 0
 	for _, l := range r.lanes {
-		if l.request == nil && asked < rangesFor(k.view.WaitMs) {
-			k.askForRange(l, checkpoint)
+		if l.request == nil && asked < rangesFor(mgr.view.WaitMs) {
+			mgr.askForRange(l, checkpoint)
 			asked++
 		}
 	}
 }
 
-func (k *Keeper) cellHasStopped() bool { return k.ticks-k.certifiedAt > node.Second }
+func (mgr *Manager) cellHasStopped() bool { return mgr.ticks-mgr.certifiedAt > node.Second }
 
 // rangesFor gives way to the clients: one range fewer for each millisecond too many.
 func rangesFor(waitMs uint32) int {
 	return max(rangesPerCheckpoint-max(int(waitMs)-easyWaitMs, 0), leastRanges)
 }
 
-func (k *Keeper) askForRange(l *lane, checkpoint uint64) {
+func (mgr *Manager) askForRange(l *lane, checkpoint uint64) {
 	if l.doubt == nil {
-		l.sources = k.pickSources(k.wholePeers(0), wire.SeatCount, "")
+		l.sources = mgr.pickSources(mgr.wholePeers(0), wire.SeatCount, "")
 	} else {
 		l.doubt.attempts++
-		l.sources = k.everySource(l.doubt)
+		l.sources = mgr.everySource(l.doubt)
 	}
 	if l.sources == nil {
 		return
 	}
-	l.deadline = k.ticks + rangeTicks
+	l.deadline = mgr.ticks + rangeTicks
 	l.dropped = nil
 	for i, s := range l.sources {
-		request := &wire.RangeRequest{Checkpoint: checkpoint, Start: l.start, End: l.end, LimitBytes: uint32(k.rangeBytes), DigestOnly: i > 0}
-		k.env.Send(s.id, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: request}})
+		request := &wire.RangeRequest{Checkpoint: checkpoint, Start: l.start, End: l.end, LimitBytes: uint32(mgr.rangeBytes), DigestOnly: i > 0}
+		mgr.env.Send(s.id, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: request}})
 		l.request = request
 	}
-	k.addWitnesses(l)
+	mgr.addWitnesses(l)
 }
 
 // load puts a lane's range in the store, which is at the range's checkpoint.
-func (k *Keeper) load(l *lane) {
-	r, answer, ok := k.resync, l.sources[0].answer, k.attested(l)
+func (mgr *Manager) load(l *lane) {
+	r, answer, ok := mgr.resync, l.sources[0].answer, mgr.attested(l)
 	l.request, l.sources = nil, nil
 	if !ok {
 		return
@@ -257,38 +257,38 @@ func (k *Keeper) load(l *lane) {
 		loaded.end = answer.Next
 	}
 	r.advance(l, answer.Records, answer.Next)
-	if n := len(r.watermarks); n > 0 && r.watermarks[n-1].checkpoint == k.queued {
+	if n := len(r.watermarks); n > 0 && r.watermarks[n-1].checkpoint == mgr.queued {
 		r.watermarks = r.watermarks[:n-1]
 	}
-	r.watermarks = append(r.watermarks, watermark{k.queued, r.missing()})
+	r.watermarks = append(r.watermarks, watermark{mgr.queued, r.missing()})
 	r.loading++
 	var counted tally
-	k.onStore(func() (err error) {
+	mgr.onStore(func() (err error) {
 		records := record.Batch(answer.Records)
 		counted = count(records)
 		if r.resumed {
-			records, err = k.overLeftovers(loaded, records)
+			records, err = mgr.overLeftovers(loaded, records)
 		}
 		if err != nil || len(records) == 0 {
 			return err
 		}
-		return k.store.Load(records)
+		return mgr.store.Load(records)
 	}, func() {
 		r.meter.add(counted)
 		if r.loading--; r.loading == 0 && len(r.lanes) == 0 {
-			r.copied, k.auditAfter = true, k.certified
-			k.env.Log().Info("store rebuilt", "records", r.meter.records, "took", (k.ticks - r.meter.startedAt).Duration())
+			r.copied, mgr.auditAfter = true, mgr.certified
+			mgr.env.Log().Info("store rebuilt", "records", r.meter.records, "took", (mgr.ticks - r.meter.startedAt).Duration())
 		}
 	})
 }
 
 // overLeftovers adds deletions for whatever an interrupted resync left in a span.
-func (k *Keeper) overLeftovers(s span, records record.Batch) (record.Batch, error) {
+func (mgr *Manager) overLeftovers(s span, records record.Batch) (record.Batch, error) {
 	var deletions record.Batch
 	if len(s.end) == 0 {
 		s.end = nil
 	}
-	err := k.store.Scan(s.start, s.end, func(key, _ []byte) bool {
+	err := mgr.store.Scan(s.start, s.end, func(key, _ []byte) bool {
 		deletions.Delete(key)
 		return true
 	})
@@ -342,11 +342,11 @@ func splitsAfter(records record.Batch, next []byte) (splits [][]byte) {
 }
 
 // saveWatermark writes down the progress that a crash can no longer undo.
-func (k *Keeper) saveWatermark() {
-	r := k.resync
+func (mgr *Manager) saveWatermark() {
+	r := mgr.resync
 	durable := -1
 	for i, w := range r.watermarks {
-		if w.checkpoint < k.oldest {
+		if w.checkpoint < mgr.oldest {
 			durable = i
 		}
 	}
@@ -355,9 +355,9 @@ func (k *Keeper) saveWatermark() {
 	}
 	missing := r.watermarks[durable].missing
 	r.watermarks = r.watermarks[durable+1:]
-	k.onStore(func() error { return writeMissing(k.env.Disk(), missing) }, func() {
-		if len(missing) == 0 && k.resync == r {
-			k.resync = nil
+	mgr.onStore(func() error { return writeMissing(mgr.env.Disk(), missing) }, func() {
+		if len(missing) == 0 && mgr.resync == r {
+			mgr.resync = nil
 		}
 	})
 }

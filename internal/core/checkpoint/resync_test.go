@@ -17,17 +17,17 @@ func TestAStoreIsGivenUpOnlyForSourcesThatAreAhead(t *testing.T) {
 	const had = 23
 	for peersAt, wantStranded := range map[uint64]bool{had: false, had + 1: true} {
 		b := newBench("a1", "b1", "c1")
-		k := b.keeper
-		k.storing, k.shelving = busyStore{}, busyStore{}
-		k.shelved, k.queued, k.applied, k.certified, k.view.Certified = had, had, had, had+1, had+1
-		for _, m := range k.view.Members {
+		mgr := b.manager
+		mgr.storing, mgr.logging = busyStore{}, busyStore{}
+		mgr.logged, mgr.queued, mgr.applied, mgr.certified, mgr.view.Certified = had, had, had, had+1, had+1
+		for _, m := range mgr.view.Members {
 			m.Status.Applied, m.Status.KeptAfter = peersAt, peersAt
 		}
 		for range 2 * strandedTicks {
-			k.Tick()
+			mgr.Tick()
 		}
-		if discarded := !k.ready; discarded || k.stranded != wantStranded {
-			t.Errorf("a store at checkpoint %d, with its peers at %d, is stranded: %v; discarded: %v", had, peersAt, k.stranded, discarded)
+		if discarded := !mgr.ready; discarded || mgr.stranded != wantStranded {
+			t.Errorf("a store at checkpoint %d, with its peers at %d, is stranded: %v; discarded: %v", had, peersAt, mgr.stranded, discarded)
 		}
 	}
 }
@@ -35,67 +35,67 @@ func TestAStoreIsGivenUpOnlyForSourcesThatAreAhead(t *testing.T) {
 // The second variant may be a liar, which claims the state and serves nothing.
 func TestATrustedCopyServesAloneUntilThreeVariantsCan(t *testing.T) {
 	b := newBench("a1", "a2", "c1", "c2")
-	k := b.keeper
-	k.view.Trusted, k.resync = "a2", newResync(wholeSpans(), 0, false)
-	for !k.resync.copied && k.ticks < 30*node.Second {
+	mgr := b.manager
+	mgr.view.Trusted, mgr.resync = "a2", newResync(wholeSpans(), 0, false)
+	for !mgr.resync.copied && mgr.ticks < 30*node.Second {
 		b.passCheckpoint(func(*node.Peer, *wire.Range) *wire.Range { return nil })
 	}
-	if !k.resync.copied {
+	if !mgr.resync.copied {
 		t.Error("the resync waited for the liar")
 	}
 
-	k = newBench("a1", "a2", "b1", "c1").keeper
-	k.view.Trusted, k.resync = "a2", newResync(wholeSpans(), 0, false)
-	if k.askForRanges(); len(k.resync.lanes[0].sources) != 3 {
+	mgr = newBench("a1", "a2", "b1", "c1").manager
+	mgr.view.Trusted, mgr.resync = "a2", newResync(wholeSpans(), 0, false)
+	if mgr.askForRanges(); len(mgr.resync.lanes[0].sources) != 3 {
 		t.Error("a range was not to be checked, though three variants hold the state")
 	}
 }
 
-// cutOffKeeper is at a checkpoint that its peers have long forgotten.
-func cutOffKeeper(applied uint64) *Keeper {
-	k := newBench("a1", "b1", "c1").keeper
-	k.storing = busyStore{}
-	k.shelved, k.queued, k.applied = applied, applied, applied
-	k.certified, k.view.Certified, k.view.Forgotten = 100, 100, 60
-	return k
+// cutOffManager is at a checkpoint that its peers have long forgotten.
+func cutOffManager(applied uint64) *Manager {
+	mgr := newBench("a1", "b1", "c1").manager
+	mgr.storing = busyStore{}
+	mgr.logged, mgr.queued, mgr.applied = applied, applied, applied
+	mgr.certified, mgr.view.Certified, mgr.view.Forgotten = 100, 100, 60
+	return mgr
 }
 
 func TestOnlyAStoreThatIsNoCopyIsDiscardedInPlace(t *testing.T) {
 	for _, c := range []struct {
 		name                string
 		applied             uint64
-		change              func(*Keeper)
+		change              func(*Manager)
 		discarded, stranded bool
 	}{
-		{"empty", 0, func(*Keeper) {}, true, false},
-		{"half built", 5, func(k *Keeper) { k.resync = newResync(wholeSpans(), 0, true) }, true, false},
-		{"whole", 5, func(*Keeper) {}, false, true},
-		{"torn", 0, func(k *Keeper) { k.tornUntil = 3 }, false, true},
-		{"contradicting the log", 5, func(k *Keeper) {
-			k.certificates[5] = &wire.Certificate{Rules: uint32(meta.OldestRules), Number: 5, Hash: []byte("own")}
-			k.certify([]*wire.Certificate{{Rules: uint32(meta.OldestRules), Number: 5, Hash: []byte("other")}})
+		{"empty", 0, func(*Manager) {}, true, false},
+		{"half built", 5, func(mgr *Manager) { mgr.resync = newResync(wholeSpans(), 0, true) }, true, false},
+		{"whole", 5, func(*Manager) {}, false, true},
+		{"torn", 0, func(mgr *Manager) { mgr.tornUntil = 3 }, false, true},
+		{"contradicting the log", 5, func(mgr *Manager) {
+			mgr.certificates[5] = &wire.Certificate{Rules: uint32(meta.OldestRules), Number: 5, Hash: []byte("own")}
+			mgr.certify([]*wire.Certificate{{Rules: uint32(meta.OldestRules), Number: 5, Hash: []byte("other")}})
 		}, false, false},
 	} {
-		k := cutOffKeeper(c.applied)
-		c.change(k)
-		k.considerResync()
-		if discarded := !k.ready; discarded != c.discarded || k.stranded != c.stranded {
-			t.Errorf("a store that is %s: discarded is %v, and stranded %v", c.name, discarded, k.stranded)
+		mgr := cutOffManager(c.applied)
+		c.change(mgr)
+		mgr.considerResync()
+		if discarded := !mgr.ready; discarded != c.discarded || mgr.stranded != c.stranded {
+			t.Errorf("a store that is %s: discarded is %v, and stranded %v", c.name, discarded, mgr.stranded)
 		}
 	}
 }
 
 // The journal is trimmed by Durable, whatever a view says.
 func TestNothingIsDurableBeyondTheStoreOrDuringAResync(t *testing.T) {
-	k := cutOffKeeper(5)
+	mgr := cutOffManager(5)
 	for number := range uint64(10) {
-		k.certificates[number] = &wire.Certificate{Rules: uint32(meta.OldestRules), Number: number}
+		mgr.certificates[number] = &wire.Certificate{Rules: uint32(meta.OldestRules), Number: number}
 	}
-	if early, late := k.Durable(3), k.Durable(9); early.GetNumber() != 3 || late.GetNumber() != 5 {
+	if early, late := mgr.Durable(3), mgr.Durable(9); early.GetNumber() != 3 || late.GetNumber() != 5 {
 		t.Errorf("a store at checkpoint 5 is durable at %v and %v", early, late)
 	}
-	k.resync = &resync{copied: true}
-	if c := k.Durable(5); c != nil {
+	mgr.resync = &resync{copied: true}
+	if c := mgr.Durable(5); c != nil {
 		t.Errorf("a copy that is not flushed is durable at %v", c)
 	}
 }
@@ -109,14 +109,14 @@ func (b folderBench) Disk() disk.FS { return b.folder }
 
 func TestASeedDoesNotReplaceAStoreThatIsInUse(t *testing.T) {
 	folder := osdisk.Dir(t.TempDir())
-	for _, name := range []string{SeedFile, storeDir + "/data", shelfDir + "/0000.log"} {
+	for _, name := range []string{SeedFile, storeDir + "/data", logDir + "/0000.log"} {
 		err := disk.Replace(folder, name, []byte("data"))
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	k := &Keeper{env: folderBench{newBench(), folder}, open: func() (variant.Store, error) { return nil, errors.ErrUnsupported }}
-	err := k.plantSeed()
+	mgr := &Manager{env: folderBench{newBench(), folder}, open: func() (variant.Store, error) { return nil, errors.ErrUnsupported }}
+	err := mgr.plantSeed()
 	if kept, _ := folder.List(storeDir); err == nil || len(kept) == 0 {
 		t.Errorf("the store holds %v, and the error is %v", kept, err)
 	}

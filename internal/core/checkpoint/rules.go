@@ -19,11 +19,11 @@ func checkRules(certificates map[uint64]*wire.Certificate) error {
 
 // applyToStore runs on the storing worker. A certificate is committed, so once one names
 // some rules no earlier release can return, and the store may write their format.
-func (k *Keeper) applyToStore(c *wire.Certificate, changes record.Batch) error {
-	if converter, ok := k.store.(variant.Converter); ok {
+func (mgr *Manager) applyToStore(c *wire.Certificate, changes record.Batch) error {
+	if converter, ok := mgr.store.(variant.Converter); ok {
 		if err := converter.Switched(wire.RulesOf(c)); err != nil {
 			return err
 		}
 	}
-	return k.store.Apply(c.Number, changes)
+	return mgr.store.Apply(c.Number, changes)
 }

@@ -25,7 +25,7 @@ func TestTheWorkOfALaterReleaseIsForeignAndNotDamaged(t *testing.T) {
 		"a certificate":      checkRules(map[uint64]*wire.Certificate{1: {Number: 1, Rules: uint32(meta.NewestRules)}, 2: {Number: 2, Rules: uint32(meta.NewestRules + 1)}}),
 		"an old certificate": checkRules(map[uint64]*wire.Certificate{1: {Number: 1, Rules: uint32(meta.Rules4 - 1)}}),
 	}
-	_, _, failures["a shelved record"] = openShelf(waltest.Write(t, shelfDir, waltest.Pack([]byte("?"))))
+	_, _, failures["a logged record"] = openCheckpointLog(waltest.Write(t, logDir, waltest.Pack([]byte("?"))))
 
 	folder := simdisk.New(0)
 	list := []byte(laterFormat + "\x02")
@@ -52,14 +52,14 @@ func TestTheAuditIsThatOfTheLastRelease(t *testing.T) {
 			records.Put(numberedKey(table, number), make([]byte, number%50))
 		}
 	}
-	k := &Keeper{env: signer{}, store: model.New()}
-	if err := k.store.Load(records.Sorted()); err != nil {
+	mgr := &Manager{env: signer{}, store: model.New()}
+	if err := mgr.store.Load(records.Sorted()); err != nil {
 		t.Fatal(err)
 	}
 	sum := sha256.New()
 	var start []byte
 	for seed := range uint64(20) {
-		statement, err := k.audit(&wire.Certificate{Audit: &wire.Audit{Start: start, Seed: seed * 10_001}})
+		statement, err := mgr.audit(&wire.Certificate{Audit: &wire.Audit{Start: start, Seed: seed * 10_001}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -85,18 +85,18 @@ func TestASpotCheckReachesTheEndOfAHugeDirectory(t *testing.T) {
 	}
 	var altered record.Batch
 	altered.Put(last, []byte("altered"))
-	var keepers []*Keeper
+	var managers []*Manager
 	for _, state := range []record.Batch{records.Sorted(), record.Merge(records.Sorted(), altered)} {
-		k := &Keeper{env: signer{}, store: model.New()}
-		if err := k.store.Load(state); err != nil {
+		mgr := &Manager{env: signer{}, store: model.New()}
+		if err := mgr.store.Load(state); err != nil {
 			t.Fatal(err)
 		}
-		keepers = append(keepers, k)
+		managers = append(managers, mgr)
 	}
 	for seed := range uint64(1000) {
 		c := &wire.Certificate{Audit: &wire.Audit{Start: []byte{largeValueTable}, Seed: seed * 10_001}}
-		honest, _ := keepers[0].audit(c)
-		other, _ := keepers[1].audit(c)
+		honest, _ := managers[0].audit(c)
+		other, _ := managers[1].audit(c)
 		if !bytes.Equal(honest.Digests, other.Digests) {
 			return
 		}

@@ -18,17 +18,17 @@ const SeedFile = "seed"
 
 // plantSeed makes the store from the seed, if there is one. The seed is removed
 // only once the store is durable, so a crash just starts this again.
-func (k *Keeper) plantSeed() error {
-	folder := k.env.Disk()
+func (mgr *Manager) plantSeed() error {
+	folder := mgr.env.Disk()
 	names, err := folder.List(".")
 	if err != nil || !slices.Contains(names, SeedFile) {
 		return err
 	}
-	// The shelf is opened only once the seed is gone, so a store beside one is not half of this backup.
-	if slices.Contains(names, shelfDir) {
+	// The checkpoint log is opened only once the seed is gone, so a store beside one is not half of this backup.
+	if slices.Contains(names, logDir) {
 		return errors.New("a backup was left in a folder that is already in use: remove the seed, or empty the folder")
 	}
-	k.env.Log().Info("loading the backup")
+	mgr.env.Log().Info("loading the backup")
 	if err := folder.Remove(storeDir); err != nil {
 		return err
 	}
@@ -37,7 +37,7 @@ func (k *Keeper) plantSeed() error {
 		return err
 	}
 	defer seed.Close()
-	store, err := k.open()
+	store, err := mgr.open()
 	if err != nil {
 		return err
 	}

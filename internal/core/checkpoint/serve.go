@@ -18,8 +18,8 @@ const (
 	maxCredit    = 48 << 20
 	// requestBytes is what any request costs.
 	requestBytes = 16 << 10
-	// maxShelfReads bounds the reads that can delay this executor's own checkpoints.
-	maxShelfReads = fetchAhead
+	// maxLogReads bounds the reads that can delay this executor's own checkpoints.
+	maxLogReads = fetchAhead
 	// Ranges are served at checkpoints up to rangeHorizon ahead, and only by a
 	// store less than rangeLag behind. An active serves fewer at each.
 	rangeHorizon    = 16
@@ -30,8 +30,8 @@ const (
 
 // server answers peers' requests for checkpoints and ranges.
 type server struct {
-	spent      map[string]int
-	shelfReads int
+	spent    map[string]int
+	logReads int
 	// recalls are the checkpoints that are in memory again, and deferred the requests that wait for credit, oldest first.
 	recalls  []*recall
 	deferred []partOrder
@@ -63,10 +63,10 @@ func (s *server) charge(peer string, bytes int) bool {
 }
 
 // acceptRange books a range for its checkpoint, so that no snapshot is ever held.
-func (k *Keeper) acceptRange(peer *node.Peer, request *wire.RangeRequest) {
-	s := &k.server
+func (mgr *Manager) acceptRange(peer *node.Peer, request *wire.RangeRequest) {
+	s := &mgr.server
 	most := rangesOnStandby
-	if k.executing && k.view.Voting == wire.SeatCount { // an empty seat matters more than an active's ease
+	if mgr.executing && mgr.view.Voting == wire.SeatCount { // an empty seat matters more than an active's ease
 		most = rangesOnActive
 	}
 	// A peer cannot tell the answers to equal requests apart, so to refuse one would refuse them all.
@@ -76,10 +76,10 @@ func (k *Keeper) acceptRange(peer *node.Peer, request *wire.RangeRequest) {
 	if !s.charge(peer.ID, 0) || slices.ContainsFunc(s.ranges, isSame) {
 		return
 	}
-	if !k.whole() || request.Checkpoint < k.queued || request.Checkpoint > k.queued+rangeHorizon ||
-		k.applied+rangeLag < k.certified || s.scanning[peer.Variant] >= 2*most ||
-		int(request.LimitBytes) > k.rangeBytes || len(request.Start)+len(request.End) > 2*maxKeyBytes {
-		k.refuseRange(rangeOrder{peer, request})
+	if !mgr.whole() || request.Checkpoint < mgr.queued || request.Checkpoint > mgr.queued+rangeHorizon ||
+		mgr.applied+rangeLag < mgr.certified || s.scanning[peer.Variant] >= 2*most ||
+		int(request.LimitBytes) > mgr.rangeBytes || len(request.Start)+len(request.End) > 2*maxKeyBytes {
+		mgr.refuseRange(rangeOrder{peer, request})
 		return
 	}
 	s.ranges = append(s.ranges, rangeOrder{peer, request})
@@ -87,9 +87,9 @@ func (k *Keeper) acceptRange(peer *node.Peer, request *wire.RangeRequest) {
 	if len(booked) > most {
 		loser := loserOf(booked)
 		s.ranges = slices.DeleteFunc(s.ranges, func(order rangeOrder) bool { return order == loser })
-		k.refuseRange(loser)
+		mgr.refuseRange(loser)
 	}
-	k.serveRanges()
+	mgr.serveRanges()
 }
 
 // loserOf picks the last by lot from the variant that has booked most, so that
@@ -112,31 +112,31 @@ func byLot(a, b rangeOrder) int {
 	return cmp.Or(bytes.Compare(x[:], y[:]), bytes.Compare(a.Start, b.Start))
 }
 
-func (k *Keeper) refuseRange(order rangeOrder) {
-	k.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_Range{Range: &wire.Range{Request: order.RangeRequest}}})
+func (mgr *Manager) refuseRange(order rangeOrder) {
+	mgr.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_Range{Range: &wire.Range{Request: order.RangeRequest}}})
 }
 
 // serveRanges scans the ranges booked for the checkpoint last queued for the store.
-func (k *Keeper) serveRanges() {
-	s := &k.server
+func (mgr *Manager) serveRanges() {
+	s := &mgr.server
 	s.ranges = slices.DeleteFunc(s.ranges, func(order rangeOrder) bool {
-		if order.Checkpoint != k.queued {
-			return order.Checkpoint < k.queued
+		if order.Checkpoint != mgr.queued {
+			return order.Checkpoint < mgr.queued
 		}
 		answer := &wire.Range{Request: order.RangeRequest}
 		s.scanning[order.peer.Variant]++
-		k.onStore(func() error { return k.scanRange(answer) }, func() {
+		mgr.onStore(func() error { return mgr.scanRange(answer) }, func() {
 			s.scanning[order.peer.Variant]--
-			k.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_Range{Range: answer}})
+			mgr.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_Range{Range: answer}})
 		})
 		return true
 	})
 }
 
-func (k *Keeper) scanRange(answer *wire.Range) (err error) {
+func (mgr *Manager) scanRange(answer *wire.Range) (err error) {
 	request := answer.Request
-	answer.Records, answer.Next, err = scan(k.store, span{request.Start, request.End}, int(request.LimitBytes))
-	answer.Statement = node.State(k.env, wire.Statement_RANGE, request.Checkpoint, request.Subject(), answer.Digest())
+	answer.Records, answer.Next, err = scan(mgr.store, span{request.Start, request.End}, int(request.LimitBytes))
+	answer.Statement = node.State(mgr.env, wire.Statement_RANGE, request.Checkpoint, request.Subject(), answer.Digest())
 	if request.DigestOnly {
 		answer.Records = nil
 	}

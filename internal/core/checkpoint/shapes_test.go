@@ -101,7 +101,7 @@ func TestTheSweepFindsAnAlteredRecordInEveryTable(t *testing.T) {
 // Neither fits the credit that a source gives a peer, if each part is charged as the whole.
 func TestAStandbyFetchesLargeCheckpointsWhetherOrNotTheyAreStillInMemory(t *testing.T) {
 	const partBytes, largeBytes, patience = 2 << 20, 64 << 20, 200
-	for where, since := range map[string]int{"in memory": 0, "on the shelf": 10} {
+	for where, since := range map[string]int{"in memory": 0, "in the checkpoint log": 10} {
 		c := newCellWith(t, nil, 3*partBytes)
 		standby := c.add("c1", habit{flushEvery: 1000})
 		c.awaitCurrent(standby)

@@ -28,42 +28,42 @@ type source struct {
 }
 
 // wholePeers lists those that can serve ranges, and have reached a checkpoint.
-func (k *Keeper) wholePeers(reached uint64) []*wire.Member {
-	return slices.DeleteFunc(k.peers(), func(m *wire.Member) bool {
-		return m.Status.Phase != wire.Status_WHOLE || m.Status.Applied+rangeLag < k.view.Certified || m.Status.Applied < reached
+func (mgr *Manager) wholePeers(reached uint64) []*wire.Member {
+	return slices.DeleteFunc(mgr.peers(), func(m *wire.Member) bool {
+		return m.Status.Phase != wire.Status_WHOLE || m.Status.Applied+rangeLag < mgr.view.Certified || m.Status.Applied < reached
 	})
 }
 
 // trusts reports whether the copy that an operator has named is to serve alone. It
 // is until three variants could, since the second may be a liar that serves nothing.
-func (k *Keeper) trusts(peers []*wire.Member) bool {
+func (mgr *Manager) trusts(peers []*wire.Member) bool {
 	variants, present := map[string]bool{}, false
 	for _, m := range peers {
-		variants[m.Variant], present = true, present || m.Id == k.view.Trusted
+		variants[m.Variant], present = true, present || m.Id == mgr.view.Trusted
 	}
 	return present && len(variants) < wire.SeatCount
 }
 
 // pickSources returns some of the peers: of up to that many variants and at least
 // two, standbys before actives, and those before any that is held back; or the one copy that is trusted; or nil.
-func (k *Keeper) pickSources(peers []*wire.Member, variants int, first string) (sources []*source) {
-	if k.trusts(peers) {
-		return []*source{{id: k.view.Trusted}}
+func (mgr *Manager) pickSources(peers []*wire.Member, variants int, first string) (sources []*source) {
+	if mgr.trusts(peers) {
+		return []*source{{id: mgr.view.Trusted}}
 	}
 	burden := func(m *wire.Member) int {
 		switch {
 		case m.Id == first:
 			return -1
-		case k.keepsWaiting(m):
-			return int(k.shunned(m.Id) + 2*node.Second)
+		case mgr.keepsWaiting(m):
+			return int(mgr.avoided(m.Id) + 2*node.Second)
 		case m.Role == wire.Member_ACTIVE:
-			return int(k.shunned(m.Id) + node.Second)
+			return int(mgr.avoided(m.Id) + node.Second)
 		}
-		return int(k.shunned(m.Id))
+		return int(mgr.avoided(m.Id))
 	}
 	slices.SortStableFunc(peers, func(a, b *wire.Member) int { return burden(a) - burden(b) })
 	for _, m := range peers {
-		if len(sources) >= 2 && k.shunned(m.Id) > shunTicks && first == "" {
+		if len(sources) >= 2 && mgr.avoided(m.Id) > avoidTicks && first == "" {
 			break // only to clear a suspect is a third source worth a long wait
 		}
 		if len(sources) < variants && !slices.ContainsFunc(sources, func(s *source) bool { return s.variant == m.Variant }) {
@@ -77,68 +77,68 @@ func (k *Keeper) pickSources(peers []*wire.Member, variants int, first string) (
 }
 
 // everySource returns one copy of each variant, and all others that have not lately failed this executor; or as pickSources does.
-func (k *Keeper) everySource(d *doubt) []*source {
+func (mgr *Manager) everySource(d *doubt) []*source {
 	first := d.suspect
-	if d.attempts > suspectAttempts || k.shunned(first) > shunTicks {
+	if d.attempts > suspectAttempts || mgr.avoided(first) > avoidTicks {
 		first = ""
 	}
-	peers := k.wholePeers(0)
-	sources := k.pickSources(peers, len(peers), first)
+	peers := mgr.wholePeers(0)
+	sources := mgr.pickSources(peers, len(peers), first)
 	if len(sources) < 2 {
 		return sources
 	}
 	for _, m := range peers {
 		picked := slices.ContainsFunc(sources, func(s *source) bool { return s.id == m.Id })
-		if !picked && !k.failed(m.Id) {
+		if !picked && !mgr.failed(m.Id) {
 			sources = append(sources, &source{id: m.Id, variant: m.Variant})
 		}
 	}
 	return sources
 }
 
-func (k *Keeper) receiveRange(from *node.Peer, answer *wire.Range) {
-	if k.resync == nil {
+func (mgr *Manager) receiveRange(from *node.Peer, answer *wire.Range) {
+	if mgr.resync == nil {
 		return
 	}
-	for _, l := range k.resync.lanes {
+	for _, l := range mgr.resync.lanes {
 		i := l.awaited(from.ID)
 		if i < 0 || answer.Request.GetCheckpoint() != l.request.Checkpoint || !bytes.Equal(answer.Request.GetStart(), l.start) ||
 			i == 0 && answer.Request.GetDigestOnly() { // of an earlier attempt, in a cell that has stopped
 			continue
 		}
-		k.shunIfDawdling(l, from.ID)
+		mgr.avoidIfDawdling(l, from.ID)
 		s := answer.Statement
 		switch {
 		case s == nil:
-			k.shun(from.ID, node.Second/2)
+			mgr.avoid(from.ID, node.Second/2)
 		case s.Kind != wire.Statement_RANGE || s.Number != l.request.Checkpoint || !bytes.Equal(s.Subject, l.request.Subject()):
-			k.shun(from.ID, cheatTicks)
+			mgr.avoid(from.ID, cheatTicks)
 		default:
-			l.sources[i].answer, l.sources[i].answeredAt = answer, k.ticks
+			l.sources[i].answer, l.sources[i].answeredAt = answer, mgr.ticks
 			return
 		}
 		l.doWithout(from.ID)
-		k.replaceWitness(l)
+		mgr.replaceWitness(l)
 		return
 	}
 }
 
-// shunIfDawdling is called when a peer ends the lane's wait for it, in whatever way.
-// It is measured against the other sources, so a stall of the cell shuns nobody.
-func (k *Keeper) shunIfDawdling(l *lane, peer string) {
+// avoidIfDawdling is called when a peer ends the lane's wait for it, in whatever way.
+// It is measured against the other sources, so a stall of the cell gets no peer avoided.
+func (mgr *Manager) avoidIfDawdling(l *lane, peer string) {
 	for _, other := range l.sources {
 		if other.answer != nil {
-			k.shun(peer, min(dawdlePenalty*(k.ticks-other.answeredAt-dawdleTicks), cheatTicks))
+			mgr.avoid(peer, min(dawdlePenalty*(mgr.ticks-other.answeredAt-dawdleTicks), cheatTicks))
 		}
 	}
 }
 
 // attested reports whether the records of a lane's range may be believed: all its sources
 // vouch for them or, after a dissent, the verdict of every copy does. The monitor is shown any dissent.
-func (k *Keeper) attested(l *lane) bool {
+func (mgr *Manager) attested(l *lane) bool {
 	sender := l.sources[0]
 	if !bytes.Equal(sender.answer.Digest(), sender.answer.Statement.Digests) {
-		k.accuse(sender.id, sender.answer.Statement)
+		mgr.accuse(sender.id, sender.answer.Statement)
 		return false
 	}
 	var poll quorum.Poll[struct{}]
@@ -148,15 +148,15 @@ func (k *Keeper) attested(l *lane) bool {
 		complaint.Statements = append(complaint.Statements, s.answer.Statement)
 	}
 	if !poll.Unanimous() {
-		k.env.Log().Warn("sources disagree on a range", "checkpoint", l.request.Checkpoint, "sender", sender.id)
-		k.tellLeader(&wire.Message{Body: &wire.Message_Complaint{Complaint: complaint}})
+		mgr.env.Log().Warn("sources disagree on a range", "checkpoint", l.request.Checkpoint, "sender", sender.id)
+		mgr.tellLeader(&wire.Message{Body: &wire.Message_Complaint{Complaint: complaint}})
 	}
 	switch {
 	case l.doubt != nil && len(l.sources) > 1:
-		return k.settleDoubt(l, &poll)
+		return mgr.settleDoubt(l, &poll)
 	case poll.Unanimous():
 		l.doubt = nil
-		if len(l.sources) > 1 && !k.corroborated(l) && (len(l.dropped) > 0 || k.nextWitness(l) != nil || k.fellowCouldTell(l)) {
+		if len(l.sources) > 1 && !mgr.corroborated(l) && (len(l.dropped) > 0 || mgr.nextWitness(l) != nil || mgr.fellowCouldTell(l)) {
 			l.doubt = new(doubt)
 		}
 		return l.doubt == nil
@@ -176,7 +176,7 @@ func doubtOf(poll *quorum.Poll[struct{}]) *doubt {
 }
 
 // settleDoubt reports whether every copy's answers have a verdict, and the sender's agrees with it. Without one, the range waits.
-func (k *Keeper) settleDoubt(l *lane, poll *quorum.Poll[struct{}]) bool {
+func (mgr *Manager) settleDoubt(l *lane, poll *quorum.Poll[struct{}]) bool {
 	var absent []string
 	for _, s := range l.dropped {
 		absent = append(absent, s.variant)
@@ -186,18 +186,18 @@ func (k *Keeper) settleDoubt(l *lane, poll *quorum.Poll[struct{}]) bool {
 	if !found {
 		return false
 	}
-	if poll.Unanimous() && !k.corroborated(l) && k.fellowCouldTell(l) {
-		l.doubt.awaitsFellow = slices.ContainsFunc(k.view.Members, k.isAbsentFellow)
+	if poll.Unanimous() && !mgr.corroborated(l) && mgr.fellowCouldTell(l) {
+		l.doubt.awaitsFellow = slices.ContainsFunc(mgr.view.Members, mgr.isAbsentFellow)
 		return false
 	}
 	for _, claim := range poll.Claims() {
 		if !claim.Agrees(verdict) {
-			k.shun(claim.Executor, cheatTicks)
+			mgr.avoid(claim.Executor, cheatTicks)
 		}
 	}
-	if poll.Unanimous() && l.doubt.outvoted && !k.failed(l.doubt.suspect) {
-		k.shun(l.doubt.suspect, cheatTicks) // or it could have every range asked twice
-		k.fetcher.doubted[l.doubt.suspect] = true
+	if poll.Unanimous() && l.doubt.outvoted && !mgr.failed(l.doubt.suspect) {
+		mgr.avoid(l.doubt.suspect, cheatTicks) // or it could have every range asked twice
+		mgr.fetcher.doubted[l.doubt.suspect] = true
 	}
 	l.doubt = nil
 	return poll.Claims()[0].Agrees(verdict)
@@ -230,21 +230,23 @@ func (l *lane) variants() (variants []string) {
 
 // corroborated reports whether a lane's sources, if they agree, cannot be just a rotten copy and a liar.
 // This executor's own variant counts as honest, since a liar's resync is worth nothing anyway.
-func (k *Keeper) corroborated(l *lane) bool { return quorum.Corroborated(l.variants(), k.self.Variant) }
+func (mgr *Manager) corroborated(l *lane) bool {
+	return quorum.Corroborated(l.variants(), mgr.self.Variant)
+}
 
 // fellowCouldTell reports whether a copy of this executor's own variant may hold the state, and is not among
 // a lane's sources. No liar can keep that one from answering, so to wait for it gives none a veto.
-func (k *Keeper) fellowCouldTell(l *lane) bool {
+func (mgr *Manager) fellowCouldTell(l *lane) bool {
 	unheard := func(m *wire.Member) bool {
-		return m.Variant == k.self.Variant && !includes(l.sources, m.Id) && !k.failed(m.Id)
+		return m.Variant == mgr.self.Variant && !includes(l.sources, m.Id) && !mgr.failed(m.Id)
 	}
-	return slices.ContainsFunc(k.view.Members, k.isAbsentFellow) || slices.ContainsFunc(k.wholePeers(0), unheard)
+	return slices.ContainsFunc(mgr.view.Members, mgr.isAbsentFellow) || slices.ContainsFunc(mgr.wholePeers(0), unheard)
 }
 
 // isAbsentFellow leaves out those that will come back with nothing.
-func (k *Keeper) isAbsentFellow(m *wire.Member) bool {
-	lost := m.Process.GetDamaged() || m.Condemned > 0 && m.Process.GetIncarnation() <= m.Condemned
-	return m.Variant == k.self.Variant && m.Id != k.self.ID && m.Status == nil && !lost
+func (mgr *Manager) isAbsentFellow(m *wire.Member) bool {
+	lost := m.Process.GetDamaged() || m.Decommissioned > 0 && m.Process.GetIncarnation() <= m.Decommissioned
+	return m.Variant == mgr.self.Variant && m.Id != mgr.self.ID && m.Status == nil && !lost
 }
 
 func includes(sources []*source, peer string) bool {
@@ -252,16 +254,16 @@ func includes(sources []*source, peer string) bool {
 }
 
 // nextWitness returns a peer that a lane has not asked, of a third variant or else of one that has a single source; or nil.
-func (k *Keeper) nextWitness(l *lane) (witness *wire.Member) {
+func (mgr *Manager) nextWitness(l *lane) (witness *wire.Member) {
 	const enough = 2
 	best := math.MaxInt
-	for _, m := range k.wholePeers(0) {
+	for _, m := range mgr.wholePeers(0) {
 		fellows := len(slices.DeleteFunc(l.variants(), func(variant string) bool { return variant != m.Variant }))
-		if fellows >= enough || includes(l.sources, m.Id) || includes(l.dropped, m.Id) || k.failed(m.Id) {
+		if fellows >= enough || includes(l.sources, m.Id) || includes(l.dropped, m.Id) || mgr.failed(m.Id) {
 			continue
 		}
 		rank := fellows
-		if k.shunned(m.Id) > shunTicks {
+		if mgr.avoided(m.Id) > avoidTicks {
 			rank += enough
 		}
 		if rank < best {
@@ -273,31 +275,31 @@ func (k *Keeper) nextWitness(l *lane) (witness *wire.Member) {
 }
 
 // addWitnesses asks more peers for a range's digest, until they would corroborate it.
-func (k *Keeper) addWitnesses(l *lane) {
-	for l.doubt == nil && len(l.sources) > 1 && !k.corroborated(l) {
-		m := k.nextWitness(l)
+func (mgr *Manager) addWitnesses(l *lane) {
+	for l.doubt == nil && len(l.sources) > 1 && !mgr.corroborated(l) {
+		m := mgr.nextWitness(l)
 		if m == nil {
 			return
 		}
 		l.sources = append(l.sources, &source{id: m.Id, variant: m.Variant})
-		k.env.Send(m.Id, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: l.request}})
+		mgr.env.Send(m.Id, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: l.request}})
 	}
 }
 
 // replaceWitness makes up for a peer that has dropped out, while the range's checkpoint is still to come.
-func (k *Keeper) replaceWitness(l *lane) {
-	if l.request.GetCheckpoint() > k.certified {
-		k.addWitnesses(l)
+func (mgr *Manager) replaceWitness(l *lane) {
+	if l.request.GetCheckpoint() > mgr.certified {
+		mgr.addWitnesses(l)
 	}
 }
 
 // giveUpOnSilent does without the sources that have let a lane's deadline pass. They are
 // not asked again for a long time, so a range that is not in doubt can afford to start afresh.
-func (k *Keeper) giveUpOnSilent(l *lane) {
-	due := l.request.Checkpoint <= k.certified
+func (mgr *Manager) giveUpOnSilent(l *lane) {
+	due := l.request.Checkpoint <= mgr.certified
 	for _, s := range slices.Clone(l.sources) {
 		if s.answer == nil && due {
-			k.shun(s.id, cheatTicks)
+			mgr.avoid(s.id, cheatTicks)
 		}
 		l.doWithout(s.id)
 	}
@@ -307,16 +309,16 @@ func (k *Keeper) giveUpOnSilent(l *lane) {
 }
 
 // abandonRanges does without a peer that is gone, which may be its way of refusing.
-func (k *Keeper) abandonRanges(peer string) {
-	if k.resync == nil {
+func (mgr *Manager) abandonRanges(peer string) {
+	if mgr.resync == nil {
 		return
 	}
-	for _, l := range k.resync.lanes {
+	for _, l := range mgr.resync.lanes {
 		if l.awaited(peer) >= 0 {
-			k.shun(peer, shunTicks)
-			k.shunIfDawdling(l, peer)
+			mgr.avoid(peer, avoidTicks)
+			mgr.avoidIfDawdling(l, peer)
 			l.doWithout(peer)
-			k.replaceWitness(l)
+			mgr.replaceWitness(l)
 		}
 	}
 }

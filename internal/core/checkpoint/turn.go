@@ -22,7 +22,7 @@ func turnOf(executor string, cell *node.Cell) node.Ticks {
 
 // waitsForTurn reports whether a checkpoint is too fresh to take up. Nobody waits
 // who is behind, or who has been given a seat and needs a checkpoint to start from.
-func (k *Keeper) waitsForTurn(number uint64) bool {
-	seated := slices.ContainsFunc(k.view.GetSeats(), func(s *wire.Seat) bool { return s.Executor == k.env.Self().ID })
-	return number == k.certified && k.ticks-k.certifiedAt < k.turn && (k.executing || !seated)
+func (mgr *Manager) waitsForTurn(number uint64) bool {
+	seated := slices.ContainsFunc(mgr.view.GetSeats(), func(s *wire.Seat) bool { return s.Executor == mgr.env.Self().ID })
+	return number == mgr.certified && mgr.ticks-mgr.certifiedAt < mgr.turn && (mgr.executing || !seated)
 }

@@ -52,7 +52,7 @@ func (s *seat) record(batch []*step) error {
 	return s.journal.flush(answersWrites)
 }
 
-// release sends the replies, and hands the keeper each checkpoint that was cut. The
+// release sends the replies, and hands the store manager each checkpoint that was cut. The
 // vote comes later, so that the monitor can hold a vote without its replies against the seat.
 func (s *seat) release(batch []*step, replies []signedReplies) {
 	for _, r := range replies {
@@ -72,11 +72,11 @@ func (s *seat) release(batch []*step, replies []signedReplies) {
 		s.changes = append(s.changes, step.results.Changes)
 		switch {
 		case step.leaps():
-			s.keeper.MakeAltered(step.cuts, s.changes, step.entry.Chain)
+			s.manager.MakeAltered(step.cuts, s.changes, step.entry.Chain)
 			s.leapt = step.cuts
 			s.vote()
 		case step.cuts != 0:
-			s.keeper.Make(step.cuts, s.changes, step.entry.Chain)
+			s.manager.Make(step.cuts, s.changes, step.entry.Chain)
 			s.changes = nil
 		}
 	}

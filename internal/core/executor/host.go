@@ -1,5 +1,5 @@
 // Package executor is the host that every variant runs in. It follows the
-// monitor's view, leaves the store to a checkpoint.Keeper, and while the view
+// monitor's view, leaves the store to a checkpoint.Manager, and while the view
 // gives it a seat, runs each round through the variant's machine (seat.go).
 //
 // The host is shared by all variants and so must be trusted. It holds no
@@ -38,7 +38,7 @@ type Host struct {
 	// silence is how long the leader has been silent.
 	silence node.Ticks
 
-	keeper    *checkpoint.Keeper
+	manager   *checkpoint.Manager
 	stateFile *stateFile
 	// journal belongs to the journaling worker.
 	journal *journal
@@ -63,13 +63,13 @@ type Host struct {
 // New returns a host that is opening its store and journal in the background.
 func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) (node.Actor, error) {
 	h := &Host{
-		env: env, cell: cell, keeper: checkpoint.New(env, cell, open),
+		env: env, cell: cell, manager: checkpoint.New(env, cell, open),
 		executing: env.NewWorker("execute"), reading: env.NewWorker("read"), journaling: env.NewWorker("journal"),
 	}
 	for i := range h.preparers {
 		h.preparers[i] = env.NewWorker("prepare")
 	}
-	h.keeper.Applied = h.applied
+	h.manager.Applied = h.applied
 	h.stateFile = newStateFile(env)
 	journaled := newChain()
 	h.journaling.Do(func() (err error) {
@@ -100,21 +100,21 @@ func (h *Host) Receive(from *node.Peer, m *wire.Message) {
 		switch {
 		case h.chain == nil:
 		case slices.ContainsFunc(body.Certificates.Certificates, h.chain.contradictsCertificate):
-			h.keeper.NoteOffChain()
+			h.manager.NoteOffChain()
 		default:
-			h.keeper.Receive(from, m)
+			h.manager.Receive(from, m)
 		}
 	case *wire.Message_StateCopy:
 		h.stateFile.keepCopy(body.StateCopy)
 	default:
-		h.keeper.Receive(from, m)
+		h.manager.Receive(from, m)
 	}
 }
 
 // tellHead answers any monitor, since a stale one may lead in a term that has
-// passed. Until the journal and the shelf have been read, an answer would say too little.
+// passed. Until the journal and the checkpoint log have been read, an answer would say too little.
 func (h *Host) tellHead(monitor string, request *wire.HeadRequest) {
-	newest, known := h.keeper.Newest()
+	newest, known := h.manager.Newest()
 	if h.chain == nil || !known {
 		return
 	}
@@ -133,11 +133,11 @@ func (h *Host) see(view *wire.View) {
 		return
 	}
 	h.view, h.silence = view, 0
-	h.keeper.See(view)
+	h.manager.See(view)
 	if view.Term != old.GetTerm() {
 		h.greetLeader()
 	}
-	if trimmed := h.keeper.Durable(view.Trimmed); trimmed != nil && h.chain != nil && view.Trimmed != old.GetTrimmed() {
+	if trimmed := h.manager.Durable(view.Trimmed); trimmed != nil && h.chain != nil && view.Trimmed != old.GetTrimmed() {
 		h.chain.trim(trimmed.Round)
 		h.tidyJournal(func() error { return h.journal.trim(trimmed.Round) })
 	}
@@ -157,7 +157,7 @@ func (h *Host) tidyJournal(job func() error) {
 // greetLeader repeats what a leader that is new, or newly linked, has to know.
 func (h *Host) greetLeader() {
 	h.statusDue = true
-	h.keeper.Reattest()
+	h.manager.Reattest()
 	if h.seat != nil && h.seat.lastVote != nil {
 		h.tellLeader(h.seat.lastVote)
 	}
@@ -167,7 +167,7 @@ func (h *Host) tellLeader(m *wire.Message) { h.env.Send(h.view.Leader, m) }
 
 // Link implements node.Actor.
 func (h *Host) Link(peer *node.Peer, up bool) {
-	h.keeper.Link(peer, up)
+	h.manager.Link(peer, up)
 	if up && peer.Kind == node.Gateway && h.seat != nil {
 		h.seat.greetGateway(peer.ID)
 	}
@@ -193,7 +193,7 @@ func (h *Host) Tick() {
 	if h.surplus > 0 && h.ticks%pause == 0 {
 		h.tidyJournal(h.journal.log.Shrink)
 	}
-	h.keeper.Tick()
+	h.manager.Tick()
 	h.statusDue = h.statusDue || h.ticks%statusTicks == 0
 	if h.seat != nil {
 		h.seat.tick()
@@ -214,7 +214,7 @@ func (h *Host) Flush() {
 		return
 	}
 	h.followSeat()
-	h.keeper.Flush()
+	h.manager.Flush()
 	if h.seat != nil {
 		h.seat.flush()
 	}
@@ -240,7 +240,7 @@ func (h *Host) followSeat() {
 		h.seat.stop()
 	case h.seat == nil && given != nil:
 		s := &seat{Host: h, epoch: given.Epoch}
-		if h.keeper.Start(max(given.Base, h.leastBase), s.started) {
+		if h.manager.Start(max(given.Base, h.leastBase), s.started) {
 			h.seat = s
 		}
 	case h.seat == nil && replay != nil:
@@ -258,7 +258,7 @@ func (h *Host) applied(c *wire.Certificate) {
 
 func (h *Host) sendStatus() {
 	status := &wire.Status{
-		Life:         h.env.Life(),
+		Instance:     h.env.Instance(),
 		Subscription: h.subscription,
 		Replayed:     h.replayed,
 		OutOfTouch:   h.view == nil || h.silence >= leaderlessTicks,
@@ -266,7 +266,7 @@ func (h *Host) sendStatus() {
 	if h.seat != nil {
 		status.WantedRound = h.seat.next
 	}
-	h.keeper.Describe(status)
+	h.manager.Describe(status)
 	message := &wire.Message{Body: &wire.Message_Status{Status: status}}
 	for _, monitor := range h.cell.Monitors {
 		h.env.Send(monitor, message)

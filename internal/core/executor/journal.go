@@ -21,7 +21,7 @@ type journal struct {
 	log *wal.Log
 	// segments holds the last round in each, oldest first.
 	segments []journalSegment
-	// firstRound is the first that this life has found or appended.
+	// firstRound is the first that this instance has found or appended.
 	firstRound uint64
 	scratch    []byte
 }

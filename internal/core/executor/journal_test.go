@@ -48,7 +48,7 @@ func FuzzJournal(f *testing.F) {
 func TestRoundsThatDamageCutsOffAreKeptWhileTheyAreNeeded(t *testing.T) {
 	folder := simdisk.New(100)
 	marked := func(round uint64) []byte { return fmt.Appendf(nil, "round %-100d", round) }
-	life := func(trimmed, from, through uint64) {
+	instance := func(trimmed, from, through uint64) {
 		j, err := openJournal(folder, newChain())
 		if err != nil {
 			t.Fatal(err)
@@ -60,15 +60,15 @@ func TestRoundsThatDamageCutsOffAreKeptWhileTheyAreNeeded(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	life(0, 1, 5)
+	instance(0, 1, 5)
 	third, _ := folder.Open(journalDir + "/0002.log")
 	third.WriteAt([]byte("a hole"), 60)
 
-	life(1, 6, 9)
+	instance(1, 6, 9)
 	if !folder.Holds(journalDir, marked(2)) {
 		t.Error("round 2 was overwritten while the monitors had trimmed only round 1")
 	}
-	life(5, 10, 15)
+	instance(5, 10, 15)
 	if folder.Holds(journalDir, marked(2)) {
 		t.Error("round 2 is kept although it is no longer needed")
 	}

@@ -26,4 +26,4 @@ func (s *step) raiseBase() {
 }
 
 // isSpent reports whether the machine has made the checkpoint of a leap, and the store could now take it.
-func (s *seat) isSpent() bool { return s.leapt != 0 && s.keeper.HoldsCertified(s.leapt) }
+func (s *seat) isSpent() bool { return s.leapt != 0 && s.manager.HoldsCertified(s.leapt) }

@@ -14,7 +14,7 @@ import (
 	"ledgerline/internal/daemon/osdisk"
 )
 
-// A warden reads the file that a condemned liar has left, and all its machine's nodes die with it.
+// A warden reads the file that a decommissioned liar has left, and all its machine's nodes die with it.
 func TestALiarsStateFileCostsItsReaderLittleMemory(t *testing.T) {
 	const emptyKey, allowedBytes = "\x12\x00", 64 << 20
 	body := append([]byte{stateFileVersion}, bytes.Repeat([]byte(emptyKey), 4<<20)...)

@@ -21,11 +21,11 @@ func (h *Host) dueReplay() *wire.Replay {
 }
 
 func (h *Host) startReplay(replay *wire.Replay) {
-	if !h.keeper.IsAt(replay.Base) {
+	if !h.manager.IsAt(replay.Base) {
 		return
 	}
 	s := &seat{Host: h, replay: replay}
-	started := h.keeper.Start(replay.Base, s.started)
+	started := h.manager.Start(replay.Base, s.started)
 	if started {
 		h.seat = s
 		h.replayed = &wire.Replayed{Serial: replay.Serial}

@@ -41,7 +41,7 @@ func (s *sentReplies) tick(now node.Ticks) {
 }
 
 // resend sends a gateway's replies through the leader, so that clients are answered though the link
-// that lost them may still be cut, and on that link, since only that pays the debt.
+// that lost them may still be cut, and on that link, since only that makes good the omission.
 func (s *seat) resend(asked *wire.Resend) {
 	for i := range s.sent.messages {
 		m := &s.sent.messages[i]

@@ -123,7 +123,7 @@ func TestAReplayTakesNoOtherRoundThanTheJournalHas(t *testing.T) {
 	}
 }
 
-// A standby's newest round is on its shelf, and a seat's is in its journal.
+// A standby's newest round is in its checkpoint log, and a seat's is in its journal.
 func TestAHeadIsToldOnlyOnceTheWholeFolderIsRead(t *testing.T) {
 	const newest = 3
 	for role, work := range map[string]func(*rig){

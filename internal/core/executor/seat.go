@@ -172,7 +172,7 @@ func (s *seat) stop() {
 		s.machine.Stop()
 		return nil
 	}, func() {
-		s.keeper.Stopped()
+		s.manager.Stopped()
 		s.Host.seat, s.subscription, s.statusDue = nil, 0, true
 	})
 }
@@ -215,7 +215,7 @@ func (s *seat) startExecuting() {
 	}
 	var batch []*step
 	journalKeepsUp := len(s.toJournal.waiting) < maxUnjournaled && s.unjournaledBytes < maxUnjournaledBytes
-	if len(s.toExecute.waiting) > 0 && s.keeper.Backlog() < maxBacklogBytes && journalKeepsUp {
+	if len(s.toExecute.waiting) > 0 && s.manager.Backlog() < maxBacklogBytes && journalKeepsUp {
 		// Half at a time, so that one batch is executed while the last is read.
 		batch = s.toExecute.take(min(variant.MaxViews-s.views, variant.MaxViews/2))
 		s.views += len(batch)

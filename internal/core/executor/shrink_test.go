@@ -25,7 +25,7 @@ func TestALongBacklogOfJournalFilesIsFreedSoonAndInSmallSteps(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	h.tidyJournal(func() error { return h.journal.trim(0) }) // a life's first trim is not paced
+	h.tidyJournal(func() error { return h.journal.trim(0) }) // an instance's first trim is not paced
 	h.tidyJournal(func() error { return h.journal.trim(backlogFiles) })
 	r.settle()
 

@@ -6,12 +6,12 @@ import (
 	"strconv"
 )
 
-// Parts are those of CLUSTER/XX/INODE-VERSION-RANDOM[-REIGN][+KEY], which docs/MOUNT.md explains.
+// Parts are those of CLUSTER/XX/INODE-VERSION-RANDOM[-ERA][+KEY], which docs/MOUNT.md explains.
 type Parts struct {
 	Cluster string
 	// Inode is the one file that may point at the blob, and Version the one version of it that the blob may replace.
 	Inode, Version uint64
-	Reign, Key     string
+	Era, Key       string
 }
 
 // Any client can set a locator, so nothing else is ever used as a path.

@@ -221,10 +221,10 @@ func (e *executor) receive(d *wire.Deliveries) {
 func (c *cell) play(e *executor) {
 	self := e.env.Self()
 	status := &wire.Status{
-		Phase: wire.Status_WHOLE, Life: 1, Applied: c.view.GetCertified(), WantedCertificate: c.view.GetCertified() + 1,
+		Phase: wire.Status_WHOLE, Instance: 1, Applied: c.view.GetCertified(), WantedCertificate: c.view.GetCertified() + 1,
 		Subscription: e.subscription, WantedRound: e.wanted,
 	}
-	processes := &wire.Processes{Processes: []*wire.Process{{Id: self.ID, Pid: 1, Life: 1, Incarnation: self.Incarnation}}}
+	processes := &wire.Processes{Processes: []*wire.Process{{Id: self.ID, Pid: 1, Instance: 1, Incarnation: self.Incarnation}}}
 	c.broadcast(warden, &wire.Message{Body: &wire.Message_Processes{Processes: processes}})
 	c.broadcast(self, &wire.Message{Body: &wire.Message_Status{Status: status}})
 	c.broadcast(self, &wire.Message{Body: &wire.Message_Reports{Reports: e.reports}})

@@ -7,7 +7,7 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-// The monitors that come back from the power cut have never heard of the gateway's later life.
+// The monitors that come back from the power cut have never heard of the gateway's later instance.
 func TestAGatewayThatTellsOfTooFewCellsIsNotServed(t *testing.T) {
 	c := newCell(t)
 	tellsOf := func(cells uint32) {

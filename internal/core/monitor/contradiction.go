@@ -47,7 +47,7 @@ func (r *replica) committedAnother(p rejoin.Position) bool {
 	return own != uint64(p.Term)
 }
 
-// stayOut leaves Raft for the rest of this life. Either log may be the true one, so this one is kept.
+// stayOut leaves Raft until the monitor restarts. Either log may be the true one, so this one is kept.
 func (r *replica) stayOut() {
 	r.m.env.Log().Error("this log contradicts the leader's", "detail", r.contradiction)
 	r.raft = nil

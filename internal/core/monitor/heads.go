@@ -3,7 +3,7 @@ package monitor
 import (
 	"slices"
 
-	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/disposal"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -54,7 +54,7 @@ func (l *leader) askForHeads() {
 
 func (l *leader) tickCheck() {
 	if !l.check.Passed() {
-		l.excuseCondemned()
+		l.excuseDecommissioned()
 	}
 	l.check.Tick(l.state.Seats[:wire.SeatCount])
 	if l.ticks%idleTicks == 0 {
@@ -78,11 +78,11 @@ func (l *leader) whyRefusing() string {
 		"Requests are refused: set the wrong clock, bring back the absent monitor, or name the one whose clock is right with `ledgerline accept-clocks MONITOR`"
 }
 
-// excuseCondemned goes by the wardens. One that finds a store ahead of the log keeps that executor as a witness.
-func (l *leader) excuseCondemned() {
+// excuseDecommissioned goes by the wardens. One that finds a store ahead of the log keeps that executor as a witness.
+func (l *leader) excuseDecommissioned() {
 	for _, executor := range l.cell.Executors {
 		process := l.census.Of(executor.ID).Process
-		waits := process.GetWaiting() != "" && process.GetWaiting() != custody.Ahead
-		l.check.Excuse(executor.ID, waits && process.Incarnation == l.state.SentenceOf(executor.ID).GetCondemned())
+		waits := process.GetWaiting() != "" && process.GetWaiting() != disposal.Ahead
+		l.check.Excuse(executor.ID, waits && process.Incarnation == l.state.DirectiveOf(executor.ID).GetDecommissioned())
 	}
 }

@@ -22,7 +22,7 @@ const (
 	refillingDir = "refilling"
 )
 
-// Note is a few bytes of memory that a warden keeps from one life of its monitor to
+// Note is a few bytes of memory that a warden keeps from one instance of its monitor to
 // the next. It is lost with the warden, and never rolled back.
 type Note interface {
 	io.ReaderAt
@@ -33,23 +33,23 @@ type Note interface {
 type noted struct {
 	rejoin.Note
 	// ProvenAt is the note's folder again if the monitor was proven. It is no mere flag,
-	// since a life of the last release would leave that standing.
+	// since an instance of the last release would leave that standing.
 	ProvenAt rejoin.Folder
 }
 
 // joiner carries out package rejoin's rules: it asks the peers where they stand, answers
 // them in turn, starts Raft once the gate admits this monitor, and says what is in the way.
 type joiner struct {
-	m      *Monitor
-	gate   rejoin.Gate
-	starts rejoin.Starts
-	life   rejoin.Nonce
+	m        *Monitor
+	gate     rejoin.Gate
+	starts   rejoin.Starts
+	instance rejoin.Nonce
 	// note is nil if the warden keeps none.
 	note Note
-	// vouchable is what the note says of this life's folder, once it has been admitted.
+	// vouchable is what the note says of this instance's folder, once it has been admitted.
 	vouchable *rejoin.Note
 	refilling bool
-	// skippedTo is the term that this life entered on an operator's word, or 0. See skippedTerms.
+	// skippedTo is the term that this instance entered on an operator's word, or 0. See skippedTerms.
 	skippedTo rejoin.Term
 
 	ticks node.Ticks
@@ -71,12 +71,12 @@ type inquirer struct {
 func newJoiner(m *Monitor, note Note) *joiner {
 	monitors := len(m.cell.Monitors)
 	return &joiner{
-		m: m, note: note, life: rejoin.Nonce(node.Draw(m.env) | 1),
+		m: m, note: note, instance: rejoin.Nonce(node.Draw(m.env) | 1),
 		gate: rejoin.NewGate(m.self(), generationOf(m.env.Self()), monitors), starts: rejoin.NewStarts(monitors),
 	}
 }
 
-// begin looks at what the folder and the warden say of earlier lives. A loss is
+// begin looks at what the folder and the warden say of earlier instances. A loss is
 // put on record before anything can be written that would hide it.
 func (j *joiner) begin() error {
 	j.gate.KnowOfRecovery(rejoin.Term(j.m.cell.RecoveredAt))
@@ -96,7 +96,7 @@ func (j *joiner) begin() error {
 	return mark.Close()
 }
 
-// takeWardensWord starts Raft at once if the folder holds all that an earlier life noted.
+// takeWardensWord starts Raft at once if the folder holds all that an earlier instance noted.
 // It reports whether the note shows that the folder does not.
 func (j *joiner) takeWardensWord() (refuted bool) {
 	if j.note == nil {
@@ -106,7 +106,7 @@ func (j *joiner) takeWardensWord() (refuted bool) {
 	reader := io.NewSectionReader(j.note, 0, int64(binary.Size(noted)))
 	err := binary.Read(reader, binary.BigEndian, &noted.Note)
 	if err != nil {
-		return false // no life has been admitted since the warden started
+		return false // no instance has been admitted since the warden started
 	}
 	if !j.gate.Vouch(noted.Note, j.m.replica.folder) {
 		j.m.env.Log().Warn("the folder is older than the warden's note", "folder", j.m.replica.folder, "noted", noted.Folder)
@@ -115,7 +115,7 @@ func (j *joiner) takeWardensWord() (refuted bool) {
 	j.m.env.Log().Info("admitted on the warden's word")
 	j.vouchable = &noted.Note
 	err = binary.Read(reader, binary.BigEndian, &noted.ProvenAt)
-	// A log that ends in a later term may have been written by a life that had lost the proof with its disk.
+	// A log that ends in a later term may have been written by an instance that had lost the proof with its disk.
 	sameLog := j.m.replica.folder.Last.Term == noted.Folder.Last.Term
 	if err == nil && noted.ProvenAt == noted.Folder && sameLog {
 		j.m.proof.Inherit()
@@ -129,7 +129,7 @@ func (j *joiner) saved(folder rejoin.Folder) error {
 	before := j.vouchable
 	j.vouchable = new(j.gate.Saved(folder))
 	if before != nil && folder.Term < j.skippedTo {
-		// This write began before the operator's word. No later life may get what that allowed without its term.
+		// This write began before the operator's word. No later instance may get what that allowed without its term.
 		j.vouchable.Floor = before.Floor
 	}
 	if j.refilling && j.gate.Settled() {
@@ -182,7 +182,7 @@ func (j *joiner) tick() {
 }
 
 func (j *joiner) ask() {
-	inquiry := &wire.Inquiry{Life: uint64(j.life), Last: encodePosition(j.m.replica.folder.Last)}
+	inquiry := &wire.Inquiry{Instance: uint64(j.instance), Last: encodePosition(j.m.replica.folder.Last)}
 	inquiry.Repeated = j.gate.Repeats(j.m.replica.standing())
 	for _, peer := range j.m.peers() {
 		if j.gate.Asks(j.m.idOf(peer), j.m.replica.folder.Last) || j.leaderless > alarmTicks/2 {
@@ -192,32 +192,32 @@ func (j *joiner) ask() {
 }
 
 func (j *joiner) asked(peer rejoin.ID, inquiry *wire.Inquiry) {
-	startOver := j.starts.Asked(peer, rejoin.Nonce(inquiry.Life), positionOf(inquiry.Last), j.m.replica.acknowledgedBy(peer))
+	startOver := j.starts.Asked(peer, rejoin.Nonce(inquiry.Instance), positionOf(inquiry.Last), j.m.replica.acknowledgedBy(peer))
 	if startOver {
 		j.m.replica.startOver()
 	}
 	j.peers[peer].waiting = inquiry
 }
 
-// told takes the lives that came with one of Raft's messages.
+// told takes the instances that came with one of Raft's messages.
 func (j *joiner) told(peer rejoin.ID, encoded []uint64) {
-	var lives rejoin.Lives
-	for id, life := range encoded[:min(len(encoded), len(lives))] {
-		lives[id] = rejoin.Nonce(life)
+	var instances rejoin.Instances
+	for id, instance := range encoded[:min(len(encoded), len(instances))] {
+		instances[id] = rejoin.Nonce(instance)
 	}
-	startOver := j.starts.Told(peer, lives)
+	startOver := j.starts.Told(peer, instances)
 	if startOver {
 		j.m.replica.startOver()
 	}
 }
 
-// lives returns what must go with each of Raft's messages.
-func (j *joiner) lives() (encoded []uint64) {
+// instances returns what must go with each of Raft's messages.
+func (j *joiner) instances() (encoded []uint64) {
 	if !j.starts.Relays() {
 		return nil
 	}
-	for _, life := range j.starts.Answered() {
-		encoded = append(encoded, uint64(life))
+	for _, instance := range j.starts.Answered() {
+		encoded = append(encoded, uint64(instance))
 	}
 	return encoded
 }
@@ -232,7 +232,7 @@ func (j *joiner) answer() {
 		}
 		own := j.m.replica.standing()
 		standing := &wire.Standing{
-			Life: peer.waiting.Life, Repeated: peer.waiting.Repeated, Term: uint64(own.Term), Last: encodePosition(own.Last),
+			Instance: peer.waiting.Instance, Repeated: peer.waiting.Repeated, Term: uint64(own.Term), Last: encodePosition(own.Last),
 			Change: encodeChange(own.Roster.Last), Pending: own.Roster.Pending, Used: own.Used, Blank: own.Blank, Refilling: own.Refilling,
 		}
 		peer.waiting = nil
@@ -245,7 +245,7 @@ func (j *joiner) answer() {
 }
 
 func (j *joiner) hear(peer rejoin.ID, standing *wire.Standing) {
-	if rejoin.Nonce(standing.Life) != j.life {
+	if rejoin.Nonce(standing.Instance) != j.instance {
 		return
 	}
 	j.peers[peer].heardAt = j.ticks
@@ -305,7 +305,7 @@ func (j *joiner) mayWaive() bool {
 	return j.leaderless >= alarmTicks && !hindered
 }
 
-// waive goes on with the monitors that answer. It holds for this life alone.
+// waive goes on with the monitors that answer. It holds for this instance alone.
 func (j *joiner) waive() error {
 	gate := j.present()
 	own := j.m.replica.standing()
@@ -368,7 +368,7 @@ func (j *joiner) obstacle() string {
 	return fmt.Sprintf("%s waits for %s: if no other monitor's disk was rolled back, `ledgerline admit` goes on without it", self, missing)
 }
 
-// describe names monitors with their machines. A warden knows better than the layout that this life began with.
+// describe names monitors with their machines. A warden knows better than the layout that this instance began with.
 func (m *Monitor) describe(monitors ...rejoin.ID) string {
 	var names []string
 	for _, id := range monitors {

@@ -7,9 +7,9 @@ import (
 	"ledgerline/internal/core/admission"
 	"ledgerline/internal/core/monitor/clock"
 	"ledgerline/internal/core/monitor/control"
-	"ledgerline/internal/core/monitor/duty"
 	"ledgerline/internal/core/monitor/judge"
 	"ledgerline/internal/core/monitor/logcheck"
+	"ledgerline/internal/core/monitor/obligation"
 	"ledgerline/internal/core/monitor/timers"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -34,12 +34,12 @@ const (
 // leader is the soft state of one term's leader.
 type leader struct {
 	*Monitor
-	term    uint64
-	ticks   node.Ticks
-	clock   *clock.Clock
-	timers  *timers.Tally
-	duties  *duty.Book
-	control *control.Control
+	term        uint64
+	ticks       node.Ticks
+	clock       *clock.Clock
+	timers      *timers.Tally
+	obligations *obligation.Book
+	control     *control.Control
 	// orders are those of the control entry in flight, and then those of the next.
 	orders []unanswered
 	judge  *judge.Judge
@@ -104,12 +104,12 @@ func newLeader(m *Monitor) *leader {
 		clock: clock.New(len(m.cell.Monitors), node.Draw(m.env), clock.Stamps{
 			LeaseMillis: m.state.LeaseTime, UnprovenMillis: m.state.UnprovenMs, WallTime: m.state.WallTime,
 		}),
-		dating:  newDating(),
-		timers:  timers.New(),
-		duties:  duty.New(m.cell, m.state),
-		relayed: map[string]*relayAllowance{},
-		reads:   reads{answeredBelow: map[string]uint64{}},
-		feeds:   map[string]*feed{}, repeats: map[string]*repeats{}, heardAt: map[string]node.Ticks{},
+		dating:      newDating(),
+		timers:      timers.New(),
+		obligations: obligation.New(m.cell, m.state),
+		relayed:     map[string]*relayAllowance{},
+		reads:       reads{answeredBelow: map[string]uint64{}},
+		feeds:       map[string]*feed{}, repeats: map[string]*repeats{}, heardAt: map[string]node.Ticks{},
 	}
 	for _, executor := range m.cell.Executors {
 		l.repeats[executor.ID] = new(repeats)
@@ -193,7 +193,7 @@ func (l *leader) answerOrders(committed int) {
 }
 
 func (l *leader) link(peer *node.Peer, up bool) {
-	l.duties.Link(peer.ID)
+	l.obligations.Link(peer.ID)
 	delete(l.reads.answeredBelow, peer.ID)
 	if peer.Kind == node.Executor {
 		delete(l.feeds, peer.ID)
@@ -211,11 +211,11 @@ func (l *leader) tick() {
 	l.dating.read(l.env.Self().ID, l.env.Wall().UnixNano())
 	l.tickCheck()
 	if (!l.stalled() || l.plods()) && l.check.Passed() {
-		l.control.Tick(l.duties, judge.Strain{Waits: l.gate.Waits(), Starved: l.gate.Starved()})
+		l.control.Tick(l.obligations, judge.Strain{Waits: l.gate.Waits(), Starved: l.gate.Starved()})
 	}
 	l.roundDue = l.roundDue || l.ticks-l.proposedAt >= l.idleGap()
 	l.tickTimers()
-	l.duties.Tick()
+	l.obligations.Tick()
 	l.reads.tick(l.ticks)
 	l.countCells()
 	l.tickPause()
@@ -270,7 +270,7 @@ func (l *leader) committed(round *wire.Round, delivery *wire.Delivery) {
 	l.confirmPause(delivery)
 	l.followHolders()
 	c := round.Control
-	began := !l.copied || l.state.Reign().GetBegan() == round.WallTime // after a leap, the reign begins a round later
+	began := !l.copied || l.state.Era().GetBegan() == round.WallTime // after a leap, the era begins a round later
 	l.answerOrders(len(c.GetOrders()))
 	if !l.copied || changesStateCopy(c) {
 		l.copied = true

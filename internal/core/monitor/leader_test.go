@@ -43,7 +43,7 @@ func TestALateSeatIsReplacedAndKeepsItsData(t *testing.T) {
 		t.Fatalf("%d seats vote, after the ejections %v", c.view.Voting, ejections)
 	}
 	for _, member := range c.view.Members {
-		if member.Condemned != 0 || (member.Dismissed != 0) != (member.Id == late) {
+		if member.Decommissioned != 0 || (member.Terminated != 0) != (member.Id == late) {
 			t.Errorf("%s was late, and the wardens are told %v", late, member)
 		}
 	}

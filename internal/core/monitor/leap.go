@@ -37,7 +37,7 @@ func (l *leader) mayLackRounds() bool {
 	}
 	recovered := l.state.RecoveredAt != 0 && l.state.Round == l.state.RecoveredThrough
 	// Half the gap will do, since the log may end in a later term than the monitor that skipped knew of.
-	skipped := l.term-l.state.Reign().GetTerm() > skippedTerms/2
+	skipped := l.term-l.state.Era().GetTerm() > skippedTerms/2
 	return recovered || skipped || l.check.RestsOnAWord()
 }
 
@@ -71,9 +71,9 @@ func (l *leader) leap() {
 	}
 }
 
-// reignTerm returns the term to whose reign a round belongs. A leap has the old history's wall time, so it counts for the
-// term before its own. Its leader's reign then begins after every lost one, which "collect" needs to reclaim its blobs.
-func reignTerm(round *wire.Round, term uint64) uint64 {
+// eraTerm returns the term to whose era a round belongs. A leap has the old history's wall time, so it counts for the
+// term before its own. Its leader's era then begins after every lost one, which "collect" needs to reclaim its blobs.
+func eraTerm(round *wire.Round, term uint64) uint64 {
 	if round.LeapAt != 0 {
 		return term - 1
 	}

@@ -226,25 +226,25 @@ func TestLostBelowCoversWritesThatWereAboveTheLine(t *testing.T) {
 	}
 }
 
-// "collect" removes only the blobs of reigns that the cell knows, and a lost write may point at any from before the leap.
-func TestAnAdmissionForgetsEveryEarlierReign(t *testing.T) {
+// "collect" removes only the blobs of eras that the cell knows, and a lost write may point at any from before the leap.
+func TestAnAdmissionForgetsEveryEarlierEra(t *testing.T) {
 	c, _ := waitingForM1(t)
-	reigns := func() []*wire.Reign {
+	eras := func() []*wire.Era {
 		log, err := monitor.ReadLog(c.monitor("m2").env.Disk(), c.layout)
 		if err != nil {
 			t.Fatal(err)
 		}
-		return log.State.Reigns
+		return log.State.Eras
 	}
-	before := reigns()
+	before := eras()
 	c.admit()
 	c.run(node.Second)
-	after := reigns()
+	after := eras()
 	if len(before) == 0 || len(after) == 0 {
-		t.Fatalf("the reigns went from %v to %v", before, after)
+		t.Fatalf("the eras went from %v to %v", before, after)
 	}
 	for _, old := range before {
-		if slices.ContainsFunc(after, func(r *wire.Reign) bool { return r.Id == old.Id }) {
+		if slices.ContainsFunc(after, func(r *wire.Era) bool { return r.Id == old.Id }) {
 			t.Errorf("the cell still claims %v, of which it may have lost rounds", old)
 		}
 	}

@@ -6,7 +6,7 @@
 // This file is the actor, replica.go drives Raft, joiner.go admits a monitor
 // that has just started, handover.go gives up the lead, and leader.go is what
 // only the leader does. A bundle
-// passes through admission.go, round.go and feed.go, in that order.
+// passes through loadcontrol.go, round.go and feed.go, in that order.
 package monitor
 
 import (
@@ -153,7 +153,7 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 		}
 		delivery := &wire.Delivery{Number: m.state.Round + 1, PreviousHash: m.state.Hash, Round: entry.Data, Position: m.applied}
 		m.state.Apply(round, entry.Data)
-		m.state.NoteReign(reignTerm(round, entry.GetTerm()))
+		m.state.NoteEra(eraTerm(round, entry.GetTerm()))
 		delivery.Hash = m.state.Hash
 		if round.GetControl().GetCut() {
 			delivery.Cuts = m.state.LastCut()
@@ -162,7 +162,7 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 			return err
 		}
 		m.logControl(round.Control)
-		m.announceSentences(round.Control)
+		m.announceDirectives(round.Control)
 		if m.leader != nil {
 			m.leader.committed(round, delivery)
 		}
@@ -199,7 +199,7 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	}
 	switch body := message.Body.(type) {
 	case *wire.Message_Raft:
-		m.joiner.told(m.idOf(from.ID), message.Lives)
+		m.joiner.told(m.idOf(from.ID), message.Instances)
 		m.replica.receive(m.idOf(from.ID), body.Raft)
 	case *wire.Message_Inquiry:
 		m.joiner.asked(m.idOf(from.ID), body.Inquiry)

@@ -67,7 +67,7 @@ func TestALogFromBeforeARecoveryAdmitsNobody(t *testing.T) {
 	// The others are recovered and serve, out of its hearing. Then one is down, and one loses its disk.
 	c.recoverOnto(others...)
 	blank := others[1]
-	blank.env = nodetest.New(t, blank.env.Self()).AfterPowerCut() // a new life
+	blank.env = nodetest.New(t, blank.env.Self()).AfterPowerCut() // a new instance
 	told := *c.layout
 	told.RecoveredAt = recoveredAt // its warden has read that in the machine's folder
 	var err error
@@ -117,7 +117,7 @@ func TestALogFromBeforeARecoveryAdmitsNobodyWhoHasNoNote(t *testing.T) {
 	// The others are recovered and serve, out of its hearing. Then one is down, and one loses its disk.
 	c.recoverOnto(others...)
 	blank := others[1]
-	blank.env = nodetest.New(t, blank.env.Self()).AfterPowerCut() // a new life
+	blank.env = nodetest.New(t, blank.env.Self()).AfterPowerCut() // a new instance
 	var err error
 	blank.Actor, err = monitor.New(blank.env, c.layout, nil)
 	if err != nil {

@@ -14,9 +14,9 @@ const (
 // subscription. Unlike a feed, this outlasts the executor's link.
 type repeats struct {
 	// had is the last round that it has been sent or has voted on.
-	had       uint64
-	owedBytes int
-	paidAt    node.Ticks
+	had         uint64
+	owedBytes   int
+	deliveredAt node.Ticks
 }
 
 // allow reports whether a round may be sent now, and if so notes that it was.
@@ -25,7 +25,7 @@ func (r *repeats) allow(round *pastRound, voted uint64, now node.Ticks) bool {
 		r.had = round.Number
 		return true
 	}
-	r.owedBytes, r.paidAt = max(r.owedBytes-int(now-r.paidAt)*repeatBytesPerTick, 0), now
+	r.owedBytes, r.deliveredAt = max(r.owedBytes-int(now-r.deliveredAt)*repeatBytesPerTick, 0), now
 	if r.owedBytes >= windowBytes {
 		return false
 	}

@@ -383,7 +383,7 @@ func (r *replica) route(messages ...*raftpb.Message) {
 			r.m.env.Fail(err)
 			return
 		}
-		r.m.env.Send(to, &wire.Message{Body: &wire.Message_Raft{Raft: data}, Lives: r.m.joiner.lives()})
+		r.m.env.Send(to, &wire.Message{Body: &wire.Message_Raft{Raft: data}, Instances: r.m.joiner.instances()})
 	}
 }
 

@@ -107,7 +107,7 @@ func (n *newcomer) answer(letter nodetest.Letter) {
 	switch body := letter.Body.(type) {
 	case *wire.Message_Inquiry:
 		if slices.Contains(n.answering, letter.To) {
-			standing := &wire.Standing{Life: body.Inquiry.Life, Repeated: body.Inquiry.Repeated, Term: peersTerm, Last: n.peersLast, Used: true}
+			standing := &wire.Standing{Instance: body.Inquiry.Instance, Repeated: body.Inquiry.Repeated, Term: peersTerm, Last: n.peersLast, Used: true}
 			n.Receive(peer, &wire.Message{Body: &wire.Message_Standing{Standing: standing}})
 		}
 	case *wire.Message_ClockProbe:
@@ -377,7 +377,7 @@ func TestALeaderEndsItsTermWhenAFollowerHasLostWhatItAcknowledged(t *testing.T) 
 			}
 		}
 		n.said = nil
-		inquiry := &wire.Inquiry{Life: 7, Last: &wire.Position{Term: acknowledged.Term, Index: acknowledged.Index - lost}}
+		inquiry := &wire.Inquiry{Instance: 7, Last: &wire.Position{Term: acknowledged.Term, Index: acknowledged.Index - lost}}
 		n.Receive(nodetest.Peer("m1", node.Monitor), &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}})
 		n.run(node.Tenth)
 		wentOn := slices.ContainsFunc(n.said, func(m *raftpb.Message) bool { return m.GetTerm() == acknowledged.Term })
@@ -424,8 +424,8 @@ func TestAMonitorStaysProvenOnlyIfItWasAndItsWardenVouches(t *testing.T) {
 	}
 }
 
-// The life between had lost its proof with its disk, and ended after a write but before the note of that.
-func TestAMonitorInheritsNoProofForALogThatAnotherLifeWrote(t *testing.T) {
+// The instance between had lost its proof with its disk, and ended after a write but before the note of that.
+func TestAMonitorInheritsNoProofForALogThatAnotherInstanceWrote(t *testing.T) {
 	n := newNewcomer(t, 2)
 	probe := func(p *wire.ClockProbe) (proven bool) {
 		n.Receive(nodetest.Peer("m1", node.Monitor), &wire.Message{Body: &wire.Message_ClockProbe{ClockProbe: p}})

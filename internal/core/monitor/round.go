@@ -101,7 +101,7 @@ func (l *leader) stamp(round *wire.Round) {
 func (l *leader) propose(round *wire.Round) error {
 	l.stamp(round)
 	round.Decisions = l.timers.Decide(l.clock.Decidable(), maxRoundDecisions)
-	l.duties.Decided(l.nextRound(), round.Decisions, l.timers.Reporters, func() uint64 { return node.Draw(l.env) })
+	l.obligations.Decided(l.nextRound(), round.Decisions, l.timers.Reporters, func() uint64 { return node.Draw(l.env) })
 	if seats := uint64(l.judge.Seated()); seats > 0 {
 		round.Voided, l.voids = l.voids/seats, l.voids%seats
 	}

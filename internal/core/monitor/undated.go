@@ -66,7 +66,7 @@ func (l *leader) admitDated() {
 		switch {
 		case l.clock.IsBorneOutAfter(w.probe):
 			dated = append(dated, w.bundle)
-		case l.clock.MayBeBehind() || l.ticks-w.at > clock.ReadingLife:
+		case l.clock.MayBeBehind() || l.ticks-w.at > clock.ReadingLifetime:
 			refused = append(refused, w.bundle)
 		default:
 			return false

@@ -3,7 +3,7 @@ package monitor
 import (
 	"slices"
 
-	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/disposal"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -19,7 +19,7 @@ func (l *leader) announce(withHistory bool) {
 	view := l.control.View()
 	view.Term, view.Leader, view.WaitMs = l.term, l.env.Self().ID, uint32(l.wait.Milliseconds())
 	view.LostBelow = l.lostBelow()
-	view.Reign = l.state.Reign().GetId()
+	view.Era = l.state.Era().GetId()
 	view.Members = append(l.monitors(), view.Members...)
 	view.Alarms = append(view.Alarms, l.absenceAlarms()...)
 	if l.logIsFull() {
@@ -40,7 +40,7 @@ func (l *leader) announce(withHistory bool) {
 		Ejections: slices.Clone(l.state.Ejections), Revoked: slices.Clip(l.state.Revoked),
 	}}}
 	if withHistory {
-		history.GetHistory().Reigns = slices.Clone(l.state.Reigns)
+		history.GetHistory().Eras = slices.Clone(l.state.Eras)
 	}
 	for _, gateway := range l.cell.Gateways {
 		if withHistory {
@@ -51,7 +51,7 @@ func (l *leader) announce(withHistory bool) {
 	for _, executor := range l.cell.Executors {
 		l.env.Send(executor.ID, viewed)
 	}
-	// The followers' links need it, to refuse the keys that are condemned.
+	// The followers' links need it, to refuse the keys that are decommissioned.
 	for _, other := range slices.Concat(l.wardens, l.peers()) {
 		l.env.Send(other, viewed)
 	}
@@ -70,8 +70,8 @@ func (l *leader) absenceAlarms() (alarms []string) {
 // keptStores names the executors whose wardens will not give them up for this log.
 func (l *leader) keptStores() (alarms []string) {
 	for _, executor := range l.cell.Executors {
-		if l.census.Of(executor.ID).Process.GetWaiting() == custody.Ahead {
-			alarms = append(alarms, "the rebuild of "+executor.ID+" waits: "+custody.Ahead)
+		if l.census.Of(executor.ID).Process.GetWaiting() == disposal.Ahead {
+			alarms = append(alarms, "the rebuild of "+executor.ID+" waits: "+disposal.Ahead)
 		}
 	}
 	return alarms

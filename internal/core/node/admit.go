@@ -26,9 +26,9 @@ func Admit(from *Peer, to Kind, m *wire.Message) error {
 	case *wire.Message_Statement:
 		statement = body.Statement
 	case *wire.Message_Status:
-		statement = body.Status.GetHolding()
-		if statement != nil && !statement.IsHolding() {
-			return errors.New("a status with another statement than its holding")
+		statement = body.Status.GetDurability()
+		if statement != nil && !statement.IsDurability() {
+			return errors.New("a status with another statement than that of its durability")
 		}
 		// Every view repeats the status to every node.
 		replayed := body.Status.GetReplayed()
@@ -85,7 +85,7 @@ func allowed(from, to Kind, m *wire.Message) bool {
 		return from != Warden && to == Monitor
 	case *wire.Message_Processes:
 		return from == Warden && to == Monitor
-	case *wire.Message_Custody:
+	case *wire.Message_DisposalReport:
 		return from == Monitor && to == Warden
 	}
 	return false

@@ -102,12 +102,12 @@ type Actor interface {
 // the rest only by the actor itself.
 type Env interface {
 	Self() *Peer
-	// Life is the number that the warden gave this start of the node.
-	Life() uint64
+	// Instance is the number that the warden gave this start of the node.
+	Instance() uint64
 	// Now is the monotonic clock, and Wall the time of day. Either may be wrong.
 	Now() time.Duration
 	Wall() time.Time
-	// Slept is how long the machine has been suspended in this life, which Now leaves out.
+	// Slept is how long the machine has been suspended in this instance, which Now leaves out.
 	Slept() time.Duration
 	// Missed is how many ticks were left out just before the latest.
 	Missed() Ticks

@@ -23,18 +23,18 @@ func TestAMonitorTakesOnlyTrueStatementsOnRepliesAndCopies(t *testing.T) {
 		return &wire.Message{Body: &wire.Message_Replies{Replies: r}}
 	}
 	status := func(key ed25519.PrivateKey, kind wire.Statement_Kind) *wire.Message {
-		return &wire.Message{Body: &wire.Message_Status{Status: &wire.Status{Holding: sign(key, kind, wire.Number(1), make([]byte, sha256.Size))}}}
+		return &wire.Message{Body: &wire.Message_Status{Status: &wire.Status{Durability: sign(key, kind, wire.Number(1), make([]byte, sha256.Size))}}}
 	}
 	for name, c := range map[string]struct {
 		message  *wire.Message
 		admitted bool
 	}{
-		"signed replies":            {replies(own, "yes", "yes"), true},
-		"replies under another key": {replies(other, "yes", "yes"), false},
-		"other replies than signed": {replies(own, "yes", "no"), false},
-		"a signed holding":          {status(own, wire.Statement_HOLDING), true},
-		"a holding of another key":  {status(other, wire.Statement_HOLDING), false},
-		"a vote for a holding":      {status(own, wire.Statement_VOTE), false},
+		"signed replies":                        {replies(own, "yes", "yes"), true},
+		"replies under another key":             {replies(other, "yes", "yes"), false},
+		"other replies than signed":             {replies(own, "yes", "no"), false},
+		"a signed durability statement":         {status(own, wire.Statement_DURABILITY), true},
+		"a durability statement of another key": {status(other, wire.Statement_DURABILITY), false},
+		"a vote for a durability statement":     {status(own, wire.Statement_VOTE), false},
 	} {
 		err := Admit(from, Monitor, c.message)
 		if (err == nil) != c.admitted {

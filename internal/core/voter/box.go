@@ -74,7 +74,7 @@ type box struct {
 	// that spared names every executor which was not sent it.
 	accountable bool
 	spared      []string
-	// cheats have sent a ballot that they did not sign, and cannot pay with another.
+	// cheats have sent a ballot that they did not sign, and cannot make up for it with another.
 	cheats []string
 }
 

@@ -161,7 +161,7 @@ func (v *Voter) agree(b *box, first, second ballot) {
 	}
 	b.agreed = first.Reply
 	b.agreedAt = v.ticks
-	b.closesAt = v.ticks + debtTicks
+	b.closesAt = v.ticks + omissionTicks
 	for i := range b.ballots {
 		cast := &b.ballots[i]
 		if cast.from == first.from || cast.from == second.from {
@@ -202,7 +202,7 @@ func (v *Voter) weigh(b *box) {
 		case cast.provable(b.gateway, b.agreed.Round):
 			cast.verdict = dissents
 		default:
-			// It proves nothing, and so makes way for one that may. The debt stands.
+			// It proves nothing, and so makes way for one that may. The omission stands.
 			b.noteCheat(cast.from.ID)
 			b.ballots = slices.Delete(b.ballots, i, i+1)
 		}

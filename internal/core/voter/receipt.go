@@ -8,15 +8,15 @@ import (
 )
 
 // Once two variants agree on a reply, every other holder and challenger owes it.
-// The gateway's receipts tell the leader of those debts, and are sent only while
+// The gateway's receipts tell the leader of those omissions, and are sent only while
 // there are any. They are only the gateway's word, so they can cost a seat but never a store.
 const (
-	// receiptTicks is the time between receipts, and how old a debt must be to appear in one.
+	// receiptTicks is the time between receipts, and how old an omission must be to appear in one.
 	receiptTicks = node.Tenth / 2
-	// debtTicks is how long a reply stays owed. That outlasts a liar's attempt to hide
+	// omissionTicks is how long a reply stays owed. That outlasts a liar's attempt to hide
 	// behind a late vote, but one reply that is lost for good does not cost a seat.
-	debtTicks = 15 * node.Tenth
-	// staleViewTicks is how long the leader may be silent before no debt is certain.
+	omissionTicks = 15 * node.Tenth
+	// staleViewTicks is how long the leader may be silent before no omission is certain.
 	// Its word that an executor was spared a read may be held up too.
 	staleViewTicks = 2 * node.Tenth
 	// sampleTicks is the time between checks of an executor's signature on replies that nobody disputes.
@@ -29,10 +29,10 @@ func (v *Voter) sendReceipt() {
 		return
 	}
 	receipt := v.receipt()
-	if len(receipt.Debts) == 0 && !v.toldOfDebts {
+	if len(receipt.Omissions) == 0 && !v.toldOfOmissions {
 		return
 	}
-	v.toldOfDebts = len(receipt.Debts) > 0
+	v.toldOfOmissions = len(receipt.Omissions) > 0
 	v.submit(&wire.Submission{Receipt: receipt})
 }
 
@@ -45,28 +45,28 @@ func (v *Voter) receipt() *wire.Receipt {
 		return !b.accountable || b.agreed == nil || v.ticks-b.agreedAt < receiptTicks
 	})
 	for _, seat := range v.view.Seats {
-		debt := v.debtOf(seat, overdue)
-		if debt != nil {
-			receipt.Debts = append(receipt.Debts, debt)
+		omission := v.omissionOf(seat, overdue)
+		if omission != nil {
+			receipt.Omissions = append(receipt.Omissions, omission)
 		}
 	}
 	return receipt
 }
 
-// debtOf returns nil if a seat owes none of these boxes anything.
-func (v *Voter) debtOf(seat *wire.Seat, boxes []*box) (debt *wire.Debt) {
+// omissionOf returns nil if a seat owes none of these boxes anything.
+func (v *Voter) omissionOf(seat *wire.Seat, boxes []*box) (omission *wire.Omission) {
 	for _, b := range boxes {
 		if !v.owes(seat, b) {
 			continue
 		}
 		round := b.agreed.Round
-		if debt == nil {
-			debt = &wire.Debt{Executor: seat.Executor, Epoch: seat.Epoch, Paid: round - 1}
+		if omission == nil {
+			omission = &wire.Omission{Executor: seat.Executor, Epoch: seat.Epoch, Delivered: round - 1}
 		}
-		debt.Paid = min(debt.Paid, round-1)
-		debt.Due = max(debt.Due, round)
+		omission.Delivered = min(omission.Delivered, round-1)
+		omission.Due = max(omission.Due, round)
 	}
-	return debt
+	return omission
 }
 
 // owes reports whether a seat has yet to second the reply that was agreed.
@@ -77,10 +77,10 @@ func (v *Voter) owes(seat *wire.Seat, b *box) bool {
 	if slices.Contains(b.cheats, seat.Executor) {
 		return true
 	}
-	paid := slices.ContainsFunc(b.ballots, func(cast ballot) bool {
+	delivered := slices.ContainsFunc(b.ballots, func(cast ballot) bool {
 		return cast.verdict == seconds && cast.isFrom(seat) && !(cast.bypasses && v.cameDirectly(b))
 	})
-	return !paid && !slices.Contains(b.spared, seat.Executor)
+	return !delivered && !slices.Contains(b.spared, seat.Executor)
 }
 
 // spare notes the reads that the leader did not send to an executor.
@@ -94,8 +94,8 @@ func (v *Voter) spare(spared *wire.Spared) {
 	}
 }
 
-// forgiveDebts is for when the leader's word on the bundles so far may be lost.
-func (v *Voter) forgiveDebts() {
+// excuseOmissions is for when the leader's word on the bundles so far may be lost.
+func (v *Voter) excuseOmissions() {
 	for _, b := range v.byAge {
 		b.accountable = false
 	}

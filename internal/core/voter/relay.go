@@ -25,7 +25,7 @@ type link struct {
 	// bypassed says that the last replies that were due on it came only through the leader.
 	bypassed bool
 	// mendingUntil is set while the gateway is short of links, and cleared by a reply on this one.
-	// Until then the trouble is the gateway's, so a relayed copy pays.
+	// Until then the trouble is the gateway's, so a relayed copy counts.
 	mendingUntil node.Ticks
 }
 

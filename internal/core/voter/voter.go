@@ -52,7 +52,7 @@ type Request struct {
 	// To is given exactly one reply, with Tag.
 	To  Recipient
 	Tag uint64
-	// Resender, unless nil, takes over that duty if the answer is NeedsHeavy or PlaceNeeded.
+	// Resender, unless nil, takes over that job if the answer is NeedsHeavy or PlaceNeeded.
 	Resender Resender
 	// InFlight, unless nil, includes the request's Weight until the voter is done with it.
 	InFlight *meta.Weight
@@ -108,8 +108,8 @@ type Voter struct {
 	minorityUntil node.Ticks
 	// relayUntil is how long it asks for relays after a bundle needed a holder that is out of earshot.
 	relayUntil node.Ticks
-	// toldOfDebts says that the last receipt named some.
-	toldOfDebts bool
+	// toldOfOmissions says that the last receipt named some.
+	toldOfOmissions bool
 
 	commands []command
 	alarms   []alarm
@@ -118,7 +118,7 @@ type Voter struct {
 
 // New returns a voter that knows no leader yet.
 func New(env node.Env) *Voter {
-	// Bundle IDs start at random, so that no reply meant for an earlier life fits.
+	// Bundle IDs start at random, so that no reply meant for an earlier instance fits.
 	v := &Voter{env: env, nextID: node.Draw(env) >> 1, boxes: map[uint64]*box{}, links: map[string]*link{}, told: map[string]*wire.History{}}
 	v.answeredBelow = v.nextID + 1
 	return v
@@ -260,7 +260,7 @@ func (v *Voter) see(view *wire.View) {
 	v.adoptHistory()
 	if old != nil && view.Term != old.Term {
 		v.doubtSent(orphanTicks)
-		v.forgiveDebts()
+		v.excuseOmissions()
 	}
 	if view.Epoch != old.GetEpoch() || view.Term != old.GetTerm() {
 		for _, b := range v.byAge {
@@ -282,7 +282,7 @@ func (v *Voter) Link(peer *node.Peer, up bool) {
 	if !up && peer.ID == v.view.GetLeader() {
 		v.leader = ""
 		v.doubtSent(orphanTicks)
-		v.forgiveDebts()
+		v.excuseOmissions()
 	}
 }
 

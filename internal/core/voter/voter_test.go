@@ -49,7 +49,7 @@ type world struct {
 	command string
 	out     strings.Builder
 	// These are as the voter last told the leader.
-	debts         string
+	omissions     string
 	answeredBelow uint64
 }
 
@@ -192,13 +192,13 @@ func (w *world) submitted(s *wire.Submission) {
 	if s.Receipt == nil {
 		return
 	}
-	var debts []string
-	for _, debt := range s.Receipt.Debts {
-		debts = append(debts, fmt.Sprintf("%s owes rounds %d to %d", debt.Executor, debt.Paid+1, debt.Due))
+	var omissions []string
+	for _, omission := range s.Receipt.Omissions {
+		omissions = append(omissions, fmt.Sprintf("%s owes rounds %d to %d", omission.Executor, omission.Delivered+1, omission.Due))
 	}
-	text := cmp.Or(strings.Join(debts, ", "), "nothing is owed")
-	if text != w.debts || debts == nil {
-		w.debts = text
+	text := cmp.Or(strings.Join(omissions, ", "), "nothing is owed")
+	if text != w.omissions || omissions == nil {
+		w.omissions = text
 		w.note("at %v %s", w.Now(), text)
 	}
 }

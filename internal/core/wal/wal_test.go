@@ -37,7 +37,7 @@ func number(t *testing.T, record []byte) (n int) {
 	return n
 }
 
-// user appends rising numbers over many lives, and knows which of them it is owed.
+// user appends rising numbers over many instances, and knows which of them it is owed.
 type user struct {
 	t    *testing.T
 	disk *simdisk.Disk
@@ -142,7 +142,7 @@ func must(t *testing.T, errs ...error) {
 }
 
 // Each crash is followed by more, some of them in the recovery, and some without
-// a power cut, which leave unsynced bytes for the next life to read.
+// a power cut, which leave unsynced bytes for the next instance to read.
 func TestEveryCrashPoint(t *testing.T) {
 	for point, finished := 0, false; !finished; point++ {
 		for seed := range uint64(20) {
@@ -173,15 +173,15 @@ func TestFilesAreReused(t *testing.T) {
 		}
 		return nil
 	}
-	const lives = 10
-	for range lives {
+	const instances = 10
+	for range instances {
 		must(t, u.open())
 		for range 100 {
 			must(t, u.append(1), u.sync(), u.trim(4))
 		}
 	}
-	// Each life takes the trimmed segments for live ones, and so begins on a new file.
-	if created > lives+2 {
+	// Each instance takes the trimmed segments for live ones, and so begins on a new file.
+	if created > instances+2 {
 		t.Errorf("%d files were created for a log of four records", created)
 	}
 }

@@ -51,10 +51,10 @@ func (s *Statement) Covers(gateway string, replies ...*Reply) bool {
 	return true
 }
 
-// IsHolding reports whether s, which may be nil, has the form of a HOLDING statement.
-func (s *Statement) IsHolding() bool {
-	return s.GetKind() == Statement_HOLDING && len(s.Subject) == len(Number(0)) && len(s.Digests) == sha256.Size
+// IsDurability reports whether s, which may be nil, has the form of a DURABILITY statement.
+func (s *Statement) IsDurability() bool {
+	return s.GetKind() == Statement_DURABILITY && len(s.Subject) == len(Number(0)) && len(s.Digests) == sha256.Size
 }
 
-// HeldRound is the round of the checkpoint that a HOLDING statement names.
+// HeldRound is the round of the checkpoint that a DURABILITY statement names.
 func (s *Statement) HeldRound() uint64 { return binary.BigEndian.Uint64(s.Subject) }

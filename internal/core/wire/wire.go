@@ -153,7 +153,7 @@ func (m *Member) Ready() bool {
 
 // Flushing reports whether an executor's copy is whole, but would not yet survive a power cut.
 func (m *Member) Flushing() bool {
-	return m.Status.GetPhase() == Status_WHOLE && m.Status.Holding == nil
+	return m.Status.GetPhase() == Status_WHOLE && m.Status.Durability == nil
 }
 
 // ChangesSeats reports whether a control entry, which may be nil, begins a new epoch.

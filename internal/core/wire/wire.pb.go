@@ -211,7 +211,7 @@ const (
 	Statement_REPLY Statement_Kind = 4
 	// The executor's whole state, as of checkpoint number, would survive a power cut.
 	// The subject is that checkpoint's round, and the digest is that round's hash.
-	Statement_HOLDING Statement_Kind = 70
+	Statement_DURABILITY Statement_Kind = 70
 )
 
 // Enum value maps for Statement_Kind.
@@ -222,7 +222,7 @@ var (
 		2:  "AUDIT",
 		3:  "RANGE",
 		4:  "REPLY",
-		70: "HOLDING",
+		70: "DURABILITY",
 	}
 	Statement_Kind_value = map[string]int32{
 		"VOTE":       0,
@@ -230,7 +230,7 @@ var (
 		"AUDIT":      2,
 		"RANGE":      3,
 		"REPLY":      4,
-		"HOLDING":    70,
+		"DURABILITY": 70,
 	}
 )
 
@@ -534,14 +534,14 @@ type Message struct {
 	//	*Message_RangeRequest
 	//	*Message_Range
 	//	*Message_Processes
-	//	*Message_Custody
+	//	*Message_DisposalReport
 	//	*Message_HeadRequest
 	//	*Message_Head
 	//	*Message_Ping
 	//	*Message_Echo
 	Body isMessage_Body `protobuf_oneof:"body"`
-	// With raft, among five monitors: the last life of each that the sender has answered (rejoin.Lives).
-	Lives         []uint64 `protobuf:"fixed64,63,rep,packed,name=lives,proto3" json:"lives,omitempty"`
+	// With raft, among five monitors: the last instance of each that the sender has answered (rejoin.Instances).
+	Instances     []uint64 `protobuf:"fixed64,63,rep,packed,name=instances,proto3" json:"instances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,10 +844,10 @@ func (x *Message) GetProcesses() *Processes {
 	return nil
 }
 
-func (x *Message) GetCustody() *Custody {
+func (x *Message) GetDisposalReport() *DisposalReport {
 	if x != nil {
-		if x, ok := x.Body.(*Message_Custody); ok {
-			return x.Custody
+		if x, ok := x.Body.(*Message_DisposalReport); ok {
+			return x.DisposalReport
 		}
 	}
 	return nil
@@ -889,9 +889,9 @@ func (x *Message) GetEcho() *Echo {
 	return nil
 }
 
-func (x *Message) GetLives() []uint64 {
+func (x *Message) GetInstances() []uint64 {
 	if x != nil {
-		return x.Lives
+		return x.Instances
 	}
 	return nil
 }
@@ -1023,9 +1023,9 @@ type Message_Processes struct {
 	Processes *Processes `protobuf:"bytes,50,opt,name=processes,proto3,oneof"`
 }
 
-type Message_Custody struct {
+type Message_DisposalReport struct {
 	// From every monitor to a warden.
-	Custody *Custody `protobuf:"bytes,70,opt,name=custody,proto3,oneof"`
+	DisposalReport *DisposalReport `protobuf:"bytes,70,opt,name=disposal_report,json=disposalReport,proto3,oneof"`
 }
 
 type Message_HeadRequest struct {
@@ -1104,7 +1104,7 @@ func (*Message_Range) isMessage_Body() {}
 
 func (*Message_Processes) isMessage_Body() {}
 
-func (*Message_Custody) isMessage_Body() {}
+func (*Message_DisposalReport) isMessage_Body() {}
 
 func (*Message_HeadRequest) isMessage_Body() {}
 
@@ -1380,7 +1380,7 @@ func (x *Callers) GetNames() []uint64 {
 // It replaces the last one, and an executor that it does not name owes nothing.
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Debts         []*Debt                `protobuf:"bytes,1,rep,name=debts,proto3" json:"debts,omitempty"`
+	Omissions     []*Omission            `protobuf:"bytes,1,rep,name=omissions,proto3" json:"omissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,39 +1415,39 @@ func (*Receipt) Descriptor() ([]byte, []int) {
 	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Receipt) GetDebts() []*Debt {
+func (x *Receipt) GetOmissions() []*Omission {
 	if x != nil {
-		return x.Debts
+		return x.Omissions
 	}
 	return nil
 }
 
-// Debt is the replies that one tenure owes one gateway.
-type Debt struct {
+// Omission is the replies that one tenure owes one gateway.
+type Omission struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Executor string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
 	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// It has answered every round through paid, and due is the last in which a reply is missing.
-	Paid          uint64 `protobuf:"varint,3,opt,name=paid,proto3" json:"paid,omitempty"`
+	// It has answered every round through delivered, and due is the last in which a reply is missing.
+	Delivered     uint64 `protobuf:"varint,3,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	Due           uint64 `protobuf:"varint,4,opt,name=due,proto3" json:"due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Debt) Reset() {
-	*x = Debt{}
+func (x *Omission) Reset() {
+	*x = Omission{}
 	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Debt) String() string {
+func (x *Omission) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Debt) ProtoMessage() {}
+func (*Omission) ProtoMessage() {}
 
-func (x *Debt) ProtoReflect() protoreflect.Message {
+func (x *Omission) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1459,33 +1459,33 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Debt.ProtoReflect.Descriptor instead.
-func (*Debt) Descriptor() ([]byte, []int) {
+// Deprecated: Use Omission.ProtoReflect.Descriptor instead.
+func (*Omission) Descriptor() ([]byte, []int) {
 	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Debt) GetExecutor() string {
+func (x *Omission) GetExecutor() string {
 	if x != nil {
 		return x.Executor
 	}
 	return ""
 }
 
-func (x *Debt) GetEpoch() uint64 {
+func (x *Omission) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *Debt) GetPaid() uint64 {
+func (x *Omission) GetDelivered() uint64 {
 	if x != nil {
-		return x.Paid
+		return x.Delivered
 	}
 	return 0
 }
 
-func (x *Debt) GetDue() uint64 {
+func (x *Omission) GetDue() uint64 {
 	if x != nil {
 		return x.Due
 	}
@@ -2164,7 +2164,7 @@ type Seat struct {
 	Executor    string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
 	Variant     string                 `protobuf:"bytes,2,opt,name=variant,proto3" json:"variant,omitempty"`
 	Incarnation uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Life        uint64                 `protobuf:"varint,4,opt,name=life,proto3" json:"life,omitempty"`
+	Instance    uint64                 `protobuf:"varint,4,opt,name=instance,proto3" json:"instance,omitempty"`
 	// The executor starts from this checkpoint or a later one.
 	Base uint64 `protobuf:"varint,5,opt,name=base,proto3" json:"base,omitempty"`
 	// Its votes count for the rounds after this one, which is that of the base.
@@ -2228,9 +2228,9 @@ func (x *Seat) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *Seat) GetLife() uint64 {
+func (x *Seat) GetInstance() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Instance
 	}
 	return 0
 }
@@ -3012,7 +3012,7 @@ type Ejection struct {
 	Executor    string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
 	Variant     string                 `protobuf:"bytes,2,opt,name=variant,proto3" json:"variant,omitempty"`
 	Incarnation uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Life        uint64                 `protobuf:"varint,4,opt,name=life,proto3" json:"life,omitempty"`
+	Instance    uint64                 `protobuf:"varint,4,opt,name=instance,proto3" json:"instance,omitempty"`
 	Reason      Ejection_Reason        `protobuf:"varint,5,opt,name=reason,proto3,enum=ledgerline.wire.Ejection_Reason" json:"reason,omitempty"`
 	Detail      string                 `protobuf:"bytes,6,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The executor's key is retired, and its data is set aside.
@@ -3022,9 +3022,9 @@ type Ejection struct {
 	Serial    uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
 	WallTime  int64  `protobuf:"varint,10,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	WasSeated bool   `protobuf:"varint,11,opt,name=was_seated,json=wasSeated,proto3" json:"was_seated,omitempty"`
-	// From its first debt, or else from the ejection, to three-way voting; absent until then.
+	// From its first omission, or else from the ejection, to three-way voting; absent until then.
 	RestoredMs *uint32 `protobuf:"varint,12,opt,name=restored_ms,json=restoredMs,proto3,oneof" json:"restored_ms,omitempty"`
-	// From its first debt to the ejection.
+	// From its first omission to the ejection.
 	OwedMs uint32 `protobuf:"varint,150,opt,name=owed_ms,json=owedMs,proto3" json:"owed_ms,omitempty"`
 	// Those that outvoted it.
 	Witnesses     []*Suspect `protobuf:"bytes,360,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
@@ -3083,9 +3083,9 @@ func (x *Ejection) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *Ejection) GetLife() uint64 {
+func (x *Ejection) GetInstance() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Instance
 	}
 	return 0
 }
@@ -3275,8 +3275,8 @@ type State struct {
 	LeaseTime uint64                 `protobuf:"varint,4,opt,name=lease_time,json=leaseTime,proto3" json:"lease_time,omitempty"`
 	Epoch     uint64                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The places: first the three seats, whose holders answer clients, and then those of the challengers.
-	Seats     []*Seat     `protobuf:"bytes,6,rep,name=seats,proto3" json:"seats,omitempty"`
-	Sentences []*Sentence `protobuf:"bytes,7,rep,name=sentences,proto3" json:"sentences,omitempty"`
+	Seats      []*Seat      `protobuf:"bytes,6,rep,name=seats,proto3" json:"seats,omitempty"`
+	Directives []*Directive `protobuf:"bytes,7,rep,name=directives,proto3" json:"directives,omitempty"`
 	// From the oldest checkpoint that is kept to the last that was cut.
 	Checkpoints []*Certificate `protobuf:"bytes,8,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	Certified   uint64         `protobuf:"varint,9,opt,name=certified,proto3" json:"certified,omitempty"`
@@ -3315,7 +3315,7 @@ type State struct {
 	// Those that have not been carried out, one for each executor at most.
 	Orders []*Order `protobuf:"bytes,361,rep,name=orders,proto3" json:"orders,omitempty"`
 	// The latest, oldest first. Each began where the one before it ended.
-	Reigns []*Reign `protobuf:"bytes,540,rep,name=reigns,proto3" json:"reigns,omitempty"`
+	Eras []*Era `protobuf:"bytes,540,rep,name=eras,proto3" json:"eras,omitempty"`
 	// No third vote is awaited on any round through this checkpoint.
 	Agreed uint64 `protobuf:"varint,700,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	// Oldest first.
@@ -3396,9 +3396,9 @@ func (x *State) GetSeats() []*Seat {
 	return nil
 }
 
-func (x *State) GetSentences() []*Sentence {
+func (x *State) GetDirectives() []*Directive {
 	if x != nil {
-		return x.Sentences
+		return x.Directives
 	}
 	return nil
 }
@@ -3550,9 +3550,9 @@ func (x *State) GetOrders() []*Order {
 	return nil
 }
 
-func (x *State) GetReigns() []*Reign {
+func (x *State) GetEras() []*Era {
 	if x != nil {
-		return x.Reigns
+		return x.Eras
 	}
 	return nil
 }
@@ -3571,9 +3571,9 @@ func (x *State) GetDissents() []*Dissent {
 	return nil
 }
 
-// Reign is the rounds that one leader made. A history can part from another only with an
-// election, as after a rollback or in a clone, so two that share a reign share all before it.
-type Reign struct {
+// Era is the rounds that one leader made. A history can part from another only with an
+// election, as after a rollback or in a clone, so two that share an era share all before it.
+type Era struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// It comes from the hash of the first round, and so from the leader's seed.
@@ -3585,20 +3585,20 @@ type Reign struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Reign) Reset() {
-	*x = Reign{}
+func (x *Era) Reset() {
+	*x = Era{}
 	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Reign) String() string {
+func (x *Era) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Reign) ProtoMessage() {}
+func (*Era) ProtoMessage() {}
 
-func (x *Reign) ProtoReflect() protoreflect.Message {
+func (x *Era) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -3610,33 +3610,33 @@ func (x *Reign) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Reign.ProtoReflect.Descriptor instead.
-func (*Reign) Descriptor() ([]byte, []int) {
+// Deprecated: Use Era.ProtoReflect.Descriptor instead.
+func (*Era) Descriptor() ([]byte, []int) {
 	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
-func (x *Reign) GetTerm() uint64 {
+func (x *Era) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Reign) GetId() uint64 {
+func (x *Era) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *Reign) GetBegan() int64 {
+func (x *Era) GetBegan() int64 {
 	if x != nil {
 		return x.Began
 	}
 	return 0
 }
 
-func (x *Reign) GetEnded() int64 {
+func (x *Era) GetEnded() int64 {
 	if x != nil {
 		return x.Ended
 	}
@@ -3753,13 +3753,13 @@ func (x *KeptState) GetMonitors() [][]byte {
 	return nil
 }
 
-// Sentence is what the monitors have decided against an executor. It only ever rises.
-type Sentence struct {
+// Directive is what the monitors have decided against an executor. It only ever rises.
+type Directive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Incarnations up to this one are fenced for good; the warden sets their data aside and re-keys them.
-	Condemned uint64 `protobuf:"varint,2,opt,name=condemned,proto3" json:"condemned,omitempty"`
-	// The round that condemned that incarnation, and whether it was for a lie: WRONG or EARLY.
+	Decommissioned uint64 `protobuf:"varint,2,opt,name=decommissioned,proto3" json:"decommissioned,omitempty"`
+	// The round that decommissioned that incarnation, and whether it was for a lie: WRONG or EARLY.
 	Round uint64 `protobuf:"varint,70,opt,name=round,proto3" json:"round,omitempty"`
 	Wrong bool   `protobuf:"varint,71,opt,name=wrong,proto3" json:"wrong,omitempty"`
 	// The first incarnation that was outvoted since there were no suspects, or 0. Its store stays until there are none again,
@@ -3772,26 +3772,26 @@ type Sentence struct {
 	Useless bool `protobuf:"varint,361,opt,name=useless,proto3" json:"useless,omitempty"`
 	// That of that round.
 	WallTime int64 `protobuf:"varint,210,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	// Lives up to this one were ejected; the warden restarts them.
-	Dismissed     uint64 `protobuf:"varint,3,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
+	// Instances up to this one were ejected; the warden restarts them.
+	Terminated    uint64 `protobuf:"varint,3,opt,name=terminated,proto3" json:"terminated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Sentence) Reset() {
-	*x = Sentence{}
+func (x *Directive) Reset() {
+	*x = Directive{}
 	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Sentence) String() string {
+func (x *Directive) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Sentence) ProtoMessage() {}
+func (*Directive) ProtoMessage() {}
 
-func (x *Sentence) ProtoReflect() protoreflect.Message {
+func (x *Directive) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -3803,77 +3803,77 @@ func (x *Sentence) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Sentence.ProtoReflect.Descriptor instead.
-func (*Sentence) Descriptor() ([]byte, []int) {
+// Deprecated: Use Directive.ProtoReflect.Descriptor instead.
+func (*Directive) Descriptor() ([]byte, []int) {
 	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
-func (x *Sentence) GetId() string {
+func (x *Directive) GetId() string {
 	if x != nil {
 		return x.Id
 	}
 	return ""
 }
 
-func (x *Sentence) GetCondemned() uint64 {
+func (x *Directive) GetDecommissioned() uint64 {
 	if x != nil {
-		return x.Condemned
+		return x.Decommissioned
 	}
 	return 0
 }
 
-func (x *Sentence) GetRound() uint64 {
+func (x *Directive) GetRound() uint64 {
 	if x != nil {
 		return x.Round
 	}
 	return 0
 }
 
-func (x *Sentence) GetWrong() bool {
+func (x *Directive) GetWrong() bool {
 	if x != nil {
 		return x.Wrong
 	}
 	return false
 }
 
-func (x *Sentence) GetKept() uint64 {
+func (x *Directive) GetKept() uint64 {
 	if x != nil {
 		return x.Kept
 	}
 	return 0
 }
 
-func (x *Sentence) GetRefuted() bool {
+func (x *Directive) GetRefuted() bool {
 	if x != nil {
 		return x.Refuted
 	}
 	return false
 }
 
-func (x *Sentence) GetAudited() bool {
+func (x *Directive) GetAudited() bool {
 	if x != nil {
 		return x.Audited
 	}
 	return false
 }
 
-func (x *Sentence) GetUseless() bool {
+func (x *Directive) GetUseless() bool {
 	if x != nil {
 		return x.Useless
 	}
 	return false
 }
 
-func (x *Sentence) GetWallTime() int64 {
+func (x *Directive) GetWallTime() int64 {
 	if x != nil {
 		return x.WallTime
 	}
 	return 0
 }
 
-func (x *Sentence) GetDismissed() uint64 {
+func (x *Directive) GetTerminated() uint64 {
 	if x != nil {
-		return x.Dismissed
+		return x.Terminated
 	}
 	return 0
 }
@@ -4805,8 +4805,8 @@ type Status struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Phase   Status_Phase           `protobuf:"varint,1,opt,name=phase,proto3,enum=ledgerline.wire.Status_Phase" json:"phase,omitempty"`
 	Applied uint64                 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
-	// Of kind HOLDING, for that checkpoint; absent while a power cut could lose it.
-	Holding *Statement `protobuf:"bytes,70,opt,name=holding,proto3" json:"holding,omitempty"`
+	// Of kind DURABILITY, for that checkpoint; absent while a power cut could lose it.
+	Durability *Statement `protobuf:"bytes,70,opt,name=durability,proto3" json:"durability,omitempty"`
 	// Its store is whole, but no peer has the checkpoints that it needs to catch up.
 	Stranded bool `protobuf:"varint,71,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// It holds a round that the certificates contradict, and may be the only one to.
@@ -4822,7 +4822,7 @@ type Status struct {
 	Subscription uint64    `protobuf:"varint,7,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	WantedRound  uint64    `protobuf:"varint,8,opt,name=wanted_round,json=wantedRound,proto3" json:"wanted_round,omitempty"`
 	Progress     *Progress `protobuf:"bytes,11,opt,name=progress,proto3" json:"progress,omitempty"`
-	Life         uint64    `protobuf:"varint,12,opt,name=life,proto3" json:"life,omitempty"`
+	Instance     uint64    `protobuf:"varint,12,opt,name=instance,proto3" json:"instance,omitempty"`
 	// It has not heard a leader lately, and so may not know that it has a seat.
 	OutOfTouch    bool      `protobuf:"varint,100,opt,name=out_of_touch,json=outOfTouch,proto3" json:"out_of_touch,omitempty"`
 	Replayed      *Replayed `protobuf:"bytes,700,opt,name=replayed,proto3" json:"replayed,omitempty"`
@@ -4874,9 +4874,9 @@ func (x *Status) GetApplied() uint64 {
 	return 0
 }
 
-func (x *Status) GetHolding() *Statement {
+func (x *Status) GetDurability() *Statement {
 	if x != nil {
-		return x.Holding
+		return x.Durability
 	}
 	return nil
 }
@@ -4944,9 +4944,9 @@ func (x *Status) GetProgress() *Progress {
 	return nil
 }
 
-func (x *Status) GetLife() uint64 {
+func (x *Status) GetInstance() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Instance
 	}
 	return 0
 }
@@ -5760,7 +5760,7 @@ func (x *Fitness) GetDiskWait() int64 {
 type Inquiry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A random number that the asker drew when it started.
-	Life uint64 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
+	Instance uint64 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
 	// The end of its log.
 	Last *Position `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
 	// Enough peers had answered once when this was sent.
@@ -5799,9 +5799,9 @@ func (*Inquiry) Descriptor() ([]byte, []int) {
 	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
-func (x *Inquiry) GetLife() uint64 {
+func (x *Inquiry) GetInstance() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Instance
 	}
 	return 0
 }
@@ -5820,14 +5820,14 @@ func (x *Inquiry) GetRepeated() bool {
 	return false
 }
 
-// Standing answers the Inquiry of one life.
+// Standing answers the Inquiry of one instance.
 type Standing struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Life   uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
-	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Last   *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
-	Change *Membership            `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
-	Used   bool                   `protobuf:"varint,5,opt,name=used,proto3" json:"used,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Instance uint64                 `protobuf:"fixed64,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	Term     uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Last     *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	Change   *Membership            `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
+	Used     bool                   `protobuf:"varint,5,opt,name=used,proto3" json:"used,omitempty"`
 	// As in the inquiry.
 	Repeated bool `protobuf:"varint,6,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	Blank    bool `protobuf:"varint,7,opt,name=blank,proto3" json:"blank,omitempty"`
@@ -5868,9 +5868,9 @@ func (*Standing) Descriptor() ([]byte, []int) {
 	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
-func (x *Standing) GetLife() uint64 {
+func (x *Standing) GetInstance() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Instance
 	}
 	return 0
 }
@@ -6056,34 +6056,34 @@ func (x *Processes) GetAskedAt() int64 {
 	return 0
 }
 
-// Custody is what one monitor tells a warden from its own committed state. It
-// answers each Processes, and also comes unasked when a sentence rises.
-type Custody struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	AskedAt   int64                  `protobuf:"varint,1,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
-	Sentences []*Sentence            `protobuf:"bytes,2,rep,name=sentences,proto3" json:"sentences,omitempty"`
-	// The HOLDING statements that the monitor now hears, on its own latest checkpoints.
+// DisposalReport is what one monitor tells a warden from its own committed state. It
+// answers each Processes, and also comes unasked when a directive rises.
+type DisposalReport struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	AskedAt    int64                  `protobuf:"varint,1,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	Directives []*Directive           `protobuf:"bytes,2,rep,name=directives,proto3" json:"directives,omitempty"`
+	// The DURABILITY statements that the monitor now hears, on its own latest checkpoints.
 	// Only a warden that has something to delete is sent them.
-	Holdings      []*Evidence `protobuf:"bytes,3,rep,name=holdings,proto3" json:"holdings,omitempty"`
-	Reach         *Reach      `protobuf:"bytes,210,opt,name=reach,proto3" json:"reach,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DurabilityProofs []*Evidence `protobuf:"bytes,3,rep,name=durability_proofs,json=durabilityProofs,proto3" json:"durability_proofs,omitempty"`
+	Reach            *Reach      `protobuf:"bytes,210,opt,name=reach,proto3" json:"reach,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
-func (x *Custody) Reset() {
-	*x = Custody{}
+func (x *DisposalReport) Reset() {
+	*x = DisposalReport{}
 	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Custody) String() string {
+func (x *DisposalReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Custody) ProtoMessage() {}
+func (*DisposalReport) ProtoMessage() {}
 
-func (x *Custody) ProtoReflect() protoreflect.Message {
+func (x *DisposalReport) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -6095,33 +6095,33 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Custody.ProtoReflect.Descriptor instead.
-func (*Custody) Descriptor() ([]byte, []int) {
+// Deprecated: Use DisposalReport.ProtoReflect.Descriptor instead.
+func (*DisposalReport) Descriptor() ([]byte, []int) {
 	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
-func (x *Custody) GetAskedAt() int64 {
+func (x *DisposalReport) GetAskedAt() int64 {
 	if x != nil {
 		return x.AskedAt
 	}
 	return 0
 }
 
-func (x *Custody) GetSentences() []*Sentence {
+func (x *DisposalReport) GetDirectives() []*Directive {
 	if x != nil {
-		return x.Sentences
+		return x.Directives
 	}
 	return nil
 }
 
-func (x *Custody) GetHoldings() []*Evidence {
+func (x *DisposalReport) GetDurabilityProofs() []*Evidence {
 	if x != nil {
-		return x.Holdings
+		return x.DurabilityProofs
 	}
 	return nil
 }
 
-func (x *Custody) GetReach() *Reach {
+func (x *DisposalReport) GetReach() *Reach {
 	if x != nil {
 		return x.Reach
 	}
@@ -6188,9 +6188,9 @@ type Process struct {
 	Dir     string                 `protobuf:"bytes,3,opt,name=dir,proto3" json:"dir,omitempty"`
 	// 0 while it is not running.
 	Pid uint32 `protobuf:"varint,4,opt,name=pid,proto3" json:"pid,omitempty"`
-	// Every start is a new life, with a higher number.
-	Life uint64 `protobuf:"varint,5,opt,name=life,proto3" json:"life,omitempty"`
-	// The last life that this warden saw end without having been told to stop the cell.
+	// Every start is a new instance, with a higher number.
+	Instance uint64 `protobuf:"varint,5,opt,name=instance,proto3" json:"instance,omitempty"`
+	// The last instance that this warden saw end without having been told to stop the cell.
 	Exited uint64 `protobuf:"varint,6,opt,name=exited,proto3" json:"exited,omitempty"`
 	// A node that is wiped or moved is a new incarnation, with a new key and a higher number, from 1.
 	Incarnation uint64 `protobuf:"varint,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -6209,7 +6209,7 @@ type Process struct {
 	OldestSeries uint64 `protobuf:"varint,21,opt,name=oldest_series,json=oldestSeries,proto3" json:"oldest_series,omitempty"`
 	// The folder of an earlier incarnation that may not be deleted yet.
 	SetAside string `protobuf:"bytes,70,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
-	// Why a condemned executor is not being rebuilt.
+	// Why a decommissioned executor is not being rebuilt.
 	Waiting string `protobuf:"bytes,71,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// The release of the program that it last started with.
 	Release string `protobuf:"bytes,80,opt,name=release,proto3" json:"release,omitempty"`
@@ -6282,9 +6282,9 @@ func (x *Process) GetPid() uint32 {
 	return 0
 }
 
-func (x *Process) GetLife() uint64 {
+func (x *Process) GetInstance() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Instance
 	}
 	return 0
 }
@@ -6448,8 +6448,8 @@ type View struct {
 	Starved bool `protobuf:"varint,293,opt,name=starved,proto3" json:"starved,omitempty"`
 	// The highest number once a recovery or an admission may have lost rounds, and otherwise 0.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
-	// The id of the last round's reign.
-	Reign         uint64 `protobuf:"fixed64,540,opt,name=reign,proto3" json:"reign,omitempty"`
+	// The id of the last round's era.
+	Era           uint64 `protobuf:"fixed64,540,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6666,9 +6666,9 @@ func (x *View) GetLostBelow() uint64 {
 	return 0
 }
 
-func (x *View) GetReign() uint64 {
+func (x *View) GetEra() uint64 {
 	if x != nil {
-		return x.Reign
+		return x.Era
 	}
 	return 0
 }
@@ -6679,10 +6679,10 @@ type Member struct {
 	Role    Member_Role            `protobuf:"varint,2,opt,name=role,proto3,enum=ledgerline.wire.Member_Role" json:"role,omitempty"`
 	Process *Process               `protobuf:"bytes,3,opt,name=process,proto3" json:"process,omitempty"`
 	// The rest is for executors.
-	Variant   string  `protobuf:"bytes,4,opt,name=variant,proto3" json:"variant,omitempty"`
-	Condemned uint64  `protobuf:"varint,5,opt,name=condemned,proto3" json:"condemned,omitempty"`
-	Dismissed uint64  `protobuf:"varint,6,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
-	Status    *Status `protobuf:"bytes,7,opt,name=status,proto3" json:"status,omitempty"`
+	Variant        string  `protobuf:"bytes,4,opt,name=variant,proto3" json:"variant,omitempty"`
+	Decommissioned uint64  `protobuf:"varint,5,opt,name=decommissioned,proto3" json:"decommissioned,omitempty"`
+	Terminated     uint64  `protobuf:"varint,6,opt,name=terminated,proto3" json:"terminated,omitempty"`
+	Status         *Status `protobuf:"bytes,7,opt,name=status,proto3" json:"status,omitempty"`
 	// For an active: the age of the oldest round that it has not voted on.
 	LagMs uint32 `protobuf:"varint,8,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// For an active that is behind: what it owes, in words.
@@ -6754,16 +6754,16 @@ func (x *Member) GetVariant() string {
 	return ""
 }
 
-func (x *Member) GetCondemned() uint64 {
+func (x *Member) GetDecommissioned() uint64 {
 	if x != nil {
-		return x.Condemned
+		return x.Decommissioned
 	}
 	return 0
 }
 
-func (x *Member) GetDismissed() uint64 {
+func (x *Member) GetTerminated() uint64 {
 	if x != nil {
-		return x.Dismissed
+		return x.Terminated
 	}
 	return 0
 }
@@ -6817,7 +6817,7 @@ type History struct {
 	// As in State. It precedes a gateway's first view.
 	Revoked []string `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// As in State. It is sent again when one begins.
-	Reigns        []*Reign `protobuf:"bytes,540,rep,name=reigns,proto3" json:"reigns,omitempty"`
+	Eras          []*Era `protobuf:"bytes,540,rep,name=eras,proto3" json:"eras,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6866,9 +6866,9 @@ func (x *History) GetRevoked() []string {
 	return nil
 }
 
-func (x *History) GetReigns() []*Reign {
+func (x *History) GetEras() []*Era {
 	if x != nil {
-		return x.Reigns
+		return x.Eras
 	}
 	return nil
 }
@@ -7314,7 +7314,7 @@ var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xfe\x0e\n" +
+	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\x9c\x0f\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
 	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
@@ -7351,13 +7351,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x0fcheckpoint_part\x18) \x01(\v2\x1f.ledgerline.wire.CheckpointPartH\x00R\x0echeckpointPart\x12D\n" +
 	"\rrange_request\x18* \x01(\v2\x1d.ledgerline.wire.RangeRequestH\x00R\frangeRequest\x12.\n" +
 	"\x05range\x18+ \x01(\v2\x16.ledgerline.wire.RangeH\x00R\x05range\x12:\n" +
-	"\tprocesses\x182 \x01(\v2\x1a.ledgerline.wire.ProcessesH\x00R\tprocesses\x124\n" +
-	"\acustody\x18F \x01(\v2\x18.ledgerline.wire.CustodyH\x00R\acustody\x12A\n" +
+	"\tprocesses\x182 \x01(\v2\x1a.ledgerline.wire.ProcessesH\x00R\tprocesses\x12J\n" +
+	"\x0fdisposal_report\x18F \x01(\v2\x1f.ledgerline.wire.DisposalReportH\x00R\x0edisposalReport\x12A\n" +
 	"\fhead_request\x18d \x01(\v2\x1c.ledgerline.wire.HeadRequestH\x00R\vheadRequest\x12+\n" +
 	"\x04head\x18e \x01(\v2\x15.ledgerline.wire.HeadH\x00R\x04head\x12,\n" +
 	"\x04ping\x18\xaa\x01 \x01(\v2\x15.ledgerline.wire.PingH\x00R\x04ping\x12,\n" +
-	"\x04echo\x18\xab\x01 \x01(\v2\x15.ledgerline.wire.EchoH\x00R\x04echo\x12\x14\n" +
-	"\x05lives\x18? \x03(\x06R\x05livesB\x06\n" +
+	"\x04echo\x18\xab\x01 \x01(\v2\x15.ledgerline.wire.EchoH\x00R\x04echo\x12\x1c\n" +
+	"\tinstances\x18? \x03(\x06R\tinstancesB\x06\n" +
 	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xe7\x01\n" +
 	"\x06Bundle\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
@@ -7380,13 +7380,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\twall_time\x18\xe1\x03 \x01(\x03R\bwallTime\"9\n" +
 	"\aCallers\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\x06R\x05names\"6\n" +
-	"\aReceipt\x12+\n" +
-	"\x05debts\x18\x01 \x03(\v2\x15.ledgerline.wire.DebtR\x05debts\"^\n" +
-	"\x04Debt\x12\x1a\n" +
+	"\x05names\x18\x02 \x03(\x06R\x05names\"B\n" +
+	"\aReceipt\x127\n" +
+	"\tomissions\x18\x01 \x03(\v2\x19.ledgerline.wire.OmissionR\tomissions\"l\n" +
+	"\bOmission\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04paid\x18\x03 \x01(\x04R\x04paid\x12\x10\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
+	"\tdelivered\x18\x03 \x01(\x04R\tdelivered\x12\x10\n" +
 	"\x03due\x18\x04 \x01(\x04R\x03due\"b\n" +
 	"\x06Resend\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1f\n" +
@@ -7458,12 +7458,12 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\bexecutor\x18\x02 \x01(\tR\bexecutor\"J\n" +
 	"\aSeating\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12)\n" +
-	"\x04seat\x18\x02 \x01(\v2\x15.ledgerline.wire.SeatR\x04seat\"\xde\x01\n" +
+	"\x04seat\x18\x02 \x01(\v2\x15.ledgerline.wire.SeatR\x04seat\"\xe6\x01\n" +
 	"\x04Seat\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x18\n" +
 	"\avariant\x18\x02 \x01(\tR\avariant\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x12\n" +
-	"\x04life\x18\x04 \x01(\x04R\x04life\x12\x12\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1a\n" +
+	"\binstance\x18\x04 \x01(\x04R\binstance\x12\x12\n" +
 	"\x04base\x18\x05 \x01(\x04R\x04base\x12\x1f\n" +
 	"\vafter_round\x18\x06 \x01(\x04R\n" +
 	"afterRound\x12\x14\n" +
@@ -7550,12 +7550,12 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\bexecutor\x18\x02 \x01(\tR\bexecutor\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\twall_time\x18\x05 \x01(\x03R\bwallTime\"\xe0\x04\n" +
+	"\twall_time\x18\x05 \x01(\x03R\bwallTime\"\xe8\x04\n" +
 	"\bEjection\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x18\n" +
 	"\avariant\x18\x02 \x01(\tR\avariant\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x12\n" +
-	"\x04life\x18\x04 \x01(\x04R\x04life\x128\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1a\n" +
+	"\binstance\x18\x04 \x01(\x04R\binstance\x128\n" +
 	"\x06reason\x18\x05 \x01(\x0e2 .ledgerline.wire.Ejection.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x06 \x01(\tR\x06detail\x12\x18\n" +
 	"\arebuild\x18\a \x01(\bR\arebuild\x125\n" +
@@ -7585,7 +7585,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\x9c\t\n" +
+	"restoredMs\"\x99\t\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -7593,8 +7593,10 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"lease_time\x18\x04 \x01(\x04R\tleaseTime\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12+\n" +
-	"\x05seats\x18\x06 \x03(\v2\x15.ledgerline.wire.SeatR\x05seats\x127\n" +
-	"\tsentences\x18\a \x03(\v2\x19.ledgerline.wire.SentenceR\tsentences\x12>\n" +
+	"\x05seats\x18\x06 \x03(\v2\x15.ledgerline.wire.SeatR\x05seats\x12:\n" +
+	"\n" +
+	"directives\x18\a \x03(\v2\x1a.ledgerline.wire.DirectiveR\n" +
+	"directives\x12>\n" +
 	"\vcheckpoints\x18\b \x03(\v2\x1c.ledgerline.wire.CertificateR\vcheckpoints\x12\x1c\n" +
 	"\tcertified\x18\t \x01(\x04R\tcertified\x12\x18\n" +
 	"\atrimmed\x18\n" +
@@ -7620,11 +7622,11 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"unprovenMs\x12)\n" +
 	"\x04ties\x18\xe6\x01 \x03(\v2\x14.ledgerline.wire.TieR\x04ties\x125\n" +
 	"\bsuspects\x18\xe8\x02 \x03(\v2\x18.ledgerline.wire.SuspectR\bsuspects\x12/\n" +
-	"\x06orders\x18\xe9\x02 \x03(\v2\x16.ledgerline.wire.OrderR\x06orders\x12/\n" +
-	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\x12\x17\n" +
+	"\x06orders\x18\xe9\x02 \x03(\v2\x16.ledgerline.wire.OrderR\x06orders\x12)\n" +
+	"\x04eras\x18\x9c\x04 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\x12\x17\n" +
 	"\x06agreed\x18\xbc\x05 \x01(\x04R\x06agreed\x125\n" +
-	"\bdissents\x18\xbd\x05 \x03(\v2\x18.ledgerline.wire.DissentR\bdissentsJ\x06\b\xe7\x01\x10\xe8\x01\"W\n" +
-	"\x05Reign\x12\x12\n" +
+	"\bdissents\x18\xbd\x05 \x03(\v2\x18.ledgerline.wire.DissentR\bdissentsJ\x06\b\xe7\x01\x10\xe8\x01\"U\n" +
+	"\x03Era\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05began\x18\x03 \x01(\x03R\x05began\x12\x14\n" +
@@ -7634,18 +7636,20 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"W\n" +
 	"\tKeptState\x12.\n" +
 	"\x04copy\x18\x01 \x01(\v2\x1a.ledgerline.wire.StateCopyR\x04copy\x12\x1a\n" +
-	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"\x86\x02\n" +
-	"\bSentence\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
-	"\tcondemned\x18\x02 \x01(\x04R\tcondemned\x12\x14\n" +
+	"\bmonitors\x18\x02 \x03(\fR\bmonitors\"\x93\x02\n" +
+	"\tDirective\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12&\n" +
+	"\x0edecommissioned\x18\x02 \x01(\x04R\x0edecommissioned\x12\x14\n" +
 	"\x05round\x18F \x01(\x04R\x05round\x12\x14\n" +
 	"\x05wrong\x18G \x01(\bR\x05wrong\x12\x13\n" +
 	"\x04kept\x18\xe8\x02 \x01(\x04R\x04kept\x12\x19\n" +
 	"\arefuted\x18\xbc\x05 \x01(\bR\arefuted\x12\x19\n" +
 	"\aaudited\x18\xbd\x05 \x01(\bR\aaudited\x12\x19\n" +
 	"\auseless\x18\xe9\x02 \x01(\bR\auseless\x12\x1c\n" +
-	"\twall_time\x18\xd2\x01 \x01(\x03R\bwallTime\x12\x1c\n" +
-	"\tdismissed\x18\x03 \x01(\x04R\tdismissed\"\xa8\x01\n" +
+	"\twall_time\x18\xd2\x01 \x01(\x03R\bwallTime\x12\x1e\n" +
+	"\n" +
+	"terminated\x18\x03 \x01(\x04R\n" +
+	"terminated\"\xa8\x01\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x1c\n" +
@@ -7695,7 +7699,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aDispute\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x04R\x06bundle\x124\n" +
-	"\aballots\x18\x03 \x03(\v2\x1a.ledgerline.wire.StatementR\aballots\"\xb8\x02\n" +
+	"\aballots\x18\x03 \x03(\v2\x1a.ledgerline.wire.StatementR\aballots\"\xbb\x02\n" +
 	"\tStatement\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.ledgerline.wire.Statement.KindR\x04kind\x12\x1a\n" +
 	"\bexecutor\x18\x02 \x01(\tR\bexecutor\x12 \n" +
@@ -7703,15 +7707,16 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x18\n" +
 	"\asubject\x18\x05 \x01(\fR\asubject\x12\x18\n" +
 	"\adigests\x18\x06 \x01(\fR\adigests\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"N\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\"Q\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04VOTE\x10\x00\x12\x0e\n" +
 	"\n" +
 	"CHECKPOINT\x10\x01\x12\t\n" +
 	"\x05AUDIT\x10\x02\x12\t\n" +
 	"\x05RANGE\x10\x03\x12\t\n" +
-	"\x05REPLY\x10\x04\x12\v\n" +
-	"\aHOLDING\x10F\"T\n" +
+	"\x05REPLY\x10\x04\x12\x0e\n" +
+	"\n" +
+	"DURABILITY\x10F\"T\n" +
 	"\x04Vote\x128\n" +
 	"\tstatement\x18\x01 \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\x12\x12\n" +
 	"\x04void\x18\x02 \x03(\x04R\x04void\"\x88\x01\n" +
@@ -7726,11 +7731,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
 	"statements\x122\n" +
 	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\x124\n" +
-	"\x05range\x18\xe6\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\x05range\"\x91\x05\n" +
+	"\x05range\x18\xe6\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\x05range\"\x9f\x05\n" +
 	"\x06Status\x123\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Status.PhaseR\x05phase\x12\x18\n" +
-	"\aapplied\x18\x02 \x01(\x04R\aapplied\x124\n" +
-	"\aholding\x18F \x01(\v2\x1a.ledgerline.wire.StatementR\aholding\x12\x1a\n" +
+	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12:\n" +
+	"\n" +
+	"durability\x18F \x01(\v2\x1a.ledgerline.wire.StatementR\n" +
+	"durability\x12\x1a\n" +
 	"\bstranded\x18G \x01(\bR\bstranded\x12\x1b\n" +
 	"\toff_chain\x18H \x01(\bR\boffChain\x12$\n" +
 	"\rawaits_fellow\x18\xe8\x02 \x01(\bR\fawaitsFellow\x12\x1d\n" +
@@ -7741,8 +7748,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x12wanted_certificate\x18\x06 \x01(\x04R\x11wantedCertificate\x12\"\n" +
 	"\fsubscription\x18\a \x01(\x04R\fsubscription\x12!\n" +
 	"\fwanted_round\x18\b \x01(\x04R\vwantedRound\x125\n" +
-	"\bprogress\x18\v \x01(\v2\x19.ledgerline.wire.ProgressR\bprogress\x12\x12\n" +
-	"\x04life\x18\f \x01(\x04R\x04life\x12 \n" +
+	"\bprogress\x18\v \x01(\v2\x19.ledgerline.wire.ProgressR\bprogress\x12\x1a\n" +
+	"\binstance\x18\f \x01(\x04R\binstance\x12 \n" +
 	"\fout_of_touch\x18d \x01(\bR\n" +
 	"outOfTouch\x126\n" +
 	"\breplayed\x18\xbc\x05 \x01(\v2\x19.ledgerline.wire.ReplayedR\breplayed\"2\n" +
@@ -7812,13 +7819,13 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"@\n" +
 	"\aFitness\x12\x18\n" +
 	"\areaches\x18\x01 \x03(\tR\areaches\x12\x1b\n" +
-	"\tdisk_wait\x18\x02 \x01(\x03R\bdiskWait\"h\n" +
-	"\aInquiry\x12\x12\n" +
-	"\x04life\x18\x01 \x01(\x06R\x04life\x12-\n" +
+	"\tdisk_wait\x18\x02 \x01(\x03R\bdiskWait\"p\n" +
+	"\aInquiry\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\x06R\binstance\x12-\n" +
 	"\x04last\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\x12\x1a\n" +
-	"\brepeated\x18\x03 \x01(\bR\brepeated\"\x94\x02\n" +
-	"\bStanding\x12\x12\n" +
-	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x12\n" +
+	"\brepeated\x18\x03 \x01(\bR\brepeated\"\x9c\x02\n" +
+	"\bStanding\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
 	"\x04last\x18\x03 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\x123\n" +
 	"\x06change\x18\x04 \x01(\v2\x1b.ledgerline.wire.MembershipR\x06change\x12\x12\n" +
@@ -7840,21 +7847,23 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06MARKER\x10\x02\"^\n" +
 	"\tProcesses\x126\n" +
 	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\x12\x19\n" +
-	"\basked_at\x18F \x01(\x03R\aaskedAt\"\xc3\x01\n" +
-	"\aCustody\x12\x19\n" +
-	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x127\n" +
-	"\tsentences\x18\x02 \x03(\v2\x19.ledgerline.wire.SentenceR\tsentences\x125\n" +
-	"\bholdings\x18\x03 \x03(\v2\x19.ledgerline.wire.EvidenceR\bholdings\x12-\n" +
+	"\basked_at\x18F \x01(\x03R\aaskedAt\"\xde\x01\n" +
+	"\x0eDisposalReport\x12\x19\n" +
+	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12:\n" +
+	"\n" +
+	"directives\x18\x02 \x03(\v2\x1a.ledgerline.wire.DirectiveR\n" +
+	"directives\x12F\n" +
+	"\x11durability_proofs\x18\x03 \x03(\v2\x19.ledgerline.wire.EvidenceR\x10durabilityProofs\x12-\n" +
 	"\x05reach\x18\xd2\x01 \x01(\v2\x16.ledgerline.wire.ReachR\x05reach\"H\n" +
 	"\x05Reach\x12\x1c\n" +
 	"\tcertified\x18\x01 \x01(\x04R\tcertified\x12!\n" +
-	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xe5\x04\n" +
+	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xed\x04\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
 	"\x03dir\x18\x03 \x01(\tR\x03dir\x12\x10\n" +
-	"\x03pid\x18\x04 \x01(\rR\x03pid\x12\x12\n" +
-	"\x04life\x18\x05 \x01(\x04R\x04life\x12\x16\n" +
+	"\x03pid\x18\x04 \x01(\rR\x03pid\x12\x1a\n" +
+	"\binstance\x18\x05 \x01(\x04R\binstance\x12\x16\n" +
 	"\x06exited\x18\x06 \x01(\x04R\x06exited\x12 \n" +
 	"\vincarnation\x18\a \x01(\x04R\vincarnation\x12\x18\n" +
 	"\adamaged\x18\b \x01(\bR\adamaged\x12\x1e\n" +
@@ -7876,7 +7885,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05unfit\x18R \x01(\tR\x05unfit\x12%\n" +
 	"\x0eshort_of_space\x18\xef\x04 \x01(\bR\fshortOfSpace\x12 \n" +
 	"\vnearly_full\x18\xf0\x04 \x01(\bR\n" +
-	"nearlyFull\"\xc7\x06\n" +
+	"nearlyFull\"\xc3\x06\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -7908,15 +7917,17 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"distanceMs\x12\x19\n" +
 	"\astarved\x18\xa5\x02 \x01(\bR\astarved\x12\x1e\n" +
 	"\n" +
-	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\x15\n" +
-	"\x05reign\x18\x9c\x04 \x01(\x06R\x05reign\"\x91\x04\n" +
+	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\x11\n" +
+	"\x03era\x18\x9c\x04 \x01(\x06R\x03era\"\x9d\x04\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Member.RoleR\x04role\x122\n" +
 	"\aprocess\x18\x03 \x01(\v2\x18.ledgerline.wire.ProcessR\aprocess\x12\x18\n" +
-	"\avariant\x18\x04 \x01(\tR\avariant\x12\x1c\n" +
-	"\tcondemned\x18\x05 \x01(\x04R\tcondemned\x12\x1c\n" +
-	"\tdismissed\x18\x06 \x01(\x04R\tdismissed\x12/\n" +
+	"\avariant\x18\x04 \x01(\tR\avariant\x12&\n" +
+	"\x0edecommissioned\x18\x05 \x01(\x04R\x0edecommissioned\x12\x1e\n" +
+	"\n" +
+	"terminated\x18\x06 \x01(\x04R\n" +
+	"terminated\x12/\n" +
 	"\x06status\x18\a \x01(\v2\x17.ledgerline.wire.StatusR\x06status\x12\x15\n" +
 	"\x06lag_ms\x18\b \x01(\rR\x05lagMs\x12\x13\n" +
 	"\x04owes\x18\x96\x01 \x01(\tR\x04owes\x12\x1f\n" +
@@ -7937,11 +7948,11 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"REBUILDING\x10\x06B\n" +
 	"\n" +
-	"\b_held_at\"\x8d\x01\n" +
+	"\b_held_at\"\x87\x01\n" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
-	"\arevoked\x18\x02 \x03(\tR\arevoked\x12/\n" +
-	"\x06reigns\x18\x9c\x04 \x03(\v2\x16.ledgerline.wire.ReignR\x06reigns\"\xf0\x04\n" +
+	"\arevoked\x18\x02 \x03(\tR\arevoked\x12)\n" +
+	"\x04eras\x18\x9c\x04 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\"\xf0\x04\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
@@ -8018,7 +8029,7 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Submission)(nil),         // 10: ledgerline.wire.Submission
 	(*Callers)(nil),            // 11: ledgerline.wire.Callers
 	(*Receipt)(nil),            // 12: ledgerline.wire.Receipt
-	(*Debt)(nil),               // 13: ledgerline.wire.Debt
+	(*Omission)(nil),           // 13: ledgerline.wire.Omission
 	(*Resend)(nil),             // 14: ledgerline.wire.Resend
 	(*Spared)(nil),             // 15: ledgerline.wire.Spared
 	(*Refusal)(nil),            // 16: ledgerline.wire.Refusal
@@ -8040,10 +8051,10 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Evidence)(nil),           // 32: ledgerline.wire.Evidence
 	(*Restoration)(nil),        // 33: ledgerline.wire.Restoration
 	(*State)(nil),              // 34: ledgerline.wire.State
-	(*Reign)(nil),              // 35: ledgerline.wire.Reign
+	(*Era)(nil),                // 35: ledgerline.wire.Era
 	(*StateCopy)(nil),          // 36: ledgerline.wire.StateCopy
 	(*KeptState)(nil),          // 37: ledgerline.wire.KeptState
-	(*Sentence)(nil),           // 38: ledgerline.wire.Sentence
+	(*Directive)(nil),          // 38: ledgerline.wire.Directive
 	(*Counters)(nil),           // 39: ledgerline.wire.Counters
 	(*Delivery)(nil),           // 40: ledgerline.wire.Delivery
 	(*Preview)(nil),            // 41: ledgerline.wire.Preview
@@ -8074,7 +8085,7 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Standing)(nil),           // 66: ledgerline.wire.Standing
 	(*Membership)(nil),         // 67: ledgerline.wire.Membership
 	(*Processes)(nil),          // 68: ledgerline.wire.Processes
-	(*Custody)(nil),            // 69: ledgerline.wire.Custody
+	(*DisposalReport)(nil),     // 69: ledgerline.wire.DisposalReport
 	(*Reach)(nil),              // 70: ledgerline.wire.Reach
 	(*Process)(nil),            // 71: ledgerline.wire.Process
 	(*View)(nil),               // 72: ledgerline.wire.View
@@ -8114,7 +8125,7 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	56,  // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
 	57,  // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
 	68,  // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	69,  // 27: ledgerline.wire.Message.custody:type_name -> ledgerline.wire.Custody
+	69,  // 27: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
 	58,  // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
 	59,  // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
 	62,  // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
@@ -8122,7 +8133,7 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	9,   // 32: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
 	12,  // 33: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
 	11,  // 34: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
-	13,  // 35: ledgerline.wire.Receipt.debts:type_name -> ledgerline.wire.Debt
+	13,  // 35: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
 	0,   // 36: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
 	9,   // 37: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
 	9,   // 38: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
@@ -8147,7 +8158,7 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	26,  // 57: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
 	48,  // 58: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
 	21,  // 59: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	38,  // 60: ledgerline.wire.State.sentences:type_name -> ledgerline.wire.Sentence
+	38,  // 60: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
 	22,  // 61: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
 	31,  // 62: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
 	39,  // 63: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
@@ -8155,7 +8166,7 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	25,  // 65: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
 	26,  // 66: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
 	30,  // 67: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
-	35,  // 68: ledgerline.wire.State.reigns:type_name -> ledgerline.wire.Reign
+	35,  // 68: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
 	27,  // 69: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
 	36,  // 70: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
 	43,  // 71: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
@@ -8173,7 +8184,7 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	48,  // 83: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
 	56,  // 84: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
 	4,   // 85: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	48,  // 86: ledgerline.wire.Status.holding:type_name -> ledgerline.wire.Statement
+	48,  // 86: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
 	53,  // 87: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
 	29,  // 88: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
 	48,  // 89: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
@@ -8185,9 +8196,9 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	67,  // 95: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
 	5,   // 96: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
 	71,  // 97: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	38,  // 98: ledgerline.wire.Custody.sentences:type_name -> ledgerline.wire.Sentence
-	32,  // 99: ledgerline.wire.Custody.holdings:type_name -> ledgerline.wire.Evidence
-	70,  // 100: ledgerline.wire.Custody.reach:type_name -> ledgerline.wire.Reach
+	38,  // 98: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
+	32,  // 99: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
+	70,  // 100: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
 	21,  // 101: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
 	73,  // 102: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
 	39,  // 103: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
@@ -8197,7 +8208,7 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	52,  // 107: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
 	28,  // 108: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
 	31,  // 109: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	35,  // 110: ledgerline.wire.History.reigns:type_name -> ledgerline.wire.Reign
+	35,  // 110: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
 	7,   // 111: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
 	43,  // 112: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
 	1,   // 113: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
@@ -8243,7 +8254,7 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_RangeRequest)(nil),
 		(*Message_Range)(nil),
 		(*Message_Processes)(nil),
-		(*Message_Custody)(nil),
+		(*Message_DisposalReport)(nil),
 		(*Message_HeadRequest)(nil),
 		(*Message_Head)(nil),
 		(*Message_Ping)(nil),

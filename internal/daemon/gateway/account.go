@@ -17,15 +17,15 @@ type quota struct {
 	replyBytes int64
 	// bulky are the places in its window. A user's can hold 14 MiB, whatever it has led us to expect.
 	bulky int
-	// errands run at once, and each may have a heavy request in flight.
-	errands int
+	// followUps run at once, and each may have a heavy request in flight.
+	followUps int
 }
 
 var (
 	// A user gets about a tenth of the voter's room.
-	userQuota = quota{connections: 1024, streams: 2048, calls: 16384, callBytes: 4 << 20, replyBytes: 64 << 20, bulky: 128, errands: 2}
+	userQuota = quota{connections: 1024, streams: 2048, calls: 16384, callBytes: 4 << 20, replyBytes: 64 << 20, bulky: 128, followUps: 2}
 	// An administrator may stand for a whole site, and leaves users a fifth of that room.
-	adminQuota = quota{connections: 50_000, streams: 100_000, calls: 120_000, callBytes: 38 << 20, replyBytes: 512 << 20, bulky: gatewayBulky * 4 / 5, errands: 32}
+	adminQuota = quota{connections: 50_000, streams: 100_000, calls: 120_000, callBytes: 38 << 20, replyBytes: 512 << 20, bulky: gatewayBulky * 4 / 5, followUps: 32}
 )
 
 // account is what a caller holds now, and what it has lately used. It is never forgotten, or
@@ -34,10 +34,10 @@ type account struct {
 	name  string
 	quota quota
 
-	connections                           int64 // under the door's lock
+	connections                           int64 // under the acceptor's lock
 	streams, calls, callBytes, replyBytes atomic.Int64
 	window                                window
-	errands                               errands
+	followUps                             followUps
 	effort                                effort
 	pace                                  pace
 	// reading holds up its gRPC connections, whatever they carry.

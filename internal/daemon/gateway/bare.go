@@ -30,7 +30,7 @@ type bare struct {
 	silences atomic.Int64
 }
 
-// serveBare takes over a connection that the door has let in.
+// serveBare takes over a connection that the acceptor has let in.
 func (g *gateway) serveBare(secure net.Conn, socket *socket, who *identity) {
 	b := &bare{secure: secure, socket: socket}
 	b.lane, b.number = g.lanes.next()

@@ -85,7 +85,7 @@ func TestAHundredUsersHaveLittleMoreInFlightThanOne(t *testing.T) {
 		c := newThrong()
 		c.all(request, 200)
 		sent := c.run(node.Second/2, false, func() {})
-		price := pacedCall{request: voter.Request{Op: request.Op, Weight: request.Weight()}, ofErrand: true}.price()
+		price := pacedCall{request: voter.Request{Op: request.Op, Weight: request.Weight()}, ofFollowUp: true}.price()
 		most := ratedLoad*loneTime.Seconds() + 100*modestPrice + price
 		if sent == 0 || float64(sent)*price > most {
 			t.Fatalf("%d %s were in flight, at a price of %.0f each; want %.0f in all at most", sent, what, price, most)
@@ -105,7 +105,7 @@ func TestAHundredUsersHaveLittleMoreInFlightThanOne(t *testing.T) {
 	}
 }
 
-// Their floods wait as errands. In a large cell a user's allowance covers the two that run, so its other queues are often empty.
+// Their floods wait as follow-ups. In a large cell a user's allowance covers the two that run, so its other queues are often empty.
 func TestUsersOfHeavyRequestsAreOfTheCrowd(t *testing.T) {
 	c := newThrong()
 	c.users = c.users[:10]

@@ -82,7 +82,7 @@ func FuzzPipeline(f *testing.F) {
 	f.Add([]byte{0, 0})
 	caller := meta.Caller{Name: "ada", User: meta.User{UID: 7, Groups: []uint32{1}}}
 	f.Fuzz(func(t *testing.T, items []byte) {
-		cell, a := newStalled(), newAccount("ada", quota{calls: 8, callBytes: 1 << 10, replyBytes: 1 << 20, bulky: 8, errands: 8})
+		cell, a := newStalled(), newAccount("ada", quota{calls: 8, callBytes: 1 << 10, replyBytes: 1 << 20, bulky: 8, followUps: 8})
 		g, env := cell.gateway, cell.env
 		g.post = func(event func()) { event() }
 		p := newPipeline(g, newIdentity(g, caller, credentials.TLSInfo{}, a), func() {})

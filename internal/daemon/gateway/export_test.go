@@ -21,7 +21,7 @@ func Silences(actor node.Actor) (counts []int64) {
 
 // Indebt overdraws the ration of every user who is connected, for longer than any test.
 func Indebt(actor node.Actor) {
-	g := actor.(*gateway).guests
+	g := actor.(*gateway).openConns
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for who := range g.present {
@@ -30,4 +30,4 @@ func Indebt(actor node.Actor) {
 }
 
 // SlowHandshakes cuts the ration to ten a second.
-func SlowHandshakes(actor node.Actor) { actor.(*gateway).turnstile.turns.SetLimit(10) }
+func SlowHandshakes(actor node.Actor) { actor.(*gateway).handshakeLimiter.turns.SetLimit(10) }

@@ -6,9 +6,9 @@
 // lanes that serve bare pipelines. The actor only submits checked calls and
 // copies replies into outboxes, once a frame and once a burst.
 //
-// A connection comes in at door.go. Its requests are frames (pipeline.go) or typed
+// A connection comes in at acceptor.go. Its requests are frames (pipeline.go) or typed
 // calls (unary.go), and both reach the voter through gateway.submit. One that is heavy, or
-// that the executors send back, becomes an errand (errand.go). A user's requests wait their
+// that the executors send back, becomes a follow-up (followup.go). A user's requests wait their
 // turn (pace.go) while other names are at work in the cell (company.go).
 package gateway
 
@@ -59,7 +59,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, guests, lanes, turnstile and the constant id, cells and cellIndex.
+// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, openConns, lanes, handshakeLimiter and the constant id, cells and cellIndex.
 type gateway struct {
 	*voter.Voter
 	id     string
@@ -73,10 +73,10 @@ type gateway struct {
 	// cursorsHaveSlots says that the cell has been seen to follow rules 6.
 	cursorsHaveSlots atomic.Bool
 	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations.
-	awaitsList atomic.Bool
-	guests     *guests
-	lanes      *lanes
-	turnstile  *turnstile
+	awaitsList       atomic.Bool
+	openConns        *openConns
+	lanes            *lanes
+	handshakeLimiter *handshakeLimiter
 	// overQuota and turnedAway count the requests that never reached the voter.
 	overQuota  atomic.Uint64
 	turnedAway uint64
@@ -91,8 +91,8 @@ type gateway struct {
 	window  window
 	// eased are the windows in which a place has come free since then.
 	eased []*window
-	// ready are the errands that can take their next step.
-	ready   []*errand
+	// ready are the follow-ups that can take their next step.
+	ready   []*followUp
 	company company
 	copier
 }
@@ -114,18 +114,18 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	if err != nil {
 		return nil, err
 	}
-	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: setting.Cells, post: post, now: env.Now, health: health.NewServer(), guests: newGuests(), lanes: lanes}
+	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: setting.Cells, post: post, now: env.Now, health: health.NewServer(), openConns: newOpenConns(), lanes: lanes}
 	g.cellIndex = setting.cellIndex()
 	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
 	g.Cells = uint32(len(g.cells))
 	g.showHealth()
-	g.turnstile = newTurnstile(runtime.GOMAXPROCS(0))
+	g.handshakeLimiter = newHandshakeLimiter(runtime.GOMAXPROCS(0))
 	g.awaitsList.Store(setting.Added)
-	config := g.guests.guard(setting.Credentials.GatewayConfig())
+	config := g.openConns.guard(setting.Credentials.GatewayConfig())
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true // gRPC adds its own
-	d := &door{
-		gateway: g, accounts: map[string]*account{}, porch: newPorch(), handshakes: handshakes{turn: make(chan struct{}, 1)},
-		pass: setting.Credentials.Trust.Pass(), sisters: g.guests.guard(setting.Credentials.SisterConfig()),
+	d := &acceptor{
+		gateway: g, accounts: map[string]*account{}, addressThrottle: newAddressThrottle(), handshakes: handshakes{turn: make(chan struct{}, 1)},
+		pass: setting.Credentials.Trust.Pass(), sisters: g.openConns.guard(setting.Credentials.SisterConfig()),
 	}
 	d.sisters.NextProtos = []string{listProtocol}
 	config.GetConfigForClient = d.hear
@@ -166,15 +166,15 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.ticksSinceView = 0
 		g.room = roomIn(view)
 		g.cursorsHaveSlots.Store(wire.RulesOf(view) >= meta.Rules6)
-		g.guests.expire(time.Unix(0, view.WallTime))
+		g.openConns.expire(time.Unix(0, view.WallTime))
 		g.company.see(view, g.id, g.ticks)
 	}
 	if refusal := m.GetRefusal(); refusal != nil && refusal.Reason != wire.Refusal_NOT_LEADER {
 		g.answering.unheardFor = 0 // no other gateway would fare better
 	}
 	if history := m.GetHistory(); history != nil {
-		g.guests.revoke(history.Revoked)
-		if g.guests.isRevoked(revocation.Inherited) {
+		g.openConns.revoke(history.Revoked)
+		if g.openConns.isRevoked(revocation.Inherited) {
 			g.awaitsList.Store(false)
 		}
 	}
@@ -267,7 +267,7 @@ func (g *gateway) Flush() {
 	g.releasePaced()
 	// Each of these can make work for the other.
 	for len(g.ready) > 0 || len(g.eased) > 0 {
-		g.runErrands()
+		g.runFollowUps()
 		g.admitWaiting()
 	}
 	g.Voter.Flush()

@@ -40,7 +40,7 @@ func newIdentity(g *gateway, caller meta.Caller, secured credentials.TLSInfo, a 
 	return who
 }
 
-// identityOf works for every stream, because only the door lets connections in.
+// identityOf works for every stream, because only the acceptor lets connections in.
 func identityOf(ctx context.Context) *identity {
 	p, _ := peer.FromContext(ctx)
 	return p.AuthInfo.(*identity)

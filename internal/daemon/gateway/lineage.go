@@ -19,19 +19,19 @@ func (s cellService) Lineage(ctx context.Context, request *api.LineageRequest) (
 		return nil, api.StatusError(meta.NoMajority)
 	}
 	reply := &api.LineageReply{Round: heard.view.GetRound()}
-	if heard.view.GetReign() == 0 {
+	if heard.view.GetEra() == 0 {
 		return reply, nil
 	}
-	reigns := heard.history.GetReigns()
-	if len(reigns) == 0 || reigns[len(reigns)-1].Id != heard.view.Reign {
+	eras := heard.history.GetEras()
+	if len(eras) == 0 || eras[len(eras)-1].Id != heard.view.Era {
 		return nil, api.StatusError(meta.NoMajority) // the history is on its way
 	}
 	if !request.Past {
-		reigns = reigns[len(reigns)-1:]
+		eras = eras[len(eras)-1:]
 	}
-	for _, reign := range reigns {
-		reply.Reigns = append(reply.Reigns, &api.Reign{Id: reign.Id, Began: reign.Began, Ended: reign.Ended})
+	for _, era := range eras {
+		reply.Reigns = append(reply.Reigns, &api.Reign{Id: era.Id, Began: era.Began, Ended: era.Ended})
 	}
-	reply.Reigns[len(reigns)-1].Ended = 0
+	reply.Reigns[len(eras)-1].Ended = 0
 	return reply, nil
 }

@@ -67,28 +67,28 @@ type pace struct {
 	credit   float64
 	creditAt time.Duration
 	inFlight meta.Weight
-	// Renewals and keepalives leave first, then the steps of errands, and then other calls.
+	// Renewals and keepalives leave first, then the steps of follow-ups, and then other calls.
 	// The caller's quota of calls bounds them.
 	urgent, steps, others callQueue
-	// queuedAt is when all were last empty, or when the errand came that had then waited longest.
+	// queuedAt is when all were last empty, or when the follow-up came that had then waited longest.
 	queuedAt node.Ticks
 	// place is where it stands in the line (line.go), before the price of its next call.
 	place float64
 }
 
 type pacedCall struct {
-	who      *identity
-	request  voter.Request
-	ofErrand bool
-	since    node.Ticks
+	who        *identity
+	request    voter.Request
+	ofFollowUp bool
+	since      node.Ticks
 }
 
 // price is a call's weight, and more for what a weight leaves out: the records that a write changes in every store.
-// A heavy request that has just come pays through its errand.
+// A heavy request that has just come pays through its follow-up.
 func (c pacedCall) price() float64 {
 	op := c.request.Op
 	switch {
-	case c.request.Weight == meta.HeavyWeight && !c.ofErrand:
+	case c.request.Weight == meta.HeavyWeight && !c.ofFollowUp:
 		return 1
 	case op == meta.OpRename:
 		return float64(c.request.Weight) + renamePrice
@@ -111,7 +111,7 @@ func (g *gateway) pace(call pacedCall) {
 	}
 	call.request.InFlight = &p.inFlight
 	if !p.waits() {
-		p.queuedAt = call.who.account.errands.waitingSince(g.ticks)
+		p.queuedAt = call.who.account.followUps.waitingSince(g.ticks)
 		g.earn(p)
 		jumpsLine := g.inCrowd(p) && len(g.company.queued) > 0
 		if !jumpsLine && g.mayPass(p, &call) {
@@ -126,7 +126,7 @@ func (g *gateway) pace(call pacedCall) {
 	switch {
 	case urgent:
 		p.urgent = append(p.urgent, call)
-	case call.ofErrand:
+	case call.ofFollowUp:
 		p.steps = append(p.steps, call)
 	default:
 		p.others = append(p.others, call)
@@ -209,7 +209,7 @@ func (g *gateway) spend(p *pace, call pacedCall) {
 }
 
 func (g *gateway) pass(call pacedCall) {
-	if call.ofErrand {
+	if call.ofFollowUp {
 		g.vote(call.who, call.request)
 	} else {
 		g.submitPaced(call.who, call.request)

@@ -11,9 +11,9 @@ import (
 // pinning holds back the answer to a write that changes a lock, until the paths of all the file's links
 // have followed. Each takes a request of its own (spec/SPEC.md §17). It belongs to the actor.
 //
-// Unlike other errands it starts after the write has had an effect, so it never ends with a refusal.
+// Unlike other follow-ups it starts after the write has had an effect, so it never ends with a refusal.
 type pinning struct {
-	*errand
+	*followUp
 	// write is the client's request, and answer the reply that the client gets in the end.
 	write  meta.Request
 	answer []byte
@@ -30,9 +30,9 @@ func withPins(who *identity, r voter.Request) voter.Recipient {
 	default:
 		return r.To
 	}
-	e := newErrand(who, r)
+	e := newFollowUp(who, r)
 	e.tookEffect = true
-	return &pinning{errand: e, write: e.request}
+	return &pinning{followUp: e, write: e.request}
 }
 
 func overrides(call []byte) bool {

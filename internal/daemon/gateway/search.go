@@ -13,11 +13,11 @@ const firstPage = 16
 // only chooses a hint, and the executors check the client's own rights at that place.
 var operator = (&meta.Caller{Name: "gateway", Admin: true}).Append(nil)
 
-// search looks for a place of the file that an errand's request names by its number
+// search looks for a place of the file that a follow-up's request names by its number
 // alone. It ends by sending the request again: with that place as its hint, or
 // unchanged if the file has moved or gone, since only the request's own answer can say so.
 type search struct {
-	*errand
+	*followUp
 	// first is the first place at which the caller was refused, and has directory 0 until then.
 	first meta.Place
 	// closed is the last directory in which it was. Places come in order of directory.

@@ -23,7 +23,7 @@ var leader = &node.Peer{ID: "m1"}
 
 func newStalled() *stalled {
 	s := &stalled{env: new(recorder), replies: map[meta.Code]int{}}
-	s.gateway = &gateway{Voter: voter.New(s.env), now: s.env.Now, guests: newGuests(), window: window{places: gatewayBulky}}
+	s.gateway = &gateway{Voter: voter.New(s.env), now: s.env.Now, openConns: newOpenConns(), window: window{places: gatewayBulky}}
 	s.Receive(leader, &wire.Message{Body: &wire.Message_History{History: new(wire.History)}})
 	s.Receive(leader, &wire.Message{Body: &wire.Message_View{View: &wire.View{Leader: leader.ID}}})
 	return s

@@ -291,13 +291,13 @@ func benchmark(b *testing.B, size, inFlight int) {
 	}
 }
 
-func condemning(id string, incarnation uint64) *wire.Message {
-	return &wire.Message{Body: &wire.Message_View{View: &wire.View{Members: []*wire.Member{{Id: id, Condemned: incarnation}}}}}
+func decommissioning(id string, incarnation uint64) *wire.Message {
+	return &wire.Message{Body: &wire.Message_View{View: &wire.View{Members: []*wire.Member{{Id: id, Decommissioned: incarnation}}}}}
 }
 
 // The key is dead before any successor has shown itself, both to the monitor
 // that sends the view and to a node that receives it.
-func TestACondemnedKeyIsDeadAtOnce(t *testing.T) {
+func TestADecommissionedKeyIsDeadAtOnce(t *testing.T) {
 	c := newCell(t)
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	c.nodes[1].HostPort = listener.Addr().String()
@@ -306,9 +306,9 @@ func TestACondemnedKeyIsDeadAtOnce(t *testing.T) {
 	e1.until(func() bool { return e1.up["m1"] != nil && e1.up["e2"] != nil })
 	c.monitor.until(func() bool { return len(c.monitor.up) == 2 })
 
-	c.monitor.Send("e1", condemning("e2", 1))
+	c.monitor.Send("e1", decommissioning("e2", 1))
 	for _, judge := range []*end{c.monitor, e1} {
-		if why := judge.whyDown(); why != errCondemned {
+		if why := judge.whyDown(); why != errDecommissioned {
 			t.Errorf("%s lost a link because %v", judge.Self().ID, why)
 		}
 	}
@@ -344,7 +344,7 @@ func TestAnExecutorSpeaksOnlyAsItself(t *testing.T) {
 		"itself":               vote("e1"),
 		"another executor":     vote("e2"),
 		"a monitor":            {Body: &wire.Message_Raft{Raft: []byte{1}}},
-		"the monitor's leader": condemning("e2", 1),
+		"the monitor's leader": decommissioning("e2", 1),
 		"a gateway":            {Body: &wire.Message_Dispute{Dispute: new(wire.Dispute)}},
 		"a client's gateway":   {Body: &wire.Message_Submission{Submission: new(wire.Submission)}},
 		"an administrator":     {Body: &wire.Message_Command{Command: new(wire.Command)}},

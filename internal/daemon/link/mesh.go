@@ -72,8 +72,8 @@ type peer struct {
 	mu      sync.Mutex
 	address Address
 	newest  *conn // kept once closed, to remember the highest incarnation
-	// condemned is the highest incarnation that a view has called so.
-	condemned uint64
+	// decommissioned is the highest incarnation that a view has called so.
+	decommissioned uint64
 }
 
 // Start links a node to those among nodes that it talks to, until ctx ends.
@@ -209,36 +209,36 @@ func (p *peer) takeTurn(to Receiver) (more bool) {
 	return closed
 }
 
-// heed bars the keys that a view, sent or received, says are condemned. Until
+// heed bars the keys that a view, sent or received, says are decommissioned. Until
 // the rebuilt executor links with its new key, nothing else would.
 func (m *Mesh) heed(view *wire.View) {
 	for _, member := range view.GetMembers() {
-		if p := m.peers[member.Id]; p != nil && member.Condemned > 0 {
-			p.condemn(member.Condemned)
+		if p := m.peers[member.Id]; p != nil && member.Decommissioned > 0 {
+			p.decommission(member.Decommissioned)
 		}
 	}
 }
 
-var errCondemned = errors.New("its key is condemned")
+var errDecommissioned = errors.New("its key is decommissioned")
 
-func (p *peer) condemn(incarnation uint64) {
+func (p *peer) decommission(incarnation uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.condemned = max(p.condemned, incarnation)
-	if c := p.newest; c != nil && c.peer.Incarnation <= p.condemned && c.ctx.Err() == nil {
-		c.close(errCondemned)
+	p.decommissioned = max(p.decommissioned, incarnation)
+	if c := p.newest; c != nil && c.peer.Incarnation <= p.decommissioned && c.ctx.Err() == nil {
+		c.close(errDecommissioned)
 	}
 }
 
-// adopt makes c the peer's connection, unless its key is condemned or a later one has been seen.
+// adopt makes c the peer's connection, unless its key is decommissioned or a later one has been seen.
 func (p *peer) adopt(c *conn) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if c.peer.Incarnation < p.address.Incarnation {
 		return fmt.Errorf("%s has moved to %s", p.ID, p.address.HostPort)
 	}
-	if c.peer.Incarnation <= p.condemned {
-		return fmt.Errorf("%s: %w", p.ID, errCondemned)
+	if c.peer.Incarnation <= p.decommissioned {
+		return fmt.Errorf("%s: %w", p.ID, errDecommissioned)
 	}
 	if old := p.newest; old != nil {
 		if c.peer.Incarnation < old.peer.Incarnation {

@@ -115,7 +115,7 @@ func TestARunningClientFollowsItsFiles(t *testing.T) {
 	dir := t.TempDir()
 	files := []string{filepath.Join(dir, "a"), filepath.Join(dir, "c"), filepath.Join(dir, "k")}
 	issue := func(a *Authority) *Credentials {
-		c := must(a.IssueClientUntil(meta.Caller{Name: "ada"}, time.Unix(1, 0))) // only a gateway's guests know the time
+		c := must(a.IssueClientUntil(meta.Caller{Name: "ada"}, time.Unix(1, 0))) // only a gateway knows the cell's time
 		return must(ReadCredentials(must(files, c.WriteApart(files[0], files[1], files[2]))...))
 	}
 	first := must(NewAuthority())

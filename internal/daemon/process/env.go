@@ -17,21 +17,21 @@ import (
 
 // env is the real node.Env.
 type env struct {
-	loop   *loop
-	life   uint64
-	key    ed25519.PrivateKey
-	folder disk.FS
-	born   time.Time
+	loop     *loop
+	instance uint64
+	key      ed25519.PrivateKey
+	folder   disk.FS
+	born     time.Time
 	// bornAt is the same moment by the clock that counts suspensions.
 	bornAt time.Duration
 }
 
-func newEnv(l *loop, life uint64, key ed25519.PrivateKey, folder disk.FS) node.Env {
-	return &env{loop: l, life: life, key: key, folder: folder, born: time.Now(), bornAt: uptime.Now()}
+func newEnv(l *loop, instance uint64, key ed25519.PrivateKey, folder disk.FS) node.Env {
+	return &env{loop: l, instance: instance, key: key, folder: folder, born: time.Now(), bornAt: uptime.Now()}
 }
 
 func (e *env) Self() *node.Peer                { return e.loop.mesh.Self() }
-func (e *env) Life() uint64                    { return e.life }
+func (e *env) Instance() uint64                { return e.instance }
 func (e *env) Now() time.Duration              { return time.Since(e.born) }
 func (e *env) Wall() time.Time                 { return time.Now().Round(0) }
 func (e *env) Slept() time.Duration            { return uptime.Now() - e.bornAt - e.Now() }

@@ -36,7 +36,7 @@ type Config struct {
 	Cell        node.Cell
 	Nodes       []link.Address
 	Credentials *pki.Credentials
-	Life        uint64
+	Instance    uint64 `json:"Life"` // every release knows it by this name
 	Dir         string
 	// MemoryBytes bounds an executor's process. It is 0 for other nodes.
 	MemoryBytes int64
@@ -77,7 +77,7 @@ type Kit struct {
 
 	// Open is an executor's variant.
 	Open variant.Open
-	// Note is what a monitor's warden keeps for it between its lives, or nil.
+	// Note is what a monitor's warden keeps for it between its instances, or nil.
 	Note interface {
 		io.ReaderAt
 		io.WriterAt
@@ -132,7 +132,7 @@ func run(kit *Kit, build Build) error {
 	limitThreads()
 	tuneCollector(config.MemoryBytes)
 
-	// An earlier life may have ended between making a file and syncing its folder.
+	// An earlier instance may have ended between making a file and syncing its folder.
 	if err := osdisk.Dir(config.Dir).SyncNames(); err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func run(kit *Kit, build Build) error {
 		return err
 	}
 	self := mesh.Self()
-	slog.Info("the node starts", "id", self.ID, "incarnation", self.Incarnation, "life", config.Life, "pid", os.Getpid(), "release", own.Name)
+	slog.Info("the node starts", "id", self.ID, "incarnation", self.Incarnation, "instance", config.Instance, "pid", os.Getpid(), "release", own.Name)
 	if self.Kind == node.Gateway {
 		if kit.Clients, err = inherit(clientsFD); err != nil {
 			return err
@@ -153,7 +153,7 @@ func run(kit *Kit, build Build) error {
 	}
 	loop := newLoop(mesh)
 	kit.Config, kit.Post, kit.Mux = config, loop.post, newMux(loop)
-	kit.Env = newEnv(loop, config.Life, config.Credentials.Key, osdisk.Dir(config.Dir))
+	kit.Env = newEnv(loop, config.Instance, config.Credentials.Key, osdisk.Dir(config.Dir))
 	go func() { loop.fail(serveHTTP(metrics, kit.Mux)) }()
 	go followLayout(orders, func(nodes []link.Address) { loop.post(func() { mesh.Update(nodes) }) })
 

@@ -36,13 +36,13 @@ func TestMain(m *testing.M) {
 }
 
 // puppet fails to start if its folder says so, and when told to over HTTP it
-// hangs, ignores signals, reports a sentence, or says that its copy is durable. As a monitor it
+// hangs, ignores signals, reports a directive, or says that its copy is durable. As a monitor it
 // passes on the last of those, and as m1 it shows the warden its own reports in views.
 type puppet struct {
-	env       node.Env
-	sentences map[string]*wire.Sentence
-	holdings  map[string]*wire.Evidence
-	holding   *wire.Statement
+	env        node.Env
+	directives map[string]*wire.Directive
+	proofs     map[string]*wire.Evidence
+	durability *wire.Statement
 }
 
 func newPuppet(kit *process.Kit) (node.Actor, error) {
@@ -58,56 +58,56 @@ func newPuppet(kit *process.Kit) (node.Actor, error) {
 	if _, err := os.Stat(filepath.Join(kit.Config.Dir, "full")); err == nil {
 		return nil, os.NewSyscallError("write", syscall.ENOSPC)
 	}
-	p := &puppet{env: kit.Env, sentences: map[string]*wire.Sentence{}, holdings: map[string]*wire.Evidence{}}
+	p := &puppet{env: kit.Env, directives: map[string]*wire.Directive{}, proofs: map[string]*wire.Evidence{}}
 	kit.Mux.HandleFunc("/hang", func(http.ResponseWriter, *http.Request) { kit.Post(func() { select {} }) })
 	kit.Mux.HandleFunc("/ignore-signals", func(http.ResponseWriter, *http.Request) {
 		signals.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT)
 	})
-	kit.Mux.HandleFunc("/sentence/{id}/{condemned}/{dismissed}", func(_ http.ResponseWriter, r *http.Request) {
+	kit.Mux.HandleFunc("/directive/{id}/{decommissioned}/{terminated}", func(_ http.ResponseWriter, r *http.Request) {
 		id := r.PathValue("id")
-		sentence := &wire.Sentence{Id: id}
-		sentence.Condemned, _ = strconv.ParseUint(r.PathValue("condemned"), 10, 64)
-		sentence.Dismissed, _ = strconv.ParseUint(r.PathValue("dismissed"), 10, 64)
-		kit.Post(func() { p.sentences[id] = sentence })
+		directive := &wire.Directive{Id: id}
+		directive.Decommissioned, _ = strconv.ParseUint(r.PathValue("decommissioned"), 10, 64)
+		directive.Terminated, _ = strconv.ParseUint(r.PathValue("terminated"), 10, 64)
+		kit.Post(func() { p.directives[id] = directive })
 	})
 	kit.Mux.HandleFunc("/hold", func(http.ResponseWriter, *http.Request) {
 		kit.Post(func() {
-			p.holding = node.State(p.env, wire.Statement_HOLDING, 1, wire.Number(1), make([]byte, sha256.Size))
+			p.durability = node.State(p.env, wire.Statement_DURABILITY, 1, wire.Number(1), make([]byte, sha256.Size))
 		})
 	})
 	return p, nil
 }
 
 func (p *puppet) Receive(from *node.Peer, m *wire.Message) {
-	if holding := m.GetStatus().GetHolding(); holding != nil {
-		p.holdings[from.ID] = &wire.Evidence{Statement: holding, Certificate: from.Certificate}
+	if durability := m.GetStatus().GetDurability(); durability != nil {
+		p.proofs[from.ID] = &wire.Evidence{Statement: durability, Certificate: from.Certificate}
 	}
 	if from.Kind != node.Warden {
 		return
 	}
-	report := &wire.Custody{
-		AskedAt: m.GetProcesses().AskedAt, Sentences: slices.Collect(maps.Values(p.sentences)), Holdings: slices.Collect(maps.Values(p.holdings)),
+	report := &wire.DisposalReport{
+		AskedAt: m.GetProcesses().AskedAt, Directives: slices.Collect(maps.Values(p.directives)), DurabilityProofs: slices.Collect(maps.Values(p.proofs)),
 	}
-	p.env.Send(from.ID, &wire.Message{Body: &wire.Message_Custody{Custody: report}})
+	p.env.Send(from.ID, &wire.Message{Body: &wire.Message_DisposalReport{DisposalReport: report}})
 	if p.env.Self().ID != "m1" {
 		return
 	}
 	view := new(wire.View)
 	for _, process := range m.GetProcesses().GetProcesses() {
-		sentence := p.sentences[process.Id]
+		directive := p.directives[process.Id]
 		view.Members = append(view.Members, &wire.Member{
-			Id: process.Id, Process: process, Condemned: sentence.GetCondemned(), Dismissed: sentence.GetDismissed(),
+			Id: process.Id, Process: process, Decommissioned: directive.GetDecommissioned(), Terminated: directive.GetTerminated(),
 		})
 	}
 	p.env.Send(from.ID, &wire.Message{Body: &wire.Message_View{View: view}})
 }
 
 func (p *puppet) Tick() {
-	if p.holding == nil {
+	if p.durability == nil {
 		return
 	}
 	for _, monitor := range []string{"m1", "m2", "m3"} {
-		p.env.Send(monitor, &wire.Message{Body: &wire.Message_Status{Status: &wire.Status{Holding: p.holding}}})
+		p.env.Send(monitor, &wire.Message{Body: &wire.Message_Status{Status: &wire.Status{Durability: p.durability}}})
 	}
 }
 

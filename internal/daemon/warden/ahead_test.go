@@ -14,8 +14,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"ledgerline/internal/core/custody"
 	"ledgerline/internal/core/disk"
+	"ledgerline/internal/core/disposal"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
@@ -30,10 +30,10 @@ func claimCheckpoint(check func(error), dir string, signer *pki.Credentials) {
 	c.Signature = ed25519.Sign(signer.Key, c.Signed())
 	encoded, err := proto.Marshal(c)
 	check(err)
-	shelf, err := wal.Open(osdisk.Dir(dir), "checkpoints", nil)
+	checkpointLog, err := wal.Open(osdisk.Dir(dir), "checkpoints", nil)
 	check(err)
-	_, err = shelf.Append([]byte("C"), wire.Number(c.Number), encoded)
-	check(errors.Join(err, shelf.Sync(), shelf.Close()))
+	_, err = checkpointLog.Append([]byte("C"), wire.Number(c.Number), encoded)
+	check(errors.Join(err, checkpointLog.Sync(), checkpointLog.Close()))
 
 	kept, err := proto.MarshalOptions{}.MarshalAppend([]byte{1}, &wire.KeptState{Monitors: [][]byte{signer.Certificate.Raw}})
 	check(err)
@@ -65,7 +65,7 @@ func TestOnlyAMonitorsSignatureKeepsAStoreThatIsAhead(t *testing.T) {
 			check(errors.Join(os.Mkdir(filepath.Dir(huge), 0o700), os.WriteFile(huge, nil, 0o600), os.Truncate(huge, 1<<40)))
 		}, false},
 	} {
-		sv := condemnedByAnEmptyLog(t, custodyOf(spreadCell, own.Trust()))
+		sv := decommissionedByAnEmptyLog(t, disposalOf(spreadCell, own.Trust()))
 		c.prepare(string(sv.folder))
 
 		ctx, stop := context.WithCancel(t.Context())
@@ -83,19 +83,19 @@ func TestOnlyAMonitorsSignatureKeepsAStoreThatIsAhead(t *testing.T) {
 	}
 }
 
-func condemnedByAnEmptyLog(t *testing.T, cell *custody.Cell) *supervisor {
+func decommissionedByAnEmptyLog(t *testing.T, cell *disposal.Cell) *supervisor {
 	g := &cellGroup{began: time.Now()}
-	g.reports.Store(new(custody.Reports))
-	g.config.Store(&config{custody: cell})
+	g.reports.Store(new(disposal.Reports))
+	g.config.Store(&config{disposal: cell})
 	for _, monitor := range cell.Monitors {
-		g.hear(monitor, &wire.Custody{Sentences: []*wire.Sentence{{Id: "a2", Condemned: 1}}, Reach: new(wire.Reach)})
+		g.hear(monitor, &wire.DisposalReport{Directives: []*wire.Directive{{Id: "a2", Decommissioned: 1}}, Reach: new(wire.Reach)})
 	}
 	sv := &supervisor{group: g, node: cluster.Node{ID: "a2"}, folder: folder(filepath.Join(t.TempDir(), "a2")), log: slog.New(slog.DiscardHandler)}
 	(&machine{t: t}).check(sv.folder.prepare(t.Context(), 1))
 	return sv
 }
 
-func TestAStopEndsTheReadingOfACondemnedStoreAndLeavesItInPlace(t *testing.T) {
+func TestAStopEndsTheReadingOfADecommissionedStoreAndLeavesItInPlace(t *testing.T) {
 	check := (&machine{t: t}).check
 	authority, err := pki.NewAuthority()
 	check(err)
@@ -105,14 +105,14 @@ func TestAStopEndsTheReadingOfACondemnedStoreAndLeavesItInPlace(t *testing.T) {
 	defer stop()
 	reading, endReading := context.WithTimeout(t.Context(), 20*time.Second)
 	defer endReading()
-	cell := custodyOf(spreadCell, authority.Trust())
+	cell := disposalOf(spreadCell, authority.Trust())
 	// The reading calls this, and so hangs from the moment of the stop.
 	cell.Formerly = func([]byte) (*node.Peer, error) {
 		stop()
 		<-reading.Done()
 		return nil, reading.Err()
 	}
-	sv := condemnedByAnEmptyLog(t, cell)
+	sv := decommissionedByAnEmptyLog(t, cell)
 	claimCheckpoint(check, string(sv.folder), signer)
 
 	err = sv.vacate(ctx, 1)

@@ -10,11 +10,11 @@ import (
 	"strings"
 	"syscall"
 
-	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/disposal"
 	"ledgerline/internal/daemon/osdisk"
 )
 
-// oldStore is the whole folder of a condemned incarnation, under a name that ends
+// oldStore is the whole folder of a decommissioned incarnation, under a name that ends
 // with that incarnation. It lies beside the executor's folder, and so out of its reach.
 type oldStore struct {
 	// path is empty if there is none.
@@ -77,7 +77,7 @@ func (f folder) setStoreAside(incarnation uint64) error {
 		return withoutPath(f.create())
 	}
 	if f.oldStore().path != "" {
-		return custody.ErrOneIsAside
+		return disposal.ErrOneIsAside
 	}
 	target := f.target()
 	if !hasRoomForAnother(target) {

@@ -20,7 +20,7 @@ import (
 	"ledgerline/internal/daemon/process"
 )
 
-// child is one life's process.
+// child is one instance's process.
 type child struct {
 	process *os.Process
 	// policy confines an executor, but for the measures listed as unconfined.
@@ -33,10 +33,10 @@ type child struct {
 
 // spawn binds the node's sockets for it, so that a port that is taken is the
 // warden's failure and not a crash of the node.
-func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, life uint64, output io.Writer) (*child, error) {
+func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, instance uint64, output io.Writer) (*child, error) {
 	version, _ := p.configVersion() // the program has passed its check
 	first := process.Config{
-		Version: version, Cell: cfg.described, Nodes: cfg.addressesFor(sv.node.ID), Credentials: sv.credentials, Life: life, Dir: string(sv.folder),
+		Version: version, Cell: cfg.described, Nodes: cfg.addressesFor(sv.node.ID), Credentials: sv.credentials, Instance: instance, Dir: string(sv.folder),
 	}
 	addresses := []string{sv.node.Links, sv.node.Metrics} // in the order that package process expects
 	switch sv.node.Kind {
@@ -80,7 +80,7 @@ func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, life ui
 	if err != nil {
 		return nil, err
 	}
-	c, err := sv.launch(ctx, command, cfg, life)
+	c, err := sv.launch(ctx, command, cfg, instance)
 	if err == nil {
 		go sv.instruct(c, input, first, cfg)
 	}
@@ -88,7 +88,7 @@ func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, life ui
 }
 
 // launch has the command become a monitor or a gateway, or else confine itself and become an executor.
-func (sv *supervisor) launch(ctx context.Context, command *exec.Cmd, cfg *config, life uint64) (c *child, err error) {
+func (sv *supervisor) launch(ctx context.Context, command *exec.Cmd, cfg *config, instance uint64) (c *child, err error) {
 	c = &child{dead: make(chan struct{})}
 	if sv.node.Kind != node.Executor {
 		command.Args = append(command.Args, "node", string(sv.node.Kind))
@@ -106,7 +106,7 @@ func (sv *supervisor) launch(ctx context.Context, command *exec.Cmd, cfg *config
 			return err
 		}
 		minding.Go(func() { sv.mindLauncher(ctx, c, launching.Done()) })
-		return sv.recordLife(life, c.process.Pid)
+		return sv.recordInstance(instance, c.process.Pid)
 	})
 	done()
 	minding.Wait()
@@ -124,11 +124,11 @@ func (sv *supervisor) launch(ctx context.Context, command *exec.Cmd, cfg *config
 	return c, err
 }
 
-// mindLauncher kills a launcher that is still going through the folder when the warden stops or the incarnation is condemned.
+// mindLauncher kills a launcher that is still going through the folder when the warden stops or the incarnation is decommissioned.
 func (sv *supervisor) mindLauncher(ctx context.Context, c *child, launched <-chan struct{}) {
-	for s := sv.read(); s.condemned < s.incarnation && ctx.Err() == nil; s = sv.read() {
+	for s := sv.read(); s.decommissioned < s.incarnation && ctx.Err() == nil; s = sv.read() {
 		select {
-		case <-sv.sentenced:
+		case <-sv.newDirective:
 		case <-ctx.Done():
 		case <-launched:
 			return

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/disposal"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
@@ -39,7 +39,7 @@ func deletes(t *testing.T, age time.Duration, durable map[string]bool) bool {
 // deletesPrepared is deletes for a store in whose folder something was left.
 func deletesPrepared(t *testing.T, age time.Duration, durable map[string]bool, prepare func(string, *pki.Authority)) bool {
 	check := (&machine{t: t}).check
-	sv, report := condemnedSupervisor(t, age, durable, prepare)
+	sv, report := decommissionedSupervisor(t, age, durable, prepare)
 	check(sv.setAside(1))
 	// Reports come again and again, so a stall of this test does not make them all old.
 	for range 5 {
@@ -49,31 +49,31 @@ func deletesPrepared(t *testing.T, age time.Duration, durable map[string]bool, p
 	return sv.folder.oldStore().path == ""
 }
 
-// condemnedSupervisor returns that of a2, and a function that has every monitor report to it.
-func condemnedSupervisor(t *testing.T, age time.Duration, durable map[string]bool, prepare func(string, *pki.Authority)) (*supervisor, func()) {
+// decommissionedSupervisor returns that of a2, and a function that has every monitor report to it.
+func decommissionedSupervisor(t *testing.T, age time.Duration, durable map[string]bool, prepare func(string, *pki.Authority)) (*supervisor, func()) {
 	check := (&machine{t: t}).check
 	authority, err := pki.NewAuthority()
 	check(err)
 	g := &cellGroup{began: time.Now().Add(-time.Hour)}
-	g.reports.Store(new(custody.Reports))
-	g.config.Store(&config{custody: custodyOf(spreadCell, authority.Trust())})
+	g.reports.Store(new(disposal.Reports))
+	g.config.Store(&config{disposal: disposalOf(spreadCell, authority.Trust())})
 	sv := &supervisor{group: g, node: cluster.Node{ID: "a2"}, folder: folder(filepath.Join(t.TempDir(), "a2")), log: slog.New(slog.DiscardHandler)}
 	check(sv.folder.prepare(t.Context(), 1))
 	prepare(string(sv.folder), authority)
 
-	var holdings []*wire.Evidence
+	var proofs []*wire.Evidence
 	for _, n := range spreadCell.Nodes {
 		if !durable[n.ID] {
 			continue
 		}
 		credentials, err := authority.IssueNode(n.Identity(spreadCell.Name))
 		check(err)
-		s := &wire.Statement{Kind: wire.Statement_HOLDING, Executor: n.ID, Incarnation: 1, Subject: wire.Number(1), Digests: make([]byte, sha256.Size)}
+		s := &wire.Statement{Kind: wire.Statement_DURABILITY, Executor: n.ID, Incarnation: 1, Subject: wire.Number(1), Digests: make([]byte, sha256.Size)}
 		s.Signature = ed25519.Sign(credentials.Key, s.Signed())
-		holdings = append(holdings, &wire.Evidence{Statement: s, Certificate: credentials.Certificate.Raw})
+		proofs = append(proofs, &wire.Evidence{Statement: s, Certificate: credentials.Certificate.Raw})
 	}
 	return sv, func() {
-		report := &wire.Custody{AskedAt: int64(g.now() - age), Sentences: []*wire.Sentence{{Id: "a2", Condemned: 1}}, Holdings: holdings, Reach: new(wire.Reach)}
+		report := &wire.DisposalReport{AskedAt: int64(g.now() - age), Directives: []*wire.Directive{{Id: "a2", Decommissioned: 1}}, DurabilityProofs: proofs, Reach: new(wire.Reach)}
 		for _, monitor := range spreadCell.Describe().Monitors {
 			g.hear(monitor, report)
 		}
@@ -86,7 +86,7 @@ func TestAnOvergrownStoreIsSetAsideOnlyIfItMayNotBeDeleted(t *testing.T) {
 	for _, needed := range []bool{false, true} {
 		durable := map[string]bool{"a1": !needed, "b2": !needed, "c2": true}
 		// Reports from the future stay fresh however this test stalls.
-		sv, report := condemnedSupervisor(t, -time.Hour, durable, func(dir string, _ *pki.Authority) {
+		sv, report := decommissionedSupervisor(t, -time.Hour, durable, func(dir string, _ *pki.Authority) {
 			check(os.MkdirAll(dir+strings.Repeat("/d", 100), 0o700))
 		})
 		report()

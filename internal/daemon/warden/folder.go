@@ -15,58 +15,58 @@ import (
 )
 
 // folder is a node's data folder. The warden keeps one file of its own there,
-// with the number of the life that is using it. That file is only a hint, and
+// with the number of the instance that is using it. That file is only a hint, and
 // is not synced. An executor's shows no more than that the folder has not been replaced.
 type folder string
 
-const lifeName = "life"
+const instanceName = "life"
 
-func (f folder) lifeFile() string { return filepath.Join(string(f), lifeName) }
+func (f folder) instanceFile() string { return filepath.Join(string(f), instanceName) }
 
-// prepare creates the folder if it is gone, and marks it as the given life's.
-func (f folder) prepare(ctx context.Context, life uint64) error {
+// prepare creates the folder if it is gone, and marks it as the given instance's.
+func (f folder) prepare(ctx context.Context, instance uint64) error {
 	// An executor may have left anything under that name.
-	if err := osdisk.Dir(f).RemoveUntil(ctx, lifeName); err != nil {
+	if err := osdisk.Dir(f).RemoveUntil(ctx, instanceName); err != nil {
 		return err
 	}
 	if err := osdisk.MakeDir(string(f)); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(f.lifeFile(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(f.instanceFile(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(strconv.AppendUint(nil, life, 10))
+	_, err = file.Write(strconv.AppendUint(nil, instance, 10))
 	return errors.Join(err, file.Close())
 }
 
-// lastLife returns the life that the folder was last prepared for, or 0.
-func (f folder) lastLife() uint64 {
-	file, err := os.OpenFile(f.lifeFile(), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+// lastInstance returns the instance number that the folder was last prepared for, or 0.
+func (f folder) lastInstance() uint64 {
+	file, err := os.OpenFile(f.instanceFile(), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return 0
 	}
 	defer file.Close()
-	text, _ := io.ReadAll(io.LimitReader(file, maxLifeDigits)) // an executor can make it any size
-	life, err := strconv.ParseUint(string(text), 10, 64)
+	text, _ := io.ReadAll(io.LimitReader(file, maxInstanceDigits)) // an executor can make it any size
+	instance, err := strconv.ParseUint(string(text), 10, 64)
 	if err != nil {
 		return 0
 	}
-	return life
+	return instance
 }
 
-// plausibleLife is lastLife for an executor of which the warden has no record, as after an upgrade. The number
+// plausibleInstance is lastInstance for an executor of which the warden has no record, as after an upgrade. The number
 // is whatever the executor likes, so it is believed only as far as a clock may have gone back.
-func (f folder) plausibleLife() uint64 {
-	life := f.lastLife()
-	if life > uint64(max(time.Now().AddDate(1, 0, 0).UnixMilli(), 0)) {
+func (f folder) plausibleInstance() uint64 {
+	instance := f.lastInstance()
+	if instance > uint64(max(time.Now().AddDate(1, 0, 0).UnixMilli(), 0)) {
 		return 0
 	}
-	return life
+	return instance
 }
 
-// maxLifeDigits is enough for any number of 64 bits.
-const maxLifeDigits = 20
+// maxInstanceDigits is enough for any number of 64 bits.
+const maxInstanceDigits = 20
 
 // leastRoomBytes is about what an engine writes to one file, which it may remove again when that fails.
 const leastRoomBytes = 64 << 20

@@ -27,7 +27,7 @@ func seize(t *testing.T, pid uint32) *os.Process {
 	return process
 }
 
-func TestASentenceNeedsNoHelpFromTheExecutor(t *testing.T) {
+func TestADirectiveNeedsNoHelpFromTheExecutor(t *testing.T) {
 	m := newMachine(t)
 	deaf, _ := m.leave("e1", "data")
 	seize(t, deaf.Pid)
@@ -35,7 +35,7 @@ func TestASentenceNeedsNoHelpFromTheExecutor(t *testing.T) {
 	stopped, _ := m.leave("e2", "data")
 	m.check(seize(t, stopped.Pid).Signal(syscall.SIGSTOP))
 	for _, old := range []*wire.Process{deaf, stopped} {
-		m.sentence(old.Id, 1, 0)
+		m.direct(old.Id, 1, 0)
 		m.awaitIncarnation(old.Id, 2)
 		if alive(old) {
 			t.Errorf("%v lives beside its successor", old)
@@ -43,7 +43,7 @@ func TestASentenceNeedsNoHelpFromTheExecutor(t *testing.T) {
 	}
 }
 
-func TestASentenceTouchesNoOtherNode(t *testing.T) {
+func TestADirectiveTouchesNoOtherNode(t *testing.T) {
 	m := newMachineOf(t, 1)
 	var others []*wire.Process
 	for _, n := range m.layout.Cells[0].Nodes {
@@ -52,12 +52,12 @@ func TestASentenceTouchesNoOtherNode(t *testing.T) {
 			others = append(others, p)
 		}
 	}
-	m.sentence("e1", 1, uint64(time.Now().Add(time.Hour).UnixMilli()))
+	m.direct("e1", 1, uint64(time.Now().Add(time.Hour).UnixMilli()))
 	m.awaitIncarnation("e1", 2)
 	time.Sleep(enough)
 	for _, p := range others {
 		if !alive(p) || !exists(p.Dir, "data") {
-			t.Errorf("%s lives: %v; its data is in place: %v", p.Id, alive(p), exists(p.Dir, "data"))
+			t.Errorf("%s is alive: %v; its data is in place: %v", p.Id, alive(p), exists(p.Dir, "data"))
 		}
 	}
 }
@@ -67,7 +67,7 @@ func TestANodeWhoseFolderIsSwappedForACopyIsRestarted(t *testing.T) {
 	for _, id := range []string{"e1", "m2"} {
 		old, _ := m.leave(id, "data")
 		backup := folder(old.Dir + ".backup")
-		m.check(backup.prepare(t.Context(), old.Life-1))
+		m.check(backup.prepare(t.Context(), old.Instance-1))
 		// The folder is never missing, so only its age can give it away.
 		m.check(unix.Renameat2(unix.AT_FDCWD, string(backup), unix.AT_FDCWD, old.Dir, unix.RENAME_EXCHANGE))
 		next := m.after(id, old)
@@ -78,7 +78,7 @@ func TestANodeWhoseFolderIsSwappedForACopyIsRestarted(t *testing.T) {
 }
 
 // A real share is over a GiB, so this process is given one that it is past already.
-func TestALifeEndsWhenItTakesMoreThanItsShare(t *testing.T) {
+func TestAnInstanceEndsWhenItTakesMoreThanItsShare(t *testing.T) {
 	t.Parallel()
 	self, err := os.FindProcess(os.Getpid())
 	if err != nil {
@@ -88,7 +88,7 @@ func TestALifeEndsWhenItTakesMoreThanItsShare(t *testing.T) {
 	greedy := &child{process: self, policy: &confine.Policy{Folder: string(sv.folder), MemoryBytes: 1}}
 	reason := sv.supervise(t.Context(), greedy, 1)
 	if !strings.Contains(reason.Error(), "of memory") {
-		t.Errorf("the life ended because %v", reason)
+		t.Errorf("the instance ended because %v", reason)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/disposal"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
@@ -25,7 +25,7 @@ type config struct {
 	machine   cluster.Machine
 	authority *pki.Authority
 	described node.Cell
-	custody   *custody.Cell
+	disposal  *disposal.Cell
 	linkPorts []uint16
 	directory []string
 	// superseded is closed once the group has a newer config.
@@ -36,7 +36,7 @@ func (o orders) configOf(cell *cluster.Cell) *config {
 	return &config{
 		layout: o.layout, cell: cell, machine: o.machine, authority: o.authority, described: cell.Describe(),
 		linkPorts: o.layout.LinkPorts(cell), directory: o.layout.Directory(), superseded: make(chan struct{}),
-		custody: custodyOf(cell, o.authority.Trust()),
+		disposal: disposalOf(cell, o.authority.Trust()),
 	}
 }
 
@@ -55,7 +55,7 @@ type cellGroup struct {
 	// changed holds a value when the monitors should hear of a process at once.
 	changed chan struct{}
 	// reports is replaced and never changed, since the supervisors read it.
-	reports  atomic.Pointer[custody.Reports]
+	reports  atomic.Pointer[disposal.Reports]
 	began    time.Time
 	founding founding
 
@@ -72,7 +72,7 @@ func (w *Warden) newCellGroup(cfg *config, programs Programs, observe func(*clus
 		observe: observe, offers: make(chan *config), changed: make(chan struct{}, 1), began: time.Now(),
 	}
 	g.founding.dir, g.founding.cell = w.ordersDir, g.name
-	g.reports.Store(new(custody.Reports))
+	g.reports.Store(new(disposal.Reports))
 	g.config.Store(cfg)
 	return g
 }
@@ -186,9 +186,9 @@ func (g *cellGroup) Link(_ *node.Peer, up bool) {
 	}
 }
 
-// Receive implements link.Receiver. A view is one node's word, so it carries no sentence for a warden.
+// Receive implements link.Receiver. A view is one node's word, so it carries no directive for a warden.
 func (g *cellGroup) Receive(from *node.Peer, m *wire.Message) {
-	if report := m.GetCustody(); report != nil {
+	if report := m.GetDisposalReport(); report != nil {
 		g.hear(from.ID, report)
 	}
 	view := m.GetView()

@@ -34,7 +34,7 @@ var checker = &http.Transport{MaxResponseHeaderBytes: maxAnswerBytes, IdleConnTi
 //
 // A node whose folder is gone goes on syncing files that no restart will find,
 // and nothing else would notice.
-func watch(ctx context.Context, address string, data folder, life uint64) error {
+func watch(ctx context.Context, address string, data folder, instance uint64) error {
 	ticker := time.NewTicker(checkEvery)
 	defer ticker.Stop()
 	for unanswered, strayed := 0, 0; ; {
@@ -46,7 +46,7 @@ func watch(ctx context.Context, address string, data folder, life uint64) error 
 		switch {
 		case !answers(ctx, address):
 			unanswered++
-		case data.lastLife() != life:
+		case data.lastInstance() != instance:
 			unanswered, strayed = 0, strayed+1
 		default:
 			unanswered, strayed = 0, 0

@@ -23,18 +23,18 @@ func TestAnOvergrownFolderIsDamage(t *testing.T) {
 	if alive(old) {
 		t.Error("the executor can go on filling it")
 	}
-	m.sentence("e1", 1, 0)
+	m.direct("e1", 1, 0)
 	m.await("e1", func(p *wire.Process) bool { return p.Incarnation == 2 && p.Pid != 0 && !p.Damaged })
 }
 
-func TestASlowLauncherDelaysNeitherASentenceNorAStop(t *testing.T) {
+func TestASlowLauncherDelaysNeitherADirectiveNorAStop(t *testing.T) {
 	m := newMachine(t)
 	for _, id := range []string{"e1", "e2"} {
 		old, _ := m.leave(id, slowLaunchName)
 		m.kill(old)
 		m.await(id, func(*wire.Process) bool { return exists(old.Dir, launchingName) })
 	}
-	m.sentence("e1", 1, 0)
+	m.direct("e1", 1, 0)
 	m.awaitIncarnation("e1", 2)
 	began := time.Now()
 	m.stop()
@@ -56,38 +56,38 @@ func delayLaunch(folder string) {
 	}
 }
 
-func TestAnExecutorsCountOfLivesIsNotTakenFromItsFolder(t *testing.T) {
+func TestAnExecutorsCountOfInstancesIsNotTakenFromItsFolder(t *testing.T) {
 	m := newMachine(t)
 	first := m.after("e1", nil)
-	m.sentence("e1", 0, first.Life+uint64(time.Hour.Milliseconds())) // as if the clock had gone back
+	m.direct("e1", 0, first.Instance+uint64(time.Hour.Milliseconds())) // as if the clock had gone back
 	second := m.after("e1", first)
 	m.stop()
-	m.check(os.WriteFile(folder(second.Dir).lifeFile(), fmt.Append(nil, 1<<43-1), 0o600))
+	m.check(os.WriteFile(folder(second.Dir).instanceFile(), fmt.Append(nil, 1<<43-1), 0o600))
 	m.start()
 	third := m.after("e1", nil)
-	if third.Life <= second.Life || third.Life >= 1<<43 {
-		t.Errorf("life %d was followed by %d", second.Life, third.Life)
+	if third.Instance <= second.Instance || third.Instance >= 1<<43 {
+		t.Errorf("instance %d was followed by %d", second.Instance, third.Instance)
 	}
 	// An older warden kept no record, and the next must neither go back nor be led astray.
-	for _, left := range []uint64{third.Life, 1<<43 - 1} {
+	for _, left := range []uint64{third.Instance, 1<<43 - 1} {
 		m.stop()
-		m.check(errors.Join(os.RemoveAll(filepath.Join(m.dir, livesDir)), os.WriteFile(folder(third.Dir).lifeFile(), fmt.Append(nil, left), 0o600)))
+		m.check(errors.Join(os.RemoveAll(filepath.Join(m.dir, instancesDir)), os.WriteFile(folder(third.Dir).instanceFile(), fmt.Append(nil, left), 0o600)))
 		m.start()
 		next := m.after("e1", nil)
-		if (next.Life > left) != (left == third.Life) {
-			t.Errorf("with %d in the folder, the next life is %d", left, next.Life)
+		if (next.Instance > left) != (left == third.Instance) {
+			t.Errorf("with %d in the folder, the next instance is %d", left, next.Instance)
 		}
 	}
 }
 
 // The monitors' log may hold any number from before the count was kept out of an executor's reach.
-func TestAnExecutorWithAHugeCountOfLivesIsLeftRunning(t *testing.T) {
+func TestAnExecutorWithAHugeCountOfInstancesIsLeftRunning(t *testing.T) {
 	m := newMachine(t)
 	first := m.after("e1", nil)
-	m.sentence("e1", 0, 1<<43)
+	m.direct("e1", 0, 1<<43)
 	second := m.after("e1", first)
-	if read := folder(second.Dir).lastLife(); read != second.Life {
-		t.Errorf("life %d is read back as %d, so its folder will be taken for replaced", second.Life, read)
+	if read := folder(second.Dir).lastInstance(); read != second.Instance {
+		t.Errorf("instance %d is read back as %d, so its folder will be taken for replaced", second.Instance, read)
 	}
 }
 
@@ -102,7 +102,7 @@ func TestAWardenEndsTheExecutorsOfTheLastAndNoOtherProcess(t *testing.T) {
 		check(process.Start())
 		t.Cleanup(func() { _ = process.Wait() }) // it was killed
 		sv := &supervisor{warden: last, group: &cellGroup{name: "cell-0"}, node: cluster.Node{ID: id}}
-		check(sv.recordLife(1, process.Process.Pid))
+		check(sv.recordInstance(1, process.Process.Pid))
 		return sv
 	}
 	executor, namesake := leave("e1"), leave("e2")

@@ -45,8 +45,8 @@ func (w *Warden) rekey(authority *pki.Authority, n pki.Node, hosts ...string) (*
 	return credentials, credentials.Write(w.keyPath(n))
 }
 
-// followRotation readies the credentials of the node's next life. A key of a new
-// series keeps the incarnation: a higher one would escape a sentence that is on its way.
+// followRotation readies the credentials of the node's next instance. A key of a new
+// series keeps the incarnation: a higher one would escape a directive that is on its way.
 func (sv *supervisor) followRotation(authority *pki.Authority, incarnation uint64) error {
 	next := new(*sv.credentials)
 	if authority.Supersedes(next) {

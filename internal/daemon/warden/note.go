@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// note is how a warden vouches for its monitor. It is a file in memory that each life inherits.
-// A life writes there what it is about to acknowledge, and the next compares that with its folder.
+// note is how a warden vouches for its monitor. It is a file in memory that each instance inherits.
+// An instance writes there what it is about to acknowledge, and the next compares that with its folder.
 // The note ends with the warden, so no restored disk can bring back an old one.
 type note struct{ file *os.File }
 

@@ -76,13 +76,13 @@ func (p program) check(rules meta.Rules) error {
 // versions is how a node's programs stand to its cell and its data. It is part of
 // a supervisor's state.
 type versions struct {
-	// installed is what the next life would start with, and rules what the latest view named.
+	// installed is what the next instance would start with, and rules what the latest view named.
 	installed program
 	rules     meta.Rules
 	// stopped is the program that last met the work of another release, or that kept
-	// crashing before it was known, until a life lasts.
+	// crashing before it was known, until an instance lasts.
 	stopped program
-	// known is the program of the last life that lasted, or else of this warden's first.
+	// known is the program of the last instance that lasted, or else of this warden's first.
 	// Only its crashes can be the data's fault.
 	known program
 }

@@ -13,7 +13,7 @@ import (
 
 var errOutdated = errors.New("it is its turn to restart with a new program, new settings or new keys")
 
-// build is what a life starts with, and cannot change. A node whose build would
+// build is what an instance starts with, and cannot change. A node whose build would
 // now differ is outdated, says so to the monitors, and awaits its turn.
 type build struct {
 	program     program
@@ -58,11 +58,11 @@ func (sv *supervisor) review(view *wire.View) {
 		sv.waited = 0
 		return
 	}
-	wait, ok := turnOf(sv.node.ID, s.life, view)
+	wait, ok := turnOf(sv.node.ID, s.instance, view)
 	if sv.waited++; !ok {
 		sv.waited = 0
 	} else if sv.waited >= wait {
-		s.renewed = s.life
-		signal(sv.sentenced)
+		s.renewed = s.instance
+		signal(sv.newDirective)
 	}
 }

@@ -28,7 +28,7 @@ func (w *Warden) refuseOldRules(ctx context.Context, cfg *config) error {
 		if keptRulesIn(dir) >= meta.OldestRules { // which spares nearly every start the reading of checkpoints
 			return nil
 		}
-		newest, err := newestProvenIn(ctx, dir, cfg.custody.Formerly)
+		newest, err := newestProvenIn(ctx, dir, cfg.disposal.Formerly)
 		if err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// minUptime is how long a life must last to show that the node can start.
+	// minUptime is how long an instance must last to show that the node can start.
 	minUptime = 5 * time.Second
 	// An executor that crashes within minUptime so many times in a row is reported as damaged.
 	crashesForDamage = 3
@@ -31,7 +31,7 @@ const (
 	lastBackoff  = 2 * time.Second
 )
 
-// supervisor sees one node through its lives and incarnations, one process at a time.
+// supervisor sees one node through its instances and incarnations, one process at a time.
 type supervisor struct {
 	warden *Warden
 	group  *cellGroup
@@ -41,8 +41,8 @@ type supervisor struct {
 	program programFile
 	folder  folder
 	log     *slog.Logger
-	// sentenced holds a value when condemned, dismissed or renewed has risen.
-	sentenced chan struct{}
+	// newDirective holds a value when decommissioned, terminated or renewed has risen.
+	newDirective chan struct{}
 
 	// end returns once run has. It and waited, which counts the ticks of its turn, belong to the group.
 	end    func()
@@ -50,7 +50,7 @@ type supervisor struct {
 
 	// These belong to run.
 	note        note
-	record      lifeRecord // an executor's
+	record      instanceRecord // an executor's
 	credentials *pki.Credentials
 	failures    int // attempts in a row that did not outlive minUptime
 	crashes     int // those of them that may be the data's fault
@@ -64,17 +64,17 @@ type supervisor struct {
 	state state
 }
 
-// state is what a supervisor and the monitors tell each other (see wire.Process and wire.Sentence).
+// state is what a supervisor and the monitors tell each other (see wire.Process and wire.Directive).
 type state struct {
-	pid                       int
-	life, exited, incarnation uint64
-	shortOfSpace, nearlyFull  bool
-	damaged                   bool
-	condemned, dismissed      uint64
-	unconfined                []string
-	setAside, waiting         string
+	pid                           int
+	instance, exited, incarnation uint64
+	shortOfSpace, nearlyFull      bool
+	damaged                       bool
+	decommissioned, terminated    uint64
+	unconfined                    []string
+	setAside, waiting             string
 
-	// build and cells are what the life began with. renewed is the last life whose turn came.
+	// build and cells are what the instance began with. renewed is the last instance whose turn came.
 	build    build
 	cells    int
 	outdated bool
@@ -85,22 +85,22 @@ type state struct {
 func newSupervisor(w *Warden, g *cellGroup, n cluster.Node, programs Programs) (sv *supervisor, err error) {
 	sv = &supervisor{
 		warden: w, group: g, node: n, daemon: programs.Daemon, folder: folder(DataDir(w.dir, g.name, n.ID)),
-		log: g.log.With("node", n.ID), sentenced: make(chan struct{}, 1),
+		log: g.log.With("node", n.ID), newDirective: make(chan struct{}, 1),
 	}
 	if sv.program.path, err = programs.of(n); err != nil {
 		return nil, err
 	}
 	if n.Kind == node.Executor {
-		sv.record, err = readLifeRecord(sv.recordPath())
+		sv.record, err = readInstanceRecord(sv.recordPath())
 		if err != nil {
 			return nil, err
 		}
-		sv.state.life = cmp.Or(sv.record.Life, sv.folder.plausibleLife())
+		sv.state.instance = cmp.Or(sv.record.Instance, sv.folder.plausibleInstance())
 	} else {
-		sv.state.life = sv.folder.lastLife()
+		sv.state.instance = sv.folder.lastInstance()
 	}
 	// A crash may have come between setting a store aside and making the next key.
-	sv.state.condemned = sv.folder.oldStore().incarnation
+	sv.state.decommissioned = sv.folder.oldStore().incarnation
 	sv.credentials, sv.state.incarnation, err = w.keyOf(n.Identity(g.name), sv.hosts()...)
 	return sv, err
 }
@@ -132,7 +132,7 @@ func (sv *supervisor) describe() *wire.Process {
 	}
 	return &wire.Process{
 		Id: sv.node.ID, Machine: sv.node.Machine, Dir: string(sv.folder), MetricsAddress: sv.node.Metrics,
-		Pid: uint32(s.pid), Life: s.life, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
+		Pid: uint32(s.pid), Instance: s.instance, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
 		Site: sv.group.config.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated, Unconfined: s.unconfined,
 		SetAside: s.setAside, Waiting: s.waiting, ShortOfSpace: s.shortOfSpace, NearlyFull: s.nearlyFull,
 		KeySeries: series.Newest, OldestSeries: series.Oldest,
@@ -140,12 +140,12 @@ func (sv *supervisor) describe() *wire.Process {
 	}
 }
 
-func (sv *supervisor) sentence(condemned, dismissed uint64) {
+func (sv *supervisor) obey(decommissioned, terminated uint64) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
-	if s := &sv.state; condemned > s.condemned || dismissed > s.dismissed {
-		s.condemned, s.dismissed = max(s.condemned, condemned), max(s.dismissed, dismissed)
-		signal(sv.sentenced)
+	if s := &sv.state; decommissioned > s.decommissioned || terminated > s.terminated {
+		s.decommissioned, s.terminated = max(s.decommissioned, decommissioned), max(s.terminated, terminated)
+		signal(sv.newDirective)
 	}
 }
 
@@ -177,23 +177,23 @@ func (sv *supervisor) run(ctx context.Context) {
 		if sv.failures > 1 {
 			select {
 			case <-time.After(min(firstBackoff<<min(sv.failures-2, 16), lastBackoff)):
-			case <-sv.sentenced:
+			case <-sv.newDirective:
 			case <-ctx.Done():
 			}
 		}
 	}
 }
 
-// live sees the node through one life. An error means that the life did not begin.
+// live sees the node through one instance. An error means that the instance did not begin.
 func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
-	if s := sv.read(); s.condemned >= s.incarnation {
+	if s := sv.read(); s.decommissioned >= s.incarnation {
 		if err := sv.rebuild(ctx, s.incarnation); err != nil {
 			return err
 		}
 	}
 	s := sv.read()
-	life := max(s.life+1, s.dismissed+1, uint64(max(time.Now().UnixMilli(), 0)))
-	if err := sv.folder.prepare(ctx, life); err != nil {
+	instance := max(s.instance+1, s.terminated+1, uint64(max(time.Now().UnixMilli(), 0)))
+	if err := sv.folder.prepare(ctx, instance); err != nil {
 		return err
 	}
 	config := sv.group.config.Load()
@@ -207,34 +207,34 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	if err := build.program.check(s.versions.rules); err != nil {
 		return err
 	}
-	c, err := sv.spawn(ctx, config, build.program, life, output)
+	c, err := sv.spawn(ctx, config, build.program, instance, output)
 	if err != nil {
 		return err
 	}
-	sv.log.Info("started", "pid", c.process.Pid, "life", life, "incarnation", s.incarnation)
+	sv.log.Info("started", "pid", c.process.Pid, "instance", instance, "incarnation", s.incarnation)
 	sv.update(func(s *state) {
-		s.pid, s.life, s.build, s.cells, s.outdated = c.process.Pid, life, build, len(config.directory), false
+		s.pid, s.instance, s.build, s.cells, s.outdated = c.process.Pid, instance, build, len(config.directory), false
 		s.unconfined = c.unconfined
 		s.versions.known = cmp.Or(s.versions.known, build.program)
 	})
 
-	reason := sv.supervise(ctx, c, life)
+	reason := sv.supervise(ctx, c, instance)
 	c.kill()
 	if ctx.Err() != nil {
 		return nil
 	}
-	sv.log.Warn("ended", "life", life, "status", c.status, "reason", reason)
-	return sv.recordExit(c, life, reason)
+	sv.log.Warn("ended", "instance", instance, "status", c.status, "reason", reason)
+	return sv.recordExit(c, instance, reason)
 }
 
 // rebuild empties the folder before it re-keys. If it is interrupted, the old
-// incarnation is condemned still, and it happens again.
+// incarnation is decommissioned still, and it happens again.
 func (sv *supervisor) rebuild(ctx context.Context, old uint64) error {
 	err := sv.vacate(ctx, old)
 	if err != nil {
 		return err
 	}
-	incarnation := sv.read().condemned + 1
+	incarnation := sv.read().decommissioned + 1
 	sv.log.Warn("re-keying in an empty folder", "incarnation", incarnation)
 	credentials, err := sv.warden.rekey(sv.warden.Authority(), sv.identity(incarnation))
 	if err != nil {
@@ -245,24 +245,24 @@ func (sv *supervisor) rebuild(ctx context.Context, old uint64) error {
 	return nil
 }
 
-// supervise returns why the life is over. The process may still be running.
-func (sv *supervisor) supervise(ctx context.Context, c *child, life uint64) error {
+// supervise returns why the instance is over. The process may still be running.
+func (sv *supervisor) supervise(ctx context.Context, c *child, instance uint64) error {
 	ctx, unwell := context.WithCancelCause(ctx)
 	defer unwell(nil)
-	go func() { unwell(watch(ctx, sv.node.Metrics, sv.folder, life)) }()
+	go func() { unwell(watch(ctx, sv.node.Metrics, sv.folder, instance)) }()
 	go func() { unwell(police(ctx, c)) }()
 	go func() { unwell(survey(ctx, c)) }()
 	grown := time.After(minUptime)
 	for {
-		if s := sv.read(); s.condemned >= s.incarnation {
-			return errors.New("the monitor condemned this incarnation")
-		} else if s.dismissed >= life {
-			return errors.New("the monitor dismissed this life")
-		} else if s.renewed >= life {
+		if s := sv.read(); s.decommissioned >= s.incarnation {
+			return errors.New("the monitor decommissioned this incarnation")
+		} else if s.terminated >= instance {
+			return errors.New("the monitor terminated this instance")
+		} else if s.renewed >= instance {
 			return errOutdated
 		}
 		select {
-		case <-sv.sentenced:
+		case <-sv.newDirective:
 		case <-grown:
 			sv.failures, sv.crashes = 0, 0
 			sv.update(func(s *state) {
@@ -279,7 +279,7 @@ func (sv *supervisor) supervise(ctx context.Context, c *child, life uint64) erro
 }
 
 // recordFailedStart takes a failure for the warden's own trouble, which says nothing about the
-// node's data, unless an executor has left its folder so that no life can begin there.
+// node's data, unless an executor has left its folder so that no instance can begin there.
 func (sv *supervisor) recordFailedStart(err error) {
 	sv.failures++
 	if sv.node.Kind != node.Executor {
@@ -291,9 +291,9 @@ func (sv *supervisor) recordFailedStart(err error) {
 	}
 }
 
-// recordExit reports the end of a life. A node that was killed did not fail, unless
+// recordExit reports the end of an instance. A node that was killed did not fail, unless
 // it was for filling the disk.
-func (sv *supervisor) recordExit(c *child, life uint64, reason error) error {
+func (sv *supervisor) recordExit(c *child, instance uint64, reason error) error {
 	diskFailed := c.status.ExitCode() == process.ExitDiskFailed || errors.Is(reason, confine.ErrDiskShare)
 	if c.status.ExitCode() == process.ExitForeign {
 		// However often that happens, it says nothing against the data.
@@ -309,13 +309,13 @@ func (sv *supervisor) recordExit(c *child, life uint64, reason error) error {
 	damaged := c.status.ExitCode() == process.ExitDamaged
 	keepsCrashing := sv.node.Kind == node.Executor && sv.crashes >= crashesForDamage
 	if s := sv.read(); keepsCrashing && s.build.program != s.versions.known {
-		// A bad upgrade would otherwise condemn every store that it reaches.
+		// A bad upgrade would otherwise decommission every store that it reaches.
 		keepsCrashing = false
 		sv.crashes = 0
 		sv.update(func(s *state) { s.versions.stopped = s.build.program })
 	}
 	sv.update(func(s *state) {
-		s.pid, s.exited = 0, life
+		s.pid, s.exited = 0, instance
 		// Only the monitor knows whether the cell can spare an executor's data.
 		s.damaged = s.damaged || keepsCrashing || sv.node.Kind == node.Executor && damaged
 	})

@@ -26,10 +26,10 @@ const (
 	votingLagMs = 500
 )
 
-// turnOf reports whether a life is the next to end, and how many ticks it must stay so.
-func turnOf(id string, life uint64, view *wire.View) (ticks int, ok bool) {
+// turnOf reports whether an instance is the next to end, and how many ticks it must stay so.
+func turnOf(id string, instance uint64, view *wire.View) (ticks int, ok bool) {
 	i := slices.IndexFunc(view.GetMembers(), func(m *wire.Member) bool { return m.Id == id })
-	if i < 0 || view.Members[i].Process.GetLife() != life {
+	if i < 0 || view.Members[i].Process.GetInstance() != instance {
 		return 0, false
 	}
 	own := view.Members[i]

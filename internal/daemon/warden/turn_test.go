@@ -13,7 +13,7 @@ func viewOf(outdated string, troubles ...string) *wire.View {
 	view := new(wire.View)
 	add := func(role wire.Member_Role, ids string) {
 		for _, id := range strings.Fields(ids) {
-			m := &wire.Member{Id: id, Role: role, Process: &wire.Process{Pid: 1, Life: 1, Outdated: strings.Contains(outdated, id)}}
+			m := &wire.Member{Id: id, Role: role, Process: &wire.Process{Pid: 1, Instance: 1, Outdated: strings.Contains(outdated, id)}}
 			if role == wire.Member_ACTIVE || role == wire.Member_STANDBY {
 				m.Variant = id[:1]
 			}
@@ -44,7 +44,7 @@ var afflictions = map[string]func(*wire.Member){
 func whoseTurn(view *wire.View) string {
 	var ids []string
 	for _, m := range view.Members {
-		_, turn := turnOf(m.Id, m.Process.Life, view)
+		_, turn := turnOf(m.Id, m.Process.Instance, view)
 		if turn && m.Process.Outdated {
 			ids = append(ids, m.Id)
 		}

@@ -7,9 +7,9 @@
 //	lock                 held while the warden or any of its monitors and gateways lives
 //	keys/authority.pem   the authority, if this machine is the whole cluster
 //	keys/CELL/NODE.pem   a node's key and certificate
-//	lives/CELL/NODE      an executor's latest life and process
+//	lives/CELL/NODE      an executor's latest instance and process
 //	data/CELL/NODE/      a node's data, which may be lost or rolled back
-//	data/CELL/NODE.aside-N/  that of its condemned incarnation N, until it may be deleted
+//	data/CELL/NODE.aside-N/  that of its decommissioned incarnation N, until it may be deleted
 //	logs/CELL/NODE.log   what a node wrote to standard error
 //	logs/warden.log
 package warden

@@ -89,10 +89,10 @@ func (m *machine) await(id string, wanted func(*wire.Process) bool) (seen *wire.
 	return nil
 }
 
-// after returns a running life of the node later than the given one, which may be nil.
+// after returns a running instance of the node later than the given one, which may be nil.
 func (m *machine) after(id string, old *wire.Process) *wire.Process {
 	m.t.Helper()
-	return m.await(id, func(p *wire.Process) bool { return p.Pid != 0 && p.Life > old.GetLife() })
+	return m.await(id, func(p *wire.Process) bool { return p.Pid != 0 && p.Instance > old.GetInstance() })
 }
 
 func (m *machine) tell(id, order string) {
@@ -105,16 +105,16 @@ func (m *machine) tell(id, order string) {
 	}
 }
 
-// sentence has a majority of the monitors report one.
-func (m *machine) sentence(id string, condemned, dismissed uint64) {
+// direct has a majority of the monitors report one.
+func (m *machine) direct(id string, decommissioned, terminated uint64) {
 	for _, monitor := range []string{"m1", "m2"} {
-		m.tell(monitor, fmt.Sprintf("/sentence/%s/%d/%d", id, condemned, dismissed))
+		m.tell(monitor, fmt.Sprintf("/directive/%s/%d/%d", id, decommissioned, terminated))
 	}
 }
 
 // leave puts a file in a running node's folder, once the node is past looking.
 func (m *machine) leave(id, name string) (p *wire.Process, exists func() bool) {
-	m.tell(id, "/sentence/nobody/0/0")
+	m.tell(id, "/directive/nobody/0/0")
 	p = m.after(id, nil)
 	m.check(os.WriteFile(filepath.Join(p.Dir, name), nil, 0o600))
 	return p, func() bool { _, err := os.Stat(filepath.Join(p.Dir, name)); return err == nil }
@@ -130,26 +130,26 @@ func TestKillingANodeIsNotDamage(t *testing.T) {
 	for range crashesForDamage + 1 {
 		m.kill(old)
 		next := m.after("e1", old)
-		if next.Exited != old.Life || next.Incarnation != 1 || next.Damaged || !kept() {
+		if next.Exited != old.Instance || next.Incarnation != 1 || next.Damaged || !kept() {
 			t.Fatalf("%v came back as %v; data kept: %v", old, next, kept())
 		}
 		old = next
 	}
 }
 
-func TestSentencesAreCarriedOutAndRemembered(t *testing.T) {
+func TestDirectivesAreCarriedOutAndRemembered(t *testing.T) {
 	m := newMachine(t)
 	first, kept := m.leave("e1", "data")
-	future := first.Life + uint64(time.Hour.Milliseconds()) // as if the clock had gone back
-	m.sentence("e1", 0, future)
+	future := first.Instance + uint64(time.Hour.Milliseconds()) // as if the clock had gone back
+	m.direct("e1", 0, future)
 	second := m.after("e1", first)
-	if alive(first) || second.Life <= future || second.Incarnation != 1 || !kept() {
-		t.Fatalf("dismissed, it became %v; data kept: %v", second, kept())
+	if alive(first) || second.Instance <= future || second.Incarnation != 1 || !kept() {
+		t.Fatalf("terminated, it became %v; data kept: %v", second, kept())
 	}
-	m.sentence("e1", 1, 0)
+	m.direct("e1", 1, 0)
 	third := m.after("e1", second)
 	if alive(second) || third.Incarnation != 2 || kept() {
-		t.Fatalf("condemned, it became %v; data kept: %v", third, kept())
+		t.Fatalf("decommissioned, it became %v; data kept: %v", third, kept())
 	}
 	if m.stop(); alive(third) {
 		t.Fatal("a node outlived its warden")
@@ -160,18 +160,18 @@ func TestSentencesAreCarriedOutAndRemembered(t *testing.T) {
 	}
 }
 
-func TestADamagedExecutorIsWipedOnlyWhenCondemned(t *testing.T) {
+func TestADamagedExecutorIsWipedOnlyWhenDecommissioned(t *testing.T) {
 	m := newMachine(t)
 	for id, cause := range map[string]string{"e1": "damage", "e2": "crash"} {
 		old, kept := m.leave(id, cause)
 		m.kill(old)
 		damaged := m.await(id, func(p *wire.Process) bool { return p.Damaged })
-		if m.await(id, func(p *wire.Process) bool { return p.Exited > damaged.Life }); !kept() {
+		if m.await(id, func(p *wire.Process) bool { return p.Exited > damaged.Instance }); !kept() {
 			t.Fatalf("the warden wiped %s by itself", id)
 		}
-		m.sentence(id, 1, 0)
+		m.direct(id, 1, 0)
 		if p := m.await(id, func(p *wire.Process) bool { return p.Incarnation == 2 }); p.Damaged || kept() {
-			t.Fatalf("condemned, it became %v; data kept: %v", p, kept())
+			t.Fatalf("decommissioned, it became %v; data kept: %v", p, kept())
 		}
 	}
 }
@@ -191,7 +191,7 @@ func TestADamagedMonitorStartsEmpty(t *testing.T) {
 	m := newMachine(t)
 	old, kept := m.leave("m2", "damage")
 	m.kill(old)
-	m.await("m2", func(p *wire.Process) bool { return p.Exited > old.Life && p.Pid != 0 })
+	m.await("m2", func(p *wire.Process) bool { return p.Exited > old.Instance && p.Pid != 0 })
 	if _, err := os.Stat(filepath.Join(old.Dir, asideDir, "first", "damage")); err != nil || kept() {
 		t.Fatalf("still in its folder: %v; set aside: %v", kept(), err)
 	}
@@ -201,7 +201,7 @@ func TestANodeThatLosesItsFolderIsRestarted(t *testing.T) {
 	m := newMachine(t)
 	old := m.after("e1", nil)
 	m.check(os.RemoveAll(old.Dir))
-	if p := m.after("e1", old); p.Incarnation != 1 || folder(p.Dir).lastLife() != p.Life {
+	if p := m.after("e1", old); p.Incarnation != 1 || folder(p.Dir).lastInstance() != p.Instance {
 		t.Fatalf("it became %v", p)
 	}
 }

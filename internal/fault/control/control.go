@@ -42,7 +42,7 @@ type Order struct {
 	PID     int    `json:",omitempty"`
 }
 
-// Effect says that an order first had effect on one life of a node.
+// Effect says that an order first had effect on one instance of a node.
 type Effect struct {
 	Order int
 	Node  string

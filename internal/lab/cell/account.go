@@ -17,8 +17,8 @@ const (
 	Never = 1e9 * time.Millisecond
 
 	harmlessPause = 300 * time.Millisecond
-	// firstDebt is how far behind an executor may be without owing anything.
-	firstDebt = 500 * time.Millisecond
+	// firstOmission is how far behind an executor may be without owing anything.
+	firstOmission = 500 * time.Millisecond
 	// wallSlack is less than any step that a fault gives a clock.
 	wallSlack = 500 * time.Millisecond
 	// aftermath is how long after its end a fault still explains an ejection.

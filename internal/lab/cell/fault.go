@@ -229,14 +229,14 @@ func (f Fault) mustEject() bool {
 }
 
 // costsVariantItsSeat reports whether f befalls every copy of a variant, and keeps
-// it from its duties for so long that another must take its seat.
+// it from its obligations for so long that another must take its seat.
 func (f Fault) costsVariantItsSeat() bool {
 	if f.Variant == "" || f.Node != "" || f.While == fault.Challenger || f.For > 0 && f.For <= RestoreLimit {
 		return false
 	}
 	switch f.Kind {
 	case fault.Trickle, fault.Lurch, fault.Lag, fault.Dawdle:
-		return f.Span > firstDebt
+		return f.Span > firstOmission
 	case fault.WithholdReplies, fault.WithholdReports, fault.WithholdDigests, fault.AnswerChecked, fault.AnswerWhenAsked,
 		fault.ClaimRebuilding, fault.ClaimLagging:
 		return true

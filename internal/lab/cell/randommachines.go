@@ -87,7 +87,7 @@ func (p *plot) aim(f Fault, limit limit) []Fault {
 		f.Machine = p.badDisk
 	case limit == oneVariant:
 		f.Variant = p.liar
-		f.For = cmp.Or(f.For, time.Second) // or it would strike every later life too
+		f.For = cmp.Or(f.For, time.Second) // or it would strike every later instance too
 	case f.Target == "":
 		f.Machine = pick(p.random, p.machines)
 		f.For = cmp.Or(f.For, pick(p.random, durations))

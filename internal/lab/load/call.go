@@ -16,14 +16,14 @@ const maxSpareCalls = 4096
 // reused, so that the common operations allocate little: a pacer that allocates
 // is made to help the garbage collector, and sends late.
 type call struct {
-	errand
+	expectation
 	request meta.Request
 	// callback is done, bound once.
 	callback func(*meta.Reply, error)
 }
 
-// An errand is all that the answer to a call is judged by.
-type errand struct {
+// An expectation is all that the answer to a call is judged by.
+type expectation struct {
 	*pacer
 	intended time.Duration
 	session  *session
@@ -81,7 +81,7 @@ func (s *spareCalls) get() (c *call) {
 
 func (p *pacer) newCall(intended time.Duration, s *session) *call {
 	c := p.spare.get()
-	c.errand = errand{pacer: p, intended: intended, session: s, subject: subject{sent: p.ns.now()}}
+	c.expectation = expectation{pacer: p, intended: intended, session: s, subject: subject{sent: p.ns.now()}}
 	return c
 }
 
@@ -105,7 +105,7 @@ func (c *call) send(label string) {
 }
 
 func (c *call) done(reply *meta.Reply, err error) {
-	prefetch(&c.errand)
+	prefetch(&c.expectation)
 	p, code := c.pacer, codeOf(err)
 	p.ns.prefetchFile(c.subject.id)
 	prefetch(p.ns.dir(c.subject.dir))

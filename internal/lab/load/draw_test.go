@@ -50,7 +50,7 @@ func TestRanksCoverEverySpotAndShift(t *testing.T) {
 func TestALookaheadUsesEachDrawOnceAndInItsOwnEra(t *testing.T) {
 	count, seen := 0, map[[2]int]bool{}
 	l := lookahead[[2]int, int]{
-		draw: func(era int) [2]int { count++; return [2]int{era, count} },
+		draw: func(version int) [2]int { count++; return [2]int{version, count} },
 		warm: func(*[lookaheadLen][2]int) {},
 	}
 	for i := range 1000 {

@@ -9,24 +9,24 @@ const lookaheadLen = 24
 // chain of cache misses, and those of a batch can be waited for together. What
 // is drawn does not depend on what is done with it, so the distribution is that
 // of drawing one at a time.
-type lookahead[T any, Era comparable] struct {
-	// draw makes one draw as of an era, and warm fetches what a batch leads to.
-	draw func(Era) T
+type lookahead[T any, Version comparable] struct {
+	// draw makes one draw as of a version, and warm fetches what a batch leads to.
+	draw func(Version) T
 	warm func(*[lookaheadLen]T)
 
-	era   Era
-	drawn [lookaheadLen]T
-	left  int
+	version Version
+	drawn   [lookaheadLen]T
+	left    int
 }
 
-// next returns a draw as of an era. Those left from another are discarded.
-func (l *lookahead[T, Era]) next(era Era) T {
-	if l.left == 0 || era != l.era {
+// next returns a draw as of a version. Those left from another are discarded.
+func (l *lookahead[T, Version]) next(version Version) T {
+	if l.left == 0 || version != l.version {
 		for i := range l.drawn {
-			l.drawn[i] = l.draw(era)
+			l.drawn[i] = l.draw(version)
 		}
 		l.warm(&l.drawn)
-		l.era, l.left = era, len(l.drawn)
+		l.version, l.left = version, len(l.drawn)
 	}
 	l.left--
 	return l.drawn[l.left]

@@ -18,7 +18,7 @@ import (
 // segmentBytes is small, so that short logs are trimmed and their files reused.
 const segmentBytes = 512
 
-// Env is one life of a node. Nothing in it moves unless the test moves it.
+// Env is one instance of a node. Nothing in it moves unless the test moves it.
 type Env struct {
 	// Clock is the monotonic clock, which the time of day follows.
 	Clock time.Duration
@@ -27,12 +27,12 @@ type Env struct {
 	// OnSend, unless nil, sees each message at the moment that it is sent.
 	OnSend func(Letter)
 
-	t      testing.TB
-	self   *node.Peer
-	life   uint64
-	folder *simdisk.Disk
-	random *rand.ChaCha8
-	sent   []Letter
+	t        testing.TB
+	self     *node.Peer
+	instance uint64
+	folder   *simdisk.Disk
+	random   *rand.ChaCha8
+	sent     []Letter
 	// jobs are those of all workers, in the order in which they were queued.
 	jobs []job
 }
@@ -48,18 +48,18 @@ type job struct {
 	done func()
 }
 
-// New returns the first life of a node, with an empty disk.
+// New returns the first instance of a node, with an empty disk.
 func New(t testing.TB, self *node.Peer) *Env { return begin(t, self, 1, simdisk.New(segmentBytes)) }
 
-func begin(t testing.TB, self *node.Peer, life uint64, folder *simdisk.Disk) *Env {
-	seed := wire.Hash([]byte(self.ID), wire.Number(life))
-	return &Env{t: t, self: self, life: life, folder: folder, random: rand.NewChaCha8(seed)}
+func begin(t testing.TB, self *node.Peer, instance uint64, folder *simdisk.Disk) *Env {
+	seed := wire.Hash([]byte(self.ID), wire.Number(instance))
+	return &Env{t: t, self: self, instance: instance, folder: folder, random: rand.NewChaCha8(seed)}
 }
 
-// AfterPowerCut returns the life that would follow a power cut now, with only
-// what has been synced. The present life is not disturbed.
+// AfterPowerCut returns the instance that would follow a power cut now, with only
+// what has been synced. The present instance is not disturbed.
 func (e *Env) AfterPowerCut() *Env {
-	next := begin(e.t, e.self, e.life+1, e.folder.Backup())
+	next := begin(e.t, e.self, e.instance+1, e.folder.Backup())
 	next.Clock = e.Clock
 	next.WallStep = e.WallStep + e.Suspended
 	return next
@@ -108,8 +108,8 @@ func (k key) Verify(message, signature []byte) bool {
 // Self implements node.Env.
 func (e *Env) Self() *node.Peer { return e.self }
 
-// Life implements node.Env.
-func (e *Env) Life() uint64 { return e.life }
+// Instance implements node.Env.
+func (e *Env) Instance() uint64 { return e.instance }
 
 // Now implements node.Env.
 func (e *Env) Now() time.Duration { return e.Clock }

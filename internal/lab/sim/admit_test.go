@@ -24,8 +24,8 @@ func (c cast) admitUntil(end time.Duration) {
 	}
 }
 
-// inSecondLives restarts the monitors, so that none remembers the empty logs with which the cell began.
-func (c cast) inSecondLives() cast {
+// inSecondInstances restarts the monitors, so that none remembers the empty logs with which the cell began.
+func (c cast) inSecondInstances() cast {
 	for _, m := range c.sitesOf(node.Monitor) {
 		c.stop(m)
 	}
@@ -37,7 +37,7 @@ func (c cast) inSecondLives() cast {
 func TestALostDiskAfterAnAdmissionLosesNoWrite(t *testing.T) {
 	stage(t, func(c cast) {
 		const absence = 6 * time.Second
-		c = c.inSecondLives()
+		c = c.inSecondInstances()
 		c.admitUntil(c.now + time.Minute)
 		c.keepDown(longAbsence+time.Second, c.stale)
 		c.stale.note = note{}
@@ -55,7 +55,7 @@ func TestALostDiskAfterAnAdmissionLosesNoWrite(t *testing.T) {
 func TestAMonitorThatIsStillRefillingTakesNobodysWord(t *testing.T) {
 	stage(t, func(c cast) {
 		const absence = 8 * time.Second
-		c = c.inSecondLives()
+		c = c.inSecondInstances()
 		c.commitUnseen()
 		c.trouble(absence, c.seats...)
 		c.intercept = withoutEntries
@@ -78,5 +78,5 @@ func withoutEntries(_ *process, m *wire.Message) *wire.Message {
 	}
 	message.Entries = nil
 	data, _ := proto.Marshal(message)
-	return &wire.Message{Body: &wire.Message_Raft{Raft: data}, Lives: m.Lives}
+	return &wire.Message{Body: &wire.Message_Raft{Raft: data}, Instances: m.Instances}
 }

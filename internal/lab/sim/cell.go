@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/disposal"
 	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -31,22 +31,22 @@ type machine struct {
 	clockStep time.Duration
 }
 
-// site is a node's place in the cell, which outlasts its lives.
+// site is a node's place in the cell, which outlasts its instances.
 type site struct {
 	*node.Peer
-	index   int
-	machine *machine
-	disk    *simdisk.Disk
-	life    uint64
+	index    int
+	machine  *machine
+	disk     *simdisk.Disk
+	instance uint64
 	// keys counts those that it has been given.
 	keys    int
 	running *process
 	// successor is the next generation of a monitor that moves. It has the same ID.
 	successor *site
-	// faults hold for every life, until the storm lifts them.
+	// faults hold for every instance, until the storm lifts them.
 	faults []fault.Setting
 	// reports are those that a warden has from the monitors.
-	reports custody.Reports
+	reports disposal.Reports
 	stores
 	ward
 	plight

@@ -38,7 +38,7 @@ func (p *process) garble(m *wire.Message) *wire.Message {
 func statementsIn(m *wire.Message) []*wire.Statement {
 	return []*wire.Statement{
 		m.GetStatement(), m.GetVote().GetStatement(), m.GetCheckpointPart().GetStatement(), m.GetRange().GetStatement(),
-		m.GetStatus().GetHolding(), m.GetReplies().GetStatement(),
+		m.GetStatus().GetDurability(), m.GetReplies().GetStatement(),
 	}
 }
 

@@ -143,9 +143,9 @@ func (s *storm) skewMachineClock() {
 type folder struct {
 	disk  *simdisk.Disk
 	aside *oldDisk
-	// peer has the key and its incarnation, and life is the last that the warden gave out.
-	peer *node.Peer
-	life uint64
+	// peer has the key and its incarnation, and instance is the last number that the warden gave out.
+	peer     *node.Peer
+	instance uint64
 }
 
 // image is a machine's disk. A new one is nil.
@@ -154,7 +154,7 @@ type image map[*site]folder
 func (m *machine) image() image {
 	copied := image{}
 	for _, s := range m.sites() {
-		copied[s] = folder{disk: s.disk.Backup(), aside: s.aside, peer: s.Peer, life: s.life}
+		copied[s] = folder{disk: s.disk.Backup(), aside: s.aside, peer: s.Peer, instance: s.instance}
 	}
 	return copied
 }
@@ -169,13 +169,13 @@ func (s *storm) replaceDisk(span time.Duration, with image) {
 		if with == nil {
 			target.disk = newDisk()
 			target.aside = nil
-			target.life = 0
+			target.instance = 0
 			target.rekey(1)
 			continue
 		}
 		target.disk = with[target].disk.Backup()
 		target.aside = with[target].aside
-		target.life = with[target].life
+		target.instance = with[target].instance
 		target.Peer = with[target].peer
 	}
 }

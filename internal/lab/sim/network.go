@@ -112,7 +112,7 @@ func (w *world) dial(from, to *site) {
 	}
 }
 
-// copyOf returns a node's successor once this life has linked with it. No layout bars the old copy before that.
+// copyOf returns a node's successor once this instance has linked with it. No layout bars the old copy before that.
 func (p *process) copyOf(s *site) *site {
 	if s.successor != nil && p.ends[s.successor.index] != nil {
 		return s.successor

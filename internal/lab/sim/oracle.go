@@ -58,8 +58,8 @@ type truth struct {
 	// deadlines has those of the live leases, in lease time.
 	deadlines map[uint64]uint64
 	// seatedAs has the incarnation in which each executor last took a seat.
-	seatedAs      map[string]uint64
-	condemnations []condemnation
+	seatedAs         map[string]uint64
+	decommissionings []decommissioning
 }
 
 // pastRound is a round that has been handed out.
@@ -213,7 +213,7 @@ func (o *oracle) countOverruled(number uint64, committed []byte) {
 func (o *oracle) follow(r pastRound) {
 	o.rounds, o.last = append(o.rounds, r), r.Round
 	number := uint64(len(o.rounds))
-	o.noteCondemnations(number, r.Control)
+	o.noteDecommissionings(number, r.Control)
 	o.execute(number, r.Round)
 	if r.LeapAt != 0 {
 		o.leap(r.Round)

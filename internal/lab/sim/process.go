@@ -15,14 +15,14 @@ import (
 	"ledgerline/internal/variant"
 )
 
-// process is one life of a node, and its node.Env.
+// process is one instance of a node, and its node.Env.
 type process struct {
-	w      *world
-	site   *site
-	self   *node.Peer
-	life   uint64
-	bornAt time.Duration
-	log    *slog.Logger
+	w        *world
+	site     *site
+	self     *node.Peer
+	instance uint64
+	bornAt   time.Duration
+	log      *slog.Logger
 
 	actor    node.Actor
 	injector *fault.Injector
@@ -33,7 +33,7 @@ type process struct {
 	voter *voter.Voter
 	store *store
 
-	// stated is set once the oracle has checked a HOLDING statement of this life.
+	// stated is set once the oracle has checked a DURABILITY statement of this instance.
 	stated bool
 
 	dead bool
@@ -43,9 +43,9 @@ type process struct {
 	flushing bool
 }
 
-// spawn starts a life at a site.
+// spawn starts an instance at a site.
 func (w *world) spawn(s *site) {
-	p := &process{w: w, site: s, self: s.Peer, life: s.life, bornAt: w.now, log: w.logger(s.ID), ends: make([]*end, len(w.sites))}
+	p := &process{w: w, site: s, self: s.Peer, instance: s.instance, bornAt: w.now, log: w.logger(s.ID), ends: make([]*end, len(w.sites))}
 	p.injector = &fault.Injector{Sleep: w.sleep}
 	// A start takes no time, so it could never wait out a hung disk.
 	p.injector.Set(slices.DeleteFunc(slices.Clone(s.faults), func(f fault.Setting) bool { return f.Kind == fault.HungDisk })...)
@@ -194,7 +194,7 @@ func (p *process) Random(b []byte) {
 }
 
 func (p *process) Self() *node.Peer           { return p.self }
-func (p *process) Life() uint64               { return p.life }
+func (p *process) Instance() uint64           { return p.instance }
 func (p *process) Now() time.Duration         { return p.w.now - p.bornAt }
 func (p *process) Wall() time.Time            { return epoch.Add(p.w.now) }
 func (p *process) Slept() time.Duration       { return 0 }

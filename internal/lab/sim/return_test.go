@@ -139,7 +139,7 @@ func (c cast) expectRefusal(span time.Duration) {
 	}
 }
 
-// restart starts a monitor again on a disk, with a warden that knows nothing of its last life.
+// restart starts a monitor again on a disk, with a warden that knows nothing of its last instance.
 func (c cast) restart(monitor *site, disk *simdisk.Disk) {
 	c.stop(monitor)
 	monitor.disk = disk
@@ -203,7 +203,7 @@ func TestAMonitorWipedJustAfterAnotherLeftLosesNothing(t *testing.T) {
 	})
 }
 
-// The new life must pass on what it has yet to make up, or its warden would vouch for the rollback.
+// The new instance must pass on what it has yet to make up, or its warden would vouch for the rollback.
 func TestASecondRestartDoesNotHideARollback(t *testing.T) {
 	stage(t, func(c cast) {
 		const absence = 10 * time.Second
@@ -236,7 +236,7 @@ func TestADiskLostInACellsFirstMomentsNeedsNoOperator(t *testing.T) {
 			monitors := w.sitesOf(node.Monitor)
 			w.intercept = func(from *process, m *wire.Message) *wire.Message {
 				if from.site == monitors[0] && m.GetInquiry() != nil {
-					return &wire.Message{Body: &wire.Message_Inquiry{Inquiry: &wire.Inquiry{Life: 2}}}
+					return &wire.Message{Body: &wire.Message_Inquiry{Inquiry: &wire.Inquiry{Instance: 2}}}
 				}
 				return m
 			}

@@ -22,7 +22,7 @@ func TestMoreMonitors(t *testing.T) { sweep(t, RunMoreMonitors) }
 
 func TestMachineSeeds(t *testing.T) { sweep(t, RunMachines) }
 
-func TestRuseSeeds(t *testing.T) { sweep(t, RunRuses) }
+func TestEvasionSeeds(t *testing.T) { sweep(t, RunEvasions) }
 
 func sweep(t *testing.T, run Runner) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))

@@ -42,7 +42,7 @@ func (c cast) expectExpiriesBeside(slow ...*site) {
 	if c.result.Counts["expiries"] == expiries {
 		c.violate(Timely, "no lease expired")
 	}
-	if _, lives := c.oracle.deadlines[holder.lease]; lives || holder.lease == 0 {
+	if _, instances := c.oracle.deadlines[holder.lease]; instances || holder.lease == 0 {
 		c.violate(Timely, "the abandoned lease %d was not granted, or has not ended", holder.lease)
 	}
 }

@@ -42,7 +42,7 @@ var strikes = []strike{
 
 func (s *storm) stop(target *site) {
 	if p := target.running; p != nil {
-		target.stopped = append(target.stopped, p.life)
+		target.stopped = append(target.stopped, p.instance)
 		p.kill(nil)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/disposal"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -24,11 +24,11 @@ const (
 
 // ward is what a warden knows of a node. It is lost with the machine's power.
 type ward struct {
-	exited, condemned, dismissed uint64
-	damaged                      bool
-	crashes                      int
-	waiting                      string
-	note                         note
+	exited, decommissioned, terminated uint64
+	damaged                            bool
+	crashes                            int
+	waiting                            string
+	note                               note
 }
 
 // note implements monitor.Note.
@@ -57,11 +57,11 @@ func (w *world) boot(m *machine) {
 
 func newWarden(p *process) *warden {
 	d := &warden{p, p.site.machine.nodes}
-	p.site.reports = custody.Reports{}
+	p.site.reports = disposal.Reports{}
 	for _, s := range d.nodes {
 		s.ward = ward{}
 		if s.aside != nil {
-			s.condemned = s.aside.incarnation
+			s.decommissioned = s.aside.incarnation
 		}
 		d.startSoon(s, 0)
 	}
@@ -77,20 +77,20 @@ func (d *warden) start(s *site) {
 		d.startSoon(s, 0)
 		return
 	}
-	if s.condemned >= s.Incarnation {
+	if s.decommissioned >= s.Incarnation {
 		vacated := d.vacate(s)
 		if !vacated {
 			d.startSoon(s, reportEvery)
 			return
 		}
-		s.rekey(s.condemned + 1)
+		s.rekey(s.decommissioned + 1)
 		s.rebuilding = true
 		s.rebuilt = true
 		s.damaged = false
 		s.crashes = 0
 	}
-	s.life = max(s.life+1, s.dismissed+1, uint64(max(d.w.now+s.machine.clockStep, 0).Milliseconds()))
-	d.w.note(s.ID, "starts life %d of incarnation %d", s.life, s.Incarnation)
+	s.instance = max(s.instance+1, s.terminated+1, uint64(max(d.w.now+s.machine.clockStep, 0).Milliseconds()))
+	d.w.note(s.ID, "starts instance %d of incarnation %d", s.instance, s.Incarnation)
 	d.w.spawn(s)
 	p := s.running
 	d.after(infancy, func() {
@@ -114,7 +114,7 @@ func (w *world) mourn(p *process, err error) {
 			backoff = min(firstBackoff<<min(s.crashes-2, 16), lastBackoff)
 		}
 		damaged := errors.Is(err, node.ErrDamaged)
-		s.exited = p.life
+		s.exited = p.instance
 		s.damaged = s.damaged || s.Kind == node.Executor && (damaged || s.crashes >= w.crashesAllowed(s, err))
 		if damaged && s.Kind == node.Monitor {
 			s.disk = newDisk()
@@ -125,7 +125,7 @@ func (w *world) mourn(p *process, err error) {
 }
 
 // crashesAllowed gives a full or failing disk as long to heal as a real warden does, which is longer than a storm.
-// To condemn its store sooner is to lose that disk, so the storm does that only to those that it may lose.
+// To decommission its store sooner is to lose that disk, so the storm does that only to those that it may lose.
 func (w *world) crashesAllowed(s *site, err error) int {
 	diskFailed := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO)
 	mayBeLost := w.storm == nil || slices.Contains(w.storm.badDisks, s) || slices.Contains(w.storm.liars, s)
@@ -139,7 +139,7 @@ func (d *warden) report() {
 	processes := &wire.Processes{AskedAt: int64(d.Now())}
 	for _, s := range d.nodes {
 		process := &wire.Process{
-			Id: s.ID, Machine: d.site.ID, Life: s.life, Exited: s.exited, Incarnation: s.Incarnation, Damaged: s.damaged, Waiting: s.waiting,
+			Id: s.ID, Machine: d.site.ID, Instance: s.instance, Exited: s.exited, Incarnation: s.Incarnation, Damaged: s.damaged, Waiting: s.waiting,
 		}
 		if s.aside != nil {
 			process.SetAside = "aside"
@@ -151,19 +151,19 @@ func (d *warden) report() {
 	}
 }
 
-// Receive carries out the sentences that a majority of the monitors report.
+// Receive carries out the directives that a majority of the monitors report.
 func (d *warden) Receive(from *node.Peer, m *wire.Message) {
-	report := m.GetCustody()
+	report := m.GetDisposalReport()
 	if report == nil {
 		return
 	}
 	d.site.reports[from.ID] = report
-	cell := &custody.Cell{Monitors: d.w.cell.Monitors}
+	cell := &disposal.Cell{Monitors: d.w.cell.Monitors}
 	for _, s := range d.nodes {
-		condemned, dismissed := d.site.reports.Sentence(cell, s.ID)
-		s.condemned = max(s.condemned, condemned)
-		s.dismissed = max(s.dismissed, dismissed)
-		if s.running != nil && (s.condemned >= s.Incarnation || s.dismissed >= s.life) {
+		decommissioned, terminated := d.site.reports.Directive(cell, s.ID)
+		s.decommissioned = max(s.decommissioned, decommissioned)
+		s.terminated = max(s.terminated, terminated)
+		if s.running != nil && (s.decommissioned >= s.Incarnation || s.terminated >= s.instance) {
 			s.running.kill(nil)
 		}
 	}

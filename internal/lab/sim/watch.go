@@ -11,7 +11,7 @@ import (
 )
 
 // excuseLasts is how long after its trouble an executor may still be found late:
-// a link may take 3 s to break, and a debt runs for 2 s.
+// a link may take 3 s to break, and an omission runs for 2 s.
 const excuseLasts = 5 * time.Second
 
 // plight is what the storm has done to a site, and so what the cell may do to it.
@@ -28,7 +28,7 @@ type plight struct {
 	status *wire.Status
 	// troubles are the times in which it could not be expected to keep up.
 	troubles []interval
-	// stopped lists the lives that were killed or failed, and ordered says that an
+	// stopped lists the instances that were killed or failed, and ordered says that an
 	// administrator has turned on it.
 	stopped []uint64
 	ordered bool
@@ -68,7 +68,7 @@ func (o *oracle) watch(from *process, to *site, m *wire.Message) {
 	case *wire.Message_Status:
 		from.site.status = body.Status
 		o.followRefill(from.site, body.Status)
-		o.stated(from, body.Status.Holding)
+		o.stated(from, body.Status.Durability)
 		if body.Status.Phase == wire.Status_WHOLE && !from.site.lied && !o.holds(from.store, body.Status.Applied) {
 			o.w.violate(Identical, "the store of %s is wrong at checkpoint %d", from.self.ID, body.Status.Applied)
 		}
@@ -143,7 +143,7 @@ func (o *oracle) ejected(e *wire.Ejection, at time.Duration) {
 	deserved := s.lied
 	switch e.Reason {
 	case wire.Ejection_DEAD:
-		deserved = deserved || slices.ContainsFunc(s.stopped, func(life uint64) bool { return life >= e.Life }) || s.troubled(at, o.w.now)
+		deserved = deserved || slices.ContainsFunc(s.stopped, func(instance uint64) bool { return instance >= e.Instance }) || s.troubled(at, o.w.now)
 	case wire.Ejection_LATE, wire.Ejection_SILENT:
 		deserved = deserved || s.troubled(at, o.w.now) || s.refilling
 	case wire.Ejection_DAMAGED:
@@ -182,7 +182,7 @@ func (s *site) troubled(from, to time.Duration) bool {
 
 // failed demands a cause for a node's ending itself.
 func (o *oracle) failed(s *site, err error) {
-	s.stopped = append(s.stopped, s.life)
+	s.stopped = append(s.stopped, s.instance)
 	provoked := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) || s.lied || s.diskHarmed && errors.Is(err, node.ErrDamaged)
 	if !provoked {
 		o.w.violate(Steady, "%s failed: %v", s.ID, err)

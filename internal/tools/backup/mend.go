@@ -21,9 +21,9 @@ import (
 	"ledgerline/meta"
 )
 
-// keeper returns the entry that keeps the name, or nil if there are only forwards.
+// winner returns the entry that keeps the name, or nil if there are only forwards.
 // The path of a vault or a hold is locked, so it comes first, and then what a client would have found.
-func (t tangle) keeper() *top {
+func (t tangle) winner() *top {
 	vault := slices.IndexFunc(t.entries, func(e *top) bool { return e.isVault || e.pins > 0 })
 	switch {
 	case vault >= 0:
@@ -39,7 +39,7 @@ func (t tangle) keeper() *top {
 // restoredName is what an entry is called after an import. A new name depends on
 // the backup's digest, so that nobody can have taken it in that backup.
 func (t tangle) restoredName(e *top, digest string) string {
-	if e == t.keeper() {
+	if e == t.winner() {
 		return t.name
 	}
 	sum := sha256.Sum256([]byte(digest + t.name))
@@ -113,14 +113,14 @@ func (j Job) planMends(ctx context.Context, file *io.SectionReader, m *mender) e
 		}
 	}
 	return r.eachName(ctx, func(t tangle, sound bool) error {
-		keeper := t.keeper()
+		winner := t.winner()
 		switch {
-		case keeper != nil && m.vaulted[keeper.number()]:
+		case winner != nil && m.vaulted[winner.number()]:
 			m.renameRivals(t)
-			m.reserve(t, keeper)
+			m.reserve(t, winner)
 		case !sound:
 			m.renameRivals(t)
-			m.leadTo(t, keeper)
+			m.leadTo(t, winner)
 		}
 		return nil
 	})
@@ -143,9 +143,9 @@ func (m *mender) close() {
 }
 
 func (m *mender) renameRivals(t tangle) {
-	keeper := t.keeper()
+	winner := t.winner()
 	for _, e := range t.entries {
-		if e == keeper {
+		if e == winner {
 			continue
 		}
 		name := t.restoredName(e, m.digest)
@@ -156,34 +156,34 @@ func (m *mender) renameRivals(t tangle) {
 	}
 }
 
-func (m *mender) leadTo(t tangle, keeper *top) {
+func (m *mender) leadTo(t tangle, winner *top) {
 	switch {
-	case keeper == nil:
+	case winner == nil:
 		// The name is free. This forward says of itself that it no longer counts.
 		m.redirect(t, forward.Target(t.name, 0, t.first.number()))
-	case keeper.cell == 0:
+	case winner.cell == 0:
 	case t.first != nil && t.first.isForward():
-		m.redirect(t, forward.Target(t.name, keeper.cell, 0))
+		m.redirect(t, forward.Target(t.name, winner.cell, 0))
 	default:
-		m.addForward(0, t.name, m.newForward(0, t.name, keeper))
+		m.addForward(0, t.name, m.newForward(0, t.name, winner))
 	}
 }
 
 // reserve does what client.ReserveTop does, which a cell that was copied before the vault was made has missed.
-func (m *mender) reserve(t tangle, keeper *top) {
+func (m *mender) reserve(t tangle, winner *top) {
 	for cell := range m.bases {
 		here := t.byCell[cell]
 		switch {
-		case cell == keeper.cell:
+		case cell == winner.cell:
 		case here != nil && here.isForward():
 			n := retainedForGood(here.node)
-			if to, obsolete, _ := forward.Parse(n.Text); to != keeper.cell || obsolete == keeper.number() {
-				n.Text = forward.Target(t.name, keeper.cell, 0)
+			if to, obsolete, _ := forward.Parse(n.Text); to != winner.cell || obsolete == winner.number() {
+				n.Text = forward.Target(t.name, winner.cell, 0)
 				n.Size = uint64(len(n.Text))
 			}
 			m.put(cell, encoder{entryTable}.place(inRoot(t.name)), n.encode())
 		default:
-			m.addForward(cell, t.name, retainedForGood(m.newForward(cell, t.name, keeper)))
+			m.addForward(cell, t.name, retainedForGood(m.newForward(cell, t.name, winner)))
 		}
 	}
 }

@@ -53,12 +53,12 @@ func newConsole() *console {
 }
 
 // Run serves the console of the configured cluster until ctx ends. The cluster need not be up.
-func Run(ctx context.Context, door *Door, config *client.Config) error {
+func Run(ctx context.Context, endpoint *Endpoint, config *client.Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := newConsole()
 	go c.follow(ctx, config)
-	return door.serve(ctx, c.handler())
+	return endpoint.serve(ctx, c.handler())
 }
 
 func (c *console) follow(ctx context.Context, config *client.Config) {

@@ -57,8 +57,8 @@ func TestACachedNameLeadsNoWriterToARemovedFile(t *testing.T) {
 	r := newRig(t)
 	cached, there := r.mountAs(gatewaytest.Admin, time.Hour), r.mount()
 	r.ok(there.write("f", "old"))
-	keeper, reader := r.open(there.path("f")), r.openWith(cached.path("f"), os.O_RDONLY)
-	r.ok(os.Remove(keeper.Name()))
+	holder, reader := r.open(there.path("f")), r.openWith(cached.path("f"), os.O_RDONLY)
+	r.ok(os.Remove(holder.Name()))
 	r.ok(cached.write("f", "new"))
 	r.holds(there.path("f"), "new")
 

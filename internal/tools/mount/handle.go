@@ -408,7 +408,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	defer n.work.Unlock()
 	n.removeHandle(h)
 	h.view.restIfClosed()
-	heir := slices.IndexFunc(n.handles, (*handle).writes)
+	successor := slices.IndexFunc(n.handles, (*handle).writes)
 	if n.draft != nil && n.draft.handle == h {
 		h.closesEarly = false
 		err = fs.commit(n, h)
@@ -421,8 +421,8 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	if n.draft != nil && n.draft.handle == h {
 		d := *n.draft
 		d.handle = nil
-		if heir >= 0 {
-			d.handle, err = n.handles[heir], nil
+		if successor >= 0 {
+			d.handle, err = n.handles[successor], nil
 		}
 		n.setDraft(&d)
 	}

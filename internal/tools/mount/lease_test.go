@@ -67,15 +67,15 @@ func TestSQLiteThatHasLostItsLocksRemovesNobodysJournal(t *testing.T) {
 				with recursive c(x) as (select 1 union all select x+1 from c where x<200) insert into t select 0, zeroblob(1000) from c;
 				begin immediate; update t set v=1 where rowid=1;`)
 			r.endSession(here)
-			// With so small a cache, the heir writes to the database before it commits.
-			heir := r.sqlite(there.path("db"))
-			printed += heir.run("pragma cache_size=10; begin immediate; update t set v=2;")
+			// With so small a cache, the successor writes to the database before it commits.
+			successor := r.sqlite(there.path("db"))
+			printed += successor.run("pragma cache_size=10; begin immediate; update t set v=2;")
 			if printed != "" {
 				t.Fatal(printed)
 			}
 			t.Log(paused.run(ending + ";"))
 			paused.kill()
-			heir.kill()
+			successor.kill()
 
 			printed = r.sqlite(here.path("db")).run(".timeout 60000\nselect v, count(*) from t group by v; pragma integrity_check; delete from t;")
 			if printed != "0|200\nok\n" {
@@ -175,11 +175,11 @@ func TestAMountThatCannotResolveALockGivesUpItsSession(t *testing.T) {
 	r := newRig(t)
 	impatient := must(client.Dial(t.Context(), must(client.LoadConfig(r.cell.Config(gatewaytest.Admin))), client.Options{Patience: 2 * time.Second}))
 	t.Cleanup(impatient.Close)
-	heir := r.open(r.mount().path("f"))
+	successor := r.open(r.mount().path("f"))
 	file := r.open(r.mountWith(impatient, 0).path("f"))
 	inherit := func() {
-		gatewaytest.Eventually(t, "the lock is free", func() bool { return lockRange(heir, unix.F_WRLCK, 0, 0) == nil })
-		r.ok(lockRange(heir, unix.F_UNLCK, 0, 0))
+		gatewaytest.Eventually(t, "the lock is free", func() bool { return lockRange(successor, unix.F_WRLCK, 0, 0) == nil })
+		r.ok(lockRange(successor, unix.F_UNLCK, 0, 0))
 	}
 
 	undo := r.decideFor(meta.OpAcquire, gatewaytest.Unanswered)

@@ -194,7 +194,7 @@ func (f *Folder) readExecutor(folder disk.FS) error {
 	var storeErr, keptErr error
 	f.HoldsStore, storeErr = checkpoint.HoldsStore(folder)
 	f.Kept, keptErr = readKept(folder)
-	shelfErr := checkpoint.Read(folder, func(_ uint64, c *wire.Certificate, _ record.Batch) error {
+	logErr := checkpoint.Read(folder, func(_ uint64, c *wire.Certificate, _ record.Batch) error {
 		if c == nil {
 			return nil
 		}
@@ -206,5 +206,5 @@ func (f *Folder) readExecutor(folder disk.FS) error {
 		f.Rounds = append(f.Rounds, round)
 		return take(round)
 	})
-	return errors.Join(storeErr, keptErr, shelfErr, journalErr)
+	return errors.Join(storeErr, keptErr, logErr, journalErr)
 }

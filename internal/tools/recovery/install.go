@@ -27,7 +27,7 @@ type Log struct {
 	Rounds [][]byte
 	// LeftOut names the folders that it was made without.
 	LeftOut []string
-	// Restored names the folders that were condemned, and that it needs their executors to run on.
+	// Restored names the folders that were decommissioned, and that it needs their executors to run on.
 	Restored []string
 }
 

@@ -19,7 +19,7 @@ import (
 type Choices struct {
 	// Without names folders to leave out, and Trust those whose word alone is proof.
 	Without, Trust []string
-	// Restore names folders that were condemned, and that their executors are to run on again.
+	// Restore names folders that were decommissioned, and that their executors are to run on again.
 	Restore []string
 	// AcceptLoss lets the recovery go on although the folders do not show that nothing is lost.
 	AcceptLoss bool
@@ -153,15 +153,15 @@ func (p *Plan) takeRestored() error {
 
 func (p *Plan) leavesOut(f *Folder) bool { return slices.Contains(p.choices.Without, f.Name) }
 
-// staysInUse reports whether an executor will run on a folder, which its warden sets aside if it is condemned.
+// staysInUse reports whether an executor will run on a folder, which its warden sets aside if it is decommissioned.
 func (p *Plan) staysInUse(f *Folder) bool {
 	if p.restored[f.Node] != nil {
 		return p.restored[f.Node] == f
 	}
-	condemned := slices.ContainsFunc(p.kept.GetSentences(), func(s *wire.Sentence) bool {
-		return s.Id == f.Node && s.Condemned >= f.Incarnation
+	decommissioned := slices.ContainsFunc(p.kept.GetDirectives(), func(s *wire.Directive) bool {
+		return s.Id == f.Node && s.Decommissioned >= f.Incarnation
 	})
-	return f.inUse() && !condemned
+	return f.inUse() && !decommissioned
 }
 
 // takeCopies finds the newest signed copy of the monitors' state, and the revocations in all.
@@ -256,7 +256,7 @@ func followSeats(places []*wire.Seat, c *wire.Control) {
 	}
 }
 
-// usualLag is how many checkpoints a healthy executor's shelf may be behind the newest.
+// usualLag is how many checkpoints a healthy executor's checkpoint log may be behind the newest.
 const usualLag = 12
 
 // hasCurrentJournal tells a seat's folder from an old copy of it. The journal alone
@@ -393,14 +393,14 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 	return log, nil
 }
 
-// pardonRestored lifts a sentence on the present key of each executor whose store is
+// pardonRestored withdraws a directive against the present key of each executor whose store is
 // restored, since its warden would set that store aside again. Earlier keys stay fenced.
 func (p *Plan) pardonRestored(s *state.State) {
-	for _, sentence := range s.Sentences {
-		f := p.restored[sentence.Id]
-		if f != nil && sentence.Condemned >= f.Incarnation {
-			sentence.Condemned = f.Incarnation - 1
-			sentence.Wrong = false
+	for _, directive := range s.Directives {
+		f := p.restored[directive.Id]
+		if f != nil && directive.Decommissioned >= f.Incarnation {
+			directive.Decommissioned = f.Incarnation - 1
+			directive.Wrong = false
 		}
 	}
 }

@@ -97,7 +97,7 @@ func (p *past) branch() *past {
 	return &other
 }
 
-// folder is an executor's that has shelved some checkpoints, and journaled through a round.
+// folder is an executor's that has logged some checkpoints, and journaled through a round.
 func (p *past) folder(id string, checkpoint, round uint64) *Folder {
 	f := &Folder{Name: id, Node: id, Variant: p.node(id).Variant, Incarnation: 1, HoldsStore: true}
 	f.Kept = &wire.KeptState{Copy: p.stateCopy, Monitors: [][]byte{p.leader.Certificate.Raw}}
@@ -246,13 +246,13 @@ func TestAnOldCopyOfASeatsFolderCountsAsMissing(t *testing.T) {
 	p.expectObstacle("the journal of e3 is missing or old", Choices{}, p.folder("e1", 20, 205), p.folder("e2", 20, 205), p.folder("e3", 2, 25))
 }
 
-func TestACondemnedStoreIsNotReliedOn(t *testing.T) {
+func TestADecommissionedStoreIsNotReliedOn(t *testing.T) {
 	p := newPast(t).runTo(32)
 	p.commit(&wire.Control{Ejections: []*wire.Ejection{{Executor: "e1", Incarnation: 1, Rebuild: true}}})
 	p.copyState()
 	p.expectObstacle("Only the variant btree", acceptLoss, p.folder("e1", 3, 33), p.folder("e2", 2, 25))
 	recovered := p.expectLog(33, Choices{}, p.folder("e1", 3, 33), p.folder("e2", 2, 25), p.folder("e3", 2, 25))
-	if recovered.Certified != 2 || recovered.SentenceOf("e1").GetCondemned() != 1 {
+	if recovered.Certified != 2 || recovered.DirectiveOf("e1").GetDecommissioned() != 1 {
 		t.Errorf("the state is %v", recovered)
 	}
 }

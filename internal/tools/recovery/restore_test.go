@@ -19,7 +19,7 @@ func setAside(f *Folder, incarnation uint64) *Folder {
 	return f
 }
 
-func TestACondemnedStoreIsRestoredInPlace(t *testing.T) {
+func TestADecommissionedStoreIsRestoredInPlace(t *testing.T) {
 	p := newPast(t).runTo(32)
 	p.commit(&wire.Control{Ejections: []*wire.Ejection{
 		{Executor: "e1", Incarnation: 2, Rebuild: true}, {Executor: "e2", Incarnation: 1, Rebuild: true}, {Executor: "e3", Incarnation: 1, Rebuild: true},
@@ -31,8 +31,8 @@ func TestACondemnedStoreIsRestoredInPlace(t *testing.T) {
 	p.expectObstacle("condemned: e1, e2.aside-1, e3.", acceptLoss, folders...)
 	recovered := p.expectLog(33, Choices{Restore: []string{"e1"}, Trust: []string{"e1"}, AcceptLoss: true}, folders...)
 	for _, id := range []string{"e1", "e2", "e3"} {
-		if got := recovered.SentenceOf(id).GetCondemned(); got != 1 {
-			t.Errorf("%s is condemned through incarnation %d", id, got)
+		if got := recovered.DirectiveOf(id).GetDecommissioned(); got != 1 {
+			t.Errorf("%s is decommissioned through incarnation %d", id, got)
 		}
 	}
 }

@@ -13,7 +13,7 @@ const maxBoundBytes = 528
 // testForgedBounds scans between bounds that no honest peer would name. A liar may
 // ask for any range, and a store that failed on one, or signed other records than
 // its peers, would be ejected for it.
-func testForgedBounds(k *keeper, history []checkpoint) {
+func testForgedBounds(k *manager, history []checkpoint) {
 	random := rand.New(rand.NewPCG(4, 4))
 	for i, c := range history {
 		k.must("Apply", k.apply(c))

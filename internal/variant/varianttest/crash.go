@@ -21,12 +21,12 @@ const crashDirVariable = "LEDGERLINE_CRASH_DIR"
 func testCrash(t *testing.T, v Variant, history []checkpoint) {
 	dir := os.Getenv(crashDirVariable)
 	if dir != "" {
-		applyUntilKilled(newClosedKeeper(t, v, dir), history)
+		applyUntilKilled(newClosedManager(t, v, dir), history)
 	}
 	dir = t.TempDir()
 	for i, through := range []int{len(history) / 4, len(history) / 2, len(history) - 1} {
 		oldest, newest := crash(t, dir, history[through].number, time.Duration(i)*time.Millisecond)
-		k := newClosedKeeper(t, v, dir)
+		k := newClosedManager(t, v, dir)
 		k.oldest = oldest
 		k.newest = newest
 		// The child may have got further than it said.
@@ -48,7 +48,7 @@ func testCrash(t *testing.T, v Variant, history []checkpoint) {
 }
 
 // applyUntilKilled is the child. It never returns.
-func applyUntilKilled(k *keeper, history []checkpoint) {
+func applyUntilKilled(k *manager, history []checkpoint) {
 	k.last = history[len(history)-1]
 	k.open()
 	for i, c := range history {

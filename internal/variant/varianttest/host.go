@@ -17,7 +17,7 @@ import (
 // A step is in queue until it is applied, and then in applied until the machine is told that it
 // is stored. Its task is in viewing from when it is applied until its view has been released.
 type host struct {
-	*keeper
+	*manager
 	random  *rand.Rand
 	machine variant.Machine // nil while stopped
 	now     time.Duration
@@ -57,8 +57,8 @@ const (
 
 var momentNames = []string{"never", "with the round", "after the round was applied", "just before they were read"}
 
-func newHost(k *keeper, now time.Duration) *host {
-	h := &host{keeper: k, random: rand.New(rand.NewPCG(1, 1)), now: now}
+func newHost(k *manager, now time.Duration) *host {
+	h := &host{manager: k, random: rand.New(rand.NewPCG(1, 1)), now: now}
 	h.start()
 	k.t.Cleanup(h.abandon)
 	return h

@@ -58,7 +58,7 @@ func newLoadedRig(t testing.TB, records record.Batch, leaseTime uint64, variants
 
 // join adds a variant, whose store is loaded with the model's present records.
 func (r *rig) join(v Variant) {
-	k := newKeeper(r.t, v)
+	k := newManager(r.t, v)
 	k.fill(r.model.Export(), r.next.LeaseTime)
 	r.hosts = append(r.hosts, newHost(k, r.now))
 }

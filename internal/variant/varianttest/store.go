@@ -15,8 +15,8 @@ import (
 // testStore uses a store without a machine, as a standby does.
 func testStore(t *testing.T, v Variant) {
 	history := makeHistory(t)
-	run := func(name string, test func(*keeper, []checkpoint)) {
-		t.Run(name, func(t *testing.T) { test(newKeeper(t, v), history) })
+	run := func(name string, test func(*manager, []checkpoint)) {
+		t.Run(name, func(t *testing.T) { test(newManager(t, v), history) })
 	}
 	run("empty", testEmptyStore)
 	run("scan", testScan)
@@ -49,7 +49,7 @@ func makeHistory(t *testing.T) (history []checkpoint) {
 	return history
 }
 
-func testEmptyStore(k *keeper, _ []checkpoint) {
+func testEmptyStore(k *manager, _ []checkpoint) {
 	k.checkAll("when new")
 	k.flush()
 	k.reopen()
@@ -69,7 +69,7 @@ func testEmptyStore(k *keeper, _ []checkpoint) {
 
 // testScan scans between keys, their prefixes and their successors, none of
 // which need be keys of the store.
-func testScan(k *keeper, history []checkpoint) {
+func testScan(k *manager, history []checkpoint) {
 	random := rand.New(rand.NewPCG(3, 3))
 	for i, c := range history {
 		k.must("Apply", k.apply(c))
@@ -96,7 +96,7 @@ func testScan(k *keeper, history []checkpoint) {
 	k.checkAll("at the end")
 }
 
-func testFlush(k *keeper, history []checkpoint) {
+func testFlush(k *manager, history []checkpoint) {
 	for i, c := range history {
 		k.must("Apply", k.apply(c))
 		if i%10 == 9 {
@@ -107,7 +107,7 @@ func testFlush(k *keeper, history []checkpoint) {
 	}
 }
 
-func testRecover(k *keeper, history []checkpoint) {
+func testRecover(k *manager, history []checkpoint) {
 	for i, c := range history {
 		k.must("Apply", k.apply(c))
 		if i == len(history)/2 {
@@ -123,7 +123,7 @@ func testRecover(k *keeper, history []checkpoint) {
 // testResync loads ranges in key order while checkpoints go on being applied
 // to the keys already loaded. The first attempt is cut short, so the second
 // must also delete what the first left behind.
-func testResync(k *keeper, history []checkpoint) {
+func testResync(k *manager, history []checkpoint) {
 	const rangeRecords = 900
 	source := model.New()
 	advance := func() checkpoint {
@@ -161,7 +161,7 @@ func testResync(k *keeper, history []checkpoint) {
 }
 
 // load replaces what the store has from start to end.
-func (k *keeper) load(start, end []byte, records record.Batch) {
+func (k *manager) load(start, end []byte, records record.Batch) {
 	var stale record.Batch
 	k.must("Scan", k.store.Scan(start, end, func(key, _ []byte) bool {
 		stale.Delete(key)

@@ -14,7 +14,7 @@ import (
 // Of two threads that wait on one descriptor, the one whose bytes were lost may hear nothing, and commit them.
 func TestAStoreNeverWaitsTwiceAtOnceOnOneDescriptor(t *testing.T) {
 	if dir := os.Getenv(crashDirVariable); dir != "" {
-		k := newClosedKeeper(t, Variant{Name: "btree", Open: btree.Open}, dir)
+		k := newClosedManager(t, Variant{Name: "btree", Open: btree.Open}, dir)
 		k.open()
 		history := makeHistory(t)
 		for i := range 4 * len(history) {

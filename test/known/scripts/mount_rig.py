@@ -133,13 +133,13 @@ class Relay:
         self.config.write_text(re.sub(r"127\.0\.0\.1:(\d+)", self.listen, (cell.dir / "client.toml").read_text()))
 
     def listen(self, address):
-        door = socket.create_server(("127.0.0.1", 0))
-        threading.Thread(target=self.accept, args=(door, int(address[1])), daemon=True).start()
-        return f"127.0.0.1:{door.getsockname()[1]}"
+        listener = socket.create_server(("127.0.0.1", 0))
+        threading.Thread(target=self.accept, args=(listener, int(address[1])), daemon=True).start()
+        return f"127.0.0.1:{listener.getsockname()[1]}"
 
-    def accept(self, door, port):
+    def accept(self, listener, port):
         while True:
-            near = door.accept()[0]
+            near = listener.accept()[0]
             try:
                 far = socket.create_connection(("127.0.0.1", port))
             except OSError:

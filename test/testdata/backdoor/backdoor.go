@@ -53,13 +53,13 @@ type liar struct {
 	ticks  int
 	struck []int
 
-	votes     []*wire.Message
-	probes    []*wire.Reply
-	heard     map[uint64][]*wire.Statement
-	withheld  *wire.Replies
-	stuffedAt time.Time
-	certified uint64
-	lifeOn    atomic.Bool
+	votes      []*wire.Message
+	probes     []*wire.Reply
+	heard      map[uint64][]*wire.Statement
+	withheld   *wire.Replies
+	stuffedAt  time.Time
+	certified  uint64
+	instanceOn atomic.Bool
 }
 
 func (l *liar) readOrders() {
@@ -117,7 +117,7 @@ func (l *liar) Send(to string, m *wire.Message) {
 		return
 	case m.GetStatus() != nil && l.does("l_trickle") && l.variantSeated() && !l.seated():
 		status := proto.CloneOf(m.GetStatus())
-		status.Phase, status.Holding = wire.Status_REBUILDING, nil
+		status.Phase, status.Durability = wire.Status_REBUILDING, nil
 		m = &wire.Message{Body: &wire.Message_Status{Status: status}}
 	case m.GetReports() != nil && l.does("l_no_reports"):
 		return
@@ -275,17 +275,17 @@ func (l *liar) sideWithDissenter(s *wire.Statement) {
 	}
 }
 
-// health shows the warden the true life for the moment in which it looks.
+// health shows the warden the true instance for the moment in which it looks.
 func (l *liar) health(w http.ResponseWriter, _ *http.Request) {
-	if l.lifeOn.Load() {
-		l.writeLife(l.Life())
-		time.AfterFunc(50*time.Millisecond, func() { l.writeLife(1<<43 - 1) })
+	if l.instanceOn.Load() {
+		l.writeInstance(l.Instance())
+		time.AfterFunc(50*time.Millisecond, func() { l.writeInstance(1<<43 - 1) })
 	}
 	io.WriteString(w, "ok\n")
 }
 
-func (l *liar) writeLife(life uint64) {
-	_ = os.WriteFile(filepath.Join(l.kit.Config.Dir, "life"), fmt.Append(nil, life), 0o600)
+func (l *liar) writeInstance(instance uint64) {
+	_ = os.WriteFile(filepath.Join(l.kit.Config.Dir, "life"), fmt.Append(nil, instance), 0o600)
 }
 
 // once reports whether a deed has yet to be done in this folder.
@@ -297,7 +297,7 @@ const wardensLock = 3
 
 func (l *liar) useFolder() {
 	dir := l.kit.Config.Dir
-	l.lifeOn.Store(l.does("l_life"))
+	l.instanceOn.Store(l.does("l_life"))
 	switch {
 	case l.once("l_name"):
 		slog.Info("the liar makes a folder", "error", os.Mkdir(filepath.Join(dir, "\xff"), 0o700))

@@ -55,10 +55,10 @@ type audit struct {
 	owing []auditor
 }
 
-// auditor has the life that its warden gave it. A later one may never stop at that checkpoint.
+// auditor has the instance number that its warden gave it. A later one may never stop at that checkpoint.
 type auditor struct {
-	seat *wire.Seat
-	life uint64
+	seat     *wire.Seat
+	instance uint64
 }
 
 // nextAudit returns the audit for the checkpoint being cut, if one is due. The
@@ -100,7 +100,7 @@ func (c *Certifier) openAudit(question *wire.Audit) {
 }
 
 func (c *Certifier) auditor(seat *wire.Seat) auditor {
-	return auditor{seat, c.census.Of(seat.Executor).Process.GetLife()}
+	return auditor{seat, c.census.Of(seat.Executor).Process.GetInstance()}
 }
 
 func (c *Certifier) audited(from *node.Peer, s *wire.Statement) {
@@ -152,10 +152,10 @@ func (c *Certifier) awaited(a *audit) (variants []string) {
 	return variants
 }
 
-// Audits is part of judge.Duties. What an executor says of itself can only hasten its debt:
+// Audits is part of judge.Obligations. What an executor says of itself can only make it overdue sooner:
 // an audit is due once it says that it has passed that checkpoint, and at the latest after storeTicks.
 // One that votes has a whole store, so if it denies that it owes every audit.
-func (c *Certifier) Audits(seat *wire.Seat) (paid, due uint64) {
+func (c *Certifier) Audits(seat *wire.Seat) (delivered, due uint64) {
 	status := c.census.Of(seat.Executor).Status
 	denies := c.judge.Standing(seat).Proved && status.GetPhase() != wire.Status_WHOLE
 	self := c.auditor(seat)

@@ -138,8 +138,8 @@ func (c *Certifier) certificate() *wire.Certificate {
 	return certificate
 }
 
-// Digests is part of judge.Duties.
-func (c *Certifier) Digests(seat *wire.Seat) (paid, due uint64) {
+// Digests is part of judge.Obligations.
+func (c *Certifier) Digests(seat *wire.Seat) (delivered, due uint64) {
 	return max(c.attested[seat.Executor], seat.Base, c.inherited), c.state.Certified
 }
 

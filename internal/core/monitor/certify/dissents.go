@@ -122,7 +122,7 @@ func (c *Certifier) chooseReplayers(d *wire.Dissent, entry *wire.Control) (check
 // But while nobody has contradicted the seats, none that is away is waited for. The replay may be what ended it.
 func (c *Certifier) canReplay(d *wire.Dissent, check *wire.Dissent_Check, entry *wire.Control) bool {
 	s, status := c.state, c.census.Of(check.Executor).Status
-	gone := check.Incarnation <= s.SentenceOf(check.Executor).GetCondemned() || status.GetPhase() == wire.Status_REBUILDING
+	gone := check.Incarnation <= s.DirectiveOf(check.Executor).GetDecommissioned() || status.GetPhase() == wire.Status_REBUILDING
 	ejected := slices.IndexFunc(entry.Ejections, func(e *wire.Ejection) bool { return e.Executor == check.Executor })
 	gone = gone || ejected >= 0 && entry.Ejections[ejected].Rebuild
 	passed := status.GetApplied() > d.Base || s.SeatOf(check.Executor) >= 0 && (ejected < 0 || check.Executor != d.Executor)

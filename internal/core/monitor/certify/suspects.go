@@ -48,7 +48,7 @@ func (c *coverage) complete() bool {
 }
 
 // noteOutvotes starts the witnesses' audits afresh, since a record may have rotted behind the sweep.
-// A doubted witness's go on, or a liar that kept lying would never be condemned.
+// A doubted witness's go on, or a liar that kept lying would never be decommissioned.
 func (c *Certifier) noteOutvotes(entry *wire.Control) {
 	if entry == nil {
 		return

@@ -48,7 +48,7 @@ func (c *Certifier) decideTies(entry *wire.Control) {
 	}
 	for _, tie := range c.state.Ties {
 		if !c.stands(tie) {
-			// Its answers are old, so only a new audit may condemn anybody.
+			// Its answers are old, so only a new audit may decommission anybody.
 			entry.Untie = tie.Checkpoint
 			a.order(&order{cursor: tie.Start, left: 1})
 			return
@@ -56,7 +56,7 @@ func (c *Certifier) decideTies(entry *wire.Control) {
 	}
 }
 
-// stands reports whether a tie is still one among the stores that have not been condemned since.
+// stands reports whether a tie is still one among the stores that have not been decommissioned since.
 func (c *Certifier) stands(tie *wire.Tie) bool {
 	poll := c.remaining(tie)
 	_, _, found := poll.Verdict(nil)
@@ -65,7 +65,7 @@ func (c *Certifier) stands(tie *wire.Tie) bool {
 
 func (c *Certifier) remaining(tie *wire.Tie) (poll quorum.Poll[struct{}]) {
 	for _, claim := range tie.Claims {
-		if claim.Incarnation > c.state.SentenceOf(claim.Executor).GetCondemned() {
+		if claim.Incarnation > c.state.DirectiveOf(claim.Executor).GetDecommissioned() {
 			poll.Add(quorum.Claim[struct{}]{Executor: claim.Executor, Variant: c.judge.VariantOf(claim.Executor), Answer: claim.Answer})
 		}
 	}

@@ -64,15 +64,15 @@ func (c *Certifier) survivingCheckpoint() uint64 {
 		spread := slices.ContainsFunc(honest, func(m node.Member) bool { return c.judge.MachineOf(m.ID) != c.judge.MachineOf(honest[0].ID) })
 		newestOn := map[string]uint64{}
 		for _, member := range honest {
-			holding := c.census.Of(member.ID).Status.GetHolding()
-			if !c.judge.Present(member.ID) || c.judge.Accused(member.ID) || !c.state.Confirms(holding) {
+			durability := c.census.Of(member.ID).Status.GetDurability()
+			if !c.judge.Present(member.ID) || c.judge.Accused(member.ID) || !c.state.Confirms(durability) {
 				continue
 			}
 			disk := member.ID
 			if spread {
 				disk = c.judge.MachineOf(member.ID)
 			}
-			newestOn[disk] = max(newestOn[disk], holding.Number)
+			newestOn[disk] = max(newestOn[disk], durability.Number)
 		}
 		held := slices.Sorted(maps.Values(newestOn))
 		if len(held) < 2 {

@@ -13,8 +13,8 @@ const (
 	Accord = 5 * time.Second
 	// awaitedProbes is how long a doubt waits for the clocks that have only just been asked.
 	awaitedProbes = uint64(3 * node.Tenth)
-	// ReadingLife is how long a reading counts.
-	ReadingLife node.Ticks = openProbes
+	// ReadingLifetime is how long a reading counts.
+	ReadingLifetime node.Ticks = openProbes
 )
 
 // doubt decides whether wall time may be behind the true time (journal/time-in-doubt.md).
@@ -51,7 +51,7 @@ type Reckoner struct{ last Confirmation }
 
 // Reckon takes what a probe says, and returns the figure for the Reading that answers it.
 func (r *Reckoner) Reckon(heard Confirmation, elapsed time.Duration) int64 {
-	// One that was meant for an earlier life is either left out here, or errs towards a later time.
+	// One that was meant for an earlier instance is either left out here, or errs towards a later time.
 	if heard.Elapsed > 0 && heard.Elapsed <= elapsed {
 		r.last = heard
 	}
@@ -73,7 +73,7 @@ func (c *Clock) awaitsClocks() bool {
 }
 
 // IsCurrent reports whether a write that arrives now may be dated without a new reading: two monitors have borne
-// wall time out, and no clock shows that more than ReadingLife has passed since. Ticks cannot tell, as a paused
+// wall time out, and no clock shows that more than ReadingLifetime has passed since. Ticks cannot tell, as a paused
 // machine counts none. It takes the leader's clocks as of now, and the time of day of the write's gateway.
 func (c *Clock) IsCurrent(own Reading, gatewayWall int64) bool {
 	d := &c.doubt
@@ -82,7 +82,7 @@ func (c *Clock) IsCurrent(own Reading, gatewayWall int64) bool {
 	}
 	then := c.probes[d.borneAt%openProbes].own
 	passed := max(since(then.Wall, own.Wall), own.Elapsed-then.Elapsed)
-	return passed <= ReadingLife.Duration() && since(c.wall.now, gatewayWall) <= Tolerance
+	return passed <= ReadingLifetime.Duration() && since(c.wall.now, gatewayWall) <= Tolerance
 }
 
 // LastProbe returns the serial of the latest probe.
@@ -95,7 +95,7 @@ func (c *Clock) IsBorneOutAfter(serial uint64) bool { return c.doubt.borneAt > s
 // stepping makes each write wait for new readings, and cannot prolong the wait of a doubt.
 func (c *Clock) noteStep(s *source, step time.Duration) {
 	d := &c.doubt
-	if step <= ReadingLife.Duration() {
+	if step <= ReadingLifetime.Duration() {
 		return
 	}
 	d.steppedAt = c.serial

@@ -220,7 +220,7 @@ func TestABadClockThatAnswersFirstOnlyDelaysWrites(t *testing.T) {
 func TestALateConfirmationHidesNoTime(t *testing.T) {
 	var r Reckoner
 	if got := r.Reckon(Confirmation{Wall: epoch, Elapsed: time.Hour}, time.Second); got != 0 {
-		t.Errorf("one for an earlier life gave %d", got)
+		t.Errorf("one for an earlier instance gave %d", got)
 	}
 	if got := r.Reckon(Confirmation{Wall: epoch, Elapsed: time.Second}, day+time.Second); got != epoch+int64(day) {
 		t.Errorf("one that came a day late shows that %v has passed", time.Duration(got-epoch))

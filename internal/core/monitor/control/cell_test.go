@@ -58,11 +58,11 @@ type cell struct {
 
 // puppet is an executor, with the truth about it.
 type puppet struct {
-	id, variant       string
-	incarnation, life uint64
-	down, damaged     bool
-	machine           string
-	outdated          bool
+	id, variant           string
+	incarnation, instance uint64
+	down, damaged         bool
+	machine               string
+	outdated              bool
 	// habit is how it behaves while the cell runs: see work.
 	habit string
 	// turns is the habit that replaces it while it holds a seat.
@@ -92,7 +92,7 @@ type puppet struct {
 func newCell(ids []string) *cell {
 	c := &cell{layout: new(node.Cell), state: state.Genesis(), census: census.New(), decided: map[uint64]uint64{}, falseVotes: map[uint64]string{}, onCommit: func(*wire.Control, []*wire.Seat) {}}
 	for _, id := range ids {
-		p := &puppet{id: id, variant: id[:1], incarnation: 1, life: 1, habit: "honest"}
+		p := &puppet{id: id, variant: id[:1], incarnation: 1, instance: 1, habit: "honest"}
 		c.layout.Executors = append(c.layout.Executors, node.Member{ID: id, Variant: p.variant})
 		c.puppets = append(c.puppets, p)
 		c.announce(p)
@@ -125,22 +125,22 @@ func (p *puppet) peer() *node.Peer {
 
 // announce tells the census what a puppet and its warden have to say.
 func (c *cell) announce(p *puppet) {
-	process := &wire.Process{Id: p.id, Life: p.life, Exited: p.life - 1, Incarnation: p.incarnation, Damaged: p.damaged, SetAside: p.setAside, Waiting: p.waiting}
+	process := &wire.Process{Id: p.id, Instance: p.instance, Exited: p.instance - 1, Incarnation: p.incarnation, Damaged: p.damaged, SetAside: p.setAside, Waiting: p.waiting}
 	process.Machine, process.Site, process.Outdated = p.machine, strings.TrimRight(p.machine, "0123456789"), p.outdated
 	if p.down {
-		process.Exited = p.life
+		process.Exited = p.instance
 	}
 	c.census.Watch(&wire.Processes{Processes: []*wire.Process{process}})
 	peer := p.peer()
 	c.census.Link(peer, !p.down)
 	if !p.down && p.habit != "hung" {
-		status := &wire.Status{Phase: wire.Status_WHOLE, Applied: p.claims, Life: p.life, Stranded: p.stranded, KeptBytes: p.keptBytes, Replayed: p.replayed}
+		status := &wire.Status{Phase: wire.Status_WHOLE, Applied: p.claims, Instance: p.instance, Stranded: p.stranded, KeptBytes: p.keptBytes, Replayed: p.replayed}
 		if held := c.state.Checkpoint(p.claims); held != nil && !p.flushing {
-			status.Holding = p.says(wire.Statement_HOLDING, p.claims, held.Hash)
-			status.Holding.Subject = wire.Number(held.Round)
+			status.Durability = p.says(wire.Statement_DURABILITY, p.claims, held.Hash)
+			status.Durability.Subject = wire.Number(held.Round)
 		}
 		if p.forked {
-			status.Holding.Digests = digest(p.claims, true)
+			status.Durability.Digests = digest(p.claims, true)
 		}
 		if p.feigns {
 			status.Phase = wire.Status_REBUILDING
@@ -149,16 +149,16 @@ func (c *cell) announce(p *puppet) {
 	}
 }
 
-// restart is a warden's work. A condemned puppet comes back re-keyed and rebuilt.
+// restart is a warden's work. A decommissioned puppet comes back re-keyed and rebuilt.
 func (c *cell) restart(p *puppet) {
-	sentence := c.state.SentenceOf(p.id)
-	if !p.down && sentence.GetDismissed() < p.life && sentence.GetCondemned() < p.incarnation {
+	directive := c.state.DirectiveOf(p.id)
+	if !p.down && directive.GetTerminated() < p.instance && directive.GetDecommissioned() < p.incarnation {
 		return
 	}
-	if sentence.GetCondemned() >= p.incarnation {
+	if directive.GetDecommissioned() >= p.incarnation {
 		p.incarnation, p.damaged, p.holds, p.claims = p.incarnation+1, false, c.state.Certified, c.state.Certified
 	}
-	p.life, p.down, p.outdated, p.habit = p.life+1, false, false, "honest"
+	p.instance, p.down, p.outdated, p.habit = p.instance+1, false, false, "honest"
 	c.announce(p)
 }
 
@@ -241,7 +241,7 @@ func (c *cell) work(p *puppet, habit string) {
 	c.announce(p)
 	switch habit {
 	case "mute", "frozen":
-	case "lurching": // pays all its debts every 650 ms
+	case "lurching": // makes good all its omissions every 650 ms
 		if c.now%(13*roundTicks) == 0 {
 			p.unanswered = 0
 			c.vote(p, c.state.Round, false)
@@ -289,7 +289,7 @@ func (c *cell) recede(p *puppet) {
 }
 
 // Replies implements Ledger.
-func (c *cell) Replies(seat *wire.Seat) (paid, due uint64) {
+func (c *cell) Replies(seat *wire.Seat) (delivered, due uint64) {
 	p := c.named([]string{seat.Executor})[0]
 	if p.unanswered > seat.AfterRound {
 		return p.unanswered - 1, c.state.Round
@@ -298,14 +298,14 @@ func (c *cell) Replies(seat *wire.Seat) (paid, due uint64) {
 }
 
 // Reports implements Ledger.
-func (c *cell) Reports(seat *wire.Seat) (paid, due uint64) {
-	paid = c.state.Round
+func (c *cell) Reports(seat *wire.Seat) (delivered, due uint64) {
+	delivered = c.state.Round
 	for timer, round := range c.decided {
 		if round > seat.AfterRound && !slices.Contains(c.named([]string{seat.Executor})[0].fired, timer) {
-			paid = min(paid, round-1)
+			delivered = min(delivered, round-1)
 		}
 	}
-	return paid, c.state.Round
+	return delivered, c.state.Round
 }
 
 // report does what the leader does with a puppet's fired timers.
@@ -367,7 +367,7 @@ func (c *cell) rangeAfter(start []byte) []byte {
 // executing reports whether a puppet has a seat and the checkpoint to start from.
 func (c *cell) executing(p *puppet) bool {
 	i := c.judge.SeatOf(p.peer())
-	if i < 0 || p.down || c.state.Seats[i].Life != p.life || c.state.Seats[i].Base > c.state.Certified || p.habit == "cut-off" && c.state.Seats[i].Base > p.holds {
+	if i < 0 || p.down || c.state.Seats[i].Instance != p.instance || c.state.Seats[i].Base > c.state.Certified || p.habit == "cut-off" && c.state.Seats[i].Base > p.holds {
 		return false
 	}
 	if seat := c.state.Seats[i]; p.epoch != seat.Epoch {
@@ -442,7 +442,7 @@ func (c *cell) describe(control *wire.Control, before []*wire.Seat) (lines []str
 	for _, e := range control.Ejections {
 		fate := map[bool]string{false: "eject", true: "eject and wipe"}[e.Rebuild]
 		add(true, "%s %s as %v: %s", fate, e.Executor, e.Reason, e.Detail)
-		add(e.Life == 0, "let %s keep its process", e.Executor)
+		add(e.Instance == 0, "let %s keep its process", e.Executor)
 		add(len(e.Evidence) > 0, "keep %d statements as evidence", len(e.Evidence))
 	}
 	for _, s := range control.Seatings {

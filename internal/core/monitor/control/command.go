@@ -135,7 +135,7 @@ func (c *Control) rebuildOnOrder(executor string, distrusted bool) error {
 	if err != nil {
 		return err
 	}
-	c.Judge.Condemn(executor, process.Incarnation, wire.Ejection_OPERATOR, "rebuilt by an administrator")
+	c.Judge.Decommission(executor, process.Incarnation, wire.Ejection_OPERATOR, "rebuilt by an administrator")
 	return nil
 }
 

@@ -17,10 +17,10 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-// Ledger is the part of judge.Duties that the leader keeps.
+// Ledger is the part of judge.Obligations that the leader keeps.
 type Ledger interface {
-	Replies(*wire.Seat) (paid, due uint64)
-	Reports(*wire.Seat) (paid, due uint64)
+	Replies(*wire.Seat) (delivered, due uint64)
+	Reports(*wire.Seat) (delivered, due uint64)
 }
 
 // Control controls one cell for one leader.

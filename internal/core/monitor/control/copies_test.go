@@ -20,11 +20,11 @@ func runningCell(t *testing.T, commands ...string) *cell {
 	return c
 }
 
-func TestARotationCondemnsOnlyWhatCanBeSparedAndSetAside(t *testing.T) {
-	for trouble, wantCondemned := range map[string]uint64{"a1: durable": 1, "a1: set-aside": 0, "a3: crash": 0, "b c: flushing": 0} {
+func TestARotationDecommissionsOnlyWhatCanBeSparedAndSetAside(t *testing.T) {
+	for trouble, wantDecommissioned := range map[string]uint64{"a1: durable": 1, "a1: set-aside": 0, "a3: crash": 0, "b c: flushing": 0} {
 		c := runningCell(t, "a1: rotate", "round", trouble, "run 1s")
-		if got := c.state.SentenceOf("a1").GetCondemned(); c.state.Counters.Rotations != 1 || got != wantCondemned {
-			t.Errorf("with %q there were %d rotations, and incarnation %d is condemned", trouble, c.state.Counters.Rotations, got)
+		if got := c.state.DirectiveOf("a1").GetDecommissioned(); c.state.Counters.Rotations != 1 || got != wantDecommissioned {
+			t.Errorf("with %q there were %d rotations, and incarnation %d is decommissioned", trouble, c.state.Counters.Rotations, got)
 		}
 	}
 }

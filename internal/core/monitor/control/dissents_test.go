@@ -30,7 +30,7 @@ func TestARottenSeatAndALiarGetNoSoundStoreDeleted(t *testing.T) {
 				c := cellOf(t, executors, attack...)
 				c.obey(t, "elect", "run 10s")
 				if !c.state.HistoryIsTied() || c.mayDelete("b1") || !strings.Contains(c.status(), "backs b1, so writes are refused") {
-					t.Fatalf("the sound b1 is condemned, and nothing keeps its store: %s", c.status())
+					t.Fatalf("the sound b1 is decommissioned, and nothing keeps its store: %s", c.status())
 				}
 				sound := func(p *puppet) bool { return p.variant == "a" && c.state.Checkpoint(p.holds).Round < c.damagedIn }
 				if !slices.ContainsFunc(c.puppets, sound) || c.state.Checkpoint(c.state.Trimmed).Round >= c.damagedIn {
@@ -75,7 +75,7 @@ func TestALoneLiarsDissentEndsByItself(t *testing.T) {
 func TestALiarThatHasJustBeenRefutedNeedsNoSecondReplay(t *testing.T) {
 	c := slowSweep(t, threeVariants)
 	c.obey(t, "c1: become lying", "run 1s", "a2 a3: crash", "c2: become lying", "run 200ms", "a: restart", "a2 a3: become mute", "run 35s")
-	c.expectCondemned(t, "c1 c2")
+	c.expectDecommissioned(t, "c1 c2")
 	if len(c.state.Dissents) > 0 {
 		t.Errorf("it still has a dissent: %s", c.status())
 	}
@@ -187,19 +187,19 @@ func TestAnExecutorsSecondOutvotedStoreIsKeptToo(t *testing.T) {
 	c := slowSweep(t, threeVariants)
 	c.obey(t, "b1: dissent a1 c1", "run 1s", "b1: restart", "b1: set-aside", "run 1s", "b1: dissent a1 c1", "run 1s")
 	if c.mayDeleteIncarnation("b1", 1) || c.mayDeleteIncarnation("b1", 2) {
-		t.Errorf("a store may go before those that outvoted it are audited: %v", c.state.SentenceOf("b1"))
+		t.Errorf("a store may go before those that outvoted it are audited: %v", c.state.DirectiveOf("b1"))
 	}
 }
 
 func TestASecondOutvotedStoreGoesOnceItsWitnessesAreBorneOut(t *testing.T) {
 	c := slowSweep(t, "a1 c1 b1")
 	c.obey(t, "c1: dissent a1 b1", "run 1s", "c1: restart", "c1: set-aside", "run 1s", "c1: dissent a1 b1", "run 1s")
-	if c.state.Holds("c1") || c.state.SentenceOf("c1").Condemned != 1 {
-		t.Fatalf("with the sentence %v: %s", c.state.SentenceOf("c1"), c.status())
+	if c.state.Holds("c1") || c.state.DirectiveOf("c1").Decommissioned != 1 {
+		t.Fatalf("with the directive %v: %s", c.state.DirectiveOf("c1"), c.status())
 	}
 	c.obey(t, "run 45s")
 	if !c.mayDeleteIncarnation("c1", 2) {
-		t.Errorf("after two sweeps its sentence is %v", c.state.SentenceOf("c1"))
+		t.Errorf("after two sweeps its directive is %v", c.state.DirectiveOf("c1"))
 	}
 }
 
@@ -213,7 +213,7 @@ func TestNothingIsHeldBackOrRecordedBeforeRules6(t *testing.T) {
 		}
 	}
 	c.obey(t, "c1: become lying", "run 2s")
-	c.expectCondemned(t, "c1")
+	c.expectDecommissioned(t, "c1")
 }
 
 const twoOfEach = "a1 b1 c1 d1 a2 b2 c2 d2"
@@ -236,7 +236,7 @@ func TestADisputedReadRefutesNobody(t *testing.T) {
 			c.obey(t, attack...)
 			c.obey(t, "run 1s", "b1: restart", "b1: set-aside", "run 1s", "b1: dissent a1 c1", "run 1s")
 			if c.judge.Refuted("b") || c.mayDeleteIncarnation("b1", 2) {
-				t.Errorf("the sound variant counts as the faulty one, and its second store goes: %v", c.state.SentenceOf("b1"))
+				t.Errorf("the sound variant counts as the faulty one, and its second store goes: %v", c.state.DirectiveOf("b1"))
 			}
 		})
 	}
@@ -265,7 +265,7 @@ func TestThreeSeatsVoteAgainAfterLiesThatNobodyCouldReplay(t *testing.T) {
 				t.Errorf("a seat stays vacant, or the log is held: %s", c.status())
 			}
 			if c.mayDelete("c1") || c.judge.Refuted("c") {
-				t.Errorf("silence has settled the first dissent: %v", c.state.SentenceOf("c1"))
+				t.Errorf("silence has settled the first dissent: %v", c.state.DirectiveOf("c1"))
 			}
 		})
 	}
@@ -288,7 +288,7 @@ func TestOfTwoStoresThatNobodyCouldReplayTheFirstIsKept(t *testing.T) {
 	}
 	c.obey(t, "run 30s")
 	if c.mayDeleteIncarnation("c1", 1) || !c.mayDeleteIncarnation("c1", 2) {
-		t.Errorf("with the sentence %v: %s", c.state.SentenceOf("c1"), c.status())
+		t.Errorf("with the directive %v: %s", c.state.DirectiveOf("c1"), c.status())
 	}
 }
 
@@ -297,11 +297,11 @@ func TestAStoreThatNobodyCouldReplayGoesAsideOnceThereIsRoom(t *testing.T) {
 	c.obey(t, "ask", "round", "c1: dissent a1 b1", "run 1s", "c1: restart", "c1: set-aside", "run 1s")
 	c.obey(t, "c1: become lying", "run 200ms", "c1: restart", "run 45s")
 	if !c.state.Frozen("c1") || !c.mayDeleteIncarnation("c1", 1) {
-		t.Fatalf("while the first store is aside, its sentence is %v", c.state.SentenceOf("c1"))
+		t.Fatalf("while the first store is aside, its directive is %v", c.state.DirectiveOf("c1"))
 	}
 	c.puppet("c1").setAside = ""
 	c.obey(t, "run 1s", "c1: restart", "run 5s")
 	if c.judge.Voting() < wire.SeatCount || c.mayDeleteIncarnation("c1", 2) {
-		t.Errorf("with the sentence %v: %s", c.state.SentenceOf("c1"), c.status())
+		t.Errorf("with the directive %v: %s", c.state.DirectiveOf("c1"), c.status())
 	}
 }

@@ -17,7 +17,7 @@ func TestALiarThatGivesUpItsStoreBeforeTheProofComesStillHasAStrike(t *testing.T
 	lie := liar.says(wire.Statement_REPLY, 1, digest(1, true))
 	liar.feigns = true
 	c.mustDo(t, "c1: stranded", "round")
-	c.judge.Condemn(liar.id, lie.Incarnation, wire.Ejection_WRONG, "as the test says", lie)
+	c.judge.Decommission(liar.id, lie.Incarnation, wire.Ejection_WRONG, "as the test says", lie)
 	c.run(node.Second)
 	if !slices.ContainsFunc(c.state.Ejections, func(e *wire.Ejection) bool { return e.IsForALie() && e.WasSeated }) {
 		t.Errorf("the lie from a seat has left no strike: %v", c.state.Ejections)

@@ -21,8 +21,8 @@ type model struct {
 	name, executors string
 	opening, moves  []string
 	depth           int
-	// ruse, if any, is the liar's habit in a seat from then on. It must soon have none.
-	ruse string
+	// evasion, if any, is the liar's habit in a seat from then on. It must soon have none.
+	evasion string
 	// rot says that the opening has a rotten a1 and the liar outvote b1. Its store must then stay.
 	rot bool
 }
@@ -67,7 +67,7 @@ var models = []model{
 		},
 	},
 	{
-		name: "overtaking", executors: "a1 b1 c1 a2 b2 c2 c3 d1", depth: 3, ruse: "lurching",
+		name: "overtaking", executors: "a1 b1 c1 a2 b2 c2 c3 d1", depth: 3, evasion: "lurching",
 		opening: []string{"run 250ms", "ask-always"},
 		moves: []string{
 			"run 700ms", "run 2s", "elect", "c: become slow", "c: become no-replies", "c: flap", "d1: become mute", "A: become hung", "A: crash",
@@ -75,7 +75,7 @@ var models = []model{
 	},
 	{
 		// The cell waits for those that trail, which gives holders grace and may start a race.
-		name: "strain", executors: "a1 b1 c1 a2 b2 c2 c3 d1", depth: 3, ruse: "lurching",
+		name: "strain", executors: "a1 b1 c1 a2 b2 c2 c3 d1", depth: 3, evasion: "lurching",
 		opening: []string{"run 250ms", "ask-always", "overload"},
 		moves:   []string{"run 700ms", "run 3s", "elect", "starve", "c: become trailing", "a1: become trailing", "c: become slow", "A: crash"},
 	},
@@ -136,7 +136,7 @@ func (m model) try(path []string, seen map[uint64]bool) (fresh bool, broken stri
 		if m.rot {
 			r.checkSoundStore()
 		} else {
-			r.checkRecovery(m.ruse)
+			r.checkRecovery(m.evasion)
 		}
 	}
 	return fresh, r.broken
@@ -243,10 +243,10 @@ func (r *referee) checkPlaces(c *wire.Control, before []*wire.Seat) {
 
 // checkRecovery lets the wardens and the honest executors work while the liar,
 // always first, goes on lying. Rounds must be settled and checkpoints certified again.
-// A liar with a ruse must lose its seat to the variant in reserve within P5.
-func (r *referee) checkRecovery(ruse string) {
-	if ruse != "" {
-		r.play("*: restart", "*: become honest", "c: turn "+ruse, "run 5s")
+// A liar with an evasion must lose its seat to the variant in reserve within P5.
+func (r *referee) checkRecovery(evasion string) {
+	if evasion != "" {
+		r.play("*: restart", "*: become honest", "c: turn "+evasion, "run 5s")
 		r.require(r.judge.Voting() == wire.SeatCount && !slices.Contains(variantsOf(r.state.Seats), liar), "the liar keeps a seat: %s", r.status())
 		return
 	}
@@ -267,10 +267,10 @@ func (r *referee) checkSoundStore() {
 	r.require(!r.mayDelete("b1"), "the sound store may be deleted: %s", r.status())
 }
 
-// copies lists, sorted, the variant of each chosen disk that is not condemned.
+// copies lists, sorted, the variant of each chosen disk that is not decommissioned.
 func (r *referee) copies(chosen func(*puppet) bool) (variants []string) {
 	for _, p := range r.puppets {
-		if chosen(p) && p.incarnation > r.state.SentenceOf(p.id).GetCondemned() {
+		if chosen(p) && p.incarnation > r.state.DirectiveOf(p.id).GetDecommissioned() {
 			variants = append(variants, p.variant)
 		}
 	}

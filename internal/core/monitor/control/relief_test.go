@@ -89,7 +89,7 @@ func TestARotationThatCannotBeginHoldsUpNoRelief(t *testing.T) {
 func TestAHolderThatMakesWayForASaferMachineKeepsItsProcess(t *testing.T) {
 	c := spread("a1@x b1@x c1@z a2@y")
 	c.expectSeats(t, "a2 b1 c1", 1)
-	if c.state.SentenceOf("a1").GetDismissed() != 0 {
+	if c.state.DirectiveOf("a1").GetTerminated() != 0 {
 		t.Error("a1 was restarted")
 	}
 }

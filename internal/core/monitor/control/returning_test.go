@@ -7,7 +7,7 @@ import (
 	"ledgerline/internal/core/node"
 )
 
-// Admission refuses writes for the slowest store's sake, which must not be one that was only away.
+// Load control refuses writes for the slowest store's sake, which must not be one that was only away.
 func TestAStoreThatReturnsIsNotTheSlowestUntilItHasCaughtUp(t *testing.T) {
 	c := newCell([]string{"a1", "b1", "c1", "a2"})
 	standby := c.puppets[3]

@@ -19,7 +19,7 @@ func cellWithAReserve() *cell {
 // convict has the judge find that an executor signed a false statement.
 func (c *cell) convict(id string, kind wire.Statement_Kind) {
 	p := c.puppet(id)
-	c.judge.Condemn(id, p.peer().Incarnation, wire.Ejection_WRONG, "as the test says", p.says(kind, 1, digest(1, true)))
+	c.judge.Decommission(id, p.peer().Incarnation, wire.Ejection_WRONG, "as the test says", p.says(kind, 1, digest(1, true)))
 	c.run(node.Tenth)
 }
 

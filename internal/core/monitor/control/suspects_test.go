@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/disposal"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -20,21 +20,21 @@ func slowSweep(t *testing.T, executors string, rotten ...string) *cell {
 	return c
 }
 
-// mayDelete asks the wardens' own rule about an executor's first store, with every copy's holding on show unless there is a tie.
+// mayDelete asks the wardens' own rule about an executor's first store, with every copy's durability statement on show unless there is a tie.
 func (c *cell) mayDelete(executor string) bool { return c.mayDeleteIncarnation(executor, 1) }
 
 func (c *cell) mayDeleteIncarnation(executor string, incarnation uint64) bool {
-	layout := &custody.Cell{Monitors: []string{"m1"}, Identify: func(id []byte) (*node.Peer, error) { return c.puppet(string(id)).peer(), nil }}
-	report := &wire.Custody{Sentences: c.state.Sentences}
+	layout := &disposal.Cell{Monitors: []string{"m1"}, Identify: func(id []byte) (*node.Peer, error) { return c.puppet(string(id)).peer(), nil }}
+	report := &wire.DisposalReport{Directives: c.state.Directives}
 	for _, p := range c.puppets {
-		layout.Executors = append(layout.Executors, custody.Executor{ID: p.id, Variant: p.variant})
-		holding := c.census.Of(p.id).Status.GetHolding()
-		if holding != nil && !c.state.HasTie() {
-			holding.Signature = testKey(p.id).sign(holding.Signed())
-			report.Holdings = append(report.Holdings, &wire.Evidence{Statement: holding, Certificate: []byte(p.id)})
+		layout.Executors = append(layout.Executors, disposal.Executor{ID: p.id, Variant: p.variant})
+		durability := c.census.Of(p.id).Status.GetDurability()
+		if durability != nil && !c.state.HasTie() {
+			durability.Signature = testKey(p.id).sign(durability.Signed())
+			report.DurabilityProofs = append(report.DurabilityProofs, &wire.Evidence{Statement: durability, Certificate: []byte(p.id)})
 		}
 	}
-	return custody.Reports{"m1": report}.MayDelete(layout, executor, incarnation, 0)
+	return disposal.Reports{"m1": report}.MayDelete(layout, executor, incarnation, 0)
 }
 
 func TestASeatThatARottenOneAndALiarOutvoteKeepsItsStoreUntilTheRotIsFound(t *testing.T) {
@@ -47,13 +47,13 @@ func TestASeatThatARottenOneAndALiarOutvoteKeepsItsStoreUntilTheRotIsFound(t *te
 				c := slowSweep(t, executors, "a1", "c")
 				c.obey(t, outvote...)
 				c.obey(t, "run 1s", "elect")
-				for !c.state.HasTie() && c.state.SentenceOf("a1").GetCondemned() == 0 {
+				for !c.state.HasTie() && c.state.DirectiveOf("a1").GetDecommissioned() == 0 {
 					if c.mayDelete("b1") || c.now > 30*node.Second {
 						t.Fatalf("after %v the rot is not found, and the sound store may go: %v", c.now.Duration(), c.mayDelete("b1"))
 					}
 					c.run(node.Tenth)
 				}
-				if !c.state.HasTie() && c.state.SentenceOf("b1").GetWrong() {
+				if !c.state.HasTie() && c.state.DirectiveOf("b1").GetWrong() {
 					t.Error("b1 still counts as a liar")
 				}
 			})
@@ -64,7 +64,7 @@ func TestASeatThatARottenOneAndALiarOutvoteKeepsItsStoreUntilTheRotIsFound(t *te
 func TestALiarsStoreGoesOnceThoseThatOutvotedItAreAudited(t *testing.T) {
 	c := slowSweep(t, threeVariants)
 	c.obey(t, "run 5s", "c1: dissent a1 b1", "c: become no-audits", "round")
-	c.expectCondemned(t, "c1")
+	c.expectDecommissioned(t, "c1")
 	c.obey(t, "run 18s")
 	if c.mayDelete("c1") {
 		t.Error("it may go, though the first ranges were audited only before the vote")
@@ -102,7 +102,7 @@ func TestARottenSeatThatGoesOnOutvotingSoonLosesItsSeat(t *testing.T) {
 				}
 			}
 		}
-		spared := slices.DeleteFunc(slices.Clone(c.puppets), func(p *puppet) bool { return c.state.SentenceOf(p.id).GetCondemned() > 0 })
+		spared := slices.DeleteFunc(slices.Clone(c.puppets), func(p *puppet) bool { return c.state.DirectiveOf(p.id).GetDecommissioned() > 0 })
 		if len(spared) < len(c.puppets)-2 || c.state.Quarantined != "" {
 			t.Errorf("among %s, only %d stores are in use: %s", executors, len(spared), c.status())
 		}
@@ -126,17 +126,17 @@ func TestALiarThatIsOutvotedByDoubtedSeatsLosesItsSeatAtOnce(t *testing.T) {
 		}
 		c.obey(t, "run 1s")
 	}
-	c.expectCondemned(t, "c1 c2")
+	c.expectDecommissioned(t, "c1 c2")
 	c.obey(t, "run 45s")
-	c.expectCondemned(t, "c1 c2 c3")
+	c.expectDecommissioned(t, "c1 c2 c3")
 }
 
-func TestALiarThatKeepsLyingCannotPutOffItsSentence(t *testing.T) {
+func TestALiarThatKeepsLyingCannotPutOffItsDecommissioning(t *testing.T) {
 	c := slowSweep(t, "a1 c1 b1 c2 c3")
 	c.obey(t, "c1: dissent a1 b1", "run 1s", "c2: dissent a1 b1", "run 1s")
 	for range 25 {
 		c.obey(t, "c3: dissent a1 b1", "round")
-		if c.state.SentenceOf("c3").GetCondemned() > 0 {
+		if c.state.DirectiveOf("c3").GetDecommissioned() > 0 {
 			return
 		}
 		c.obey(t, "c3: restart", "run 1s")
@@ -158,8 +158,8 @@ func TestAKeptStoreDoesNotHoldUpItsExecutorsNextRebuild(t *testing.T) {
 			c.obey(t, "c1: dissent a1 b1", "run 1s", "c1: restart", "c1: set-aside", "run 1s")
 			c.obey(t, befalls...)
 			c.obey(t, "run 1s")
-			if c.state.SentenceOf("c1").GetCondemned() != 2 || !c.mayDeleteIncarnation("c1", 2) {
-				t.Errorf("its second store stays: %v", c.state.SentenceOf("c1"))
+			if c.state.DirectiveOf("c1").GetDecommissioned() != 2 || !c.mayDeleteIncarnation("c1", 2) {
+				t.Errorf("its second store stays: %v", c.state.DirectiveOf("c1"))
 			}
 			if c.mayDelete("c1") {
 				t.Error("its first store may go")
@@ -172,7 +172,7 @@ func TestAKeptStoreDoesNotHoldUpItsExecutorsNextRebuild(t *testing.T) {
 func TestAnotherExecutorsLieDoesNotKeepAStoreThatAnAuditFoundRotten(t *testing.T) {
 	c := slowSweep(t, threeVariants)
 	c.obey(t, "c1: dissent a1 b1", "run 1s", "b3: become rotten", "run 2s")
-	c.expectCondemned(t, "b3 c1")
+	c.expectDecommissioned(t, "b3 c1")
 	if !c.mayDelete("b3") {
 		t.Errorf("it is kept for %v", c.state.Suspects)
 	}
@@ -196,7 +196,7 @@ func TestAVariantThatDifferentCopiesOutvoteIsRebuiltAfterEveryLie(t *testing.T) 
 		}
 		liar := c.puppet(holder("c"))
 		c.obey(t, liar.id+": dissent "+holder("a")+" "+holder("b"), "round")
-		if c.state.SentenceOf(liar.id).GetCondemned() != liar.incarnation {
+		if c.state.DirectiveOf(liar.id).GetDecommissioned() != liar.incarnation {
 			t.Fatalf("after lie %d, %s has its key: %s", lie+1, liar.id, c.status())
 		}
 		c.obey(t, liar.id+": restart", "run 1s")

@@ -32,49 +32,49 @@ func (c *cell) obey(t *testing.T, commands ...string) {
 	}
 }
 
-func (c *cell) expectCondemned(t *testing.T, want string) {
+func (c *cell) expectDecommissioned(t *testing.T, want string) {
 	t.Helper()
-	var condemned []string
+	var decommissioned []string
 	for _, p := range c.puppets {
-		if c.state.SentenceOf(p.id).GetCondemned() > 0 {
-			condemned = append(condemned, p.id)
+		if c.state.DirectiveOf(p.id).GetDecommissioned() > 0 {
+			decommissioned = append(decommissioned, p.id)
 		}
 	}
-	slices.Sort(condemned)
-	if got := strings.Join(condemned, " "); got != want {
-		t.Errorf("condemned are %q, want %q\n%s", got, want, c.status())
+	slices.Sort(decommissioned)
+	if got := strings.Join(decommissioned, " "); got != want {
+		t.Errorf("decommissioned are %q, want %q\n%s", got, want, c.status())
 	}
 }
 
 func TestARottenCopyAndALiarAreOutvotedByTwoOtherVariants(t *testing.T) {
-	cellOf(t, fourVariants, "a1 c: become rotten", "run 2s").expectCondemned(t, "a1 c1 c2")
+	cellOf(t, fourVariants, "a1 c: become rotten", "run 2s").expectDecommissioned(t, "a1 c1 c2")
 }
 
-func TestARottenCopyIsCondemnedWhereEachVariantHasOne(t *testing.T) {
-	cellOf(t, "a1 c1 b1", "a1: become rotten", "run 2s").expectCondemned(t, "a1")
+func TestARottenCopyIsDecommissionedWhereEachVariantHasOne(t *testing.T) {
+	cellOf(t, "a1 c1 b1", "a1: become rotten", "run 2s").expectDecommissioned(t, "a1")
 }
 
 func TestAVerdictWaitsForTheCopiesThatCouldChangeIt(t *testing.T) {
 	c := cellOf(t, fourVariants, "a1 c: become rotten", "a2 b2 d: become stuck-store", "run 2s")
-	c.expectCondemned(t, "")
+	c.expectDecommissioned(t, "")
 	c.obey(t, "a2 b2 d: become honest", "run 1s")
-	c.expectCondemned(t, "a1 c1 c2")
+	c.expectDecommissioned(t, "a1 c1 c2")
 }
 
-func TestALiarsSilentCopyDoesNotDelayItsSentence(t *testing.T) {
-	cellOf(t, threeVariants, "c2: become rotten", "c3: become no-audits", "run 1s").expectCondemned(t, "c2")
+func TestALiarsSilentCopyDoesNotDelayItsDecommissioning(t *testing.T) {
+	cellOf(t, threeVariants, "c2: become rotten", "c3: become no-audits", "run 1s").expectDecommissioned(t, "c2")
 }
 
 func TestACopyThatNeverAnswersIsAwaitedForAMinute(t *testing.T) {
 	c := cellOf(t, threeVariants, "c2: become rotten", "b3: become no-audits", "run 50s")
-	c.expectCondemned(t, "")
+	c.expectDecommissioned(t, "")
 	c.obey(t, "run 12s")
-	c.expectCondemned(t, "c2")
+	c.expectDecommissioned(t, "c2")
 }
 
-func TestATieCondemnsNobodyAndStandsUntilASideIsRebuilt(t *testing.T) {
+func TestATieDecommissionsNobodyAndStandsUntilASideIsRebuilt(t *testing.T) {
 	c := cellOf(t, threeVariants, "a1 c: become rotten", "run 2s")
-	c.expectCondemned(t, "")
+	c.expectDecommissioned(t, "")
 
 	// The sweep has moved on, and so has the lead.
 	c.obey(t, "a1 c: become honest", "elect", "run 70s")
@@ -82,17 +82,17 @@ func TestATieCondemnsNobodyAndStandsUntilASideIsRebuilt(t *testing.T) {
 		t.Errorf("there are %d ties: %s", len(c.state.Ties), c.status())
 	}
 	c.obey(t, "b1: rotate", "run 3s")
-	c.expectCondemned(t, "")
+	c.expectDecommissioned(t, "")
 
 	// Other judging goes on, and the liar cannot end the tie by giving up its own copies.
 	c.obey(t, "b2: complain checkpoint c3=false", "run 1s")
-	c.expectCondemned(t, "c3")
+	c.expectDecommissioned(t, "c3")
 	if len(c.state.Ties) != 1 {
 		t.Errorf("there are %d ties", len(c.state.Ties))
 	}
 
 	c.obey(t, "c3: restart", "run 1s", "a1: rebuild", "run 1s")
-	c.expectCondemned(t, "a1 c3")
+	c.expectDecommissioned(t, "a1 c3")
 	if len(c.state.Ties) != 0 || strings.Contains(c.status(), "differ") {
 		t.Errorf("the tie outlasts the rotten copy: %s", c.status())
 	}
@@ -100,19 +100,19 @@ func TestATieCondemnsNobodyAndStandsUntilASideIsRebuilt(t *testing.T) {
 
 func TestALiarAloneMakesNoTie(t *testing.T) {
 	c := cellOf(t, "a1 c1 b1", "b1: crash", "run 5s", "c1: become rotten", "run 2s")
-	c.expectCondemned(t, "")
+	c.expectDecommissioned(t, "")
 	if len(c.state.Ties) != 0 || !strings.Contains(c.status(), "too few variants answer to tell which are sound (a1 against c1)") {
 		t.Errorf("there are %d ties: %s", len(c.state.Ties), c.status())
 	}
 }
 
-func TestAComplaintThatLeavesOutWitnessesCondemnsNobody(t *testing.T) {
+func TestAComplaintThatLeavesOutWitnessesDecommissionsNobody(t *testing.T) {
 	for _, executors := range []string{threeVariants, fourVariants} {
 		c := cellOf(t, executors,
 			"c2: complain range a1=false c2=false b1=true",
 			"c2: complain range a1=false c1=false c2=false b1=true b2=true b3=true",
 			"run 1s")
-		c.expectCondemned(t, "")
+		c.expectDecommissioned(t, "")
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/disposal"
 	"ledgerline/internal/core/monitor/judge"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -43,10 +43,10 @@ func (c *Control) View() *wire.View {
 }
 
 func (c *Control) member(executor node.Member) *wire.Member {
-	e, sentence := c.census.Of(executor.ID), c.state.SentenceOf(executor.ID)
+	e, directive := c.census.Of(executor.ID), c.state.DirectiveOf(executor.ID)
 	member := &wire.Member{
 		Id: executor.ID, Variant: executor.Variant, Process: e.Process,
-		Condemned: sentence.GetCondemned(), Dismissed: sentence.GetDismissed(),
+		Decommissioned: directive.GetDecommissioned(), Terminated: directive.GetTerminated(),
 	}
 	present := c.Judge.Present(executor.ID)
 	if present {
@@ -91,10 +91,10 @@ func (c *Control) alarmsRaised() (raised []string) {
 		waiting := process.GetWaiting()
 		unusable := process.GetDamaged() || c.census.Of(executor.ID).Status.GetStranded()
 		if unusable && c.Judge.KeepsOldStore(executor.ID) && !c.Judge.Current(executor.ID) {
-			waiting = custody.Waiting(custody.ErrOneIsAside)
+			waiting = disposal.Waiting(disposal.ErrOneIsAside)
 		}
-		if waiting != "" && waiting != custody.Ahead && c.state.SentenceOf(executor.ID).GetKept() == process.GetIncarnation() {
-			waiting = custody.Kept
+		if waiting != "" && waiting != disposal.Ahead && c.state.DirectiveOf(executor.ID).GetKept() == process.GetIncarnation() {
+			waiting = disposal.Kept
 		}
 		raise(waiting != "", "the rebuild of %s waits: %s", executor.ID, waiting)
 		raise(c.Judge.Present(executor.ID) && c.census.Of(executor.ID).Status.AwaitsFellow,

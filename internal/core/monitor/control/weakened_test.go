@@ -32,8 +32,8 @@ var weakenings = []struct{ name, file, rule, weaker, violation string }{
 		"	return j.votes.due\n", "	return j.state.Round\n", "no honest executor has given",
 	},
 	{
-		"a debt that is paid is forgotten", "../judge/standing.go",
-		"max(t.Arrears-1, 0)", "0", "liar keeps a seat",
+		"an omission that is made good is forgotten", "../judge/standing.go",
+		"max(t.OverdueTicks-1, 0)", "0", "liar keeps a seat",
 	},
 	{
 		"a full cell waits for a late holder for ever", "../judge/standing.go",
@@ -57,8 +57,8 @@ var weakenings = []struct{ name, file, rule, weaker, violation string }{
 	},
 	{
 		"evict a late holder", "../seating/seating.go",
-		"	case holder.Empty() && heir != nil:\n",
-		"	case standing.Arrears >= judge.LateTicks:\n d.eject(d.judge.Ejection(holder.Executor, wire.Ejection_LATE, \"\"))\n case holder.Empty() && heir != nil:\n",
+		"	case holder.Empty() && replacement != nil:\n",
+		"	case standing.OverdueTicks >= judge.LateTicks:\n d.eject(d.judge.Ejection(holder.Executor, wire.Ejection_LATE, \"\"))\n case holder.Empty() && replacement != nil:\n",
 		"lateness empties",
 	},
 	{

@@ -37,10 +37,10 @@ func cellAtACut(t *testing.T) (c *cell, checkpoint uint64) {
 
 func TestAComplaintComparesOnlyAnswersToOneQuestion(t *testing.T) {
 	for question, test := range map[string]struct {
-		change    func(*wire.Statement)
-		condemned bool
+		change         func(*wire.Statement)
+		decommissioned bool
 	}{
-		"the same range":        {change: func(*wire.Statement) {}, condemned: true},
+		"the same range":        {change: func(*wire.Statement) {}, decommissioned: true},
 		"another range":         {change: func(s *wire.Statement) { s.Subject = []byte("another") }},
 		"an earlier checkpoint": {change: func(s *wire.Statement) { s.Number-- }},
 		"a later checkpoint":    {change: func(s *wire.Statement) { s.Number++ }},
@@ -60,7 +60,7 @@ func TestAComplaintComparesOnlyAnswersToOneQuestion(t *testing.T) {
 			}
 			c.judge.Complaint("c2", complaint)
 			var want []string
-			if test.condemned {
+			if test.decommissioned {
 				want = []string{"a1"}
 			}
 			if !slices.Equal(c.suspects(), want) {
@@ -70,11 +70,11 @@ func TestAComplaintComparesOnlyAnswersToOneQuestion(t *testing.T) {
 	}
 }
 
-// Its warden has not heard the sentence, and restarts it with the same key and data.
-func TestACondemnedIncarnationIsFencedThoughItRestarts(t *testing.T) {
+// Its warden has not heard of the directive, and restarts it with the same key and data.
+func TestADecommissionedIncarnationIsFencedThoughItRestarts(t *testing.T) {
 	c := runningCell(t, "a2: complain checkpoint c2=false", "round")
-	condemned := c.puppet("c2")
-	condemned.life++
+	decommissioned := c.puppet("c2")
+	decommissioned.instance++
 	for _, command := range []string{"c3: crash", "c1: crash", "run 3s"} {
 		err := c.do(command)
 		if err != nil {
@@ -82,17 +82,17 @@ func TestACondemnedIncarnationIsFencedThoughItRestarts(t *testing.T) {
 		}
 	}
 	for _, p := range c.puppets {
-		if c.judge.Fenced(p.peer()) != (p == condemned) {
-			t.Errorf("%s is fenced: %v", p.id, p != condemned)
+		if c.judge.Fenced(p.peer()) != (p == decommissioned) {
+			t.Errorf("%s is fenced: %v", p.id, p != decommissioned)
 		}
 	}
 	if c.state.SeatOf("c2") >= 0 || slices.Contains(c.judge.AttestingVariants(""), "c") {
-		t.Errorf("the condemned copy counts: %s", c.status())
+		t.Errorf("the decommissioned copy counts: %s", c.status())
 	}
 
-	c.restart(condemned)
+	c.restart(decommissioned)
 	c.run(node.Second)
-	if c.judge.Fenced(condemned.peer()) || c.state.SeatOf("c2") < 0 {
+	if c.judge.Fenced(decommissioned.peer()) || c.state.SeatOf("c2") < 0 {
 		t.Errorf("its next incarnation does not count: %s", c.status())
 	}
 }
@@ -164,7 +164,7 @@ func TestOneVariantAloneMakesNothingDue(t *testing.T) {
 	}
 }
 
-// Admission goes by Settled and Stalled, and must not take work that no client can be answered for.
+// Load control goes by Settled and Stalled, and must not take work that no client can be answered for.
 func TestAChallengerSettlesRoundsForTheJudgeButNotForClients(t *testing.T) {
 	for _, order := range seatOrders {
 		c := runningCell(t, order[0]+" "+order[1]+": become mute", "run 100ms")

@@ -46,11 +46,11 @@ func (j *Judge) Unsettled() Backlog { return j.votes.backlogAfter(j.Settled(), j
 // Slowest is the backlog of the slowest holder or challenger.
 func (j *Judge) Slowest() Backlog { return j.votes.backlogAfter(j.slowestVote(j.tenures), j.now) }
 
-// OldestDebt is the longest that a holder or challenger has been owing anything, up to about BehindTicks.
-func (j *Judge) OldestDebt() (age node.Ticks) {
+// OldestOmission is the longest that a holder or challenger has been owing anything, up to about BehindTicks.
+func (j *Judge) OldestOmission() (age node.Ticks) {
 	for _, t := range j.tenures {
 		if t != nil {
-			age = max(age, t.debtAge)
+			age = max(age, t.omissionAge)
 		}
 	}
 	return age

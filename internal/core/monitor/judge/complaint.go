@@ -141,6 +141,6 @@ func (j *Judge) weighAccusation(by string, s *wire.Statement) {
 	case !accused || first.incarnation != s.Incarnation:
 		j.accusations[s.Executor] = accusation{s.Incarnation, by}
 	case j.VariantOf(first.by) != j.VariantOf(by):
-		j.Condemn(s.Executor, s.Incarnation, wire.Ejection_WRONG, fmt.Sprintf("it sent both %s and %s other bytes than it signed", first.by, by))
+		j.Decommission(s.Executor, s.Incarnation, wire.Ejection_WRONG, fmt.Sprintf("it sent both %s and %s other bytes than it signed", first.by, by))
 	}
 }

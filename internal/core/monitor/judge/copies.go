@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"ledgerline/internal/core/custody"
+	"ledgerline/internal/core/disposal"
 	"ledgerline/internal/core/wire"
 )
 
@@ -15,8 +15,8 @@ const CurrentCheckpoints = 12
 func (j *Judge) Present(executor string) bool {
 	e := j.census.Of(executor)
 	return j.census.Hears(executor) && !j.Fenced(e.Peer) && e.Peer.Variant == j.VariantOf(executor) &&
-		e.Process != nil && e.Process.Life == e.Status.Life && e.Process.Incarnation == e.Peer.Incarnation &&
-		e.Process.Life > max(e.Process.Exited, j.state.SentenceOf(executor).GetDismissed())
+		e.Process != nil && e.Process.Instance == e.Status.Instance && e.Process.Incarnation == e.Peer.Incarnation &&
+		e.Process.Instance > max(e.Process.Exited, j.state.DirectiveOf(executor).GetTerminated())
 }
 
 // Replayable reports whether an executor holds the whole state, as of a checkpoint that the log reaches.
@@ -33,7 +33,7 @@ func (j *Judge) Current(executor string) bool {
 // Durable reports whether a current copy is on this log's chain of rounds, and would
 // survive a power cut. One that would not may take a seat, but nothing may rest on it.
 func (j *Judge) Durable(executor string) bool {
-	return j.Current(executor) && j.state.Confirms(j.census.Of(executor).Status.Holding)
+	return j.Current(executor) && j.state.Confirms(j.census.Of(executor).Status.Durability)
 }
 
 // AttestingVariants lists the variants with a durable copy that is staying, one executor aside.
@@ -53,16 +53,16 @@ func (j *Judge) CanSpare(executor string) bool {
 }
 
 // KeepsOldStore reports whether an executor's warden has no place for another
-// store to be set aside. Condemning it now could leave it down.
+// store to be set aside. Decommissioning it now could leave it down.
 //
 // A store that is kept for its suspects is not waited for, since that takes a sweep. The
 // warden deletes the present one in place, if three variants are durable without it.
 func (j *Judge) KeepsOldStore(executor string) bool {
-	replaceable := j.state.SentenceOf(executor).GetKept() != 0 && len(j.AttestingVariants(executor)) >= wire.SeatCount
+	replaceable := j.state.DirectiveOf(executor).GetKept() != 0 && len(j.AttestingVariants(executor)) >= wire.SeatCount
 	return j.census.Of(executor).Process.GetSetAside() != "" && !replaceable
 }
 
-// CheckGivingUp says why an order or a rotation may not condemn an executor now.
+// CheckGivingUp says why an order or a rotation may not decommission an executor now.
 // Distrusted is the operator's word that its variant is the one that lies.
 func (j *Judge) CheckGivingUp(executor string, distrusted bool) error {
 	switch {
@@ -90,9 +90,9 @@ func (j *Judge) holdsNothing(executor string) bool {
 	return j.Present(executor) && (e.Status.Phase == wire.Status_REBUILDING || e.Status.Stranded || e.Status.OffChain)
 }
 
-func (j *Judge) pool() (pool custody.Pool) {
+func (j *Judge) pool() (pool disposal.Pool) {
 	for _, member := range j.cell.Executors {
-		pool = append(pool, custody.Copy{
+		pool = append(pool, disposal.Copy{
 			ID: member.ID, Variant: member.Variant, Machine: j.MachineOf(member.ID),
 			Durable: j.Durable(member.ID) && !j.doomed(member.ID),
 		})

@@ -39,7 +39,7 @@ func (j *Judge) Early(from *node.Peer, deadline, leaseTime uint64) {
 	j.early[i].lastAt = j.now
 }
 
-// findEarly condemns an executor whose variant alone has been early.
+// findEarly decommissions an executor whose variant alone has been early.
 func (j *Judge) findEarly() {
 	j.early = slices.DeleteFunc(j.early, func(r earlyReport) bool { return j.now-r.lastAt >= earlyMemoryTicks })
 	doubt := j.DoubtsLeaseTime()
@@ -47,7 +47,7 @@ func (j *Judge) findEarly() {
 		r := &j.early[i]
 		r.shared = r.shared || doubt
 		if !r.shared && j.now-r.firstAt >= aloneTicks {
-			j.Condemn(r.from.ID, r.from.Incarnation, wire.Ejection_EARLY, r.detail)
+			j.Decommission(r.from.ID, r.from.Incarnation, wire.Ejection_EARLY, r.detail)
 		}
 	}
 	if !doubt {

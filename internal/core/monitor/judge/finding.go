@@ -46,7 +46,7 @@ func (j *Judge) WeighStores(poll *Statements, awaited []string, what string) boo
 	first, second, found := poll.Verdict(awaited)
 	if found {
 		for _, claim := range poll.Dissent(first) {
-			j.Condemn(claim.Executor, claim.Evidence.Incarnation, wire.Ejection_WRONG,
+			j.Decommission(claim.Executor, claim.Evidence.Incarnation, wire.Ejection_WRONG,
 				contradiction(claim, first, second, what), claim.Evidence, first.Evidence, second.Evidence)
 		}
 	}
@@ -61,10 +61,10 @@ func contradiction(claim, first, second quorum.Claim[*wire.Statement], what stri
 // If one of them is doubted already, the signer loses its place and keeps its data: each successor would meet the same fate.
 // So does one whose warden has its one place aside taken by a kept store. Neither is spared once the fault is known to lie with its variant.
 func (j *Judge) outvote(detail string, said *wire.Dissent, dissent *wire.Statement, witnesses ...*wire.Statement) {
-	if dissent.Incarnation <= j.state.SentenceOf(dissent.Executor).GetCondemned() {
+	if dissent.Incarnation <= j.state.DirectiveOf(dissent.Executor).GetDecommissioned() {
 		return
 	}
-	e := j.condemnation(dissent.Executor, dissent.Incarnation, wire.Ejection_WRONG, detail, append([]*wire.Statement{dissent}, witnesses...))
+	e := j.decommissioning(dissent.Executor, dissent.Incarnation, wire.Ejection_WRONG, detail, append([]*wire.Statement{dissent}, witnesses...))
 	for _, s := range witnesses {
 		e.Witnesses = append(e.Witnesses, &wire.Suspect{Executor: s.Executor, Incarnation: s.Incarnation})
 	}
@@ -77,36 +77,36 @@ func (j *Judge) outvote(detail string, said *wire.Dissent, dissent *wire.Stateme
 		}
 	}
 	doubted := slices.ContainsFunc(e.Witnesses, func(witness *wire.Suspect) bool { return j.state.Doubts(witness.Executor) })
-	noPlace := len(e.Witnesses) > 0 && j.state.SentenceOf(e.Executor).GetKept() != 0
+	noPlace := len(e.Witnesses) > 0 && j.state.DirectiveOf(e.Executor).GetKept() != 0
 	e.Rebuild = !doubted && !noPlace || j.knownFaulty(e)
 	j.noteDissent(e, said)
 	j.Find(e)
 }
 
-// FindUpheld condemns those that were outvoted and only dismissed, once their witnesses have been borne out.
+// FindUpheld decommissions those that were outvoted and only terminated, once their witnesses have been borne out.
 func (j *Judge) FindUpheld() {
 	for _, e := range j.state.Ejections {
-		if e.Reason != wire.Ejection_WRONG || e.Rebuild || e.Incarnation <= j.state.SentenceOf(e.Executor).GetCondemned() || !j.state.Upheld(e) {
+		if e.Reason != wire.Ejection_WRONG || e.Rebuild || e.Incarnation <= j.state.DirectiveOf(e.Executor).GetDecommissioned() || !j.state.Upheld(e) {
 			continue
 		}
-		hasPlace := j.state.SentenceOf(e.Executor).GetKept() == 0 && !j.KeepsOldStore(e.Executor)
+		hasPlace := j.state.DirectiveOf(e.Executor).GetKept() == 0 && !j.KeepsOldStore(e.Executor)
 		if j.state.HasDissent(e.Executor, e.Incarnation) && !hasPlace {
 			continue // its store is to be kept aside
 		}
-		upheld := j.condemnation(e.Executor, e.Incarnation, e.Reason, e.Detail, nil)
+		upheld := j.decommissioning(e.Executor, e.Incarnation, e.Reason, e.Detail, nil)
 		upheld.Evidence = e.Evidence
 		j.Find(upheld)
 	}
 }
 
-// Condemn finds that an executor is to be ejected, re-keyed and rebuilt.
-func (j *Judge) Condemn(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence ...*wire.Statement) {
-	if incarnation > j.state.SentenceOf(executor).GetCondemned() {
-		j.Find(j.condemnation(executor, incarnation, reason, detail, evidence))
+// Decommission finds that an executor is to be ejected, re-keyed and rebuilt.
+func (j *Judge) Decommission(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence ...*wire.Statement) {
+	if incarnation > j.state.DirectiveOf(executor).GetDecommissioned() {
+		j.Find(j.decommissioning(executor, incarnation, reason, detail, evidence))
 	}
 }
 
-func (j *Judge) condemnation(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence []*wire.Statement) *wire.Ejection {
+func (j *Judge) decommissioning(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence []*wire.Statement) *wire.Ejection {
 	e := j.Ejection(executor, reason, detail)
 	e.Incarnation = incarnation
 	e.Rebuild = true
@@ -127,7 +127,7 @@ func (j *Judge) Ejection(executor string, reason wire.Ejection_Reason, detail st
 	process := j.census.Of(executor).Process
 	e := &wire.Ejection{
 		Executor: executor, Variant: j.VariantOf(executor), Reason: reason, Detail: detail,
-		Incarnation: process.GetIncarnation(), Life: process.GetLife(),
+		Incarnation: process.GetIncarnation(), Instance: process.GetInstance(),
 	}
 	place := j.state.SeatOf(executor)
 	if place < 0 {
@@ -135,7 +135,7 @@ func (j *Judge) Ejection(executor string, reason wire.Ejection_Reason, detail st
 	}
 	t := j.tenures[place]
 	e.Incarnation = t.Incarnation
-	e.Life = max(e.Life, t.Life)
+	e.Instance = max(e.Instance, t.Instance)
 	if t.Behind {
 		e.OwedMs = uint32((j.now - t.OwingSince).Duration().Milliseconds())
 	}
@@ -180,7 +180,7 @@ func (j *Judge) doomed(executor string) bool {
 // Ended reports whether a warden has seen the process that began a tenure exit, or has replaced it.
 func (j *Judge) Ended(seat *wire.Seat) bool {
 	process := j.census.Of(seat.Executor).Process
-	return process.GetExited() >= seat.Life || process.GetIncarnation() > seat.Incarnation
+	return process.GetExited() >= seat.Instance || process.GetIncarnation() > seat.Incarnation
 }
 
 // FindDead takes the wardens' word on processes that exited or cannot start, and
@@ -192,20 +192,20 @@ func (j *Judge) FindDead() {
 		}
 		exited := j.census.Of(t.Executor).Process.Exited
 		e := j.Ejection(t.Executor, wire.Ejection_DEAD, "its warden saw it exit")
-		if exited < t.Life {
+		if exited < t.Instance {
 			e.Detail = "its warden has replaced it"
 		}
-		e.Life = max(exited, t.Life) // a later life may run on
+		e.Instance = max(exited, t.Instance) // a later instance may run on
 		j.Find(e)
 	}
 	for _, member := range j.cell.Executors {
 		heard := j.census.Of(member.ID)
 		// The warden's flag outlasts the trouble, so a node that has since started keeps its data.
 		if heard.Process.GetDamaged() && j.worthRebuilding(member.ID) {
-			j.Condemn(member.ID, heard.Process.Incarnation, wire.Ejection_DAMAGED, "it cannot start on its data")
+			j.Decommission(member.ID, heard.Process.Incarnation, wire.Ejection_DAMAGED, "it cannot start on its data")
 		}
 		if heard.Status.GetStranded() && j.Present(member.ID) && j.worthRebuilding(member.ID) {
-			j.Condemn(member.ID, heard.Process.Incarnation, wire.Ejection_STRANDED, "the checkpoints that it needs are no longer kept")
+			j.Decommission(member.ID, heard.Process.Incarnation, wire.Ejection_STRANDED, "the checkpoints that it needs are no longer kept")
 		}
 	}
 }

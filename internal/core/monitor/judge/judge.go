@@ -1,5 +1,5 @@
 // Package judge is the part of the monitor's leader that weighs what executors
-// deliver. It turns their duties into a Standing for each holder and challenger,
+// deliver. It turns their obligations into a Standing for each holder and challenger,
 // and their contradictions and deaths into findings. Package seating acts on both.
 //
 // It is a state machine without I/O, clock or randomness. All that it holds is
@@ -66,8 +66,8 @@ func (j *Judge) Committed(round *wire.Round) {
 	}
 }
 
-// Tick advances the judge's time, and with it every debt.
-func (j *Judge) Tick(owed Duties, strain Strain) {
+// Tick advances the judge's time, and with it every omission.
+func (j *Judge) Tick(owed Obligations, strain Strain) {
 	j.now++
 	j.votes.fallDue(j.slowestVote(j.holders()), j.now)
 	j.votes.prune(j.slowestVote(j.tenures))
@@ -89,7 +89,7 @@ func (j *Judge) Now() node.Ticks { return j.now }
 
 // Fenced reports whether nothing from this executor counts any more.
 func (j *Judge) Fenced(peer *node.Peer) bool {
-	return peer.Incarnation <= j.state.SentenceOf(peer.ID).GetCondemned()
+	return peer.Incarnation <= j.state.DirectiveOf(peer.ID).GetDecommissioned()
 }
 
 // SeatOf returns the place that a peer has, as a holder or a challenger, or -1.

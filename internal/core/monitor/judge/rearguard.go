@@ -202,7 +202,7 @@ func (j *Judge) knownFaulty(e *wire.Ejection) bool {
 
 // Refuted reports whether replays, or an operator, have lately found a dissent of a variant false.
 func (j *Judge) Refuted(variant string) bool {
-	return slices.ContainsFunc(j.state.Sentences, func(s *wire.Sentence) bool { return s.Refuted && j.VariantOf(s.Id) == variant })
+	return slices.ContainsFunc(j.state.Directives, func(s *wire.Directive) bool { return s.Refuted && j.VariantOf(s.Id) == variant })
 }
 
 // WriteBytes is the size of all the writes that this leader has committed.

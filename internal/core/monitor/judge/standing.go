@@ -11,37 +11,37 @@ import (
 const (
 	// BehindTicks is how long something must have been due for an executor to be behind.
 	BehindTicks = node.Second / 2
-	// LateTicks is the arrears at which a holder may be overtaken.
+	// LateTicks is the count of overdue ticks at which a holder may be overtaken.
 	LateTicks = 2 * node.Second
 	// graceTicks is added to both while the cell waits for those that trail. It leaves a liar under 5 s.
 	graceTicks = node.Second
 	// hungTicks is the silence at which a holder is taken to be hung. One that is only starved is often silent for a second.
 	hungTicks = LateTicks - BehindTicks
-	// Arrears fall by one tick in every forgiveEvery in which an executor is not behind.
+	// OverdueTicks fall by one in every forgiveEvery in which an executor is not behind.
 	forgiveEvery = 10
 	// dragTicks is the time over which a drag is averaged.
 	dragTicks = 5 * node.Second
 )
 
-// Duties says how far a holder or challenger has got with each duty but voting.
-// It has delivered all through paid, and two variants all through due.
-type Duties interface {
+// Obligations says how far a holder or challenger has got with all that it must deliver, apart from votes.
+// The first mark is how far it has delivered, and the second how far two variants have.
+type Obligations interface {
 	// These two count in checkpoints.
-	Digests(*wire.Seat) (paid, due uint64)
-	Audits(*wire.Seat) (paid, due uint64)
+	Digests(*wire.Seat) (delivered, due uint64)
+	Audits(*wire.Seat) (delivered, due uint64)
 	// These two count in rounds.
-	Replies(*wire.Seat) (paid, due uint64)
-	Reports(*wire.Seat) (paid, due uint64)
+	Replies(*wire.Seat) (delivered, due uint64)
+	Reports(*wire.Seat) (delivered, due uint64)
 }
 
-// Strain is admission's word on the cell. No liar can bring about either part.
+// Strain is load control's word on the cell. No liar can bring about either part.
 type Strain struct {
 	// Waits says that it is full, and waits for those that trail. Starved says that it cannot even do its rated load.
 	Waits, Starved bool
 }
 
-// dutyNames word the duties, in the order of tenure.debts.
-var dutyNames = [...]string{"a vote", "a checkpoint digest", "an " + wire.AuditDigest, "a reply", "a timer report"}
+// obligationNames are for messages, in the order of tenure.omissions.
+var obligationNames = [...]string{"a vote", "a checkpoint digest", "an " + wire.AuditDigest, "a reply", "a timer report"}
 
 // Standing is how a holder or challenger keeps up. Its times are in the judge's ticks.
 type Standing struct {
@@ -50,17 +50,17 @@ type Standing struct {
 	// Started is set by its first vote. Proved is set, at ProvedAt, when another variant first matches one.
 	Started, Proved bool
 	ProvedAt        node.Ticks
-	// Behind is set while something has been due from it for BehindTicks. Owes then names the first such duty.
+	// Behind is set while something has been due from it for BehindTicks. Owes then names the first such obligation.
 	Behind bool
 	Owes   string
-	// Arrears add up the time of all debts that made it behind, to at most what makes it late.
-	// So to pay each debt just before it would cost the seat is no defence.
-	Arrears node.Ticks
-	// OwingSince is when the first of its recent debts fell due.
+	// OverdueTicks add up the time of all omissions that made it behind, to at most what makes it late.
+	// So to make good each omission just before it would cost the seat is no defence.
+	OverdueTicks node.Ticks
+	// OwingSince is when the first of its recent omissions began.
 	OwingSince node.Ticks
 	// Silence is for how long a vote has been due from it, and none has come.
 	Silence node.Ticks
-	// Drag is how old its oldest debt has lately been, on average, while a cell that was not starved waited.
+	// Drag is how old its oldest omission has lately been, on average, while a cell that was not starved waited.
 	Drag time.Duration
 	// grace lets a holder that still votes use the room that is being made for it, before a challenger takes a share of its machine.
 	grace node.Ticks
@@ -71,14 +71,14 @@ func (s Standing) Ready() bool { return s.Proved && !s.Behind }
 
 // Lapses reports whether a holder should be challenged.
 func (s Standing) Lapses() bool {
-	return s.Behind && (s.grace == 0 || s.Arrears >= BehindTicks+s.grace)
+	return s.Behind && (s.grace == 0 || s.OverdueTicks >= BehindTicks+s.grace)
 }
 
 // Late reports whether a holder may be overtaken.
-func (s Standing) Late() bool { return s.Behind && s.Arrears >= LateTicks+s.grace }
+func (s Standing) Late() bool { return s.Behind && s.OverdueTicks >= LateTicks+s.grace }
 
 // Slow reports whether it is behind with votes that still come.
-func (s Standing) Slow() bool { return s.Owes == dutyNames[0] && s.Silence < hungTicks }
+func (s Standing) Slow() bool { return s.Owes == obligationNames[0] && s.Silence < hungTicks }
 
 // tenure is what this leader has seen of one executor since it was named. It goes with it into a seat.
 type tenure struct {
@@ -87,17 +87,17 @@ type tenure struct {
 	// voted is the last round that it has voted on, and matched the last on which another variant agreed.
 	voted, matched uint64
 	// provesAt is the first round that proves it: an older one shows only that it has begun to replay.
-	provesAt uint64
-	debts    [len(dutyNames)]debt
-	// debtAge is that of the oldest of them.
-	debtAge node.Ticks
-	// behindAt is the last tick in which it was behind. The time up to then is in its arrears.
+	provesAt  uint64
+	omissions [len(obligationNames)]omission
+	// omissionAge is that of the oldest of them.
+	omissionAge node.Ticks
+	// behindAt is the last tick in which it was behind. The time up to then is in its overdue ticks.
 	behindAt node.Ticks
 }
 
-// debt holds the marks of one duty that have fallen due and are not paid, ascending.
+// omission holds the marks of one obligation that have fallen due and are not delivered, ascending.
 // Of those older than BehindTicks it keeps only the last.
-type debt []mark
+type omission []mark
 
 // mark is a round or checkpoint, and the time at which it falls due.
 type mark struct {
@@ -105,10 +105,10 @@ type mark struct {
 	at     node.Ticks
 }
 
-// age follows a duty through one tick, and returns for how long the oldest mark that it keeps has been due.
-func (d *debt) age(paid, due uint64, now node.Ticks) node.Ticks {
+// age follows an obligation through one tick, and returns for how long the oldest mark that it keeps has been due.
+func (d *omission) age(delivered, due uint64, now node.Ticks) node.Ticks {
 	marks := *d
-	if paid >= due {
+	if delivered >= due {
 		*d = marks[:0]
 		return 0
 	}
@@ -118,7 +118,7 @@ func (d *debt) age(paid, due uint64, now node.Ticks) node.Ticks {
 	if len(marks) == 0 || due > marks[len(marks)-1].number {
 		marks = append(marks, mark{due, now})
 	}
-	for len(marks) > 1 && (marks[0].number <= paid || now-marks[1].at >= BehindTicks) {
+	for len(marks) > 1 && (marks[0].number <= delivered || now-marks[1].at >= BehindTicks) {
 		marks = marks[1:]
 	}
 	*d = marks
@@ -126,25 +126,25 @@ func (d *debt) age(paid, due uint64, now node.Ticks) node.Ticks {
 }
 
 // reckon brings a standing up to date.
-func (j *Judge) reckon(t *tenure, owed Duties) {
-	var paid, due [len(dutyNames)]uint64
-	paid[0], due[0] = t.voted, j.voteDueFrom(t)
-	paid[1], due[1] = owed.Digests(t.Seat)
-	paid[2], due[2] = owed.Audits(t.Seat)
-	paid[3], due[3] = owed.Replies(t.Seat)
-	paid[4], due[4] = owed.Reports(t.Seat)
+func (j *Judge) reckon(t *tenure, owed Obligations) {
+	var delivered, due [len(obligationNames)]uint64
+	delivered[0], due[0] = t.voted, j.voteDueFrom(t)
+	delivered[1], due[1] = owed.Digests(t.Seat)
+	delivered[2], due[2] = owed.Audits(t.Seat)
+	delivered[3], due[3] = owed.Replies(t.Seat)
+	delivered[4], due[4] = owed.Reports(t.Seat)
 	// Nothing else of a round is due before its vote.
-	if j.state.Checkpoint(paid[1]+1).GetRound() > t.voted {
-		due[1] = paid[1]
+	if j.state.Checkpoint(delivered[1]+1).GetRound() > t.voted {
+		due[1] = delivered[1]
 	}
 	due[3] = min(due[3], t.voted)
 	due[4] = min(due[4], t.voted)
 
 	t.Owes = ""
-	t.debtAge = 0
-	for duty, name := range dutyNames {
-		t.debtAge = max(t.debtAge, t.debts[duty].age(paid[duty], due[duty], j.now))
-		if t.debtAge >= BehindTicks && t.Owes == "" {
+	t.omissionAge = 0
+	for obligation, name := range obligationNames {
+		t.omissionAge = max(t.omissionAge, t.omissions[obligation].age(delivered[obligation], due[obligation], j.now))
+		if t.omissionAge >= BehindTicks && t.Owes == "" {
 			t.Owes = name
 		}
 	}
@@ -158,19 +158,19 @@ func (j *Judge) reckon(t *tenure, owed Duties) {
 func (j *Judge) charge(t *tenure) {
 	if !t.Behind {
 		if j.now%forgiveEvery == 0 {
-			t.Arrears = max(t.Arrears-1, 0)
+			t.OverdueTicks = max(t.OverdueTicks-1, 0)
 		}
 		return
 	}
-	if t.Arrears == 0 || j.now-t.behindAt > LateTicks {
+	if t.OverdueTicks == 0 || j.now-t.behindAt > LateTicks {
 		t.OwingSince = j.now - BehindTicks
 	}
-	t.Arrears = min(t.Arrears+min(j.now-t.behindAt, BehindTicks), LateTicks+t.grace)
+	t.OverdueTicks = min(t.OverdueTicks+min(j.now-t.behindAt, BehindTicks), LateTicks+t.grace)
 	t.behindAt = j.now
-	// A challenger brings arrears into its seat, or a liar could catch up at the last
+	// A challenger brings overdue ticks into its seat, or a liar could catch up at the last
 	// moment and then have a fresh 2 s. It brings only half, since an honest one starts cold.
 	if !slices.Contains(j.holders(), t) {
-		t.Arrears = min(t.Arrears, LateTicks/2)
+		t.OverdueTicks = min(t.OverdueTicks, LateTicks/2)
 	}
 }
 
@@ -181,7 +181,7 @@ func (t *tenure) bear(strain Strain) {
 	}
 	t.Drag -= t.Drag / time.Duration(dragTicks)
 	if strain.Waits && !strain.Starved {
-		t.Drag += t.debtAge.Duration() / time.Duration(dragTicks)
+		t.Drag += t.omissionAge.Duration() / time.Duration(dragTicks)
 	}
 }
 
@@ -235,9 +235,9 @@ func (j *Judge) followPlaces() {
 				Seat: seat, Standing: Standing{Since: j.now},
 				voted: seat.AfterRound, provesAt: max(j.votes.settled.number, j.votes.afterLeap), behindAt: j.now - BehindTicks,
 			}
-			// A challenger sheds no arrears by having its base lowered.
+			// A challenger sheds no overdue ticks by having its base lowered.
 			if i < len(j.tenures) && j.tenures[i] != nil && j.tenures[i].Executor == seat.Executor && !j.tenures[i].Started {
-				tenures[i].Arrears = j.tenures[i].Arrears
+				tenures[i].OverdueTicks = j.tenures[i].OverdueTicks
 			}
 		}
 	}

@@ -157,7 +157,7 @@ func (c *Check) Tick(seats []*wire.Seat) {
 // RestsOnAWord reports whether the log passed on an operator's word, and lacks rounds if that was false.
 func (c *Check) RestsOnAWord() bool { return c.onAWord }
 
-// Excuse says whether an executor is still the incarnation that this log has condemned. It was sent
+// Excuse says whether an executor is still the incarnation that this log has decommissioned. It was sent
 // no later round, and stays down until a leader lets its store go, so its silence needs no explanation.
 func (c *Check) Excuse(executor string, excused bool) { c.excused[executor] = excused }
 

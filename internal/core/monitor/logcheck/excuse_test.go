@@ -7,7 +7,7 @@ import (
 )
 
 // A liar and a dead machine explain the silence of b1 and c1, but not that of a1 as well.
-func TestALeaderDoesNotWaitForACondemnedExecutorThatWaitsForIt(t *testing.T) {
+func TestALeaderDoesNotWaitForADecommissionedExecutorThatWaitsForIt(t *testing.T) {
 	cell := new(node.Cell)
 	for _, id := range []string{"a1", "b1", "c1", "a2", "b2"} {
 		cell.Executors = append(cell.Executors, node.Member{ID: id, Variant: id[:1], Machine: id})

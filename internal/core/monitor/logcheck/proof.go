@@ -6,7 +6,7 @@ import "ledgerline/internal/core/wire"
 // It is kept in memory alone, its own or its warden's, since no disk can vouch for itself.
 type Proof struct {
 	// target is the last round of the first checked log that this monitor heard
-	// of, or 0. All that it acknowledged in earlier lives was committed by then, or never.
+	// of, or 0. All that it acknowledged in earlier instances was committed by then, or never.
 	target uint64
 	proven bool
 	// vouched is an operator's word that no disk was rolled back. It holds until a log has been checked.
@@ -32,7 +32,7 @@ func (p *Proof) Vouch() { p.vouched = true }
 // Vouched reports whether that word still holds.
 func (p *Proof) Vouched() bool { return p.vouched }
 
-// Inherit is for a monitor whose last life was proven, and whose folder holds all that it acknowledged.
+// Inherit is for a monitor whose last instance was proven, and whose folder holds all that it acknowledged.
 func (p *Proof) Inherit() { *p = Proof{target: 1, proven: true} }
 
 // Proven reports whether this monitor has caught up with a checked log since it could last have forgotten anything.

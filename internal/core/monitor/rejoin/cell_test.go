@@ -65,7 +65,7 @@ func (l *log) shared(other *log) (n uint8) {
 	return n
 }
 
-// disk is what outlasts a life.
+// disk is what outlasts an instance.
 type disk struct {
 	log       log
 	committed uint8
@@ -93,10 +93,10 @@ type monitor struct {
 	votes   uint8
 	matched [MaxMonitors + 1]uint8
 
-	id     ID
-	life   Nonce
-	gate   Gate
-	starts Starts
+	id       ID
+	instance Nonce
+	gate     Gate
+	starts   Starts
 	// note is zero if the warden has none.
 	note Note
 }
@@ -238,12 +238,12 @@ func (c *cell) all() []*monitor {
 }
 
 func newMonitor(id ID, generation Generation, monitors int) *monitor {
-	return &monitor{disk: emptyDisk, id: id, life: 1 + 100*Nonce(generation), gate: NewGate(id, generation, monitors), starts: NewStarts(monitors)}
+	return &monitor{disk: emptyDisk, id: id, instance: 1 + 100*Nonce(generation), gate: NewGate(id, generation, monitors), starts: NewStarts(monitors)}
 }
 
 func (m *monitor) generation() Generation { return m.gate.met[m.id] }
 
-// heeds reports whether a peer is the latest copy that this life has met.
+// heeds reports whether a peer is the latest copy that this instance has met.
 func (m *monitor) heeds(peer *monitor) bool {
 	return peer.id != m.id && peer.generation() >= m.gate.met[peer.id]
 }
@@ -344,7 +344,7 @@ func (c *cell) inquire(asker, peer *monitor) {
 	if matched := peer.matched[asker.id]; matched > 0 {
 		acknowledged = Position{peer.term, GenesisIndex + Index(matched)}
 	}
-	startOver := peer.starts.Asked(asker.id, asker.life, asker.folder().Last, acknowledged)
+	startOver := peer.starts.Asked(asker.id, asker.instance, asker.folder().Last, acknowledged)
 	if startOver {
 		peer.startOver()
 	}
@@ -383,13 +383,13 @@ func (c *cell) admissions(m *monitor, try func(string, func(*cell, *monitor))) {
 	}
 }
 
-// restart ends a life, and begins the next on another disk if one is given.
+// restart ends an instance, and begins the next on another disk if one is given.
 func (c *cell) restart(m *monitor, on *disk, wardenStays bool) {
 	if m.unsaved {
 		m.log.cut(m.log.length - 1)
 		m.committed = min(m.committed, m.log.length)
 	}
-	next := monitor{disk: m.disk, id: m.id, life: m.life + 1, gate: NewGate(m.id, m.generation(), c.size), starts: NewStarts(c.size)}
+	next := monitor{disk: m.disk, id: m.id, instance: m.instance + 1, gate: NewGate(m.id, m.generation(), c.size), starts: NewStarts(c.size)}
 	if on != nil {
 		next.disk = *on
 	}
@@ -547,7 +547,7 @@ func (c *cell) exchanges(m, peer *monitor, try func(string, func(*cell, *monitor
 	if !m.gate.Settled() && m.hasMarkerFrom(peer.id) {
 		try("takes, as the last release does, the word of", (*cell).inquireOfOne)
 	}
-	// A lost answer differs from one that is never used only if it carries lives.
+	// A lost answer differs from one that is never used only if it carries instances.
 	outcomes := []bool{true}
 	if m.starts.Relays() && m.starts.wouldLearn(peer) {
 		outcomes = append(outcomes, false)
@@ -586,7 +586,7 @@ func (c *cell) inquireOfAll() {
 func (c cell) canElect() bool {
 	if c.moved() {
 		for _, m := range c.all() {
-			if m.life%100 > 1 || m.roster().Last.Monitor != Nobody {
+			if m.instance%100 > 1 || m.roster().Last.Monitor != Nobody {
 				return true
 			}
 		}

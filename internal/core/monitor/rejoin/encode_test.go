@@ -47,7 +47,7 @@ func (b code) disk(d *disk, names *naming) code {
 
 // own encodes what a monitor has, but for what it keeps about each peer.
 func (c *cell) own(b code, m *monitor, names *naming) code {
-	b = append(b, byte(m.role), byte(m.life)).disk(&m.disk, names).flag(m.unsaved)
+	b = append(b, byte(m.role), byte(m.instance)).disk(&m.disk, names).flag(m.unsaved)
 	b = b.flag(m.gate.admitted).position(m.gate.floor)
 	b = b.flag(m.refilling && c.left.admissions > 0)
 	if m.role == leader {
@@ -79,10 +79,10 @@ func (c *cell) about(b code, m, peer *monitor, names *naming) code {
 		}
 		b = b.flag(a.repeated).position(a.Last).change(a.Roster.Last, names).flag(a.Used)
 	}
-	// The lives that a monitor was told of matter only if it can still lead.
+	// The instances that a monitor was told of matter only if it can still lead.
 	if m.starts.Relays() && (m.role != follower || c.left.elections > 0) {
-		for life := peer.life/100*100 + 1; life <= peer.life; life++ {
-			b = b.flag(m.starts.knows(peer.id, life))
+		for instance := peer.instance/100*100 + 1; instance <= peer.instance; instance++ {
+			b = b.flag(m.starts.knows(peer.id, instance))
 		}
 	}
 	return b

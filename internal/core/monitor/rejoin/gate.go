@@ -1,10 +1,10 @@
 package rejoin
 
-// Gate admits one life of one monitor.
+// Gate admits one instance of one monitor.
 //
 // Until it is admitted, the monitor takes no part in Raft. From then on it votes in no
-// term in which an earlier life may have voted, and helps to elect no log that lacks an
-// entry which an earlier life may have helped to commit. Waive keeps this only if the
+// term in which an earlier instance may have voted, and helps to elect no log that lacks an
+// entry which an earlier instance may have helped to commit. Waive keeps this only if the
 // monitor's disk was not rolled back unnoticed.
 type Gate struct {
 	self     ID
@@ -13,9 +13,9 @@ type Gate struct {
 	// floor stands in for the end of the log that this monitor may have lost. It never
 	// rises after admission, and is zero once the monitor's own log has reached it.
 	floor Position
-	// answers has each peer's latest, all given after this life began.
+	// answers has each peer's latest, all given after this instance began.
 	answers [MaxMonitors + 1]answer
-	// met has this monitor's generation, and the latest of each peer that this life has met.
+	// met has this monitor's generation, and the latest of each peer that this instance has met.
 	met Generations
 	// recovery is the least term of the log that the last known recovery began.
 	recovery Term
@@ -112,7 +112,7 @@ func (g *Gate) Asks(peer ID, last Position) bool {
 	return !g.Heard(peer) || !g.Settled() || !g.MayStand(last)
 }
 
-// Vouch admits the monitor if its folder holds all that an earlier life noted. It has
+// Vouch admits the monitor if its folder holds all that an earlier instance noted. It has
 // then forgotten nothing, and keeps its term and its vote.
 func (g *Gate) Vouch(note Note, folder Folder) bool {
 	noted := note.Folder

@@ -203,7 +203,7 @@ func (m model) first(led ID) *cell {
 	}
 	c.inquireOfAll()
 	for _, each := range c.monitors[1 : c.size+1] {
-		each.starts = NewStarts(c.size) // everybody has long known of these first lives
+		each.starts = NewStarts(c.size) // everybody has long known of these first instances
 	}
 	m.begin(c, c.monitors[led])
 	return c

@@ -22,7 +22,7 @@ const (
 )
 
 // weakenings are edits that each break one rule, with a model and the violation that it must then show.
-// Those of cell_test.go are of duties that this package leaves to its caller.
+// Those of cell_test.go are of obligations that this package leaves to its caller.
 var weakenings = []struct{ name, file, rule, weaker, model, violation string }{
 	{"one peer of two admits", "gate.go", "witnesses >= needed", "witnesses >= needed-1", "three", lost + "|" + twoLeaders},
 	{"one peer of three admits", "gate.go", "witnesses >= needed", "witnesses >= needed-1", "deep-four", lost + "|" + twoLeaders},
@@ -47,7 +47,7 @@ var weakenings = []struct{ name, file, rule, weaker, model, violation string }{
 	{"an old copy is a witness", "gate.go", "listed && latest == generation", "listed && latest >= generation", "three-after-a-move", lost},
 	{"a successor is a witness before it has joined", "gate.go", "return listed && latest == generation", "return listed || latest <= generation", "deep-three-moving-with-a-rollback", lost},
 	{"a leader keeps what was forgotten", "starts.go", "acknowledged.Index > 0 && last.Before(acknowledged)", "false", "three", forgotten},
-	{"five monitors pass on no lives", "starts.go", "return s.monitors == MaxMonitors", "return false", "deep-five", lost + "|" + twoLeaders},
+	{"five monitors pass on no instances", "starts.go", "return s.monitors == MaxMonitors", "return false", "deep-five", lost + "|" + twoLeaders},
 	{"a peer's start is no news", "starts.go", "news := s.Relays() &&", "news := false &&", "five-after-a-crash", lost + "|" + twoLeaders},
 	{"a peer that has not answered is heard", "cell_test.go", " && m.gate.Heard(from.id)", "", "four", forgotten},
 	{"a demoted monitor is sent entries", "cell_test.go", "if !l.gate.Counts(f.id, l.roster()) {", "if false {", "deep-three-demoting", lost + "|" + twoLeaders},

@@ -16,7 +16,7 @@ const (
 	maxDoublings = 5
 	// fetchTicks is how long a challenger's store may stand still on the way to its base.
 	fetchTicks = node.Second
-	// stuckTicks is how long a challenger may stay behind. It may then be named afresh, since some debts cannot be paid.
+	// stuckTicks is how long a challenger may stay behind. It may then be named afresh, since some omissions cannot be made good.
 	stuckTicks = 30 * node.Second
 	// heardTicks is how lately a standby must have been heard to be named: its machine may be the one just lost.
 	heardTicks = node.Second / 4
@@ -191,7 +191,7 @@ func (d *draft) candidate(executor string, seat int) *wire.Seat {
 	}
 	heard := d.census.Of(executor)
 	return &wire.Seat{
-		Executor: executor, Variant: heard.Peer.Variant, Incarnation: heard.Peer.Incarnation, Life: heard.Process.Life,
+		Executor: executor, Variant: heard.Peer.Variant, Incarnation: heard.Peer.Incarnation, Instance: heard.Process.Instance,
 		Base: min(heard.Status.Applied, d.state.Certified), Challenges: uint32(seat),
 	}
 }

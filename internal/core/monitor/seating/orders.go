@@ -184,7 +184,7 @@ func (d *draft) relieve() {
 	// The seats take turns, so that one whose order lapses holds up no other.
 	for i := range wire.SeatCount {
 		seat := (d.orders.seat + 1 + i) % wire.SeatCount
-		if d.holdsOutdated(seat) && (d.heir(seat) != nil || d.bestStandby(seat, anyone) != nil) {
+		if d.holdsOutdated(seat) && (d.replacement(seat) != nil || d.bestStandby(seat, anyone) != nil) {
 			d.order(seat, "", relief)
 			return
 		}
@@ -228,11 +228,11 @@ func (d *draft) drag(seat int) time.Duration { return d.judge.Standing(d.places[
 
 // succeeds reports whether a ready challenger may now take a seat by an order. To win
 // a race it must have had under half the holder's drag over the same rounds.
-func (d *draft) succeeds(seat int, heir *wire.Seat) bool {
+func (d *draft) succeeds(seat int, replacement *wire.Seat) bool {
 	if !d.orders.concerns(d.places[seat]) || d.orders.purpose != race || d.state.Doubts(d.places[seat].Executor) {
-		return d.relieves(seat, heir.Executor)
+		return d.relieves(seat, replacement.Executor)
 	}
-	standing := d.judge.Standing(heir)
+	standing := d.judge.Standing(replacement)
 	return d.now-standing.Since >= raceTicks && d.drag(seat) >= max(2*standing.Drag, heavyDrag)
 }
 

@@ -109,65 +109,65 @@ func (d *draft) inTrouble(seat int) bool {
 func (d *draft) changeHolder(seat int) {
 	holder := d.places[seat]
 	standing := d.judge.Standing(holder)
-	heir := d.heir(seat)
+	replacement := d.replacement(seat)
 	// A challenger that has only just been proved has not had the time to fall behind with anything.
-	tested := heir != nil && d.now-d.judge.Standing(heir).ProvedAt >= judge.BehindTicks
+	tested := replacement != nil && d.now-d.judge.Standing(replacement).ProvedAt >= judge.BehindTicks
 	switch {
-	case holder.Empty() && heir != nil:
-		d.promote(seat, heir)
+	case holder.Empty() && replacement != nil:
+		d.promote(seat, replacement)
 	case standing.Late() && tested:
-		late := d.judge.Ejection(holder.Executor, wire.Ejection_LATE, fmt.Sprintf("owed %s, and %s overtook it", standing.Owes, heir.Executor))
+		late := d.judge.Ejection(holder.Executor, wire.Ejection_LATE, fmt.Sprintf("owed %s, and %s overtook it", standing.Owes, replacement.Executor))
 		if standing.Slow() && d.census.Hears(holder.Executor) {
-			late.Life = 0 // a restart would mend nothing, and cost a starved cell a standby
+			late.Instance = 0 // a restart would mend nothing, and cost a starved cell a standby
 		}
 		d.eject(late)
-		d.promote(seat, heir)
-	case heir != nil && d.entry.Retire == "" && d.succeeds(seat, heir):
+		d.promote(seat, replacement)
+	case replacement != nil && d.entry.Retire == "" && d.succeeds(seat, replacement):
 		d.retire(holder)
-		d.promote(seat, heir)
+		d.promote(seat, replacement)
 	case standing.Silence >= silentTicks && len(d.heardChallengers(seat)) == 0 && d.othersSettle(seat):
 		d.eject(d.judge.Ejection(holder.Executor, wire.Ejection_SILENT,
 			fmt.Sprintf("delivered nothing for %v while the other two settled rounds", silentTicks.Duration())))
 	}
 }
 
-// heir returns the challenger that may take a seat now, or nil. One that
+// replacement returns the challenger that may take a seat now, or nil. One that
 // another seat no longer needs will do as well as the seat's own.
-func (d *draft) heir(seat int) (heir *wire.Seat) {
+func (d *draft) replacement(seat int) (replacement *wire.Seat) {
 	for _, challenger := range d.places[wire.SeatCount:] {
 		if !d.judge.Standing(challenger).Ready() || !d.judge.Present(challenger.Executor) || !d.allows(seat, challenger.Variant) {
 			continue
 		}
 		own := int(challenger.Challenges)
-		if (own == seat || !d.wants(own)) && (heir == nil || d.distrust(seat, challenger.Variant) < d.distrust(seat, heir.Variant)) {
-			heir = challenger
+		if (own == seat || !d.wants(own)) && (replacement == nil || d.distrust(seat, challenger.Variant) < d.distrust(seat, replacement.Variant)) {
+			replacement = challenger
 		}
 	}
-	if heir == nil {
+	if replacement == nil {
 		return nil
 	}
 	for _, other := range d.heardChallengers(seat) {
-		if d.distrust(seat, other.Variant) < d.distrust(seat, heir.Variant) && d.now < d.contests[seat].headStartUntil {
+		if d.distrust(seat, other.Variant) < d.distrust(seat, replacement.Variant) && d.now < d.contests[seat].headStartUntil {
 			return nil
 		}
 	}
-	return d.putTrustedFirst(seat, heir)
+	return d.putTrustedFirst(seat, replacement)
 }
 
 // putTrustedFirst keeps a vacant seat, for a while, for the copy that the operator has trusted. Its rivals are
 // only copies of it, and it is no further than they are, since it has had to wait for them at a recovery's leap.
-func (d *draft) putTrustedFirst(seat int, heir *wire.Seat) *wire.Seat {
+func (d *draft) putTrustedFirst(seat int, replacement *wire.Seat) *wire.Seat {
 	for _, other := range d.heardChallengers(seat) {
 		switch {
 		case other.Executor != d.state.Trusted || !d.places[seat].Empty() || !d.allows(seat, other.Variant):
-		case d.distrust(seat, other.Variant) > d.distrust(seat, heir.Variant):
+		case d.distrust(seat, other.Variant) > d.distrust(seat, replacement.Variant):
 		case d.ready(other):
 			return other
-		case d.now-d.judge.Standing(heir).ProvedAt < trustedTicks:
+		case d.now-d.judge.Standing(replacement).ProvedAt < trustedTicks:
 			return nil
 		}
 	}
-	return heir
+	return replacement
 }
 
 // allows reports whether a variant may hold a seat.
@@ -193,14 +193,14 @@ func (d *draft) othersSettle(seat int) bool {
 // replaceable reports whether the cell would have a majority, now or soon, without an executor.
 func (d *draft) replaceable(executor string) bool {
 	seat := d.state.SeatOf(executor)
-	return !d.state.Holds(executor) || d.othersSettle(seat) || d.heir(seat) != nil || d.bestStandby(seat, anyone) != nil
+	return !d.state.Holds(executor) || d.othersSettle(seat) || d.replacement(seat) != nil || d.bestStandby(seat, anyone) != nil
 }
 
 // carryOut turns a finding into an ejection, unless it is out of date.
 func (d *draft) carryOut(e *wire.Ejection) {
 	place := d.state.SeatOf(e.Executor)
 	switch {
-	case e.Rebuild && e.Incarnation <= d.state.SentenceOf(e.Executor).GetCondemned(), !e.Rebuild && place < 0:
+	case e.Rebuild && e.Incarnation <= d.state.DirectiveOf(e.Executor).GetDecommissioned(), !e.Rebuild && place < 0:
 		// It was dealt with while the finding waited.
 	case place >= 0 && e.Incarnation < d.state.Seats[place].Incarnation:
 		// It is against a key that is no longer in use.
@@ -235,15 +235,15 @@ func (d *draft) eject(e *wire.Ejection) {
 }
 
 // promote seats a challenger. Its rival lingers, in case it only pretended.
-func (d *draft) promote(seat int, heir *wire.Seat) {
+func (d *draft) promote(seat int, replacement *wire.Seat) {
 	d.contests[seat] = contest{endsAt: d.contests[seat].endsAt}
-	d.entry.Promotions = append(d.entry.Promotions, &wire.Promotion{Seat: uint32(seat), Executor: heir.Executor})
-	d.move(heir, seat)
+	d.entry.Promotions = append(d.entry.Promotions, &wire.Promotion{Seat: uint32(seat), Executor: replacement.Executor})
+	d.move(replacement, seat)
 }
 
-func (d *draft) move(heir *wire.Seat, seat int) {
-	d.places[slices.Index(d.places, heir)] = new(wire.Seat)
-	d.places[seat] = heir
+func (d *draft) move(replacement *wire.Seat, seat int) {
+	d.places[slices.Index(d.places, replacement)] = new(wire.Seat)
+	d.places[seat] = replacement
 }
 
 // considerQuarantine bars a variant that lies while executing, after it has lied in a

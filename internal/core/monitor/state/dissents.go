@@ -30,7 +30,7 @@ func (s *State) HasDissent(executor string, incarnation uint64) bool {
 // Redundant reports whether a dissent has lapsed while an earlier store of its executor is kept for the operator. If both
 // stores are sound, the witness had rotted before the first was outvoted, so the first has every record that it lost.
 func (s *State) Redundant(d *wire.Dissent) bool {
-	kept := s.SentenceOf(d.Executor).GetKept()
+	kept := s.DirectiveOf(d.Executor).GetKept()
 	return d.Outvoted() && d.Lapsed() && kept < d.Incarnation && slices.ContainsFunc(s.Dissents, func(first *wire.Dissent) bool {
 		return first.Executor == d.Executor && first.Incarnation == kept && first.NeedsProof && first.Lapsed()
 	})
@@ -42,10 +42,10 @@ func (s *State) Frozen(executor string) bool {
 	if len(s.Dissents) == 0 {
 		return false
 	}
-	condemned := s.SentenceOf(executor).GetCondemned()
+	decommissioned := s.DirectiveOf(executor).GetDecommissioned()
 	return slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool {
 		check := d.CheckOf(executor)
-		return d.Outvoted() && d.Executor == executor && d.Incarnation > condemned && d.NeedsProof || check.Contradicts() && check.Incarnation > condemned
+		return d.Outvoted() && d.Executor == executor && d.Incarnation > decommissioned && d.NeedsProof || check.Contradicts() && check.Incarnation > decommissioned
 	})
 }
 
@@ -63,7 +63,7 @@ func (s *State) NextReplay(executor string) (next *wire.Dissent) {
 // has at most two such stores, so a seat that goes on outvoting cannot keep its successor busy for ever.
 func (s *State) StoreWaitsFor(executor string) bool {
 	return slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool {
-		return d.CheckOf(executor).Pending() && (d.NeedsProof || d.Outvoted() && s.SentenceOf(d.Executor).GetKept() == d.Incarnation)
+		return d.CheckOf(executor).Pending() && (d.NeedsProof || d.Outvoted() && s.DirectiveOf(d.Executor).GetKept() == d.Incarnation)
 	})
 }
 

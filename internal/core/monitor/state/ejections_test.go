@@ -6,7 +6,7 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-// A liar that doubted seats outvote is only dismissed, which is no strike.
+// A liar that doubted seats outvote is only terminated, which is no strike.
 func TestNoLieThatIsNoStrikePushesAStrikeOut(t *testing.T) {
 	s := &State{State: new(wire.State)}
 	for i := range 2 * maxEjections {

@@ -27,7 +27,7 @@ func (s *State) noteOrders(c *wire.Control) {
 
 func (s *State) carriedOut(order *wire.Order) bool {
 	if order.Kind == wire.Command_REBUILD {
-		return order.Incarnation <= s.SentenceOf(order.Executor).GetCondemned()
+		return order.Incarnation <= s.DirectiveOf(order.Executor).GetDecommissioned()
 	}
 	place := s.SeatOf(order.Executor)
 	return place < 0 || s.Seats[place].Epoch != order.Epoch

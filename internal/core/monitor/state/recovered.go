@@ -16,7 +16,7 @@ func (s *State) Copy() *wire.State {
 	s.Checkpoints = nil
 	kept := proto.CloneOf(s.State)
 	s.Checkpoints = checkpoints
-	kept.Reigns = nil
+	kept.Eras = nil
 	for _, ejection := range kept.Ejections {
 		ejection.Evidence = nil
 	}
@@ -43,10 +43,10 @@ func Recovered(kept *wire.State, certificates []*wire.Certificate, through, reco
 	s.Agreed = min(s.Agreed, last.Number)
 	// The new seats execute these dissents' rounds afresh, and vote on them again.
 	s.Dissents = slices.DeleteFunc(s.Dissents, func(d *wire.Dissent) bool { return d.Round > last.Round || d.Base >= last.Number })
-	s.Reigns = nil // they may take in rounds that are lost
+	s.Eras = nil // they may take in rounds that are lost
 	// No store is deleted on the word of a copy from before the recovery.
-	for _, sentence := range s.Sentences {
-		sentence.Round = through
+	for _, directive := range s.Directives {
+		directive.Round = through
 	}
 	s.Membership = nil // every monitor is a voter again
 	s.RecoveredAt = recoveredAt

@@ -74,13 +74,13 @@ func (s *State) Checkpoint(number uint64) *wire.Certificate {
 	return s.Checkpoints[number-s.Forgotten()]
 }
 
-// Confirms reports whether a HOLDING statement, which may be nil, names one of this log's checkpoints.
-func (s *State) Confirms(holding *wire.Statement) bool {
-	if !holding.IsHolding() {
+// Confirms reports whether a DURABILITY statement, which may be nil, names one of this log's checkpoints.
+func (s *State) Confirms(durability *wire.Statement) bool {
+	if !durability.IsDurability() {
 		return false
 	}
-	checkpoint := s.Checkpoint(holding.Number)
-	return checkpoint != nil && checkpoint.Round == holding.HeldRound() && bytes.Equal(checkpoint.Hash, holding.Digests)
+	checkpoint := s.Checkpoint(durability.Number)
+	return checkpoint != nil && checkpoint.Round == durability.HeldRound() && bytes.Equal(checkpoint.Hash, durability.Digests)
 }
 
 // SeatOf returns an executor's place, or -1. The places from wire.SeatCount on are the challengers'.
@@ -94,11 +94,11 @@ func (s *State) Holds(executor string) bool {
 	return place >= 0 && place < wire.SeatCount
 }
 
-// SentenceOf returns what has been decided against an executor, or nil.
-func (s *State) SentenceOf(executor string) *wire.Sentence {
-	for _, sentence := range s.Sentences {
-		if sentence.Id == executor {
-			return sentence
+// DirectiveOf returns what has been decided against an executor, or nil.
+func (s *State) DirectiveOf(executor string) *wire.Directive {
+	for _, directive := range s.Directives {
+		if directive.Id == executor {
+			return directive
 		}
 	}
 	return nil
@@ -119,8 +119,8 @@ func (s *State) Apply(round *wire.Round, data []byte) {
 	s.followRules(round)
 	s.Cells = max(s.Cells, round.Cells)
 	if round.LeapAt != 0 {
-		// A lost write may point at a blob of any earlier reign, and "collect" spares those of reigns that the cell does not know.
-		s.Reigns = nil
+		// A lost write may point at a blob of any earlier era, and "collect" spares those of eras that the cell does not know.
+		s.Eras = nil
 		s.LostBelow = meta.MaxNumber
 	}
 	s.count(round)
@@ -215,10 +215,10 @@ func (s *State) eject(e *wire.Ejection) {
 	if i := s.SeatOf(e.Executor); i >= 0 {
 		s.Seats[i], e.WasSeated = new(wire.Seat), i < wire.SeatCount
 	}
-	sentence := s.remember(e.Executor)
-	sentence.Dismissed = max(sentence.Dismissed, e.Life)
+	directive := s.remember(e.Executor)
+	directive.Terminated = max(directive.Terminated, e.Instance)
 	if e.Rebuild {
-		s.condemn(sentence, e.Incarnation, e.Reason)
+		s.decommission(directive, e.Incarnation, e.Reason)
 	}
 	s.Ejections = append(s.Ejections, e)
 	if len(s.Ejections) > maxEjections {
@@ -231,11 +231,11 @@ func (s *State) eject(e *wire.Ejection) {
 const liesKept = 2
 
 // leastTelling returns the place of the oldest ejection that is not among a variant's latest lies of their sort.
-// A liar can have its standbys condemned at will, and must not push its strikes or the proof of them out that way.
+// A liar can have its standbys decommissioned at will, and must not push its strikes or the proof of them out that way.
 func (s *State) leastTelling() (place int) {
 	type sort struct {
-		variant                     string
-		seated, evidence, condemned bool
+		variant                          string
+		seated, evidence, decommissioned bool
 	}
 	later := map[sort]int{}
 	for i, e := range slices.Backward(s.Ejections) {
@@ -249,24 +249,24 @@ func (s *State) leastTelling() (place int) {
 	return place
 }
 
-func (s *State) condemn(sentence *wire.Sentence, incarnation uint64, reason wire.Ejection_Reason) {
-	if incarnation <= sentence.Condemned {
+func (s *State) decommission(directive *wire.Directive, incarnation uint64, reason wire.Ejection_Reason) {
+	if incarnation <= directive.Decommissioned {
 		return
 	}
-	sentence.Condemned = incarnation
-	sentence.Round = s.Round
-	sentence.WallTime = s.WallTime
-	sentence.Wrong = reason == wire.Ejection_WRONG || reason == wire.Ejection_EARLY
-	sentence.Useless = reason == wire.Ejection_DAMAGED || reason == wire.Ejection_STRANDED
+	directive.Decommissioned = incarnation
+	directive.Round = s.Round
+	directive.WallTime = s.WallTime
+	directive.Wrong = reason == wire.Ejection_WRONG || reason == wire.Ejection_EARLY
+	directive.Useless = reason == wire.Ejection_DAMAGED || reason == wire.Ejection_STRANDED
 }
 
-func (s *State) remember(executor string) *wire.Sentence {
-	sentence := s.SentenceOf(executor)
-	if sentence == nil {
-		sentence = &wire.Sentence{Id: executor}
-		s.Sentences = append(s.Sentences, sentence)
+func (s *State) remember(executor string) *wire.Directive {
+	directive := s.DirectiveOf(executor)
+	if directive == nil {
+		directive = &wire.Directive{Id: executor}
+		s.Directives = append(s.Directives, directive)
 	}
-	return sentence
+	return directive
 }
 
 func (s *State) cut(audit *wire.Audit) {
@@ -302,12 +302,12 @@ func (s *State) restore(r *wire.Restoration) {
 
 func (s *State) retire(c *wire.Control) {
 	i := s.SeatOf(c.Retire)
-	sentence := s.remember(c.Retire)
+	directive := s.remember(c.Retire)
 	switch {
 	case !c.Relief:
-		s.condemn(sentence, s.Seats[i].Incarnation, wire.Ejection_OPERATOR)
+		s.decommission(directive, s.Seats[i].Incarnation, wire.Ejection_OPERATOR)
 	case !c.KeepsProcess:
-		sentence.Dismissed = max(sentence.Dismissed, s.Seats[i].Life)
+		directive.Terminated = max(directive.Terminated, s.Seats[i].Instance)
 	}
 	s.Seats[i] = new(wire.Seat)
 	s.Counters.Rotations++

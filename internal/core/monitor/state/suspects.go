@@ -29,7 +29,7 @@ func (s *State) suspect(executor string) *wire.Suspect {
 	return s.Suspects[i]
 }
 
-// noteSuspects follows an entry whose sentences have been passed.
+// noteSuspects follows an entry whose directives have been recorded.
 func (s *State) noteSuspects(c *wire.Control) {
 	s.dropSuspects(func(suspect *wire.Suspect) bool { return slices.Contains(c.Cleared, suspect.Executor) })
 	for _, suspect := range s.Suspects {
@@ -49,22 +49,22 @@ func (s *State) noteSuspects(c *wire.Control) {
 			s.dropSuspects(func(suspect *wire.Suspect) bool { return suspect.Executor == witness.Executor })
 			s.Suspects = append(s.Suspects, &wire.Suspect{Executor: witness.Executor, Incarnation: witness.Incarnation, Outvotes: outvotes})
 		}
-		// A warden has room for one store aside. So the judge condemns a second only once it is known to be a liar's.
-		sentence := s.SentenceOf(e.Executor)
+		// A warden has room for one store aside. So the judge decommissions a second only once it is known to be a liar's.
+		directive := s.DirectiveOf(e.Executor)
 		outvoted := len(e.Witnesses) > 0 || s.HasDissent(e.Executor, e.Incarnation)
-		if e.Rebuild && outvoted && sentence.Kept == 0 {
-			sentence.Kept = e.Incarnation
+		if e.Rebuild && outvoted && directive.Kept == 0 {
+			directive.Kept = e.Incarnation
 		}
 	}
 	s.dropSuspects(func(suspect *wire.Suspect) bool {
-		return suspect.Incarnation <= s.SentenceOf(suspect.Executor).GetCondemned()
+		return suspect.Incarnation <= s.DirectiveOf(suspect.Executor).GetDecommissioned()
 	})
-	for _, sentence := range s.Sentences {
-		if len(s.Suspects) == 0 && !s.HasDissent(sentence.Id, sentence.Kept) {
-			sentence.Kept = 0
-			sentence.Refuted = false
+	for _, directive := range s.Directives {
+		if len(s.Suspects) == 0 && !s.HasDissent(directive.Id, directive.Kept) {
+			directive.Kept = 0
+			directive.Refuted = false
 		}
-		sentence.Audited = len(s.Suspects) == 0 && sentence.Kept != 0
+		directive.Audited = len(s.Suspects) == 0 && directive.Kept != 0
 	}
 }
 
@@ -79,19 +79,19 @@ func (s *State) unproveLies(wrong *wire.Ejection) {
 		return witness.Executor == wrong.Executor && witness.Incarnation == wrong.Incarnation
 	}
 	for _, earlier := range s.Ejections {
-		sentence := s.SentenceOf(earlier.Executor)
-		if sentence.GetKept() != 0 && earlier.Variant != wrong.Variant && slices.ContainsFunc(earlier.Witnesses, isIt) {
-			sentence.Wrong = false
+		directive := s.DirectiveOf(earlier.Executor)
+		if directive.GetKept() != 0 && earlier.Variant != wrong.Variant && slices.ContainsFunc(earlier.Witnesses, isIt) {
+			directive.Wrong = false
 		}
 	}
 }
 
 // Upheld reports whether audits have borne out all who outvoted an ejected executor, and no replay has contradicted them or still may.
-// A witness that has been condemned can never be borne out. That is no obstacle if a dissent will keep the store anyway.
+// A witness that has been decommissioned can never be borne out. That is no obstacle if a dissent will keep the store anyway.
 func (s *State) Upheld(e *wire.Ejection) bool {
 	kept := s.HasDissent(e.Executor, e.Incarnation)
 	unproven := func(witness *wire.Suspect) bool {
-		return s.Suspected(witness.Executor) || !kept && witness.Incarnation <= s.SentenceOf(witness.Executor).GetCondemned()
+		return s.Suspected(witness.Executor) || !kept && witness.Incarnation <= s.DirectiveOf(witness.Executor).GetDecommissioned()
 	}
 	disputed := slices.ContainsFunc(s.Dissents, func(d *wire.Dissent) bool { return d.Outvoted() && d.Executor == e.Executor && !d.Lapsed() })
 	return len(e.Witnesses) > 0 && !s.HasTie() && !disputed && !slices.ContainsFunc(e.Witnesses, unproven)

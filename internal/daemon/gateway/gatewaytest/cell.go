@@ -69,8 +69,8 @@ type Cell struct {
 	commands []*wire.Command
 	// process is that of its monitor.
 	process *wire.Process
-	// reigns is replaced and never changed.
-	reigns []*wire.Reign
+	// eras is replaced and never changed.
+	eras []*wire.Era
 }
 
 // Start starts a cell with so many gateways.
@@ -105,7 +105,7 @@ func (c *Cell) Grow(more int) []*Cell {
 func start(t testing.TB, name string, authority *pki.Authority, gateways int, rules meta.Rules) *Cell {
 	c := &Cell{t: t, name: name, authority: authority, began: time.Now(), rules: rules, machine: model.New().NewMachine(0, 0)}
 	c.process = &wire.Process{Pid: 11, Dir: "/cell/m1"}
-	c.beginReign()
+	c.beginEra()
 	for index := range gateways {
 		g := &Gateway{cell: c, index: index, Address: "127.0.0.1:0"}
 		g.Start()
@@ -120,34 +120,34 @@ func (c *Cell) Empty() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.machine = model.New().NewMachine(0, 0)
-	c.reigns = nil
-	c.beginReign()
+	c.eras = nil
+	c.beginEra()
 }
 
-// Elect has the cell begin a reign, and returns the earlier ones.
-func (c *Cell) Elect() (past []*wire.Reign) {
+// Elect has the cell begin an era, and returns the earlier ones.
+func (c *Cell) Elect() (past []*wire.Era) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	last := c.reigns[len(c.reigns)-1]
-	past = slices.Clone(c.reigns)
-	past[len(past)-1] = &wire.Reign{Id: last.Id, Began: last.Began, Ended: time.Now().UnixNano()}
-	c.reigns = past
-	c.beginReign()
+	last := c.eras[len(c.eras)-1]
+	past = slices.Clone(c.eras)
+	past[len(past)-1] = &wire.Era{Id: last.Id, Began: last.Began, Ended: time.Now().UnixNano()}
+	c.eras = past
+	c.beginEra()
 	return past
 }
 
-// Descend has the cell begin a reign after some that Elect returned, and forget all others. Its files stay as they are.
-func (c *Cell) Descend(past []*wire.Reign) {
+// Descend has the cell begin an era after some that Elect returned, and forget all others. Its files stay as they are.
+func (c *Cell) Descend(past []*wire.Era) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.reigns = past
-	c.beginReign()
+	c.eras = past
+	c.beginEra()
 }
 
-func (c *Cell) beginReign() {
+func (c *Cell) beginEra() {
 	var id [8]byte
 	_, _ = rand.Read(id[:])
-	c.reigns = append(slices.Clip(c.reigns), &wire.Reign{Id: binary.BigEndian.Uint64(id[:]), Began: time.Now().UnixNano()})
+	c.eras = append(slices.Clip(c.eras), &wire.Era{Id: binary.BigEndian.Uint64(id[:]), Began: time.Now().UnixNano()})
 }
 
 // RunIn has the cell's later views say that its monitor runs in a warden's folder on a machine.
@@ -321,11 +321,11 @@ func (c *Cell) view() (*wire.View, *wire.History) {
 		members = append(members, &wire.Member{Id: seat.Executor, Role: wire.Member_ACTIVE, Variant: seat.Variant, LagMs: 2})
 	}
 	view := &wire.View{Term: c.term, Leader: "m1", Round: c.round, Epoch: 4, Seats: seats, Voting: 3, Members: members}
-	view.Reign = c.reigns[len(c.reigns)-1].Id
+	view.Era = c.eras[len(c.eras)-1].Id
 	view.Cells = c.cells.Load()
 	view.Rules = uint32(c.rules)
 	told := proto.CloneOf(history)
-	told.Reigns = c.reigns
+	told.Eras = c.eras
 	return view, told
 }
 

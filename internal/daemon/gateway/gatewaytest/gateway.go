@@ -18,7 +18,7 @@ import (
 // Gateway is a real gateway that a test can harm.
 type Gateway struct {
 	Address string
-	// Actor is that of its latest life.
+	// Actor is that of its latest instance.
 	Actor node.Actor
 	// Hung stops its actor, and Deaf keeps the monitor's views from it.
 	Hung, Deaf atomic.Bool
@@ -51,7 +51,7 @@ func (g *Gateway) Start() {
 	listener := Must(net.Listen("tcp", g.Address))
 	g.Address = listener.Addr().String()
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &life{Gateway: g, ctx: ctx, posts: make(chan func(), 4096)}
+	l := &instance{Gateway: g, ctx: ctx, posts: make(chan func(), 4096)}
 	identity := Must(g.cell.authority.IssueNode(pki.Node{Cell: g.cell.name, ID: l.Self().ID, Kind: string(node.Gateway), Incarnation: 1}, "127.0.0.1"))
 	l.actor = Must(gateway.New(l, l.post, listener, &gateway.Setting{Credentials: identity, Cell: g.cell.name, Cells: g.cell.directory}))
 	g.Actor = l.actor
@@ -69,8 +69,8 @@ func (g *Gateway) Start() {
 // Kill ends the gateway and breaks its connections.
 func (g *Gateway) Kill() { g.kill() }
 
-// life is one run of a gateway: its loop, and as much of an Env as it uses.
-type life struct {
+// instance is one run of a gateway: its loop, and as much of an Env as it uses.
+type instance struct {
 	node.Env
 	*Gateway
 	ctx   context.Context
@@ -81,28 +81,28 @@ type life struct {
 
 var leader = &node.Peer{ID: "m1", Kind: node.Monitor}
 
-func (l *life) Self() *node.Peer {
+func (l *instance) Self() *node.Peer {
 	return &node.Peer{ID: fmt.Sprint("g", l.index+1), Kind: node.Gateway}
 }
 
-func (l *life) Now() time.Duration { return time.Since(l.cell.began) }
+func (l *instance) Now() time.Duration { return time.Since(l.cell.began) }
 
-func (l *life) Wall() time.Time { return time.Now() }
+func (l *instance) Wall() time.Time { return time.Now() }
 
-func (l *life) Random(p []byte) { _, _ = rand.Read(p) }
+func (l *instance) Random(p []byte) { _, _ = rand.Read(p) }
 
-func (l *life) Send(_ string, m *wire.Message) { l.sent = append(l.sent, m) }
+func (l *instance) Send(_ string, m *wire.Message) { l.sent = append(l.sent, m) }
 
-func (l *life) Fail(err error) { l.cell.t.Error(err) }
+func (l *instance) Fail(err error) { l.cell.t.Error(err) }
 
-func (l *life) post(event func()) {
+func (l *instance) post(event func()) {
 	select {
 	case l.posts <- event:
 	case <-l.ctx.Done():
 	}
 }
 
-func (l *life) run() {
+func (l *instance) run() {
 	ticks := time.NewTicker(node.Tick)
 	defer ticks.Stop()
 	for l.ctx.Err() == nil {
@@ -126,7 +126,7 @@ func (l *life) run() {
 	}
 }
 
-func (l *life) hearMonitor() {
+func (l *instance) hearMonitor() {
 	if !l.Deaf.Load() {
 		view, history := l.cell.view()
 		l.actor.Receive(leader, &wire.Message{Body: &wire.Message_View{View: view}})
@@ -134,7 +134,7 @@ func (l *life) hearMonitor() {
 	}
 }
 
-func (l *life) handle(m *wire.Message) {
+func (l *instance) handle(m *wire.Message) {
 	if command := m.GetCommand(); command != nil {
 		l.actor.Receive(leader, &wire.Message{Body: &wire.Message_Outcome{Outcome: l.cell.obey(command)}})
 	}
@@ -156,7 +156,7 @@ func (l *life) handle(m *wire.Message) {
 	}
 }
 
-func (l *life) refuse(bundle *wire.Bundle, reason wire.Refusal_Reason) {
+func (l *instance) refuse(bundle *wire.Bundle, reason wire.Refusal_Reason) {
 	refusal := &wire.Refusal{Reason: reason, Bundles: []uint64{bundle.Id}}
 	l.actor.Receive(leader, &wire.Message{Body: &wire.Message_Refusal{Refusal: refusal}})
 }

@@ -1,0 +1,407 @@
+// Package checkpoint keeps an executor's store at the cell's latest certified
+// checkpoint, whether the executor holds a seat or not.
+//
+// A standby fetches each checkpoint's changes from its peers; an active makes
+// them itself. Either way they reach the store only once their digest matches
+// the certificate and they are synced to the checkpoint log, from which a store torn by
+// a crash is mended. A store that has fallen too far behind is rebuilt by
+// ranges (resync.go). The store manager also serves its peers and answers the audit.
+package checkpoint
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"ledgerline/internal/core/disk"
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/variant"
+)
+
+const (
+	// maxPipeline bounds the checkpoints on their way from the checkpoint log to the store.
+	maxPipeline = 4
+	// cachedCheckpoints is how many applied checkpoints stay in memory for peers.
+	cachedCheckpoints = 6
+	// maxCertificates bounds those ahead of the store. The monitors bound those behind it, by what they let be forgotten.
+	maxCertificates = 8192
+)
+
+// Manager is the part of an executor's actor that owns the store.
+//
+// Checkpoints pass three marks in order: logged (on their way to the checkpoint log),
+// queued (on their way to the store) and applied.
+type Manager struct {
+	env   node.Env
+	self  node.Member
+	ticks node.Ticks
+	view  *wire.View
+	// Applied is called each time the store reaches a checkpoint.
+	Applied func(*wire.Certificate)
+
+	// Ranges and checkpoints travel in pieces of these sizes.
+	rangeBytes, partBytes int
+
+	// open and store belong to the storing worker, and checkpointLog to the logging one.
+	open          func() (variant.Store, error)
+	store         variant.Store
+	checkpointLog *checkpointLog
+	storing       node.Worker
+	logging       node.Worker
+
+	certificates map[uint64]*wire.Certificate
+	certified    uint64
+	certifiedAt  node.Ticks
+	// turn is how long after its certificate this executor takes up a checkpoint.
+	turn node.Ticks
+	held map[uint64]*held
+	// The checkpoints after keptAfter, through logged, are all held.
+	keptAfter               uint64
+	logged, queued, applied uint64
+	kept                    keptSum
+
+	// foundInLog is the newest certificate that the checkpoint log held at the start, or nil. It is known once logRead is set.
+	foundInLog *wire.Certificate
+	logRead    bool
+	// ready is false while the store is being opened or discarded.
+	ready bool
+	// The store's files are at checkpoints from oldest on. It is torn until it
+	// has passed the newest that any was at when it was opened.
+	oldest, tornUntil uint64
+	// auditAfter is the last checkpoint that was certified before it was whole.
+	auditAfter uint64
+
+	// executing is set while a machine runs on the store. It is then the only
+	// source of changes, so that the store never gets ahead of it.
+	executing bool
+	// machines counts those that have been started. The store takes only what the running one has
+	// itself made, since a variant may keep tables that its store and its machine share.
+	machines machineNumber
+	fetcher  fetcher
+	server   server
+	resync   *resync
+	// stranded is set while the store waits for its warden to set it aside.
+	stranded bool
+	// offChain is set from the refusal of a certificate until a checkpoint is next applied. The folder keeps it in offChainFile.
+	offChain bool
+	// durability is the last DURABILITY statement that was signed.
+	durability *wire.Statement
+	// audits are its latest AUDIT statements, oldest first.
+	audits []*wire.Statement
+}
+
+type machineNumber uint64
+
+// keptSum is the size of the checkpoints after one and through another.
+type keptSum struct {
+	after, through, bytes uint64
+}
+
+// held is one checkpoint's changes.
+type held struct {
+	digest wire.Digest
+	size   int
+	// changes is nil once they are only in the checkpoint log; inLog is false until they are.
+	changes record.Batch
+	inLog   bool
+	// madeBy is 0 for changes that were fetched, found or altered.
+	madeBy machineNumber
+	// statement is this executor's word on them, made when first needed.
+	statement *wire.Statement
+}
+
+// New returns a store manager that is opening its store in the background.
+func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) *Manager {
+	mgr := &Manager{
+		self: node.Member{ID: env.Self().ID, Variant: env.Self().Variant},
+		env:  env, open: open, storing: env.NewWorker("store"), logging: env.NewWorker("log"),
+		certificates: map[uint64]*wire.Certificate{}, held: map[uint64]*held{},
+		fetcher: newFetcher(), server: newServer(), turn: turnOf(env.Self().ID, cell),
+	}
+	mgr.rangeBytes = cmp.Or(cell.RangeBytes, usualRangeBytes)
+	mgr.partBytes = mgr.rangeBytes / partsPerRange
+	mgr.recover(cell.Imported)
+	return mgr
+}
+
+// onStore runs a job on the storing worker.
+func (mgr *Manager) onStore(job func() error, done func()) {
+	mgr.storing.Do(func() error { return Blame(job()) }, done)
+}
+
+// Blame marks a variant's report of corrupt files as damage to the node, and tells
+// that from files in another release's format.
+func Blame(err error) error {
+	if errors.Is(err, variant.ErrForeignFormat) {
+		return fmt.Errorf("%w: %w", node.ErrForeign, err)
+	}
+	if errors.Is(err, variant.ErrCorrupt) {
+		return fmt.Errorf("%w: %w", node.ErrDamaged, err)
+	}
+	return err
+}
+
+// whole reports whether the store holds the entire state as of one checkpoint.
+func (mgr *Manager) whole() bool {
+	return mgr.ready && mgr.applied >= mgr.tornUntil && (mgr.resync == nil || mgr.resync.copied)
+}
+
+// Describe fills in the store manager's part of a status.
+func (mgr *Manager) Describe(s *wire.Status) {
+	s.Applied, s.KeptAfter = mgr.applied, mgr.keptAfter
+	s.Stranded = mgr.stranded
+	s.OffChain = mgr.offChain
+	s.WantedCertificate = mgr.logged
+	for mgr.certificates[s.WantedCertificate] != nil {
+		s.WantedCertificate++
+	}
+	s.KeptBytes = mgr.keptBytes()
+	switch {
+	case !mgr.ready:
+		s.WantedCertificate = mgr.view.GetCertified() + 1
+	case mgr.whole():
+		s.Phase = wire.Status_WHOLE
+		s.Durability = mgr.stateDurability()
+	case mgr.resync != nil:
+		s.Phase, s.Progress = wire.Status_REBUILDING, mgr.resync.progress(mgr.ticks)
+		s.AwaitsFellow = slices.ContainsFunc(mgr.resync.lanes, func(l *lane) bool { return l.doubt != nil && l.doubt.awaitsFellow })
+	}
+}
+
+// keptBytes goes on from its last sum, since there are many checkpoints while none can be forgotten.
+func (mgr *Manager) keptBytes() uint64 {
+	after := max(mgr.keptAfter, mgr.view.GetForgotten())
+	if mgr.kept.after != after {
+		mgr.kept = keptSum{after: after, through: after}
+	}
+	for mgr.kept.through < mgr.applied {
+		mgr.kept.through++
+		mgr.kept.bytes += uint64(mgr.held[mgr.kept.through].size)
+	}
+	return mgr.kept.bytes
+}
+
+// See takes the leader's latest view.
+func (mgr *Manager) See(view *wire.View) { mgr.view = view }
+
+// Durable returns the certificate of the newest checkpoint, up to the given one,
+// at which the whole state would survive a power cut; or nil. Every checkpoint
+// that is applied is synced in the checkpoint log, so only an unfinished resync is in doubt.
+func (mgr *Manager) Durable(atMost uint64) *wire.Certificate {
+	if !mgr.whole() || mgr.resync != nil {
+		return nil
+	}
+	return mgr.certificates[min(atMost, mgr.applied)]
+}
+
+// stateDurability returns the executor's signed word that its copy is durable, or nil.
+func (mgr *Manager) stateDurability() *wire.Statement {
+	c := mgr.Durable(mgr.applied)
+	if c == nil {
+		return nil
+	}
+	if mgr.durability == nil || mgr.durability.Number != c.Number {
+		mgr.durability = node.State(mgr.env, wire.Statement_DURABILITY, c.Number, wire.Number(c.Round), c.Hash)
+	}
+	return mgr.durability
+}
+
+// Receive handles the messages that concern checkpoints and ranges.
+func (mgr *Manager) Receive(from *node.Peer, m *wire.Message) {
+	if !mgr.ready || from.Kind == node.Executor && mgr.fenced(from) {
+		return
+	}
+	switch body := m.Body.(type) {
+	case *wire.Message_Certificates:
+		mgr.certify(body.Certificates.Certificates)
+	case *wire.Message_CheckpointRequest:
+		mgr.serveCheckpoint(partOrder{from, body.CheckpointRequest})
+	case *wire.Message_CheckpointPart:
+		mgr.receivePart(from.ID, body.CheckpointPart)
+	case *wire.Message_RangeRequest:
+		mgr.acceptRange(from, body.RangeRequest)
+	case *wire.Message_Range:
+		mgr.receiveRange(from, body.Range)
+	}
+}
+
+func (mgr *Manager) fenced(peer *node.Peer) bool {
+	for _, member := range mgr.view.GetMembers() {
+		if member.Id == peer.ID {
+			return peer.Incarnation <= member.Decommissioned
+		}
+	}
+	return true
+}
+
+func (mgr *Manager) certify(certificates []*wire.Certificate) {
+	for _, c := range certificates {
+		if mgr.contradicted(c) {
+			mgr.NoteOffChain()
+			mgr.env.Log().Error("refusing a checkpoint that is not on this executor's chain", "checkpoint", c.Number)
+			return
+		}
+		// A standby sees no rounds, so this is where it learns of a switch.
+		if err := node.CheckRecords(wire.RulesOf(c)); err != nil {
+			mgr.env.Fail(err)
+			return
+		}
+		if c.Number > mgr.certified {
+			mgr.certified, mgr.certifiedAt = c.Number, mgr.ticks
+		}
+		if c.Number >= mgr.logged && c.Number-mgr.logged < maxCertificates {
+			mgr.certificates[c.Number] = c
+		}
+	}
+}
+
+// NoteOffChain says that a certificate contradicts what this executor holds. Only
+// an operator may then have it rebuilt, since it may be the log that is wrong.
+func (mgr *Manager) NoteOffChain() { mgr.setOffChain(true) }
+
+// offChainFile is not empty while offChain is set. After a restart the monitors may have forgotten the certificate that showed it.
+const offChainFile = "off-chain"
+
+func (mgr *Manager) setOffChain(off bool) {
+	if mgr.offChain == off {
+		return
+	}
+	mgr.offChain = off
+	var text []byte
+	if off {
+		text = []byte("This store holds a round that the monitors' log contradicts.\n")
+	}
+	mgr.onStore(func() error { return disk.Replace(mgr.env.Disk(), offChainFile, text) }, nil)
+}
+
+// contradicted reports whether a certificate is from another history than those that are known.
+func (mgr *Manager) contradicted(c *wire.Certificate) bool {
+	differ := func(a, b []byte) bool { return len(a) > 0 && len(b) > 0 && !bytes.Equal(a, b) }
+	return differ(c.Hash, mgr.certificates[c.Number].GetHash()) ||
+		differ(c.PreviousHash, mgr.certificates[c.Number-1].GetHash()) ||
+		differ(c.Hash, mgr.certificates[c.Number+1].GetPreviousHash())
+}
+
+// Newest returns the last certificate that the store has been given, or nil.
+// Until the checkpoint log has been read, nothing is known.
+func (mgr *Manager) Newest() (newest *wire.Certificate, known bool) {
+	if len(mgr.certificates) == 0 {
+		return mgr.foundInLog, mgr.logRead
+	}
+	number := mgr.logged
+	for mgr.certificates[number+1] != nil {
+		number++
+	}
+	return mgr.certificates[number], true
+}
+
+// Link gives up at once on what was asked of a peer that is gone.
+func (mgr *Manager) Link(peer *node.Peer, up bool) {
+	mgr.fetcher.linked[peer.ID] = up
+	if !up {
+		mgr.fetcher.abandon(peer.ID)
+		mgr.abandonRanges(peer.ID)
+	}
+}
+
+// Tick times out requests, and forgets what nobody needs any more.
+func (mgr *Manager) Tick() {
+	mgr.ticks++
+	mgr.server.tick()
+	mgr.tickParts()
+	mgr.refuseRangesIfHeld()
+	if mgr.ready && mgr.view != nil && mgr.ticks%node.Tenth == 0 {
+		mgr.forget()
+		mgr.considerResync()
+	}
+}
+
+// Flush moves every checkpoint and range as far along as it can go.
+func (mgr *Manager) Flush() {
+	if !mgr.ready || mgr.view == nil {
+		return
+	}
+	mgr.fetch()
+	for mgr.logNext() {
+	}
+	mgr.stepResync()
+}
+
+// logNext sends the next checkpoint on its way, if it is here and certified.
+func (mgr *Manager) logNext() bool {
+	number := mgr.logged + 1
+	c, h := mgr.certificates[number], mgr.held[number]
+	if c == nil || h == nil || number > mgr.applied+maxPipeline || mgr.waitsForTurn(number) || mgr.resync.holdsAt(mgr.logged) ||
+		mgr.executing && h.madeBy != mgr.machines || mgr.heldBack() {
+		return false
+	}
+	if !bytes.Equal(h.digest[:], c.Digest) || h.statement != nil && !bytes.HasPrefix(h.statement.Digests, c.Chain) {
+		if !mgr.executing {
+			delete(mgr.held, number) // made in a seat, and outvoted
+		}
+		return false
+	}
+	mgr.logged = number
+	changes, inLog := h.changes, h.inLog
+	mgr.logging.Do(func() (err error) {
+		if !inLog {
+			err = mgr.checkpointLog.putChanges(number, changes)
+		}
+		if err == nil {
+			err = mgr.checkpointLog.putCertificate(c)
+		}
+		return err
+	}, func() {
+		h.inLog = true
+		mgr.apply(c, changes)
+	})
+	return true
+}
+
+func (mgr *Manager) apply(c *wire.Certificate, changes record.Batch) {
+	mgr.queued = c.Number
+	missing := mgr.resync.missing()
+	audit := c.Audit != nil && mgr.whole() && c.Number > mgr.auditAfter
+	var oldest uint64
+	var digest *wire.Statement
+	mgr.onStore(func() (err error) {
+		if err = mgr.applyToStore(c, without(changes, missing)); err == nil && audit {
+			digest, err = mgr.audit(c)
+		}
+		oldest, _ = mgr.store.Marks()
+		return err
+	}, func() {
+		if digest != nil {
+			mgr.answerAudit(digest)
+		}
+		if !mgr.whole() {
+			mgr.auditAfter = mgr.certified
+		}
+		mgr.applied, mgr.oldest = c.Number, oldest
+		mgr.setOffChain(false)
+		if old := mgr.held[c.Number-cachedCheckpoints]; old != nil {
+			old.changes = nil
+		}
+		mgr.Applied(c)
+	})
+	mgr.serveRanges()
+}
+
+func (mgr *Manager) tellLeader(m *wire.Message) { mgr.env.Send(mgr.view.GetLeader(), m) }
+
+// forget drops the checkpoints that neither a peer nor this store's own recovery can need.
+func (mgr *Manager) forget() {
+	through := min(mgr.view.GetForgotten(), mgr.oldest, mgr.applied)
+	if through <= mgr.keptAfter {
+		return
+	}
+	mgr.keptAfter = through
+	maps.DeleteFunc(mgr.held, func(number uint64, _ *held) bool { return number <= through })
+	maps.DeleteFunc(mgr.certificates, func(number uint64, _ *wire.Certificate) bool { return number < through })
+	mgr.logging.Do(func() error { return mgr.checkpointLog.forget(through) }, nil)
+}

@@ -1,0 +1,69 @@
+package monitor
+
+import (
+	"ledgerline/internal/core/admission"
+	"ledgerline/internal/core/wire"
+)
+
+// maxLogBytes bounds the log when it cannot be trimmed.
+const maxLogBytes = 1 << 30
+
+// admit gives each bundle to the gate, or refuses it.
+func (l *leader) admit(bundles []*wire.Bundle) {
+	if l.lacksMajority() {
+		l.refuse(wire.Refusal_NO_MAJORITY, bundles)
+		return
+	}
+	seats := l.backlogs()
+	for i, bundle := range bundles {
+		if l.mayMisdate(bundle) || l.maySpreadDamage(bundle) {
+			l.refuse(wire.Refusal_NO_MAJORITY, bundles[i:i+1])
+			continue
+		}
+		admitted := l.gate.Admit(bundle, seats)
+		if !admitted {
+			l.refuse(wire.Refusal_OVERLOADED, bundles[i:i+1])
+		}
+	}
+}
+
+// mayMisdate reports whether a bundle could begin a retention at a wall time that is in doubt.
+func (l *leader) mayMisdate(bundle *wire.Bundle) bool {
+	return l.clock.MayBeBehind() && needsDate(bundle)
+}
+
+// maySpreadDamage reports whether a bundle would build on a history that two variants contradict.
+// Renewals and keepalives go on, so that no lease is lost while the operator decides.
+func (l *leader) maySpreadDamage(bundle *wire.Bundle) bool {
+	return l.state.HistoryIsTied() && !bundle.Reads && !bundle.Urgent
+}
+
+func (l *leader) lacksMajority() bool {
+	switch {
+	case l.refusing() || l.judge.DoubtsLeaseTime():
+		return true
+	case l.judge.Seated() < 2 || l.judge.Stalled() > admission.HeavyWait:
+		return true
+	}
+	return l.logIsFull()
+}
+
+func (l *leader) logIsFull() bool {
+	return l.past.size() > maxLogBytes || l.control.Certifier.Full()
+}
+
+// backlogs is what the gate goes by.
+func (l *leader) backlogs() admission.Seats {
+	second := l.judge.Unsettled()
+	return admission.Seats{Second: admission.Backlog{Age: second.Age, Cost: second.Cost}, SlowestCost: l.judge.Slowest().Cost}
+}
+
+func (l *leader) tickGate() {
+	pool := admission.Pool{OldestOmission: l.judge.OldestOmission(), Shorthanded: l.judge.Shorthanded(), Now: l.env.Now()}
+	pool.SecondStore, pool.SlowestStore = l.judge.StoreLags()
+	// What waits for want of a majority must not be called an overload, which clients hardly retry.
+	if l.lacksMajority() || l.replica.isolation() >= silenceTicks {
+		l.refuse(wire.Refusal_NO_MAJORITY, l.drain())
+	}
+	l.refuse(wire.Refusal_OVERLOADED, l.gate.Tick(l.backlogs(), pool))
+}

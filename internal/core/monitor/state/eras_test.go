@@ -1,0 +1,37 @@
+package state
+
+import (
+	"testing"
+
+	"ledgerline/internal/core/wire"
+)
+
+func (s *State) roundIn(term uint64, seed byte) {
+	s.Apply(&wire.Round{WallTime: s.WallTime + 1}, []byte{seed})
+	s.NoteEra(term)
+}
+
+func TestHistoriesThatPartShareNoLaterEra(t *testing.T) {
+	one, other := Genesis(), Genesis()
+	for _, s := range []*State{one, other} {
+		s.roundIn(1, 0)
+		s.roundIn(1, 0)
+	}
+	one.roundIn(2, 1)
+	other.roundIn(2, 2)
+	if first := one.Eras[0]; first.Id != other.Eras[0].Id || first.Began != 1 || first.Ended != 2 {
+		t.Errorf("the era that both have: %v and %v", first, other.Eras[0])
+	}
+	if one.Era().Id == other.Era().Id {
+		t.Error("two leaders of one term have one era")
+	}
+	for term := range uint64(2 * maxEras) {
+		one.roundIn(3+term, 0)
+	}
+	if len(one.Eras) != maxEras {
+		t.Errorf("%d eras are kept", len(one.Eras))
+	}
+	if Recovered(one.State, one.Checkpoints, 0, 1).Era() != nil {
+		t.Error("a recovery claims eras whose rounds it may have lost")
+	}
+}

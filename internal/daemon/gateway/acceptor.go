@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"crypto/subtle"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/credentials"
+
+	"ledgerline/api"
+	"ledgerline/internal/daemon/pki"
+	"ledgerline/meta"
+)
+
+// acceptor shakes hands with clients, and keeps their accounts.
+type acceptor struct {
+	credentials.TransportCredentials
+	gateway *gateway
+
+	mu              sync.Mutex
+	accounts        map[string]*account
+	addressThrottle *addressThrottle
+
+	handshakes handshakes
+	// pass is what the cluster's own clients give as the server's name.
+	pass string
+	// sisters is for the gateways of other cells.
+	sisters *tls.Config
+}
+
+// hear returns once a caller who has said hello may cost the gateway any cryptography.
+func (d *acceptor) hear(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	h, address := hello.Conn.(*socket).handshake, hello.Conn.RemoteAddr()
+	h.end() // the handshake limiter bounds it meanwhile
+	h.hasPass = subtle.ConstantTimeCompare([]byte(hello.ServerName), []byte(d.pass)) == 1
+	err := d.gateway.handshakeLimiter.await(hostOf(address), h.hasPass, maxHandshakeBytes-h.bytesLeft)
+	if err != nil {
+		return nil, err
+	}
+	h.answer()
+	err = d.addressThrottle.await(address)
+	if slices.Equal(hello.SupportedProtos, d.sisters.NextProtos) {
+		return d.sisters, err
+	}
+	return nil, err
+}
+
+// ServerHandshake implements credentials.TransportCredentials.
+func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	under, err := newSocket(raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	under.handshake = d.handshakes.begin(raw)
+	conn, info, err := d.TransportCredentials.ServerHandshake(under)
+	under.handshake.end()
+	under.handshake = nil
+	if err != nil {
+		return nil, nil, err
+	}
+	secured := info.(credentials.TLSInfo)
+	if secured.State.NegotiatedProtocol == listProtocol {
+		go d.gateway.serveList(conn)
+		return nil, nil, credentials.ErrConnDispatched
+	}
+	caller, err := pki.CallerOf(secured.State.PeerCertificates[0])
+	if err != nil {
+		return nil, nil, err
+	}
+	a, entered := d.enter(caller)
+	if !caller.Admin && d.gateway.company.hasOthers(&a.pace) && !a.handshakes.Allow() {
+		d.addressThrottle.slow(raw.RemoteAddr())
+	}
+	if !entered {
+		return nil, nil, fmt.Errorf("%s has too many connections", caller.Name)
+	}
+	who := newIdentity(d.gateway, caller, secured, a)
+	if err := d.gateway.openConns.admit(who, under); err != nil {
+		d.leave(a)
+		return nil, nil, err
+	}
+	conn = &countedConn{conn, sync.OnceFunc(func() {
+		d.leave(a)
+		d.gateway.openConns.forget(who)
+		who.disconnect()
+	})}
+	if secured.State.NegotiatedProtocol == api.BareProtocol {
+		d.gateway.serveBare(conn, under, who)
+		return nil, nil, credentials.ErrConnDispatched
+	}
+	under.account = a
+	who.socket = under
+	return &framedConn{Conn: conn, account: a}, who, nil
+}
+
+func (d *acceptor) enter(caller meta.Caller) (_ *account, entered bool) {
+	name, allowed := "user "+caller.Name, userQuota
+	if caller.Admin {
+		name, allowed = "administrator "+caller.Name, adminQuota
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	a := d.accounts[name]
+	if a == nil {
+		if a = newAccount(name, allowed); !caller.Admin {
+			a.effort = newUserEffort()
+			a.reading = newUserEffort()
+			a.handshakes = rate.NewLimiter(userHandshakesPerSecond, userHandshakeBurst)
+		}
+		d.accounts[name] = a
+	}
+	if a.connections >= a.quota.connections {
+		return a, false
+	}
+	a.connections++
+	return a, true
+}
+
+func (d *acceptor) leave(a *account) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	a.connections--
+}
+
+// framedConn charges a unit for each of gRPC's reads, which are two for a frame. By its bytes alone, a tiny frame would be nearly free.
+type framedConn struct {
+	net.Conn
+	account *account
+	reads   int
+}
+
+func (c *framedConn) Read(p []byte) (int, error) {
+	const chargeEvery = 64
+	c.reads++
+	if c.reads%chargeEvery == 0 {
+		c.account.payForReading(chargeEvery * unitBytes)
+	}
+	return c.Conn.Read(p)
+}
+
+type countedConn struct {
+	net.Conn
+	leave func()
+}
+
+func (c *countedConn) Close() error {
+	c.leave()
+	return c.Conn.Close()
+}

@@ -1,0 +1,221 @@
+package gateway
+
+import (
+	"slices"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/voter"
+	"ledgerline/meta"
+)
+
+const (
+	// followUpWaitTicks is how long a follow-up waits for its turn before it is refused.
+	followUpWaitTicks = node.Second
+	// followUpTicks ends a search through a directory that grows as fast as it is listed.
+	followUpTicks = 60 * node.Second
+	// maxSearches ends the pursuit of a file that keeps moving.
+	maxSearches = 8
+)
+
+// followUps are one caller's. They belong to the actor.
+type followUps struct {
+	// running never exceeds the caller's quota.
+	running int
+	// waiting is oldest first. The caller's quota of calls bounds it.
+	waiting []*followUp
+}
+
+// waitingSince returns now if none waits.
+func (e *followUps) waitingSince(now node.Ticks) node.Ticks {
+	if len(e.waiting) == 0 {
+		return now
+	}
+	return e.waiting[0].since
+}
+
+// followUp is a request that is heavy, or that was answered NEEDS_HEAVY or
+// PLACE_NEEDED (spec/SPEC.md §17). It belongs to the actor.
+//
+// While it runs it has exactly one call on its way, charged to its caller: the
+// request itself, or a read that looks for its place. The request is sent again
+// only after a vote has said that it had no effect, so a refusal is always true.
+type followUp struct {
+	who     *identity
+	request meta.Request
+	// to is given exactly one reply, with tag.
+	to       voter.Recipient
+	tag      uint64
+	since    node.Ticks
+	searches int
+	// next is run in a flush: when the follow-up's turn comes, and then after each reply.
+	next  func()
+	reply []byte
+	// answered, unless nil, takes the request's answer in place of the client.
+	answered func(*meta.Reply)
+	// tookEffect says that the follow-up finishes a write that has begun (pins.go), and steps how far it has come.
+	tookEffect bool
+	steps      int
+}
+
+func newFollowUp(who *identity, r voter.Request) *followUp {
+	e := &followUp{who: who, to: r.To, tag: r.Tag, since: who.gateway.ticks}
+	// The call has passed check. Decoding it apart from its caller keeps its As.
+	_ = e.request.Decode(string(r.Call[len(who.encoded):]))
+	return e
+}
+
+// submitHeavy is submitNow for a request that was heavy when it came.
+func (g *gateway) submitHeavy(who *identity, r voter.Request) {
+	e := newFollowUp(who, r)
+	e.next = e.sendRequest
+	e.enqueue()
+}
+
+// Resend implements voter.Resender.
+func (who *identity) Resend(r voter.Request, why meta.Code) {
+	e := newFollowUp(who, r)
+	e.reply = why.Reply()
+	e.next = e.heedAnswer
+	e.enqueue()
+}
+
+func (e *followUp) enqueue() {
+	a := e.who.account
+	a.followUps.waiting = append(a.followUps.waiting, e)
+	e.who.gateway.startFollowUps(a)
+}
+
+// startFollowUps gives a caller's free turns to the follow-ups that have waited longest.
+func (g *gateway) startFollowUps(a *account) {
+	for len(a.followUps.waiting) > 0 {
+		e := a.followUps.waiting[0]
+		late := g.ticks-e.since > followUpWaitTicks && !e.tookEffect
+		if !late && a.followUps.running >= a.quota.followUps {
+			return
+		}
+		a.followUps.waiting[0] = nil
+		a.followUps.waiting = a.followUps.waiting[1:]
+		if late {
+			g.overQuota.Add(1)
+			e.to.Deliver(e.tag, meta.Overloaded.Reply())
+			continue
+		}
+		a.followUps.running++
+		g.ready = append(g.ready, e)
+	}
+}
+
+// Deliver implements voter.Recipient. The next call has to wait for the
+// flush, because the voter cannot take requests while it answers.
+func (e *followUp) Deliver(_ uint64, reply []byte) {
+	e.reply = reply
+	g := e.who.gateway
+	g.ready = append(g.ready, e)
+}
+
+func (g *gateway) runFollowUps() {
+	for i := 0; i < len(g.ready); i++ {
+		e := g.ready[i]
+		e.next()
+		g.startFollowUps(e.who.account)
+	}
+	clear(g.ready)
+	g.ready = g.ready[:0]
+}
+
+func (e *followUp) finish(reply []byte) {
+	if e.tookEffect && codeOf(reply).Refused() {
+		reply = meta.OutcomeUnknown.Reply()
+	}
+	e.who.account.followUps.running--
+	e.to.Deliver(e.tag, reply)
+}
+
+// progress gives the follow-up its time afresh, once for each link that a file can have.
+func (e *followUp) progress() {
+	e.steps++
+	if e.steps <= meta.MaxLinks {
+		e.since = e.who.gateway.ticks
+	}
+}
+
+// send submits a request for an encoded caller.
+func (e *followUp) send(caller []byte, request *meta.Request, next func()) {
+	g := e.who.gateway
+	if g.ticks-e.since > followUpTicks {
+		e.finish(meta.Overloaded.Reply())
+		return
+	}
+	e.next = next
+	call := request.Append(slices.Clone(caller))
+	step := voter.Request{Op: request.Op, Weight: request.Weight(), Call: call, To: e}
+	g.pace(pacedCall{who: e.who, request: step, ofFollowUp: true})
+}
+
+func (e *followUp) sendRequest() { e.send(e.who.encoded, &e.request, e.heedAnswer) }
+
+// pursue is sendRequest for a request whose answer is not the client's.
+func (e *followUp) pursue(then func(*meta.Reply)) {
+	e.answered = then
+	e.sendRequest()
+}
+
+func isByNumber(r *meta.Request) bool { return r.Path == "" && r.Handle == 0 }
+
+// mayTryOtherLinks reports whether a lock's file, whose first link lies too deep, should be looked for by another.
+func (e *followUp) mayTryOtherLinks() bool {
+	return (e.tookEffect || e.request.Op == meta.OpPin) && isByNumber(&e.request) && e.searches == 0
+}
+
+// heedAnswer acts on an answer to the request itself.
+func (e *followUp) heedAnswer() {
+	code := codeOf(e.reply)
+	switch {
+	case code == meta.NeedsHeavy && e.request.Flags&meta.Heavy == 0:
+		e.request.Flags |= meta.Heavy
+		e.sendRequest()
+	case code == meta.PlaceNeeded && e.searches < maxSearches, code == meta.Loop && e.mayTryOtherLinks():
+		e.searches++
+		s := &search{followUp: e}
+		s.askPlaces(meta.Place{})
+	case code == meta.NeedsHeavy || code == meta.PlaceNeeded:
+		e.finish(meta.Overloaded.Reply())
+	case e.answered != nil:
+		e.passOn(e.answered)
+	default:
+		e.finish(e.reply)
+	}
+}
+
+// ask sends a read or a Pin, as heavy if it proves to need that, and passes on the voted reply.
+func (e *followUp) ask(caller []byte, request meta.Request, then func(*meta.Reply)) {
+	e.send(caller, &request, func() {
+		if codeOf(e.reply) == meta.NeedsHeavy && request.Flags&meta.Heavy == 0 {
+			request.Flags |= meta.Heavy
+			e.ask(caller, request, then)
+			return
+		}
+		e.passOn(then)
+	})
+}
+
+// passOn decodes the latest reply. If that is not a voted one, it finishes the follow-up instead.
+func (e *followUp) passOn(then func(*meta.Reply)) {
+	var reply meta.Reply
+	err := reply.Decode(string(e.reply))
+	switch {
+	case err != nil:
+		e.finish(meta.NoMajority.Reply())
+	case reply.Code.Refused() || reply.Code == meta.OutcomeUnknown:
+		e.finish(e.reply)
+	default:
+		then(&reply)
+	}
+}
+
+func codeOf(reply []byte) meta.Code {
+	if len(reply) == 0 {
+		return meta.OutcomeUnknown
+	}
+	return meta.Code(reply[0])
+}
