@@ -85,6 +85,7 @@ func TestCheck(t *testing.T) {
 			{Op: OpCreate, Flags: AndOpen},
 			{Op: OpCreate, Flags: AndOpen, Session: 1, ID: 1, LeaseMode: Shared},
 			{Op: OpClose, Flags: AndSet, Session: 1, ID: 1, Handle: 1},
+			{Op: OpClose, Flags: AndSet | Abandon, Session: 1, ID: 1, Handle: 1},
 			{Op: OpClose, Flags: AndSet, Session: 1, ID: 1, Set: SetMode},
 			{Op: OpClose, Flags: AndSet, Session: 1, ID: 1, Handle: 1, Set: SetContent, Value: long(MaxLocator + 1)},
 			{Op: OpMakeVault, TTL: MinTTLMillis - 1},
