@@ -86,3 +86,5 @@ So it gives a write the same date in both, unless it always waits for such a mes
 | Followers refuse a round that is dated too far back | The round is already in the leader's log. With one monitor away, only that log can win an election, so the round is committed all the same. |
 | The gateway's clock as a witness | Chosen. It costs nothing, and covers every gateway on another machine. One that is ahead only makes writes wait. |
 | Only writes through a gateway on the leader's machine wait | Chosen for the rest. Every write is then dated on the word of two machines' clocks, read after it arrived. A cell whose monitors share one machine has no second clock to ask, and waits for nothing. |
+
+A second reading found that the last release's gateway, which sends no time, counted as a witness during an upgrade, and a write was dated 2 h back. Its writes now wait too (`TestAGatewayThatTellsNoTimeIsNoWitness`).

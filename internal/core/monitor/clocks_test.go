@@ -389,12 +389,16 @@ func (c *cell) pauseBesideAStillLeader() (now time.Time) {
 	return now
 }
 
-// expectAWriteDated submits one through a gateway whose clock reads a time, and demands that it is dated near another.
-func (c *cell) expectAWriteDated(gatewayReads, now time.Time) {
-	c.t.Helper()
+func (c *cell) submitAt(gatewayReads time.Time) {
 	bundle := &wire.Bundle{Gateway: gateway.ID, Id: 1, Cost: 1, Count: 1}
 	submission := &wire.Submission{Bundles: []*wire.Bundle{bundle}, WallTime: gatewayReads.UnixNano()}
 	c.tellLeader(&wire.Message{Body: &wire.Message_Submission{Submission: submission}})
+}
+
+// expectAWriteDated submits one through a gateway whose clock reads a time, and demands that it is dated near another.
+func (c *cell) expectAWriteDated(gatewayReads, now time.Time) {
+	c.t.Helper()
+	c.submitAt(gatewayReads)
 	rounds := c.roundsOf(node.Second)
 	at := slices.IndexFunc(rounds, func(r *wire.Round) bool { return len(r.Writes) > 0 })
 	if at < 0 {
@@ -430,6 +434,13 @@ func TestAPauseThatNoClockOnAWritesWayShowsMisdatesNoWrite(t *testing.T) {
 	c.expectAWriteDated(c.monitor(c.view.Leader).env.Wall(), now)
 }
 
+// The last release's gateway sends no time, so it shows no pause from any machine.
+func TestAGatewayThatTellsNoTimeIsNoWitness(t *testing.T) {
+	c := newCell(t)
+	c.spreadOverMachines("elsewhere")
+	c.expectAWriteDated(time.Unix(0, 0), c.pauseBesideAStillLeader())
+}
+
 func TestAGatewaysClockThatIsAheadNeitherDatesNorStopsAWrite(t *testing.T) {
 	c := newCell(t)
 	now := c.monitor(c.view.Leader).env.Wall()
@@ -446,8 +457,8 @@ func TestAWriteWaitsForNoReadingWhileTheClocksAreSound(t *testing.T) {
 }
 
 func (c *cell) expectAWriteProposedAtOnce() {
-	c.submitOne(&wire.Bundle{Id: 1})
 	leader := c.monitor(c.view.Leader)
+	c.submitAt(leader.env.Wall())
 	leader.Flush()
 	proposed := slices.ContainsFunc(leader.env.TakeSent(), func(letter nodetest.Letter) bool {
 		round := new(wire.Round)

@@ -29,7 +29,7 @@ func needsDate(bundle *wire.Bundle) bool { return !bundle.Reads && !bundle.Urgen
 // holdUndated keeps the writes that must wait for new readings, and returns the other bundles.
 func (l *leader) holdUndated(gateway string, submission *wire.Submission) (others []*wire.Bundle) {
 	own := clock.Reading{Wall: l.env.Wall().UnixNano(), Elapsed: l.elapsed()}
-	if l.isWitness(gateway) && l.clock.IsCurrent(own, submission.WallTime) || l.refusesWrites() {
+	if l.isWitness(gateway, submission) && l.clock.IsCurrent(own, submission.WallTime) || l.refusesWrites() {
 		return submission.Bundles
 	}
 	for i, bundle := range submission.Bundles {
@@ -46,11 +46,12 @@ func (l *leader) holdUndated(gateway string, submission *wire.Submission) (other
 }
 
 // isWitness reports whether a gateway's clock would show a pause through which the leader's stood still.
-// One on the leader's machine would not. Where all monitors are on that machine, no reading would do better.
-func (l *leader) isWitness(gateway string) bool {
+// One on the leader's machine would not, nor does the last release's, which sends no time.
+// Where all monitors are on the leader's machine, no reading would do better.
+func (l *leader) isWitness(gateway string, submission *wire.Submission) bool {
 	here := l.cell.MonitorMachines[l.env.Self().ID]
 	there := l.census.Of(gateway).Process.GetMachine()
-	if there != "" && there != here {
+	if there != "" && there != here && submission.WallTime != 0 {
 		return true
 	}
 	return !slices.ContainsFunc(l.cell.Monitors, func(id string) bool { return l.cell.MonitorMachines[id] != here })
