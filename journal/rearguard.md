@@ -141,7 +141,7 @@ since no liar's variant had ever been asked for one. It now excuses liars, and s
 
 **The limit.** With no third variant to vote or replay, a sound standby against a rotten seat and a liar sends what a lying standby sends against two sound seats. `TestALoneReplayThatDiffersKeepsItsStoreAndStopsNoWrite` plays both.
 That store is kept, and writes go on. Rounds are not replayed at all if no third variant was named for the seat then, or if their vote had been missing for over 2.5 s when the seat changed hands. That follows from the rule that standbys
-execute no requests and stay current, and not from that proof.
+execute no requests and stay current, and not from that proof. So it is a bug (L3h): with challengers that took 3 s to start, every store took the damage in each of three pools.
 
 **L3f** had another cause. A frozen store waited for its witnesses to be borne out, which a condemned witness never is. Its dissent keeps that store anyway, so it now goes aside.
 
