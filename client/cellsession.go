@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/meta"
@@ -17,6 +18,8 @@ type cellSession struct {
 	cell    *cell
 	id      uint64
 	ttl     time.Duration
+	// root is the handle for markers (underlocks.go), or 0.
+	root atomic.Uint64
 
 	// The cell's lock guards the rest.
 	slots slots
@@ -25,6 +28,8 @@ type cellSession struct {
 	timer *time.Timer
 	// vouchedUntil is the TTL after the last keepalive that succeeded was sent, by leaseClock.
 	vouchedUntil time.Duration
+	// awaited is for noteAwaited.
+	awaited map[int]uint64
 }
 
 func (c *cell) openCellSession(ctx context.Context, session *Session) (*cellSession, error) {

@@ -47,6 +47,20 @@ func (h *handle) mayBeEnd(offset uint64) (forView, forHandle bool) {
 	return forView, forView && offset >= h.leastEnd
 }
 
+// mayAppendBelow reports whether a write through the handle may be going by a former end that is less than a size.
+func (h *handle) mayAppendBelow(size uint64) bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return h.writes() && slices.ContainsFunc(h.view.formerEnds, func(end uint64) bool { return h.leastEnd <= end && end < size })
+}
+
+// setLeastEnd takes note that the kernel's size had reached some size before any of the handle's coming writes began.
+func (h *handle) setLeastEnd(size uint64) {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	h.leastEnd = min(size, h.view.kernelSize)
+}
+
 // noteFormerEnd never drops the oldest, by which a write that is still on its way may have gone. It needs mu.
 func (v *view) noteFormerEnd(end uint64) {
 	if !v.has((*handle).writes) || slices.Contains(v.formerEnds, end) {

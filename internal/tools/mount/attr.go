@@ -54,7 +54,7 @@ func (fs *filesystem) refresh(n *node) error {
 func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	v := fs.nodes.view(in.NodeId)
 	n := v.node
-	if isApart(in.Pid) { // a read is waiting for askForSize
+	if isApart(in.Pid) { // a read or a lock is waiting for this
 		out.Attr = v.show()
 		return fuse.OK
 	}
@@ -244,7 +244,7 @@ func (fs *filesystem) accessDirectory(n *node, mask uint32) error {
 		request.Path = "."
 	}
 	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
-		reply, err := senderOf(session)(&request)
+		reply, err := fs.cell.senderIn(session)(&request)
 		if err == nil {
 			closeHandle(session, n.inode, reply.Handle)
 		}

@@ -39,17 +39,24 @@ type cell struct {
 // do sends a request, in the session unless it is a read that names no handle.
 func (c *cell) do(request *meta.Request) (*meta.Reply, error) {
 	if request.Op.IsRead() && request.Handle == 0 {
-		return persist(func() (*meta.Reply, error) { return c.client.Do(context.Background(), request) })
+		return persist(func() (*meta.Reply, error) { return c.client.Do(c.leases.context(), request) })
 	}
 	return c.inSession(func(session *client.Session) (*meta.Reply, error) {
 		if isChange(request) {
-			err := c.leases.permit(request.As)
-			if err != nil {
-				return nil, err
-			}
+			return c.change(session, request, request.As)
 		}
-		return session.Do(context.Background(), request)
+		return c.senderIn(session)(request)
 	})
+}
+
+// change sends a request that changes something for some users, if their locks permit that.
+func (c *cell) change(session *client.Session, request *meta.Request, users ...*meta.User) (*meta.Reply, error) {
+	ctx := c.leases.context(users...) // first, since a lease may be lost and forgotten after it has permitted the change
+	err := c.leases.permit(users...)
+	if err != nil {
+		return nil, err
+	}
+	return session.Do(ctx, request)
 }
 
 func isChange(request *meta.Request) bool {

@@ -130,15 +130,11 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	sent := time.Now()
 	h := &handle{access: accessOf(in.Flags), user: fs.as(in.Caller), place: place{in.NodeId, name}}
 	reply, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
-		err := fs.cell.leases.permit(h.user)
-		if err != nil {
-			return nil, err
-		}
 		h.session = session
-		return session.Do(context.Background(), &meta.Request{
+		return fs.cell.change(session, &meta.Request{
 			Op: meta.OpCreate, Flags: meta.AndOpen, At: in.NodeId, Path: name,
 			Mode: in.Mode & permissionBits, Access: h.access, As: h.user,
-		})
+		}, h.user)
 	})
 	if err != nil {
 		return fs.status(err)
@@ -277,7 +273,7 @@ func (h *handle) setID(session *client.Session, id uint64) {
 // openIn gets a handle its number in a session. The request gives the access, the flags and the user.
 func (fs *filesystem) openIn(h *handle, session *client.Session, request meta.Request) (*meta.Reply, error) {
 	request.Op = meta.OpOpen
-	reply, err := fs.reach(h.node, h.place, request, senderOf(session))
+	reply, err := fs.reach(h.node, h.place, request, fs.cell.senderIn(session))
 	if errors.Is(err, meta.OutcomeUnknown) {
 		return nil, meta.NoMajority // at worst the session holds a handle that nobody uses
 	} else if err == nil {
@@ -327,15 +323,15 @@ func (fs *filesystem) reopen(h *handle) error {
 func (fs *filesystem) through(h *handle, request meta.Request) (*meta.Reply, error) {
 	return fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
 		err := fs.ensureOpen(h, session)
-		if err == nil && request.Set != 0 {
-			err = fs.cell.leases.permit(h.node.authors()...)
-		}
 		if err != nil {
 			return nil, err
 		}
 		request.At = h.node.inode
 		request.Handle = h.id
-		return session.Do(context.Background(), &request)
+		if request.Set != 0 {
+			return fs.cell.change(session, &request, h.node.authors()...)
+		}
+		return fs.cell.senderIn(session)(&request)
 	})
 }
 

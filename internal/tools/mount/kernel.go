@@ -149,12 +149,19 @@ func (fs *filesystem) updateKernel(n *node) {
 }
 
 // updateKernelFor is updateKernel in a call after which a handle's writes go by the present size.
+// None of them may be under way, as in an open, or an fsync, for which the kernel locks the inode.
 func (fs *filesystem) updateKernelFor(h *handle) {
 	fs.updateKernel(h.node)
+	h.setLeastEnd(fs.updateView(h.view))
+}
+
+// updateKernelForLock is updateKernelFor in a call beside which another thread may have begun to append at a former end.
+func (fs *filesystem) updateKernelForLock(h *handle, process uint32) {
+	fs.updateKernel(h.node)
 	size := fs.updateView(h.view)
-	h.node.mu.Lock()
-	defer h.node.mu.Unlock()
-	h.leastEnd = min(size, h.view.kernelSize)
+	if !h.mayAppendBelow(size) || fs.awaitWrites(h.view, process) {
+		h.setLeastEnd(size)
+	}
 }
 
 // updateKernelInChange is updateKernel in a call that has changed the file through a view, or was refused.

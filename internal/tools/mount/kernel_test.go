@@ -4,12 +4,14 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -315,4 +317,71 @@ func (m *Mount) lastHandle() uint64 {
 	m.fs.handles.mu.Lock()
 	defer m.fs.handles.mu.Unlock()
 	return m.fs.handles.last
+}
+
+// submitAppend makes an RWF_APPEND that /proc does not show, since io_submit only carries it.
+func submitAppend(file *os.File, data []byte) {
+	const write = 1
+	request := &struct {
+		data                 uint64
+		key, flags           uint32
+		op, priority         uint16
+		fd                   uint32
+		buffer               *byte
+		length, offset, _, _ uint64
+	}{flags: unix.RWF_APPEND, op: write, fd: uint32(file.Fd()), buffer: &data[0], length: uint64(len(data))}
+	var queue uintptr
+	unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&queue)), 0)
+	unix.Syscall(unix.SYS_IO_SUBMIT, queue, 1, uintptr(unsafe.Pointer(&request)))
+	unix.Syscall(unix.SYS_IO_DESTROY, queue, 0, 0)
+}
+
+// The append's bytes are in a page that another mount withholds, so the kernel has chosen its offset but sent nothing.
+func TestAHiddenAppendBesideALockOverwritesNothing(t *testing.T) {
+	for name, refresh := range map[string]func(*os.File) error{
+		"lock":  func(file *os.File) error { return flock(file, unix.LOCK_EX) },
+		"fsync": (*os.File).Sync,
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			here, there := r.mount(), r.mount()
+			r.ok(there.write("f", "old "))
+			r.ok(there.write("source", "mine"))
+			file := r.open(here.path("f"))
+			r.appendTo(there.path("f"), "theirs ")
+			data := must(unix.Mmap(int(r.openWith(there.path("source"), os.O_RDONLY).Fd()), 0, 4, unix.PROT_READ, unix.MAP_SHARED))
+			defer unix.Munmap(data)
+			source := there.fs.handles.get(there.lastHandle()).node
+
+			var calls sync.WaitGroup
+			source.work.Lock()
+			release := sync.OnceFunc(source.work.Unlock)
+			defer release()
+			calls.Go(func() { submitAppend(file, data) })
+			r.awaitCall("mount.(*filesystem).Read")
+			var refreshed atomic.Bool
+			calls.Go(func() {
+				if err := refresh(file); err != nil {
+					t.Error(err)
+				}
+				refreshed.Store(true)
+			})
+			gatewaytest.Eventually(t, "the call has ended, or waits for the append", func() bool { return refreshed.Load() || awaitsAnInode() })
+			release()
+			calls.Wait()
+			_ = file.Close() // a refusal would do
+			if text := readAt(r.open(there.path("f")), 0, 11); text != "old theirs " {
+				t.Errorf("the other mount's record was overwritten: %q", text)
+			}
+		})
+	}
+}
+
+// awaitsAnInode reports whether a thread of this process sleeps in a call that locks its inode.
+func awaitsAnInode() bool {
+	return slices.ContainsFunc(must(os.ReadDir("/proc/self/task")), func(task os.DirEntry) bool {
+		line, _ := os.ReadFile("/proc/self/task/" + task.Name() + "/syscall") // the thread may have ended
+		number, _, _ := strings.Cut(string(line), " ")
+		return number == strconv.Itoa(unix.SYS_FSYNC) || number == strconv.Itoa(unix.SYS_REMOVEXATTR)
+	})
 }

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
@@ -91,54 +90,5 @@ func TestSyncfsDoesNotWaitForAPausedMount(t *testing.T) {
 	r.ok(server.Process.Signal(unix.SIGCONT))
 }
 
-// TestAHiddenAppendBesideALockOverwritesNothing is explained in journal/an-inode-for-each-version.md. It plays the kernel, which
-// chose the offset of an RWF_APPEND before another thread locked the same descriptor, for a caller that /proc does not show.
-func TestAHiddenAppendBesideALockOverwritesNothing(t *testing.T) {
-	r := newRig(t)
-	here, there := r.mount(), r.mount()
-	r.ok(there.write("f", "old "))
-	file := r.open(here.path("f"))
-	r.appendTo(there.path("f"), "theirs ")
-	r.ok(flock(file, unix.LOCK_EX))
-	here.fs.Write(nil, &fuse.WriteIn{Fh: here.lastHandle(), Offset: 4}, []byte("mine"))
-	_ = file.Close() // a refusal would do
-	if text := readAt(r.open(there.path("f")), 0, 11); text != "old theirs " {
-		t.Errorf("the other mount's record was overwritten: %q", text)
-	}
-}
-
-// TestAHiddenReaderGetsNoZerosAfterAFileHasShrunk is explained in the same file.
-func TestAHiddenReaderGetsNoZerosAfterAFileHasShrunk(t *testing.T) {
-	r := newRig(t)
-	file, here, v := shrunkFile(r)
-	defer here.fs.device.Store(here.fs.device.Swap(0)) // the mount then finds none of its files in /proc
-	var got string
-	r.overtake(here, v, func() { got = readAt(file, 0, 100) })
-	if got != "new" {
-		t.Errorf("it reads past the end: %.10q", got)
-	}
-}
-
-// TestNoChangeArrivesInAnotherCellAfterItsLockHasEnded is explained in journal/locks.md.
-func TestNoChangeArrivesInAnotherCellAfterItsLockHasEnded(t *testing.T) {
-	r := newRig(t)
-	other := r.cell.Grow(1)[1].Gateways[0]
-	r.client = r.dial(gatewaytest.Admin)
-	must(must(r.client.OpenSession(t.Context(), time.Minute)).MakeVolume(t.Context(), "/v", 0o755, "cell-1"))
-	here, there := r.mount(), r.mount()
-	r.ok(flock(r.open(here.path("lock")), unix.LOCK_EX))
-	r.ok(unix.Mknod(here.path("v/journal"), unix.S_IFREG|0o644, 0))
-	volume := here.fs.inodeAt(here.path("v"))
-
-	other.Kill()
-	removed := make(chan fuse.Status)
-	go func() { removed <- here.fs.Unlink(nil, &fuse.InHeader{NodeId: volume}, "journal") }()
-	r.awaitCall("client.(*Session).Do")
-	r.endSession(here)
-	r.ok(flock(r.open(there.path("lock")), unix.LOCK_EX))
-	other.Start()
-	<-removed
-	if _, err := os.Stat(there.path("v/journal")); os.IsNotExist(err) {
-		t.Error("the file was removed under another mount's lock")
 	}
 }

@@ -142,12 +142,14 @@ func (fs *filesystem) setLock(request lock) error {
 	if err != nil {
 		fs.forgetLostLeases()
 	}
-	fs.updateKernelFor(request.handle)
-	if err == nil && request.mode != unlocked {
-		fs.lowerSizeFor(request.handle.view, request.pid)
-		fs.expireAttributes(request.handle.view)
+	if err != nil || request.mode == unlocked {
+		fs.updateKernel(n)
+		return err
 	}
-	return err
+	fs.updateKernelForLock(request.handle, request.pid)
+	fs.lowerSizeFor(request.handle.view, request.pid)
+	fs.expireAttributes(request.handle.view)
+	return nil
 }
 
 // changeLocks saves the file before a lock is given up, and refreshes it once

@@ -1,9 +1,11 @@
 package mount
 
 import (
+	"context"
 	"slices"
 	"sync"
 
+	"ledgerline/client"
 	"ledgerline/meta"
 )
 
@@ -56,6 +58,19 @@ func (t *leases) permit(users ...*meta.User) (err error) {
 		}
 	}
 	return err
+}
+
+// context extends the locks to other cells than their own, for a change by some users or for a request that changes nothing.
+func (t *leases) context(users ...*meta.User) context.Context {
+	var held, guarding []client.HeldLock
+	for _, l := range t.matching(func(*lease) bool { return true }) {
+		lock := client.HeldLock{Session: l.session, ID: l.id}
+		held = append(held, lock)
+		if slices.ContainsFunc(users, l.binds) {
+			guarding = append(guarding, lock)
+		}
+	}
+	return client.UnderLocks(context.Background(), held, guarding)
 }
 
 // binds reports whether a user may be working for the lease's holder. Root can act as anybody,

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -68,6 +69,9 @@ type filesystem struct {
 	walker atomic.Uint32
 	// device is the number that the kernel gave this mount. It is known only once requests are being served.
 	device atomic.Uint64
+
+	// sought has the *view that each thread in lookUpView wants.
+	sought sync.Map
 
 	turnedBack turnedBack
 	// outdatedOpens has the file's version for each open that admit has refused, until it is tried again.

@@ -56,6 +56,9 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 }
 
 func (fs *filesystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if fs.enterSought(header, name, out) {
+		return fuse.OK
+	}
 	fs.turnedBack.lookedUp(header.Pid)
 	return fs.askForEntry(header, meta.Request{Op: meta.OpStat, Path: name}, out)
 }

@@ -88,7 +88,7 @@ func (g *parentGuard) stepsUp(path string, directory uint64) int {
 func (g *parentGuard) check(header *fuse.InHeader) error {
 	n, thread := g.nodes.get(header.NodeId), header.Pid
 	g.refused.Delete(thread)
-	if n.stored().Type != meta.TypeDirectory || thread == g.walker.Load() {
+	if n.stored().Type != meta.TypeDirectory || thread == g.walker.Load() || isApart(thread) {
 		return nil
 	}
 	var checks errgroup.Group

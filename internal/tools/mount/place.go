@@ -120,6 +120,12 @@ func (n *node) handleIDs() (ids []uint64) {
 // sender sends a request, and waits for its reply.
 type sender func(*meta.Request) (*meta.Reply, error)
 
+// senderIn is for requests that change no file.
+func (c *cell) senderIn(session *client.Session) sender {
+	return func(request *meta.Request) (*meta.Reply, error) { return session.Do(c.leases.context(), request) }
+}
+
+// senderOf is for requests whose answers no holder of a lock sees.
 func senderOf(session *client.Session) sender {
 	return func(request *meta.Request) (*meta.Reply, error) { return session.Do(context.Background(), request) }
 }

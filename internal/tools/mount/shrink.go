@@ -2,10 +2,6 @@ package mount
 
 import (
 	"context"
-	"encoding/binary"
-	"fmt"
-	"math"
-	"os"
 	"syscall"
 	"time"
 
@@ -17,7 +13,7 @@ import (
 // This file is about a view whose file has become shorter than the kernel thinks. Names then lead to a new view, but for
 // those who have it open, only a reply can lower that size. The kernel ignores the size in a reply that a notification
 // or a write has overtaken, and a read that came short then shows zeros. So such a read is answered only once the kernel's
-// size is seen to be right. The mount reaches the reader's file through /proc, and asks itself for the size until it is.
+// size is seen to be right. The mount opens the view too (inode.go), and asks itself for the size until it is.
 
 const (
 	// sizePoll is how often the kernel's size is looked at while it is being lowered.
@@ -55,63 +51,11 @@ func (v *view) noteLowered(end uint64) {
 	v.kernelLimit = min(v.kernelLimit, max(end, v.shownSize))
 }
 
-// kernelInode is an O_PATH descriptor of a view. Opening and closing it cause no request.
-type kernelInode struct{ *os.File }
-
-// findKernelInode looks among the files that a thread has open or mapped.
-func (fs *filesystem) findKernelInode(v *view, thread uint32) (_ kernelInode, found bool) {
-	for _, list := range []string{"fd", "map_files"} {
-		dir := fmt.Sprintf("/proc/%d/%s/", thread, list)
-		entries, _ := os.ReadDir(dir) // the thread may be hidden from the mount
-		for _, entry := range entries {
-			path := dir + entry.Name()
-			if fs.inodeAt(path) != v.node.inode {
-				continue
-			}
-			fd, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
-			if err != nil {
-				continue
-			}
-			if nodeIDOf(fd) == v.id {
-				return kernelInode{os.NewFile(uintptr(fd), path)}, true
-			}
-			unix.Close(fd)
-		}
-	}
-	return kernelInode{}, false
-}
-
-// nodeIDOf tells apart the views of a file. A FUSE file's handle begins with the two halves of that number.
-func nodeIDOf(fd int) uint64 {
-	handle, _, err := unix.NameToHandleAt(fd, "", unix.AT_EMPTY_PATH)
-	if err != nil || handle.Size() < 8 {
-		return 0
-	}
-	return uint64(binary.NativeEndian.Uint32(handle.Bytes()))<<32 | uint64(binary.NativeEndian.Uint32(handle.Bytes()[4:]))
-}
-
-// use keeps the descriptor open during a call, and makes none once it has been closed.
-func (k kernelInode) use(call func(fd uintptr)) {
-	descriptor, _ := k.SyscallConn() // it fails only for a nil file
-	_ = descriptor.Control(call)
-}
-
-// size returns the size that the kernel goes by, or else the largest. It causes no request.
-func (k kernelInode) size() uint64 {
-	stat := unix.Statx_t{Size: math.MaxUint64}
-	k.use(func(fd uintptr) {
-		_ = unix.Statx(int(fd), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
-	})
-	return stat.Size
-}
-
 // askForSize has the kernel request a view's size, which GetAttr gives at once. If the kernel
 // takes it, this then waits for every page that is being read, as a notification does.
 func (fs *filesystem) askForSize(k kernelInode) {
-	k.use(func(fd uintptr) {
-		onThreadApart(func() {
-			_ = unix.Statx(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", fd), unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, new(unix.Statx_t))
-		})
+	k.callApart(func(path string) {
+		_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, new(unix.Statx_t))
 	})
 }
 
@@ -131,7 +75,7 @@ func (fs *filesystem) lowerSizeFor(v *view, process uint32) {
 func (fs *filesystem) lowerSizeTo(v *view, end uint64, thread uint32) (bool, error) {
 	k, found := fs.findKernelInode(v, thread)
 	if !found {
-		return true, v.leaveSizeToReply(end)
+		return false, syscall.ESTALE // nothing shows whether the kernel would add zeros
 	}
 	defer k.Close()
 	if before := k.size(); before > end {
@@ -148,17 +92,4 @@ func (fs *filesystem) lowerSizeTo(v *view, end uint64, thread uint32) (bool, err
 	}
 	v.noteLowered(end)
 	return true, nil
-}
-
-// leaveSizeToReply is for a reader that /proc does not show. It refuses the read if a notification is likely to overtake it.
-func (v *view) leaveSizeToReply(end uint64) error {
-	if !v.mayShowZeros() {
-		return nil
-	}
-	if !v.telling.TryLock() {
-		return syscall.ESTALE
-	}
-	defer v.telling.Unlock()
-	v.noteLowered(end)
-	return nil
 }

@@ -87,3 +87,28 @@ func TestAMountCanBeKilledWhileItAsksItselfForASize(t *testing.T) {
 		t.Errorf("the mount ended with %v: %s", err, printed)
 	}
 }
+
+func TestAHiddenReaderGetsNoZerosAfterAFileHasShrunk(t *testing.T) {
+	r := newRig(t)
+	file, here, v := shrunkFile(r)
+	defer here.fs.device.Store(here.fs.device.Swap(0)) // the mount then finds none of its files in /proc
+	var got string
+	r.overtake(here, v, func() { got = readAt(file, 0, 100) })
+	if got != "new" {
+		t.Errorf("it reads past the end: %.10q", got)
+	}
+}
+
+func TestAHiddenReaderOfAShrunkFileIsRefusedIfTheMountIsCovered(t *testing.T) {
+	mounttest.NeedRoot(t, "to cover a mount")
+	r := newRig(t)
+	file, here, _ := shrunkFile(r)
+	defer here.fs.device.Store(here.fs.device.Swap(0))
+	r.ok(unix.Mount("cover", here.dir, "tmpfs", 0, ""))
+	_, err := file.ReadAt(make([]byte, 100), 0)
+	r.ok(unix.Unmount(here.dir, 0))
+	r.want(err, unix.ESTALE)
+	if got := readAt(file, 0, 100); got != "new" {
+		t.Errorf("it then reads %.10q", got)
+	}
+}

@@ -1,0 +1,104 @@
+package mount
+
+import (
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+// addVolume makes the directory v in a second cell.
+func (r *rig) addVolume() *gatewaytest.Cell {
+	other := r.cell.Grow(1)[1]
+	r.client = r.dial(gatewaytest.Admin)
+	must(must(r.client.OpenSession(r.Context(), time.Minute)).MakeVolume(r.Context(), "/v", 0o755, "cell-1"))
+	return other
+}
+
+func TestNoChangeArrivesInAnotherCellAfterItsLockHasEnded(t *testing.T) {
+	r := newRig(t)
+	other := r.addVolume().Gateways[0]
+	here, there := r.mount(), r.mount()
+	r.ok(flock(r.open(here.path("lock")), unix.LOCK_EX))
+	r.ok(unix.Mknod(here.path("v/journal"), unix.S_IFREG|0o644, 0))
+	volume := here.fs.inodeAt(here.path("v"))
+
+	other.Kill()
+	removed := make(chan fuse.Status)
+	go func() { removed <- here.fs.Unlink(nil, &fuse.InHeader{NodeId: volume}, "journal") }()
+	r.awaitCall("client.(*Session).Do")
+	r.endSession(here)
+	r.ok(flock(r.open(there.path("lock")), unix.LOCK_EX))
+	other.Start()
+	<-removed
+	if _, err := os.Stat(there.path("v/journal")); os.IsNotExist(err) {
+		t.Error("the file was removed under another mount's lock")
+	}
+}
+
+// The former holder's change has passed every check of its own, and only the other cell's refusals hold it up.
+func TestTheNextHolderOfALockWaitsForAChangeInAnotherCell(t *testing.T) {
+	r := newRig(t)
+	other := r.addVolume()
+	here, there := r.mount(), r.mount()
+	r.ok(flock(r.open(here.path("lock")), unix.LOCK_EX))
+	r.ok(unix.Mknod(here.path("v/journal"), unix.S_IFREG|0o644, 0))
+	heir, volume := r.open(there.path("lock")), there.fs.inodeAt(there.path("v"))
+
+	// The test keeps the change on its way, and the mount never hears of it again.
+	caught := make(chan meta.Call, 1)
+	var looks atomic.Int64
+	other.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		for _, call := range calls {
+			if call.Op == meta.OpGetLease {
+				looks.Add(1)
+			}
+			if call.Op == meta.OpUnlink {
+				select {
+				case caught <- call:
+				default:
+				}
+			}
+		}
+		if slices.ContainsFunc(calls, func(call meta.Call) bool { return call.Op == meta.OpUnlink || call.Op == meta.OpRelease }) {
+			return gatewaytest.Overloaded
+		}
+		return gatewaytest.Answered
+	})
+	removed := make(chan fuse.Status)
+	go func() { removed <- here.fs.Unlink(nil, &fuse.InHeader{NodeId: volume}, "journal") }()
+	late := <-caught
+	r.endSession(here)
+	r.ok(flock(heir, unix.LOCK_EX))
+
+	looks.Store(0)
+	seen := make(chan error, 1)
+	go func() { seen <- unix.Access(there.path("v/journal"), unix.F_OK) }()
+	gatewaytest.Eventually(t, "the heir has looked, or waits", func() bool { return len(seen) > 0 || looks.Load() > 2 })
+	other.Interpose(late)
+	must(r.client.Do(t.Context(), &meta.Request{Op: meta.OpCloseSession, Session: meta.InCell(1, late.Session)}))
+	other.Decide(nil)
+	<-removed
+	if first, then := <-seen, unix.Access(there.path("v/journal"), unix.F_OK); first != then {
+		t.Errorf("under its lock, the heir first got %v and then %v", first, then)
+	}
+}
+
+func TestHoldersOfLocksChangeFilesInAnotherCell(t *testing.T) {
+	r := newRig(t)
+	r.addVolume()
+	r.ok(os.Chmod(r.mount().path("v"), 0o777))
+	r.ok(r.mount().write("lock", ""))
+	for _, m := range []*Mount{r.mount(), r.mountAs(gatewaytest.User, 0)} {
+		r.ok(flock(r.openWith(m.path("lock"), os.O_RDONLY), unix.LOCK_SH))
+		r.shell(m, 0, `cd v; mkdir d; echo one > d/f; echo two >> d/f; chmod 600 d/f; ln d/f g; ln -s g s; mkfifo p
+			mv g h; truncate -s 7 h; echo $(cat d/f) $(ls ..); rm -r d h s p`, "one two lock v")
+	}
+}

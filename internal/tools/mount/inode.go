@@ -1,0 +1,149 @@
+package mount
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// This file is about what the mount can do to a view only as a user of its own files: see the
+// kernel's size, have that asked for, and wait for a write that the kernel has begun but not yet sent.
+
+const (
+	// findTime bounds a lookup of viewName. A call that has locked the root may be waiting for the read that needs it.
+	findTime = 5 * time.Second
+	// lockSeen answers the request of awaitWrites. Nothing in the kernel gives it before that is sent.
+	lockSeen = syscall.EALREADY
+)
+
+// viewName is a name in the root that only threads apart can look up.
+var viewName = ".ledgerline-" + rand.Text()
+
+// kernelInode is an O_PATH descriptor of a view. Closing it causes no request.
+type kernelInode struct{ *os.File }
+
+// findKernelInode fails only if /proc hides the calling thread, and the mount cannot reach its own root either.
+func (fs *filesystem) findKernelInode(v *view, thread uint32) (_ kernelInode, found bool) {
+	for _, list := range []string{"fd", "map_files"} {
+		dir := fmt.Sprintf("/proc/%d/%s/", thread, list)
+		entries, _ := os.ReadDir(dir) // the thread may be hidden from the mount
+		for _, entry := range entries {
+			if path := dir + entry.Name(); fs.inodeAt(path) == v.node.inode {
+				if k, found := openView(path, v); found {
+					return k, true
+				}
+			}
+		}
+	}
+	return fs.lookUpView(v)
+}
+
+// openView opens a link in /proc, if that leads to a view.
+func openView(path string, v *view) (_ kernelInode, found bool) {
+	fd, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return kernelInode{}, false
+	}
+	if nodeIDOf(fd) != v.id {
+		unix.Close(fd)
+		return kernelInode{}, false
+	}
+	return kernelInode{os.NewFile(uintptr(fd), path)}, true
+}
+
+// lookUpView opens a view by viewName, and so needs no caller.
+func (fs *filesystem) lookUpView(v *view) (_ kernelInode, found bool) {
+	link, done := make(chan string), make(chan struct{})
+	defer close(done)
+	fs.nodes.retain(v)
+	go onThreadApart(func() {
+		defer fs.Forget(v.id, 1)
+		defer close(link)
+		thread := uint32(unix.Gettid())
+		fs.sought.Store(thread, v)
+		defer fs.sought.Delete(thread)
+		fd, err := unix.Open(filepath.Join(fs.dir, viewName), unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return
+		}
+		defer unix.Close(fd)
+		// The descriptor is in this thread's table, so it is kept until the other threads have their own.
+		self, _ := os.Readlink("/proc/thread-self") // a failure shows in openView
+		select {
+		case link <- fmt.Sprintf("/proc/%s/fd/%d", self, fd):
+			<-done
+		case <-done:
+		}
+	})
+	select {
+	case path := <-link:
+		return openView(path, v)
+	case <-time.After(findTime):
+		return kernelInode{}, false
+	}
+}
+
+// enterSought answers the lookup of lookUpView, and reports whether this was one.
+func (fs *filesystem) enterSought(header *fuse.InHeader, name string, out *fuse.EntryOut) bool {
+	sought, found := fs.sought.Load(header.Pid)
+	if !found || name != viewName {
+		return false
+	}
+	v := sought.(*view)
+	fs.nodes.retain(v)
+	out.NodeId, out.Attr = v.id, v.show()
+	// This has the kernel ignore the reply's size. Otherwise it would wait for the page of the read that is waiting for it.
+	fs.server.InodeNotify(v.id, -1, 0)
+	return true
+}
+
+// awaitWrites waits for every write through a view that has begun, and reports whether it could. The
+// kernel locks the inode from choosing a write's offset until it has the reply, and for a change of an extended attribute.
+func (fs *filesystem) awaitWrites(v *view, thread uint32) (done bool) {
+	k, found := fs.findKernelInode(v, thread)
+	if !found {
+		return false
+	}
+	defer k.Close()
+	k.callApart(func(path string) { done = unix.Removexattr(path, "user."+viewName) == lockSeen })
+	return done
+}
+
+// callApart makes a call that causes a request.
+func (k kernelInode) callApart(call func(path string)) {
+	k.use(func(fd uintptr) {
+		onThreadApart(func() { call(fmt.Sprint("/proc/self/fd/", fd)) })
+	})
+}
+
+// nodeIDOf tells apart the views of a file. A FUSE file's handle begins with the two halves of that number.
+func nodeIDOf(fd int) uint64 {
+	handle, _, err := unix.NameToHandleAt(fd, "", unix.AT_EMPTY_PATH)
+	if err != nil || handle.Size() < 8 {
+		return 0
+	}
+	return uint64(binary.NativeEndian.Uint32(handle.Bytes()))<<32 | uint64(binary.NativeEndian.Uint32(handle.Bytes()[4:]))
+}
+
+// use keeps the descriptor open during a call, and makes none once it has been closed.
+func (k kernelInode) use(call func(fd uintptr)) {
+	descriptor, _ := k.SyscallConn() // it fails only for a nil file
+	_ = descriptor.Control(call)
+}
+
+// size returns the size that the kernel goes by, or else the largest. It causes no request.
+func (k kernelInode) size() uint64 {
+	stat := unix.Statx_t{Size: math.MaxUint64}
+	k.use(func(fd uintptr) {
+		_ = unix.Statx(int(fd), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &stat)
+	})
+	return stat.Size
+}
