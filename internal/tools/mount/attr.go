@@ -70,7 +70,7 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if err != nil && err != syscall.ESTALE {
 		return fs.status(err)
 	}
-	if n.hasMoved() {
+	if fs.hasMoved(n) {
 		fs.followMove(n, in.Pid)
 	}
 	fs.followAppends(v)

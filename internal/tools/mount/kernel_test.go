@@ -361,7 +361,7 @@ func TestAHiddenAppendBesideALockOverwritesNothing(t *testing.T) {
 			r.awaitCall("mount.(*filesystem).Read")
 			var refreshed atomic.Bool
 			calls.Go(func() {
-				if err := refresh(file); err != nil {
+				if err := refresh(file); err != nil && !errors.Is(err, unix.ESTALE) {
 					t.Error(err)
 				}
 				refreshed.Store(true)

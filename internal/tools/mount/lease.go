@@ -35,8 +35,7 @@ type lease struct {
 func (l *lease) isLost() bool     { return isClosed(l.session.Lost()) }
 func (l *lease) isReleased() bool { return isClosed(l.released) }
 
-// mayHaveEnded goes by this machine's clock.
-// Lease time stands still in an outage, so the doubt may pass.
+// mayHaveEnded goes by this machine's clock. Lease time stands still in an outage, so the doubt may pass.
 func (l *lease) mayHaveEnded() bool {
 	return !l.session.KeptAlive(meta.CellOf(l.id)) || uptime.Now() >= time.Duration(l.renewedAt.Load())+lockTTL
 }

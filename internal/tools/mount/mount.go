@@ -78,6 +78,7 @@ type filesystem struct {
 	outdatedOpens notes[refusedOpen, uint64]
 
 	nodes    *nodes
+	tree     *kernelTree
 	handles  table[handle]
 	listings table[listing]
 	// pauses holds one entry for each handle that was closed with its save, until it is released or opened again.
@@ -101,6 +102,7 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 		return nil, err
 	}
 	fs.nodes = newNodes()
+	fs.tree = newKernelTree()
 	fs.nodes.remember(root)
 	_, err = c.Do(ctx, &meta.Request{Op: meta.OpStat, As: superuser})
 	if err != nil && !errors.Is(err, meta.NotPermitted) {

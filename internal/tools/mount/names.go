@@ -44,7 +44,11 @@ func (fs *filesystem) askForEntry(header *fuse.InHeader, request meta.Request, o
 // enter gives the kernel a view that has a name in the call's directory.
 func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string, out *fuse.EntryOut) *view {
 	v := fs.nodes.remember(attr)
-	v.node.arrive(arrival{header.Pid, place{header.NodeId, name}})
+	if p := (place{header.NodeId, name}); attr.Type == meta.TypeDirectory {
+		fs.tree.put(attr.Inode, p)
+	} else {
+		v.node.arrive(arrival{header.Pid, p})
+	}
 	out.NodeId = v.id
 	out.Attr = v.show()
 	// Only a lookup tells which of several links a call came by, so the kernel must keep none of them.
@@ -113,5 +117,8 @@ func (fs *filesystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 	}
 	fs.resumeAll()
 	_, err := fs.ask(&in.InHeader, meta.Request{Op: meta.OpRename, Path: from, ToAt: in.Newdir, ToPath: to, Flags: flags})
+	if err == nil {
+		fs.tree.rename(place{in.NodeId, from}, place{in.Newdir, to}, flags == meta.Exchange)
+	}
 	return fs.status(err)
 }

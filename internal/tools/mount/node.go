@@ -45,8 +45,6 @@ type node struct {
 	closing int
 	// views are those that the kernel knows, the oldest first.
 	views []*view
-	// kernelParent is the directory in which the kernel last found a directory, or 0.
-	kernelParent uint64
 	// linked says that it is no directory, and has or has had several links. It is never cleared.
 	linked bool
 	// arrivals has at most one lookup for each thread, the latest last. A directory needs none.

@@ -21,10 +21,9 @@ const moveTime = 5 * time.Second
 const walk = `read -r go; for step; do cd -P -- "$step" || exit; done`
 
 // hasMoved reports whether the kernel last found a directory under another parent than it has now.
-func (n *node) hasMoved() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.attr.Type == meta.TypeDirectory && n.attr.Nlink > 0 && n.kernelParent != 0 && n.kernelParent != n.attr.Parent
+func (fs *filesystem) hasMoved(n *node) bool {
+	attr, known := n.stored(), fs.tree.parentOf(n.inode)
+	return attr.Nlink > 0 && known != 0 && known != attr.Parent
 }
 
 // followMove may fail, and then the next request for the attributes tries again.
@@ -32,7 +31,7 @@ func (fs *filesystem) followMove(n *node, caller uint32) {
 	if caller != 0 && caller == fs.walker.Load() {
 		return // the directory has moved again, and the walk must not wait for itself
 	}
-	fs.showPlace(n.inode, n.hasMoved)
+	fs.showPlace(n.inode, func() bool { return fs.hasMoved(n) })
 }
 
 // showPlace has the kernel look a directory up where it is now, if that is still needed once its turn has come.

@@ -5,6 +5,8 @@ import (
 	"os"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 )
 
@@ -35,7 +37,33 @@ func TestAParentFollowsAMoveOnAMountThatIsNotShared(t *testing.T) {
 }
 
 func TestNoCallGoesToTheOldParentOnAMountThatIsNotShared(t *testing.T) {
+	newRig(t).checkNoCallGoesToTheOldParent()
+}
+
+func hideCallers(t *testing.T) {
+	shown := processes
+	processes = t.TempDir()
+	t.Cleanup(func() { processes = shown })
+}
+
+func TestNoHiddenCallGoesToTheOldParent(t *testing.T) {
+	hideCallers(t)
+	newRig(t).checkNoCallGoesToTheOldParent()
+}
+
+func TestAHiddenCallersParentFollowsAMoveAfterTheMountsOwn(t *testing.T) {
+	hideCallers(t)
 	r := newRig(t)
+	here, there := r.mountAs(gatewaytest.User, 0), r.mount()
+	r.shell(there, 0, "mkdir -m 777 first first/work old new; echo old > old/f; echo new > new/f", "")
+	work := r.openWith(here.path("first/work"), unix.O_PATH)
+	r.ok(unix.Rename(here.path("first/work"), here.path("old/work")))
+	must(os.Stat(there.path("old/work"))) // in a rename, the kernel cannot follow the first move
+	r.ok(unix.Rename(there.path("old/work"), there.path("new/work")))
+	r.holds(fmt.Sprintf("/proc/self/fd/%d/../f", work.Fd()), "new")
+}
+
+func (r *rig) checkNoCallGoesToTheOldParent() {
 	here, there := r.mountAs(gatewaytest.User, 0), r.mount()
 	for i, c := range []struct{ before, after, want string }{
 		{":", "cat ../f", "new"},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -27,12 +28,24 @@ const (
 //
 // A path begins at its caller's working directory, or at one that the caller has open. If the kernel has the request's directory
 // above one of those where the cell has another, the guard shows the kernel the move and answers ESTALE. The kernel then walks the path again.
+// If /proc hides the caller, its path may have begun at any directory that the kernel knows, and so all of those are checked.
 type parentGuard struct {
 	*filesystem
 	// refused has a *place for each thread whose latest request was a lookup that met a move.
+	// Callers outside the mount's PID namespace all have the number 0, so their key is the place itself.
 	refused sync.Map
 	// showing has the false climbs that are being mended. A caller may have taken one just before it vanished.
 	showing table[climb]
+}
+
+// processes is where the guard looks for a caller. Only tests change it.
+var processes = "/proc"
+
+// isShown reports whether a thread's working directory and descriptors can be seen.
+func isShown(thread uint32) bool {
+	self, _ := os.Readlink(processes + "/self") // another PID namespace's /proc would show another process
+	_, err := os.Readlink(fmt.Sprint(processes, "/", thread, "/cwd"))
+	return err == nil && self == strconv.Itoa(os.Getpid())
 }
 
 // climb is a way up the kernel's tree.
@@ -43,9 +56,18 @@ type climb struct {
 
 // climbsTo returns the ways by which a thread could have come up to a directory. It causes no request.
 func (g *parentGuard) climbsTo(directory uint64, thread uint32, vanishing []*climb) (climbs []climb) {
-	process := fmt.Sprint("/proc/", thread)
+	process := fmt.Sprint(processes, "/", thread)
 	starts := []string{process + "/cwd"}
-	descriptors, _ := os.ReadDir(process + "/fd") // the thread may be hidden from the mount
+	descriptors, err := os.ReadDir(process + "/fd")
+	if err != nil || !isShown(thread) {
+		climbs = g.tree.climbsTo(directory)
+		for _, c := range vanishing {
+			if c.to == directory {
+				climbs = append(climbs, *c)
+			}
+		}
+		return climbs
+	}
 	for _, descriptor := range descriptors {
 		starts = append(starts, process+"/fd/"+descriptor.Name())
 	}
@@ -122,15 +144,19 @@ func (g *parentGuard) show(c climb) {
 // Lookup refuses twice. If the kernel was only confirming a name, it takes a refusal
 // to mean that the name has changed, and looks it up in the same directory.
 func (g *parentGuard) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	sought, thread := &place{header.NodeId, name}, header.Pid
-	last, wasRefused := g.refused.LoadAndDelete(thread)
+	sought := &place{header.NodeId, name}
+	var caller any = header.Pid
+	if header.Pid == 0 {
+		caller = *sought
+	}
+	last, wasRefused := g.refused.LoadAndDelete(caller)
 	if wasRefused && *last.(*place) == *sought {
 		return g.status(syscall.ESTALE)
 	}
 	err := g.check(header)
 	if err == syscall.ESTALE {
-		g.refused.Store(thread, sought)
-		time.AfterFunc(moveTime, func() { g.refused.CompareAndDelete(thread, sought) }) // the thread may ask nothing more
+		g.refused.Store(caller, sought)
+		time.AfterFunc(moveTime, func() { g.refused.CompareAndDelete(caller, sought) }) // the thread may ask nothing more
 	}
 	if err != nil {
 		return g.status(err)

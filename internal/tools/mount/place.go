@@ -40,10 +40,6 @@ type arrival struct {
 func (n *node) arrive(a arrival) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.attr.Type == meta.TypeDirectory {
-		n.kernelParent = a.place.directory
-		return
-	}
 	n.arrivals = slices.DeleteFunc(n.arrivals, func(old arrival) bool { return old.thread == a.thread || !n.linked })
 	if len(n.arrivals) == maxArrivals {
 		n.arrivals = slices.Delete(n.arrivals, 0, 1)
