@@ -77,3 +77,20 @@ As after any `stat` that lowers a size, Linux clears the tail of the last page a
 
 Two cases stay open, both of callers that `/proc` hides. For such a reader only the reply can lower the size, so it is refused during a notification, and can still be overtaken (M35a).
 The turns had also kept notifications away for 20 ms after its reply. Such an `RWF_APPEND` beside a lock of the same descriptor is the same request as SQLite's next page (M35b).
+
+## Hidden callers (M35a, M35b)
+
+Both needed something that only a user of the kernel's inode can do, and we had thought that only the caller's descriptor leads there. But the mount answers lookups, so it can give itself any view under a name that nobody else can use (`inode.go`).
+The caller's entry in `/proc` is still tried first. It is checked against the node ID, takes no lock on the root, and works when the mount is detached. If neither way is open the call gets `ESTALE`. The reply that hoped not to be overtaken is gone.
+By our reading of Linux, a lookup's reply that lowers the size would wait for the reader's page. So a notification is sent first, which has the kernel ignore that size.
+
+For M35b we had taken the two requests to be the same, and they are. But the append holds the inode's lock from choosing its offset until its reply, and the lock can wait for that.
+
+| To wait for the inode's lock | Result |
+|---|---|
+| Refuse the first write at a former end after a lock | It breaks SQLite for every hidden caller. |
+| A notification that names the file as a parent | We recall that only some kernels lock it before they see that it is no directory. Not tried. |
+| `removexattr` of a name that the mount answers at once | Chosen. It is made only if the descriptor writes, and has a former end below the size. |
+
+`fsync` never had the bug, since the kernel holds the same lock for it. The former test played the kernel, with a write that came after the lock had returned, which can no longer be an append at a former end.
+The new one holds a real `io_submit` in a page fault between its offset and its request. Without the wait it leaves `old miners `.

@@ -65,3 +65,23 @@ The first `commit` failed, all 200 rows had only the second update, and the firs
 
 The change in another cell is real, and needs no pause: it is enough that the other cell's gateway is away while the lock ends (M34).
 Cells share no time and no log, so the other cell has nothing by which to refuse it. Asking again before each sending would only narrow that.
+
+## The next holder waits (M34)
+
+The other cell need not refuse the change. It is enough that the change comes before anything that the next holder does there.
+
+| Considered | Result |
+|---|---|
+| Refuse a holder's changes in other cells | One lock of root's would stop every write to every other cell. |
+| Let the session end sooner in the other cell | Lease time stands still in an outage, so no difference of TTLs is enough. |
+| A number in each cell that the next holder raises, and writes name | It needs no wait, but a new rule in every variant. Not built. |
+| Take each lock in every cell | No lock could be had while any cell is down. |
+| Mark each such change in its cell, check the lock, and fence the change with the marker | Chosen (`client/underlocks.go`). It needs no new rule and no clock. |
+
+A marker is a shared lock on the cell's root. The next holder looks for markers before its first request to that cell, and waits for those that are older than one of its own, so a busy writer cannot starve it.
+Markers name the lock's cell and not its file, since one root's 1,024 locks would not do for every lock of every mount. So a dead mount's marker delays unrelated holders too, for at most its 15 s.
+
+The cost is counted and was not timed: one read for each lock and other cell that is used under it, and three writes for each change there, two of which it waits for. One cell pays nothing.
+Anybody who may read a root can lock it, and so hold up the calls that holders of other cells' locks make there. That gives `EAGAIN`, and never a wrong answer. The new rule would be the way to end it.
+
+The first test of M34 passes as soon as the change waits for its marker, and so says little. `TestTheNextHolderOfALockWaitsForAChangeInAnotherCell` delivers the very request late. Both fail without the markers.

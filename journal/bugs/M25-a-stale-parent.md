@@ -51,5 +51,27 @@ such as `mkdir ../x`, since the kernel can move nothing out of it meanwhile. Nei
 
 Each request about a directory costs a `statx` for each of the caller's descriptors, and a read for each beginning beneath that directory. That was not measured.
 
-M25b remains: a path may begin at another process's `/proc/PID/fd/N`, and `/proc` may hide the caller (`TestAParentFollowsAMoveThroughAnotherProcess`, with the tag `known`).
+M25b remained: a path may begin at another process's `/proc/PID/fd/N`, and `/proc` may hide the caller.
 By reading, a call also goes to the old parent if another call mends the kernel's tree between its `..` and the guard's look, or if the certificate's user may not reach the new place.
+
+## M25b: hidden callers
+
+A caller that `/proc` hides may have begun anywhere, so every directory that the kernel has beneath the request's is checked (`tree.go`). That needs the kernel's tree exactly, the mount's own renames included.
+
+| Directories that the kernel knows | `stat` in the root, caller shown | Caller hidden |
+|---|---|---|
+| 10 | 0.8 ms | 1.2 ms |
+| 100 | 0.9 ms | 4.8 ms |
+| 300 | 0.8 ms | 8.6 ms |
+
+These are means of 20 calls in one run, on the pretend cell and four busy cores.
+
+A path that begins at another process's entry in `/proc` is still open (`TestAParentFollowsAMoveThroughAnotherProcess`, with the tag `known`). Its requests are those of a plain call in the old parent.
+
+| Considered | Why not |
+|---|---|
+| Check every directory for every caller | It is exact, but by the table a tree of 10,000 directories would cost a quarter of a second for each absolute path. |
+| Also check each directory that anybody has opened | The test would pass, and `/proc/PID/cwd` and `O_PATH` would stay wrong. |
+| Look through all of `/proc` | Each request would cost a `statx` for each descriptor on the machine, and it would still miss hidden processes. |
+| Have the kernel forget the directories that nobody uses, and check the rest | Exact. Before Linux 6.18 the only notification for it also breaks `getcwd` in one that is used. Not built. |
+| Each cell counts the moves of directories, and gives the count with a `Stat` | Exact, and free until something moves. The guard would need no `/proc`. It is a new rule in every variant, and was not built. |

@@ -60,7 +60,7 @@ func TestAHiddenCallersParentFollowsAMoveAfterTheMountsOwn(t *testing.T) {
 	r.ok(unix.Rename(here.path("first/work"), here.path("old/work")))
 	must(os.Stat(there.path("old/work"))) // in a rename, the kernel cannot follow the first move
 	r.ok(unix.Rename(there.path("old/work"), there.path("new/work")))
-	r.holds(fmt.Sprintf("/proc/self/fd/%d/../f", work.Fd()), "new")
+	r.holds(fmt.Sprintf("/proc/self/fd/%d/../f", work.Fd()), "new\n")
 }
 
 func (r *rig) checkNoCallGoesToTheOldParent() {
