@@ -58,6 +58,10 @@ By reading, a call also goes to the old parent if another call mends the kernel'
 
 A caller that `/proc` hides may have begun anywhere, so every directory that the kernel has beneath the request's is checked (`tree.go`). That needs the kernel's tree exactly, the mount's own renames included.
 
+Two wrong guesses showed on the way. The table of `TestNoCallGoesToTheOldParentOnAMountThatIsNotShared` passed with no guard at all, since bash stats its working directory when it looks for a program.
+And a lookup does not always move a directory: while the old parent is locked, the kernel gives its caller `ESTALE` and tells the mount nothing. A shared mount then took the move for shown, and `..` stayed wrong.
+So a former parent now counts until the shell has entered the directory (`TestAParentFollowsAMoveThatALookupCouldNotShow`).
+
 | Directories that the kernel knows | `stat` in the root, caller shown | Caller hidden |
 |---|---|---|
 | 10 | 0.8 ms | 1.2 ms |

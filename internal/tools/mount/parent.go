@@ -20,10 +20,10 @@ const moveTime = 5 * time.Second
 // walk is a script that enters each of its arguments in turn, once its input has ended.
 const walk = `read -r go; for step; do cd -P -- "$step" || exit; done`
 
-// hasMoved reports whether the kernel last found a directory under another parent than it has now.
+// hasMoved reports whether the kernel may have a directory under another parent than it has now.
 func (fs *filesystem) hasMoved(n *node) bool {
-	attr, known := n.stored(), fs.tree.parentOf(n.inode)
-	return attr.Nlink > 0 && known != 0 && known != attr.Parent
+	attr := n.stored()
+	return attr.Nlink > 0 && fs.tree.mayDiffer(n.inode, attr.Parent)
 }
 
 // followMove may fail, and then the next request for the attributes tries again.
@@ -48,7 +48,7 @@ func (fs *filesystem) showPlace(directory uint64, isNeeded func() bool) {
 	if !isNeeded() || !fs.isOnItsDirectory() {
 		return
 	}
-	steps, err := fs.stepsTo(directory)
+	steps, parents, err := fs.stepsTo(directory)
 	if err != nil {
 		return
 	}
@@ -67,21 +67,29 @@ func (fs *filesystem) showPlace(directory uint64, isNeeded func() bool) {
 	ended := make(chan error, 1)
 	go func() { ended <- walker.Wait() }()
 	select {
-	case <-ended:
+	case err = <-ended:
+		if err != nil {
+			return
+		}
+		for entered, parent := range parents {
+			fs.tree.confirm(entered, parent)
+		}
 	case <-ctx.Done():
 	}
 }
 
-// stepsTo returns the relative paths that lead from the root to a directory, one component each.
-func (fs *filesystem) stepsTo(directory uint64) (steps []string, err error) {
+// stepsTo returns the relative paths that lead from the root to a directory, one component each, and the parent of each directory on the way.
+func (fs *filesystem) stepsTo(directory uint64) (steps []string, parents map[uint64]uint64, err error) {
+	parents = map[uint64]uint64{}
 	for directory > meta.Root && len(steps) < meta.MaxSteps {
 		reply, err := fs.cell.do(&meta.Request{Op: meta.OpStat, At: directory, As: fs.vetted()})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		steps = append(steps, "./"+reply.Attr.Text)
+		parents[directory] = reply.Attr.Parent
 		directory = reply.Attr.Parent
 	}
 	slices.Reverse(steps)
-	return steps, nil
+	return steps, parents, nil
 }

@@ -40,6 +40,19 @@ func TestNoCallGoesToTheOldParentOnAMountThatIsNotShared(t *testing.T) {
 	newRig(t).checkNoCallGoesToTheOldParent()
 }
 
+// In a rename the kernel looks the directory up, but cannot move it in its tree.
+func TestAParentFollowsAMoveThatALookupCouldNotShow(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.shell(there, 0, "mkdir old old/work new; echo old > old/f; echo new > new/f", "")
+	work := r.openWith(here.path("old/work"), unix.O_PATH)
+	r.ok(unix.Rename(there.path("old/work"), there.path("new/work")))
+	if unix.Renameat2(unix.AT_FDCWD, here.path("new/work"), unix.AT_FDCWD, here.path("old/f"), unix.RENAME_NOREPLACE) == nil {
+		t.Fatal("the file was replaced")
+	}
+	r.holds(fmt.Sprintf("/proc/self/fd/%d/../f", work.Fd()), "new\n")
+}
+
 func hideCallers(t *testing.T) {
 	shown := processes
 	processes = t.TempDir()
@@ -80,7 +93,8 @@ func (r *rig) checkNoCallGoesToTheOldParent() {
 	} {
 		r.shell(there, 0, fmt.Sprintf(`mkdir %d; cd $_; mkdir -m 777 old old/work deeper; mkdir -m 1777 deeper/new
 			echo old > old/f; echo deeper > deeper/f; echo new > deeper/new/f; echo only > deeper/new/only`, i), "")
-		r.shell(here, 0, fmt.Sprintf("top=$PWD/%d; cd $top/old/work; %s; (cd %s/%[1]d; mv old/work deeper/new); %[4]s",
+		// To look for a program, bash would stat its working directory, and so show the mount the move.
+		r.shell(here, 0, fmt.Sprintf("hash cat ls stat env mkdir; top=$PWD/%d; cd $top/old/work; %s; (cd %s/%[1]d; mv old/work deeper/new); %[4]s",
 			i, c.before, there.dir, c.after), c.want)
 	}
 }

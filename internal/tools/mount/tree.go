@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"sync"
 
 	"ledgerline/meta"
@@ -12,16 +13,33 @@ type kernelTree struct {
 	places map[uint64]place
 	// latest has the directory that was last put at each place. Another that was there may still be in use.
 	latest map[place]uint64
+	// former has the parents under which the kernel may still have a directory. It cannot move one while a call has
+	// the old parent locked, and does not tell the mount that the lookup has failed.
+	former map[uint64][]uint64
 }
 
 func newKernelTree() *kernelTree {
-	return &kernelTree{places: map[uint64]place{}, latest: map[place]uint64{}}
+	return &kernelTree{places: map[uint64]place{}, latest: map[place]uint64{}, former: map[uint64][]uint64{}}
 }
 
+// put takes note of a reply that names a directory.
 func (t *kernelTree) put(directory uint64, p place) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	former := slices.DeleteFunc(t.parentsOf(directory), func(parent uint64) bool { return parent == p.directory })
 	t.putLocked(directory, p)
+	if len(former) > 0 {
+		t.former[directory] = former
+	}
+}
+
+// confirm takes note that a process has entered a directory from a parent.
+func (t *kernelTree) confirm(directory, parent uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.places[directory].directory == parent {
+		delete(t.former, directory)
+	}
 }
 
 func (t *kernelTree) putLocked(directory uint64, p place) {
@@ -44,6 +62,7 @@ func (t *kernelTree) forgetLocked(directory uint64) {
 		delete(t.latest, p)
 	}
 	delete(t.places, directory)
+	delete(t.former, directory)
 }
 
 // rename follows one that this mount has made.
@@ -57,25 +76,42 @@ func (t *kernelTree) rename(from, to place, exchange bool) {
 	}
 }
 
-// parentOf returns 0 for the root, and for all that is no directory.
-func (t *kernelTree) parentOf(directory uint64) uint64 {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.places[directory].directory
+// parentsOf returns none for the root, and for all that is no directory. It needs mu.
+func (t *kernelTree) parentsOf(directory uint64) []uint64 {
+	p, known := t.places[directory]
+	if !known {
+		return nil
+	}
+	return append([]uint64{p.directory}, t.former[directory]...)
 }
 
-// climbsTo returns the way up to a directory from each that is beneath it.
+// mayDiffer reports whether the kernel may have a directory under another parent than some.
+func (t *kernelTree) mayDiffer(directory, parent uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(t.parentsOf(directory), func(known uint64) bool { return known != parent })
+}
+
+// climbsTo returns the ways up to a directory from all that may be beneath it.
 func (t *kernelTree) climbsTo(directory uint64) (climbs []climb) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for from := range t.places {
-		above := from
-		for steps := 1; steps <= meta.MaxSteps && above != 0; steps++ {
-			above = t.places[above].directory
-			if above == directory {
-				climbs = append(climbs, climb{from, directory, steps})
-				break
-			}
+	children := map[uint64][]uint64{}
+	for child := range t.places {
+		for _, parent := range t.parentsOf(child) {
+			children[parent] = append(children[parent], child)
+		}
+	}
+	level := []uint64{directory}
+	for steps := 1; steps <= meta.MaxSteps && len(level) > 0; steps++ {
+		var below []uint64
+		for _, parent := range level {
+			below = append(below, children[parent]...)
+		}
+		slices.Sort(below)
+		level = slices.Compact(below)
+		for _, from := range level {
+			climbs = append(climbs, climb{from, directory, steps})
 		}
 	}
 	return climbs
