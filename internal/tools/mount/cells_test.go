@@ -3,6 +3,7 @@ package mount
 import (
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -82,9 +83,13 @@ func TestTheNextHolderOfALockWaitsForAChangeInAnotherCell(t *testing.T) {
 	seen := make(chan error, 1)
 	go func() { seen <- unix.Access(there.path("v/journal"), unix.F_OK) }()
 	gatewaytest.Eventually(t, "the heir has looked, or waits", func() bool { return len(seen) > 0 || looks.Load() > 2 })
-	other.Interpose(late)
-	must(r.client.Do(t.Context(), &meta.Request{Op: meta.OpCloseSession, Session: meta.InCell(1, late.Session)}))
-	other.Decide(nil)
+	deliver := sync.OnceFunc(func() { other.Interpose(late) })
+	other.Decide(func(int, []meta.Call) gatewaytest.Fate {
+		deliver()
+		return gatewaytest.Answered
+	})
+	// This spares the wait for the session to expire, unless it has.
+	_, _ = r.client.Do(t.Context(), &meta.Request{Op: meta.OpCloseSession, Session: meta.InCell(1, late.Session)})
 	<-removed
 	if first, then := <-seen, unix.Access(there.path("v/journal"), unix.F_OK); first != then {
 		t.Errorf("under its lock, the heir first got %v and then %v", first, then)
