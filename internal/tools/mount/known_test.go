@@ -89,6 +89,3 @@ func TestSyncfsDoesNotWaitForAPausedMount(t *testing.T) {
 	}
 	r.ok(server.Process.Signal(unix.SIGCONT))
 }
-
-	}
-}
