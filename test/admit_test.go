@@ -2,9 +2,13 @@ package test
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
+	"ledgerline/blob"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
@@ -38,6 +42,46 @@ func TestAFalseAdmissionDrawsNoNumberAgain(t *testing.T) {
 	}
 	if path, err := d.resumeAfterChanges(watcher.Cursor()); !errors.Is(err, meta.CursorExpired) {
 		t.Errorf("the reader went on at %q (%v), and was not told of the gap", path, err)
+	}
+}
+
+// The lost save is of an old file and leaves no trace in the store, so only its reign can spare its contents.
+func TestACollectionAfterAFalseAdmissionSparesOnlyOlderContents(t *testing.T) {
+	r := start(t, setup{machines: 3})
+	monitors := r.monitors()
+	where := t.TempDir()
+	r.must(blob.Assign(r.patiently(), r.client, where, blob.RequireContents))
+	deed := r.saveOwnName("deed")
+	r.switchOff(cell.Kill, monitors[2])
+	r.awaitServiceWithout(monitors[2].Machine)
+	r.abandon()
+	rollbacks := r.switchOff(cell.RollBack, monitors[:2]...)
+
+	session, err := r.client.OpenSession(r.patiently(), time.Hour)
+	r.must(err)
+	lost, err := r.reachContents().Put(r.patiently(), deed, strings.NewReader("amended"), 7)
+	r.must(err)
+	_, err = session.SetContent(r.patiently(), "deed", lost)
+	r.must(err)
+	off := r.switchOff(cell.Kill, monitors[:2]...)
+	r.heal(rollbacks...)
+	r.heal(off...)
+	r.awaitWaiting(2, monitors[2].Machine, "`ledgerline admit`")
+	r.admit()
+	r.await("two seats to vote", func(s cell.Status) bool { return !s.Stale && s.Voting >= 2 })
+
+	r.do(meta.Request{Op: meta.OpUnlink, Path: "deed"})
+	later := r.saveOwnName("later")
+	r.do(meta.Request{Op: meta.OpUnlink, Path: "later"})
+	_, err = r.reachContents().Collect(r.patiently(), r.client, false)
+	r.must(err)
+	_, err = os.Stat(filepath.Join(where, lost.Locator))
+	if err != nil {
+		t.Errorf("the contents of a confirmed write were removed: %v", err)
+	}
+	_, err = os.Stat(filepath.Join(where, later.Locator))
+	if !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the contents of a file that was made and removed after the admission give %v", err)
 	}
 }
 
