@@ -82,6 +82,7 @@ A marker is a shared lock on the cell's root. The next holder looks for markers 
 Markers name the lock's cell and not its file, since one root's 1,024 locks would not do for every lock of every mount. So a dead mount's marker delays unrelated holders too, for at most its 15 s.
 
 The cost is counted and was not timed: one read for each lock and other cell that is used under it, and three writes for each change there, two of which it waits for. One cell pays nothing.
-Anybody who may read a root can lock it, and so hold up the calls that holders of other cells' locks make there. That gives `EAGAIN`, and never a wrong answer. The new rule would be the way to end it.
+Anybody who may read a root can lock it, and so hold up the calls that holders of other cells' locks make there. That gives `EAGAIN`, and never a wrong answer. The new rule would be the way to end it (M34a).
+A mount that may not read a root can neither take a marker there nor see one, and is refused likewise (M34b). To go on without markers would bring M34 back.
 
 The first test of M34 passes as soon as the change waits for its marker, and so says little. `TestTheNextHolderOfALockWaitsForAChangeInAnotherCell` delivers the very request late. Both fail without the markers.

@@ -14,6 +14,7 @@ import (
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/internal/tools/mount/mounttest"
+	"ledgerline/meta"
 )
 
 // These tests show bugs that are still open, and are expected to fail.
@@ -88,4 +89,41 @@ func TestSyncfsDoesNotWaitForAPausedMount(t *testing.T) {
 		t.Error("syncfs waited until the mount went on")
 	}
 	r.ok(server.Process.Signal(unix.SIGCONT))
+}
+
+// expectAHolderServed locks a file in the volume v, and then reads f, which is in the first cell.
+func (r *rig) expectAHolderServed(m *Mount) {
+	r.ok(flock(r.open(m.path("v/lock")), unix.LOCK_EX))
+	haste.Store(int64(Patience))
+	defer haste.Store(0)
+	_, err := os.ReadFile(m.path("f"))
+	if err != nil {
+		r.Errorf("the holder was refused: %v", err)
+	}
+}
+
+// TestAStrangersLockOnARootStopsNoHolderOfAnotherLock is explained in journal/locks.md.
+func TestAStrangersLockOnARootStopsNoHolderOfAnotherLock(t *testing.T) {
+	r := newRig(t)
+	r.addVolume()
+	m := r.mount()
+	r.ok(m.write("f", "text"))
+	ctx := t.Context()
+	stranger := must(r.dial(gatewaytest.User).OpenSession(ctx, time.Minute))
+	root := must(stranger.Do(ctx, &meta.Request{Op: meta.OpOpen, Access: meta.Read})).Handle
+	must(stranger.Do(ctx, &meta.Request{Op: meta.OpAcquire, At: meta.Root, Handle: root, Space: meta.Fcntl, LeaseMode: meta.Shared, TTL: meta.MaxTTLMillis}))
+	r.expectAHolderServed(m)
+}
+
+// TestAHolderOfALockReachesACellWhoseRootSheCannotRead is explained in the same file.
+func TestAHolderOfALockReachesACellWhoseRootSheCannotRead(t *testing.T) {
+	r := newRig(t)
+	r.addVolume()
+	admin := r.mount()
+	r.ok(admin.write("f", "text"))
+	r.ok(os.Chmod(admin.path("v"), 0o777))
+	r.ok(os.Chmod(admin.dir, 0o711))
+	m := r.mountAs(gatewaytest.User, 0)
+	r.holds(m.path("f"), "text")
+	r.expectAHolderServed(m)
 }
