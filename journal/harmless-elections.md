@@ -10,10 +10,10 @@ for a silent leader because an election was dear, and a gateway gave its bundles
 | `View.binds_terms` | This leader keeps the rule below, and answers `Unresolved`. |
 | `Submission.term` | The term of the view by which the gateway sent it. A leader of any other term refuses its bundles. |
 | `Submission.unresolved` | To the leader of a later term: some bundles, their term, and a round that was committed before any of them was sent. |
-| `Refusal` for `ABSENT` | Those bundles were never ordered, and never will be. The gateway sends their calls again. |
-| `Refusal` for `UNKNOWN` | The leader cannot tell. The gateway answers `OUTCOME_UNKNOWN` shortly, as it used to. |
+| `Refusal.absent` | Those bundles were never ordered, and never will be. The gateway sends their calls again. |
 
-A bundle that is in the log needs no answer, since the seats execute it and reply.
+A bundle that is in the log needs no answer, since the seats execute it and reply. Nor does one of which the leader cannot tell.
+The gateway answers `OUTCOME_UNKNOWN` if it has heard nothing 0.5 s after asking, or no new leader 0.3 s after losing the old one.
 
 1. **A bundle names one term, and is ordered only in it.** Once an entry of a later term is committed, the rounds of that term are final.
 2. **A bundle's ID is sent once.** Every further attempt has a new one, so no late refusal, resolution or ballot fits it.

@@ -58,6 +58,8 @@ type leader struct {
 
 	// undated are the writes that wait for the clocks to be read, oldest first.
 	undated []undatedWrite
+	// unresolved has each gateway's questions that wait for an answer.
+	unresolved map[string][]*wire.Unresolved
 	// inFlight are the rounds not yet committed.
 	inFlight   []proposal
 	proposedAt node.Ticks
@@ -105,6 +107,7 @@ func newLeader(m *Monitor) *leader {
 			LeaseMillis: m.state.LeaseTime, UnprovenMillis: m.state.UnprovenMs, WallTime: m.state.WallTime,
 		}),
 		dating:      newDating(),
+		unresolved:  map[string][]*wire.Unresolved{},
 		timers:      timers.New(),
 		obligations: obligation.New(m.cell, m.state),
 		relayed:     map[string]*relayAllowance{},
@@ -139,7 +142,7 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Submission:
 		l.takeReceipt(from.ID, body.Submission)
 		l.noteCallers(body.Submission.Callers)
-		l.admitFrom(from.ID, body.Submission)
+		l.submitted(from.ID, body.Submission)
 	case *wire.Message_Vote:
 		l.voted(from, body.Vote)
 	case *wire.Message_Reports:

@@ -45,6 +45,7 @@ func (l *leader) flush() {
 		l.leap()
 		return
 	}
+	l.resolve()
 	for l.hasRoom() && l.clock.Ready() && !l.pacing() && !l.replica.handingOver() {
 		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.control.Decide(), Purge: l.purgeAgreed()}
 		if round.Control == nil && !round.Purge && l.gate.Next(l.backlogs()) == nil && !l.timers.Due(l.clock.Decidable()) && !l.roundDue {

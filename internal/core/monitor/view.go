@@ -18,6 +18,7 @@ const absentTicks = 2 * node.Second
 func (l *leader) announce(withHistory bool) {
 	view := l.control.View()
 	view.Term, view.Leader, view.WaitMs = l.term, l.env.Self().ID, uint32(l.wait.Milliseconds())
+	view.BindsTerms = true
 	view.LostBelow = l.lostBelow()
 	view.Era = l.state.Era().GetId()
 	view.Members = append(l.monitors(), view.Members...)

@@ -40,27 +40,18 @@ func (c class) reads() bool { return c == reads || c == lightReads }
 // box is the ballot box of one bundle. It is answered once, and stays open
 // after that until every holder's and challenger's ballot has been checked.
 type box struct {
-	gateway   string
-	id        uint64
-	class     class
-	calls     []byte
-	callBytes int
-	// replyBytes is the most that the replies can hold.
-	replyBytes int
-	count      int
-	weight     meta.Weight
-	// charge is the highest of its requests' names.
-	charge  uint32
-	waiting []waiter
-
-	// arrivedAt is for the traffic alone. Every deadline is in ticks.
-	arrivedAt time.Duration
+	gateway string
+	id      uint64
+	class   class
+	contents
 
 	openedAt node.Ticks
 	deadline node.Ticks
 	closesAt node.Ticks
 	// sentTo is the monitor that may have proposed the bundle, if any.
 	sentTo string
+	// sentBy is the view that the gateway went by then.
+	sentBy *wire.View
 	// relay says that it asked to be answered through the leader too.
 	relay    bool
 	ballots  []ballot
@@ -76,6 +67,22 @@ type box struct {
 	spared      []string
 	// cheats have sent a ballot that they did not sign, and cannot make up for it with another.
 	cheats []string
+}
+
+// contents are a box's requests, which outlast it if they are sent again.
+type contents struct {
+	calls     []byte
+	callBytes int
+	// replyBytes is the most that the replies can hold.
+	replyBytes int
+	count      int
+	weight     meta.Weight
+	// charge is the highest of its requests' names.
+	charge  uint32
+	waiting []waiter
+
+	// arrivedAt is for the traffic alone. Every deadline is in ticks.
+	arrivedAt time.Duration
 }
 
 // maxBundleWeight keeps small the amount by which a round's last bundle takes it past meta.RoundWeight.
@@ -146,8 +153,9 @@ func mostReplyBytes(op meta.Op) int {
 	return 8 << 10
 }
 
-func (b *box) send(leader string, relay bool) *wire.Bundle {
-	b.sentTo = leader
+func (b *box) send(view *wire.View, relay bool) *wire.Bundle {
+	b.sentTo = view.Leader
+	b.sentBy = view
 	b.deadline = b.openedAt + boxTicks
 	b.accountable = true
 	b.relay = relay

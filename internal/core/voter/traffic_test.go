@@ -9,7 +9,7 @@ import (
 func TestEveryRequestOfABundleFallsInTheBucketOfItsWait(t *testing.T) {
 	for wait := time.Microsecond; wait < boxTicks.Duration(); wait += wait / 7 {
 		var traffic Traffic
-		traffic.voted(&box{class: reads, count: 5, arrivedAt: time.Hour}, time.Hour+wait)
+		traffic.voted(&box{class: reads, contents: contents{count: 5, arrivedAt: time.Hour}}, time.Hour+wait)
 		bucket := slices.Index(traffic.Reads.Counts[:], 5)
 		if bucket < 0 || wait >= WaitBound(bucket) || bucket > 0 && wait < WaitBound(bucket-1) {
 			t.Fatalf("a wait of %v fell in bucket %d", wait, bucket)

@@ -2,8 +2,8 @@
 // sends them to the monitor's leader, and releases a reply once two seats of
 // different variants have sent the same bytes for the same round.
 //
-// It never sends a bundle that may have been proposed a second time. When it
-// loses track of one it says so, and the client retries by request ID.
+// It never sends a write again that may have been ordered. When it loses track
+// of one it says so, and the client retries by request ID.
 package voter
 
 import (
@@ -23,13 +23,8 @@ const (
 	boxTicks = 2 * node.Second
 	// leaderTicks is how long a bundle waits for there to be a leader.
 	leaderTicks = node.Second
-	// doubtTicks is how long it waits after its ballots differ, and orphanTicks after its
-	// leader is gone: less than an election, so that its retry meets the next leader.
-	doubtTicks  = node.Tenth
-	orphanTicks = node.Tenth / 4
-	// successorTicks is how long it waits after its leader has stepped down. One that
-	// handed over has a successor by then, which commits it. One that is cut off has none.
-	successorTicks = 3 * node.Tenth
+	// doubtTicks is how long it waits after its ballots differ.
+	doubtTicks = node.Tenth
 
 	// While busyCalls are awaiting answers, submissions are at least paceGap apart.
 	// Those answers keep the actor awake, so no timer is needed to end the wait.
@@ -140,9 +135,7 @@ func (v *Voter) Submit(r Request) {
 		b.arrivedAt = v.env.Now()
 		b.reserve(v.sizes[class])
 		v.filling[class] = b
-		v.boxes[v.nextID] = b
-		v.byAge = append(v.byAge, b)
-		v.unsent = append(v.unsent, b)
+		v.queue(b)
 	}
 	b.add(r, charge)
 	if r.InFlight != nil {
@@ -153,6 +146,13 @@ func (v *Voter) Submit(r Request) {
 	}
 	v.pendingCalls++
 	v.pendingBytes += len(r.Call)
+}
+
+// queue has a new box sent with the next submission.
+func (v *Voter) queue(b *box) {
+	v.boxes[b.id] = b
+	v.byAge = append(v.byAge, b)
+	v.unsent = append(v.unsent, b)
 }
 
 // full keeps the last quarter of the room for renewals and keepalives.
@@ -179,7 +179,7 @@ func (v *Voter) Flush() {
 		for _, b := range boxes {
 			if !b.answered {
 				v.sizes[b.class].observe(b)
-				submission.Bundles = append(submission.Bundles, b.send(v.leader, v.wantsRelay()))
+				submission.Bundles = append(submission.Bundles, b.send(v.view, v.wantsRelay()))
 			}
 		}
 		v.submit(submission)
@@ -193,6 +193,7 @@ func (v *Voter) submit(submission *wire.Submission) {
 		v.answeredBelow++
 	}
 	submission.AnsweredBelow = v.answeredBelow
+	submission.Term = v.view.Term
 	submission.Cells = v.Cells
 	submission.WallTime = v.env.Wall().UnixNano()
 	v.env.Send(v.leader, &wire.Message{Body: &wire.Message_Submission{Submission: submission}})
@@ -252,20 +253,22 @@ func (v *Voter) see(view *wire.View) {
 	if !view.Supersedes(v.view) || view.Term == v.view.GetTerm() && view.Epoch < v.view.GetEpoch() {
 		return
 	}
-	old := v.view
+	old, wasLost := v.view, v.leader == ""
 	if old != nil && v.ticks-v.viewAt >= leaderTicks {
 		v.doubtLinks()
 	}
 	v.view, v.viewAt, v.leader = view, v.ticks, view.Leader
 	v.adoptHistory()
 	if old != nil && view.Term != old.Term {
-		v.doubtSent(orphanTicks)
 		v.excuseOmissions()
 	}
 	if view.Epoch != old.GetEpoch() || view.Term != old.GetTerm() {
 		for _, b := range v.byAge {
 			v.count(b)
 		}
+	}
+	if wasLost || view.Term != old.GetTerm() {
+		v.meetLeader()
 	}
 }
 
@@ -280,43 +283,8 @@ func (v *Voter) adoptHistory() {
 func (v *Voter) Link(peer *node.Peer, up bool) {
 	v.linkTo(peer.ID).change(up)
 	if !up && peer.ID == v.view.GetLeader() {
-		v.leader = ""
-		v.doubtSent(orphanTicks)
+		v.loseLeader()
 		v.excuseOmissions()
-	}
-}
-
-// doubtSent gives the bundles in flight only a moment more: those that were
-// committed are about to be answered, and the rest never will be.
-func (v *Voter) doubtSent(moment node.Ticks) {
-	for _, b := range v.byAge {
-		if b.sentTo != "" {
-			b.deadline = min(b.deadline, v.ticks+moment)
-		}
-	}
-}
-
-func (v *Voter) refused(by string, refusal *wire.Refusal) {
-	for _, id := range refusal.Bundles {
-		b := v.boxes[id]
-		if b == nil || b.sentTo != by || b.answered {
-			continue
-		}
-		b.sentTo = ""
-		switch refusal.Reason {
-		case wire.Refusal_NOT_LEADER:
-			if v.leader == by {
-				v.leader = ""
-				v.doubtSent(successorTicks)
-			}
-			b.deadline = b.openedAt + leaderTicks
-			v.unsent = append(v.unsent, b)
-		case wire.Refusal_OVERLOADED:
-			v.refund(b)
-			v.fail(b, meta.Overloaded)
-		default:
-			v.fail(b, meta.NoMajority)
-		}
 	}
 }
 

@@ -23,7 +23,7 @@ func TestTranscripts(t *testing.T) {
 		var w *world
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			if d.Cmd == "gateway" {
-				w = &world{view: &wire.View{Term: 1, Leader: "m1"}}
+				w = &world{view: &wire.View{Term: 1, Leader: "m1", BindsTerms: true}}
 				w.voter = New(w)
 				var seats []string
 				for _, arg := range d.CmdArgs {
@@ -66,15 +66,19 @@ func (w *world) do(t *testing.T, words []string) {
 		w.announce(w.view.Epoch-1, args)
 	case "deposed-view":
 		w.announceAsDeposed(args[0], args[1:])
-	case "lead":
-		w.view = &wire.View{Term: w.view.Term + 1, Leader: args[0], Epoch: w.view.Epoch, Seats: w.view.Seats}
+	case "lead", "old-lead": // the latter is a leader of the last release
+		w.view = &wire.View{Term: w.view.Term + 1, Leader: args[0], Epoch: w.view.Epoch, Seats: w.view.Seats, BindsTerms: verb == "lead"}
 		w.receive(args[0], &wire.Message{Body: &wire.Message_View{View: w.view}})
 	case "lose":
 		w.voter.Link(&node.Peer{ID: args[0]}, false)
 	case "link":
 		w.voter.Link(&node.Peer{ID: args[0]}, true)
-	case "refuse":
+	case "refuse": // the latest bundle, unless a third word names another
 		refusal := &wire.Refusal{Reason: wire.Refusal_Reason(wire.Refusal_Reason_value[args[1]]), Bundles: []uint64{w.voter.nextID}}
+		refusal.Absent = args[1] == "ABSENT"
+		if len(args) > 2 {
+			refusal.Bundles[0], _ = strconv.ParseUint(args[2], 10, 64)
+		}
 		w.receive(args[0], &wire.Message{Body: &wire.Message_Refusal{Refusal: refusal}})
 	case "spare":
 		w.receive(w.view.Leader, &wire.Message{Body: &wire.Message_Spared{Spared: &wire.Spared{Executor: args[0], Bundles: []uint64{w.voter.nextID}}}})
@@ -109,7 +113,7 @@ func (w *world) announceAsDeposed(leader string, seats []string) {
 // announce sends a view. A seat is "-" if empty, and "c1@10" if c1 counts after
 // round 10. It is held by the first incarnation, or by the second if it is "c1+".
 func (w *world) announce(epoch uint64, seats []string) {
-	w.view = &wire.View{Term: w.view.Term, Leader: w.view.Leader, Epoch: epoch}
+	w.view = &wire.View{Term: w.view.Term, Leader: w.view.Leader, Epoch: epoch, BindsTerms: w.view.BindsTerms}
 	for _, name := range seats {
 		seat := new(wire.Seat)
 		if id, after, _ := strings.Cut(name, "@"); id != "-" {
@@ -177,6 +181,9 @@ func (w *world) Wall() time.Time { return time.Unix(0, 0) }
 func (w *world) Send(to string, m *wire.Message) {
 	for _, bundle := range m.GetSubmission().GetBundles() {
 		w.note("send %s %d to %s", map[bool]string{false: "bundle", true: "relayed bundle"}[bundle.Relay], bundle.Id, to)
+	}
+	for _, u := range m.GetSubmission().GetUnresolved() {
+		w.note("ask %s about bundle %d of term %d", to, u.Bundle, u.Term)
 	}
 	if submission := m.GetSubmission(); submission != nil {
 		w.submitted(submission)

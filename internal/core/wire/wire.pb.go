@@ -70,7 +70,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Dissent_Check_Outcome int32
@@ -129,7 +129,7 @@ func (x Dissent_Check_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Dissent_Check_Outcome.Descriptor instead.
 func (Dissent_Check_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19, 0, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20, 0, 0}
 }
 
 type Ejection_Reason int32
@@ -193,7 +193,7 @@ func (x Ejection_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ejection_Reason.Descriptor instead.
 func (Ejection_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type Statement_Kind int32
@@ -258,7 +258,7 @@ func (x Statement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Statement_Kind.Descriptor instead.
 func (Statement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type Status_Phase int32
@@ -308,7 +308,7 @@ func (x Status_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Phase.Descriptor instead.
 func (Status_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45, 0}
 }
 
 type Membership_Step int32
@@ -358,7 +358,7 @@ func (x Membership_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_Step.Descriptor instead.
 func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60, 0}
 }
 
 type Member_Role int32
@@ -419,7 +419,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66, 0}
 }
 
 type Command_Kind int32
@@ -497,7 +497,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -1246,7 +1246,10 @@ type Submission struct {
 	// How many cells the gateway tells its clients of. The last release's sends 0.
 	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	// The gateway's time of day, or 0. It dates nothing, but may show the leader that its own is behind.
-	WallTime      int64 `protobuf:"varint,481,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	WallTime int64 `protobuf:"varint,481,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// The only term in which its bundles may be ordered. The last release's gateway sends 0.
+	Term          uint64        `protobuf:"varint,820,opt,name=term,proto3" json:"term,omitempty"`
+	Unresolved    []*Unresolved `protobuf:"bytes,821,rep,name=unresolved,proto3" json:"unresolved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1326,82 @@ func (x *Submission) GetWallTime() int64 {
 	return 0
 }
 
+func (x *Submission) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Submission) GetUnresolved() []*Unresolved {
+	if x != nil {
+		return x.Unresolved
+	}
+	return nil
+}
+
+// Unresolved asks whether a bundle of writes that was sent for an earlier term has been ordered. Only one that is absent gets an answer.
+type Unresolved struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bundle uint64                 `protobuf:"varint,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// This round had been committed before the bundle was sent.
+	AfterRound    uint64 `protobuf:"varint,3,opt,name=after_round,json=afterRound,proto3" json:"after_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unresolved) Reset() {
+	*x = Unresolved{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unresolved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unresolved) ProtoMessage() {}
+
+func (x *Unresolved) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unresolved.ProtoReflect.Descriptor instead.
+func (*Unresolved) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Unresolved) GetBundle() uint64 {
+	if x != nil {
+		return x.Bundle
+	}
+	return 0
+}
+
+func (x *Unresolved) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Unresolved) GetAfterRound() uint64 {
+	if x != nil {
+		return x.AfterRound
+	}
+	return 0
+}
+
 // Callers are the names that have asked most of a gateway since it last told of any, each as a hash.
 type Callers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1334,7 +1413,7 @@ type Callers struct {
 
 func (x *Callers) Reset() {
 	*x = Callers{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1425,7 @@ func (x *Callers) String() string {
 func (*Callers) ProtoMessage() {}
 
 func (x *Callers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[3]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1438,7 @@ func (x *Callers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Callers.ProtoReflect.Descriptor instead.
 func (*Callers) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Callers) GetGateway() string {
@@ -1387,7 +1466,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1478,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1491,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Receipt) GetOmissions() []*Omission {
@@ -1436,7 +1515,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1527,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1540,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Omission) GetExecutor() string {
@@ -1504,7 +1583,7 @@ type Resend struct {
 
 func (x *Resend) Reset() {
 	*x = Resend{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1595,7 @@ func (x *Resend) String() string {
 func (*Resend) ProtoMessage() {}
 
 func (x *Resend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1608,7 @@ func (x *Resend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resend.ProtoReflect.Descriptor instead.
 func (*Resend) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Resend) GetGateway() string {
@@ -1564,7 +1643,7 @@ type Spared struct {
 
 func (x *Spared) Reset() {
 	*x = Spared{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1655,7 @@ func (x *Spared) String() string {
 func (*Spared) ProtoMessage() {}
 
 func (x *Spared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1668,7 @@ func (x *Spared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spared.ProtoReflect.Descriptor instead.
 func (*Spared) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Spared) GetExecutor() string {
@@ -1608,16 +1687,18 @@ func (x *Spared) GetBundles() []uint64 {
 
 // Refusal says that bundles were not proposed, and never will be by this node.
 type Refusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reason        Refusal_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=ledgerline.wire.Refusal_Reason" json:"reason,omitempty"`
-	Bundles       []uint64               `protobuf:"varint,2,rep,packed,name=bundles,proto3" json:"bundles,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reason  Refusal_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=ledgerline.wire.Refusal_Reason" json:"reason,omitempty"`
+	Bundles []uint64               `protobuf:"varint,2,rep,packed,name=bundles,proto3" json:"bundles,omitempty"`
+	// With NOT_LEADER, in answer to Unresolved: the monitor that they were sent to never ordered them, and its term is over.
+	Absent        bool `protobuf:"varint,820,opt,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1710,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1723,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -1657,6 +1738,13 @@ func (x *Refusal) GetBundles() []uint64 {
 		return x.Bundles
 	}
 	return nil
+}
+
+func (x *Refusal) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
 }
 
 // Round is one entry of the monitor's log. Its number and hash follow from its place there.
@@ -1690,7 +1778,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1790,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1803,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Round) GetWallTime() int64 {
@@ -1862,7 +1950,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1962,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1975,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Control) GetCertify() *Certificate {
@@ -2062,7 +2150,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2162,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2175,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Promotion) GetSeat() uint32 {
@@ -2116,7 +2204,7 @@ type Seating struct {
 
 func (x *Seating) Reset() {
 	*x = Seating{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2216,7 @@ func (x *Seating) String() string {
 func (*Seating) ProtoMessage() {}
 
 func (x *Seating) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2229,7 @@ func (x *Seating) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seating.ProtoReflect.Descriptor instead.
 func (*Seating) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Seating) GetIndex() uint32 {
@@ -2179,7 +2267,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2279,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2292,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Seat) GetExecutor() string {
@@ -2289,7 +2377,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2389,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2402,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Certificate) GetNumber() uint64 {
@@ -2410,7 +2498,7 @@ type Certificates struct {
 
 func (x *Certificates) Reset() {
 	*x = Certificates{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2510,7 @@ func (x *Certificates) String() string {
 func (*Certificates) ProtoMessage() {}
 
 func (x *Certificates) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2523,7 @@ func (x *Certificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificates.ProtoReflect.Descriptor instead.
 func (*Certificates) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Certificates) GetCertificates() []*Certificate {
@@ -2458,7 +2546,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2558,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2571,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Audit) GetStart() []byte {
@@ -2519,7 +2607,7 @@ type Tie struct {
 
 func (x *Tie) Reset() {
 	*x = Tie{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2619,7 @@ func (x *Tie) String() string {
 func (*Tie) ProtoMessage() {}
 
 func (x *Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2632,7 @@ func (x *Tie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tie.ProtoReflect.Descriptor instead.
 func (*Tie) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Tie) GetCheckpoint() uint64 {
@@ -2580,7 +2668,7 @@ type Suspect struct {
 
 func (x *Suspect) Reset() {
 	*x = Suspect{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2680,7 @@ func (x *Suspect) String() string {
 func (*Suspect) ProtoMessage() {}
 
 func (x *Suspect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2693,7 @@ func (x *Suspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
 func (*Suspect) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Suspect) GetExecutor() string {
@@ -2660,7 +2748,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2760,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2773,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Dissent) GetSerial() uint64 {
@@ -2794,7 +2882,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2894,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2907,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Replay) GetSerial() uint64 {
@@ -2872,7 +2960,7 @@ type Replayed struct {
 
 func (x *Replayed) Reset() {
 	*x = Replayed{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +2972,7 @@ func (x *Replayed) String() string {
 func (*Replayed) ProtoMessage() {}
 
 func (x *Replayed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +2985,7 @@ func (x *Replayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replayed.ProtoReflect.Descriptor instead.
 func (*Replayed) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Replayed) GetSerial() uint64 {
@@ -2944,7 +3032,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3044,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3057,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Order) GetKind() Command_Kind {
@@ -3034,7 +3122,7 @@ type Ejection struct {
 
 func (x *Ejection) Reset() {
 	*x = Ejection{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +3134,7 @@ func (x *Ejection) String() string {
 func (*Ejection) ProtoMessage() {}
 
 func (x *Ejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3147,7 @@ func (x *Ejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ejection.ProtoReflect.Descriptor instead.
 func (*Ejection) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Ejection) GetExecutor() string {
@@ -3172,7 +3260,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3272,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3285,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Evidence) GetStatement() *Statement {
@@ -3224,7 +3312,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3324,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3337,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Restoration) GetSerial() uint64 {
@@ -3326,7 +3414,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3426,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3439,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *State) GetRound() uint64 {
@@ -3587,7 +3675,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3687,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3700,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Era) GetTerm() uint64 {
@@ -3657,7 +3745,7 @@ type StateCopy struct {
 
 func (x *StateCopy) Reset() {
 	*x = StateCopy{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +3757,7 @@ func (x *StateCopy) String() string {
 func (*StateCopy) ProtoMessage() {}
 
 func (x *StateCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3770,7 @@ func (x *StateCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateCopy.ProtoReflect.Descriptor instead.
 func (*StateCopy) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StateCopy) GetState() []byte {
@@ -3711,7 +3799,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3811,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3824,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *KeptState) GetCopy() *StateCopy {
@@ -3780,7 +3868,7 @@ type Directive struct {
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +3880,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +3893,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Directive) GetId() string {
@@ -3895,7 +3983,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +3995,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +4008,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -3986,7 +4074,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3998,7 +4086,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +4099,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -4083,7 +4171,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4183,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4196,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Preview) GetNumber() uint64 {
@@ -4146,7 +4234,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4158,7 +4246,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4171,7 +4259,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -4213,7 +4301,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4225,7 +4313,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4238,7 +4326,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -4269,7 +4357,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4281,7 +4369,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4294,7 +4382,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Reply) GetBundle() uint64 {
@@ -4337,7 +4425,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4349,7 +4437,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4362,7 +4450,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Replies) GetGateway() string {
@@ -4399,7 +4487,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4411,7 +4499,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4424,7 +4512,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Relay) GetExecutor() string {
@@ -4468,7 +4556,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4480,7 +4568,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4493,7 +4581,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Dispute) GetRound() uint64 {
@@ -4534,7 +4622,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4546,7 +4634,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4559,7 +4647,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Statement) GetKind() Statement_Kind {
@@ -4623,7 +4711,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4635,7 +4723,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4648,7 +4736,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Vote) GetStatement() *Statement {
@@ -4681,7 +4769,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4693,7 +4781,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4706,7 +4794,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Reports) GetTimers() []uint64 {
@@ -4751,7 +4839,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +4851,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4776,7 +4864,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Complaint) GetStatements() []*Statement {
@@ -4832,7 +4920,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4844,7 +4932,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4857,7 +4945,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Status) GetPhase() Status_Phase {
@@ -4978,7 +5066,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4990,7 +5078,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5003,7 +5091,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Progress) GetShare() float64 {
@@ -5044,7 +5132,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5056,7 +5144,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5069,7 +5157,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -5100,7 +5188,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5112,7 +5200,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5125,7 +5213,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -5178,7 +5266,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5190,7 +5278,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5203,7 +5291,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -5255,7 +5343,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5267,7 +5355,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5280,7 +5368,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -5321,7 +5409,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5333,7 +5421,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5346,7 +5434,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HeadRequest) GetNonce() uint64 {
@@ -5370,7 +5458,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5382,7 +5470,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5395,7 +5483,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Head) GetNonce() uint64 {
@@ -5443,7 +5531,7 @@ type ClockProbe struct {
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5455,7 +5543,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5468,7 +5556,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -5524,7 +5612,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5536,7 +5624,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5549,7 +5637,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -5614,7 +5702,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5626,7 +5714,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5639,7 +5727,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -5666,7 +5754,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5678,7 +5766,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5691,7 +5779,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -5714,7 +5802,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5726,7 +5814,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5739,7 +5827,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Fitness) GetReaches() []string {
@@ -5771,7 +5859,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5783,7 +5871,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5796,7 +5884,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Inquiry) GetInstance() uint64 {
@@ -5840,7 +5928,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5852,7 +5940,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5865,7 +5953,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Standing) GetInstance() uint64 {
@@ -5946,7 +6034,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5958,7 +6046,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5971,7 +6059,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Membership) GetStep() Membership_Step {
@@ -6014,7 +6102,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6026,7 +6114,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6039,7 +6127,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -6072,7 +6160,7 @@ type DisposalReport struct {
 
 func (x *DisposalReport) Reset() {
 	*x = DisposalReport{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6084,7 +6172,7 @@ func (x *DisposalReport) String() string {
 func (*DisposalReport) ProtoMessage() {}
 
 func (x *DisposalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6097,7 +6185,7 @@ func (x *DisposalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisposalReport.ProtoReflect.Descriptor instead.
 func (*DisposalReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *DisposalReport) GetAskedAt() int64 {
@@ -6139,7 +6227,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6151,7 +6239,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6164,7 +6252,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Reach) GetCertified() uint64 {
@@ -6226,7 +6314,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6238,7 +6326,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6251,7 +6339,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Process) GetId() string {
@@ -6449,14 +6537,16 @@ type View struct {
 	// The highest number once a recovery or an admission may have lost rounds, and otherwise 0.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
 	// The id of the last round's era.
-	Era           uint64 `protobuf:"fixed64,540,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint64 `protobuf:"fixed64,540,opt,name=era,proto3" json:"era,omitempty"`
+	// This leader heeds Submission.term, and answers Unresolved. The last release's does not.
+	BindsTerms    bool `protobuf:"varint,820,opt,name=binds_terms,json=bindsTerms,proto3" json:"binds_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6468,7 +6558,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6481,7 +6571,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -6673,6 +6763,13 @@ func (x *View) GetEra() uint64 {
 	return 0
 }
 
+func (x *View) GetBindsTerms() bool {
+	if x != nil {
+		return x.BindsTerms
+	}
+	return false
+}
+
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -6698,7 +6795,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6710,7 +6807,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6723,7 +6820,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Member) GetId() string {
@@ -6824,7 +6921,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6836,7 +6933,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6849,7 +6946,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -6905,7 +7002,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6917,7 +7014,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6930,7 +7027,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Command) GetId() uint64 {
@@ -7044,7 +7141,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7056,7 +7153,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7069,7 +7166,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -7112,7 +7209,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7124,7 +7221,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7137,7 +7234,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -7200,7 +7297,7 @@ type Tie_Claim struct {
 
 func (x *Tie_Claim) Reset() {
 	*x = Tie_Claim{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7212,7 +7309,7 @@ func (x *Tie_Claim) String() string {
 func (*Tie_Claim) ProtoMessage() {}
 
 func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7225,7 +7322,7 @@ func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tie_Claim.ProtoReflect.Descriptor instead.
 func (*Tie_Claim) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Tie_Claim) GetExecutor() string {
@@ -7261,7 +7358,7 @@ type Dissent_Check struct {
 
 func (x *Dissent_Check) Reset() {
 	*x = Dissent_Check{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7273,7 +7370,7 @@ func (x *Dissent_Check) String() string {
 func (*Dissent_Check) ProtoMessage() {}
 
 func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7286,7 +7383,7 @@ func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent_Check.ProtoReflect.Descriptor instead.
 func (*Dissent_Check) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Dissent_Check) GetExecutor() string {
@@ -7369,7 +7466,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05relay\x18\a \x01(\bR\x05relay\x12\x12\n" +
 	"\x04cost\x18\b \x01(\rR\x04cost\x12\x14\n" +
 	"\x05count\x18\t \x01(\rR\x05count\x12\x17\n" +
-	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\"\x86\x02\n" +
+	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\"\xd9\x02\n" +
 	"\n" +
 	"Submission\x121\n" +
 	"\abundles\x18\x01 \x03(\v2\x17.ledgerline.wire.BundleR\abundles\x12&\n" +
@@ -7377,7 +7474,17 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\areceipt\x18\xa1\x01 \x01(\v2\x18.ledgerline.wire.ReceiptR\areceipt\x123\n" +
 	"\acallers\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.CallersR\acallers\x12\x15\n" +
 	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x12\x1c\n" +
-	"\twall_time\x18\xe1\x03 \x01(\x03R\bwallTime\"9\n" +
+	"\twall_time\x18\xe1\x03 \x01(\x03R\bwallTime\x12\x13\n" +
+	"\x04term\x18\xb4\x06 \x01(\x04R\x04term\x12<\n" +
+	"\n" +
+	"unresolved\x18\xb5\x06 \x03(\v2\x1b.ledgerline.wire.UnresolvedR\n" +
+	"unresolved\"Y\n" +
+	"\n" +
+	"Unresolved\x12\x16\n" +
+	"\x06bundle\x18\x01 \x01(\x04R\x06bundle\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vafter_round\x18\x03 \x01(\x04R\n" +
+	"afterRound\"9\n" +
 	"\aCallers\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\x06R\x05names\"B\n" +
@@ -7396,10 +7503,11 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"last_round\x18\x03 \x01(\x04R\tlastRound\">\n" +
 	"\x06Spared\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x18\n" +
-	"\abundles\x18\x02 \x03(\x04R\abundles\"\x97\x01\n" +
+	"\abundles\x18\x02 \x03(\x04R\abundles\"\xb0\x01\n" +
 	"\aRefusal\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.ledgerline.wire.Refusal.ReasonR\x06reason\x12\x18\n" +
-	"\abundles\x18\x02 \x03(\x04R\abundles\"9\n" +
+	"\abundles\x18\x02 \x03(\x04R\abundles\x12\x17\n" +
+	"\x06absent\x18\xb4\x06 \x01(\bR\x06absent\"9\n" +
 	"\x06Reason\x12\x0e\n" +
 	"\n" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
@@ -7885,7 +7993,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05unfit\x18R \x01(\tR\x05unfit\x12%\n" +
 	"\x0eshort_of_space\x18\xef\x04 \x01(\bR\fshortOfSpace\x12 \n" +
 	"\vnearly_full\x18\xf0\x04 \x01(\bR\n" +
-	"nearlyFull\"\xc3\x06\n" +
+	"nearlyFull\"\xe5\x06\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -7918,7 +8026,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\astarved\x18\xa5\x02 \x01(\bR\astarved\x12\x1e\n" +
 	"\n" +
 	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\x11\n" +
-	"\x03era\x18\x9c\x04 \x01(\x06R\x03era\"\x9d\x04\n" +
+	"\x03era\x18\x9c\x04 \x01(\x06R\x03era\x12 \n" +
+	"\vbinds_terms\x18\xb4\x06 \x01(\bR\n" +
+	"bindsTerms\"\x9d\x04\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1c.ledgerline.wire.Member.RoleR\x04role\x122\n" +
@@ -8014,7 +8124,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),        // 0: ledgerline.wire.Refusal.Reason
 	(Dissent_Check_Outcome)(0), // 1: ledgerline.wire.Dissent.Check.Outcome
@@ -8027,196 +8137,198 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Message)(nil),            // 8: ledgerline.wire.Message
 	(*Bundle)(nil),             // 9: ledgerline.wire.Bundle
 	(*Submission)(nil),         // 10: ledgerline.wire.Submission
-	(*Callers)(nil),            // 11: ledgerline.wire.Callers
-	(*Receipt)(nil),            // 12: ledgerline.wire.Receipt
-	(*Omission)(nil),           // 13: ledgerline.wire.Omission
-	(*Resend)(nil),             // 14: ledgerline.wire.Resend
-	(*Spared)(nil),             // 15: ledgerline.wire.Spared
-	(*Refusal)(nil),            // 16: ledgerline.wire.Refusal
-	(*Round)(nil),              // 17: ledgerline.wire.Round
-	(*Control)(nil),            // 18: ledgerline.wire.Control
-	(*Promotion)(nil),          // 19: ledgerline.wire.Promotion
-	(*Seating)(nil),            // 20: ledgerline.wire.Seating
-	(*Seat)(nil),               // 21: ledgerline.wire.Seat
-	(*Certificate)(nil),        // 22: ledgerline.wire.Certificate
-	(*Certificates)(nil),       // 23: ledgerline.wire.Certificates
-	(*Audit)(nil),              // 24: ledgerline.wire.Audit
-	(*Tie)(nil),                // 25: ledgerline.wire.Tie
-	(*Suspect)(nil),            // 26: ledgerline.wire.Suspect
-	(*Dissent)(nil),            // 27: ledgerline.wire.Dissent
-	(*Replay)(nil),             // 28: ledgerline.wire.Replay
-	(*Replayed)(nil),           // 29: ledgerline.wire.Replayed
-	(*Order)(nil),              // 30: ledgerline.wire.Order
-	(*Ejection)(nil),           // 31: ledgerline.wire.Ejection
-	(*Evidence)(nil),           // 32: ledgerline.wire.Evidence
-	(*Restoration)(nil),        // 33: ledgerline.wire.Restoration
-	(*State)(nil),              // 34: ledgerline.wire.State
-	(*Era)(nil),                // 35: ledgerline.wire.Era
-	(*StateCopy)(nil),          // 36: ledgerline.wire.StateCopy
-	(*KeptState)(nil),          // 37: ledgerline.wire.KeptState
-	(*Directive)(nil),          // 38: ledgerline.wire.Directive
-	(*Counters)(nil),           // 39: ledgerline.wire.Counters
-	(*Delivery)(nil),           // 40: ledgerline.wire.Delivery
-	(*Preview)(nil),            // 41: ledgerline.wire.Preview
-	(*Deliveries)(nil),         // 42: ledgerline.wire.Deliveries
-	(*Position)(nil),           // 43: ledgerline.wire.Position
-	(*Reply)(nil),              // 44: ledgerline.wire.Reply
-	(*Replies)(nil),            // 45: ledgerline.wire.Replies
-	(*Relay)(nil),              // 46: ledgerline.wire.Relay
-	(*Dispute)(nil),            // 47: ledgerline.wire.Dispute
-	(*Statement)(nil),          // 48: ledgerline.wire.Statement
-	(*Vote)(nil),               // 49: ledgerline.wire.Vote
-	(*Reports)(nil),            // 50: ledgerline.wire.Reports
-	(*Complaint)(nil),          // 51: ledgerline.wire.Complaint
-	(*Status)(nil),             // 52: ledgerline.wire.Status
-	(*Progress)(nil),           // 53: ledgerline.wire.Progress
-	(*CheckpointRequest)(nil),  // 54: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),     // 55: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),       // 56: ledgerline.wire.RangeRequest
-	(*Range)(nil),              // 57: ledgerline.wire.Range
-	(*HeadRequest)(nil),        // 58: ledgerline.wire.HeadRequest
-	(*Head)(nil),               // 59: ledgerline.wire.Head
-	(*ClockProbe)(nil),         // 60: ledgerline.wire.ClockProbe
-	(*Reading)(nil),            // 61: ledgerline.wire.Reading
-	(*Ping)(nil),               // 62: ledgerline.wire.Ping
-	(*Echo)(nil),               // 63: ledgerline.wire.Echo
-	(*Fitness)(nil),            // 64: ledgerline.wire.Fitness
-	(*Inquiry)(nil),            // 65: ledgerline.wire.Inquiry
-	(*Standing)(nil),           // 66: ledgerline.wire.Standing
-	(*Membership)(nil),         // 67: ledgerline.wire.Membership
-	(*Processes)(nil),          // 68: ledgerline.wire.Processes
-	(*DisposalReport)(nil),     // 69: ledgerline.wire.DisposalReport
-	(*Reach)(nil),              // 70: ledgerline.wire.Reach
-	(*Process)(nil),            // 71: ledgerline.wire.Process
-	(*View)(nil),               // 72: ledgerline.wire.View
-	(*Member)(nil),             // 73: ledgerline.wire.Member
-	(*History)(nil),            // 74: ledgerline.wire.History
-	(*Command)(nil),            // 75: ledgerline.wire.Command
-	(*Outcome)(nil),            // 76: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),       // 77: ledgerline.wire.JournalEntry
-	(*Tie_Claim)(nil),          // 78: ledgerline.wire.Tie.Claim
-	(*Dissent_Check)(nil),      // 79: ledgerline.wire.Dissent.Check
+	(*Unresolved)(nil),         // 11: ledgerline.wire.Unresolved
+	(*Callers)(nil),            // 12: ledgerline.wire.Callers
+	(*Receipt)(nil),            // 13: ledgerline.wire.Receipt
+	(*Omission)(nil),           // 14: ledgerline.wire.Omission
+	(*Resend)(nil),             // 15: ledgerline.wire.Resend
+	(*Spared)(nil),             // 16: ledgerline.wire.Spared
+	(*Refusal)(nil),            // 17: ledgerline.wire.Refusal
+	(*Round)(nil),              // 18: ledgerline.wire.Round
+	(*Control)(nil),            // 19: ledgerline.wire.Control
+	(*Promotion)(nil),          // 20: ledgerline.wire.Promotion
+	(*Seating)(nil),            // 21: ledgerline.wire.Seating
+	(*Seat)(nil),               // 22: ledgerline.wire.Seat
+	(*Certificate)(nil),        // 23: ledgerline.wire.Certificate
+	(*Certificates)(nil),       // 24: ledgerline.wire.Certificates
+	(*Audit)(nil),              // 25: ledgerline.wire.Audit
+	(*Tie)(nil),                // 26: ledgerline.wire.Tie
+	(*Suspect)(nil),            // 27: ledgerline.wire.Suspect
+	(*Dissent)(nil),            // 28: ledgerline.wire.Dissent
+	(*Replay)(nil),             // 29: ledgerline.wire.Replay
+	(*Replayed)(nil),           // 30: ledgerline.wire.Replayed
+	(*Order)(nil),              // 31: ledgerline.wire.Order
+	(*Ejection)(nil),           // 32: ledgerline.wire.Ejection
+	(*Evidence)(nil),           // 33: ledgerline.wire.Evidence
+	(*Restoration)(nil),        // 34: ledgerline.wire.Restoration
+	(*State)(nil),              // 35: ledgerline.wire.State
+	(*Era)(nil),                // 36: ledgerline.wire.Era
+	(*StateCopy)(nil),          // 37: ledgerline.wire.StateCopy
+	(*KeptState)(nil),          // 38: ledgerline.wire.KeptState
+	(*Directive)(nil),          // 39: ledgerline.wire.Directive
+	(*Counters)(nil),           // 40: ledgerline.wire.Counters
+	(*Delivery)(nil),           // 41: ledgerline.wire.Delivery
+	(*Preview)(nil),            // 42: ledgerline.wire.Preview
+	(*Deliveries)(nil),         // 43: ledgerline.wire.Deliveries
+	(*Position)(nil),           // 44: ledgerline.wire.Position
+	(*Reply)(nil),              // 45: ledgerline.wire.Reply
+	(*Replies)(nil),            // 46: ledgerline.wire.Replies
+	(*Relay)(nil),              // 47: ledgerline.wire.Relay
+	(*Dispute)(nil),            // 48: ledgerline.wire.Dispute
+	(*Statement)(nil),          // 49: ledgerline.wire.Statement
+	(*Vote)(nil),               // 50: ledgerline.wire.Vote
+	(*Reports)(nil),            // 51: ledgerline.wire.Reports
+	(*Complaint)(nil),          // 52: ledgerline.wire.Complaint
+	(*Status)(nil),             // 53: ledgerline.wire.Status
+	(*Progress)(nil),           // 54: ledgerline.wire.Progress
+	(*CheckpointRequest)(nil),  // 55: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),     // 56: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),       // 57: ledgerline.wire.RangeRequest
+	(*Range)(nil),              // 58: ledgerline.wire.Range
+	(*HeadRequest)(nil),        // 59: ledgerline.wire.HeadRequest
+	(*Head)(nil),               // 60: ledgerline.wire.Head
+	(*ClockProbe)(nil),         // 61: ledgerline.wire.ClockProbe
+	(*Reading)(nil),            // 62: ledgerline.wire.Reading
+	(*Ping)(nil),               // 63: ledgerline.wire.Ping
+	(*Echo)(nil),               // 64: ledgerline.wire.Echo
+	(*Fitness)(nil),            // 65: ledgerline.wire.Fitness
+	(*Inquiry)(nil),            // 66: ledgerline.wire.Inquiry
+	(*Standing)(nil),           // 67: ledgerline.wire.Standing
+	(*Membership)(nil),         // 68: ledgerline.wire.Membership
+	(*Processes)(nil),          // 69: ledgerline.wire.Processes
+	(*DisposalReport)(nil),     // 70: ledgerline.wire.DisposalReport
+	(*Reach)(nil),              // 71: ledgerline.wire.Reach
+	(*Process)(nil),            // 72: ledgerline.wire.Process
+	(*View)(nil),               // 73: ledgerline.wire.View
+	(*Member)(nil),             // 74: ledgerline.wire.Member
+	(*History)(nil),            // 75: ledgerline.wire.History
+	(*Command)(nil),            // 76: ledgerline.wire.Command
+	(*Outcome)(nil),            // 77: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),       // 78: ledgerline.wire.JournalEntry
+	(*Tie_Claim)(nil),          // 79: ledgerline.wire.Tie.Claim
+	(*Dissent_Check)(nil),      // 80: ledgerline.wire.Dissent.Check
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	60,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	61,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	65,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	66,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	61,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	62,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	66,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	67,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
 	10,  // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	47,  // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	75,  // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	72,  // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	74,  // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
-	16,  // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	46,  // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	76,  // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	42,  // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
-	23,  // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	36,  // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
-	15,  // 15: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
-	52,  // 16: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	49,  // 17: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	48,  // 18: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	50,  // 19: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	51,  // 20: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	45,  // 21: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
-	54,  // 22: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	55,  // 23: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	56,  // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	57,  // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	68,  // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	69,  // 27: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
-	58,  // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	59,  // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	62,  // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
-	63,  // 31: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	48,  // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	76,  // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	73,  // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	75,  // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	17,  // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
+	47,  // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	77,  // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	43,  // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	24,  // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
+	37,  // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
+	16,  // 15: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
+	53,  // 16: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	50,  // 17: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	49,  // 18: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	51,  // 19: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	52,  // 20: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	46,  // 21: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	55,  // 22: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	56,  // 23: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	57,  // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	58,  // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	69,  // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	70,  // 27: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
+	59,  // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	60,  // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	63,  // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	64,  // 31: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
 	9,   // 32: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
-	12,  // 33: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
-	11,  // 34: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
-	13,  // 35: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
-	0,   // 36: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	9,   // 37: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	9,   // 38: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	18,  // 39: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	22,  // 40: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	31,  // 41: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	24,  // 42: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	20,  // 43: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	33,  // 44: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	19,  // 45: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
-	25,  // 46: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
-	30,  // 47: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
-	27,  // 48: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
-	21,  // 49: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	24,  // 50: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	22,  // 51: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	78,  // 52: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	79,  // 53: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
-	7,   // 54: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
-	2,   // 55: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	32,  // 56: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	26,  // 57: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
-	48,  // 58: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	21,  // 59: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	38,  // 60: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
-	22,  // 61: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	31,  // 62: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	39,  // 63: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	67,  // 64: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	25,  // 65: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
-	26,  // 66: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
-	30,  // 67: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
-	35,  // 68: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
-	27,  // 69: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
-	36,  // 70: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	43,  // 71: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	40,  // 72: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	41,  // 73: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	14,  // 74: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	44,  // 75: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	48,  // 76: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	44,  // 77: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	48,  // 78: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	48,  // 79: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	3,   // 80: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	48,  // 81: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	48,  // 82: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	48,  // 83: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	56,  // 84: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
-	4,   // 85: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	48,  // 86: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
-	53,  // 87: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	29,  // 88: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
-	48,  // 89: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	56,  // 90: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	48,  // 91: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	64,  // 92: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	43,  // 93: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	43,  // 94: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	67,  // 95: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	5,   // 96: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	71,  // 97: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	38,  // 98: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
-	32,  // 99: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
-	70,  // 100: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
-	21,  // 101: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	73,  // 102: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	39,  // 103: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	11,  // 104: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	6,   // 105: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	71,  // 106: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	52,  // 107: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	28,  // 108: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
-	31,  // 109: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	35,  // 110: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
-	7,   // 111: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	43,  // 112: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	1,   // 113: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
-	114, // [114:114] is the sub-list for method output_type
-	114, // [114:114] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	13,  // 33: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
+	12,  // 34: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
+	11,  // 35: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
+	14,  // 36: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
+	0,   // 37: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
+	9,   // 38: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	9,   // 39: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	19,  // 40: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	23,  // 41: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	32,  // 42: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	25,  // 43: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	21,  // 44: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	34,  // 45: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	20,  // 46: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
+	26,  // 47: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
+	31,  // 48: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
+	28,  // 49: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
+	22,  // 50: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	25,  // 51: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	23,  // 52: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	79,  // 53: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	80,  // 54: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
+	7,   // 55: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
+	2,   // 56: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	33,  // 57: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	27,  // 58: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
+	49,  // 59: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	22,  // 60: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	39,  // 61: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
+	23,  // 62: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	32,  // 63: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	40,  // 64: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	68,  // 65: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	26,  // 66: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
+	27,  // 67: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
+	31,  // 68: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
+	36,  // 69: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
+	28,  // 70: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
+	37,  // 71: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	44,  // 72: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	41,  // 73: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	42,  // 74: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	15,  // 75: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	45,  // 76: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	49,  // 77: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	45,  // 78: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	49,  // 79: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	49,  // 80: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	3,   // 81: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	49,  // 82: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	49,  // 83: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	49,  // 84: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	57,  // 85: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	4,   // 86: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	49,  // 87: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
+	54,  // 88: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	30,  // 89: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
+	49,  // 90: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	57,  // 91: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	49,  // 92: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	65,  // 93: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	44,  // 94: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	44,  // 95: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	68,  // 96: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	5,   // 97: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	72,  // 98: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	39,  // 99: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
+	33,  // 100: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
+	71,  // 101: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
+	22,  // 102: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	74,  // 103: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	40,  // 104: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	12,  // 105: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	6,   // 106: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	72,  // 107: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	53,  // 108: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	29,  // 109: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
+	32,  // 110: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	36,  // 111: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
+	7,   // 112: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	44,  // 113: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	1,   // 114: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
+	115, // [115:115] is the sub-list for method output_type
+	115, // [115:115] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -8260,16 +8372,16 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Ping)(nil),
 		(*Message_Echo)(nil),
 	}
-	file_internal_core_wire_wire_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[23].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[65].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[66].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   72,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -299,6 +299,9 @@ func (o *oracle) expired(timer, round uint64) {
 
 // wrote takes the reply that a write was given in its round.
 func (o *oracle) wrote(a *attempt, encoded []byte) {
+	if a.expected != nil {
+		o.w.violate(Once, "%v was ordered twice: its gateway sent again what was not absent", a)
+	}
 	a.expected = encoded
 	o.lastWriteSentAt = max(o.lastWriteSentAt, a.sentAt)
 	var reply meta.Reply
