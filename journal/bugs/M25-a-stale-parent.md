@@ -70,7 +70,7 @@ So a former parent now counts until the shell has entered the directory (`TestAP
 
 These are means of 20 calls in one run, on the pretend cell and four busy cores.
 
-A path that begins at another process's entry in `/proc` is still open (`TestAParentFollowsAMoveThroughAnotherProcess`, with the tag `known`). Its requests are those of a plain call in the old parent.
+A path that begins at another process's entry in `/proc` stayed open (`TestAParentFollowsAMoveThroughAnotherProcess`). Its requests are those of a plain call in the old parent.
 
 | Considered | Why not |
 |---|---|
@@ -79,3 +79,7 @@ A path that begins at another process's entry in `/proc` is still open (`TestAPa
 | Look through all of `/proc` | Each request would cost a `statx` for each descriptor on the machine, and it would still miss hidden processes. |
 | Have the kernel forget the directories that nobody uses, and check the rest | Exact. Before Linux 6.18 the only notification for it also breaks `getcwd` in one that is used. Not built. |
 | Each cell counts the moves of directories, and gives the count with a `Stat` | Exact, and free until something moves. The guard would need no `/proc`. It is a new rule in every variant, and was not built. |
+
+## M25b: every caller
+
+A right answer comes before speed, so we took the first of those after all. The guard checks every directory for every caller, and no longer looks at `/proc`.

@@ -30,23 +30,6 @@ func TestALockOnADirectoryHoldsAcrossMounts(t *testing.T) {
 	}
 }
 
-// TestAParentFollowsAMoveThroughAnotherProcess is explained in journal/bugs/M25-a-stale-parent.md.
-func TestAParentFollowsAMoveThroughAnotherProcess(t *testing.T) {
-	r := newRig(t)
-	here, there := r.mountAs(gatewaytest.User, 0), r.mount()
-	for _, parent := range []string{"old", "new"} {
-		r.ok(os.Mkdir(there.path(parent), 0o755))
-		r.ok(there.write(parent+"/f", parent))
-	}
-	r.ok(os.MkdirAll(there.path("old/work/below"), 0o755))
-	below := r.openWith(here.path("old/work/below"), os.O_RDONLY)
-	r.ok(os.Rename(there.path("old/work"), there.path("new/work")))
-	text := must(exec.Command("cat", fmt.Sprintf("/proc/%d/fd/%d/../../f", os.Getpid(), below.Fd())).Output())
-	if string(text) != "new" {
-		t.Errorf("the file holds %q", text)
-	}
-}
-
 // TestSyncfsSavesOpenFilesWithoutALoopDevice is explained in journal/bugs/M32-syncfs.md. Only root's mount can have one.
 func TestSyncfsSavesOpenFilesWithoutALoopDevice(t *testing.T) {
 	r := newRig(t)

@@ -3,6 +3,7 @@ package mount
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -36,10 +37,6 @@ func TestAParentFollowsAMoveOnAMountThatIsNotShared(t *testing.T) {
 	r.holds(fmt.Sprintf("/proc/self/fd/%d/../../f", below.Fd()), "new")
 }
 
-func TestNoCallGoesToTheOldParentOnAMountThatIsNotShared(t *testing.T) {
-	newRig(t).checkNoCallGoesToTheOldParent()
-}
-
 // In a rename the kernel looks the directory up, but cannot move it in its tree.
 func TestAParentFollowsAMoveThatALookupCouldNotShow(t *testing.T) {
 	r := newRig(t)
@@ -53,19 +50,23 @@ func TestAParentFollowsAMoveThatALookupCouldNotShow(t *testing.T) {
 	r.holds(fmt.Sprintf("/proc/self/fd/%d/../f", work.Fd()), "new\n")
 }
 
-func hideCallers(t *testing.T) {
-	shown := processes
-	processes = t.TempDir()
-	t.Cleanup(func() { processes = shown })
+func TestAParentFollowsAMoveThroughAnotherProcess(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mountAs(gatewaytest.User, 0), r.mount()
+	for _, parent := range []string{"old", "new"} {
+		r.ok(os.Mkdir(there.path(parent), 0o755))
+		r.ok(there.write(parent+"/f", parent))
+	}
+	r.ok(os.MkdirAll(there.path("old/work/below"), 0o755))
+	below := r.openWith(here.path("old/work/below"), os.O_RDONLY)
+	r.ok(os.Rename(there.path("old/work"), there.path("new/work")))
+	text := must(exec.Command("cat", fmt.Sprintf("/proc/%d/fd/%d/../../f", os.Getpid(), below.Fd())).Output())
+	if string(text) != "new" {
+		t.Errorf("the file holds %q", text)
+	}
 }
 
-func TestNoHiddenCallGoesToTheOldParent(t *testing.T) {
-	hideCallers(t)
-	newRig(t).checkNoCallGoesToTheOldParent()
-}
-
-func TestAHiddenCallersParentFollowsAMoveAfterTheMountsOwn(t *testing.T) {
-	hideCallers(t)
+func TestAParentFollowsAMoveAfterTheMountsOwn(t *testing.T) {
 	r := newRig(t)
 	here, there := r.mountAs(gatewaytest.User, 0), r.mount()
 	r.shell(there, 0, "mkdir -m 777 first first/work old new; echo old > old/f; echo new > new/f", "")
@@ -76,7 +77,8 @@ func TestAHiddenCallersParentFollowsAMoveAfterTheMountsOwn(t *testing.T) {
 	r.holds(fmt.Sprintf("/proc/self/fd/%d/../f", work.Fd()), "new\n")
 }
 
-func (r *rig) checkNoCallGoesToTheOldParent() {
+func TestNoCallGoesToTheOldParentOnAMountThatIsNotShared(t *testing.T) {
+	r := newRig(t)
 	here, there := r.mountAs(gatewaytest.User, 0), r.mount()
 	for i, c := range []struct{ before, after, want string }{
 		{":", "cat ../f", "new"},

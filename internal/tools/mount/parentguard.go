@@ -1,10 +1,7 @@
 package mount
 
 import (
-	"fmt"
-	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -26,9 +23,8 @@ const (
 // parentGuard serves a mount that is not shared, on which the kernel sends no request before it follows "..".
 // The first request comes afterwards, and is about a directory that ".." may no longer lead to.
 //
-// A path begins at its caller's working directory, or at one that the caller has open. If the kernel has the request's directory
-// above one of those where the cell has another, the guard shows the kernel the move and answers ESTALE. The kernel then walks the path again.
-// If /proc hides the caller, its path may have begun at any directory that the kernel knows, and so all of those are checked.
+// A path may begin at any directory that the kernel knows. If the kernel has the request's directory above one of those
+// where the cell has another, the guard shows the kernel the move and answers ESTALE. The kernel then walks the path again.
 type parentGuard struct {
 	*filesystem
 	// refused has a *place for each thread whose latest request was a lookup that met a move.
@@ -38,72 +34,20 @@ type parentGuard struct {
 	showing table[climb]
 }
 
-// processes is where the guard looks for a caller. Only tests change it.
-var processes = "/proc"
-
-// isShown reports whether a thread's working directory and descriptors can be seen.
-func isShown(thread uint32) bool {
-	self, _ := os.Readlink(processes + "/self") // another PID namespace's /proc would show another process
-	_, err := os.Readlink(fmt.Sprint(processes, "/", thread, "/cwd"))
-	return err == nil && self == strconv.Itoa(os.Getpid())
-}
-
 // climb is a way up the kernel's tree.
 type climb struct {
 	from, to uint64
 	steps    int
 }
 
-// climbsTo returns the ways by which a thread could have come up to a directory. It causes no request.
-func (g *parentGuard) climbsTo(directory uint64, thread uint32, vanishing []*climb) (climbs []climb) {
-	process := fmt.Sprint(processes, "/", thread)
-	starts := []string{process + "/cwd"}
-	descriptors, err := os.ReadDir(process + "/fd")
-	if err != nil || !isShown(thread) {
-		climbs = g.tree.climbsTo(directory)
-		for _, c := range vanishing {
-			if c.to == directory {
-				climbs = append(climbs, *c)
-			}
-		}
-		return climbs
-	}
-	for _, descriptor := range descriptors {
-		starts = append(starts, process+"/fd/"+descriptor.Name())
-	}
-	seen := map[uint64]bool{0: true, directory: true}
-	for _, start := range starts {
-		from := g.inodeAt(start)
-		if seen[from] {
-			continue
-		}
-		seen[from] = true
-		for _, c := range vanishing {
-			if c.from == from && c.to == directory {
-				return []climb{*c}
-			}
-		}
-		steps := g.stepsUp(start, directory)
-		// Another thread may have given the descriptor's number to another file.
-		if steps > 0 && g.inodeAt(start) == from {
-			climbs = append(climbs, climb{from, directory, steps})
+// climbsTo returns the ways by which a caller could have come up to a directory.
+func (g *parentGuard) climbsTo(directory uint64) (climbs []climb) {
+	for _, c := range g.showing.all() {
+		if c.to == directory {
+			climbs = append(climbs, *c)
 		}
 	}
-	return climbs
-}
-
-// stepsUp returns how far above a path the kernel has a directory, or 0.
-func (g *parentGuard) stepsUp(path string, directory uint64) int {
-	for steps := 1; steps <= meta.MaxSteps; steps++ {
-		path += "/.."
-		switch g.inodeAt(path) {
-		case directory:
-			return steps
-		case 0, meta.Root:
-			return 0
-		}
-	}
-	return 0
+	return append(climbs, g.tree.climbsTo(directory)...)
 }
 
 // check fails with ESTALE if the request may be about the wrong directory.
@@ -115,7 +59,7 @@ func (g *parentGuard) check(header *fuse.InHeader) error {
 	}
 	var checks errgroup.Group
 	checks.SetLimit(maxClimbChecks)
-	for _, c := range g.climbsTo(n.inode, thread, g.showing.all()) {
+	for _, c := range g.climbsTo(n.inode) {
 		checks.Go(func() error {
 			reply, err := g.cell.do(&meta.Request{Op: meta.OpStat, At: c.from, Path: strings.Repeat("/..", c.steps)[1:]})
 			if isRefusal(err) {
@@ -125,7 +69,7 @@ func (g *parentGuard) check(header *fuse.InHeader) error {
 				return nil // one that is gone or shut away has no new place to show
 			}
 			g.show(c)
-			if slices.Contains(g.climbsTo(c.to, thread, nil), c) {
+			if slices.Contains(g.tree.climbsTo(c.to), c) {
 				// A call that changes the old parent has it locked, and until it ends the kernel can move nothing out.
 				time.AfterFunc(retryTime, func() { g.show(c) })
 			}
