@@ -58,7 +58,9 @@ type CellStatus struct {
 	NotAnswering bool `protobuf:"varint,170,opt,name=not_answering,json=notAnswering,proto3" json:"not_answering,omitempty"`
 	// 0 unless a recovery or an admission may have lost writes. Their versions and inodes were then below
 	// this, in the cell's own numbers. This release gives the highest number, since no lower bound is sure.
-	LostBelow     uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
+	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
+	// How much of the cell's capacity is in use: of its pace when it was last full, or else of its rated load.
+	LoadPercent   uint32 `protobuf:"varint,840,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +238,13 @@ func (x *CellStatus) GetNotAnswering() bool {
 func (x *CellStatus) GetLostBelow() uint64 {
 	if x != nil {
 		return x.LostBelow
+	}
+	return 0
+}
+
+func (x *CellStatus) GetLoadPercent() uint32 {
+	if x != nil {
+		return x.LoadPercent
 	}
 	return 0
 }
@@ -1193,7 +1202,7 @@ var File_api_status_proto protoreflect.FileDescriptor
 
 const file_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xde\x05\n" +
+	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x82\x06\n" +
 	"\n" +
 	"CellStatus\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
@@ -1220,7 +1229,8 @@ const file_api_status_proto_rawDesc = "" +
 	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x12$\n" +
 	"\rnot_answering\x18\xaa\x01 \x01(\bR\fnotAnswering\x12\x1e\n" +
 	"\n" +
-	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\"\xdd\x01\n" +
+	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\"\n" +
+	"\fload_percent\x18\xc8\x06 \x01(\rR\vloadPercent\"\xdd\x01\n" +
 	"\aTraffic\x122\n" +
 	"\n" +
 	"read_waits\x18\x01 \x03(\v2\x13.ledgerline.v1.WaitR\treadWaits\x124\n" +

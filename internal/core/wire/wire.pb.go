@@ -70,7 +70,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Dissent_Check_Outcome int32
@@ -129,7 +129,7 @@ func (x Dissent_Check_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Dissent_Check_Outcome.Descriptor instead.
 func (Dissent_Check_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20, 0, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22, 0, 0}
 }
 
 type Ejection_Reason int32
@@ -193,7 +193,7 @@ func (x Ejection_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ejection_Reason.Descriptor instead.
 func (Ejection_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type Statement_Kind int32
@@ -258,7 +258,7 @@ func (x Statement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Statement_Kind.Descriptor instead.
 func (Statement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43, 0}
 }
 
 type Status_Phase int32
@@ -308,7 +308,7 @@ func (x Status_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Phase.Descriptor instead.
 func (Status_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type Membership_Step int32
@@ -358,7 +358,7 @@ func (x Membership_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_Step.Descriptor instead.
 func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62, 0}
 }
 
 type Member_Role int32
@@ -419,7 +419,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68, 0}
 }
 
 type Command_Kind int32
@@ -497,7 +497,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -1243,6 +1243,7 @@ type Submission struct {
 	AnsweredBelow uint64   `protobuf:"varint,160,opt,name=answered_below,json=answeredBelow,proto3" json:"answered_below,omitempty"`
 	Receipt       *Receipt `protobuf:"bytes,161,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Callers       *Callers `protobuf:"bytes,290,opt,name=callers,proto3" json:"callers,omitempty"`
+	Demand        *Demand  `protobuf:"bytes,840,opt,name=demand,proto3" json:"demand,omitempty"`
 	// How many cells the gateway tells its clients of. The last release's sends 0.
 	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	// The gateway's time of day, or 0. It dates nothing, but may show the leader that its own is behind.
@@ -1308,6 +1309,13 @@ func (x *Submission) GetReceipt() *Receipt {
 func (x *Submission) GetCallers() *Callers {
 	if x != nil {
 		return x.Callers
+	}
+	return nil
+}
+
+func (x *Submission) GetDemand() *Demand {
+	if x != nil {
+		return x.Demand
 	}
 	return nil
 }
@@ -1402,6 +1410,187 @@ func (x *Unresolved) GetAfterRound() uint64 {
 	return 0
 }
 
+// Demand is what has happened in a gateway's queue since it last told of that (package flow).
+type Demand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What was offered and is in no bundle. It is negative once calls that were told of have been sent.
+	Calls  int64 `protobuf:"zigzag64,1,opt,name=calls,proto3" json:"calls,omitempty"`
+	Weight int64 `protobuf:"zigzag64,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	// Calls have waited for the gateway's part of the budget.
+	Pressed bool `protobuf:"varint,3,opt,name=pressed,proto3" json:"pressed,omitempty"`
+	// They have been refused, or have come close to it.
+	Hurt bool `protobuf:"varint,4,opt,name=hurt,proto3" json:"hurt,omitempty"`
+	// A name that asked for little has had a renewal or a keepalive refused.
+	RefusesRenewals bool `protobuf:"varint,5,opt,name=refuses_renewals,json=refusesRenewals,proto3" json:"refuses_renewals,omitempty"`
+	// As in the last budget of the leader before this one.
+	BorrowedTicks uint32 `protobuf:"varint,6,opt,name=borrowed_ticks,json=borrowedTicks,proto3" json:"borrowed_ticks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Demand) Reset() {
+	*x = Demand{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Demand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Demand) ProtoMessage() {}
+
+func (x *Demand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Demand.ProtoReflect.Descriptor instead.
+func (*Demand) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Demand) GetCalls() int64 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *Demand) GetWeight() int64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Demand) GetPressed() bool {
+	if x != nil {
+		return x.Pressed
+	}
+	return false
+}
+
+func (x *Demand) GetHurt() bool {
+	if x != nil {
+		return x.Hurt
+	}
+	return false
+}
+
+func (x *Demand) GetRefusesRenewals() bool {
+	if x != nil {
+		return x.RefusesRenewals
+	}
+	return false
+}
+
+func (x *Demand) GetBorrowedTicks() uint32 {
+	if x != nil {
+		return x.BorrowedTicks
+	}
+	return 0
+}
+
+// Budget is what the gateways may have in flight together (package flow).
+type Budget struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In weight. It is 0 while a new leader has yet to measure the seats.
+	Window uint32 `protobuf:"varint,1,opt,name=window,proto3" json:"window,omitempty"`
+	// How many gateways have calls waiting for it.
+	Pressed uint32 `protobuf:"varint,2,opt,name=pressed,proto3" json:"pressed,omitempty"`
+	// Work is waiting at the leader.
+	Full bool `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
+	// How long a commit has lately taken.
+	CommitMs uint32 `protobuf:"varint,4,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	// How much of the loan is used, on which an executor that trails can hold the cell below its rating.
+	BorrowedTicks uint32 `protobuf:"varint,5,opt,name=borrowed_ticks,json=borrowedTicks,proto3" json:"borrowed_ticks,omitempty"`
+	// How much of the cell's capacity is in use.
+	UsedPercent   uint32 `protobuf:"varint,6,opt,name=used_percent,json=usedPercent,proto3" json:"used_percent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Budget) Reset() {
+	*x = Budget{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Budget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Budget) ProtoMessage() {}
+
+func (x *Budget) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Budget.ProtoReflect.Descriptor instead.
+func (*Budget) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Budget) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *Budget) GetPressed() uint32 {
+	if x != nil {
+		return x.Pressed
+	}
+	return 0
+}
+
+func (x *Budget) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *Budget) GetCommitMs() uint32 {
+	if x != nil {
+		return x.CommitMs
+	}
+	return 0
+}
+
+func (x *Budget) GetBorrowedTicks() uint32 {
+	if x != nil {
+		return x.BorrowedTicks
+	}
+	return 0
+}
+
+func (x *Budget) GetUsedPercent() uint32 {
+	if x != nil {
+		return x.UsedPercent
+	}
+	return 0
+}
+
 // Callers are the names that have asked most of a gateway since it last told of any, each as a hash.
 type Callers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1413,7 +1602,7 @@ type Callers struct {
 
 func (x *Callers) Reset() {
 	*x = Callers{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1614,7 @@ func (x *Callers) String() string {
 func (*Callers) ProtoMessage() {}
 
 func (x *Callers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[4]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1627,7 @@ func (x *Callers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Callers.ProtoReflect.Descriptor instead.
 func (*Callers) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Callers) GetGateway() string {
@@ -1466,7 +1655,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1667,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[5]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1680,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Receipt) GetOmissions() []*Omission {
@@ -1515,7 +1704,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1716,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[6]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1729,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Omission) GetExecutor() string {
@@ -1583,7 +1772,7 @@ type Resend struct {
 
 func (x *Resend) Reset() {
 	*x = Resend{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1784,7 @@ func (x *Resend) String() string {
 func (*Resend) ProtoMessage() {}
 
 func (x *Resend) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[7]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1797,7 @@ func (x *Resend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resend.ProtoReflect.Descriptor instead.
 func (*Resend) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Resend) GetGateway() string {
@@ -1643,7 +1832,7 @@ type Spared struct {
 
 func (x *Spared) Reset() {
 	*x = Spared{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1844,7 @@ func (x *Spared) String() string {
 func (*Spared) ProtoMessage() {}
 
 func (x *Spared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[8]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1857,7 @@ func (x *Spared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spared.ProtoReflect.Descriptor instead.
 func (*Spared) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Spared) GetExecutor() string {
@@ -1698,7 +1887,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1899,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[9]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1912,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -1778,7 +1967,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1979,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1992,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Round) GetWallTime() int64 {
@@ -1950,7 +2139,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2151,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2164,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Control) GetCertify() *Certificate {
@@ -2150,7 +2339,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2351,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2364,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Promotion) GetSeat() uint32 {
@@ -2204,7 +2393,7 @@ type Seating struct {
 
 func (x *Seating) Reset() {
 	*x = Seating{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2405,7 @@ func (x *Seating) String() string {
 func (*Seating) ProtoMessage() {}
 
 func (x *Seating) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2418,7 @@ func (x *Seating) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seating.ProtoReflect.Descriptor instead.
 func (*Seating) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Seating) GetIndex() uint32 {
@@ -2267,7 +2456,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2468,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2481,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Seat) GetExecutor() string {
@@ -2377,7 +2566,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2578,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2591,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Certificate) GetNumber() uint64 {
@@ -2498,7 +2687,7 @@ type Certificates struct {
 
 func (x *Certificates) Reset() {
 	*x = Certificates{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2699,7 @@ func (x *Certificates) String() string {
 func (*Certificates) ProtoMessage() {}
 
 func (x *Certificates) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2712,7 @@ func (x *Certificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificates.ProtoReflect.Descriptor instead.
 func (*Certificates) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Certificates) GetCertificates() []*Certificate {
@@ -2546,7 +2735,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2747,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2760,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Audit) GetStart() []byte {
@@ -2607,7 +2796,7 @@ type Tie struct {
 
 func (x *Tie) Reset() {
 	*x = Tie{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2808,7 @@ func (x *Tie) String() string {
 func (*Tie) ProtoMessage() {}
 
 func (x *Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2821,7 @@ func (x *Tie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tie.ProtoReflect.Descriptor instead.
 func (*Tie) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Tie) GetCheckpoint() uint64 {
@@ -2668,7 +2857,7 @@ type Suspect struct {
 
 func (x *Suspect) Reset() {
 	*x = Suspect{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2869,7 @@ func (x *Suspect) String() string {
 func (*Suspect) ProtoMessage() {}
 
 func (x *Suspect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2882,7 @@ func (x *Suspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
 func (*Suspect) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Suspect) GetExecutor() string {
@@ -2748,7 +2937,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2949,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2962,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Dissent) GetSerial() uint64 {
@@ -2882,7 +3071,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3083,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3096,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Replay) GetSerial() uint64 {
@@ -2960,7 +3149,7 @@ type Replayed struct {
 
 func (x *Replayed) Reset() {
 	*x = Replayed{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3161,7 @@ func (x *Replayed) String() string {
 func (*Replayed) ProtoMessage() {}
 
 func (x *Replayed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3174,7 @@ func (x *Replayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replayed.ProtoReflect.Descriptor instead.
 func (*Replayed) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Replayed) GetSerial() uint64 {
@@ -3032,7 +3221,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3233,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3246,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Order) GetKind() Command_Kind {
@@ -3122,7 +3311,7 @@ type Ejection struct {
 
 func (x *Ejection) Reset() {
 	*x = Ejection{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3323,7 @@ func (x *Ejection) String() string {
 func (*Ejection) ProtoMessage() {}
 
 func (x *Ejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3336,7 @@ func (x *Ejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ejection.ProtoReflect.Descriptor instead.
 func (*Ejection) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ejection) GetExecutor() string {
@@ -3260,7 +3449,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3461,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3474,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Evidence) GetStatement() *Statement {
@@ -3312,7 +3501,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3513,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3526,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Restoration) GetSerial() uint64 {
@@ -3414,7 +3603,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3615,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3628,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *State) GetRound() uint64 {
@@ -3675,7 +3864,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3876,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3889,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Era) GetTerm() uint64 {
@@ -3745,7 +3934,7 @@ type StateCopy struct {
 
 func (x *StateCopy) Reset() {
 	*x = StateCopy{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3946,7 @@ func (x *StateCopy) String() string {
 func (*StateCopy) ProtoMessage() {}
 
 func (x *StateCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3959,7 @@ func (x *StateCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateCopy.ProtoReflect.Descriptor instead.
 func (*StateCopy) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StateCopy) GetState() []byte {
@@ -3799,7 +3988,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +4000,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +4013,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeptState) GetCopy() *StateCopy {
@@ -3868,7 +4057,7 @@ type Directive struct {
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +4069,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +4082,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Directive) GetId() string {
@@ -3983,7 +4172,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3995,7 +4184,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4008,7 +4197,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -4074,7 +4263,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4086,7 +4275,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4099,7 +4288,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -4171,7 +4360,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4372,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4385,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Preview) GetNumber() uint64 {
@@ -4234,7 +4423,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4246,7 +4435,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4259,7 +4448,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -4301,7 +4490,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4313,7 +4502,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4326,7 +4515,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -4357,7 +4546,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4369,7 +4558,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4382,7 +4571,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Reply) GetBundle() uint64 {
@@ -4425,7 +4614,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4437,7 +4626,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4450,7 +4639,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Replies) GetGateway() string {
@@ -4487,7 +4676,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4499,7 +4688,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4512,7 +4701,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Relay) GetExecutor() string {
@@ -4556,7 +4745,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4568,7 +4757,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4581,7 +4770,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Dispute) GetRound() uint64 {
@@ -4622,7 +4811,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4634,7 +4823,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4647,7 +4836,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Statement) GetKind() Statement_Kind {
@@ -4711,7 +4900,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4723,7 +4912,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4736,7 +4925,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Vote) GetStatement() *Statement {
@@ -4769,7 +4958,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4781,7 +4970,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4794,7 +4983,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Reports) GetTimers() []uint64 {
@@ -4839,7 +5028,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4851,7 +5040,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4864,7 +5053,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Complaint) GetStatements() []*Statement {
@@ -4920,7 +5109,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4932,7 +5121,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4945,7 +5134,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Status) GetPhase() Status_Phase {
@@ -5066,7 +5255,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5078,7 +5267,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5091,7 +5280,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Progress) GetShare() float64 {
@@ -5132,7 +5321,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5144,7 +5333,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5157,7 +5346,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -5188,7 +5377,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5200,7 +5389,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5213,7 +5402,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -5266,7 +5455,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5278,7 +5467,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5291,7 +5480,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -5343,7 +5532,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5355,7 +5544,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5368,7 +5557,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -5409,7 +5598,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5421,7 +5610,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5434,7 +5623,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *HeadRequest) GetNonce() uint64 {
@@ -5458,7 +5647,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5470,7 +5659,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5483,7 +5672,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Head) GetNonce() uint64 {
@@ -5531,7 +5720,7 @@ type ClockProbe struct {
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5543,7 +5732,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5556,7 +5745,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -5612,7 +5801,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5624,7 +5813,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5637,7 +5826,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -5702,7 +5891,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5714,7 +5903,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5727,7 +5916,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -5754,7 +5943,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5766,7 +5955,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5779,7 +5968,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -5802,7 +5991,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5814,7 +6003,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5827,7 +6016,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Fitness) GetReaches() []string {
@@ -5859,7 +6048,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5871,7 +6060,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5884,7 +6073,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Inquiry) GetInstance() uint64 {
@@ -5928,7 +6117,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5940,7 +6129,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5953,7 +6142,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Standing) GetInstance() uint64 {
@@ -6034,7 +6223,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6046,7 +6235,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6059,7 +6248,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Membership) GetStep() Membership_Step {
@@ -6102,7 +6291,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6114,7 +6303,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6127,7 +6316,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -6160,7 +6349,7 @@ type DisposalReport struct {
 
 func (x *DisposalReport) Reset() {
 	*x = DisposalReport{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6172,7 +6361,7 @@ func (x *DisposalReport) String() string {
 func (*DisposalReport) ProtoMessage() {}
 
 func (x *DisposalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6185,7 +6374,7 @@ func (x *DisposalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisposalReport.ProtoReflect.Descriptor instead.
 func (*DisposalReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *DisposalReport) GetAskedAt() int64 {
@@ -6227,7 +6416,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6239,7 +6428,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6252,7 +6441,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Reach) GetCertified() uint64 {
@@ -6314,7 +6503,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6326,7 +6515,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6339,7 +6528,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Process) GetId() string {
@@ -6534,6 +6723,8 @@ type View struct {
 	DistanceMs uint32 `protobuf:"varint,292,opt,name=distance_ms,json=distanceMs,proto3" json:"distance_ms,omitempty"`
 	// The two fastest seats have lately shown that they cannot do the rated load.
 	Starved bool `protobuf:"varint,293,opt,name=starved,proto3" json:"starved,omitempty"`
+	// The last release's leader sends none.
+	Budget *Budget `protobuf:"bytes,840,opt,name=budget,proto3" json:"budget,omitempty"`
 	// The highest number once a recovery or an admission may have lost rounds, and otherwise 0.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
 	// The id of the last round's era.
@@ -6546,7 +6737,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6558,7 +6749,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6571,7 +6762,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -6749,6 +6940,13 @@ func (x *View) GetStarved() bool {
 	return false
 }
 
+func (x *View) GetBudget() *Budget {
+	if x != nil {
+		return x.Budget
+	}
+	return nil
+}
+
 func (x *View) GetLostBelow() uint64 {
 	if x != nil {
 		return x.LostBelow
@@ -6795,7 +6993,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6807,7 +7005,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6820,7 +7018,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Member) GetId() string {
@@ -6921,7 +7119,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6933,7 +7131,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6946,7 +7144,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -7002,7 +7200,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7014,7 +7212,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7027,7 +7225,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Command) GetId() uint64 {
@@ -7141,7 +7339,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7153,7 +7351,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7166,7 +7364,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -7209,7 +7407,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7221,7 +7419,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7234,7 +7432,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -7297,7 +7495,7 @@ type Tie_Claim struct {
 
 func (x *Tie_Claim) Reset() {
 	*x = Tie_Claim{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7309,7 +7507,7 @@ func (x *Tie_Claim) String() string {
 func (*Tie_Claim) ProtoMessage() {}
 
 func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7322,7 +7520,7 @@ func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tie_Claim.ProtoReflect.Descriptor instead.
 func (*Tie_Claim) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Tie_Claim) GetExecutor() string {
@@ -7358,7 +7556,7 @@ type Dissent_Check struct {
 
 func (x *Dissent_Check) Reset() {
 	*x = Dissent_Check{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7370,7 +7568,7 @@ func (x *Dissent_Check) String() string {
 func (*Dissent_Check) ProtoMessage() {}
 
 func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7383,7 +7581,7 @@ func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent_Check.ProtoReflect.Descriptor instead.
 func (*Dissent_Check) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *Dissent_Check) GetExecutor() string {
@@ -7466,13 +7664,14 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05relay\x18\a \x01(\bR\x05relay\x12\x12\n" +
 	"\x04cost\x18\b \x01(\rR\x04cost\x12\x14\n" +
 	"\x05count\x18\t \x01(\rR\x05count\x12\x17\n" +
-	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\"\xd9\x02\n" +
+	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\"\x8b\x03\n" +
 	"\n" +
 	"Submission\x121\n" +
 	"\abundles\x18\x01 \x03(\v2\x17.ledgerline.wire.BundleR\abundles\x12&\n" +
 	"\x0eanswered_below\x18\xa0\x01 \x01(\x04R\ransweredBelow\x123\n" +
 	"\areceipt\x18\xa1\x01 \x01(\v2\x18.ledgerline.wire.ReceiptR\areceipt\x123\n" +
-	"\acallers\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.CallersR\acallers\x12\x15\n" +
+	"\acallers\x18\xa2\x02 \x01(\v2\x18.ledgerline.wire.CallersR\acallers\x120\n" +
+	"\x06demand\x18\xc8\x06 \x01(\v2\x17.ledgerline.wire.DemandR\x06demand\x12\x15\n" +
 	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x12\x1c\n" +
 	"\twall_time\x18\xe1\x03 \x01(\x03R\bwallTime\x12\x13\n" +
 	"\x04term\x18\xb4\x06 \x01(\x04R\x04term\x12<\n" +
@@ -7484,7 +7683,21 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06bundle\x18\x01 \x01(\x04R\x06bundle\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vafter_round\x18\x03 \x01(\x04R\n" +
-	"afterRound\"9\n" +
+	"afterRound\"\xb6\x01\n" +
+	"\x06Demand\x12\x14\n" +
+	"\x05calls\x18\x01 \x01(\x12R\x05calls\x12\x16\n" +
+	"\x06weight\x18\x02 \x01(\x12R\x06weight\x12\x18\n" +
+	"\apressed\x18\x03 \x01(\bR\apressed\x12\x12\n" +
+	"\x04hurt\x18\x04 \x01(\bR\x04hurt\x12)\n" +
+	"\x10refuses_renewals\x18\x05 \x01(\bR\x0frefusesRenewals\x12%\n" +
+	"\x0eborrowed_ticks\x18\x06 \x01(\rR\rborrowedTicks\"\xb5\x01\n" +
+	"\x06Budget\x12\x16\n" +
+	"\x06window\x18\x01 \x01(\rR\x06window\x12\x18\n" +
+	"\apressed\x18\x02 \x01(\rR\apressed\x12\x12\n" +
+	"\x04full\x18\x03 \x01(\bR\x04full\x12\x1b\n" +
+	"\tcommit_ms\x18\x04 \x01(\rR\bcommitMs\x12%\n" +
+	"\x0eborrowed_ticks\x18\x05 \x01(\rR\rborrowedTicks\x12!\n" +
+	"\fused_percent\x18\x06 \x01(\rR\vusedPercent\"9\n" +
 	"\aCallers\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\x06R\x05names\"B\n" +
@@ -7993,7 +8206,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05unfit\x18R \x01(\tR\x05unfit\x12%\n" +
 	"\x0eshort_of_space\x18\xef\x04 \x01(\bR\fshortOfSpace\x12 \n" +
 	"\vnearly_full\x18\xf0\x04 \x01(\bR\n" +
-	"nearlyFull\"\xe5\x06\n" +
+	"nearlyFull\"\x97\a\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -8023,7 +8236,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"rated_load\x18\xa3\x02 \x01(\rR\tratedLoad\x12 \n" +
 	"\vdistance_ms\x18\xa4\x02 \x01(\rR\n" +
 	"distanceMs\x12\x19\n" +
-	"\astarved\x18\xa5\x02 \x01(\bR\astarved\x12\x1e\n" +
+	"\astarved\x18\xa5\x02 \x01(\bR\astarved\x120\n" +
+	"\x06budget\x18\xc8\x06 \x01(\v2\x17.ledgerline.wire.BudgetR\x06budget\x12\x1e\n" +
 	"\n" +
 	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\x11\n" +
 	"\x03era\x18\x9c\x04 \x01(\x06R\x03era\x12 \n" +
@@ -8124,7 +8338,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),        // 0: ledgerline.wire.Refusal.Reason
 	(Dissent_Check_Outcome)(0), // 1: ledgerline.wire.Dissent.Check.Outcome
@@ -8138,197 +8352,201 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Bundle)(nil),             // 9: ledgerline.wire.Bundle
 	(*Submission)(nil),         // 10: ledgerline.wire.Submission
 	(*Unresolved)(nil),         // 11: ledgerline.wire.Unresolved
-	(*Callers)(nil),            // 12: ledgerline.wire.Callers
-	(*Receipt)(nil),            // 13: ledgerline.wire.Receipt
-	(*Omission)(nil),           // 14: ledgerline.wire.Omission
-	(*Resend)(nil),             // 15: ledgerline.wire.Resend
-	(*Spared)(nil),             // 16: ledgerline.wire.Spared
-	(*Refusal)(nil),            // 17: ledgerline.wire.Refusal
-	(*Round)(nil),              // 18: ledgerline.wire.Round
-	(*Control)(nil),            // 19: ledgerline.wire.Control
-	(*Promotion)(nil),          // 20: ledgerline.wire.Promotion
-	(*Seating)(nil),            // 21: ledgerline.wire.Seating
-	(*Seat)(nil),               // 22: ledgerline.wire.Seat
-	(*Certificate)(nil),        // 23: ledgerline.wire.Certificate
-	(*Certificates)(nil),       // 24: ledgerline.wire.Certificates
-	(*Audit)(nil),              // 25: ledgerline.wire.Audit
-	(*Tie)(nil),                // 26: ledgerline.wire.Tie
-	(*Suspect)(nil),            // 27: ledgerline.wire.Suspect
-	(*Dissent)(nil),            // 28: ledgerline.wire.Dissent
-	(*Replay)(nil),             // 29: ledgerline.wire.Replay
-	(*Replayed)(nil),           // 30: ledgerline.wire.Replayed
-	(*Order)(nil),              // 31: ledgerline.wire.Order
-	(*Ejection)(nil),           // 32: ledgerline.wire.Ejection
-	(*Evidence)(nil),           // 33: ledgerline.wire.Evidence
-	(*Restoration)(nil),        // 34: ledgerline.wire.Restoration
-	(*State)(nil),              // 35: ledgerline.wire.State
-	(*Era)(nil),                // 36: ledgerline.wire.Era
-	(*StateCopy)(nil),          // 37: ledgerline.wire.StateCopy
-	(*KeptState)(nil),          // 38: ledgerline.wire.KeptState
-	(*Directive)(nil),          // 39: ledgerline.wire.Directive
-	(*Counters)(nil),           // 40: ledgerline.wire.Counters
-	(*Delivery)(nil),           // 41: ledgerline.wire.Delivery
-	(*Preview)(nil),            // 42: ledgerline.wire.Preview
-	(*Deliveries)(nil),         // 43: ledgerline.wire.Deliveries
-	(*Position)(nil),           // 44: ledgerline.wire.Position
-	(*Reply)(nil),              // 45: ledgerline.wire.Reply
-	(*Replies)(nil),            // 46: ledgerline.wire.Replies
-	(*Relay)(nil),              // 47: ledgerline.wire.Relay
-	(*Dispute)(nil),            // 48: ledgerline.wire.Dispute
-	(*Statement)(nil),          // 49: ledgerline.wire.Statement
-	(*Vote)(nil),               // 50: ledgerline.wire.Vote
-	(*Reports)(nil),            // 51: ledgerline.wire.Reports
-	(*Complaint)(nil),          // 52: ledgerline.wire.Complaint
-	(*Status)(nil),             // 53: ledgerline.wire.Status
-	(*Progress)(nil),           // 54: ledgerline.wire.Progress
-	(*CheckpointRequest)(nil),  // 55: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),     // 56: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),       // 57: ledgerline.wire.RangeRequest
-	(*Range)(nil),              // 58: ledgerline.wire.Range
-	(*HeadRequest)(nil),        // 59: ledgerline.wire.HeadRequest
-	(*Head)(nil),               // 60: ledgerline.wire.Head
-	(*ClockProbe)(nil),         // 61: ledgerline.wire.ClockProbe
-	(*Reading)(nil),            // 62: ledgerline.wire.Reading
-	(*Ping)(nil),               // 63: ledgerline.wire.Ping
-	(*Echo)(nil),               // 64: ledgerline.wire.Echo
-	(*Fitness)(nil),            // 65: ledgerline.wire.Fitness
-	(*Inquiry)(nil),            // 66: ledgerline.wire.Inquiry
-	(*Standing)(nil),           // 67: ledgerline.wire.Standing
-	(*Membership)(nil),         // 68: ledgerline.wire.Membership
-	(*Processes)(nil),          // 69: ledgerline.wire.Processes
-	(*DisposalReport)(nil),     // 70: ledgerline.wire.DisposalReport
-	(*Reach)(nil),              // 71: ledgerline.wire.Reach
-	(*Process)(nil),            // 72: ledgerline.wire.Process
-	(*View)(nil),               // 73: ledgerline.wire.View
-	(*Member)(nil),             // 74: ledgerline.wire.Member
-	(*History)(nil),            // 75: ledgerline.wire.History
-	(*Command)(nil),            // 76: ledgerline.wire.Command
-	(*Outcome)(nil),            // 77: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),       // 78: ledgerline.wire.JournalEntry
-	(*Tie_Claim)(nil),          // 79: ledgerline.wire.Tie.Claim
-	(*Dissent_Check)(nil),      // 80: ledgerline.wire.Dissent.Check
+	(*Demand)(nil),             // 12: ledgerline.wire.Demand
+	(*Budget)(nil),             // 13: ledgerline.wire.Budget
+	(*Callers)(nil),            // 14: ledgerline.wire.Callers
+	(*Receipt)(nil),            // 15: ledgerline.wire.Receipt
+	(*Omission)(nil),           // 16: ledgerline.wire.Omission
+	(*Resend)(nil),             // 17: ledgerline.wire.Resend
+	(*Spared)(nil),             // 18: ledgerline.wire.Spared
+	(*Refusal)(nil),            // 19: ledgerline.wire.Refusal
+	(*Round)(nil),              // 20: ledgerline.wire.Round
+	(*Control)(nil),            // 21: ledgerline.wire.Control
+	(*Promotion)(nil),          // 22: ledgerline.wire.Promotion
+	(*Seating)(nil),            // 23: ledgerline.wire.Seating
+	(*Seat)(nil),               // 24: ledgerline.wire.Seat
+	(*Certificate)(nil),        // 25: ledgerline.wire.Certificate
+	(*Certificates)(nil),       // 26: ledgerline.wire.Certificates
+	(*Audit)(nil),              // 27: ledgerline.wire.Audit
+	(*Tie)(nil),                // 28: ledgerline.wire.Tie
+	(*Suspect)(nil),            // 29: ledgerline.wire.Suspect
+	(*Dissent)(nil),            // 30: ledgerline.wire.Dissent
+	(*Replay)(nil),             // 31: ledgerline.wire.Replay
+	(*Replayed)(nil),           // 32: ledgerline.wire.Replayed
+	(*Order)(nil),              // 33: ledgerline.wire.Order
+	(*Ejection)(nil),           // 34: ledgerline.wire.Ejection
+	(*Evidence)(nil),           // 35: ledgerline.wire.Evidence
+	(*Restoration)(nil),        // 36: ledgerline.wire.Restoration
+	(*State)(nil),              // 37: ledgerline.wire.State
+	(*Era)(nil),                // 38: ledgerline.wire.Era
+	(*StateCopy)(nil),          // 39: ledgerline.wire.StateCopy
+	(*KeptState)(nil),          // 40: ledgerline.wire.KeptState
+	(*Directive)(nil),          // 41: ledgerline.wire.Directive
+	(*Counters)(nil),           // 42: ledgerline.wire.Counters
+	(*Delivery)(nil),           // 43: ledgerline.wire.Delivery
+	(*Preview)(nil),            // 44: ledgerline.wire.Preview
+	(*Deliveries)(nil),         // 45: ledgerline.wire.Deliveries
+	(*Position)(nil),           // 46: ledgerline.wire.Position
+	(*Reply)(nil),              // 47: ledgerline.wire.Reply
+	(*Replies)(nil),            // 48: ledgerline.wire.Replies
+	(*Relay)(nil),              // 49: ledgerline.wire.Relay
+	(*Dispute)(nil),            // 50: ledgerline.wire.Dispute
+	(*Statement)(nil),          // 51: ledgerline.wire.Statement
+	(*Vote)(nil),               // 52: ledgerline.wire.Vote
+	(*Reports)(nil),            // 53: ledgerline.wire.Reports
+	(*Complaint)(nil),          // 54: ledgerline.wire.Complaint
+	(*Status)(nil),             // 55: ledgerline.wire.Status
+	(*Progress)(nil),           // 56: ledgerline.wire.Progress
+	(*CheckpointRequest)(nil),  // 57: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),     // 58: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),       // 59: ledgerline.wire.RangeRequest
+	(*Range)(nil),              // 60: ledgerline.wire.Range
+	(*HeadRequest)(nil),        // 61: ledgerline.wire.HeadRequest
+	(*Head)(nil),               // 62: ledgerline.wire.Head
+	(*ClockProbe)(nil),         // 63: ledgerline.wire.ClockProbe
+	(*Reading)(nil),            // 64: ledgerline.wire.Reading
+	(*Ping)(nil),               // 65: ledgerline.wire.Ping
+	(*Echo)(nil),               // 66: ledgerline.wire.Echo
+	(*Fitness)(nil),            // 67: ledgerline.wire.Fitness
+	(*Inquiry)(nil),            // 68: ledgerline.wire.Inquiry
+	(*Standing)(nil),           // 69: ledgerline.wire.Standing
+	(*Membership)(nil),         // 70: ledgerline.wire.Membership
+	(*Processes)(nil),          // 71: ledgerline.wire.Processes
+	(*DisposalReport)(nil),     // 72: ledgerline.wire.DisposalReport
+	(*Reach)(nil),              // 73: ledgerline.wire.Reach
+	(*Process)(nil),            // 74: ledgerline.wire.Process
+	(*View)(nil),               // 75: ledgerline.wire.View
+	(*Member)(nil),             // 76: ledgerline.wire.Member
+	(*History)(nil),            // 77: ledgerline.wire.History
+	(*Command)(nil),            // 78: ledgerline.wire.Command
+	(*Outcome)(nil),            // 79: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),       // 80: ledgerline.wire.JournalEntry
+	(*Tie_Claim)(nil),          // 81: ledgerline.wire.Tie.Claim
+	(*Dissent_Check)(nil),      // 82: ledgerline.wire.Dissent.Check
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	61,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	62,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	66,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	67,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	63,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	64,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	68,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	69,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
 	10,  // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	48,  // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	76,  // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	73,  // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	75,  // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
-	17,  // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	47,  // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	77,  // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	43,  // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
-	24,  // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	37,  // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
-	16,  // 15: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
-	53,  // 16: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	50,  // 17: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	49,  // 18: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	51,  // 19: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	52,  // 20: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	46,  // 21: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
-	55,  // 22: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	56,  // 23: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	57,  // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	58,  // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	69,  // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	70,  // 27: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
-	59,  // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	60,  // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	63,  // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
-	64,  // 31: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	50,  // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	78,  // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	75,  // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	77,  // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	19,  // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
+	49,  // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	79,  // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	45,  // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	26,  // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
+	39,  // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
+	18,  // 15: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
+	55,  // 16: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	52,  // 17: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	51,  // 18: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	53,  // 19: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	54,  // 20: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	48,  // 21: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	57,  // 22: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	58,  // 23: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	59,  // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	60,  // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	71,  // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	72,  // 27: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
+	61,  // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	62,  // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	65,  // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	66,  // 31: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
 	9,   // 32: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
-	13,  // 33: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
-	12,  // 34: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
-	11,  // 35: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
-	14,  // 36: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
-	0,   // 37: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	9,   // 38: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	9,   // 39: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	19,  // 40: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	23,  // 41: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	32,  // 42: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	25,  // 43: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	21,  // 44: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	34,  // 45: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	20,  // 46: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
-	26,  // 47: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
-	31,  // 48: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
-	28,  // 49: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
-	22,  // 50: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	25,  // 51: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	23,  // 52: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	79,  // 53: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	80,  // 54: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
-	7,   // 55: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
-	2,   // 56: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	33,  // 57: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	27,  // 58: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
-	49,  // 59: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	22,  // 60: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	39,  // 61: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
-	23,  // 62: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	32,  // 63: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	40,  // 64: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	68,  // 65: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	26,  // 66: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
-	27,  // 67: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
-	31,  // 68: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
-	36,  // 69: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
-	28,  // 70: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
-	37,  // 71: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	44,  // 72: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	41,  // 73: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	42,  // 74: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	15,  // 75: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	45,  // 76: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	49,  // 77: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	45,  // 78: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	49,  // 79: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	49,  // 80: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	3,   // 81: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	49,  // 82: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	49,  // 83: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	49,  // 84: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	57,  // 85: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
-	4,   // 86: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	49,  // 87: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
-	54,  // 88: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	30,  // 89: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
-	49,  // 90: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	57,  // 91: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	49,  // 92: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	65,  // 93: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	44,  // 94: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	44,  // 95: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	68,  // 96: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	5,   // 97: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	72,  // 98: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	39,  // 99: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
-	33,  // 100: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
-	71,  // 101: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
-	22,  // 102: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	74,  // 103: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	40,  // 104: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	12,  // 105: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	6,   // 106: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	72,  // 107: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	53,  // 108: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	29,  // 109: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
-	32,  // 110: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	36,  // 111: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
-	7,   // 112: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	44,  // 113: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	1,   // 114: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
-	115, // [115:115] is the sub-list for method output_type
-	115, // [115:115] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	15,  // 33: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
+	14,  // 34: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
+	12,  // 35: ledgerline.wire.Submission.demand:type_name -> ledgerline.wire.Demand
+	11,  // 36: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
+	16,  // 37: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
+	0,   // 38: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
+	9,   // 39: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	9,   // 40: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	21,  // 41: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	25,  // 42: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	34,  // 43: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	27,  // 44: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	23,  // 45: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	36,  // 46: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	22,  // 47: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
+	28,  // 48: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
+	33,  // 49: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
+	30,  // 50: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
+	24,  // 51: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	27,  // 52: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	25,  // 53: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	81,  // 54: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	82,  // 55: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
+	7,   // 56: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
+	2,   // 57: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	35,  // 58: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	29,  // 59: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
+	51,  // 60: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	24,  // 61: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	41,  // 62: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
+	25,  // 63: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	34,  // 64: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	42,  // 65: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	70,  // 66: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	28,  // 67: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
+	29,  // 68: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
+	33,  // 69: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
+	38,  // 70: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
+	30,  // 71: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
+	39,  // 72: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	46,  // 73: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	43,  // 74: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	44,  // 75: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	17,  // 76: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	47,  // 77: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	51,  // 78: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	47,  // 79: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	51,  // 80: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	51,  // 81: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	3,   // 82: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	51,  // 83: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	51,  // 84: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	51,  // 85: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	59,  // 86: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	4,   // 87: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	51,  // 88: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
+	56,  // 89: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	32,  // 90: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
+	51,  // 91: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	59,  // 92: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	51,  // 93: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	67,  // 94: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	46,  // 95: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	46,  // 96: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	70,  // 97: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	5,   // 98: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	74,  // 99: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	41,  // 100: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
+	35,  // 101: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
+	73,  // 102: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
+	24,  // 103: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	76,  // 104: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	42,  // 105: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	14,  // 106: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	13,  // 107: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
+	6,   // 108: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	74,  // 109: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	55,  // 110: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	31,  // 111: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
+	34,  // 112: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	38,  // 113: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
+	7,   // 114: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	46,  // 115: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	1,   // 116: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
+	117, // [117:117] is the sub-list for method output_type
+	117, // [117:117] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -8372,16 +8590,16 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Ping)(nil),
 		(*Message_Echo)(nil),
 	}
-	file_internal_core_wire_wire_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[24].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[66].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   73,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
