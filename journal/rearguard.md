@@ -8,7 +8,7 @@ An earlier attempt had other copies replay the round. It failed whenever b1 was 
 
 ## The mechanism
 
-This is the first design. [The last section](#every-round-without-a-third-matching-vote) extends it to seats that never voted, and widens the tie.
+This is the first design. [A later section](#every-round-without-a-third-matching-vote) extends it to seats that never voted, and widens the tie.
 
 1. **Hold back.** The log records `agreed`, the newest checkpoint on whose rounds no third vote is still awaited. One standby of each seated variant, its *rearguard*, applies
    nothing later. It waits for ten checkpoints at most, which is longer than a holder may be late, and keeps it current. The variant whose vote is missing is not held, nor is the one in reserve, so no successor is.
@@ -64,7 +64,7 @@ The audit of suspects stays whole, since a disputed read cannot be replayed: the
 ## What remains
 
 - The first wrong answers, which are a limit ([PROMISES.md](../docs/PROMISES.md)). A recovery executes those writes again, and may give them other results than their clients saw.
-- A false write that no third variant can vote on or replay stops no later write (L3d, see the last section).
+- A false write that no third variant can vote on or replay stops no later write (L3d, see below).
 - During a tie reads go on, from the certified history.
 
 ## Cost
@@ -101,7 +101,7 @@ The first store cannot go without an order, since a lone liar and a sound seat t
 
 One guess was wrong: a short digest in a complaint does not crash the leader, since it does not count as signed. No order of events was found in which a lone liar makes a tie.
 
-These remained, and the last section closes the first four:
+These remained, and the next section closes the first four:
 
 - The third seat is lost before it has answered (L3d). Replaying after every failover would find it, so this is a bug and no limit.
 - After `stat` and `chmod` the replays contradict the certificate but back no answer. That raises an alarm and keeps the stores, but writes go on and the log is trimmed (L3e).
@@ -140,8 +140,8 @@ outweigh a tie, which put that off for 30 s. A challenger that slept while its r
 since no liar's variant had ever been asked for one. It now excuses liars, and still forbids every tie.
 
 **The limit.** With no third variant to vote or replay, a sound standby against a rotten seat and a liar sends what a lying standby sends against two sound seats. `TestALoneReplayThatDiffersKeepsItsStoreAndStopsNoWrite` plays both.
-That store is kept, and writes go on. Rounds are not replayed at all if no third variant was named for the seat then, or if their vote had been missing for over 2.5 s when the seat changed hands. That follows from the rule that standbys
-execute no requests and stay current, and not from that proof. So it is a bug (L3h): with challengers that took 3 s to start, every store took the damage in each of three pools.
+That store is kept, and writes go on. Rounds were not replayed at all if no third variant was named for the seat then, or if their vote had been missing for over 2.5 s when the seat changed hands. That follows from the rule that standbys
+execute no requests and stay current, and not from that proof. So it was a bug (L3h, closed [below](#a-third-vote-that-stays-missing)): with challengers that took 3 s to start, every store took the damage in each of three pools.
 
 **L3f** had another cause. A frozen store waited for its witnesses to be borne out, which a condemned witness never is. Its dissent keeps that store anyway, so it now goes aside.
 
@@ -155,3 +155,28 @@ so they now pass by the leader's time as well as by checkpoints. That of a disse
 | Three votes again, ms | 209, 175, 123 | 109, 129, 160 |
 | The worst window's p99 of writes, ms | 36, 34, 42 | 29, 38, 46 |
 | Cores | 4.23, 4.25, 4.27 | 4.25, 4.24, 4.22 |
+
+## A third vote that stays missing
+
+The rearguards waited ten checkpoints and then took the rounds on trust, and a vacant seat counted as a vote (L3h). The rule is now:
+**the entry that lets the rearguards pass a round without a third vote, or an earlier one, asks them to replay it.**
+
+- `agreed` stands still while fewer than three variants have a place.
+- The certificate that would end the wait records a dissent without an answer, for the ten checkpoints held. So does the entry that ends a vacancy, for the rest.
+  Everything else is the existing dissent's: the spared variant, the tie, and the bounds on the log. No message or stored record has changed.
+- A late vote that matches counts as a witness, and ends the dissent without a replay. One that differs counts towards its tie.
+- The replays leave a challenger the processors for the first 5 s of the missing vote. So a seat that trails by less costs none.
+
+How far a leader has asked is not committed. All before the oldest held checkpoint has been asked for, so a new leader starts there, and repeats one window at worst.
+
+| Option, reasoned and not built | Why not |
+|---|---|
+| Hold the rearguards until the vote comes | The log's bounds end that too, which only moves the hole. Meanwhile they are not current, and make slow successors. |
+| Advance `agreed` past each window | A late vote that differs would pass for a self-contradiction, and its sound store would be deleted. |
+| Replay only while a challenger is named | In a vacancy a replay can make no tie, which is why we rejected it above. But it keeps the only sound record, and a third variant that returns can then make one. |
+
+**Wrong guesses.** At first an outvoted seat's later votes counted as a third match, and ended the dissent before any replay. Only its vote on the false round differs in the tests, as a liar's might.
+A test of lies that nobody could replay relied on the hole: its lie came 4 s late. The rearguards now refute that lie, so that test silences them instead.
+
+**Cost.** None while three seats vote. After 2.5 s of a vacancy, or 5 s beside a challenger, one standby of each other variant executes every write until the third vote is back,
+and may drop out of the current copies while it does. That was not timed.

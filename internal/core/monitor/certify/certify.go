@@ -43,6 +43,8 @@ type Certifier struct {
 	covered map[string]*coverage
 	// waits are by serial.
 	waits map[uint64]replayWait
+	// asked is the checkpoint through which this leader has asked for the replay of all rounds that lack a third vote.
+	asked uint64
 
 	straggler      string
 	stragglerUntil node.Ticks

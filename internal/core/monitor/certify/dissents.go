@@ -16,7 +16,7 @@ import (
 )
 
 // Standbys execute again the rounds that lack a third matching vote, whether the third seat
-// was outvoted or left without voting. These hold (journal/rearguard.md):
+// was outvoted, has left without voting, is late or is vacant. These hold (journal/rearguard.md):
 //
 //  1. A replay starts from a checkpoint that the third seat agreed with. A copy of that seat's variant
 //     replays only if the seat was not outvoted, and only once another replay has contradicted the certificate.
@@ -24,6 +24,7 @@ import (
 //  3. One that needs proof ends only when a sound copy must be among those that reached the certified history, on an order,
 //     or when an earlier store of its executor is kept in its stead.
 //  4. The log reaches back to the base of each dissent that is being replayed, or is tied.
+//  5. The entry that lets the rearguards pass a round without a third vote, or an earlier one, asks them to replay it first.
 const (
 	// A replay waits so many checkpoints for three seats to vote again, which is the 5 s that they may take.
 	replayDelay = 20
@@ -69,13 +70,51 @@ func (c *Certifier) decideDissents(entry *wire.Control) {
 		}
 	}
 	maps.DeleteFunc(c.waits, func(serial uint64, _ replayWait) bool { return slices.Contains(entry.Closed, serial) })
-	for i, d := range slices.Concat(c.outvotedBy(entry), c.judge.Unvoted(entry)) {
+	for i, d := range c.newDissents(entry) {
 		d.Serial = (c.state.Round+1)<<serialBits + uint64(i)
 		d.Checks = c.chooseReplayers(d, entry)
 		if d.NeedsProof || len(c.state.Dissents) < maxDissents && (d.Outvoted() || c.awaitsReplay(d)) {
 			entry.Dissents = append(entry.Dissents, d)
 		}
 	}
+}
+
+// newDissents returns those that begin with an entry.
+func (c *Certifier) newDissents(entry *wire.Control) []*wire.Dissent {
+	// Each round through this checkpoint has a third vote, or has had a dissent, if only under an earlier leader.
+	covered := max(c.state.Agreed, entry.Agreed, c.judge.OldestHeld(), c.asked)
+	dissents := slices.Concat(c.outvotedBy(entry), c.judge.Unvoted(entry, covered))
+	for _, d := range dissents {
+		if c.judge.OldestHeld() <= d.Base && d.Base <= covered {
+			c.asked = max(c.asked, d.Through)
+		}
+	}
+	covered = max(covered, c.asked)
+	through := c.judge.WaitEnds(entry, covered)
+	if through == 0 {
+		return dissents
+	}
+	c.asked = through
+	absent := c.absentee()
+	return append(dissents, &wire.Dissent{
+		Executor: absent, Incarnation: c.census.Of(absent).Process.GetIncarnation(),
+		Round: c.state.Checkpoint(covered).GetRound() + 1, Base: covered, Through: through,
+	})
+}
+
+// absentee returns the executor whose vote is missing: the slowest holder or, if a seat is vacant, the
+// last that was ejected of a variant without a seat. It is "" if the seat has never had a holder.
+func (c *Certifier) absentee() string {
+	holders := c.state.Seats[:wire.SeatCount]
+	if c.judge.Seated() == wire.SeatCount {
+		return slices.MinFunc(holders, func(a, b *wire.Seat) int { return cmp.Compare(c.attested[a.Executor], c.attested[b.Executor]) }).Executor
+	}
+	for _, e := range slices.Backward(c.state.Ejections) {
+		if !slices.ContainsFunc(holders, func(holder *wire.Seat) bool { return holder.Variant == e.Variant }) {
+			return e.Executor
+		}
+	}
+	return ""
 }
 
 // outvotedBy returns the dissents of those that an entry ejects.
@@ -91,7 +130,7 @@ func (c *Certifier) outvotedBy(entry *wire.Control) (dissents []*wire.Dissent) {
 }
 
 // chooseReplayers names one standby of each variant but an outvoted one. One that is away will do if no other can, since it may be back in time.
-// An executor that left without voting is named as well, since its variant's standbys may be needed for the seat.
+// The executor whose vote is missing is named as well, since its variant's standbys may be needed for the seat.
 func (c *Certifier) chooseReplayers(d *wire.Dissent, entry *wire.Control) (checks []*wire.Dissent_Check) {
 	checkBy := func(executor string) *wire.Dissent_Check {
 		return &wire.Dissent_Check{Executor: executor, Incarnation: c.census.Of(executor).Process.GetIncarnation()}
@@ -99,7 +138,7 @@ func (c *Certifier) chooseReplayers(d *wire.Dissent, entry *wire.Control) (check
 	var variants []string
 	if d.Outvoted() {
 		variants = append(variants, c.judge.VariantOf(d.Executor))
-	} else if c.canReplay(d, checkBy(d.Executor), entry) {
+	} else if d.Executor != "" && c.canReplay(d, checkBy(d.Executor), entry) {
 		checks = append(checks, checkBy(d.Executor))
 	}
 	for _, present := range []bool{true, false} {
@@ -125,7 +164,7 @@ func (c *Certifier) canReplay(d *wire.Dissent, check *wire.Dissent_Check, entry 
 	gone := check.Incarnation <= s.DirectiveOf(check.Executor).GetDecommissioned() || status.GetPhase() == wire.Status_REBUILDING
 	ejected := slices.IndexFunc(entry.Ejections, func(e *wire.Ejection) bool { return e.Executor == check.Executor })
 	gone = gone || ejected >= 0 && entry.Ejections[ejected].Rebuild
-	passed := status.GetApplied() > d.Base || s.SeatOf(check.Executor) >= 0 && (ejected < 0 || check.Executor != d.Executor)
+	passed := status.GetApplied() > d.Base || s.SeatOf(check.Executor) >= 0 && check.Executor != d.Executor
 	away := len(d.Dissenters()) == 0 && !c.judge.Present(check.Executor) && !c.isSpared(d, check)
 	cutOff := d.Base < s.Trimmed || status.GetPhase() == wire.Status_WHOLE && status.Applied < s.Forgotten()
 	return !gone && !passed && !away && !cutOff && !s.Frozen(check.Executor)
@@ -182,17 +221,35 @@ func (c *Certifier) overdue(d *wire.Dissent) bool {
 // weighDissent draws the conclusions from a dissent's checks, and reports whether it ends.
 func (c *Certifier) weighDissent(d *wire.Dissent) (ends bool) {
 	d.NeedsProof = d.NeedsProof && !c.judge.Refuted(c.judge.VariantOf(d.Executor)) || slices.ContainsFunc(d.Checks, (*wire.Dissent_Check).Contradicts)
+	for _, voter := range c.judge.Voters(d) {
+		if !d.Outvoted() && !slices.Contains(d.Witnesses, voter) {
+			d.Witnesses = append(d.Witnesses, voter)
+		}
+	}
 	agreeing := slices.Concat(d.Witnesses, replayers(d, wire.Dissent_Check_AGREES))
 	// A liar may back a copy that has rotted. That must stop no write while replays that are under way could outweigh the two.
 	underWay := slices.DeleteFunc(replayers(d, wire.Dissent_Check_PENDING), func(executor string) bool { return !c.judge.Present(executor) })
-	against := slices.Compact(c.variantsOf(d.Dissenters()))
+	against := slices.Compact(c.variantsOf(slices.Concat(d.Dissenters(), c.outvotedWithin(d))))
 	d.Tied = len(against) >= 2 && !c.corroborated(slices.Concat(agreeing, underWay))
 	return c.corroborated(agreeing) || !d.NeedsProof && !c.awaitsReplay(d)
 }
 
-// corroborated reports whether a sound copy must be among executors that agree.
+// outvotedWithin lists those whose late answers have contradicted the seats on the rounds of a dissent that a replay has contradicted too.
+func (c *Certifier) outvotedWithin(d *wire.Dissent) (executors []string) {
+	if d.Outvoted() || len(d.Dissenters()) == 0 || d.Base < c.state.Trimmed {
+		return nil
+	}
+	for _, other := range c.state.Dissents {
+		if other.Outvoted() && d.Round <= other.Round && other.Round <= c.state.Checkpoint(d.Through).GetRound() {
+			executors = append(executors, other.Executor)
+		}
+	}
+	return executors
+}
+
+// corroborated reports whether a sound copy must be among executors that agree. One may have both voted and replayed.
 func (c *Certifier) corroborated(executors []string) bool {
-	variants := c.variantsOf(executors)
+	variants := c.variantsOf(slices.Compact(slices.Sorted(slices.Values(executors))))
 	return quorum.Corroborated(variants, "")
 }
 
@@ -235,7 +292,7 @@ func (c *Certifier) replayableFrom(added ...*wire.Dissent) uint64 {
 }
 
 // Replay returns the one that an executor is to make now, or nil. It leaves the processors to
-// the third seat's successor, if it has one and that has not been outvoted as well.
+// the third seat's successor, if it has one and that has not been outvoted as well, for the first 5 s that a vote is missing.
 func (c *Certifier) Replay(executor string) *wire.Replay {
 	s := c.state
 	d := s.NextReplay(executor)
@@ -245,7 +302,8 @@ func (c *Certifier) Replay(executor string) *wire.Replay {
 	begun := c.census.Of(executor).Status.GetReplayed().GetSerial() == d.Serial
 	challenged := slices.ContainsFunc(s.Seats[wire.SeatCount:], func(seat *wire.Seat) bool { return !seat.Empty() })
 	outvotedSince := slices.ContainsFunc(s.Dissents, func(later *wire.Dissent) bool { return later.Serial > d.Serial && later.Outvoted() })
-	if !begun && c.judge.Voting() < wire.SeatCount && challenged && !outvotedSince && !c.hasWaited(d, replayDelay) {
+	waited := c.hasWaited(d, replayDelay) || s.Certified >= s.Agreed+replayDelay
+	if !begun && c.judge.Voting() < wire.SeatCount && challenged && !outvotedSince && !waited {
 		return nil
 	}
 	return &wire.Replay{Serial: d.Serial, Base: d.Base, Round: d.Round, Question: d.Question, LastRound: s.Checkpoint(d.Through).Round}
@@ -258,7 +316,7 @@ func (c *Certifier) dissentAlarms() (alarms []string) {
 		}
 		event := fmt.Sprintf("outvoted it in round %d", d.Round)
 		if !d.Outvoted() {
-			event = fmt.Sprintf("agreed from round %d on without %s", d.Round, d.Executor)
+			event = fmt.Sprintf("agreed from round %d on without %s", d.Round, cmp.Or(d.Executor, "a third seat"))
 		}
 		alarms = append(alarms, fmt.Sprintf("the dissent of %s is unresolved: %s %s, and %s: see docs/OPERATIONS.md",
 			d.Dissenters()[0], cmp.Or(strings.Join(d.Witnesses, " and "), "two seats"), event, describeReplays(d)))

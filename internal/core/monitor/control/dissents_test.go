@@ -253,7 +253,7 @@ func TestALieAboutRoundsThatAllHadAgreedOnNeedsNoOperator(t *testing.T) {
 func TestThreeSeatsVoteAgainAfterLiesThatNobodyCouldReplay(t *testing.T) {
 	for executors, lie := range map[string][]string{
 		"a1 b1 c1":          {"c1: become lying"},
-		"a1 b1 c1 a2 b2 c2": {"c: become mute", "run 4s", "C: become lying"},
+		"a1 b1 c1 a2 b2 c2": {"a2 b2 c: become mute", "run 4s", "C: become lying"},
 	} {
 		t.Run(executors, func(t *testing.T) {
 			c := cellOf(t, executors)

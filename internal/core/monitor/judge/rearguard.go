@@ -7,12 +7,15 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-// maxHeld is how many checkpoints a rearguard waits for a third vote. That is longer than
-// a holder may be late, and short enough for the rearguard to stay current.
+// maxHeld is how many checkpoints a rearguard waits for a third vote before it is asked to replay
+// them. That is longer than a holder may be late, and short enough for the rearguard to stay current.
 const maxHeld = CurrentCheckpoints - 2
 
 // Agreed returns the newest checkpoint, up to a certified one, on whose rounds no third vote is still awaited.
 func (j *Judge) Agreed(certified uint64) uint64 {
+	if j.lacksThirdVariant() {
+		return j.state.Agreed
+	}
 	round := j.state.Round
 	for _, t := range j.tenures {
 		if t != nil && !j.isFourth(t) {
@@ -20,6 +23,12 @@ func (j *Judge) Agreed(certified uint64) uint64 {
 		}
 	}
 	return j.agreedThrough(round, certified)
+}
+
+// lacksThirdVariant reports whether the holders and challengers are of fewer than three variants.
+func (j *Judge) lacksThirdVariant() bool {
+	_, found := thirdVariantsBase(j.state.Seats)
+	return !found
 }
 
 // isFourth reports whether a tenure is a challenger's, and three holders vote on every round that it has yet to.
@@ -54,11 +63,11 @@ func (j *Judge) HeldAt(executor string) (checkpoint uint64, held bool) {
 	case owed != nil:
 		return owed.Base, true
 	}
-	copies := j.spareCopies(j.VariantOf(executor))
+	copies := j.spareCopies(executor)
 	if !j.isRearguard(executor, copies) {
 		return 0, false
 	}
-	checkpoint = max(s.Agreed, j.oldestHeld())
+	checkpoint = max(s.Agreed, j.OldestHeld())
 	if len(copies) > 1 {
 		return checkpoint, true
 	}
@@ -74,13 +83,16 @@ func (j *Judge) HeldAt(executor string) (checkpoint uint64, held bool) {
 	return checkpoint, true
 }
 
-// oldestHeld is the oldest checkpoint at which a rearguard still waits for a vote.
-func (j *Judge) oldestHeld() uint64 { return j.state.Certified - min(j.state.Certified, maxHeld) }
+// OldestHeld is the oldest checkpoint at which a rearguard still waits for a vote. At an older one it waits only to replay.
+func (j *Judge) OldestHeld() uint64 { return j.state.Certified - min(j.state.Certified, maxHeld) }
 
-// spareCopies lists a variant's current standbys and challengers.
-func (j *Judge) spareCopies(variant string) (copies []string) {
+// spareCopies lists the current standbys and challengers of an executor's variant. The executor
+// itself need not be current, or it would run past the next rounds as it catches up after a replay.
+func (j *Judge) spareCopies(executor string) (copies []string) {
+	variant := j.VariantOf(executor)
 	for _, member := range j.cell.Executors {
-		if member.Variant == variant && !j.state.Holds(member.ID) && !j.state.Frozen(member.ID) && j.Current(member.ID) {
+		if member.Variant == variant && !j.state.Holds(member.ID) && !j.state.Frozen(member.ID) &&
+			(j.Current(member.ID) || member.ID == executor && j.Replayable(executor)) {
 			copies = append(copies, member.ID)
 		}
 	}
@@ -97,9 +109,10 @@ func (j *Judge) isRearguard(executor string, copies []string) bool {
 	return false
 }
 
-// Unvoted returns a dissent without an answer for each holder or challenger that an entry removes
-// or passes over without having outvoted it, if that leaves rounds on which no three variants have voted.
-func (j *Judge) Unvoted(entry *wire.Control) (dissents []*wire.Dissent) {
+// Unvoted returns a dissent without an answer for each holder or challenger that an entry removes or passes over,
+// if that leaves rounds after the covered checkpoint on which no three variants have voted. One that was
+// outvoted has a dissent for them already, unless that begins where the rearguards no longer wait.
+func (j *Judge) Unvoted(entry *wire.Control, covered uint64) (dissents []*wire.Dissent) {
 	var leaving []*tenure
 	var staying []*wire.Seat
 	for place, t := range j.tenures {
@@ -113,7 +126,7 @@ func (j *Judge) Unvoted(entry *wire.Control) (dissents []*wire.Dissent) {
 		switch {
 		case ejection < 0 && !replaced && !passedOver && entry.Retire != t.Executor:
 			staying = append(staying, t.Seat)
-		case ejection < 0 || j.DissentOf(entry.Ejections[ejection]) == nil:
+		case ejection < 0 || j.DissentOf(entry.Ejections[ejection]) == nil || j.DissentOf(entry.Ejections[ejection]).Base < j.OldestHeld():
 			leaving = append(leaving, t)
 		}
 	}
@@ -121,7 +134,7 @@ func (j *Judge) Unvoted(entry *wire.Control) (dissents []*wire.Dissent) {
 		agreed := max(t.agreed(), j.state.Checkpoint(j.state.Agreed).GetRound())
 		d := &wire.Dissent{
 			Executor: t.Executor, Incarnation: t.Incarnation, Round: agreed + 1,
-			Base: max(j.agreedThrough(agreed, j.state.Certified), j.oldestHeld()), Through: j.threeVoteAfter(staying, entry),
+			Base: max(j.agreedThrough(agreed, j.state.Certified), covered), Through: j.threeVoteAfter(staying, entry),
 		}
 		if d.Through <= d.Base || d.Through <= j.state.LastCut() && j.state.Checkpoint(d.Through).GetRound() <= agreed {
 			continue
@@ -136,24 +149,62 @@ func (j *Judge) Unvoted(entry *wire.Control) (dissents []*wire.Dissent) {
 	return dissents
 }
 
+// WaitEnds returns the last checkpoint to be replayed, if an entry ends the rearguards' wait for a third vote on those
+// after the covered one: it certifies one too many, or names a third variant that begins later. Otherwise it returns 0.
+func (j *Judge) WaitEnds(entry *wire.Control, covered uint64) (through uint64) {
+	base, found := thirdVariantsBase(withNamed(j.state.Seats, entry))
+	switch {
+	case found && base > covered && j.lacksThirdVariant():
+		return base
+	case entry.Certify.GetNumber() > covered+maxHeld:
+		return j.state.Certified
+	}
+	return 0
+}
+
+// Voters lists the holders and challengers that have matched another variant on all of a dissent's rounds.
+func (j *Judge) Voters(d *wire.Dissent) (executors []string) {
+	if d.Through > j.state.Certified || d.Through < j.state.Forgotten() {
+		return nil
+	}
+	for _, t := range j.tenures {
+		if t != nil && t.Base <= d.Base && t.hasMatched(j.state.Checkpoint(d.Through).Round) && !j.Accused(t.Executor) {
+			executors = append(executors, t.Executor)
+		}
+	}
+	return executors
+}
+
 // threeVoteAfter returns the checkpoint after which three variants execute every round, of
 // those that stay and those that an entry names. If there are fewer, it is the next to be cut.
 func (j *Judge) threeVoteAfter(staying []*wire.Seat, entry *wire.Control) uint64 {
-	seats := slices.Clone(staying)
-	for _, seating := range entry.Seatings {
-		if !seating.Seat.Empty() {
-			seats = append(seats, seating.Seat)
-		}
+	base, found := thirdVariantsBase(withNamed(staying, entry))
+	if !found {
+		return j.state.LastCut() + 1
 	}
+	return base
+}
+
+func withNamed(seats []*wire.Seat, entry *wire.Control) []*wire.Seat {
+	seats = slices.Clone(seats)
+	for _, seating := range entry.Seatings {
+		seats = append(seats, seating.Seat)
+	}
+	return seats
+}
+
+// thirdVariantsBase returns the first checkpoint after which some seats are of three variants.
+func thirdVariantsBase(seats []*wire.Seat) (base uint64, found bool) {
+	seats = slices.DeleteFunc(slices.Clone(seats), (*wire.Seat).Empty)
 	slices.SortStableFunc(seats, func(a, b *wire.Seat) int { return cmp.Compare(a.Base, b.Base) })
 	variants := map[string]bool{}
 	for _, seat := range seats {
 		variants[seat.Variant] = true
 		if len(variants) == wire.SeatCount {
-			return seat.Base
+			return seat.Base, true
 		}
 	}
-	return j.state.LastCut() + 1
+	return 0, false
 }
 
 // DissentOf returns what the holder or challenger of a finding had signed, if it was outvoted; or nil.
