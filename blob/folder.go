@@ -10,7 +10,9 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,6 +25,11 @@ import (
 // So no path beneath the top folder is given to the kernel whole, and no link there is followed.
 type folder struct {
 	path string
+	// syncing counts the blobs that are waiting to be durable, and synced is the sync that a crowd of them shares.
+	syncing atomic.Int32
+	// crowdedAt is when they last were a crowd.
+	crowdedAt atomic.Pointer[time.Time]
+	synced    question[struct{}]
 }
 
 // open opens a name beneath the top folder, one component at a time.
@@ -103,11 +110,11 @@ func (f *folder) put(_ context.Context, locator string, data *io.SectionReader) 
 		return err
 	}
 	defer dir.Close()
-	return writeIn(dir, path.Base(locator), data, top)
+	return f.writeIn(dir, path.Base(locator), data, top)
 }
 
 // writeIn makes a durable file in a subfolder.
-func writeIn(dir *os.File, name string, data *io.SectionReader, top fs.FileInfo) error {
+func (f *folder) writeIn(dir *os.File, name string, data *io.SectionReader, top fs.FileInfo) error {
 	file, err := openIn(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, blobMode)
 	if err != nil {
 		return err
@@ -116,11 +123,41 @@ func writeIn(dir *os.File, name string, data *io.SectionReader, top fs.FileInfo)
 	if err == nil {
 		_, err = copySparse(file, data)
 	}
-	err = errors.Join(err, file.Truncate(data.Size()), file.Sync(), syncFolder(openIn(dir, ".", unix.O_DIRECTORY, 0)), file.Close())
+	err = errors.Join(err, file.Truncate(data.Size()), f.makeDurable(dir, file, top), file.Close())
 	if err != nil {
 		return errors.Join(err, removeIn(dir, name))
 	}
 	return nil
+}
+
+const (
+	// crowd is the number of waiting blobs from which one sync of the whole file system is cheaper than two for each.
+	crowd = 16
+	// crowdMemory keeps a crowd together, since each shared sync disperses it.
+	crowdMemory = time.Second
+)
+
+// makeDurable syncs a new file, and its name.
+func (f *folder) makeDurable(dir, file *os.File, top fs.FileInfo) error {
+	defer f.syncing.Add(-1)
+	if f.syncing.Add(1) >= crowd {
+		f.crowdedAt.Store(new(time.Now()))
+	}
+	at := f.crowdedAt.Load()
+	if at == nil || time.Since(*at) > crowdMemory || !syncsWithTop(file, top) {
+		return errors.Join(file.Sync(), syncFolder(openIn(dir, ".", unix.O_DIRECTORY, 0)))
+	}
+	_, err := f.synced.ask(context.Background(), func(context.Context) (struct{}, error) { return struct{}{}, f.sync() })
+	// That may not tell of an error in writing this file, if another has been told of it.
+	return errors.Join(err, unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
+}
+
+// syncsWithTop reports whether a syncfs of the top folder is known to make a file durable. On FUSE, for one, it does not reach the server.
+func syncsWithTop(file *os.File, top fs.FileInfo) bool {
+	var stat unix.Stat_t
+	var system unix.Statfs_t
+	err := errors.Join(unix.Fstat(int(file.Fd()), &stat), unix.Fstatfs(int(file.Fd()), &system))
+	return err == nil && stat.Dev == top.Sys().(*syscall.Stat_t).Dev && (system.Type == unix.EXT4_SUPER_MAGIC || system.Type == unix.XFS_SUPER_MAGIC)
 }
 
 // syncFolder takes the outcome of opening a folder.

@@ -188,14 +188,14 @@ func (f *folder) takeOver(o origin, top fs.FileInfo) error {
 		return err
 	}
 	defer hers.Close()
-	return replaceIn(dir, o, io.NewSectionReader(hers, 0, stat.Size), top)
+	return f.replaceIn(dir, o, io.NewSectionReader(hers, 0, stat.Size), top)
 }
 
 // replaceIn puts new data under a blob's name in one step.
-func replaceIn(dir *os.File, o origin, data *io.SectionReader, top fs.FileInfo) error {
+func (f *folder) replaceIn(dir *os.File, o origin, data *io.SectionReader, top fs.FileInfo) error {
 	// A copy that a crash leaves behind is a dead blob.
 	name, spare := path.Base(o.name), path.Base(newName(o.cluster, &meta.Attr{Inode: o.inode}, o.era))
-	err := writeIn(dir, spare, data, top)
+	err := f.writeIn(dir, spare, data, top)
 	if err != nil {
 		return err
 	}

@@ -31,9 +31,7 @@ func (s *Store) Check(ctx context.Context, file *meta.Attr, meter Meter) error {
 	}
 	defer stored.Close()
 	if onDisk, is := stored.(*os.File); is {
-		evict := func() { _ = unix.Fadvise(int(onDisk.Fd()), 0, 0, unix.FADV_DONTNEED) } // it is only a hint
-		evict()
-		defer evict() // or a long check would push all else out of the cache
+		_ = unix.Fadvise(int(onDisk.Fd()), 0, 0, unix.FADV_DONTNEED) // it is only a hint
 	}
 	sum := &checksum{hash: sha256.New(), meter: meter}
 	err = eachBlock(o.contents(stored, file.Size), func(data []byte) error {
@@ -110,5 +108,5 @@ func (f *folder) replace(_ context.Context, o origin, data *io.SectionReader) er
 		return err
 	}
 	defer dir.Close()
-	return replaceIn(dir, o, data, top)
+	return f.replaceIn(dir, o, data, top)
 }

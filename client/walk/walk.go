@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,9 +54,16 @@ type Walker struct {
 type Page struct {
 	Dir     *Entry
 	Entries []*Entry
-	// After is the name that it follows, and is empty for the first. More says that another follows.
+	// After is the name that it follows, and is empty for the first. More says that another follows, which may be empty.
 	After string
 	More  bool
+
+	// until is the last name of its range, and is empty for the directory's last range (split.go).
+	until string
+	// inRange is how many pages of that have come before it.
+	inRange int
+	// waste is how many more entries of the directory have been listed in vain than to some use.
+	waste *atomic.Int64
 
 	// cost is what it counts for against Walker.Ahead, once it has been started.
 	cost  int
@@ -66,8 +74,8 @@ type Page struct {
 	next, behind *Page
 }
 
-func newPage(dir *Entry, after string) *Page {
-	return &Page{Dir: dir, After: after, ready: make(chan struct{})}
+func firstPage(dir *Entry) *Page {
+	return &Page{Dir: dir, waste: new(atomic.Int64), ready: make(chan struct{})}
 }
 
 // expectedCost takes a directory's size for its number of entries.
@@ -100,7 +108,7 @@ func (w *Walker) Walk(ctx context.Context, top *Entry) error {
 	r := &run{Walker: w, ctx: ctx}
 	defer r.fetches.Wait()
 	defer cancel()
-	first := newPage(top, "")
+	first := firstPage(top)
 	r.change(func() { r.front = first })
 	return r.directory(first)
 }
@@ -108,6 +116,7 @@ func (w *Walker) Walk(ctx context.Context, top *Entry) error {
 // directory goes through a directory from its first page.
 func (r *run) directory(page *Page) error {
 	dir := page.Dir
+	var failure error
 	for {
 		<-page.ready
 		r.change(func() {
@@ -115,20 +124,21 @@ func (r *run) directory(page *Page) error {
 			r.held -= page.cost
 		})
 		err := cmp.Or(r.ctx.Err(), page.fatal)
+		failure = cmp.Or(failure, page.failure)
 		if err == nil && page.failure == nil {
 			err = r.visit(page)
 		}
 		switch {
 		case err != nil:
 			return err
-		case page.next != nil:
+		case page.next != nil && !client.IsOutage(failure):
 			// The first page is still the caller's, and must not keep all the others.
 			done := page
 			page, done.next, done.Entries = done.next, nil, nil
-		case r.Leave == nil || client.IsOutage(page.failure):
-			return dir.About(page.failure)
+		case r.Leave == nil || client.IsOutage(failure):
+			return dir.About(failure)
 		default:
-			return r.Leave(dir, page.failure)
+			return r.Leave(dir, failure)
 		}
 	}
 }
@@ -174,18 +184,18 @@ func (r *run) change(alter func()) {
 
 func (r *run) fetch(page *Page) {
 	defer close(page.ready)
-	page.failure = r.list(page)
+	var more bool
+	more, page.failure = r.list(page)
 	if page.failure != nil {
 		return
 	}
-	if page.More {
-		page.next = newPage(page.Dir, page.Entries[len(page.Entries)-1].Name)
-	}
+	added := page.follow(more)
+	page.More = page.next != nil
 	r.change(func() {
 		r.held += pageCost + len(page.Entries) - page.cost
 		page.cost = pageCost + len(page.Entries)
-		if page.next != nil {
-			page.next.behind, page.behind = page.behind, page.next
+		for at := page; added != nil && at != added; at = at.next {
+			at.next.behind, at.behind = at.behind, at.next
 		}
 	})
 	if r.Prepare != nil {
@@ -196,7 +206,7 @@ func (r *run) fetch(page *Page) {
 		if !entry.IsDir() || entry.Skip || page.fatal != nil {
 			continue
 		}
-		entry.first = newPage(entry, "")
+		entry.first = firstPage(entry)
 		if last != nil {
 			last.behind = entry.first
 		}
@@ -209,33 +219,44 @@ func (r *run) fetch(page *Page) {
 
 var errEmptyPage = errors.New("its listing does not advance")
 
-func (r *run) list(page *Page) error {
+// list reports whether the page's range has more.
+func (r *run) list(page *Page) (more bool, err error) {
 	dir := page.Dir
 	if page.After == "" && r.Enter != nil {
-		err := r.Enter(r.ctx, dir)
+		err = r.Enter(r.ctx, dir)
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
 	reply, err := r.Bulk.Do(r.ctx, &meta.Request{Op: meta.OpList, At: dir.Attr.Inode, Name: page.After, Flags: r.Flags | dir.Weight()})
 	if err != nil {
-		return err
+		return false, err
 	}
-	page.More = reply.More
-	page.Entries = make([]*Entry, 0, reply.Page.Len)
+	if reply.More && reply.Page.Len == 0 {
+		return false, errEmptyPage
+	}
+	return page.fill(reply), nil
+}
+
+// fill takes the entries of a reply that are in the page's range, and reports whether that has more.
+func (p *Page) fill(reply *meta.Reply) (more bool) {
+	dir, more := p.Dir, reply.More
+	p.Entries = make([]*Entry, 0, reply.Page.Len)
 	files := make([]Entry, 0, reply.Page.Len)
 	for name, attr := range reply.Page.All() {
+		if p.until != "" && name > p.until {
+			more = false
+			break
+		}
 		if attr.Type == meta.TypeDirectory {
-			page.Entries = append(page.Entries, dir.Child(name, attr))
+			p.Entries = append(p.Entries, dir.Child(name, attr))
 			continue
 		}
 		files = append(files, Entry{Parent: dir, Name: name, Attr: *attr, Depth: dir.Depth + 1})
-		page.Entries = append(page.Entries, &files[len(files)-1])
+		p.Entries = append(p.Entries, &files[len(files)-1])
 	}
-	if page.More && len(page.Entries) == 0 {
-		return errEmptyPage
-	}
-	return nil
+	p.waste.Add(int64(reply.Page.Len - 2*len(p.Entries)))
+	return more
 }
 
 // Each does something for all of a page's entries at once, and returns the first error. Once there is one, it starts no more.

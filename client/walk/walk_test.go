@@ -48,7 +48,7 @@ func TestAWalkVisitsEveryCellsEntriesInOrder(t *testing.T) {
 	for i, cell := range cells {
 		volume := fmt.Sprint("/v", i)
 		must(s.MakeVolume(t.Context(), volume, 0o755, fmt.Sprint("cell-", i)))
-		want = append(append(want, volume), plant(cell, rand.New(rand.NewPCG(1, uint64(i))), volume, 5+1200*i, 4)...)
+		want = append(append(want, volume), plant(cell, rand.New(rand.NewPCG(1, uint64(i))), volume, 5+9000*i, 4)...)
 	}
 	for _, ahead := range []int{0, 1, 1000} {
 		var got []string
