@@ -1,11 +1,14 @@
 package blob
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"testing"
 	"time"
 
 	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 )
 
 // WarnOriginalImpatiently is the step of Assign that leaves a trace, for an outage that outlasts it.
@@ -25,4 +28,19 @@ func SendInPartsOf(t *testing.T, bytes int64) {
 	before := minPartBytes
 	t.Cleanup(func() { minPartBytes = before })
 	minPartBytes = bytes
+}
+
+// Stored returns a blob as the store has it.
+func (s *Store) Stored(ctx context.Context, name string) []byte {
+	stored := gatewaytest.Must(s.get(ctx, name))
+	defer stored.Close()
+	return gatewaytest.Must(io.ReadAll(stored))
+}
+
+// Overwrite changes a blob behind the cell's back, or with nil removes it.
+func (s *Store) Overwrite(ctx context.Context, name string, data []byte) {
+	gatewaytest.Must(0, s.remove(ctx, name))
+	if data != nil {
+		gatewaytest.Must(0, s.put(ctx, name, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))))
+	}
 }

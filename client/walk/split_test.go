@@ -14,6 +14,7 @@ import (
 func TestALargeDirectoryIsListedWholeInFewRounds(t *testing.T) {
 	const count, perPage = 100_000, 400
 	random := rand.New(rand.NewPCG(3, 4))
+	anyByte := func() byte { return byte(random.IntN(255) + 1) }
 	for kind, c := range map[string]struct {
 		name       func(i int) string
 		mostRounds int
@@ -21,11 +22,9 @@ func TestALargeDirectoryIsListedWholeInFewRounds(t *testing.T) {
 		"padded numbers": {func(i int) string { return fmt.Sprintf("IMG_%08d.tiff", i) }, 40},
 		"plain numbers":  {func(i int) string { return fmt.Sprint(i) }, 40},
 		"hexadecimal":    {func(int) string { return fmt.Sprintf("scan-%016x", random.Uint64()) }, 40},
-		"any bytes": {func(int) string {
+		"any bytes":      {func(int) string { return string([]byte{anyByte(), anyByte(), anyByte()}) }, 40},
 		// These two defeat the guesses, and must be no slower than without them.
-		"dates":          {func(i int) string { return fmt.Sprintf("%d-%02d-%02d_%d", 1900+i/1000, i%12+1, i%28+1, i) }, count / perPage},
-			return string([]byte{byte(random.IntN(255) + 1), byte(random.IntN(255) + 1), byte(random.IntN(255) + 1)})
-		}, 60},
+		"dates":        {func(i int) string { return fmt.Sprintf("%d-%02d-%02d_%d", 1900+i/1000, i%12+1, i%28+1, i) }, count / perPage},
 		"far clusters": {func(i int) string { return fmt.Sprintf("%08x/%0240d", uint32(i/450)*2654435761, i) }, count / perPage},
 	} {
 		names := make([]string, count)
