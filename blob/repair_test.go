@@ -8,9 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
-
-	"golang.org/x/sync/errgroup"
 
 	"ledgerline/blob"
 	"ledgerline/client"
@@ -42,16 +41,15 @@ func TestADamagedOrMissingBlobIsRepairedFromAReplica(t *testing.T) {
 }
 
 func TestManySavesAtOnceAreEachTheirOwn(t *testing.T) {
-	ctx, a := t.Context(), newArchive(t, t.TempDir())
-	var saves errgroup.Group
+	a := newArchive(t, t.TempDir())
+	var saves sync.WaitGroup
 	for i := range 200 {
-		saves.Go(func() error {
+		saves.Go(func() {
 			text := fmt.Sprint("deed ", i)
 			a.holds(a.write(fmt.Sprint("/", i), text), text)
-			return nil
 		})
 	}
-	must(0, saves.Wait())
+	saves.Wait()
 }
 
 func TestContentsThatEndEarlyAreNotStored(t *testing.T) {

@@ -126,6 +126,18 @@ func TestAKilledPutLeavesNoHalfFileAndIsResumed(t *testing.T) {
 	}
 }
 
+func TestALockedPartialFileDoesNotBarItsName(t *testing.T) {
+	r := newRig(t)
+	r.shell("echo deed > f")
+	r.makeVault(time.Hour)
+	must(r.session.Create(t.Context(), "/vault/"+partialName("f"), 0o644, client.Content{Size: 5}))
+	must(r.session.Hold(t.Context(), "/vault/"+partialName("f"), "case"))
+	r.put("f", "/vault/f")
+	r.get("/vault", "back")
+	r.equal("the copy", r.shell("ls -A back; cat back/f"), "f\ndeed\n")
+	r.failed(nil)
+}
+
 func TestAFileThatAQuotaRefusesLeavesNothing(t *testing.T) {
 	r := newRig(t)
 	r.shell("mkdir t; echo fits > t/small; head -c 5000 /dev/urandom > t/large")

@@ -21,6 +21,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -90,6 +91,9 @@ func ReadManifest(name, local string) (*Manifest, error) {
 		}
 	}
 	text, err := input.ReadText(name)
+	if errors.Is(err, syscall.EISDIR) {
+		return nil, fmt.Errorf("%s is a folder, and has no bag's manifest-sha256.txt or the like", name)
+	}
 	if err != nil {
 		return nil, err
 	}

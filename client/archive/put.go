@@ -69,6 +69,8 @@ type placing struct {
 	in *destination
 	// localName is in in.local, and name in the archive. Only the top's differ.
 	localName, name string
+	// partial is its name there until it is whole.
+	partial string
 }
 
 func (p *placing) request(op meta.Op, name string) *meta.Request {

@@ -19,8 +19,11 @@ import (
 	"ledgerline/meta"
 )
 
-// tidyTime is how long a run that has been stopped takes to remove its partial files.
-const tidyTime = 2 * time.Second
+const (
+	// tidyTime is how long a run that has been stopped takes to remove its partial files.
+	tidyTime        = 2 * time.Second
+	maxPartialNames = 8
+)
 
 var (
 	// ErrChanged says that a local file was written to while it was being read.
@@ -98,8 +101,7 @@ func (p *putter) putLink(e *placing, first *firstName) error {
 	if found == nil {
 		_, err = p.change(link)
 	} else {
-		link.ToPath = partialName(e.name)
-		_, err = p.makePartial(e, link)
+		_, err = p.makePartial(e, link, &link.ToPath)
 		if err == nil {
 			err = p.name(e, inode, found)
 		}
@@ -185,30 +187,33 @@ func (p *putter) isDeposited(s *source, found *meta.Attr) (bool, error) {
 	return hasContents(p.ctx, s.file, found)
 }
 
-// makePartial sends a request that makes an entry's partial name, and first removes what a killed run has left there.
-func (p *putter) makePartial(e *placing, request *meta.Request) (*meta.Reply, error) {
-	reply, err := p.bulk.Do(p.ctx, request)
-	if !errors.Is(err, meta.Exists) {
-		return reply, err
+// makePartial sends a request that makes an entry's partial name, which it fills in. It first removes what a killed
+// run has left there. If that has been locked, as by a hold that came between its last two writes, it takes another name.
+func (p *putter) makePartial(e *placing, request *meta.Request, name *string) (*meta.Reply, error) {
+	e.partial = partialName(e.name)
+	for tries := 1; ; tries++ {
+		*name = e.partial
+		reply, err := p.bulk.Do(p.ctx, request)
+		if !errors.Is(err, meta.Exists) || tries == maxPartialNames {
+			return reply, err
+		}
+		err = p.unlink(p.ctx, e, e.partial, 0)
+		if errors.Is(err, meta.Retained) {
+			e.partial = partialName(e.partial)
+		} else if err != nil {
+			return nil, err
+		}
 	}
-	err = p.unlink(p.ctx, e, partialName(e.name), 0)
-	if errors.Is(err, meta.Retained) {
-		return nil, fmt.Errorf("%w: an earlier deposit was locked as %s", err, partialName(e.name))
-	}
-	if err != nil {
-		return nil, err
-	}
-	return p.bulk.Do(p.ctx, request)
 }
 
 // deposit makes a file under its partial name, and gives it its own once it is whole. Until then the file is empty and open for
 // writing, so a vault does not lock it, even if the session ends. It would lock a file that had its contents and not yet its
 // name. So in a vault those two writes leave together.
 func (p *putter) deposit(s *source, replaced *meta.Attr, together bool) (*meta.Attr, error) {
-	create := s.request(meta.OpCreate, partialName(s.name))
+	create := s.request(meta.OpCreate, "")
 	create.Flags |= meta.AndOpen
 	create.Mode, create.Access = 0o600, meta.Write
-	created, err := p.makePartial(s.placing, create)
+	created, err := p.makePartial(s.placing, create, &create.Path)
 	if err != nil {
 		return nil, err
 	}
@@ -217,7 +222,7 @@ func (p *putter) deposit(s *source, replaced *meta.Attr, together bool) (*meta.A
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(p.ctx), tidyTime)
 		defer cancel()
 		// Closing an empty file that is still there would have a vault lock it. The session's end does not.
-		if p.unlink(ctx, s.placing, partialName(s.name), created.Attr.Inode) == nil && !errors.Is(err, errLeftEmpty) {
+		if p.unlink(ctx, s.placing, s.partial, created.Attr.Inode) == nil && !errors.Is(err, errLeftEmpty) {
 			_, _ = p.bulk.Do(ctx, &meta.Request{Op: meta.OpClose, Handle: created.Handle}) // it may be closed already
 		}
 	}
@@ -278,7 +283,7 @@ func (p *putter) store(s *source, file *meta.Attr) (content client.Content, err 
 }
 
 func renameOf(e *placing, inode uint64, replaced *meta.Attr) *meta.Request {
-	rename := e.request(meta.OpRename, partialName(e.name))
+	rename := e.request(meta.OpRename, e.partial)
 	rename.ToAt, rename.ToPath, rename.IfInode = rename.At, e.name, inode
 	if replaced == nil {
 		rename.Flags |= meta.NoReplace
@@ -296,7 +301,7 @@ func (p *putter) name(e *placing, inode uint64, replaced *meta.Attr) error {
 		}
 	}
 	if err != nil && !client.IsOutage(err) {
-		_ = p.unlink(p.ctx, e, partialName(e.name), inode) // or the next run will
+		_ = p.unlink(p.ctx, e, e.partial, inode) // or the next run will
 	}
 	return err
 }
