@@ -43,31 +43,41 @@ func (f *folder) open(name string, flags int, mode fs.FileMode) (*os.File, error
 }
 
 // parent returns the folder that holds a name. That needs no right to list any folder.
+// The folders on the way are bare descriptors: an os.File for each would cost a small blob as much as reading it.
 func (f *folder) parent(name string) (*os.File, error) {
-	const flags = unix.O_PATH | unix.O_DIRECTORY
-	dir, err := os.OpenFile(f.path, flags, 0)
+	const flags = unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC
+	reached := f.path
+	at, err := openAt(unix.AT_FDCWD, f.path, flags, 0)
 	components := strings.Split(name, "/")
 	for _, component := range components[:len(components)-1] {
 		if err != nil {
 			break
 		}
-		above := dir
-		dir, err = openIn(above, component, flags, 0)
-		above.Close()
+		above := at
+		reached += "/" + component
+		at, err = openAt(above, component, flags|unix.O_NOFOLLOW, 0)
+		unix.Close(above)
 	}
-	return dir, err
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: reached, Err: err}
+	}
+	return os.NewFile(uintptr(at), reached), nil
+}
+
+func openAt(at int, name string, flags int, mode uint32) (fd int, err error) {
+	for err = unix.EINTR; err == unix.EINTR; {
+		fd, err = unix.Openat(at, name, flags, mode)
+	}
+	return fd, err
 }
 
 func openIn(dir *os.File, name string, flags int, mode fs.FileMode) (*os.File, error) {
-	var fd int
-	err := callIn(dir, "open", name, func(at int) (err error) {
-		fd, err = unix.Openat(at, name, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, uint32(mode.Perm()))
-		return err
-	})
+	path := filepath.Join(dir.Name(), name)
+	fd, err := openAt(int(dir.Fd()), name, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, uint32(mode.Perm()))
 	if err != nil {
-		return nil, err
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
-	return os.NewFile(uintptr(fd), filepath.Join(dir.Name(), name)), nil
+	return os.NewFile(uintptr(fd), path), nil
 }
 
 // callIn makes a system call for a name in a folder, again if it is interrupted, as package os does.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"runtime"
 	"strings"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 	"ledgerline/internal/input"
 	"ledgerline/meta"
 )
+
+const readingThreads = 16
 
 // verifyRun is one run of verify.
 type verifyRun struct {
@@ -78,6 +81,8 @@ An administrator's results are kept in the cluster, and show in "ledgerline stat
 }
 
 func (v *verifyRun) run(in *invocation) error {
+	// A short read from a disk keeps its thread's turn, so with few cores the disk would have as few requests.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), readingThreads)))
 	v.Found = func(f archive.Finding) error { return v.say(f, describeFinding(f)) }
 	if v.line != nil {
 		v.Listed = func(sum []byte, name string) error {
