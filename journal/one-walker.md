@@ -14,7 +14,7 @@ while a few lines with 32 listings at once read 180,000 files a second. `find`, 
 The pages that are known form one list, in the order in which they will be needed. A fixed budget would fill with far pages that deeper ones then pass, and the walk would go on one page at a time.
 So the nearest pages get a third of whatever room is free, and each level leaves some for the next.
 
-Listing ahead widens one race: `rm -r` could empty a directory that somebody had just moved out of the tree. It now checks the name just before it lists, as the old loop did by chance of its order.
+Listing ahead widens one race: `rm -r` could empty a directory that somebody had just moved out of the tree. It now checks the name just before it lists, as the old loop did.
 
 Measured alternately on 20,000 files in about 1,200 directories, on three cores that the cell shared, in seconds:
 
