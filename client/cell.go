@@ -20,14 +20,18 @@ const (
 var errBacklog = fmt.Errorf("%w: this client has too many requests outstanding", meta.Overloaded)
 
 // cell is a client's connection to one cell: the requests that await an answer,
-// and a link to whichever gateway serves them now.
+// the links to its gateways (links.go), and the choice of the one that serves them (choice.go).
 //
-// Tags rise with each call, and so do deadlines. A call has at most one attempt
-// in flight, on the link that it names.
+// Tags rise with each call, and so do deadlines. A call waits for at most one attempt,
+// on the link that it names. A write with any other attempt unanswered is unresolved.
 type cell struct {
 	client   *Client
 	index    int
 	gateways gateways
+	// dial is the gateways', except in tests.
+	dial func(ctx, wanted context.Context, index int) (*link, error)
+	// lacking wakes run when a link is needed.
+	lacking  chan struct{}
 	patience time.Duration
 	ctx      context.Context // ends at close
 	cancel   context.CancelFunc
@@ -38,10 +42,16 @@ type cell struct {
 	reply meta.Reply
 	ended []ending
 
-	mu        sync.Mutex
-	closed    bool
+	mu     sync.Mutex
+	closed bool
+	// links and dialling are by gateway. link takes new attempts, and is nil only if all are.
+	links     []*link
+	dialling  []bool
 	link      *link
 	dialError error // why there is no link
+	// dialTime is how long the first link took to make.
+	dialTime time.Duration
+	choice
 	calls     map[uint64]*call
 	callBytes int
 	// Every call's tag lies after oldest, up to and including newest.
@@ -68,6 +78,8 @@ type call struct {
 	slot    int
 	// repeatable says that running the request twice is as good as running it once.
 	repeatable bool
+	// concurrent says that this holds even while an earlier attempt is still being served.
+	concurrent bool
 	// router is not nil if the call took this cell for the only one (reroute.go).
 	router router
 	// withdrawn is the caller's request, once a probe has taken its place.
@@ -99,6 +111,8 @@ func newCell(client *Client, index int, to gateways) *cell {
 	c := &cell{
 		client: client, index: index, gateways: to, patience: client.patience, credit: maxCredit,
 		calls: map[uint64]*call{}, cellSessions: map[*cellSession]struct{}{},
+		dial: to.dial, lacking: make(chan struct{}, 1), links: make([]*link, len(to.addresses)), dialling: make([]bool, len(to.addresses)),
+		choice: choice{hedgeCredit: hedgeGift},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
@@ -145,7 +159,8 @@ func (c *cell) add(router router, session *cellSession, r *meta.Request, done fu
 	k := spareCalls.Get().(*call)
 	*k = call{
 		tag: c.newest, op: r.Op, needs: r.Needs(), request: k.request[:0], done: done, session: session, slot: noSlot,
-		repeatable: r.Session != 0 || !r.Op.ChangesTree(), router: router, startedAt: now(),
+		repeatable: r.Session != 0 || !r.Op.ChangesTree(), concurrent: mayRunTwiceAtOnce(r),
+		router: router, startedAt: now(),
 	}
 	c.calls[k.tag] = k
 	ready := true

@@ -110,7 +110,7 @@ const hedgeAfter = 250 * time.Millisecond
 func (c *cell) headStart() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.link == nil && c.dialError != nil || c.link != nil && c.link.stopSearch != nil {
+	if c.link == nil && c.dialError != nil || c.trouble >= lastingTrouble {
 		return time.Millisecond
 	}
 	return hedgeAfter

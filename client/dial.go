@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -21,14 +20,9 @@ const (
 	// windowBytes is fixed, because gRPC's own estimate costs a ping for each burst.
 	windowBytes = 4 << 20
 
-	// A handshake that has taken headStart is joined by one with the next gateway.
-	// It is not given up before handshakeTime: a crowd of clients that gave up
-	// sooner would keep a gateway busy with handshakes that nobody waits for.
-	headStart     = 250 * time.Millisecond
+	// handshakeTime is long, because a crowd of clients that gave up sooner would
+	// keep a gateway busy with handshakes that nobody waits for.
 	handshakeTime = 10 * time.Second
-	// The pause between tours of the gateways doubles, from firstPause to longestPause.
-	firstPause   = 50 * time.Millisecond
-	longestPause = 1600 * time.Millisecond
 	// maxHandshakes is how many a process has under way with one gateway, however many clients it has.
 	maxHandshakes = 32
 )
@@ -54,20 +48,20 @@ func (g gateways) open(index int) (*grpc.ClientConn, error) {
 		grpc.WithDisableRetry(), grpc.WithDisableServiceConfig(), grpc.WithIdleTimeout(0))
 }
 
-// dial opens a link, and waits until the gateway has answered a ping. A choosy
-// dialer has a link already, and wants none to a gateway that is cut off.
-func (g gateways) dial(ctx context.Context, index int, choosy bool) (*link, error) {
+// dial opens a link, and waits until the gateway has answered a ping. A handshake that
+// has begun is finished even if it is no longer wanted, since the gateway has paid for it.
+func (g gateways) dial(ctx, wanted context.Context, index int) (*link, error) {
 	entry, _ := handshakes.LoadOrStore(g.address(index), make(chan struct{}, maxHandshakes))
 	turns := entry.(chan struct{})
 	select {
 	case turns <- struct{}{}:
 		defer func() { <-turns }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	case <-wanted.Done():
+		return nil, wanted.Err()
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
 	defer cancel()
-	l, err := g.link(ctx, index, choosy)
+	l, err := g.link(ctx, index)
 	if err != nil {
 		if ctx.Err() != nil {
 			err = errors.New("no answer")
@@ -77,20 +71,18 @@ func (g gateways) dial(ctx context.Context, index int, choosy bool) (*link, erro
 	return l, nil
 }
 
-func (g gateways) link(ctx context.Context, index int, choosy bool) (*link, error) {
+func (g gateways) link(ctx context.Context, index int) (*link, error) {
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", g.address(index))
 	if err != nil {
 		return nil, err
 	}
 	config := g.tls.Clone()
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true
-	l := newLink(index, tls.Client(raw, config))
+	l := newLink(index, tls.Client(raw, config), raw)
 	stop := context.AfterFunc(ctx, l.cancel)
-	cutOff, err := l.greet()
+	err = l.greet()
 	if !stop() {
 		err = ctx.Err()
-	} else if choosy && cutOff {
-		err = errors.New("it is cut off from the cell")
 	}
 	if err != nil {
 		l.cancel()
@@ -100,86 +92,18 @@ func (g gateways) link(ctx context.Context, index int, choosy bool) (*link, erro
 }
 
 // greet pings a new link, and reads what the gateway says of the cluster and of itself.
-func (l *link) greet() (cutOff bool, err error) {
-	if err := l.conn.Handshake(); err != nil {
-		return false, err
-	}
+func (l *link) greet() error {
 	_, _ = l.conn.Write(api.AppendBare(nil, api.KindItems, nil)) // the read has the better error
 	kind, cells, err := l.frames.Next()
 	if err != nil {
-		return false, err
+		return err
 	} else if kind != api.KindCells {
-		return false, fmt.Errorf("its first frame is of kind %d", kind)
+		return fmt.Errorf("its first frame is of kind %d", kind)
 	}
 	l.listed = cellsIn(string(cells))
 	kind, _, err = l.frames.Next()
-	return kind == api.KindCutOff, err
-}
-
-// connect tours the gateways, from the given one, until one answers. It returns
-// nil if ctx ends first.
-func (c *cell) connect(ctx context.Context, first int, choosy bool) *link {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	count := len(c.gateways.addresses)
-	linked, failed := make(chan *link), make(chan int, count)
-	dialling := make([]bool, count)
-	due := time.NewTimer(0)
-	defer due.Stop()
-	for turn, pause := 0, firstPause; ; {
-		select {
-		case l := <-linked:
-			return l
-		case <-ctx.Done():
-			return nil
-		case index := <-failed:
-			if dialling[index] = false; turn%count == 0 {
-				continue // the pause after a tour stands
-			}
-		case <-due.C:
-		}
-		if index := (first + turn) % count; !dialling[index] {
-			dialling[index] = true
-			go func() {
-				if !c.offer(ctx, index, choosy, linked) {
-					failed <- index
-				}
-			}()
-		}
-		if turn++; turn%count != 0 {
-			due.Reset(headStart)
-		} else {
-			due.Reset(pause + rand.N(pause))
-			pause = min(2*pause, longestPause)
-		}
-	}
-}
-
-// offer dials one gateway, and reports whether the link was taken.
-func (c *cell) offer(ctx context.Context, index int, choosy bool, to chan<- *link) bool {
-	l, err := c.gateways.dial(ctx, index, choosy)
-	if err != nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if ctx.Err() == nil {
-			c.dialError = err
-		}
-		return false
-	}
-	return handOver(ctx, l, to)
-}
-
-// handOver reports whether a link was taken before ctx ended, and ends it if not.
-func handOver(ctx context.Context, l *link, to chan<- *link) bool {
-	if ctx.Err() == nil {
-		select {
-		case to <- l:
-			return true
-		case <-ctx.Done():
-		}
-	}
-	l.cancel()
-	return false
+	l.cutOff = kind == api.KindCutOff
+	return err
 }
 
 // sleep reports whether the time passed before ctx ended.

@@ -2,8 +2,7 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
-	"math/rand/v2"
+	"net"
 	"time"
 	"unsafe"
 
@@ -14,14 +13,10 @@ import (
 )
 
 const (
-	// A gateway that owes replies and sends nothing is pinged, and then doubted.
-	// It answers pings however slow its cell is, so overload moves nobody.
-	pingAfter  = 160 * time.Millisecond
-	doubtAfter = 500 * time.Millisecond
-	// homeEvery is the mean time between tries to return to the preferred gateway.
-	homeEvery = 5 * time.Second
-	// drainTime is how long a link that was left may take over its last replies.
-	drainTime = 3 * time.Second
+	// A gateway that owes replies and sends nothing is pinged, and then taken for silent.
+	// It answers pings however slow its cell is.
+	pingAfter   = 500 * time.Millisecond
+	silentAfter = time.Second
 
 	// While busyCalls await their replies, frames are paceGap apart: a frame costs
 	// both ends more than the requests in it. A lone request never waits.
@@ -31,13 +26,9 @@ const (
 
 // link is one bare pipeline to one gateway. It has a goroutine that receives, and
 // one that sends only while there is something to send.
-//
-// A link that is in doubt remains in use until another is ready, and is kept if it
-// recovers first. So a gateway that is merely slow loses no work to its clients'
-// impatience.
 type link struct {
 	gateway int
-	conn    *tls.Conn
+	conn    net.Conn
 	frames  api.BareReader
 	// listed is what the gateway said of the cluster.
 	listed []CellConfig
@@ -45,8 +36,6 @@ type link struct {
 	frame  []byte
 	ctx    context.Context
 	cancel context.CancelFunc
-	// rivals takes a link to a gateway that is doing better than this one.
-	rivals chan *link
 
 	// The cell's lock guards the rest.
 	inFlight int
@@ -56,20 +45,24 @@ type link struct {
 	// silence is counted in sweeps, so that it skips the client's own stalls.
 	silence  time.Duration
 	wantPing bool
-	// asked says that a request has been sent since the last frame came. Its caller may have given up.
+	// asked says that a request has been sent since the cell last answered one. Its caller may have given up.
 	asked bool
 	// cutOff is what the gateway said in its last frame.
 	cutOff bool
-	// stopSearch is not nil while the link is in doubt.
-	stopSearch context.CancelFunc
+	trial  trial
+	// left holds the tags of the calls that were in flight when another link took over.
+	left []uint64
 }
 
-func newLink(gateway int, conn *tls.Conn) *link {
-	l := &link{gateway: gateway, conn: conn, frames: api.BareReader{From: conn, MaxBodyBytes: api.MaxReplyFrameBytes}, rivals: make(chan *link)}
+// newLink takes a connection and the one beneath it, since TLS's farewell could block.
+func newLink(gateway int, conn, raw net.Conn) *link {
+	l := &link{gateway: gateway, conn: conn, frames: api.BareReader{From: conn, MaxBodyBytes: api.MaxReplyFrameBytes}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
-	context.AfterFunc(l.ctx, func() { _ = conn.NetConn().Close() }) // TLS's farewell could block
+	context.AfterFunc(l.ctx, func() { _ = raw.Close() })
 	return l
 }
+
+func (l *link) isSilent() bool { return l.silence >= silentAfter }
 
 // wakeSender is for use under the cell's lock.
 func (c *cell) wakeSender(l *link) {
@@ -86,98 +79,14 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// run keeps the cell linked until it is closed.
-func (c *cell) run() {
-	l := c.connect(c.ctx, 0, false)
-	c.adopt(l)
-	signal(c.client.linked)
-	for l != nil {
-		home := make(chan *link)
-		if l.gateway != 0 {
-			go c.seekHome(l.ctx, home)
-		}
-		var next *link
-		select {
-		case next = <-l.rivals:
-			c.desert(l, next)
-			l = next
-			continue
-		case next = <-home:
-			time.AfterFunc(drainTime, l.cancel)
-		case <-l.ctx.Done():
-			c.adopt(nil)
-			next = c.connect(c.ctx, l.gateway+1, false)
-		}
-		l = next
-		c.adopt(l)
-	}
-}
-
-// adopt makes l, which may be nil, the link that takes new attempts.
-func (c *cell) adopt(l *link) {
-	if l != nil {
-		c.client.learn(l.listed)
-		c.client.followMoves(l.listed)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.link, c.dialError = l, nil; l != nil {
-		c.wakeSender(l)
-		go c.receive(l)
-	}
-}
-
-// desert leaves a link that is in doubt for its rival. A gateway that says it is cut off may only
-// be waiting for a stall of the whole cell, so the calls that cannot be sent again still await its answers.
-func (c *cell) desert(l, rival *link) {
-	c.adopt(rival)
-	c.report(func() {
-		if !l.cutOff {
-			l.cancel()
-			return
-		}
-		c.recallIf(l, func(k *call) bool { return k.repeatable })
-		time.AfterFunc(drainTime, l.cancel)
-	})
-}
-
-// seekHome offers a link to the preferred gateway once that is back, so that
-// the load evens out again after a failure.
-func (c *cell) seekHome(ctx context.Context, home chan<- *link) {
-	for sleep(ctx, homeEvery/2+rand.N(homeEvery)) && !c.offer(ctx, 0, true, home) {
-	}
-}
-
-// doubt searches for a better gateway than the link's own.
-func (c *cell) doubt(l *link) {
-	if l.stopSearch != nil {
-		return
-	}
-	ctx, stop := context.WithCancel(l.ctx)
-	l.stopSearch = stop
-	go func() {
-		rival := c.connect(ctx, l.gateway+1, true)
-		if rival == nil {
-			return
-		}
-		if rival.gateway == l.gateway {
-			sleep(ctx, doubtAfter) // it has woken, so the old link will speak unless that is broken
-		}
-		handOver(ctx, rival, l.rivals)
-	}()
-}
-
 func (c *cell) watchSilence(l *link) {
-	if l.inFlight == 0 && !l.asked && l.silence < pingAfter {
-		l.silence = 0
+	if l.inFlight == 0 && !l.asked && !l.trial.pending {
 		return
 	}
-	switch l.silence += sweepEvery; l.silence {
-	case pingAfter:
+	l.silence += sweepEvery
+	if l.silence == pingAfter {
 		l.wantPing = true
 		c.wakeSender(l)
-	case doubtAfter:
-		c.doubt(l)
 	}
 }
 
@@ -207,10 +116,17 @@ func (c *cell) fill(l *link) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l.frame = append(l.frame[:0], make([]byte, api.BareHeaderBytes)...)
-	l.sending = l == c.link && l.ctx.Err() == nil && (l.wantPing || len(c.unsent) > 0)
-	if !l.sending || l.wantPing {
+	l.sending = l.ctx.Err() == nil && (l.wantPing || l.trial.unsent || l == c.link && len(c.unsent) > 0)
+	switch {
+	case !l.sending:
+		return false
+	case l.wantPing:
 		l.wantPing = false
-		return l.sending
+		return true
+	case l.trial.unsent:
+		l.trial.unsent = false
+		l.frame = api.AppendItem(l.frame, trialTag, trialRequest)
+		return true
 	}
 	at, taken := now(), 0
 	for ; taken < min(len(c.unsent), api.MaxFrameItems) && len(l.frame) < api.MaxFrameBytes-meta.MaxRequestBytes; taken++ {
@@ -241,13 +157,14 @@ func (c *cell) receive(l *link) {
 		c.report(func() { c.take(l, kind, body) })
 	}
 	l.cancel()
-	c.report(func() { c.recall(l) })
+	c.report(func() { c.drop(l) })
 }
 
 func (c *cell) take(l *link, kind api.Kind, body []byte) {
 	switch kind {
 	case api.KindItems, api.KindCutOff:
-		c.heard(l, kind == api.KindCutOff)
+		l.silence = 0
+		l.cutOff = kind == api.KindCutOff
 		c.takeReplies(l, body)
 		c.sweepIfIdle()
 	case api.KindProbe:
@@ -258,30 +175,28 @@ func (c *cell) take(l *link, kind api.Kind, body []byte) {
 	}
 }
 
-// heard takes a frame as a sign of life.
-func (c *cell) heard(l *link, cutOff bool) {
-	l.silence = 0
-	l.asked = false
-	l.cutOff = cutOff
-	if cutOff && l == c.link {
-		c.doubt(l)
-	} else if l.stopSearch != nil {
-		l.stopSearch()
-		l.stopSearch = nil
-	}
-}
-
 func (c *cell) takeReplies(l *link, items []byte) {
+	at := now()
 	for len(items) > 0 {
 		tag, reply, rest, ok := api.CutItem(items)
 		if !ok || len(reply) == 0 {
 			l.cancel()
 			return
 		}
-		if k := c.calls[tag]; k != nil && k.link == l {
-			// Each frame's items are freshly allocated, and nothing changes them.
-			c.answered(k, unsafe.String(&reply[0], len(reply)))
-		}
 		items = rest
+		code := meta.Code(reply[0])
+		l.asked = l.asked && !isFromCell(code)
+		// Each frame's items are freshly allocated, and nothing changes them.
+		text := unsafe.String(&reply[0], len(reply))
+		switch k := c.calls[tag]; {
+		case tag == trialTag:
+			c.endTrial(l, code, at)
+		case k == nil:
+		case k.link == l:
+			c.noteWait(l, code, at-k.sentAt)
+			c.answered(k, text)
+		case code == meta.OK && k.attempts > 0:
+			c.end(k, text, nil) // an attempt that was given up has succeeded after all
+		}
 	}
 }

@@ -11,11 +11,13 @@ import (
 )
 
 const (
-	// sweepEvery is how often a cell with calls looks at their deadlines and its link.
-	sweepEvery = 20 * time.Millisecond
+	// sweepEvery is how often a cell with calls looks at their deadlines and its links.
+	sweepEvery = 10 * time.Millisecond
 	// The rest between attempts doubles, from firstRest up to longestRest.
 	firstRest   = 10 * time.Millisecond
 	longestRest = 320 * time.Millisecond
+	// lastAttemptSlack allows for an attempt that takes longer than the one before.
+	lastAttemptSlack = 60 * time.Millisecond
 
 	// overloadPatience is how long meta.Overloaded is retried. Each such retry
 	// costs the credit of ten answers, so together they add a tenth to the load.
@@ -76,7 +78,7 @@ func (c *cell) retry(k *call, refusal meta.Code) {
 	k.refusal, k.retryAt = refusal, at+rest/2+rand.N(rest)
 	// An attempt that the deadline cut short would turn a plain refusal into an
 	// unknown outcome, so none starts without the time that the last one took.
-	late := !k.unresolved && k.retryAt+(at-k.sentAt)+3*sweepEvery > k.startedAt+c.patience
+	late := !k.unresolved && k.retryAt+(at-k.sentAt)+lastAttemptSlack > k.startedAt+c.patience
 	if late || k.unresolved && !k.repeatable || refusal == meta.Overloaded && !c.mayAddLoad(k) {
 		c.fail(k, refusal)
 		return
@@ -109,23 +111,26 @@ func (c *cell) fail(k *call, why error) {
 	c.end(k, "", why)
 }
 
-// recall takes back the attempts on a link that has ended, to send them again at once.
-func (c *cell) recall(l *link) { c.recallIf(l, func(*call) bool { return true }) }
+// recall gives up waiting for a call's attempt, and sends another at once if it may.
+func (c *cell) recall(k *call) {
+	k.link.inFlight--
+	k.link = nil
+	k.unresolved = !k.op.IsRead()
+	if k.repeatable {
+		c.send(k)
+	} else {
+		c.fail(k, meta.NoMajority)
+	}
+}
 
-func (c *cell) recallIf(l *link, chosen func(*call) bool) {
-	for tag := c.oldest + 1; l.inFlight > 0 && tag <= c.newest; tag++ {
-		k := c.calls[tag]
-		if k == nil || k.link != l || !chosen(k) {
-			continue
-		}
-		l.inFlight--
-		k.link, k.unresolved = nil, !k.op.IsRead()
-		if k.repeatable {
-			c.send(k)
-		} else {
-			c.fail(k, meta.NoMajority)
+// callsOn returns the tags of the calls that wait for a link, oldest first.
+func (c *cell) callsOn(l *link) (tags []uint64) {
+	for tag := c.oldest + 1; len(tags) < l.inFlight && tag <= c.newest; tag++ {
+		if k := c.calls[tag]; k != nil && k.link == l {
+			tags = append(tags, tag)
 		}
 	}
+	return tags
 }
 
 // keepSweeping sets the timer for a sweep. An idle cell has none.
@@ -174,10 +179,9 @@ func (c *cell) sweep() {
 	for len(c.unsent) > 0 && c.unsent[0] <= c.oldest {
 		c.unsent = c.unsent[1:]
 	}
-	if c.link != nil {
-		c.watchSilence(c.link)
-	}
-	if c.sweeping = false; len(c.calls) > 0 {
+	c.sweeping = false
+	if len(c.calls) > 0 {
+		c.watchLinks(at)
 		c.keepSweeping()
 	}
 }
