@@ -1,7 +1,7 @@
 // Package client is the Go client of the Ledgerline metadata service.
 //
-// A Client pipelines every request over one connection, and moves to another
-// gateway when its own fails. Reads need only a Client. Writes belong in a
+// A Client pipelines every request over one connection. It keeps a spare to another
+// gateway, and moves there when its own fails or is slow. Reads need only a Client. Writes belong in a
 // Session, which numbers them so that each takes effect once, however often it
 // has to be sent.
 //

@@ -23,9 +23,9 @@ type quota struct {
 
 var (
 	// A user gets about a tenth of the voter's room.
-	userQuota = quota{connections: 1024, streams: 2048, calls: 16384, callBytes: 4 << 20, replyBytes: 64 << 20, bulky: 128, followUps: 2}
+	userQuota = quota{connections: 2048, streams: 2048, calls: 16384, callBytes: 4 << 20, replyBytes: 64 << 20, bulky: 128, followUps: 2}
 	// An administrator may stand for a whole site, and leaves users a fifth of that room.
-	adminQuota = quota{connections: 50_000, streams: 100_000, calls: 120_000, callBytes: 38 << 20, replyBytes: 512 << 20, bulky: gatewayBulky * 4 / 5, followUps: 32}
+	adminQuota = quota{connections: 100_000, streams: 100_000, calls: 120_000, callBytes: 38 << 20, replyBytes: 512 << 20, bulky: gatewayBulky * 4 / 5, followUps: 32}
 )
 
 // account is what a caller holds now, and what it has lately used. It is never forgotten, or

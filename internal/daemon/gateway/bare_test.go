@@ -123,7 +123,7 @@ func TestABareClientThatDoesNotReadIsBoundedAndDelaysNobody(t *testing.T) {
 }
 
 func TestBareConnectionsAreCountedAndGivenBack(t *testing.T) {
-	const userConnections = 1024
+	const userConnections = 2048
 	cell := gatewaytest.Start(t, 1)
 	who := cell.Credentials(gatewaytest.User)
 	var last *bareClient
