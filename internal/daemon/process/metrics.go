@@ -6,13 +6,15 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/metric"
+	"ledgerline/internal/daemon/trace"
 )
 
 // overheard takes a monitor's or executor's metrics from the messages that it
 // exchanges anyway. So the actor, and the simulator with it, knows nothing of them.
 // Messages never change once sent, which lets a scraper read them.
 type overheard struct {
-	self *node.Peer
+	self  *node.Peer
+	trace trace.Recorder
 
 	view   atomic.Pointer[wire.View]
 	status atomic.Pointer[wire.Status]
@@ -36,6 +38,7 @@ func metered(build Build, o *overheard) Build {
 }
 
 func (o *overheard) received(m *wire.Message) {
+	o.trace.Note(m)
 	switch body := m.Body.(type) {
 	case *wire.Message_View:
 		o.see(body.View)

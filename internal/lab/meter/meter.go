@@ -1,12 +1,15 @@
 // Package meter measures what a load does inside the service: the expiries that
-// its status counts, and the processor time, memory and disk of its processes.
-// It sees only the processes on this machine.
+// its status counts, and the processor time, memory and disk of its processes,
+// and the stages of a request's wait. It sees only the processes on this machine.
 package meter
 
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/client"
@@ -25,11 +28,22 @@ type Meter struct {
 	processes    map[int]*process
 	// peakRSS is the sample whose total was highest.
 	peakRSS report.Usage
+
+	// firstTime and lastTime are the machine's, and mostWithheld is the share of the worst sample.
+	firstTime, lastTime processorTime
+	mostWithheld        float64
+	// firstCell has the nodes that are traced.
+	firstCell atomic.Pointer[[]client.Node]
+	passages  []passage
 }
 
 // Measure samples a service from now until ctx ends.
 func Measure(ctx context.Context, service *client.Client) *Meter {
-	m := &Meter{began: time.Now(), processes: map[int]*process{}}
+	m := &Meter{began: time.Now(), processes: map[int]*process{}, firstTime: readProcessorTime()}
+	m.lastTime = m.firstTime
+	var tracing sync.WaitGroup
+	defer tracing.Wait()
+	tracing.Go(func() { m.trace(ctx) })
 	ticker := time.NewTicker(sampleEvery)
 	defer ticker.Stop()
 	for m.sample(service); ctx.Err() == nil; m.sample(service) {
@@ -41,6 +55,31 @@ func Measure(ctx context.Context, service *client.Client) *Meter {
 	return m
 }
 
+func (m *Meter) trace(ctx context.Context) {
+	ticker := time.NewTicker(traceEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if nodes := m.firstCell.Load(); nodes != nil {
+			m.passages = append(m.passages, passagesIn(traceNodes(ctx, *nodes))...)
+			m.passages = thinned(m.passages)
+		}
+	}
+}
+
+// thinned bounds the memory of a long run, whose later passages then count for more.
+func thinned(passages []passage) []passage {
+	const maxPassages = 200_000
+	if len(passages) <= maxPassages {
+		return passages
+	}
+	return slices.DeleteFunc(passages, func(passage) bool { return rand.N(2) == 0 })
+}
+
 func (m *Meter) sample(service *client.Client) {
 	ctx, cancel := context.WithTimeout(context.Background(), sampleEvery/2)
 	defer cancel()
@@ -49,6 +88,11 @@ func (m *Meter) sample(service *client.Client) {
 	}
 	m.sampleProcesses()
 	m.ended = time.Now()
+	// A shorter span has too few of the kernel's ticks to give a share.
+	if t := readProcessorTime(); t.all-m.lastTime.all >= sampleEvery.Seconds()/2 {
+		withheld, _ := t.sharesSince(m.lastTime)
+		m.lastTime, m.mostWithheld = t, max(m.mostWithheld, withheld)
+	}
 }
 
 // counters are the sums over all cells at one time.
@@ -75,6 +119,7 @@ func (m *Meter) takeStatus(at time.Time, status *client.Status) {
 		m.first = sum
 	}
 	m.last, m.nodes = sum, nodes
+	m.firstCell.Store(&status.Cells[0].Nodes)
 }
 
 // Report puts the measurements into r, whose Files must be set. It reads the
@@ -89,6 +134,9 @@ func (m *Meter) Report(r *report.Report) {
 	for _, p := range m.processes {
 		r.Cores.Add(p.kind, p.variant, p.busy.Seconds()/m.ended.Sub(m.began).Seconds())
 	}
+	r.Host.Withheld, r.Host.Idle = m.lastTime.sharesSince(m.firstTime)
+	r.Host.MostWithheld = m.mostWithheld
+	r.ReadStages, r.WriteStages = stagesOf(m.passages, true), stagesOf(m.passages, false)
 	r.RSSMegabytes = m.peakRSS
 	r.BytesPerFile = bytesPerFile(m.nodes, r.Files)
 	if len(m.processes) == 1 {

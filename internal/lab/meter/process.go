@@ -47,13 +47,19 @@ func (m *Meter) sampleProcesses() {
 	}
 	sample(os.Getpid(), report.Generator, "")
 	for _, n := range m.nodes {
-		if _, err := os.Stat(n.Dir); err == nil {
+		if isLocal(n) {
 			sample(sample(n.PID, n.Kind, n.Variant), "warden", "")
 		}
 	}
 	if rss.Total > m.peakRSS.Total {
 		m.peakRSS = rss
 	}
+}
+
+// isLocal reports whether a node runs on this machine.
+func isLocal(n client.Node) bool {
+	_, err := os.Stat(n.Dir)
+	return err == nil
 }
 
 func readStat(pid int) (procfs.ProcStat, error) {

@@ -15,6 +15,7 @@ func Merge(parts []*Report) (*Report, error) {
 	m := &Report{
 		Name: first.Name, Seed: first.Seed, Scale: first.Scale, StartedAt: first.StartedAt,
 		Seconds: first.Seconds, WarmupSeconds: first.WarmupSeconds, Events: first.Events,
+		Host: first.Host, ReadStages: first.ReadStages, WriteStages: first.WriteStages,
 		Timeline: make(Timeline, len(first.Timeline)), Sent: map[string]int64{},
 		Violations: []string{}, Warnings: []string{},
 	}

@@ -63,6 +63,11 @@ type Report struct {
 	RSSMegabytes Usage `json:"rss_mb"`
 	BytesPerFile Usage `json:"bytes_per_file"`
 
+	Host Host `json:"host"`
+	// The stages divide the wait from a request's leaving its gateway until its majority.
+	ReadStages  []Stage `json:"read_stages"`
+	WriteStages []Stage `json:"write_stages"`
+
 	// SendLag is the generator's own part of the waits.
 	SendLag        Percentiles `json:"send_lag_ms"`
 	WorstLag       Window      `json:"worst_send_lag_window"`
@@ -81,6 +86,22 @@ type Report struct {
 type Window struct {
 	P99  float64 `json:"p99_ms"`
 	From int     `json:"from_s"`
+}
+
+// Host holds shares of the time of the processors on which the lab may run.
+type Host struct {
+	Idle float64 `json:"idle_share"`
+	// Withheld was given to others by a virtual machine's host. MostWithheld is that of the worst second.
+	Withheld     float64 `json:"withheld_share"`
+	MostWithheld float64 `json:"worst_second_withheld_share"`
+}
+
+// Stage is one stretch of a request's way.
+type Stage struct {
+	Name string  `json:"name"`
+	Mean float64 `json:"mean_ms"`
+	P50  float64 `json:"p50_ms"`
+	P99  float64 `json:"p99_ms"`
 }
 
 // Usage is how much of something the processes used. ByKind adds up to Total,

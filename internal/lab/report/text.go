@@ -27,10 +27,13 @@ func (r *Report) Summary() []Row {
 		{"ejections", fmt.Sprintf("%d, %d false; restored in %s; longest gap %s",
 			r.Ejections, r.FalseEjections, millis(r.RestoreMillis), millis(r.LongestGapMillis))},
 		{"cores", r.Cores.format("%.2f")},
+		{"processors", fmt.Sprintf("%.0f%% idle; the host withheld %.1f%%, and %.1f%% in the worst second", 100*r.Host.Idle, 100*r.Host.Withheld, 100*r.Host.MostWithheld)},
 		{"memory in MB", r.RSSMegabytes.format("%.0f")},
 		{"bytes a file", r.BytesPerFile.format("%.0f")},
 		{"checked", fmt.Sprintf("%d replies (%s)", r.Checked, list(r.CheckedBy, "%d"))},
 	}
+	rows = append(rows, r.stageRows("reads", r.ReadStages, r.Read)...)
+	rows = append(rows, r.stageRows("writes", r.WriteStages, r.Write)...)
 	if r.Unsent > 0 {
 		rows = append(rows, Row{"unsent", fmt.Sprintf("%d arrivals, which the generator gave up; their waits are infinite", r.Unsent)})
 	}
@@ -41,6 +44,18 @@ func (r *Report) Summary() []Row {
 		rows = append(rows, Row{"VIOLATION", violation})
 	}
 	return rows
+}
+
+// stageRows ends with what the stages leave of the median wait.
+func (r *Report) stageRows(class string, stages []Stage, waits Percentiles) (rows []Row) {
+	if len(stages) == 0 {
+		return nil
+	}
+	for _, s := range stages {
+		rows = append(rows, Row{class + ": " + s.Name, fmt.Sprintf("mean %s, p50 %s, p99 %s", millis(s.Mean), millis(s.P50), millis(s.P99))})
+	}
+	rest := waits.P50 - r.SendLag.P50 - stages[len(stages)-1].P50
+	return append(rows, Row{class + ": client and gateway", "about " + millis(max(rest, 0))})
 }
 
 // WriteText writes the summary as two columns.
