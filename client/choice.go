@@ -163,11 +163,12 @@ func (c *cell) endTrial(l *link, code meta.Code, at time.Duration) {
 		return
 	}
 	l.trial.pending = false
-	l.trial.passed = isFromCell(code) && code != meta.Overloaded && !l.cutOff
+	inTouch := isFromCell(code) && !l.cutOff
+	l.trial.passed = inTouch && code != meta.Overloaded
 	switch {
-	case !l.trial.passed:
-	case l == c.link:
-		c.endTrouble()
+	case l == c.link && inTouch:
+		c.endTrouble() // if all left a gateway that is full, they would fill the next
+	case l == c.link || !l.trial.passed:
 	case l.gateway == 0 && c.nextRace == 0 && at-l.trial.beganAt < c.overdueAfter()/2:
 		c.use(l) // the preferred gateway is well again
 	}

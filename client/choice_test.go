@@ -361,3 +361,13 @@ func TestARefusalOfARepeatedWriteIsUnknown(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOverloadMovesNobody(t *testing.T) {
+	onBench(t, 2, func(b *bench) {
+		b.set(0, manner{wait: 8 * time.Millisecond, code: meta.Overloaded})
+		b.offer(1000, 2*time.Second)
+		if sum := b.tally(); sum.got[1] != 0 {
+			t.Errorf("%+v", sum)
+		}
+	})
+}
