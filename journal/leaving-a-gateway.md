@@ -1,50 +1,46 @@
-# When a client leaves its gateway
+# Leaving a slow gateway
 
-**The problem.** A gateway can hang without closing its connections, and its clients must be served
-elsewhere within a second. But a gateway that is merely slow looks the same for a while, and a client
-that leaves it pays for a TLS handshake and sends its outstanding requests again.
+## The problem
 
-A client that is owed replies and hears nothing for 160 ms sends an empty frame. The gateway's actor
-answers it whatever the cell is doing, so an overloaded cell moves nobody. The question was what to do
-after 500 ms of silence.
+A client had one connection, and left it after 0.5 s of silence, or when the gateway said, after 1 s, that it was cut off.
+So a paused gateway cost 0.5 s and one that was cut off 1.1 s, and a slow one was never left. In a stall of the whole cell
+every gateway said that it was cut off, and each client toured them all: 4,000 clients made 11,032 handshakes in a stall of 3 s.
 
-The test: one gateway with `GOMAXPROCS=4` in front of canned replies, and one process with 14,000
-clients that tried to offer 40,000 requests a second, a tenth of them with 8 KB replies. The machine was
-shared and far too busy for that rate (its load average rose from 18 to 144 on 32 cores between the two
-runs), which is what made it a test of overload. One run each.
+The root of both is that a client with one connection cannot tell a bad gateway from a bad cell. Nor can a gateway that hears nobody.
 
-| | Answered a second | Errors in 280,000 | Time to finish |
-|---|---|---|---|
-| Drop the link, then dial; give up on a handshake after 400 ms, doubling | 11,000, then mostly under 300 | 178,854 | about 110 s |
-| Keep the link until another is ready; let a handshake take 10 s | 14,000 to 21,000 | 0 | about 16 s |
+## The options
 
-**The wrong guess** was that backing off would be enough: the first version also gave a link that had
-failed young up to four times as long. It collapsed all the same. The gateway kept up to four cores busy
-and answered almost nothing, while its connections fell from 14,000 to a few thousand.
+Only the last was built. The others fell on paper.
 
-**What is there now.** These went in together, so their shares of the gain are not known:
-
-- A doubted link stays in use while the client dials, and the search ends if the link speaks first.
-- A slow handshake is joined by one with the next gateway after 250 ms, but is not abandoned.
-- A process has at most 32 handshakes under way with one gateway.
-- A gateway accepts 500 connections a second for each core.
-
-A gateway that has not heard the monitor for a second says so in its frames, and is doubted in the same
-way. Its clients move only to one that does hear the monitor. A client that has moved tries its
-preferred gateway about every five seconds, so that the load evens out again.
-
-**On a real cell**, with one session creating 1,000 files a second, on the same busy machine, once each.
-No request failed, every file was made once, and a lease of 3 s was kept.
-
-| Fault | Longest wait |
+| Option | Why not |
 |---|---|
-| None | 25 ms |
-| The client's gateway killed | 43 ms |
-| The client's gateway stopped with SIGSTOP | 529 ms |
-| The monitor's leader killed | 185 ms |
+| Dial sooner | 13,000 clients of one gateway would need seconds for their handshakes, and every short stall would start that. |
+| Send each overdue call through a second gateway too | In a stall or on a starved machine every call is overdue, so a budget is spent on copies that cannot help. Each copy of a write also turns a later refusal into an unknown outcome. |
+| Send the oldest overdue call as a scout | It may be slow by itself, as a heavy write is. Its copy is then answered from the retry record at once, and seems to prove the other gateway better. |
+| Try only the spare with a small read | When writes are slow everywhere and reads are not, the spare always wins. |
+| **Keep a spare, and race the same small read through both** | It costs a second connection for each client, and one more round trip before a move. |
 
-**A killed leader, later.** Of those 185 ms, 100 were the gateway waiting for answers to bundles that a dead leader would never order, and about 30
-the followers' random wait before an election. A retry is always safe, so the first is now 25 ms; and the two followers now have a fixed precedence.
-At 10,000 operations a second on a busy machine, the longest wait went from 169 and 168 ms to 95, 109, 91, 96, 91 and 95. A third of what is left
-is the kernel taking the process down. A leader that is only *paused* still costs its whole pause, up to 400 ms: a shorter patience would hold
-elections on every busy machine, and each one restarts the clocks of lateness.
+A move repeats only the overdue calls, from a credit of one for 16 answers, which halves every 5 s so that a quiet client cannot hoard it.
+A call still waits for only one attempt. An earlier one makes a write unresolved for good, which is the rule that a broken connection
+already had. So nothing new had to be proved about refusals. Of a late answer only a success is taken.
+
+A reader of the design found three things. Holds and retentions are followed by writes without an ID, so they are not repeated while their first gateway may be at work.
+Spares would have halved the clients that fit a name's quota, which was doubled. And a trial that is refused as an overload must move nobody, or all would go back and forth together.
+
+## The figures
+
+4,000 operations a second on four cores, which were 88% busy. Old and new ran alternately. These are the p99 of the worst second, in ms.
+
+| A gateway is | Before | After |
+|---|---|---|
+| killed | 45, 22, 40 | 17, 32, 41 |
+| paused | 532, 504, 506 | 40, 59, 73 |
+| cut off | 1,081, 1,032, 1,073 | 61, 48, 41 |
+| The run's worst 5-second window | 967, 926, 950 | 30, 32, 34 |
+
+None had a refusal or an unknown outcome. With 2,000 clients, a pause of all monitors for 3 s made 2 new connections.
+
+## What it costs
+
+If a client's gateway and its spare are both cut off, while both answer pings, it finds a third only after 5 s, where it took 1 s. That is the price of making no connection in a stall of 3 s.
+A write without a session now waits for a paused gateway until its patience ends, where it was given up as unknown after 0.5 s.
