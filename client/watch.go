@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,7 +57,7 @@ func (c *Client) Watch(ctx context.Context, path string, cursor uint64) (*Watche
 	}
 	_, err = c.Do(ctx, byPath)
 	if errors.Is(err, meta.CursorExpired) {
-		w.refusal = fmt.Errorf("%w: cursor %d is too old, or is from before the switch to rules 6 and does not say which directory it is of; "+
+		w.refusal = fmt.Errorf("%w: cursor %d is from before the switch to rules 6 and does not say which directory it is of; "+
 			"if the watched directory is still at this path, resume by its inode, %d", meta.CursorExpired, cursor, w.dir)
 	} else if err != nil && !errors.Is(err, meta.Invalid) { // Next explains that one
 		return nil, err
@@ -97,9 +98,6 @@ func (s *Session) Unwatch(ctx context.Context, path string) error {
 // loses nothing. An error that is meta.CursorExpired says that changes were missed: the watcher
 // fell too far behind, or its feed has ended. Unless it is ErrMissed, the caller must watch anew.
 func (w *Watcher) Next(ctx context.Context) (meta.Event, error) {
-	if w.refusal != nil {
-		return meta.Event{}, w.refusal
-	}
 	for len(w.events) == 0 {
 		if w.idle && !sleep(ctx, watchPollEvery) {
 			return meta.Event{}, ctx.Err()
@@ -109,6 +107,8 @@ func (w *Watcher) Next(ctx context.Context) (meta.Event, error) {
 			// The directory or its feed is gone, and with it the events that had not been read.
 			err = fmt.Errorf("%w (%w: any changes from cursor %d on were missed)", err, meta.CursorExpired, w.cursor)
 		}
+		// The refusal advises resuming by inode, so it is given only where that would work.
+		err = cmp.Or(err, w.refusal)
 		if err != nil {
 			return meta.Event{}, err
 		}
