@@ -2,6 +2,7 @@ package main
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,6 +22,7 @@ var varying = regexp.MustCompile(`\d{4}-\d\d-\d\d(T\d\d:\d\d:\d\d(\.\d+)?Z| \d\d
 func TestCommands(t *testing.T) {
 	datadriven.Walk(t, "testdata/commands", func(t *testing.T, path string) {
 		cell := gatewaytest.Start(t, 1)
+		cell.Decide(refuseKeepalives)
 		admin, user := cell.Config(gatewaytest.Admin), cell.Config(gatewaytest.User)
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			if d.Cmd == "outage" {
@@ -43,6 +45,15 @@ func TestCommands(t *testing.T) {
 			return varying.ReplaceAllString(output.String(), "…")
 		})
 	})
+}
+
+// refuseKeepalives keeps the transcripts' inodes and versions the same in every run.
+// A session's first keepalive comes at a random time, and like every write it takes a number.
+func refuseKeepalives(_ int, calls []meta.Call) gatewaytest.Fate {
+	if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op != meta.OpKeepAlive }) {
+		return gatewaytest.Answered
+	}
+	return gatewaytest.Overloaded
 }
 
 // resetFlags undoes what one command line leaves behind for the next in the same process.
