@@ -63,6 +63,10 @@ func allowed(from, to Kind, m *wire.Message) bool {
 	switch m.Body.(type) {
 	case *wire.Message_Raft, *wire.Message_ClockProbe, *wire.Message_Reading, *wire.Message_Inquiry, *wire.Message_Standing:
 		return from == Monitor && to == Monitor
+	case *wire.Message_LeadCheck, *wire.Message_LeadAnswer:
+		return from == Monitor && to == Monitor
+	case *wire.Message_Confirmation:
+		return from == Monitor && to == Gateway
 	case *wire.Message_Submission, *wire.Message_Dispute, *wire.Message_Command:
 		return from == Gateway && to == Monitor
 	case *wire.Message_View:

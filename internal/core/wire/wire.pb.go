@@ -70,7 +70,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Dissent_Check_Outcome int32
@@ -129,7 +129,7 @@ func (x Dissent_Check_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Dissent_Check_Outcome.Descriptor instead.
 func (Dissent_Check_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22, 0, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23, 0, 0}
 }
 
 type Ejection_Reason int32
@@ -193,7 +193,7 @@ func (x Ejection_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ejection_Reason.Descriptor instead.
 func (Ejection_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type Statement_Kind int32
@@ -258,7 +258,7 @@ func (x Statement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Statement_Kind.Descriptor instead.
 func (Statement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45, 0}
 }
 
 type Status_Phase int32
@@ -308,7 +308,7 @@ func (x Status_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Phase.Descriptor instead.
 func (Status_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49, 0}
 }
 
 type Membership_Step int32
@@ -358,7 +358,7 @@ func (x Membership_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_Step.Descriptor instead.
 func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66, 0}
 }
 
 type Member_Role int32
@@ -419,7 +419,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72, 0}
 }
 
 type Command_Kind int32
@@ -497,7 +497,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -510,6 +510,8 @@ type Message struct {
 	//	*Message_Reading
 	//	*Message_Inquiry
 	//	*Message_Standing
+	//	*Message_LeadCheck
+	//	*Message_LeadAnswer
 	//	*Message_Alarm
 	//	*Message_Submission
 	//	*Message_Dispute
@@ -523,6 +525,7 @@ type Message struct {
 	//	*Message_Certificates
 	//	*Message_StateCopy
 	//	*Message_Spared
+	//	*Message_Confirmation
 	//	*Message_Status
 	//	*Message_Vote
 	//	*Message_Statement
@@ -540,7 +543,7 @@ type Message struct {
 	//	*Message_Ping
 	//	*Message_Echo
 	Body isMessage_Body `protobuf_oneof:"body"`
-	// With raft, among five monitors: the last instance of each that the sender has answered (rejoin.Instances).
+	// With raft, lead_check and lead_answer, among five monitors: the last instance of each that the sender has answered (rejoin.Instances).
 	Instances     []uint64 `protobuf:"fixed64,63,rep,packed,name=instances,proto3" json:"instances,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -623,6 +626,24 @@ func (x *Message) GetStanding() *Standing {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Standing); ok {
 			return x.Standing
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetLeadCheck() *LeadCheck {
+	if x != nil {
+		if x, ok := x.Body.(*Message_LeadCheck); ok {
+			return x.LeadCheck
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetLeadAnswer() *LeadAnswer {
+	if x != nil {
+		if x, ok := x.Body.(*Message_LeadAnswer); ok {
+			return x.LeadAnswer
 		}
 	}
 	return nil
@@ -740,6 +761,15 @@ func (x *Message) GetSpared() *Spared {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Spared); ok {
 			return x.Spared
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetConfirmation() *Confirmation {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Confirmation); ok {
+			return x.Confirmation
 		}
 	}
 	return nil
@@ -921,6 +951,14 @@ type Message_Standing struct {
 	Standing *Standing `protobuf:"bytes,61,opt,name=standing,proto3,oneof"`
 }
 
+type Message_LeadCheck struct {
+	LeadCheck *LeadCheck `protobuf:"bytes,840,opt,name=lead_check,json=leadCheck,proto3,oneof"`
+}
+
+type Message_LeadAnswer struct {
+	LeadAnswer *LeadAnswer `protobuf:"bytes,841,opt,name=lead_answer,json=leadAnswer,proto3,oneof"`
+}
+
 type Message_Alarm struct {
 	// From any monitor to the gateways: why it has no leader. It is repeated while it holds.
 	Alarm string `protobuf:"bytes,62,opt,name=alarm,proto3,oneof"`
@@ -974,6 +1012,10 @@ type Message_StateCopy struct {
 
 type Message_Spared struct {
 	Spared *Spared `protobuf:"bytes,160,opt,name=spared,proto3,oneof"`
+}
+
+type Message_Confirmation struct {
+	Confirmation *Confirmation `protobuf:"bytes,842,opt,name=confirmation,proto3,oneof"`
 }
 
 type Message_Status struct {
@@ -1056,6 +1098,10 @@ func (*Message_Inquiry) isMessage_Body() {}
 
 func (*Message_Standing) isMessage_Body() {}
 
+func (*Message_LeadCheck) isMessage_Body() {}
+
+func (*Message_LeadAnswer) isMessage_Body() {}
+
 func (*Message_Alarm) isMessage_Body() {}
 
 func (*Message_Submission) isMessage_Body() {}
@@ -1081,6 +1127,8 @@ func (*Message_Certificates) isMessage_Body() {}
 func (*Message_StateCopy) isMessage_Body() {}
 
 func (*Message_Spared) isMessage_Body() {}
+
+func (*Message_Confirmation) isMessage_Body() {}
 
 func (*Message_Status) isMessage_Body() {}
 
@@ -1119,8 +1167,9 @@ type Bundle struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Gateway string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	Id      uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	// Each call (meta.Call) led by its length. A round stores only the digest of a read bundle.
-	Calls  []byte `protobuf:"bytes,3,opt,name=calls,proto3" json:"calls,omitempty"`
+	// Each call (meta.Call) led by its length.
+	Calls []byte `protobuf:"bytes,3,opt,name=calls,proto3" json:"calls,omitempty"`
+	// That of the calls, if they are reads. The last release's gateway sends none, and a round that holds reads has only this.
 	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	Reads  bool   `protobuf:"varint,5,opt,name=reads,proto3" json:"reads,omitempty"`
 	// Renewals and keepalives, which are shed last.
@@ -1239,7 +1288,7 @@ func (x *Bundle) GetCharge() uint32 {
 type Submission struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Bundles []*Bundle              `protobuf:"bytes,1,rep,name=bundles,proto3" json:"bundles,omitempty"`
-	// The gateway has answered all its bundles with lower IDs. The last release's sends 0.
+	// The gateway has answered all its bundles of reads with lower IDs. The last release's sends 0.
 	AnsweredBelow uint64   `protobuf:"varint,160,opt,name=answered_below,json=answeredBelow,proto3" json:"answered_below,omitempty"`
 	Receipt       *Receipt `protobuf:"bytes,161,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Callers       *Callers `protobuf:"bytes,290,opt,name=callers,proto3" json:"callers,omitempty"`
@@ -1874,6 +1923,68 @@ func (x *Spared) GetBundles() []uint64 {
 	return nil
 }
 
+// Confirmation tells a gateway after which round its reads were placed, and that
+// a majority of the monitors has been in the leader's term since they arrived.
+type Confirmation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	RoundHash     []byte                 `protobuf:"bytes,2,opt,name=round_hash,json=roundHash,proto3" json:"round_hash,omitempty"`
+	Bundles       []uint64               `protobuf:"varint,3,rep,packed,name=bundles,proto3" json:"bundles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confirmation) Reset() {
+	*x = Confirmation{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confirmation) ProtoMessage() {}
+
+func (x *Confirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
+func (*Confirmation) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Confirmation) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Confirmation) GetRoundHash() []byte {
+	if x != nil {
+		return x.RoundHash
+	}
+	return nil
+}
+
+func (x *Confirmation) GetBundles() []uint64 {
+	if x != nil {
+		return x.Bundles
+	}
+	return nil
+}
+
 // Refusal says that bundles were not proposed, and never will be by this node.
 type Refusal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1887,7 +1998,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2010,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2023,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -1946,10 +2057,13 @@ type Round struct {
 	Decisions []uint64  `protobuf:"varint,4,rep,packed,name=decisions,proto3" json:"decisions,omitempty"`
 	Purge     bool      `protobuf:"varint,5,opt,name=purge,proto3" json:"purge,omitempty"`
 	Writes    []*Bundle `protobuf:"bytes,6,rep,name=writes,proto3" json:"writes,omitempty"`
-	Reads     []*Bundle `protobuf:"bytes,7,rep,name=reads,proto3" json:"reads,omitempty"`
-	Control   *Control  `protobuf:"bytes,8,opt,name=control,proto3" json:"control,omitempty"`
+	// Only until an upgraded cell is switched to rules 6. From then on reads are placed between rounds.
+	Reads   []*Bundle `protobuf:"bytes,7,rep,name=reads,proto3" json:"reads,omitempty"`
+	Control *Control  `protobuf:"bytes,8,opt,name=control,proto3" json:"control,omitempty"`
 	// How many earlier decisions have since proved void. For statistics only.
 	Voided uint64 `protobuf:"varint,9,opt,name=voided,proto3" json:"voided,omitempty"`
+	// How many reads have been placed since the last round was proposed. For statistics only.
+	PlacedReads uint64 `protobuf:"varint,840,opt,name=placed_reads,json=placedReads,proto3" json:"placed_reads,omitempty"`
 	// The version of the rules that govern it. It never falls. Read it with wire.RulesOf.
 	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
 	// It ends State.migrating.
@@ -1967,7 +2081,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2093,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2106,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Round) GetWallTime() int64 {
@@ -2054,6 +2168,13 @@ func (x *Round) GetControl() *Control {
 func (x *Round) GetVoided() uint64 {
 	if x != nil {
 		return x.Voided
+	}
+	return 0
+}
+
+func (x *Round) GetPlacedReads() uint64 {
+	if x != nil {
+		return x.PlacedReads
 	}
 	return 0
 }
@@ -2139,7 +2260,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2272,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2285,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Control) GetCertify() *Certificate {
@@ -2339,7 +2460,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2472,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2485,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Promotion) GetSeat() uint32 {
@@ -2393,7 +2514,7 @@ type Seating struct {
 
 func (x *Seating) Reset() {
 	*x = Seating{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2526,7 @@ func (x *Seating) String() string {
 func (*Seating) ProtoMessage() {}
 
 func (x *Seating) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2539,7 @@ func (x *Seating) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seating.ProtoReflect.Descriptor instead.
 func (*Seating) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Seating) GetIndex() uint32 {
@@ -2456,7 +2577,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2589,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2602,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Seat) GetExecutor() string {
@@ -2566,7 +2687,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2699,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2712,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Certificate) GetNumber() uint64 {
@@ -2687,7 +2808,7 @@ type Certificates struct {
 
 func (x *Certificates) Reset() {
 	*x = Certificates{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2820,7 @@ func (x *Certificates) String() string {
 func (*Certificates) ProtoMessage() {}
 
 func (x *Certificates) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2833,7 @@ func (x *Certificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificates.ProtoReflect.Descriptor instead.
 func (*Certificates) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Certificates) GetCertificates() []*Certificate {
@@ -2735,7 +2856,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2868,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2881,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Audit) GetStart() []byte {
@@ -2796,7 +2917,7 @@ type Tie struct {
 
 func (x *Tie) Reset() {
 	*x = Tie{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +2929,7 @@ func (x *Tie) String() string {
 func (*Tie) ProtoMessage() {}
 
 func (x *Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +2942,7 @@ func (x *Tie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tie.ProtoReflect.Descriptor instead.
 func (*Tie) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Tie) GetCheckpoint() uint64 {
@@ -2857,7 +2978,7 @@ type Suspect struct {
 
 func (x *Suspect) Reset() {
 	*x = Suspect{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2990,7 @@ func (x *Suspect) String() string {
 func (*Suspect) ProtoMessage() {}
 
 func (x *Suspect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3003,7 @@ func (x *Suspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
 func (*Suspect) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Suspect) GetExecutor() string {
@@ -2937,7 +3058,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3070,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3083,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Dissent) GetSerial() uint64 {
@@ -3071,7 +3192,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3204,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3217,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Replay) GetSerial() uint64 {
@@ -3149,7 +3270,7 @@ type Replayed struct {
 
 func (x *Replayed) Reset() {
 	*x = Replayed{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3282,7 @@ func (x *Replayed) String() string {
 func (*Replayed) ProtoMessage() {}
 
 func (x *Replayed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3295,7 @@ func (x *Replayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replayed.ProtoReflect.Descriptor instead.
 func (*Replayed) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Replayed) GetSerial() uint64 {
@@ -3221,7 +3342,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3354,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3367,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Order) GetKind() Command_Kind {
@@ -3311,7 +3432,7 @@ type Ejection struct {
 
 func (x *Ejection) Reset() {
 	*x = Ejection{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3444,7 @@ func (x *Ejection) String() string {
 func (*Ejection) ProtoMessage() {}
 
 func (x *Ejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3457,7 @@ func (x *Ejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ejection.ProtoReflect.Descriptor instead.
 func (*Ejection) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ejection) GetExecutor() string {
@@ -3449,7 +3570,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3461,7 +3582,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3474,7 +3595,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Evidence) GetStatement() *Statement {
@@ -3501,7 +3622,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +3634,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3647,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Restoration) GetSerial() uint64 {
@@ -3603,7 +3724,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3736,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3749,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *State) GetRound() uint64 {
@@ -3864,7 +3985,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3876,7 +3997,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3889,7 +4010,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Era) GetTerm() uint64 {
@@ -3934,7 +4055,7 @@ type StateCopy struct {
 
 func (x *StateCopy) Reset() {
 	*x = StateCopy{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3946,7 +4067,7 @@ func (x *StateCopy) String() string {
 func (*StateCopy) ProtoMessage() {}
 
 func (x *StateCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3959,7 +4080,7 @@ func (x *StateCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateCopy.ProtoReflect.Descriptor instead.
 func (*StateCopy) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StateCopy) GetState() []byte {
@@ -3988,7 +4109,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4000,7 +4121,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4013,7 +4134,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeptState) GetCopy() *StateCopy {
@@ -4057,7 +4178,7 @@ type Directive struct {
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4069,7 +4190,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4082,7 +4203,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Directive) GetId() string {
@@ -4172,7 +4293,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4305,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4318,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -4263,7 +4384,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4275,7 +4396,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4288,7 +4409,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -4360,7 +4481,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4372,7 +4493,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4506,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Preview) GetNumber() uint64 {
@@ -4409,12 +4530,66 @@ func (x *Preview) GetReads() [][]byte {
 	return nil
 }
 
+// Placement is a bundle of reads, to be answered from the view of a committed round. It is sent before the next round is.
+type Placement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Bundle        *Bundle                `protobuf:"bytes,2,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Placement) Reset() {
+	*x = Placement{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement) ProtoMessage() {}
+
+func (x *Placement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
+func (*Placement) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Placement) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Placement) GetBundle() *Bundle {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
 type Deliveries struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Deliveries []*Delivery            `protobuf:"bytes,1,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
 	// The round after the last that was delivered or previewed.
-	Preview *Preview `protobuf:"bytes,3,opt,name=preview,proto3" json:"preview,omitempty"`
-	Resend  *Resend  `protobuf:"bytes,160,opt,name=resend,proto3" json:"resend,omitempty"`
+	Preview    *Preview     `protobuf:"bytes,3,opt,name=preview,proto3" json:"preview,omitempty"`
+	Resend     *Resend      `protobuf:"bytes,160,opt,name=resend,proto3" json:"resend,omitempty"`
+	Placements []*Placement `protobuf:"bytes,840,rep,name=placements,proto3" json:"placements,omitempty"`
 	// The executor drops rounds sent under an earlier subscription.
 	Subscription  uint64 `protobuf:"varint,2,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4423,7 +4598,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4610,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4623,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -4472,6 +4647,13 @@ func (x *Deliveries) GetResend() *Resend {
 	return nil
 }
 
+func (x *Deliveries) GetPlacements() []*Placement {
+	if x != nil {
+		return x.Placements
+	}
+	return nil
+}
+
 func (x *Deliveries) GetSubscription() uint64 {
 	if x != nil {
 		return x.Subscription
@@ -4490,7 +4672,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4502,7 +4684,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4515,7 +4697,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -4539,14 +4721,16 @@ type Reply struct {
 	Round     uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	RoundHash []byte                 `protobuf:"bytes,3,opt,name=round_hash,json=roundHash,proto3" json:"round_hash,omitempty"`
 	// Each reply led by its length.
-	Replies       []byte `protobuf:"bytes,4,opt,name=replies,proto3" json:"replies,omitempty"`
+	Replies []byte `protobuf:"bytes,4,opt,name=replies,proto3" json:"replies,omitempty"`
+	// Only for reads that were placed: the digest of the calls.
+	CallsDigest   []byte `protobuf:"bytes,840,opt,name=calls_digest,json=callsDigest,proto3" json:"calls_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4558,7 +4742,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4571,7 +4755,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Reply) GetBundle() uint64 {
@@ -4602,6 +4786,13 @@ func (x *Reply) GetReplies() []byte {
 	return nil
 }
 
+func (x *Reply) GetCallsDigest() []byte {
+	if x != nil {
+		return x.CallsDigest
+	}
+	return nil
+}
+
 type Replies struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Gateway string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
@@ -4614,7 +4805,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4817,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4830,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Replies) GetGateway() string {
@@ -4676,7 +4867,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4688,7 +4879,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4701,7 +4892,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Relay) GetExecutor() string {
@@ -4738,14 +4929,17 @@ type Dispute struct {
 	Round  uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	Bundle uint64                 `protobuf:"varint,2,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	// Signed, of kind REPLY. The first is the dissenter's.
-	Ballots       []*Statement `protobuf:"bytes,3,rep,name=ballots,proto3" json:"ballots,omitempty"`
+	Ballots []*Statement `protobuf:"bytes,3,rep,name=ballots,proto3" json:"ballots,omitempty"`
+	// Only for reads that were placed: as in the replies.
+	RoundHash     []byte `protobuf:"bytes,840,opt,name=round_hash,json=roundHash,proto3" json:"round_hash,omitempty"`
+	CallsDigest   []byte `protobuf:"bytes,841,opt,name=calls_digest,json=callsDigest,proto3" json:"calls_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4757,7 +4951,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4770,7 +4964,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Dispute) GetRound() uint64 {
@@ -4794,6 +4988,20 @@ func (x *Dispute) GetBallots() []*Statement {
 	return nil
 }
 
+func (x *Dispute) GetRoundHash() []byte {
+	if x != nil {
+		return x.RoundHash
+	}
+	return nil
+}
+
+func (x *Dispute) GetCallsDigest() []byte {
+	if x != nil {
+		return x.CallsDigest
+	}
+	return nil
+}
+
 // Statement is digests that an executor has put its signature to.
 type Statement struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -4811,7 +5019,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4823,7 +5031,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4836,7 +5044,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Statement) GetKind() Statement_Kind {
@@ -4900,7 +5108,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4912,7 +5120,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4925,7 +5133,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Vote) GetStatement() *Statement {
@@ -4958,7 +5166,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4970,7 +5178,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4983,7 +5191,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Reports) GetTimers() []uint64 {
@@ -5028,7 +5236,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5040,7 +5248,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5053,7 +5261,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Complaint) GetStatements() []*Statement {
@@ -5109,7 +5317,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5121,7 +5329,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5134,7 +5342,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Status) GetPhase() Status_Phase {
@@ -5255,7 +5463,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5267,7 +5475,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5280,7 +5488,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Progress) GetShare() float64 {
@@ -5321,7 +5529,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5333,7 +5541,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5346,7 +5554,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -5377,7 +5585,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5389,7 +5597,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5402,7 +5610,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -5455,7 +5663,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5467,7 +5675,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5480,7 +5688,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -5532,7 +5740,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5544,7 +5752,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5557,7 +5765,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -5598,7 +5806,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5610,7 +5818,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5623,7 +5831,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *HeadRequest) GetNonce() uint64 {
@@ -5647,7 +5855,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5659,7 +5867,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5672,7 +5880,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Head) GetNonce() uint64 {
@@ -5703,6 +5911,122 @@ func (x *Head) GetSignature() []byte {
 	return nil
 }
 
+// LeadCheck asks a follower whether it is still in the leader's term.
+type LeadCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// It starts at random, and rises with each check.
+	Nonce         uint64 `protobuf:"varint,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeadCheck) Reset() {
+	*x = LeadCheck{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeadCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeadCheck) ProtoMessage() {}
+
+func (x *LeadCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeadCheck.ProtoReflect.Descriptor instead.
+func (*LeadCheck) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *LeadCheck) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LeadCheck) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+// LeadAnswer says that it is. One that is in another term, or is not admitted, says nothing.
+type LeadAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Nonce uint64                 `protobuf:"varint,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Its time of day. That dates nothing, but may show the leader that its own is behind.
+	WallTime      int64 `protobuf:"varint,3,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeadAnswer) Reset() {
+	*x = LeadAnswer{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeadAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeadAnswer) ProtoMessage() {}
+
+func (x *LeadAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeadAnswer.ProtoReflect.Descriptor instead.
+func (*LeadAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *LeadAnswer) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LeadAnswer) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *LeadAnswer) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
+}
+
 // ClockProbe asks the other monitors for their clocks.
 type ClockProbe struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -5720,7 +6044,7 @@ type ClockProbe struct {
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5732,7 +6056,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5745,7 +6069,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -5801,7 +6125,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5813,7 +6137,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5826,7 +6150,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -5891,7 +6215,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5903,7 +6227,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5916,7 +6240,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -5943,7 +6267,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5955,7 +6279,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5968,7 +6292,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -5991,7 +6315,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6003,7 +6327,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6016,7 +6340,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Fitness) GetReaches() []string {
@@ -6048,7 +6372,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6060,7 +6384,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6073,7 +6397,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Inquiry) GetInstance() uint64 {
@@ -6117,7 +6441,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6129,7 +6453,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6142,7 +6466,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Standing) GetInstance() uint64 {
@@ -6223,7 +6547,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6235,7 +6559,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6248,7 +6572,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Membership) GetStep() Membership_Step {
@@ -6291,7 +6615,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6303,7 +6627,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6316,7 +6640,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -6349,7 +6673,7 @@ type DisposalReport struct {
 
 func (x *DisposalReport) Reset() {
 	*x = DisposalReport{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6361,7 +6685,7 @@ func (x *DisposalReport) String() string {
 func (*DisposalReport) ProtoMessage() {}
 
 func (x *DisposalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6374,7 +6698,7 @@ func (x *DisposalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisposalReport.ProtoReflect.Descriptor instead.
 func (*DisposalReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *DisposalReport) GetAskedAt() int64 {
@@ -6416,7 +6740,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6428,7 +6752,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6441,7 +6765,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Reach) GetCertified() uint64 {
@@ -6503,7 +6827,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6515,7 +6839,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6528,7 +6852,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Process) GetId() string {
@@ -6737,7 +7061,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6749,7 +7073,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6762,7 +7086,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -6993,7 +7317,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7005,7 +7329,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7018,7 +7342,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Member) GetId() string {
@@ -7119,7 +7443,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7131,7 +7455,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7144,7 +7468,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -7200,7 +7524,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7212,7 +7536,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7225,7 +7549,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Command) GetId() uint64 {
@@ -7339,7 +7663,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7351,7 +7675,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7364,7 +7688,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -7407,7 +7731,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7419,7 +7743,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7432,7 +7756,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -7495,7 +7819,7 @@ type Tie_Claim struct {
 
 func (x *Tie_Claim) Reset() {
 	*x = Tie_Claim{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7507,7 +7831,7 @@ func (x *Tie_Claim) String() string {
 func (*Tie_Claim) ProtoMessage() {}
 
 func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7520,7 +7844,7 @@ func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tie_Claim.ProtoReflect.Descriptor instead.
 func (*Tie_Claim) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Tie_Claim) GetExecutor() string {
@@ -7556,7 +7880,7 @@ type Dissent_Check struct {
 
 func (x *Dissent_Check) Reset() {
 	*x = Dissent_Check{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7568,7 +7892,7 @@ func (x *Dissent_Check) String() string {
 func (*Dissent_Check) ProtoMessage() {}
 
 func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7581,7 +7905,7 @@ func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent_Check.ProtoReflect.Descriptor instead.
 func (*Dissent_Check) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Dissent_Check) GetExecutor() string {
@@ -7609,14 +7933,18 @@ var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\x9c\x0f\n" +
+	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xe1\x10\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
 	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
 	"clockProbe\x124\n" +
 	"\areading\x18\x03 \x01(\v2\x18.ledgerline.wire.ReadingH\x00R\areading\x124\n" +
 	"\ainquiry\x18< \x01(\v2\x18.ledgerline.wire.InquiryH\x00R\ainquiry\x127\n" +
-	"\bstanding\x18= \x01(\v2\x19.ledgerline.wire.StandingH\x00R\bstanding\x12\x16\n" +
+	"\bstanding\x18= \x01(\v2\x19.ledgerline.wire.StandingH\x00R\bstanding\x12<\n" +
+	"\n" +
+	"lead_check\x18\xc8\x06 \x01(\v2\x1a.ledgerline.wire.LeadCheckH\x00R\tleadCheck\x12?\n" +
+	"\vlead_answer\x18\xc9\x06 \x01(\v2\x1b.ledgerline.wire.LeadAnswerH\x00R\n" +
+	"leadAnswer\x12\x16\n" +
 	"\x05alarm\x18> \x01(\tH\x00R\x05alarm\x12=\n" +
 	"\n" +
 	"submission\x18\n" +
@@ -7635,7 +7963,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\fcertificates\x18\x1a \x01(\v2\x1d.ledgerline.wire.CertificatesH\x00R\fcertificates\x12;\n" +
 	"\n" +
 	"state_copy\x18Z \x01(\v2\x1a.ledgerline.wire.StateCopyH\x00R\tstateCopy\x122\n" +
-	"\x06spared\x18\xa0\x01 \x01(\v2\x17.ledgerline.wire.SparedH\x00R\x06spared\x121\n" +
+	"\x06spared\x18\xa0\x01 \x01(\v2\x17.ledgerline.wire.SparedH\x00R\x06spared\x12D\n" +
+	"\fconfirmation\x18\xca\x06 \x01(\v2\x1d.ledgerline.wire.ConfirmationH\x00R\fconfirmation\x121\n" +
 	"\x06status\x18\x1e \x01(\v2\x17.ledgerline.wire.StatusH\x00R\x06status\x12+\n" +
 	"\x04vote\x18\x1f \x01(\v2\x15.ledgerline.wire.VoteH\x00R\x04vote\x12:\n" +
 	"\tstatement\x18  \x01(\v2\x1a.ledgerline.wire.StatementH\x00R\tstatement\x124\n" +
@@ -7716,7 +8045,12 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"last_round\x18\x03 \x01(\x04R\tlastRound\">\n" +
 	"\x06Spared\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x18\n" +
-	"\abundles\x18\x02 \x03(\x04R\abundles\"\xb0\x01\n" +
+	"\abundles\x18\x02 \x03(\x04R\abundles\"]\n" +
+	"\fConfirmation\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1d\n" +
+	"\n" +
+	"round_hash\x18\x02 \x01(\fR\troundHash\x12\x18\n" +
+	"\abundles\x18\x03 \x03(\x04R\abundles\"\xb0\x01\n" +
 	"\aRefusal\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.ledgerline.wire.Refusal.ReasonR\x06reason\x12\x18\n" +
 	"\abundles\x18\x02 \x03(\x04R\abundles\x12\x17\n" +
@@ -7726,7 +8060,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\xcc\x03\n" +
+	"\vNO_MAJORITY\x10\x02\"\xf0\x03\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -7737,7 +8071,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x03(\v2\x17.ledgerline.wire.BundleR\x06writes\x12-\n" +
 	"\x05reads\x18\a \x03(\v2\x17.ledgerline.wire.BundleR\x05reads\x122\n" +
 	"\acontrol\x18\b \x01(\v2\x18.ledgerline.wire.ControlR\acontrol\x12\x16\n" +
-	"\x06voided\x18\t \x01(\x04R\x06voided\x12\x14\n" +
+	"\x06voided\x18\t \x01(\x04R\x06voided\x12\"\n" +
+	"\fplaced_reads\x18\xc8\x06 \x01(\x04R\vplacedReads\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12\x1a\n" +
 	"\bmigrated\x18R \x01(\bR\bmigrated\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
@@ -7990,24 +8325,31 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aPreview\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\fR\x05round\x12\x14\n" +
-	"\x05reads\x18\x03 \x03(\fR\x05reads\"\xd1\x01\n" +
+	"\x05reads\x18\x03 \x03(\fR\x05reads\"R\n" +
+	"\tPlacement\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12/\n" +
+	"\x06bundle\x18\x02 \x01(\v2\x17.ledgerline.wire.BundleR\x06bundle\"\x8e\x02\n" +
 	"\n" +
 	"Deliveries\x129\n" +
 	"\n" +
 	"deliveries\x18\x01 \x03(\v2\x19.ledgerline.wire.DeliveryR\n" +
 	"deliveries\x122\n" +
 	"\apreview\x18\x03 \x01(\v2\x18.ledgerline.wire.PreviewR\apreview\x120\n" +
-	"\x06resend\x18\xa0\x01 \x01(\v2\x17.ledgerline.wire.ResendR\x06resend\x12\"\n" +
+	"\x06resend\x18\xa0\x01 \x01(\v2\x17.ledgerline.wire.ResendR\x06resend\x12;\n" +
+	"\n" +
+	"placements\x18\xc8\x06 \x03(\v2\x1a.ledgerline.wire.PlacementR\n" +
+	"placements\x12\"\n" +
 	"\fsubscription\x18\x02 \x01(\x04R\fsubscription\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"n\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x92\x01\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\x04R\x06bundle\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
 	"round_hash\x18\x03 \x01(\fR\troundHash\x12\x18\n" +
-	"\areplies\x18\x04 \x01(\fR\areplies\"\x8f\x01\n" +
+	"\areplies\x18\x04 \x01(\fR\areplies\x12\"\n" +
+	"\fcalls_digest\x18\xc8\x06 \x01(\fR\vcallsDigest\"\x8f\x01\n" +
 	"\aReplies\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x120\n" +
 	"\areplies\x18\x02 \x03(\v2\x16.ledgerline.wire.ReplyR\areplies\x128\n" +
@@ -8016,11 +8358,14 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x120\n" +
 	"\areplies\x18\x03 \x03(\v2\x16.ledgerline.wire.ReplyR\areplies\x128\n" +
-	"\tstatement\x18F \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\"m\n" +
+	"\tstatement\x18F \x01(\v2\x1a.ledgerline.wire.StatementR\tstatement\"\xb1\x01\n" +
 	"\aDispute\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x04R\x06bundle\x124\n" +
-	"\aballots\x18\x03 \x03(\v2\x1a.ledgerline.wire.StatementR\aballots\"\xbb\x02\n" +
+	"\aballots\x18\x03 \x03(\v2\x1a.ledgerline.wire.StatementR\aballots\x12\x1e\n" +
+	"\n" +
+	"round_hash\x18\xc8\x06 \x01(\fR\troundHash\x12\"\n" +
+	"\fcalls_digest\x18\xc9\x06 \x01(\fR\vcallsDigest\"\xbb\x02\n" +
 	"\tStatement\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.ledgerline.wire.Statement.KindR\x04kind\x12\x1a\n" +
 	"\bexecutor\x18\x02 \x01(\tR\bexecutor\x12 \n" +
@@ -8117,7 +8462,15 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xca\x01\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"5\n" +
+	"\tLeadCheck\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\"S\n" +
+	"\n" +
+	"LeadAnswer\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12\x1b\n" +
+	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\xca\x01\n" +
 	"\n" +
 	"ClockProbe\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12#\n" +
@@ -8338,7 +8691,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),        // 0: ledgerline.wire.Refusal.Reason
 	(Dissent_Check_Outcome)(0), // 1: ledgerline.wire.Dissent.Check.Outcome
@@ -8359,194 +8712,203 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Omission)(nil),           // 16: ledgerline.wire.Omission
 	(*Resend)(nil),             // 17: ledgerline.wire.Resend
 	(*Spared)(nil),             // 18: ledgerline.wire.Spared
-	(*Refusal)(nil),            // 19: ledgerline.wire.Refusal
-	(*Round)(nil),              // 20: ledgerline.wire.Round
-	(*Control)(nil),            // 21: ledgerline.wire.Control
-	(*Promotion)(nil),          // 22: ledgerline.wire.Promotion
-	(*Seating)(nil),            // 23: ledgerline.wire.Seating
-	(*Seat)(nil),               // 24: ledgerline.wire.Seat
-	(*Certificate)(nil),        // 25: ledgerline.wire.Certificate
-	(*Certificates)(nil),       // 26: ledgerline.wire.Certificates
-	(*Audit)(nil),              // 27: ledgerline.wire.Audit
-	(*Tie)(nil),                // 28: ledgerline.wire.Tie
-	(*Suspect)(nil),            // 29: ledgerline.wire.Suspect
-	(*Dissent)(nil),            // 30: ledgerline.wire.Dissent
-	(*Replay)(nil),             // 31: ledgerline.wire.Replay
-	(*Replayed)(nil),           // 32: ledgerline.wire.Replayed
-	(*Order)(nil),              // 33: ledgerline.wire.Order
-	(*Ejection)(nil),           // 34: ledgerline.wire.Ejection
-	(*Evidence)(nil),           // 35: ledgerline.wire.Evidence
-	(*Restoration)(nil),        // 36: ledgerline.wire.Restoration
-	(*State)(nil),              // 37: ledgerline.wire.State
-	(*Era)(nil),                // 38: ledgerline.wire.Era
-	(*StateCopy)(nil),          // 39: ledgerline.wire.StateCopy
-	(*KeptState)(nil),          // 40: ledgerline.wire.KeptState
-	(*Directive)(nil),          // 41: ledgerline.wire.Directive
-	(*Counters)(nil),           // 42: ledgerline.wire.Counters
-	(*Delivery)(nil),           // 43: ledgerline.wire.Delivery
-	(*Preview)(nil),            // 44: ledgerline.wire.Preview
-	(*Deliveries)(nil),         // 45: ledgerline.wire.Deliveries
-	(*Position)(nil),           // 46: ledgerline.wire.Position
-	(*Reply)(nil),              // 47: ledgerline.wire.Reply
-	(*Replies)(nil),            // 48: ledgerline.wire.Replies
-	(*Relay)(nil),              // 49: ledgerline.wire.Relay
-	(*Dispute)(nil),            // 50: ledgerline.wire.Dispute
-	(*Statement)(nil),          // 51: ledgerline.wire.Statement
-	(*Vote)(nil),               // 52: ledgerline.wire.Vote
-	(*Reports)(nil),            // 53: ledgerline.wire.Reports
-	(*Complaint)(nil),          // 54: ledgerline.wire.Complaint
-	(*Status)(nil),             // 55: ledgerline.wire.Status
-	(*Progress)(nil),           // 56: ledgerline.wire.Progress
-	(*CheckpointRequest)(nil),  // 57: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),     // 58: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),       // 59: ledgerline.wire.RangeRequest
-	(*Range)(nil),              // 60: ledgerline.wire.Range
-	(*HeadRequest)(nil),        // 61: ledgerline.wire.HeadRequest
-	(*Head)(nil),               // 62: ledgerline.wire.Head
-	(*ClockProbe)(nil),         // 63: ledgerline.wire.ClockProbe
-	(*Reading)(nil),            // 64: ledgerline.wire.Reading
-	(*Ping)(nil),               // 65: ledgerline.wire.Ping
-	(*Echo)(nil),               // 66: ledgerline.wire.Echo
-	(*Fitness)(nil),            // 67: ledgerline.wire.Fitness
-	(*Inquiry)(nil),            // 68: ledgerline.wire.Inquiry
-	(*Standing)(nil),           // 69: ledgerline.wire.Standing
-	(*Membership)(nil),         // 70: ledgerline.wire.Membership
-	(*Processes)(nil),          // 71: ledgerline.wire.Processes
-	(*DisposalReport)(nil),     // 72: ledgerline.wire.DisposalReport
-	(*Reach)(nil),              // 73: ledgerline.wire.Reach
-	(*Process)(nil),            // 74: ledgerline.wire.Process
-	(*View)(nil),               // 75: ledgerline.wire.View
-	(*Member)(nil),             // 76: ledgerline.wire.Member
-	(*History)(nil),            // 77: ledgerline.wire.History
-	(*Command)(nil),            // 78: ledgerline.wire.Command
-	(*Outcome)(nil),            // 79: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),       // 80: ledgerline.wire.JournalEntry
-	(*Tie_Claim)(nil),          // 81: ledgerline.wire.Tie.Claim
-	(*Dissent_Check)(nil),      // 82: ledgerline.wire.Dissent.Check
+	(*Confirmation)(nil),       // 19: ledgerline.wire.Confirmation
+	(*Refusal)(nil),            // 20: ledgerline.wire.Refusal
+	(*Round)(nil),              // 21: ledgerline.wire.Round
+	(*Control)(nil),            // 22: ledgerline.wire.Control
+	(*Promotion)(nil),          // 23: ledgerline.wire.Promotion
+	(*Seating)(nil),            // 24: ledgerline.wire.Seating
+	(*Seat)(nil),               // 25: ledgerline.wire.Seat
+	(*Certificate)(nil),        // 26: ledgerline.wire.Certificate
+	(*Certificates)(nil),       // 27: ledgerline.wire.Certificates
+	(*Audit)(nil),              // 28: ledgerline.wire.Audit
+	(*Tie)(nil),                // 29: ledgerline.wire.Tie
+	(*Suspect)(nil),            // 30: ledgerline.wire.Suspect
+	(*Dissent)(nil),            // 31: ledgerline.wire.Dissent
+	(*Replay)(nil),             // 32: ledgerline.wire.Replay
+	(*Replayed)(nil),           // 33: ledgerline.wire.Replayed
+	(*Order)(nil),              // 34: ledgerline.wire.Order
+	(*Ejection)(nil),           // 35: ledgerline.wire.Ejection
+	(*Evidence)(nil),           // 36: ledgerline.wire.Evidence
+	(*Restoration)(nil),        // 37: ledgerline.wire.Restoration
+	(*State)(nil),              // 38: ledgerline.wire.State
+	(*Era)(nil),                // 39: ledgerline.wire.Era
+	(*StateCopy)(nil),          // 40: ledgerline.wire.StateCopy
+	(*KeptState)(nil),          // 41: ledgerline.wire.KeptState
+	(*Directive)(nil),          // 42: ledgerline.wire.Directive
+	(*Counters)(nil),           // 43: ledgerline.wire.Counters
+	(*Delivery)(nil),           // 44: ledgerline.wire.Delivery
+	(*Preview)(nil),            // 45: ledgerline.wire.Preview
+	(*Placement)(nil),          // 46: ledgerline.wire.Placement
+	(*Deliveries)(nil),         // 47: ledgerline.wire.Deliveries
+	(*Position)(nil),           // 48: ledgerline.wire.Position
+	(*Reply)(nil),              // 49: ledgerline.wire.Reply
+	(*Replies)(nil),            // 50: ledgerline.wire.Replies
+	(*Relay)(nil),              // 51: ledgerline.wire.Relay
+	(*Dispute)(nil),            // 52: ledgerline.wire.Dispute
+	(*Statement)(nil),          // 53: ledgerline.wire.Statement
+	(*Vote)(nil),               // 54: ledgerline.wire.Vote
+	(*Reports)(nil),            // 55: ledgerline.wire.Reports
+	(*Complaint)(nil),          // 56: ledgerline.wire.Complaint
+	(*Status)(nil),             // 57: ledgerline.wire.Status
+	(*Progress)(nil),           // 58: ledgerline.wire.Progress
+	(*CheckpointRequest)(nil),  // 59: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),     // 60: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),       // 61: ledgerline.wire.RangeRequest
+	(*Range)(nil),              // 62: ledgerline.wire.Range
+	(*HeadRequest)(nil),        // 63: ledgerline.wire.HeadRequest
+	(*Head)(nil),               // 64: ledgerline.wire.Head
+	(*LeadCheck)(nil),          // 65: ledgerline.wire.LeadCheck
+	(*LeadAnswer)(nil),         // 66: ledgerline.wire.LeadAnswer
+	(*ClockProbe)(nil),         // 67: ledgerline.wire.ClockProbe
+	(*Reading)(nil),            // 68: ledgerline.wire.Reading
+	(*Ping)(nil),               // 69: ledgerline.wire.Ping
+	(*Echo)(nil),               // 70: ledgerline.wire.Echo
+	(*Fitness)(nil),            // 71: ledgerline.wire.Fitness
+	(*Inquiry)(nil),            // 72: ledgerline.wire.Inquiry
+	(*Standing)(nil),           // 73: ledgerline.wire.Standing
+	(*Membership)(nil),         // 74: ledgerline.wire.Membership
+	(*Processes)(nil),          // 75: ledgerline.wire.Processes
+	(*DisposalReport)(nil),     // 76: ledgerline.wire.DisposalReport
+	(*Reach)(nil),              // 77: ledgerline.wire.Reach
+	(*Process)(nil),            // 78: ledgerline.wire.Process
+	(*View)(nil),               // 79: ledgerline.wire.View
+	(*Member)(nil),             // 80: ledgerline.wire.Member
+	(*History)(nil),            // 81: ledgerline.wire.History
+	(*Command)(nil),            // 82: ledgerline.wire.Command
+	(*Outcome)(nil),            // 83: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),       // 84: ledgerline.wire.JournalEntry
+	(*Tie_Claim)(nil),          // 85: ledgerline.wire.Tie.Claim
+	(*Dissent_Check)(nil),      // 86: ledgerline.wire.Dissent.Check
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	63,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	64,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	68,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	69,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
-	10,  // 4: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	50,  // 5: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	78,  // 6: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	75,  // 7: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	77,  // 8: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
-	19,  // 9: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	49,  // 10: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	79,  // 11: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	45,  // 12: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
-	26,  // 13: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	39,  // 14: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
-	18,  // 15: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
-	55,  // 16: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	52,  // 17: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	51,  // 18: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	53,  // 19: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	54,  // 20: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	48,  // 21: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
-	57,  // 22: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	58,  // 23: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	59,  // 24: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	60,  // 25: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	71,  // 26: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	72,  // 27: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
-	61,  // 28: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	62,  // 29: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	65,  // 30: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
-	66,  // 31: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
-	9,   // 32: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
-	15,  // 33: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
-	14,  // 34: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
-	12,  // 35: ledgerline.wire.Submission.demand:type_name -> ledgerline.wire.Demand
-	11,  // 36: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
-	16,  // 37: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
-	0,   // 38: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	9,   // 39: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	9,   // 40: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	21,  // 41: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	25,  // 42: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	34,  // 43: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	27,  // 44: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	23,  // 45: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	36,  // 46: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	22,  // 47: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
-	28,  // 48: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
-	33,  // 49: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
-	30,  // 50: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
-	24,  // 51: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	27,  // 52: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	25,  // 53: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	81,  // 54: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	82,  // 55: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
-	7,   // 56: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
-	2,   // 57: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	35,  // 58: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	29,  // 59: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
-	51,  // 60: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	24,  // 61: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	41,  // 62: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
-	25,  // 63: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	34,  // 64: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	42,  // 65: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	70,  // 66: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	28,  // 67: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
-	29,  // 68: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
-	33,  // 69: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
-	38,  // 70: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
-	30,  // 71: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
-	39,  // 72: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	46,  // 73: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	43,  // 74: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	44,  // 75: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	17,  // 76: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	47,  // 77: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	51,  // 78: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	47,  // 79: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	51,  // 80: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	51,  // 81: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	3,   // 82: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	51,  // 83: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	51,  // 84: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	51,  // 85: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	59,  // 86: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
-	4,   // 87: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	51,  // 88: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
-	56,  // 89: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	32,  // 90: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
-	51,  // 91: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	59,  // 92: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	51,  // 93: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	67,  // 94: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	46,  // 95: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	46,  // 96: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	70,  // 97: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	5,   // 98: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	74,  // 99: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	41,  // 100: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
-	35,  // 101: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
-	73,  // 102: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
-	24,  // 103: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	76,  // 104: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	42,  // 105: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	14,  // 106: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	13,  // 107: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
-	6,   // 108: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	74,  // 109: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	55,  // 110: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	31,  // 111: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
-	34,  // 112: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	38,  // 113: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
-	7,   // 114: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	46,  // 115: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	1,   // 116: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
-	117, // [117:117] is the sub-list for method output_type
-	117, // [117:117] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	67,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	68,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	72,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	73,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	65,  // 4: ledgerline.wire.Message.lead_check:type_name -> ledgerline.wire.LeadCheck
+	66,  // 5: ledgerline.wire.Message.lead_answer:type_name -> ledgerline.wire.LeadAnswer
+	10,  // 6: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
+	52,  // 7: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	82,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	79,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	81,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	20,  // 11: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
+	51,  // 12: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	83,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	47,  // 14: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	27,  // 15: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
+	40,  // 16: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
+	18,  // 17: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
+	19,  // 18: ledgerline.wire.Message.confirmation:type_name -> ledgerline.wire.Confirmation
+	57,  // 19: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	54,  // 20: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	53,  // 21: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	55,  // 22: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	56,  // 23: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	50,  // 24: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	59,  // 25: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	60,  // 26: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	61,  // 27: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	62,  // 28: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	75,  // 29: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	76,  // 30: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
+	63,  // 31: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	64,  // 32: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	69,  // 33: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	70,  // 34: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	9,   // 35: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
+	15,  // 36: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
+	14,  // 37: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
+	12,  // 38: ledgerline.wire.Submission.demand:type_name -> ledgerline.wire.Demand
+	11,  // 39: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
+	16,  // 40: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
+	0,   // 41: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
+	9,   // 42: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	9,   // 43: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	22,  // 44: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	26,  // 45: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	35,  // 46: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	28,  // 47: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	24,  // 48: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	37,  // 49: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	23,  // 50: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
+	29,  // 51: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
+	34,  // 52: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
+	31,  // 53: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
+	25,  // 54: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	28,  // 55: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	26,  // 56: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	85,  // 57: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	86,  // 58: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
+	7,   // 59: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
+	2,   // 60: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	36,  // 61: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	30,  // 62: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
+	53,  // 63: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	25,  // 64: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	42,  // 65: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
+	26,  // 66: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	35,  // 67: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	43,  // 68: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	74,  // 69: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	29,  // 70: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
+	30,  // 71: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
+	34,  // 72: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
+	39,  // 73: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
+	31,  // 74: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
+	40,  // 75: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	48,  // 76: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	9,   // 77: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
+	44,  // 78: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	45,  // 79: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	17,  // 80: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	46,  // 81: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
+	49,  // 82: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	53,  // 83: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	49,  // 84: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	53,  // 85: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	53,  // 86: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	3,   // 87: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	53,  // 88: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	53,  // 89: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	53,  // 90: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	61,  // 91: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	4,   // 92: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	53,  // 93: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
+	58,  // 94: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	33,  // 95: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
+	53,  // 96: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	61,  // 97: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	53,  // 98: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	71,  // 99: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	48,  // 100: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	48,  // 101: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	74,  // 102: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	5,   // 103: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	78,  // 104: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	42,  // 105: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
+	36,  // 106: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
+	77,  // 107: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
+	25,  // 108: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	80,  // 109: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	43,  // 110: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	14,  // 111: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	13,  // 112: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
+	6,   // 113: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	78,  // 114: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	57,  // 115: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	32,  // 116: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
+	35,  // 117: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	39,  // 118: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
+	7,   // 119: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	48,  // 120: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	1,   // 121: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
+	122, // [122:122] is the sub-list for method output_type
+	122, // [122:122] is the sub-list for method input_type
+	122, // [122:122] is the sub-list for extension type_name
+	122, // [122:122] is the sub-list for extension extendee
+	0,   // [0:122] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -8560,6 +8922,8 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Reading)(nil),
 		(*Message_Inquiry)(nil),
 		(*Message_Standing)(nil),
+		(*Message_LeadCheck)(nil),
+		(*Message_LeadAnswer)(nil),
 		(*Message_Alarm)(nil),
 		(*Message_Submission)(nil),
 		(*Message_Dispute)(nil),
@@ -8573,6 +8937,7 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Certificates)(nil),
 		(*Message_StateCopy)(nil),
 		(*Message_Spared)(nil),
+		(*Message_Confirmation)(nil),
 		(*Message_Status)(nil),
 		(*Message_Vote)(nil),
 		(*Message_Statement)(nil),
@@ -8590,16 +8955,16 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Ping)(nil),
 		(*Message_Echo)(nil),
 	}
-	file_internal_core_wire_wire_proto_msgTypes[13].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[26].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[68].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[72].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   75,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
