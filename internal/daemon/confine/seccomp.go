@@ -30,7 +30,7 @@ const allowedCalls = `
 	arch_prctl prctl set_tid_address set_robust_list rseq restart_syscall
 	rt_sigaction rt_sigprocmask rt_sigreturn sigaltstack kill tgkill
 	nanosleep clock_nanosleep clock_gettime clock_getres gettimeofday
-	setitimer timer_create timer_settime timer_delete
+	setitimer timer_create timer_settime timer_delete timerfd_create timerfd_settime
 	getpid gettid getuid geteuid getgid getegid getrlimit prlimit64 getrusage getrandom uname sysinfo`
 
 // A refusal is a call with arguments that make it dangerous: those that meet

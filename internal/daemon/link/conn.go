@@ -1,10 +1,12 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +31,8 @@ const (
 
 	// writeBytes is how much is gathered for one system call.
 	writeBytes = 256 << 10
+	// maxAtOnceBytes is the most that the loop encodes and encrypts itself, for one peer in one burst.
+	maxAtOnceBytes = 96 << 10
 
 	pulse = 250 * time.Millisecond
 	// silenceLimit is counted in pulses, which skip this node's own stalls.
@@ -58,12 +62,19 @@ type conn struct {
 	// pushingBack is set while the reader waits for our own loop, when the
 	// silence is not the peer's.
 	pushingBack atomic.Bool
+	// untold says that the inbox has messages of which the loop has not been told. It belongs to the reader.
+	untold bool
 
 	mu          sync.Mutex
 	outbox      []queued
 	outboxBytes atomic.Int64
-	// writable wakes the writer, which pings if it finds nothing to write.
+	// writable wakes the writer.
 	writable chan struct{}
+
+	// writing is held by whoever takes from the outbox, until that has been written. It guards batch and frames.
+	writing sync.Mutex
+	batch   []queued
+	frames  []byte
 }
 
 // queued is a message and what it was charged.
@@ -76,8 +87,9 @@ func newConn(ctx context.Context, mesh *Mesh, peer *node.Peer, meters meters, so
 	c := &conn{
 		mesh: mesh, peer: peer, meters: meters, socket: socket, secure: secure, protocol: spoken,
 		inbox: make(chan queued, maxInboxMessages), room: semaphore.NewWeighted(maxInboxBytes),
-		writable: make(chan struct{}, 1),
+		writable: make(chan struct{}, 1), frames: make([]byte, 0, 2*writeBytes),
 	}
+	socket.beforeRead = c.tellLoop
 	c.ctx, c.close = context.WithCancelCause(ctx)
 	return c
 }
@@ -101,12 +113,26 @@ func (c *conn) watch() error {
 		case <-c.ctx.Done():
 			return nil
 		}
-		signal(c.writable)
+		c.ping()
 		if silence += pulse; c.socket.heard.Swap(false) || c.pushingBack.Load() {
 			silence = 0
 		}
 	}
 	return errSilent
+}
+
+// ping says something, unless that has been done since the last pulse or is being done.
+func (c *conn) ping() {
+	if c.socket.spoke.Swap(false) || !c.writing.TryLock() {
+		return
+	}
+	defer c.writing.Unlock()
+	if err := c.seal(ping); err != nil {
+		c.close(err)
+	} else if !c.socket.flushAtOnce() {
+		signal(c.writable)
+	}
+	c.socket.spoke.Store(false)
 }
 
 func (c *conn) send(message *wire.Message) {
@@ -120,7 +146,12 @@ func (c *conn) send(message *wire.Message) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.outbox = append(c.outbox, queued{message, bytes}); len(c.outbox) == 1 {
+	c.outbox = append(c.outbox, queued{message, bytes})
+	switch {
+	case len(c.outbox) > 1: // whoever takes the first takes this one too
+	case c.mesh.holding:
+		c.mesh.held = append(c.mesh.held, c)
+	default:
 		signal(c.writable)
 	}
 }
@@ -134,47 +165,66 @@ func (c *conn) takeOutbox(spent []queued) []queued {
 	return taken
 }
 
+// writeAtOnce writes a small outbox without a wait, and reports whether nothing is left for the writer.
+func (c *conn) writeAtOnce() bool {
+	if c.outboxBytes.Load() > maxAtOnceBytes || !c.writing.TryLock() {
+		return false
+	}
+	defer c.writing.Unlock()
+	// What the kernel has refused is no longer charged to the outbox, so nothing is added to it.
+	if !c.socket.flushAtOnce() {
+		return false
+	}
+	if err := c.sealOutbox(func() error { return nil }); err != nil {
+		c.close(err)
+	}
+	return c.socket.flushAtOnce()
+}
+
 func (c *conn) keepWriting() (err error) {
-	var batch []queued
-	frames := make([]byte, 0, 2*writeBytes)
 	for err == nil {
 		select {
 		case <-c.writable:
 		case <-c.ctx.Done():
 			return nil
 		}
-		if batch = c.takeOutbox(batch); len(batch) == 0 {
-			err = c.write(ping)
-		} else {
-			err = c.writeBatch(batch, frames)
+		c.writing.Lock()
+		if err = c.socket.flush(); err == nil {
+			err = c.sealOutbox(c.socket.flush)
 		}
+		c.writing.Unlock()
 	}
 	return err
 }
 
-func (c *conn) writeBatch(batch []queued, buffer []byte) (err error) {
-	frames := buffer
-	for i, next := range batch {
-		batch[i] = queued{}
+// sealOutbox encodes and encrypts the outbox, and calls flush after each writeBytes and at the end.
+func (c *conn) sealOutbox(flush func() error) (err error) {
+	c.batch = c.takeOutbox(c.batch)
+	frames := c.frames
+	for i, next := range c.batch {
+		c.batch[i] = queued{}
 		if frames, err = c.protocol.appendFrame(frames, next.message); err != nil {
 			return err
 		}
 		c.outboxBytes.Add(-next.bytes)
-		if len(frames) >= writeBytes || i == len(batch)-1 {
-			if err := c.write(frames); err != nil {
+		if len(frames) < writeBytes && i < len(c.batch)-1 {
+			continue
+		}
+		for piece := range slices.Chunk(frames, writeBytes) {
+			if err := cmp.Or(c.seal(piece), flush()); err != nil {
 				return err
 			}
-			frames = buffer
 		}
+		frames = c.frames
 	}
 	return nil
 }
 
-func (c *conn) write(frames []byte) error {
+// seal encrypts frames, and leaves them in the socket until that is flushed.
+func (c *conn) seal(frames []byte) error {
 	c.meters.sentBytes.Add(float64(len(frames)))
-	c.socket.cork()
 	_, err := c.secure.Write(frames)
-	return errors.Join(err, c.socket.uncork())
+	return err
 }
 
 func (c *conn) keepReading() error {
@@ -195,18 +245,42 @@ func (c *conn) keepReading() error {
 	}
 }
 
+// enqueue leaves it to tellLoop to wake the loop, unless it must wait for room.
 func (c *conn) enqueue(next queued) error {
 	c.pushingBack.Store(true)
 	defer c.pushingBack.Store(false)
 	next.bytes = min(next.bytes, maxInboxBytes)
-	if err := c.room.Acquire(c.ctx, next.bytes); err != nil {
-		return err
+	if !c.room.TryAcquire(next.bytes) {
+		c.mesh.wake()
+		if err := c.room.Acquire(c.ctx, next.bytes); err != nil {
+			return err
+		}
+	}
+	if len(c.inbox) == cap(c.inbox) {
+		c.mesh.wake()
 	}
 	select {
 	case c.inbox <- next:
-		c.mesh.wake()
+		c.untold = true
 		return nil
 	case <-c.ctx.Done():
 		return c.ctx.Err()
 	}
+}
+
+// tellLoop is called when the reader has decoded all that it holds. If the kernel has
+// more for it, it leaves the delivery to another goroutine.
+func (c *conn) tellLoop(more bool) {
+	if !c.untold {
+		return
+	}
+	c.untold = false
+	deliver := c.mesh.deliver.Load()
+	if deliver == nil || more {
+		c.mesh.wake()
+		return
+	}
+	c.pushingBack.Store(true)
+	defer c.pushingBack.Store(false)
+	(*deliver)()
 }

@@ -88,7 +88,9 @@ func (m *Mesh) configFor(expected func(*peer) bool) *tls.Config {
 
 // establish makes a secured socket its peer's connection, which lasts until ctx ends.
 func (m *Mesh) establish(ctx context.Context, socket *socket, secure *tls.Conn, spoken protocol) (*conn, error) {
-	socket.greeted = true
+	if err := socket.finishGreeting(); err != nil {
+		return nil, err
+	}
 	chain := secure.ConnectionState().PeerCertificates
 	identity, _, err := identify(chain[0])
 	if err != nil {

@@ -3,7 +3,8 @@
 //
 // Everything that a peer can make expensive happens on its connection's own
 // goroutines, and every queue is per peer and bounded in bytes. So a peer that
-// floods, dawdles or lies delays nobody else.
+// floods, dawdles or lies delays nobody else. The loop itself writes only what is small,
+// and only what the kernel takes without a wait.
 package link
 
 import (
@@ -15,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -41,8 +43,8 @@ type Receiver interface {
 	Link(peer *node.Peer, up bool)
 }
 
-// Mesh is one node's links. Send and Deliver belong to one goroutine, the
-// node's loop; that is what orders messages against news of their link.
+// Mesh is one node's links. Send, Deliver, Hold and Release belong to the node's
+// loop, which calls them one at a time; that is what orders messages against news of their link.
 type Mesh struct {
 	self        *node.Peer
 	cell        string
@@ -52,6 +54,12 @@ type Mesh struct {
 	running     sync.WaitGroup
 	// strangers is the ration of handshakes for callers without a pass.
 	strangers *rate.Limiter
+	// deliver is what DeliverBy was given, or nil.
+	deliver atomic.Pointer[func()]
+
+	// holding is set between Hold and Release, and held has the connections that were sent something meanwhile.
+	holding bool
+	held    []*conn
 
 	// Only the loop changes peers, and it holds mu to do so.
 	mu    sync.Mutex
@@ -141,6 +149,35 @@ func (m *Mesh) Send(to string, message *wire.Message) {
 		p.announced.send(message)
 	}
 }
+
+// releaseTime is how long Release may write. The links' own goroutines do the rest.
+const releaseTime = 500 * time.Microsecond
+
+// Hold keeps back what is sent until Release, so that each peer's messages share one write.
+func (m *Mesh) Hold() { m.holding = true }
+
+// Release sends what has been held. It never blocks.
+func (m *Mesh) Release() {
+	began := time.Now()
+	// Monitors come first, since every round waits for their disks.
+	for _, toMonitors := range []bool{true, false} {
+		for _, c := range m.held {
+			if (c.peer.Kind == node.Monitor) != toMonitors {
+				continue
+			}
+			if time.Since(began) > releaseTime || !c.writeAtOnce() {
+				signal(c.writable)
+			}
+		}
+	}
+	clear(m.held)
+	m.held = m.held[:0]
+	m.holding = false
+}
+
+// DeliverBy has a link's reader, when it has read all there is, call deliver and not signal
+// Ready. That must see to it that Deliver is called, and may do so itself, which saves waking a thread.
+func (m *Mesh) DeliverBy(deliver func()) { m.deliver.Store(&deliver) }
 
 // Ready yields a value when Deliver has work to do.
 func (m *Mesh) Ready() <-chan struct{} { return m.ready }

@@ -52,6 +52,7 @@ func (l *loop) serveHealth(w http.ResponseWriter, r *http.Request) {
 	turned := make(chan struct{})
 	select {
 	case l.posts <- func() { close(turned) }:
+		nudge(l.called)
 	case <-r.Context().Done():
 	}
 	select {

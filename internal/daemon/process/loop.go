@@ -3,6 +3,7 @@ package process
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,91 +13,129 @@ import (
 	"ledgerline/internal/daemon/link"
 )
 
-// maxPosts bounds the functions that wait for the loop, and so a burst of them.
-const maxPosts = 4096
+const (
+	// maxPosts bounds the functions that wait for the loop, and so a burst of them.
+	maxPosts = 4096
+	// borrowTime is how long a goroutine with work of its own goes on starting bursts.
+	borrowTime = 100 * time.Microsecond
+	// stallTicks are missed in a row before that is logged.
+	stallTicks = 10
+)
 
 // loop feeds an actor its events, one at a time, in bursts. A burst takes a
 // bounded amount from every source, so that none can starve another.
+//
+// Waking a thread costs more than most bursts. So a goroutine that brings an event, and would
+// then wait, runs the burst itself: a link's reader, a worker, a gateway's lane or the timer.
+// The loop's own goroutine runs those that nobody else has time for.
 type loop struct {
 	ctx   context.Context
 	fail  context.CancelCauseFunc
 	mesh  *link.Mesh
-	actor node.Actor
 	posts chan func()
+	// called wakes the loop's own goroutine.
+	called chan struct{}
 	// running is set once the actor has been built.
 	running   atomic.Bool
-	stalls    stalls
-	tickedAt  time.Time
 	overheard *overheard
-	// Ticks are due at whole multiples after tickingSince. missed is how many came to nothing before the latest.
-	tickingSince time.Time
-	missed       node.Ticks
+
+	// wanted says that an event has come since the last burst began. Whoever sets it then
+	// tries to take turn, and whoever gives up turn then looks at it, so no event is left waiting.
+	wanted atomic.Bool
+	// turn is held for a burst, and before and after run. It guards all that follows.
+	turn     sync.Mutex
+	actor    node.Actor
+	stalls   stalls
+	began    time.Time
+	schedule schedule
+	setTimer func(after time.Duration)
+	timerAt  time.Duration
 }
 
 func newLoop(mesh *link.Mesh) *loop {
-	l := &loop{mesh: mesh, posts: make(chan func(), maxPosts), stalls: stalls{stage: "loop"}, overheard: new(overheard)}
+	l := &loop{
+		mesh: mesh, posts: make(chan func(), maxPosts), called: make(chan struct{}, 1),
+		stalls: stalls{stage: "loop"}, overheard: new(overheard), began: time.Now(),
+	}
 	l.ctx, l.fail = context.WithCancelCause(context.Background())
+	l.turn.Lock()
+	mesh.DeliverBy(l.serve)
 	return l
 }
 
 // run returns the error that ended the node.
 func (l *loop) run(actor node.Actor) error {
-	l.actor, l.tickedAt = actor, time.Now()
-	l.tickingSince = l.tickedAt
+	var stopTimer func()
+	l.setTimer, stopTimer = startTimer(l.serve)
+	defer stopTimer()
+	l.actor = actor
+	l.began = time.Now()
 	l.running.Store(true)
-	ticker := time.NewTicker(node.Tick)
-	defer ticker.Stop()
+	l.turn.Unlock()
 	for l.alive() {
-		l.burst(l.await(ticker.C))
+		l.serveFor(math.MaxInt64)
+		select {
+		case <-l.called:
+		case <-l.mesh.Ready():
+		case <-l.ctx.Done():
+		}
 	}
+	l.turn.Lock()
 	return context.Cause(l.ctx)
 }
 
-// await returns when there is work, with the event that it took, if any. A
-// tick that is due comes first, or a busy node's time would run slow.
-func (l *loop) await(ticks <-chan time.Time) func() {
-	select {
-	case <-ticks:
-		return l.tick
-	default:
-	}
-	select {
-	case <-ticks:
-		return l.tick
-	case event := <-l.posts:
-		return event
-	case <-l.mesh.Ready():
-		return nil
+// serve sees to it that the events so far are handled, on the caller's goroutine if no other is at it.
+func (l *loop) serve() { l.serveFor(borrowTime) }
+
+func (l *loop) serveFor(limit time.Duration) {
+	l.wanted.Store(true)
+	for began := time.Now(); l.wanted.Load() && l.alive(); {
+		if time.Since(began) > limit {
+			nudge(l.called)
+			return
+		}
+		if !l.turn.TryLock() {
+			return
+		}
+		l.wanted.Store(false)
+		l.burst()
+		l.turn.Unlock()
 	}
 }
 
-// tick also logs the times that the whole process, or its machine, stood still.
-func (l *loop) tick() {
-	now := time.Now()
-	if gap := now.Sub(l.tickedAt); gap > 10*node.Tick {
-		slog.Warn("stall", "stage", "process", "took", gap.Round(time.Millisecond))
+// burst gives the ticks of a nap first, since they passed before the messages came. It delivers messages
+// before any other tick, so that after a stall the actor hears what had arrived before it judges what is overdue.
+func (l *loop) burst() {
+	began := time.Since(l.began)
+	l.mesh.Hold()
+	slept, due := l.schedule.advance(began)
+	for range slept {
+		l.do(l.actor.Tick)
 	}
-	due := now.Sub(l.tickingSince)/node.Tick - l.tickedAt.Sub(l.tickingSince)/node.Tick
-	l.missed = node.Ticks(max(due-1, 0))
-	l.tickedAt = now
-	l.actor.Tick()
-}
-
-// burst delivers messages before a tick, so that after a stall the actor hears
-// what had arrived before it judges what is overdue.
-func (l *loop) burst(taken func()) {
-	began := time.Now()
 	l.mesh.Deliver(l)
-	if taken != nil {
-		l.do(taken)
+	if due {
+		l.do(l.tick)
 	}
 	for range len(l.posts) {
 		l.do(<-l.posts)
 	}
 	l.do(l.actor.Flush)
-	took := time.Since(began)
-	burstSeconds.Observe(took.Seconds())
-	l.stalls.observe(took)
+	l.mesh.Release()
+	ended := time.Since(l.began)
+	if next := l.schedule.next(); next != l.timerAt {
+		l.timerAt = next
+		l.setTimer(next - ended)
+	}
+	burstSeconds.Observe((ended - began).Seconds())
+	l.stalls.observe(ended - began)
+}
+
+// tick also logs the times that the whole process, or its machine, stood still.
+func (l *loop) tick() {
+	if missed := l.schedule.missed; missed >= stallTicks {
+		slog.Warn("stall", "stage", "process", "took", (missed + 1).Duration())
+	}
+	l.actor.Tick()
 }
 
 func (l *loop) alive() bool { return l.ctx.Err() == nil }
@@ -121,69 +160,29 @@ func (l *loop) send(to string, m *wire.Message) {
 // Link implements link.Receiver.
 func (l *loop) Link(peer *node.Peer, up bool) { l.do(func() { l.actor.Link(peer, up) }) }
 
+// post has the loop's own goroutine handle an event.
 func (l *loop) post(event func()) {
+	l.queue(event)
+	nudge(l.called)
+}
+
+// queue leaves an event for the next burst, which the caller must bring about.
+func (l *loop) queue(event func()) {
+	select {
+	case l.posts <- event:
+		return
+	default:
+	}
+	nudge(l.called)
 	select {
 	case l.posts <- event:
 	case <-l.ctx.Done():
 	}
 }
 
-// worker has a goroutine for as long as the node lives. The actor bounds its queue.
-type worker struct {
-	name   string
-	loop   *loop
-	queued chan struct{}
-
-	mu   sync.Mutex
-	jobs []job
-}
-
-type job struct {
-	run  func() error
-	done func()
-}
-
-// Do implements node.Worker.
-func (w *worker) Do(run func() error, done func()) {
-	w.mu.Lock()
-	w.jobs = append(w.jobs, job{run, done})
-	w.mu.Unlock()
+func nudge(c chan<- struct{}) {
 	select {
-	case w.queued <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
-}
-
-func (w *worker) work() error {
-	seconds, stalls := jobSeconds.WithLabelValues(w.name), stalls{stage: w.name}
-	for {
-		select {
-		case <-w.queued:
-		case <-w.loop.ctx.Done():
-			return w.loop.ctx.Err()
-		}
-		for next, ok := w.take(); ok && w.loop.alive(); next, ok = w.take() {
-			began := time.Now()
-			if err := next.run(); err != nil {
-				return err
-			}
-			took := time.Since(began)
-			seconds.Observe(took.Seconds())
-			stalls.observe(took)
-			if next.done != nil {
-				w.loop.post(next.done)
-			}
-		}
-	}
-}
-
-func (w *worker) take() (next job, ok bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if len(w.jobs) == 0 {
-		return job{}, false
-	}
-	next, w.jobs[0] = w.jobs[0], job{}
-	w.jobs = w.jobs[1:]
-	return next, true
 }
