@@ -12,9 +12,12 @@ import (
 
 const (
 	// prepareLanes is how many batches may be prepared at once.
-	prepareLanes = 3
-	// prepareThreads is how many plans one lane makes at once. Each may have many reads in flight.
-	prepareThreads = 16
+	prepareLanes = 6
+	// A lane takes rounds until they hold laneCalls, and gets another goroutine for every
+	// laneCalls. Waking one costs as much as planning some ten calls.
+	laneCalls = 128
+	// prepareThreads is the most plans that one lane makes at once. Each may have many reads in flight.
+	prepareThreads = 8
 	// maxPlannedWeight is four for each call that may be prepared. A plan holds all that its calls will
 	// read, so a seat that lagged behind listings would otherwise fill its heap, and so lag further.
 	maxPlannedWeight = 4 * variant.MaxPreparedCalls
@@ -50,17 +53,16 @@ func (s *seat) startPreparing() {
 
 // takeToPrepare takes rounds in order, so the bounds never keep back one that others wait for.
 func (s *seat) takeToPrepare() (batch []*step, err error) {
-	if len(s.toPrepare) == 0 || sizeOf(s.preparing)+sizeOf(s.toExecute.waiting) >= aheadBytes {
-		return nil, nil
-	}
-	for _, step := range s.toPrepare[:batchLength(s.toPrepare)] {
-		if s.plannedCalls >= variant.MaxPreparedCalls || s.plannedWeight >= maxPlannedWeight {
+	calls := 0
+	for _, step := range s.toPrepare[:min(len(s.toPrepare), batchRounds)] {
+		if calls >= laneCalls || s.plannedCalls >= variant.MaxPreparedCalls || s.plannedWeight >= maxPlannedWeight {
 			break
 		}
 		err = step.unpack()
 		if err != nil {
 			return nil, err
 		}
+		calls += step.callCount + len(step.unpacked.Decisions)/2
 		s.plannedCalls += step.callCount
 		s.plannedWeight += step.weight
 		batch = append(batch, step)
@@ -94,8 +96,10 @@ func (s *seat) passPrepared() {
 // prepare makes a plan for each round of a batch, and for each of its bundles of reads.
 func prepare(machine variant.Machine, batch []*step) error {
 	var tasks []func() error
+	calls := 0
 	for _, s := range batch {
 		s.decode()
+		calls += s.callCount
 		tasks = append(tasks, func() (err error) {
 			s.plan, err = machine.Prepare(&s.round)
 			return err
@@ -107,12 +111,21 @@ func prepare(machine variant.Machine, batch []*step) error {
 			})
 		}
 	}
-	return inParallel(tasks, prepareThreads)
+	return inParallel(tasks, min(1+calls/laneCalls, prepareThreads))
 }
 
 // inParallel runs tasks on this goroutine and up to threads-1 others. It waits for the tasks
 // and not for the goroutines, since one that has yet to be scheduled has nothing left to do.
 func inParallel(tasks []func() error, threads int) error {
+	if threads == 1 || len(tasks) == 1 {
+		for _, task := range tasks {
+			err := task()
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 	failures := make([]error, len(tasks))
 	var next atomic.Int64
 	var unfinished sync.WaitGroup

@@ -3,10 +3,7 @@ package executor
 import (
 	"errors"
 	"slices"
-	"sync/atomic"
-	"time"
 
-	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
@@ -19,20 +16,6 @@ const (
 	// flowing while it catches up, and at most batchRounds, which fit one vote.
 	batchBytes  = 48 << 10
 	batchRounds = 128
-	// batchTime ends the execution of a batch early. A slow seat would otherwise
-	// answer in lumps so far apart that the leader took it for stalled.
-	batchTime = 20 * time.Millisecond
-	// strandedTicks is how long executed rounds wait for a slow one at the end of their batch. A challenger
-	// whose batch ended before that one delivers them, and would overtake a holder that is no slower.
-	strandedTicks = 2 * node.Tenth
-	// aheadBytes bounds the rounds that are prepared and not yet executed: what is
-	// fetched much earlier has left the processor's caches by the time it is needed.
-	aheadBytes = 256 << 10
-	// These stop execution while so many rounds, or so many bytes of their results, wait for the journal.
-	maxUnjournaled      = 512
-	maxUnjournaledBytes = 64 << 20
-	// maxBacklogBytes stops execution while the store is that far behind.
-	maxBacklogBytes = 256 << 20
 	// stuckTicks is how long a machine may take to stop. A holder that is overtaken keeps its
 	// process, and would be of no use as a standby for as long as its last round hung.
 	stuckTicks = 60 * node.Second
@@ -41,7 +24,7 @@ const (
 var errStuck = errors.New("the variant is still in a round of a seat that it lost a minute ago")
 
 // seat is one tenure's pipeline. Each round passes four stages in order, each with its own
-// workers: it is prepared (prepare.go); it is executed; its reads are answered (read.go);
+// workers: it is prepared (prepare.go); it is executed (execute.go); its reads are answered (read.go);
 // and it is journaled. Only then are its replies and the vote sent (answer.go).
 //
 // A checkpoint is made only of journaled rounds, so the store never passes a live view.
@@ -62,12 +45,11 @@ type seat struct {
 
 	// previews are the rounds from next on that have been sent before their commit.
 	// They are among those to prepare, or preparing, and go no further.
-	previews                     []*step
-	toPrepare, preparing         []*step
-	laneBusy                     [prepareLanes]bool
-	toExecute, toRead, toJournal stage
-	// running is the batch that the executing worker has, if any.
-	running *execution
+	previews             []*step
+	toPrepare, preparing []*step
+	laneBusy             [prepareLanes]bool
+	toExecute            execution
+	toRead, toJournal    stage
 	// These count the calls and the weight of the rounds that a lane has been given, until they are released.
 	plannedCalls  int
 	plannedWeight meta.Weight
@@ -97,16 +79,6 @@ type seat struct {
 	lastFired []uint64
 	// firings is nil until the machine runs.
 	firings *firings
-}
-
-// execution is a batch on the executing worker.
-type execution struct {
-	batch []*step
-	began node.Ticks
-	// reached is the index of the round that the worker has begun. It is done with those before.
-	reached atomic.Int32
-	// passed counts those that have gone on to be read.
-	passed int
 }
 
 // stage holds the rounds that wait for a worker.
@@ -149,6 +121,7 @@ func batchLength(waiting []*step) (n int) {
 func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
 	s.env.Log().Info("executing", "epoch", s.epoch, "checkpoint", from.Number, "round", from.Round)
 	s.machine = machine
+	s.toExecute.open()
 	s.next = from.Round + 1
 	s.hash = from.Hash
 	s.votes = from.Chain
@@ -159,11 +132,13 @@ func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
 // stop drops the machine once no worker uses it. Rounds under way go unanswered.
 func (s *seat) stop() {
 	s.next = 0
-	if s.stopping || s.machine == nil || slices.Contains(s.laneBusy[:], true) || s.toExecute.busy || s.toRead.busy || s.toJournal.busy {
+	s.toExecute.halted.Store(true)
+	if s.stopping || s.machine == nil || slices.Contains(s.laneBusy[:], true) || s.toExecute.jobs > 0 || s.toRead.busy || s.toJournal.busy {
 		return
 	}
 	s.stopping = true
 	s.dropPreviews()
+	s.toExecute.withdraw()
 	unreleased := slices.Concat(s.preparing, s.toExecute.waiting, s.toRead.waiting)
 	s.executing.Do(func() error {
 		for _, step := range unreleased {
@@ -184,9 +159,6 @@ func (s *seat) tick() {
 	if s.stoppingFor == stuckTicks {
 		s.env.Fail(errStuck)
 	}
-	if s.running != nil && s.ticks-s.running.began >= strandedTicks {
-		s.passExecuted(int(s.running.reached.Load()))
-	}
 	if s.replay != nil {
 		return
 	}
@@ -203,79 +175,9 @@ func (s *seat) flush() {
 		return
 	}
 	s.passPrepared()
+	s.passExecuted()
 	s.startJournaling()
 	s.startReading()
 	s.startExecuting()
 	s.startPreparing()
-}
-
-func (s *seat) startExecuting() {
-	if s.toExecute.busy {
-		return
-	}
-	var batch []*step
-	journalKeepsUp := len(s.toJournal.waiting) < maxUnjournaled && s.unjournaledBytes < maxUnjournaledBytes
-	if len(s.toExecute.waiting) > 0 && s.manager.Backlog() < maxBacklogBytes && journalKeepsUp {
-		// Half at a time, so that one batch is executed while the last is read.
-		batch = s.toExecute.take(min(variant.MaxViews-s.views, variant.MaxViews/2))
-		s.views += len(batch)
-	}
-	if len(batch) == 0 && !s.pollDue {
-		return
-	}
-	stored, poll := s.stored, s.pollDue
-	s.stored, s.pollDue, s.toExecute.busy = 0, false, true
-	var reports *wire.Reports
-	var polledAt time.Duration
-	var executed int
-	running := &execution{batch: batch, began: s.ticks}
-	s.running = running
-	s.executing.Do(func() (err error) {
-		if stored != 0 {
-			s.machine.Stored(stored)
-		}
-		executed, err = s.executeSome(running)
-		if err != nil {
-			return checkpoint.Blame(err)
-		}
-		if poll {
-			polledAt = s.env.Now()
-			reports = s.poll(polledAt)
-		}
-		return nil
-	}, func() {
-		left := batch[executed:]
-		s.toExecute.busy = false
-		s.toExecute.waiting = slices.Insert(s.toExecute.waiting, 0, left...)
-		s.views -= len(left)
-		s.passExecuted(executed)
-		s.running = nil
-		if reports != nil {
-			s.polled(reports, polledAt)
-		}
-	})
-}
-
-// passExecuted sends the first rounds of the running batch on to be read, unless they have gone.
-func (s *seat) passExecuted(count int) {
-	for _, step := range s.running.batch[s.running.passed:count] {
-		s.toRead.waiting = append(s.toRead.waiting, step)
-		s.firings.applied(&step.round, step.results.Void)
-	}
-	s.running.passed = count
-}
-
-// executeSome executes rounds until batchTime is up, and returns how many. It runs on the executing worker.
-func (s *seat) executeSome(e *execution) (executed int, err error) {
-	batch := e.batch
-	began := s.env.Now()
-	for now := began; executed < len(batch) && now-began < batchTime; now = s.env.Now() {
-		e.reached.Store(int32(executed))
-		err = batch[executed].execute(s.machine, now)
-		if err != nil {
-			return executed, err
-		}
-		executed++
-	}
-	return executed, nil
 }
