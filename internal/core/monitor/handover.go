@@ -8,9 +8,13 @@ import (
 
 	"ledgerline/internal/core/monitor/fitness"
 	"ledgerline/internal/core/monitor/rejoin"
+	"ledgerline/internal/core/monitor/timeout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
+
+// hiccupTicks is what a disk is given beyond the timeout, since one that is well takes a tenth of a second now and then.
+const hiccupTicks = 3 * node.Tenth / 4
 
 // compareMonitors pings the other nodes, and gives up the lead if another monitor would do better.
 // It goes by Raft's own state: one whose disk hangs can win an election, and never apply an entry.
@@ -58,29 +62,49 @@ func (r *replica) handingOver() bool { return r.raft.BasicStatus().LeadTransfere
 // as long as followers wait for a leader. They may still hear this one, and would then wait until
 // Raft's own check had unseated it. Raft's transfer would wait for an answer.
 func (r *replica) abdicate() {
-	successor := rejoin.Nobody
-	for _, peer := range r.m.peers() {
-		id := r.m.idOf(peer)
-		if r.keepsUp(id) && r.matched(id) > r.matched(successor) {
-			successor = id
-		}
+	deaf := r.timedOut(r.watch.majorityQuiet)
+	due := deaf && !r.watch.deaf || r.isolation() == silenceTicks
+	r.watch.deaf = deaf
+	if !due {
+		return
 	}
-	if r.isolation() != silenceTicks || successor == rejoin.Nobody {
+	successor := r.bestFollower()
+	if successor == rejoin.Nobody {
 		return
 	}
 	r.m.env.Log().Warn("hearing no majority, and so asking a follower to stand", "monitor", r.m.nameOf(successor))
 	r.route(orderToStand(r.m.self(), successor, r.term()))
 }
 
-// isolation is how long this monitor has not heard enough peers to make a majority with it.
-func (r *replica) isolation() node.Ticks {
-	var silences []node.Ticks
-	for _, peer := range r.m.peers() {
-		silences = append(silences, r.unheard[r.m.idOf(peer)])
+// leaveHungDisk hands over once the followers have been ahead of this leader's
+// disk for too long. It can deliver no round that it has not saved itself.
+func (r *replica) leaveHungDisk() {
+	if !r.timedOut(r.watch.outpaced-hiccupTicks) || r.handingOver() {
+		return
 	}
-	slices.Sort(silences)
-	return silences[len(r.m.cell.Monitors)/2-1]
+	successor := r.bestFollower()
+	// The longest timeout leaves it to the comparison of the disks, which also weighs the other defects.
+	if successor == rejoin.Nobody || r.timeout() == timeout.Most || !r.m.fitness.IsSound(r.m.nameOf(successor)) {
+		return
+	}
+	r.m.env.Log().Warn("handing the lead to a monitor whose disk is ahead", "monitor", r.m.nameOf(successor), "disk_wait", r.diskWait().Duration())
+	r.handOver(r.m.nameOf(successor))
 }
+
+// bestFollower returns the one that has acknowledged most, of those that keep up.
+func (r *replica) bestFollower() rejoin.ID {
+	best := rejoin.Nobody
+	for _, peer := range r.m.peers() {
+		id := r.m.idOf(peer)
+		if r.keepsUp(id) && r.matched(id) > r.matched(best) {
+			best = id
+		}
+	}
+	return best
+}
+
+// isolation is how long this monitor has had none of Raft's messages from a majority.
+func (r *replica) isolation() node.Ticks { return r.majoritySilence(&r.unheard) }
 
 // diskWait is how long the last write to the log took, or the one under way if that is longer.
 func (r *replica) diskWait() node.Ticks { return max(r.savedIn, r.savingFor) }

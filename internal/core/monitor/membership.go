@@ -140,6 +140,7 @@ func (r *replica) roster() rejoin.Roster { return r.tail.roster(r.m.applied.Inde
 func (r *replica) counts(peer rejoin.ID) bool { return r.m.joiner.gate.Counts(peer, r.roster()) }
 
 // meet reports whether a copy of a peer is the latest that is known. Nothing from another is heeded.
+// It is asked of every message.
 func (r *replica) meet(peer *node.Peer) bool {
 	id := r.m.idOf(peer.ID)
 	generation := generationOf(peer)
@@ -149,6 +150,9 @@ func (r *replica) meet(peer *node.Peer) bool {
 	current, succeeds := r.m.joiner.gate.Meet(id, generation)
 	if succeeds && r.acknowledgedBy(id).Index > 0 {
 		r.startOver()
+	}
+	if current {
+		r.hear(id)
 	}
 	return current
 }

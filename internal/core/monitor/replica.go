@@ -13,15 +13,16 @@ import (
 	"ledgerline/internal/core/monitor/fitness"
 	"ledgerline/internal/core/monitor/raftlog"
 	"ledgerline/internal/core/monitor/rejoin"
+	"ledgerline/internal/core/monitor/timeout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
 const (
 	heartbeatTicks = node.Tenth / 2
-	// silenceTicks is how long followers wait for a leader, which a pause of
-	// 300 ms stays under. They do not wait for one whose link has closed.
-	silenceTicks = 4 * node.Tenth
+	// silenceTicks is how long followers wait for Raft's messages from a leader. They
+	// do not wait for one whose link has closed, or that has been quiet for the timeout.
+	silenceTicks = timeout.Most
 	// quorumTicks is how long a leader stays without hearing a follower.
 	quorumTicks = 6 * node.Tenth
 	// An election takes under electionSyncs: the pre-vote and the vote each wait for the sync under way, and for their own.
@@ -49,6 +50,7 @@ type replica struct {
 	tail   tail
 	// unheard is how long ago each peer last sent one of Raft's messages.
 	unheard [rejoin.MaxMonitors + 1]node.Ticks
+	watch   watch
 
 	// unsaved waits for the write under way, and then goes to disk as one.
 	unsaved []*raftpb.Message
@@ -66,6 +68,8 @@ type replica struct {
 	// It leaves the election to a faster peer until deferUntil, or until its own disk is quick.
 	deferUntil node.Ticks
 	campaigns  int
+	// preceded says that a peer has stood since the leader was last heard, while this monitor still waited for that.
+	preceded bool
 	// nudged has the followers that have been sent an append without entries since the last heartbeat.
 	nudged map[uint64]bool
 }
@@ -178,12 +182,11 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 	r.unheard[from] = 0
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if !gate.Fit(rejoin.Position{Term: rejoin.Term(message.GetLogTerm()), Index: rejoin.Index(message.GetIndex())}) {
+		last := rejoin.Position{Term: rejoin.Term(message.GetLogTerm()), Index: rejoin.Index(message.GetIndex())}
+		if !gate.Fit(last) {
 			return
 		}
-		if message.GetType() == raftpb.MsgVote {
-			r.backOff()
-		}
+		r.hearCandidate(message, last)
 	case raftpb.MsgTimeoutNow:
 		if !gate.Fit(r.folder.Last) || !gate.Listed(r.roster()) {
 			return
@@ -211,6 +214,23 @@ func (r *replica) resetTimers() {
 	r.patientUntil = 0
 	r.deferUntil = 0
 	r.campaigns = 0
+	r.preceded = false
+}
+
+// hearCandidate leaves a peer the time for its election, unless this monitor cannot vote for it.
+func (r *replica) hearCandidate(message *raftpb.Message, last rejoin.Position) {
+	preVote := message.GetType() == raftpb.MsgPreVote
+	// Later campaigns keep their spacing, since they may be failing for want of time.
+	better := last.Before(r.tail.last) && r.campaigns <= 1 && message.GetTerm() > r.term()
+	switch {
+	case preVote && r.lead() != rejoin.Nobody:
+		r.preceded = true
+	case better:
+		r.silence = max(r.silence, silenceTicks)
+		r.campaignAt = r.silence + 1
+	case !preVote:
+		r.backOff()
+	}
 }
 
 // step ignores Raft's errors, which only say that a message came too late.
@@ -245,6 +265,9 @@ func (r *replica) lost(id rejoin.ID) {
 		return
 	}
 	r.raft.ReportUnreachable(uint64(id))
+	if r.watch.suspect == id {
+		r.watch.suspect = rejoin.Nobody
+	}
 	if r.raft.BasicStatus().Lead == uint64(id) {
 		r.silence = max(r.silence, silenceTicks-1)
 	}
@@ -268,13 +291,16 @@ func (r *replica) tick() {
 		r.unheard[id]++
 	}
 	r.timeDisk()
+	r.tickWatch()
 	if r.leads() {
 		r.resetTimers()
 		r.abdicate()
+		r.leaveHungDisk()
 		r.raft.Tick()
 		r.m.stepDown()
 		return
 	}
+	r.suspectLeader()
 	if r.silence++; r.silence == silenceTicks {
 		r.campaignAt = max(r.campaignAt, r.silence+r.precedence())
 		r.deferUntil = r.campaignAt + r.deference()
@@ -299,6 +325,9 @@ func (r *replica) campaignIsDue() bool {
 // and the second leaves it the time to ask for votes.
 func (r *replica) precedence() node.Ticks {
 	lost, self := r.raft.BasicStatus().Lead, uint64(r.m.self())
+	if r.preceded {
+		return 1
+	}
 	if lost != raft.None && self == lost%uint64(len(r.m.cell.Monitors))+1 {
 		return 2
 	}
@@ -442,6 +471,11 @@ func (r *replica) save() {
 		if len(batch) > 0 {
 			r.savedIn = r.savingFor
 		}
+		// A sync delays no probe, so it counts for half.
+		if r.savingFor < timeout.Most {
+			r.watch.Note(r.savingFor / 2)
+		}
+		r.watch.outpaced = 0
 		r.savingFor = 0
 		if err := r.saved(batch); err != nil {
 			r.m.env.Fail(err)

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/core/monitor/timeout"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/fault"
 )
 
@@ -26,6 +28,55 @@ func (c cast) untilAWriteIsInFlight(later time.Duration) {
 	c.runUntil(c.now + later)
 }
 
+// longestWait lets time pass, and returns the longest that a client has waited for one attempt.
+func (c cast) longestWait(span time.Duration) (longest time.Duration) {
+	for end := c.now + span; c.broken == nil && c.now < end; {
+		c.runUntil(c.now + time.Millisecond)
+		for _, client := range c.clients {
+			if client.waiting != nil {
+				longest = max(longest, c.now-client.waiting.sentAt)
+			}
+		}
+	}
+	return longest
+}
+
+// A new leader judges afresh, so stalls that each cost an election would keep a late seat for ever.
+func TestALeaderThatKeepsStallingStillJudges(t *testing.T) {
+	stage(t, func(c cast) {
+		c.runUntil(c.now + timeout.Probation.Duration())
+		const span = 8 * time.Second
+		hung, term := c.seats[0], c.oracle.view.Term
+		c.trouble(span, hung)
+		c.freeze(span, hung)
+		for end := c.now + span - time.Second; c.broken == nil && c.now < end; {
+			c.freeze(harmlessPause/2, c.storm.leader())
+			c.runUntil(c.now + time.Second)
+		}
+		held := slices.ContainsFunc(c.oracle.view.Seats[:wire.SeatCount], func(s *wire.Seat) bool { return s.Executor == hung.ID })
+		if held || c.oracle.view.Term > term+2 {
+			c.violate(Steady, "the terms went from %d to %d, and %v holds its seat: %v", term, c.oracle.view.Term, hung, held)
+		}
+		c.runUntil(c.now + time.Second)
+	})
+}
+
+func TestAStallOfAllMonitorsIsOverWithinASecond(t *testing.T) {
+	stage(t, func(c cast) {
+		c.runUntil(c.now + timeout.Probation.Duration())
+		const stall = 3 * time.Second
+		for _, monitor := range c.sitesOf(node.Monitor) {
+			c.freeze(stall+c.between(0, 100*time.Millisecond), monitor)
+		}
+		c.runUntil(c.now + stall + time.Second)
+		before := c.gatewayErrors()
+		wait := c.longestWait(2 * time.Second)
+		if wait > 300*time.Millisecond || c.gatewayErrors() > before {
+			c.violate(Serves, "a second after the stall, a request waited for %v and %d failed", wait, c.gatewayErrors()-before)
+		}
+	})
+}
+
 // The oracle sees to it that no write is ordered twice.
 func TestClientsSeeAnElectionOnlyAsAWait(t *testing.T) {
 	t.Parallel()
@@ -42,10 +93,14 @@ func TestClientsSeeAnElectionOnlyAsAWait(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			stage(t, func(c cast) {
+				c.runUntil(c.now + timeout.Probation.Duration())
 				c.untilAWriteIsInFlight(c.between(0, 2*node.Tick))
 				before, term := c.gatewayErrors(), c.oracle.view.Term
 				harm(c)
-				c.runUntil(c.now + 3*time.Second)
+				wait := c.longestWait(3 * time.Second)
+				if limit := 200*time.Millisecond + 30*(c.pace.message+c.pace.job) + 15*c.pace.sync; wait > limit {
+					c.violate(Serves, "a request waited for %v, which is over %v", wait, limit)
+				}
 				if c.oracle.view.Term == term || c.gatewayErrors() > before {
 					c.violate(Serves, "%d requests failed between terms %d and %d", c.gatewayErrors()-before, term, c.oracle.view.Term)
 				}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/core/monitor/timeout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/fault"
@@ -80,7 +81,8 @@ func TestAFaultThatIsNotTheLeadersDoesNotMoveTheLead(t *testing.T) {
 			c.set(fault.Setting{Kind: fault.SlowSyncs, Span: 300 * time.Millisecond}, breakLasts, c.sitesOf(node.Monitor)...)
 		},
 		"the gateways pause": func(c cast) { c.freeze(time.Second, c.sitesOf(node.Gateway)...) },
-		"the leader pauses":  func(c cast) { c.freeze(harmlessPause, c.leader) },
+		"the leader pauses":  func(c cast) { c.freeze(timeout.Least.Duration()/2, c.leader) },
+		"a follower pauses":  func(c cast) { c.freeze(time.Second, c.stale) },
 		"a liar answers only the followers, and a seat hangs": func(c cast) {
 			liars := slices.DeleteFunc(c.sitesOf(node.Executor), func(e *site) bool { return e.Variant != c.seats[0].Variant })
 			c.part(breakLasts, liars, []*site{c.leader})
@@ -90,6 +92,7 @@ func TestAFaultThatIsNotTheLeadersDoesNotMoveTheLead(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			stage(t, func(c cast) {
+				c.runUntil(c.now + timeout.Probation.Duration())
 				harm(c)
 				c.expectTheSameLeader(breakLasts + time.Second)
 			})

@@ -249,6 +249,9 @@ func (t *Table) Successors() []string {
 	return t.better()
 }
 
+// IsSound reports whether a monitor has reported lately, and has no defect.
+func (t *Table) IsSound(id string) bool { return t.of(id).report != nil && t.of(id).defects == 0 }
+
 // Answers reports whether a gateway or an executor has lately answered this monitor's pings.
 func (t *Table) Answers(id string) bool {
 	echoedAt, echoed := t.echoedAt[id]

@@ -2,12 +2,22 @@ package state
 
 import (
 	"encoding/binary"
+	"time"
 
 	"ledgerline/internal/core/wire"
 )
 
-// maxEras bounds those that are kept. Each collection of contents copies them into the store.
-const maxEras = 256
+const (
+	// maxEras bounds those that are kept. Each collection of contents copies them into the store.
+	maxEras = 4096
+	// dailyEras is the most that quick elections may begin in a day, so that they use those up in no less than a month.
+	dailyEras = maxEras / 32
+)
+
+// SpendsErasTooFast reports whether the last day has had all the eras that it can afford.
+func (s *State) SpendsErasTooFast() bool {
+	return len(s.Eras) > dailyEras && time.Duration(s.WallTime-s.Eras[len(s.Eras)-dailyEras].Began) < 24*time.Hour
+}
 
 // Era returns that of the last round, or nil. It is replaced and never changed.
 func (s *State) Era() *wire.Era {

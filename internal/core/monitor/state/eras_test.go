@@ -2,6 +2,7 @@ package state
 
 import (
 	"testing"
+	"time"
 
 	"ledgerline/internal/core/wire"
 )
@@ -33,5 +34,22 @@ func TestHistoriesThatPartShareNoLaterEra(t *testing.T) {
 	}
 	if Recovered(one.State, one.Checkpoints, 0, 1).Era() != nil {
 		t.Error("a recovery claims eras whose rounds it may have lost")
+	}
+}
+
+func TestADayAffordsOnlySoManyEras(t *testing.T) {
+	s := Genesis()
+	for term := range uint64(dailyEras + 1) {
+		if s.SpendsErasTooFast() {
+			t.Fatalf("%d eras are too many", term)
+		}
+		s.roundIn(1+term, 0)
+	}
+	if !s.SpendsErasTooFast() {
+		t.Errorf("%d eras at once are not too many", len(s.Eras))
+	}
+	s.WallTime += int64(24 * time.Hour)
+	if s.SpendsErasTooFast() {
+		t.Error("they still count a day later")
 	}
 }
