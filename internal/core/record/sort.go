@@ -53,38 +53,10 @@ type span struct {
 // is zero until the state's counter passes 2^56.
 func prefix(key []byte) uint64 {
 	var head [9]byte
-	copy(head[:], key)
-	table := uint64(head[0]) << 56
-	return table | min(binary.BigEndian.Uint64(head[1:]), 1<<56-1)
-}
-
-// Merge joins sorted batches into one. Of several changes to one key, that of
-// the latest batch wins. The result may be one of the arguments.
-func Merge(batches ...Batch) Batch {
-	switch len(batches) {
-	case 0:
-		return nil
-	case 1:
-		return batches[0]
+	if len(key) < len(head) {
+		copy(head[:], key)
+		key = head[:]
 	}
-	half := len(batches) / 2
-	older, newer := Merge(batches[:half]...), Merge(batches[half:]...)
-	merged := make(Batch, 0, len(older)+len(newer))
-	x, afterX, moreX := older.Next()
-	y, afterY, moreY := newer.Next()
-	for moreX && moreY {
-		order := bytes.Compare(x.Key, y.Key)
-		if order < 0 {
-			merged = append(merged, older[:len(older)-len(afterX)]...)
-		} else {
-			merged = append(merged, newer[:len(newer)-len(afterY)]...)
-			newer = afterY
-			y, afterY, moreY = newer.Next()
-		}
-		if order <= 0 {
-			older = afterX
-			x, afterX, moreX = older.Next()
-		}
-	}
-	return append(append(merged, older...), newer...)
+	table := uint64(key[0]) << 56
+	return table | min(binary.BigEndian.Uint64(key[1:]), 1<<56-1)
 }
