@@ -84,16 +84,13 @@ func (s *checkpointLog) putChanges(number uint64, changes record.Batch) (err err
 	return err
 }
 
-// putCertificate also syncs.
 func (s *checkpointLog) putCertificate(c *wire.Certificate) error {
 	body, err := proto.Marshal(c)
 	if err != nil {
 		return err
 	}
-	if _, err := s.log.Append([]byte{kindCertificate}, wire.Number(c.Number), body); err != nil {
-		return err
-	}
-	return s.sync()
+	_, err = s.log.Append([]byte{kindCertificate}, wire.Number(c.Number), body)
+	return err
 }
 
 func (s *checkpointLog) sync() error { return s.log.Sync() }

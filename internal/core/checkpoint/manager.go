@@ -53,6 +53,7 @@ type Manager struct {
 	checkpointLog *checkpointLog
 	storing       node.Worker
 	logging       node.Worker
+	syncs         syncs
 
 	certificates map[uint64]*wire.Certificate
 	certified    uint64
@@ -329,6 +330,7 @@ func (mgr *Manager) Flush() {
 	mgr.fetch()
 	for mgr.logNext() {
 	}
+	mgr.startSync()
 	mgr.stepResync()
 }
 
@@ -348,7 +350,7 @@ func (mgr *Manager) logNext() bool {
 	}
 	mgr.logged = number
 	changes, inLog := h.changes, h.inLog
-	mgr.logging.Do(func() (err error) {
+	mgr.writeLog(func() (err error) {
 		if !inLog {
 			err = mgr.checkpointLog.putChanges(number, changes)
 		}

@@ -51,20 +51,18 @@ func (mgr *Manager) HoldsCertified(number uint64) bool {
 
 func (mgr *Manager) make(number uint64, rounds []record.Batch, chain []byte, by machineNumber) {
 	h := &held{inLog: true, madeBy: by}
-	mgr.logging.Do(func() error {
+	mgr.writeLog(func() error {
 		h.changes = record.Merge(rounds...)
 		h.digest, h.size = sha256.Sum256(h.changes), len(h.changes)
 		h.statement = node.State(mgr.env, wire.Statement_CHECKPOINT, number, wire.Number(uint64(h.size)), slices.Concat(chain, h.digest[:]))
-		if err := mgr.checkpointLog.putChanges(number, h.changes); err != nil {
-			return err
-		}
-		return mgr.checkpointLog.sync()
+		return mgr.checkpointLog.putChanges(number, h.changes)
 	}, func() {
 		if number > mgr.logged {
 			mgr.held[number] = h
 		}
 		mgr.attest(h)
 	})
+	mgr.startSync()
 }
 
 func (mgr *Manager) attest(h *held) {
