@@ -45,6 +45,7 @@ type link struct {
 	// silence is counted in sweeps, so that it skips the client's own stalls.
 	silence  time.Duration
 	wantPing bool
+	heardAt  time.Duration
 	// asked says that a request has been sent since the cell last answered one. Its caller may have given up.
 	asked bool
 	// cutOff is what the gateway said in its last frame.
@@ -177,6 +178,7 @@ func (c *cell) take(l *link, kind api.Kind, body []byte) {
 
 func (c *cell) takeReplies(l *link, items []byte) {
 	at := now()
+	l.heardAt = at
 	for len(items) > 0 {
 		tag, reply, rest, ok := api.CutItem(items)
 		if !ok || len(reply) == 0 {

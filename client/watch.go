@@ -7,11 +7,17 @@ import (
 	"fmt"
 	"time"
 
+	"ledgerline/api"
 	"ledgerline/meta"
 )
 
-// watchPollEvery is how often a watcher that has caught up asks for changes.
-const watchPollEvery = 50 * time.Millisecond
+const (
+	// A watcher that has caught up asks for changes every watchPollEvery. After watchPolls without any, it has its gateway wake it.
+	watchPollEvery = 50 * time.Millisecond
+	watchPolls     = 20
+	// watchPingEvery is how often it then makes sure that the gateway is there.
+	watchPingEvery = time.Second
+)
 
 // ErrMissed says that the feed may lack earlier changes of the file that its next event is about, or repeat one.
 // That happens only to a file with hundreds of links, or to a directory that moves while such a file's change is being announced. The watcher can go on.
@@ -98,8 +104,10 @@ func (s *Session) Unwatch(ctx context.Context, path string) error {
 // loses nothing. An error that is meta.CursorExpired says that changes were missed: the watcher
 // fell too far behind, or its feed has ended. Unless it is ErrMissed, the caller must watch anew.
 func (w *Watcher) Next(ctx context.Context) (meta.Event, error) {
-	for len(w.events) == 0 {
-		if w.idle && !sleep(ctx, watchPollEvery) {
+	for polls := 1; len(w.events) == 0; polls++ {
+		if polls%watchPolls == 0 && w.idle {
+			w.awaitChange(ctx)
+		} else if w.idle && !sleep(ctx, watchPollEvery) {
 			return meta.Event{}, ctx.Err()
 		}
 		reply, err := w.client.Do(ctx, &meta.Request{Op: meta.OpChanges, Flags: meta.WithDetails, At: w.dir, Cursor: w.cursor})
@@ -123,6 +131,50 @@ func (w *Watcher) Next(ctx context.Context) (meta.Event, error) {
 	w.warned = false
 	w.events = w.events[1:]
 	return event, nil
+}
+
+// awaitChange returns when the feed may have changed, or anything has gone wrong.
+// It takes no events from its stream, so that they have only one way to the caller.
+func (w *Watcher) awaitChange(ctx context.Context) {
+	cell, err := w.client.cell(meta.CellOf(w.dir))
+	if err != nil {
+		return
+	}
+	l := cell.presentLink()
+	if l == nil {
+		return
+	}
+	conn := cell.adminConn(l.gateway)
+	if conn == nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for sleep(ctx, watchPingEvery) && cell.isInTouch(l) {
+		}
+	}()
+	local := meta.Request{At: w.dir}
+	local.Localize()
+	stream, err := api.NewMetadataClient(conn).Watch(ctx, &api.ChangesRequest{At: local.At, Cursor: w.cursor, Limit: 1})
+	for cursor := w.cursor; err == nil && cursor == w.cursor; {
+		var page *api.ChangesReply
+		page, err = stream.Recv()
+		cursor = page.GetCursor()
+	}
+}
+
+// isInTouch reports whether a link is still in use and heard, and pings it for the next time.
+func (c *cell) isInTouch(l *link) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	quiet := now() - l.heardAt
+	if quiet > watchPingEvery/4 {
+		l.wantPing = true
+		c.wakeSender(l)
+	}
+	return l == c.link && !l.cutOff && quiet < watchPingEvery*3/2
 }
 
 // Cursor resumes after the last change that Next returned.

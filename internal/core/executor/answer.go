@@ -69,6 +69,7 @@ func (s *seat) release(batch []*step, replies []signedReplies) {
 		if len(s.unvoted) >= batchRounds || sizeOf(s.unvoted) >= maxUnvotedBytes {
 			s.vote()
 		}
+		s.notify(step)
 		s.changes = append(s.changes, step.results.Changes)
 		switch {
 		case step.leaps():

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/notice"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/variant"
@@ -42,6 +43,7 @@ type seat struct {
 	// leaping is set once a leap has been passed on for execution, and leapt is its checkpoint once it has been journaled.
 	leaping bool
 	leapt   uint64
+	notices notice.Writer
 
 	// previews are the rounds from next on that have been sent before their commit.
 	// They are among those to prepare, or preparing, and go no further.

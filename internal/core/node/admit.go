@@ -48,6 +48,10 @@ func Admit(from *Peer, to Kind, m *wire.Message) error {
 		if statement != nil && !statement.Covers(body.Replies.GetGateway(), body.Replies.GetReplies()...) {
 			return errors.New("replies that their statement does not cover")
 		}
+	case *wire.Message_Notice:
+		if len(body.Notice.GetDirectories()) > wire.MaxNoticed {
+			return errors.New("a notice of too many directories")
+		}
 	case *wire.Message_CheckpointPart:
 		statement = body.CheckpointPart.GetStatement()
 	case *wire.Message_Range:
@@ -79,6 +83,8 @@ func allowed(from, to Kind, m *wire.Message) bool {
 		return from == Executor && to == Monitor
 	case *wire.Message_Replies:
 		return from == Executor && (to == Gateway || to == Monitor)
+	case *wire.Message_Notice:
+		return from == Executor && to == Gateway
 	case *wire.Message_CheckpointRequest, *wire.Message_RangeRequest:
 		return (from == Executor || from == Gateway) && to == Executor
 	case *wire.Message_CheckpointPart, *wire.Message_Range:

@@ -27,6 +27,8 @@ const (
 	// MaxReplies bounds the replies in one message, and so the work that it can cause
 	// and the size of its statement, which may be kept as evidence.
 	MaxReplies = 128
+	// MaxNoticed bounds the directories in a Notice. It is as many as can be watched at once.
+	MaxNoticed = 4096
 	// MaxMessageBytes bounds every frame.
 	MaxMessageBytes = 32 << 20
 )

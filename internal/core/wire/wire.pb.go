@@ -70,7 +70,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Dissent_Check_Outcome int32
@@ -129,7 +129,7 @@ func (x Dissent_Check_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Dissent_Check_Outcome.Descriptor instead.
 func (Dissent_Check_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23, 0, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24, 0, 0}
 }
 
 type Ejection_Reason int32
@@ -193,7 +193,7 @@ func (x Ejection_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ejection_Reason.Descriptor instead.
 func (Ejection_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Statement_Kind int32
@@ -258,7 +258,7 @@ func (x Statement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Statement_Kind.Descriptor instead.
 func (Statement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46, 0}
 }
 
 type Status_Phase int32
@@ -308,7 +308,7 @@ func (x Status_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Phase.Descriptor instead.
 func (Status_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50, 0}
 }
 
 type Membership_Step int32
@@ -358,7 +358,7 @@ func (x Membership_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_Step.Descriptor instead.
 func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67, 0}
 }
 
 type Member_Role int32
@@ -419,7 +419,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73, 0}
 }
 
 type Command_Kind int32
@@ -497,7 +497,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -532,6 +532,7 @@ type Message struct {
 	//	*Message_Reports
 	//	*Message_Complaint
 	//	*Message_Replies
+	//	*Message_Notice
 	//	*Message_CheckpointRequest
 	//	*Message_CheckpointPart
 	//	*Message_RangeRequest
@@ -829,6 +830,15 @@ func (x *Message) GetReplies() *Replies {
 	return nil
 }
 
+func (x *Message) GetNotice() *Notice {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Notice); ok {
+			return x.Notice
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetCheckpointRequest() *CheckpointRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Message_CheckpointRequest); ok {
@@ -1043,6 +1053,11 @@ type Message_Replies struct {
 	Replies *Replies `protobuf:"bytes,35,opt,name=replies,proto3,oneof"`
 }
 
+type Message_Notice struct {
+	// From a seat to every gateway, from rules 6 on.
+	Notice *Notice `protobuf:"bytes,36,opt,name=notice,proto3,oneof"`
+}
+
 type Message_CheckpointRequest struct {
 	// Between executors; and a gateway may ask too, for a backup.
 	CheckpointRequest *CheckpointRequest `protobuf:"bytes,40,opt,name=checkpoint_request,json=checkpointRequest,proto3,oneof"`
@@ -1141,6 +1156,8 @@ func (*Message_Reports) isMessage_Body() {}
 func (*Message_Complaint) isMessage_Body() {}
 
 func (*Message_Replies) isMessage_Body() {}
+
+func (*Message_Notice) isMessage_Body() {}
 
 func (*Message_CheckpointRequest) isMessage_Body() {}
 
@@ -1870,6 +1887,67 @@ func (x *Resend) GetLastRound() uint64 {
 	return 0
 }
 
+// Notice names the directories whose feeds changed in the rounds after one, through another (package notice).
+type Notice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Through       uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Directories   []uint64               `protobuf:"fixed64,3,rep,packed,name=directories,proto3" json:"directories,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Notice) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Notice) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Notice) GetDirectories() []uint64 {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
+}
+
 // Spared tells a gateway which of its read bundles an executor was not sent, and so does not owe.
 type Spared struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1881,7 +1959,7 @@ type Spared struct {
 
 func (x *Spared) Reset() {
 	*x = Spared{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1971,7 @@ func (x *Spared) String() string {
 func (*Spared) ProtoMessage() {}
 
 func (x *Spared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[10]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1984,7 @@ func (x *Spared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spared.ProtoReflect.Descriptor instead.
 func (*Spared) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Spared) GetExecutor() string {
@@ -1936,7 +2014,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2026,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[11]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2039,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Confirmation) GetRound() uint64 {
@@ -1998,7 +2076,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2088,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[12]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2101,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -2081,7 +2159,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2171,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[13]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2184,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Round) GetWallTime() int64 {
@@ -2260,7 +2338,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2350,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[14]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2363,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Control) GetCertify() *Certificate {
@@ -2460,7 +2538,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2550,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2563,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Promotion) GetSeat() uint32 {
@@ -2514,7 +2592,7 @@ type Seating struct {
 
 func (x *Seating) Reset() {
 	*x = Seating{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2604,7 @@ func (x *Seating) String() string {
 func (*Seating) ProtoMessage() {}
 
 func (x *Seating) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2617,7 @@ func (x *Seating) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seating.ProtoReflect.Descriptor instead.
 func (*Seating) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Seating) GetIndex() uint32 {
@@ -2577,7 +2655,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2667,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2680,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Seat) GetExecutor() string {
@@ -2687,7 +2765,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2777,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2790,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Certificate) GetNumber() uint64 {
@@ -2808,7 +2886,7 @@ type Certificates struct {
 
 func (x *Certificates) Reset() {
 	*x = Certificates{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2898,7 @@ func (x *Certificates) String() string {
 func (*Certificates) ProtoMessage() {}
 
 func (x *Certificates) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2911,7 @@ func (x *Certificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificates.ProtoReflect.Descriptor instead.
 func (*Certificates) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Certificates) GetCertificates() []*Certificate {
@@ -2856,7 +2934,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2946,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2959,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Audit) GetStart() []byte {
@@ -2917,7 +2995,7 @@ type Tie struct {
 
 func (x *Tie) Reset() {
 	*x = Tie{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3007,7 @@ func (x *Tie) String() string {
 func (*Tie) ProtoMessage() {}
 
 func (x *Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3020,7 @@ func (x *Tie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tie.ProtoReflect.Descriptor instead.
 func (*Tie) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Tie) GetCheckpoint() uint64 {
@@ -2978,7 +3056,7 @@ type Suspect struct {
 
 func (x *Suspect) Reset() {
 	*x = Suspect{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3068,7 @@ func (x *Suspect) String() string {
 func (*Suspect) ProtoMessage() {}
 
 func (x *Suspect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3081,7 @@ func (x *Suspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
 func (*Suspect) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Suspect) GetExecutor() string {
@@ -3058,7 +3136,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +3148,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,7 +3161,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Dissent) GetSerial() uint64 {
@@ -3192,7 +3270,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3282,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3295,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Replay) GetSerial() uint64 {
@@ -3270,7 +3348,7 @@ type Replayed struct {
 
 func (x *Replayed) Reset() {
 	*x = Replayed{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3360,7 @@ func (x *Replayed) String() string {
 func (*Replayed) ProtoMessage() {}
 
 func (x *Replayed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3373,7 @@ func (x *Replayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replayed.ProtoReflect.Descriptor instead.
 func (*Replayed) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Replayed) GetSerial() uint64 {
@@ -3342,7 +3420,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3432,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3445,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Order) GetKind() Command_Kind {
@@ -3432,7 +3510,7 @@ type Ejection struct {
 
 func (x *Ejection) Reset() {
 	*x = Ejection{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3522,7 @@ func (x *Ejection) String() string {
 func (*Ejection) ProtoMessage() {}
 
 func (x *Ejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3535,7 @@ func (x *Ejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ejection.ProtoReflect.Descriptor instead.
 func (*Ejection) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Ejection) GetExecutor() string {
@@ -3570,7 +3648,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3660,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3673,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Evidence) GetStatement() *Statement {
@@ -3622,7 +3700,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3712,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3725,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Restoration) GetSerial() uint64 {
@@ -3724,7 +3802,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3814,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3827,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *State) GetRound() uint64 {
@@ -3985,7 +4063,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3997,7 +4075,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4010,7 +4088,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Era) GetTerm() uint64 {
@@ -4055,7 +4133,7 @@ type StateCopy struct {
 
 func (x *StateCopy) Reset() {
 	*x = StateCopy{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4067,7 +4145,7 @@ func (x *StateCopy) String() string {
 func (*StateCopy) ProtoMessage() {}
 
 func (x *StateCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4080,7 +4158,7 @@ func (x *StateCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateCopy.ProtoReflect.Descriptor instead.
 func (*StateCopy) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StateCopy) GetState() []byte {
@@ -4109,7 +4187,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4199,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4212,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeptState) GetCopy() *StateCopy {
@@ -4178,7 +4256,7 @@ type Directive struct {
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4190,7 +4268,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4203,7 +4281,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Directive) GetId() string {
@@ -4293,7 +4371,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4383,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4396,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -4384,7 +4462,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4396,7 +4474,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4409,7 +4487,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -4481,7 +4559,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4571,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4506,7 +4584,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Preview) GetNumber() uint64 {
@@ -4541,7 +4619,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4553,7 +4631,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4566,7 +4644,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Placement) GetRound() uint64 {
@@ -4598,7 +4676,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4610,7 +4688,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4623,7 +4701,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -4672,7 +4750,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4684,7 +4762,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4697,7 +4775,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -4730,7 +4808,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4742,7 +4820,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4755,7 +4833,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Reply) GetBundle() uint64 {
@@ -4805,7 +4883,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4817,7 +4895,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4830,7 +4908,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Replies) GetGateway() string {
@@ -4867,7 +4945,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4879,7 +4957,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4892,7 +4970,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Relay) GetExecutor() string {
@@ -4939,7 +5017,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4951,7 +5029,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4964,7 +5042,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Dispute) GetRound() uint64 {
@@ -5019,7 +5097,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5031,7 +5109,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5044,7 +5122,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Statement) GetKind() Statement_Kind {
@@ -5108,7 +5186,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5120,7 +5198,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5133,7 +5211,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Vote) GetStatement() *Statement {
@@ -5166,7 +5244,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5178,7 +5256,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5191,7 +5269,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Reports) GetTimers() []uint64 {
@@ -5236,7 +5314,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5248,7 +5326,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5261,7 +5339,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Complaint) GetStatements() []*Statement {
@@ -5317,7 +5395,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5329,7 +5407,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5342,7 +5420,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Status) GetPhase() Status_Phase {
@@ -5463,7 +5541,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5475,7 +5553,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5488,7 +5566,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Progress) GetShare() float64 {
@@ -5529,7 +5607,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5541,7 +5619,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5554,7 +5632,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -5585,7 +5663,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5597,7 +5675,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5610,7 +5688,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -5663,7 +5741,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5675,7 +5753,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5688,7 +5766,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -5740,7 +5818,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5752,7 +5830,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5765,7 +5843,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -5806,7 +5884,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5818,7 +5896,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5831,7 +5909,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *HeadRequest) GetNonce() uint64 {
@@ -5855,7 +5933,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5867,7 +5945,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5880,7 +5958,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Head) GetNonce() uint64 {
@@ -5923,7 +6001,7 @@ type LeadCheck struct {
 
 func (x *LeadCheck) Reset() {
 	*x = LeadCheck{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5935,7 +6013,7 @@ func (x *LeadCheck) String() string {
 func (*LeadCheck) ProtoMessage() {}
 
 func (x *LeadCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5948,7 +6026,7 @@ func (x *LeadCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadCheck.ProtoReflect.Descriptor instead.
 func (*LeadCheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LeadCheck) GetTerm() uint64 {
@@ -5978,7 +6056,7 @@ type LeadAnswer struct {
 
 func (x *LeadAnswer) Reset() {
 	*x = LeadAnswer{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5990,7 +6068,7 @@ func (x *LeadAnswer) String() string {
 func (*LeadAnswer) ProtoMessage() {}
 
 func (x *LeadAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6003,7 +6081,7 @@ func (x *LeadAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadAnswer.ProtoReflect.Descriptor instead.
 func (*LeadAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LeadAnswer) GetTerm() uint64 {
@@ -6044,7 +6122,7 @@ type ClockProbe struct {
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6056,7 +6134,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6069,7 +6147,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -6125,7 +6203,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6137,7 +6215,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6150,7 +6228,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -6215,7 +6293,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6227,7 +6305,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6240,7 +6318,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -6267,7 +6345,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6279,7 +6357,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6292,7 +6370,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -6315,7 +6393,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6327,7 +6405,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6340,7 +6418,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Fitness) GetReaches() []string {
@@ -6372,7 +6450,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6384,7 +6462,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6397,7 +6475,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Inquiry) GetInstance() uint64 {
@@ -6441,7 +6519,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6453,7 +6531,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6466,7 +6544,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Standing) GetInstance() uint64 {
@@ -6547,7 +6625,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6559,7 +6637,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6572,7 +6650,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Membership) GetStep() Membership_Step {
@@ -6615,7 +6693,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6627,7 +6705,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6640,7 +6718,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -6673,7 +6751,7 @@ type DisposalReport struct {
 
 func (x *DisposalReport) Reset() {
 	*x = DisposalReport{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6685,7 +6763,7 @@ func (x *DisposalReport) String() string {
 func (*DisposalReport) ProtoMessage() {}
 
 func (x *DisposalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6698,7 +6776,7 @@ func (x *DisposalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisposalReport.ProtoReflect.Descriptor instead.
 func (*DisposalReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DisposalReport) GetAskedAt() int64 {
@@ -6740,7 +6818,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6752,7 +6830,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6765,7 +6843,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Reach) GetCertified() uint64 {
@@ -6827,7 +6905,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6839,7 +6917,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6852,7 +6930,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Process) GetId() string {
@@ -7061,7 +7139,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7073,7 +7151,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7086,7 +7164,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -7317,7 +7395,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7329,7 +7407,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7342,7 +7420,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Member) GetId() string {
@@ -7443,7 +7521,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7455,7 +7533,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7468,7 +7546,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -7524,7 +7602,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7536,7 +7614,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7549,7 +7627,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Command) GetId() uint64 {
@@ -7663,7 +7741,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7675,7 +7753,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7688,7 +7766,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -7731,7 +7809,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7743,7 +7821,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7756,7 +7834,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -7819,7 +7897,7 @@ type Tie_Claim struct {
 
 func (x *Tie_Claim) Reset() {
 	*x = Tie_Claim{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7831,7 +7909,7 @@ func (x *Tie_Claim) String() string {
 func (*Tie_Claim) ProtoMessage() {}
 
 func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7844,7 +7922,7 @@ func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tie_Claim.ProtoReflect.Descriptor instead.
 func (*Tie_Claim) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *Tie_Claim) GetExecutor() string {
@@ -7880,7 +7958,7 @@ type Dissent_Check struct {
 
 func (x *Dissent_Check) Reset() {
 	*x = Dissent_Check{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7892,7 +7970,7 @@ func (x *Dissent_Check) String() string {
 func (*Dissent_Check) ProtoMessage() {}
 
 func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7905,7 +7983,7 @@ func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent_Check.ProtoReflect.Descriptor instead.
 func (*Dissent_Check) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *Dissent_Check) GetExecutor() string {
@@ -7933,7 +8011,7 @@ var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xe1\x10\n" +
+	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\x94\x11\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
 	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
@@ -7970,7 +8048,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tstatement\x18  \x01(\v2\x1a.ledgerline.wire.StatementH\x00R\tstatement\x124\n" +
 	"\areports\x18! \x01(\v2\x18.ledgerline.wire.ReportsH\x00R\areports\x12:\n" +
 	"\tcomplaint\x18\" \x01(\v2\x1a.ledgerline.wire.ComplaintH\x00R\tcomplaint\x124\n" +
-	"\areplies\x18# \x01(\v2\x18.ledgerline.wire.RepliesH\x00R\areplies\x12S\n" +
+	"\areplies\x18# \x01(\v2\x18.ledgerline.wire.RepliesH\x00R\areplies\x121\n" +
+	"\x06notice\x18$ \x01(\v2\x17.ledgerline.wire.NoticeH\x00R\x06notice\x12S\n" +
 	"\x12checkpoint_request\x18( \x01(\v2\".ledgerline.wire.CheckpointRequestH\x00R\x11checkpointRequest\x12J\n" +
 	"\x0fcheckpoint_part\x18) \x01(\v2\x1f.ledgerline.wire.CheckpointPartH\x00R\x0echeckpointPart\x12D\n" +
 	"\rrange_request\x18* \x01(\v2\x1d.ledgerline.wire.RangeRequestH\x00R\frangeRequest\x12.\n" +
@@ -8042,7 +8121,11 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
 	"firstRound\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x03 \x01(\x04R\tlastRound\">\n" +
+	"last_round\x18\x03 \x01(\x04R\tlastRound\"Z\n" +
+	"\x06Notice\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12 \n" +
+	"\vdirectories\x18\x03 \x03(\x06R\vdirectories\">\n" +
 	"\x06Spared\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x18\n" +
 	"\abundles\x18\x02 \x03(\x04R\abundles\"]\n" +
@@ -8691,7 +8774,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),        // 0: ledgerline.wire.Refusal.Reason
 	(Dissent_Check_Outcome)(0), // 1: ledgerline.wire.Dissent.Check.Outcome
@@ -8711,204 +8794,206 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Receipt)(nil),            // 15: ledgerline.wire.Receipt
 	(*Omission)(nil),           // 16: ledgerline.wire.Omission
 	(*Resend)(nil),             // 17: ledgerline.wire.Resend
-	(*Spared)(nil),             // 18: ledgerline.wire.Spared
-	(*Confirmation)(nil),       // 19: ledgerline.wire.Confirmation
-	(*Refusal)(nil),            // 20: ledgerline.wire.Refusal
-	(*Round)(nil),              // 21: ledgerline.wire.Round
-	(*Control)(nil),            // 22: ledgerline.wire.Control
-	(*Promotion)(nil),          // 23: ledgerline.wire.Promotion
-	(*Seating)(nil),            // 24: ledgerline.wire.Seating
-	(*Seat)(nil),               // 25: ledgerline.wire.Seat
-	(*Certificate)(nil),        // 26: ledgerline.wire.Certificate
-	(*Certificates)(nil),       // 27: ledgerline.wire.Certificates
-	(*Audit)(nil),              // 28: ledgerline.wire.Audit
-	(*Tie)(nil),                // 29: ledgerline.wire.Tie
-	(*Suspect)(nil),            // 30: ledgerline.wire.Suspect
-	(*Dissent)(nil),            // 31: ledgerline.wire.Dissent
-	(*Replay)(nil),             // 32: ledgerline.wire.Replay
-	(*Replayed)(nil),           // 33: ledgerline.wire.Replayed
-	(*Order)(nil),              // 34: ledgerline.wire.Order
-	(*Ejection)(nil),           // 35: ledgerline.wire.Ejection
-	(*Evidence)(nil),           // 36: ledgerline.wire.Evidence
-	(*Restoration)(nil),        // 37: ledgerline.wire.Restoration
-	(*State)(nil),              // 38: ledgerline.wire.State
-	(*Era)(nil),                // 39: ledgerline.wire.Era
-	(*StateCopy)(nil),          // 40: ledgerline.wire.StateCopy
-	(*KeptState)(nil),          // 41: ledgerline.wire.KeptState
-	(*Directive)(nil),          // 42: ledgerline.wire.Directive
-	(*Counters)(nil),           // 43: ledgerline.wire.Counters
-	(*Delivery)(nil),           // 44: ledgerline.wire.Delivery
-	(*Preview)(nil),            // 45: ledgerline.wire.Preview
-	(*Placement)(nil),          // 46: ledgerline.wire.Placement
-	(*Deliveries)(nil),         // 47: ledgerline.wire.Deliveries
-	(*Position)(nil),           // 48: ledgerline.wire.Position
-	(*Reply)(nil),              // 49: ledgerline.wire.Reply
-	(*Replies)(nil),            // 50: ledgerline.wire.Replies
-	(*Relay)(nil),              // 51: ledgerline.wire.Relay
-	(*Dispute)(nil),            // 52: ledgerline.wire.Dispute
-	(*Statement)(nil),          // 53: ledgerline.wire.Statement
-	(*Vote)(nil),               // 54: ledgerline.wire.Vote
-	(*Reports)(nil),            // 55: ledgerline.wire.Reports
-	(*Complaint)(nil),          // 56: ledgerline.wire.Complaint
-	(*Status)(nil),             // 57: ledgerline.wire.Status
-	(*Progress)(nil),           // 58: ledgerline.wire.Progress
-	(*CheckpointRequest)(nil),  // 59: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),     // 60: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),       // 61: ledgerline.wire.RangeRequest
-	(*Range)(nil),              // 62: ledgerline.wire.Range
-	(*HeadRequest)(nil),        // 63: ledgerline.wire.HeadRequest
-	(*Head)(nil),               // 64: ledgerline.wire.Head
-	(*LeadCheck)(nil),          // 65: ledgerline.wire.LeadCheck
-	(*LeadAnswer)(nil),         // 66: ledgerline.wire.LeadAnswer
-	(*ClockProbe)(nil),         // 67: ledgerline.wire.ClockProbe
-	(*Reading)(nil),            // 68: ledgerline.wire.Reading
-	(*Ping)(nil),               // 69: ledgerline.wire.Ping
-	(*Echo)(nil),               // 70: ledgerline.wire.Echo
-	(*Fitness)(nil),            // 71: ledgerline.wire.Fitness
-	(*Inquiry)(nil),            // 72: ledgerline.wire.Inquiry
-	(*Standing)(nil),           // 73: ledgerline.wire.Standing
-	(*Membership)(nil),         // 74: ledgerline.wire.Membership
-	(*Processes)(nil),          // 75: ledgerline.wire.Processes
-	(*DisposalReport)(nil),     // 76: ledgerline.wire.DisposalReport
-	(*Reach)(nil),              // 77: ledgerline.wire.Reach
-	(*Process)(nil),            // 78: ledgerline.wire.Process
-	(*View)(nil),               // 79: ledgerline.wire.View
-	(*Member)(nil),             // 80: ledgerline.wire.Member
-	(*History)(nil),            // 81: ledgerline.wire.History
-	(*Command)(nil),            // 82: ledgerline.wire.Command
-	(*Outcome)(nil),            // 83: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),       // 84: ledgerline.wire.JournalEntry
-	(*Tie_Claim)(nil),          // 85: ledgerline.wire.Tie.Claim
-	(*Dissent_Check)(nil),      // 86: ledgerline.wire.Dissent.Check
+	(*Notice)(nil),             // 18: ledgerline.wire.Notice
+	(*Spared)(nil),             // 19: ledgerline.wire.Spared
+	(*Confirmation)(nil),       // 20: ledgerline.wire.Confirmation
+	(*Refusal)(nil),            // 21: ledgerline.wire.Refusal
+	(*Round)(nil),              // 22: ledgerline.wire.Round
+	(*Control)(nil),            // 23: ledgerline.wire.Control
+	(*Promotion)(nil),          // 24: ledgerline.wire.Promotion
+	(*Seating)(nil),            // 25: ledgerline.wire.Seating
+	(*Seat)(nil),               // 26: ledgerline.wire.Seat
+	(*Certificate)(nil),        // 27: ledgerline.wire.Certificate
+	(*Certificates)(nil),       // 28: ledgerline.wire.Certificates
+	(*Audit)(nil),              // 29: ledgerline.wire.Audit
+	(*Tie)(nil),                // 30: ledgerline.wire.Tie
+	(*Suspect)(nil),            // 31: ledgerline.wire.Suspect
+	(*Dissent)(nil),            // 32: ledgerline.wire.Dissent
+	(*Replay)(nil),             // 33: ledgerline.wire.Replay
+	(*Replayed)(nil),           // 34: ledgerline.wire.Replayed
+	(*Order)(nil),              // 35: ledgerline.wire.Order
+	(*Ejection)(nil),           // 36: ledgerline.wire.Ejection
+	(*Evidence)(nil),           // 37: ledgerline.wire.Evidence
+	(*Restoration)(nil),        // 38: ledgerline.wire.Restoration
+	(*State)(nil),              // 39: ledgerline.wire.State
+	(*Era)(nil),                // 40: ledgerline.wire.Era
+	(*StateCopy)(nil),          // 41: ledgerline.wire.StateCopy
+	(*KeptState)(nil),          // 42: ledgerline.wire.KeptState
+	(*Directive)(nil),          // 43: ledgerline.wire.Directive
+	(*Counters)(nil),           // 44: ledgerline.wire.Counters
+	(*Delivery)(nil),           // 45: ledgerline.wire.Delivery
+	(*Preview)(nil),            // 46: ledgerline.wire.Preview
+	(*Placement)(nil),          // 47: ledgerline.wire.Placement
+	(*Deliveries)(nil),         // 48: ledgerline.wire.Deliveries
+	(*Position)(nil),           // 49: ledgerline.wire.Position
+	(*Reply)(nil),              // 50: ledgerline.wire.Reply
+	(*Replies)(nil),            // 51: ledgerline.wire.Replies
+	(*Relay)(nil),              // 52: ledgerline.wire.Relay
+	(*Dispute)(nil),            // 53: ledgerline.wire.Dispute
+	(*Statement)(nil),          // 54: ledgerline.wire.Statement
+	(*Vote)(nil),               // 55: ledgerline.wire.Vote
+	(*Reports)(nil),            // 56: ledgerline.wire.Reports
+	(*Complaint)(nil),          // 57: ledgerline.wire.Complaint
+	(*Status)(nil),             // 58: ledgerline.wire.Status
+	(*Progress)(nil),           // 59: ledgerline.wire.Progress
+	(*CheckpointRequest)(nil),  // 60: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),     // 61: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),       // 62: ledgerline.wire.RangeRequest
+	(*Range)(nil),              // 63: ledgerline.wire.Range
+	(*HeadRequest)(nil),        // 64: ledgerline.wire.HeadRequest
+	(*Head)(nil),               // 65: ledgerline.wire.Head
+	(*LeadCheck)(nil),          // 66: ledgerline.wire.LeadCheck
+	(*LeadAnswer)(nil),         // 67: ledgerline.wire.LeadAnswer
+	(*ClockProbe)(nil),         // 68: ledgerline.wire.ClockProbe
+	(*Reading)(nil),            // 69: ledgerline.wire.Reading
+	(*Ping)(nil),               // 70: ledgerline.wire.Ping
+	(*Echo)(nil),               // 71: ledgerline.wire.Echo
+	(*Fitness)(nil),            // 72: ledgerline.wire.Fitness
+	(*Inquiry)(nil),            // 73: ledgerline.wire.Inquiry
+	(*Standing)(nil),           // 74: ledgerline.wire.Standing
+	(*Membership)(nil),         // 75: ledgerline.wire.Membership
+	(*Processes)(nil),          // 76: ledgerline.wire.Processes
+	(*DisposalReport)(nil),     // 77: ledgerline.wire.DisposalReport
+	(*Reach)(nil),              // 78: ledgerline.wire.Reach
+	(*Process)(nil),            // 79: ledgerline.wire.Process
+	(*View)(nil),               // 80: ledgerline.wire.View
+	(*Member)(nil),             // 81: ledgerline.wire.Member
+	(*History)(nil),            // 82: ledgerline.wire.History
+	(*Command)(nil),            // 83: ledgerline.wire.Command
+	(*Outcome)(nil),            // 84: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),       // 85: ledgerline.wire.JournalEntry
+	(*Tie_Claim)(nil),          // 86: ledgerline.wire.Tie.Claim
+	(*Dissent_Check)(nil),      // 87: ledgerline.wire.Dissent.Check
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	67,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	68,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	72,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	73,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
-	65,  // 4: ledgerline.wire.Message.lead_check:type_name -> ledgerline.wire.LeadCheck
-	66,  // 5: ledgerline.wire.Message.lead_answer:type_name -> ledgerline.wire.LeadAnswer
+	68,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	69,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	73,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	74,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	66,  // 4: ledgerline.wire.Message.lead_check:type_name -> ledgerline.wire.LeadCheck
+	67,  // 5: ledgerline.wire.Message.lead_answer:type_name -> ledgerline.wire.LeadAnswer
 	10,  // 6: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	52,  // 7: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	82,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	79,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	81,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
-	20,  // 11: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	51,  // 12: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	83,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	47,  // 14: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
-	27,  // 15: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	40,  // 16: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
-	18,  // 17: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
-	19,  // 18: ledgerline.wire.Message.confirmation:type_name -> ledgerline.wire.Confirmation
-	57,  // 19: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	54,  // 20: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	53,  // 21: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	55,  // 22: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	56,  // 23: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	50,  // 24: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
-	59,  // 25: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	60,  // 26: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	61,  // 27: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	62,  // 28: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	75,  // 29: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	76,  // 30: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
-	63,  // 31: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	64,  // 32: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	69,  // 33: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
-	70,  // 34: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
-	9,   // 35: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
-	15,  // 36: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
-	14,  // 37: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
-	12,  // 38: ledgerline.wire.Submission.demand:type_name -> ledgerline.wire.Demand
-	11,  // 39: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
-	16,  // 40: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
-	0,   // 41: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	9,   // 42: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	9,   // 43: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	22,  // 44: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	26,  // 45: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	35,  // 46: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	28,  // 47: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	24,  // 48: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	37,  // 49: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	23,  // 50: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
-	29,  // 51: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
-	34,  // 52: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
-	31,  // 53: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
-	25,  // 54: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	28,  // 55: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	26,  // 56: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	85,  // 57: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	86,  // 58: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
-	7,   // 59: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
-	2,   // 60: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	36,  // 61: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	30,  // 62: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
-	53,  // 63: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	25,  // 64: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	42,  // 65: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
-	26,  // 66: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	35,  // 67: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	43,  // 68: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	74,  // 69: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	29,  // 70: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
-	30,  // 71: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
-	34,  // 72: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
-	39,  // 73: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
-	31,  // 74: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
-	40,  // 75: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	48,  // 76: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	9,   // 77: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
-	44,  // 78: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	45,  // 79: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	17,  // 80: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	46,  // 81: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
-	49,  // 82: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	53,  // 83: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	49,  // 84: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	53,  // 85: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	53,  // 86: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	3,   // 87: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	53,  // 88: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	53,  // 89: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	53,  // 90: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	61,  // 91: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
-	4,   // 92: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	53,  // 93: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
-	58,  // 94: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	33,  // 95: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
-	53,  // 96: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	61,  // 97: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	53,  // 98: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	71,  // 99: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	48,  // 100: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	48,  // 101: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	74,  // 102: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	5,   // 103: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	78,  // 104: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	42,  // 105: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
-	36,  // 106: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
-	77,  // 107: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
-	25,  // 108: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	80,  // 109: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	43,  // 110: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	14,  // 111: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	13,  // 112: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
-	6,   // 113: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	78,  // 114: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	57,  // 115: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	32,  // 116: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
-	35,  // 117: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	39,  // 118: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
-	7,   // 119: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	48,  // 120: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	1,   // 121: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
-	122, // [122:122] is the sub-list for method output_type
-	122, // [122:122] is the sub-list for method input_type
-	122, // [122:122] is the sub-list for extension type_name
-	122, // [122:122] is the sub-list for extension extendee
-	0,   // [0:122] is the sub-list for field type_name
+	53,  // 7: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	83,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	80,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	82,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	21,  // 11: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
+	52,  // 12: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	84,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	48,  // 14: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	28,  // 15: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
+	41,  // 16: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
+	19,  // 17: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
+	20,  // 18: ledgerline.wire.Message.confirmation:type_name -> ledgerline.wire.Confirmation
+	58,  // 19: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	55,  // 20: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	54,  // 21: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	56,  // 22: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	57,  // 23: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	51,  // 24: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	18,  // 25: ledgerline.wire.Message.notice:type_name -> ledgerline.wire.Notice
+	60,  // 26: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	61,  // 27: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	62,  // 28: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	63,  // 29: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	76,  // 30: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	77,  // 31: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
+	64,  // 32: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	65,  // 33: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	70,  // 34: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	71,  // 35: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	9,   // 36: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
+	15,  // 37: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
+	14,  // 38: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
+	12,  // 39: ledgerline.wire.Submission.demand:type_name -> ledgerline.wire.Demand
+	11,  // 40: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
+	16,  // 41: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
+	0,   // 42: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
+	9,   // 43: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	9,   // 44: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	23,  // 45: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	27,  // 46: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	36,  // 47: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	29,  // 48: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	25,  // 49: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	38,  // 50: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	24,  // 51: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
+	30,  // 52: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
+	35,  // 53: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
+	32,  // 54: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
+	26,  // 55: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	29,  // 56: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	27,  // 57: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	86,  // 58: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	87,  // 59: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
+	7,   // 60: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
+	2,   // 61: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	37,  // 62: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	31,  // 63: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
+	54,  // 64: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	26,  // 65: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	43,  // 66: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
+	27,  // 67: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	36,  // 68: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	44,  // 69: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	75,  // 70: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	30,  // 71: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
+	31,  // 72: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
+	35,  // 73: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
+	40,  // 74: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
+	32,  // 75: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
+	41,  // 76: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	49,  // 77: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	9,   // 78: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
+	45,  // 79: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	46,  // 80: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	17,  // 81: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	47,  // 82: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
+	50,  // 83: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	54,  // 84: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	50,  // 85: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	54,  // 86: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	54,  // 87: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	3,   // 88: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	54,  // 89: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	54,  // 90: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	54,  // 91: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	62,  // 92: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	4,   // 93: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	54,  // 94: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
+	59,  // 95: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	34,  // 96: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
+	54,  // 97: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	62,  // 98: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	54,  // 99: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	72,  // 100: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	49,  // 101: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	49,  // 102: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	75,  // 103: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	5,   // 104: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	79,  // 105: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	43,  // 106: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
+	37,  // 107: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
+	78,  // 108: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
+	26,  // 109: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	81,  // 110: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	44,  // 111: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	14,  // 112: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	13,  // 113: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
+	6,   // 114: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	79,  // 115: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	58,  // 116: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	33,  // 117: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
+	36,  // 118: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	40,  // 119: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
+	7,   // 120: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	49,  // 121: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	1,   // 122: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
+	123, // [123:123] is the sub-list for method output_type
+	123, // [123:123] is the sub-list for method input_type
+	123, // [123:123] is the sub-list for extension type_name
+	123, // [123:123] is the sub-list for extension extendee
+	0,   // [0:123] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -8944,6 +9029,7 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Reports)(nil),
 		(*Message_Complaint)(nil),
 		(*Message_Replies)(nil),
+		(*Message_Notice)(nil),
 		(*Message_CheckpointRequest)(nil),
 		(*Message_CheckpointPart)(nil),
 		(*Message_RangeRequest)(nil),
@@ -8955,16 +9041,16 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Ping)(nil),
 		(*Message_Echo)(nil),
 	}
-	file_internal_core_wire_wire_proto_msgTypes[14].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[27].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[72].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[73].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   79,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

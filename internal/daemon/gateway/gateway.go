@@ -59,7 +59,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, openConns, lanes, handshakeLimiter and the constant id, cells and cellIndex.
+// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, openConns, lanes, watchers, handshakeLimiter and the constant id, cells and cellIndex.
 type gateway struct {
 	*voter.Voter
 	id     string
@@ -92,8 +92,9 @@ type gateway struct {
 	// eased are the windows in which a place has come free since then.
 	eased []*window
 	// ready are the follow-ups that can take their next step.
-	ready   []*followUp
-	company company
+	ready    []*followUp
+	company  company
+	watchers watchers
 	copier
 }
 
@@ -162,6 +163,9 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 	g.Voter.Receive(from, m)
 	g.copier.hear(from, m)
+	if n := m.GetNotice(); n != nil {
+		g.watchers.hear(from, n, g.now())
+	}
 	if view, _, _ := g.View(); view != nil && view == m.GetView() {
 		g.ticksSinceView = 0
 		g.room = roomIn(view)
@@ -233,6 +237,7 @@ func (g *gateway) Tick() {
 	g.Voter.Tick()
 	g.answering.tick(g.Traffic(), g.now())
 	g.settleInquiries()
+	g.watchers.tick(g.now())
 	g.ticks++
 	g.ticksSinceView++
 	g.tickCompany()

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// watchPollEvery is how often a Watch that has caught up asks for changes.
+	// watchPollEvery is the least time for which a Watch that has caught up waits.
 	watchPollEvery = 50 * time.Millisecond
 	// watchRetryEvery is how long it waits after a refusal.
 	watchRetryEvery = 250 * time.Millisecond
@@ -93,7 +93,7 @@ type recipient func(reply []byte)
 
 func (r recipient) Deliver(_ uint64, reply []byte) { r(reply) }
 
-// Watch polls for changes, so that each page of them is voted on like any reply.
+// Watch reads changes whenever there may be some, so that each page of them is voted on like any reply.
 func (s metadataService) Watch(in *api.ChangesRequest, stream api.Metadata_WatchServer) error {
 	ctx := stream.Context()
 	request, err := requestOf(meta.OpChanges, in)
@@ -103,8 +103,10 @@ func (s metadataService) Watch(in *api.ChangesRequest, stream api.Metadata_Watch
 	if err = s.beginWatch(ctx, request); err != nil {
 		return err
 	}
-	for first := true; ; first = false {
-		reply, err := s.poll(ctx, request)
+	changed, leave := s.watchers.join(request.At)
+	defer leave()
+	for first, idle := true, false; ; first = false {
+		reply, err := s.nextPage(ctx, request, idle)
 		if err == nil && (first || reply.Cursor != request.Cursor) {
 			err = stream.Send(changesOf(reply))
 		}
@@ -112,6 +114,7 @@ func (s metadataService) Watch(in *api.ChangesRequest, stream api.Metadata_Watch
 			return err
 		}
 		request.Cursor = reply.Cursor
+		idle = len(reply.Events) == 0
 		if reply.More && len(reply.Events) > 0 { // without events, More says that some are yet to be announced
 			continue
 		}
@@ -119,7 +122,25 @@ func (s metadataService) Watch(in *api.ChangesRequest, stream api.Metadata_Watch
 		if err != nil {
 			return err
 		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		}
 	}
+}
+
+// nextPage looks at an idle feed with the lightest read, since a read weighs what its limit allows.
+func (s metadataService) nextPage(ctx context.Context, request *meta.Request, idle bool) (*meta.Reply, error) {
+	if idle {
+		light := *request
+		light.Limit = 1
+		reply, err := s.poll(ctx, &light)
+		if err != nil || !reply.More || len(reply.Events) == 0 {
+			return reply, err
+		}
+	}
+	return s.poll(ctx, request)
 }
 
 // poll is do for a read that the gateway repeats by itself, so that a passing refusal is no concern of the client's.
@@ -159,7 +180,7 @@ func (s metadataService) beginWatch(ctx context.Context, changes *meta.Request) 
 	}
 	find := *changes
 	find.Op = meta.OpStat
-	found, err := s.do(ctx, &find)
+	found, err := s.poll(ctx, &find)
 	if err != nil {
 		return err
 	}
