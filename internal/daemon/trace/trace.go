@@ -31,6 +31,9 @@ const (
 	// Previewed is a round that has been proposed, and Delivered one that is committed, between the leader and a seat.
 	Previewed
 	Delivered
+	// Placed is a bundle of reads between the leader and a seat, and Confirmed the leader's word on it to the gateway.
+	Placed
+	Confirmed
 	// Replied is a bundle's reply, between an executor and the gateway.
 	Replied
 )
@@ -77,6 +80,12 @@ func (r *Recorder) Note(m *wire.Message) {
 	}
 	for _, d := range m.GetDeliveries().GetDeliveries() {
 		add(Event{Kind: Delivered, Round: d.Number})
+	}
+	for _, p := range m.GetDeliveries().GetPlacements() {
+		add(Event{Kind: Placed, Bundle: p.GetBundle().GetId()})
+	}
+	for _, id := range m.GetConfirmation().GetBundles() {
+		add(Event{Kind: Confirmed, Bundle: id})
 	}
 	for _, reply := range m.GetReplies().GetReplies() {
 		add(Event{Kind: Replied, Bundle: reply.Bundle, Round: reply.Round, Executor: m.GetReplies().GetStatement().GetExecutor()})

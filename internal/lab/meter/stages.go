@@ -25,7 +25,7 @@ const (
 )
 
 // stageNames are the stretches between the moments of a passage.
-var stageNames = [...]string{"to the leader", "until a round", "commit", "to the seat", "in the seat", "to the gateway"}
+var stageNames = [...]string{"to the leader", "at the leader", "commit", "to the seat", "in the seat", "to the gateway", "confirmation"}
 
 // A passage is one bundle's way from its gateway and back, through the seat whose reply came second.
 type passage struct {
@@ -111,8 +111,12 @@ func passagesIn(traces []nodeTrace) (passages []passage) {
 			p := passage{requests: int(b.Requests), reads: b.Reads, moments: [...]int64{
 				b.At, first[key{leader, trace.Submitted, e.Bundle}],
 				first[key{leader, trace.Previewed, e.Round}], first[key{leader, trace.Delivered, e.Round}],
-				first[key{e.Executor, trace.Delivered, e.Round}], first[key{e.Executor, trace.Replied, e.Bundle}], e.At,
+				first[key{e.Executor, trace.Delivered, e.Round}], first[key{e.Executor, trace.Replied, e.Bundle}], e.At, e.At,
 			}}
+			if placed := first[key{leader, trace.Placed, e.Bundle}]; placed != 0 {
+				p.moments[2], p.moments[3], p.moments[4] = placed, placed, first[key{e.Executor, trace.Placed, e.Bundle}]
+				p.moments[7] = max(e.At, first[key{t.ID, trace.Confirmed, e.Bundle}])
+			}
 			if !slices.Contains(p.moments[:], 0) {
 				passages = append(passages, p)
 			}
@@ -128,7 +132,10 @@ func stagesOf(passages []passage, reads bool) (stages []report.Stage) {
 		return nil
 	}
 	for i, name := range stageNames {
-		stages = append(stages, stageOf(name, passages, i, i+1))
+		// Reads have no commit, and writes no confirmation.
+		if stage := stageOf(name, passages, i, i+1); stage.Mean != 0 {
+			stages = append(stages, stage)
+		}
 	}
 	return append(stages, stageOf("all of these", passages, 0, len(stageNames)))
 }

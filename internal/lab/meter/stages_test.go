@@ -78,3 +78,21 @@ func TestWithheldTimeIsAShareOfTheSpan(t *testing.T) {
 		t.Errorf("%v withheld and %v idle", withheld, idle)
 	}
 }
+
+func TestAPlacedReadWaitsForItsConfirmation(t *testing.T) {
+	at := func(ms int64, kind trace.Kind, from string) trace.Event {
+		return trace.Event{Kind: kind, At: ms * int64(time.Millisecond), Bundle: 99, Requests: 1, Reads: true, Executor: from}
+	}
+	stages := stagesOf(passagesIn([]nodeTrace{
+		{client.Node{ID: "g1", Kind: "gateway"}, []trace.Event{at(1, trace.Submitted, ""), at(9, trace.Replied, "e1"), at(16, trace.Replied, "e2"), at(22, trace.Confirmed, "")}},
+		{client.Node{ID: "m1", Role: "leader"}, []trace.Event{at(2, trace.Submitted, ""), at(4, trace.Placed, "")}},
+		{client.Node{ID: "e2", Role: "active"}, []trace.Event{at(7, trace.Placed, ""), at(11, trace.Replied, "e2")}},
+	}), true)
+	var medians []float64
+	for _, stage := range stages {
+		medians = append(medians, stage.P50)
+	}
+	if !slices.Equal(medians, []float64{1, 2, 3, 4, 5, 6, 21}) || stages[5].Name != "confirmation" {
+		t.Errorf("%+v", stages)
+	}
+}
