@@ -17,6 +17,9 @@ import (
 // client sends only KindItems. If it closes its side, it still gets its replies.
 const BareProtocol = "ledgerline/1"
 
+// ExplainingProtocol is BareProtocol, but that a gateway's own OVERLOADED goes on with its cause and a wait (meta.Refusal).
+const ExplainingProtocol = "ledgerline/2"
+
 // BareHeaderBytes is the length of a bare frame's header.
 const BareHeaderBytes = 4
 

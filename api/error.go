@@ -8,6 +8,8 @@ import (
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/protoadapt"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"ledgerline/meta"
 )
@@ -45,7 +47,11 @@ func StatusError(err error) error {
 		nearest = codes.FailedPrecondition
 	}
 	plain := status.New(nearest, err.Error())
-	detailed, err := plain.WithDetails(&errdetails.ErrorInfo{Domain: errorDomain, Reason: code.String()})
+	details := []protoadapt.MessageV1{&errdetails.ErrorInfo{Domain: errorDomain, Reason: code.String()}}
+	if refusal := new(meta.Refusal); errors.As(err, refusal) {
+		details = append(details, &errdetails.RetryInfo{RetryDelay: durationpb.New(refusal.Wait)})
+	}
+	detailed, err := plain.WithDetails(details...)
 	if err != nil {
 		return plain.Err()
 	}

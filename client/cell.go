@@ -90,7 +90,7 @@ type call struct {
 	attempts                   int
 	// unresolved says that an earlier attempt of a write may have been ordered.
 	unresolved bool
-	refusal    meta.Code // the latest
+	refusal    error // the latest
 }
 
 var spareCalls = sync.Pool{New: func() any { return new(call) }}

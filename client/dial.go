@@ -77,7 +77,7 @@ func (g gateways) link(ctx context.Context, index int) (*link, error) {
 		return nil, err
 	}
 	config := g.tls.Clone()
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.ExplainingProtocol, api.BareProtocol}, true
 	l := newLink(index, tls.Client(raw, config), raw)
 	stop := context.AfterFunc(ctx, l.cancel)
 	err = l.greet()

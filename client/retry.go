@@ -43,9 +43,13 @@ func (c *cell) answered(k *call, reply string) {
 	switch code {
 	case meta.OutcomeUnknown:
 		k.unresolved = !k.op.IsRead()
-		c.retry(k, meta.NoMajority)
+		c.retry(k, meta.NoMajority, 0)
 	case meta.NoMajority, meta.Overloaded:
-		c.retry(k, code)
+		if refusal, explained := meta.RefusalIn(reply); explained {
+			c.retry(k, refusal, refusal.Wait)
+		} else {
+			c.retry(k, code, 0)
+		}
 	case meta.SessionEnded, meta.StaleRequest:
 		if code == meta.SessionEnded && k.session != nil {
 			k.session.lose()
@@ -71,15 +75,15 @@ func (c *cell) answered(k *call, reply string) {
 	}
 }
 
-// retry rests a call before its next attempt, if it may have one.
-func (c *cell) retry(k *call, refusal meta.Code) {
+// retry rests a call before its next attempt, if it may have one. The rest is no shorter than the gateway has asked for.
+func (c *cell) retry(k *call, refusal error, asked time.Duration) {
 	at := now()
 	rest := min(firstRest<<min(k.attempts-1, 16), longestRest)
-	k.refusal, k.retryAt = refusal, at+rest/2+rand.N(rest)
+	k.refusal, k.retryAt = refusal, at+max(rest/2, asked)+rand.N(rest)
 	// An attempt that the deadline cut short would turn a plain refusal into an
 	// unknown outcome, so none starts without the time that the last one took.
 	late := !k.unresolved && k.retryAt+(at-k.sentAt)+lastAttemptSlack > k.startedAt+c.patience
-	if late || k.unresolved && !k.repeatable || refusal == meta.Overloaded && !c.mayAddLoad(k) {
+	if late || k.unresolved && !k.repeatable || errors.Is(refusal, meta.Overloaded) && !c.mayAddLoad(k) {
 		c.fail(k, refusal)
 		return
 	}
@@ -191,7 +195,7 @@ func (c *cell) excuse(k *call) error {
 	switch {
 	case c.link == nil:
 		return c.unreachable()
-	case k.refusal != meta.OK:
+	case k.refusal != nil:
 		return k.refusal
 	}
 	return errSilence

@@ -248,6 +248,33 @@ func TestOverloadCausesNoStorm(t *testing.T) {
 	}
 }
 
+// A keepalive is repeated until the client's patience runs out.
+func TestARefusalsWaitIsObeyed(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	c := dial(t, cell, ample)
+	attempts := make(chan time.Time, 2)
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if calls[0].Op == meta.OpKeepAlive {
+			attempts <- time.Now()
+			if len(attempts) == 2 {
+				return gatewaytest.Answered
+			}
+		}
+		return gatewaytest.Overloaded
+	})
+	var refusal meta.Refusal
+	_, err := c.Do(t.Context(), &meta.Request{Op: meta.OpStat})
+	if !errors.As(err, &refusal) || refusal.Cause != meta.CellFull || refusal.Wait == 0 {
+		t.Fatalf("the error is %v", err)
+	}
+	_, err = c.Do(t.Context(), &meta.Request{Op: meta.OpKeepAlive, Session: 9})
+	expect(t, err, meta.SessionEnded)
+	first, second := <-attempts, <-attempts
+	if rest := second.Sub(first); rest < refusal.Wait {
+		t.Errorf("it was asked to wait %v, and waited %v", refusal.Wait, rest)
+	}
+}
+
 // Each Mkdir has its own name, so one that ran twice would answer EXISTS.
 func TestWritesTakeEffectOnceThroughFaults(t *testing.T) {
 	const writes = 3 * meta.RetrySlots

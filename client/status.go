@@ -27,6 +27,8 @@ type CellStatus struct {
 	Round        uint64 `json:"round"`
 	// Voting counts the seats whose votes on fresh rounds are arriving and matching.
 	Voting int `json:"voting"`
+	// LoadPercent is how much of its capacity is in use: of its pace when it was last full, or else of its rated load.
+	LoadPercent int `json:"load_percent"`
 	// Checkpoint is the last that was certified.
 	Checkpoint  uint64    `json:"checkpoint"`
 	WallTime    time.Time `json:"wall_time,omitzero"`
@@ -150,7 +152,7 @@ func cellStatusOf(name string, s *api.CellStatus) CellStatus {
 	cell := CellStatus{
 		Name: name, Stale: s.Stale, NotAnswering: s.NotAnswering, Leader: s.Leader, Epoch: s.Epoch, Round: s.Round, Voting: int(s.Voting),
 		Checkpoint: s.Checkpoint, LeaseTimeMS: s.LeaseTimeMs, Alarms: append([]string{}, s.Alarms...),
-		Trusted: s.Trusted, Quarantined: s.Quarantined, LostBelow: s.LostBelow,
+		Trusted: s.Trusted, Quarantined: s.Quarantined, LostBelow: s.LostBelow, LoadPercent: int(s.LoadPercent),
 		Rules: meta.Rules(s.Rules), AttestedRules: meta.Rules(s.AttestedRules),
 		Nodes: each(s.Nodes, nodeOf), Ejections: each(s.Ejections, ejectionOf),
 		Counters: Counters{

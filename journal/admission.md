@@ -1,5 +1,7 @@
 # Admission by measured work
 
+[One flow controller](one-flow-controller.md) has since replaced what is described here.
+
 **The problem.** The leader limited its queue by the *rated* load, and refused everybody alike. In a cell that could do 1,000 writes a second, one name
 offered 3,000 and two others 40 each. Those two got a quarter of their writes done, and 1,291 writes in all ended with an unknown outcome.
 The rating let in far more than the seats could do, so the queue swung between seconds of work and nothing.

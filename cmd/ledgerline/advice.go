@@ -47,6 +47,7 @@ func (e advised) Unwrap() error { return e.error }
 // advise adds the advice for an error's code, on the same line.
 func advise(err error) error {
 	var code meta.Code
+	var refusal meta.Refusal
 	switch {
 	case errors.As(err, new(advised)):
 		return err
@@ -68,6 +69,8 @@ func advise(err error) error {
 		return fmt.Errorf("%w; an administrator names one with `ledgerline store set`", err)
 	case errors.Is(err, blob.ErrIncomplete):
 		return fmt.Errorf("%w; copy the contents there first", err)
+	case errors.As(err, &refusal) && refusal.Cause == meta.DisksFull:
+		return fmt.Errorf("%w; this request changed nothing, and an administrator must make room", err)
 	case errors.As(err, &code) && advice[code] != "":
 		return fmt.Errorf("%w; %s", err, advice[code])
 	}

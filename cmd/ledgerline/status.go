@@ -75,9 +75,9 @@ func describeCell(cell client.CellStatus) string {
 		fmt.Fprintf(&text, "  ! %s\n", alarm)
 	}
 	counters := cell.Counters
-	fmt.Fprintf(&text, "  epoch %d, round %s, checkpoint %s; %s reads, %s writes, %s expiries\n",
+	fmt.Fprintf(&text, "  epoch %d, round %s, checkpoint %s; %s reads, %s writes, %s expiries; %d%% of capacity in use\n",
 		cell.Epoch, commas(cell.Round), commas(cell.Checkpoint),
-		commas(counters.Reads), commas(counters.Writes), commas(counters.Decisions-counters.Voided))
+		commas(counters.Reads), commas(counters.Writes), commas(counters.Decisions-counters.Voided), cell.LoadPercent)
 	if cell.Rules != 0 {
 		fmt.Fprintf(&text, "  %s\n", describeVersions(cell))
 	}

@@ -137,7 +137,7 @@ func (l *leader) clockAlarms() []string {
 func (l *leader) acceptsRenewals() bool {
 	// A link can stay up while nothing passes.
 	reachable := slices.ContainsFunc(l.cell.Gateways, func(id string) bool { return l.census.Of(id).Linked && l.fitness.Answers(id) })
-	admitted := !l.lacksMajority() && l.gate.AdmitsRenewals(l.backlogs())
+	admitted := !l.lacksMajority() && l.gate.AdmitsRenewals()
 	return reachable && admitted && (!l.stalled() || l.plods()) && l.check.Passed()
 }
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"ledgerline/internal/core/admission"
+	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/monitor/census"
 	"ledgerline/internal/core/monitor/judge"
 	"ledgerline/internal/core/monitor/state"
@@ -76,9 +76,9 @@ func TestADirectiveRecordsItsRoundAndWhetherALieWasProven(t *testing.T) {
 
 // Otherwise a gateway could have honest seats sign two answers to one question, and show one against the other.
 func TestNoRoundHoldsTwoBundlesOfOneName(t *testing.T) {
-	l := &leader{gate: admission.NewGate(1000), judge: judge.New(new(node.Cell), state.Genesis(), nil)}
+	l := &leader{gate: flow.NewGate(1000), judge: judge.New(new(node.Cell), state.Genesis(), nil)}
 	for _, bundle := range []*wire.Bundle{{Gateway: "g1", Id: 7}, {Gateway: "g2", Id: 7}, {Gateway: "g1", Id: 7, Reads: true}} {
-		l.gate.Admit(bundle, l.backlogs())
+		l.gate.Admit(bundle)
 	}
 	round := new(wire.Round)
 	l.fill(round)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"ledgerline/internal/core/admission"
+	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/monitor/clock"
 	"ledgerline/internal/core/monitor/control"
 	"ledgerline/internal/core/monitor/judge"
@@ -43,7 +43,7 @@ type leader struct {
 	// orders are those of the control entry in flight, and then those of the next.
 	orders []unanswered
 	judge  *judge.Judge
-	gate   *admission.Gate
+	gate   *flow.Gate
 	check  *logcheck.Check
 	dating dating
 	// rules are those of the next round. They are never older than the state's.
@@ -129,7 +129,7 @@ func newLeader(m *Monitor) *leader {
 		l.check.Vouch()
 	}
 	l.askForHeads()
-	l.gate = admission.NewGate(m.cell.RatedLoad)
+	l.gate = flow.NewGate(m.cell.RatedLoad)
 	l.announce(true)
 	return l
 }
@@ -142,6 +142,7 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Submission:
 		l.takeReceipt(from.ID, body.Submission)
 		l.noteCallers(body.Submission.Callers)
+		l.hearDemand(from.ID, body.Submission.Demand)
 		l.submitted(from.ID, body.Submission)
 	case *wire.Message_Vote:
 		l.voted(from, body.Vote)

@@ -1,12 +1,17 @@
 package monitor
 
 import (
-	"ledgerline/internal/core/admission"
+	"ledgerline/internal/core/flow"
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
-// maxLogBytes bounds the log when it cannot be trimmed.
-const maxLogBytes = 1 << 30
+const (
+	// maxLogBytes bounds the log when it cannot be trimmed.
+	maxLogBytes = 1 << 30
+	// deadlockTicks is how long two holders may agree on nothing before requests are refused. It rides out a pause.
+	deadlockTicks = 7 * node.Tenth
+)
 
 // admit gives each bundle to the gate, or refuses it.
 func (l *leader) admit(bundles []*wire.Bundle) {
@@ -14,13 +19,12 @@ func (l *leader) admit(bundles []*wire.Bundle) {
 		l.refuse(wire.Refusal_NO_MAJORITY, bundles)
 		return
 	}
-	seats := l.backlogs()
 	for i, bundle := range bundles {
 		if l.mayMisdate(bundle) || l.maySpreadDamage(bundle) {
 			l.refuse(wire.Refusal_NO_MAJORITY, bundles[i:i+1])
 			continue
 		}
-		admitted := l.gate.Admit(bundle, seats)
+		admitted := l.gate.Admit(bundle)
 		if !admitted {
 			l.refuse(wire.Refusal_OVERLOADED, bundles[i:i+1])
 		}
@@ -42,7 +46,7 @@ func (l *leader) lacksMajority() bool {
 	switch {
 	case l.refusing() || l.judge.DoubtsLeaseTime():
 		return true
-	case l.judge.Seated() < 2 || l.judge.Stalled() > admission.HeavyWait:
+	case l.judge.Seated() < 2 || l.judge.Stalled() > deadlockTicks:
 		return true
 	}
 	return l.logIsFull()
@@ -53,17 +57,26 @@ func (l *leader) logIsFull() bool {
 }
 
 // backlogs is what the gate goes by.
-func (l *leader) backlogs() admission.Seats {
-	second := l.judge.Unsettled()
-	return admission.Seats{Second: admission.Backlog{Age: second.Age, Cost: second.Cost}, SlowestCost: l.judge.Slowest().Cost}
+func (l *leader) backlogs() flow.Backlogs {
+	return flow.Backlogs{Second: l.judge.Unsettled().Cost, Slowest: l.judge.Slowest().Cost}
+}
+
+func (l *leader) hearDemand(gateway string, demand *wire.Demand) {
+	if demand != nil {
+		l.gate.Hear(gateway, demand)
+	}
 }
 
 func (l *leader) tickGate() {
-	pool := admission.Pool{OldestOmission: l.judge.OldestOmission(), Shorthanded: l.judge.Shorthanded(), Now: l.env.Now()}
-	pool.SecondStore, pool.SlowestStore = l.judge.StoreLags()
+	progress := flow.Progress{
+		Proposed: l.nextRound() - 1, Committed: l.state.Round, Settled: l.judge.Settled(),
+		OldestOmission: l.judge.OldestOmission(), Shorthanded: l.judge.Shorthanded(), Now: l.env.Now(),
+	}
+	progress.SecondStore, progress.SlowestStore = l.judge.StoreLags()
 	// What waits for want of a majority must not be called an overload, which clients hardly retry.
 	if l.lacksMajority() || l.replica.isolation() >= silenceTicks {
 		l.refuse(wire.Refusal_NO_MAJORITY, l.drain())
 	}
-	l.refuse(wire.Refusal_OVERLOADED, l.gate.Tick(l.backlogs(), pool))
+	l.refuse(wire.Refusal_OVERLOADED, l.gate.Tick(l.backlogs(), progress))
+	l.roundDue = l.roundDue || l.gate.WantsRound()
 }

@@ -15,6 +15,8 @@ const (
 	// maxInFlight is how many rounds may await their commit. Requests that arrive
 	// meanwhile gather, so rounds grow with the load and a lone request never waits.
 	maxInFlight = 8
+	// A full round gains nothing by waiting. So many carry the rated load through syncs of 150 ms.
+	maxFullInFlight = 64
 	// While busyRounds are in flight, or the seats have busyCost of work in hand, rounds
 	// are at least paceGap apart: each costs six syncs, however little it holds.
 	busyRounds = 2
@@ -62,7 +64,7 @@ func (l *leader) flush() {
 // hasRoom allows for the rounds that are only on their way to distant followers and back.
 func (l *leader) hasRoom() bool {
 	travelling := int(l.fitness.Distance().Majority.Duration() / paceGap)
-	return len(l.inFlight) < maxInFlight+travelling
+	return len(l.inFlight) < maxInFlight+travelling || l.gate.HasFullRound() && len(l.inFlight) < maxFullInFlight
 }
 
 func (l *leader) pacing() bool {
@@ -139,7 +141,7 @@ func (l *leader) fill(round *wire.Round) (reads [][]byte) {
 		if slices.ContainsFunc(round.Writes, repeats) || slices.ContainsFunc(round.Reads, repeats) {
 			break
 		}
-		l.gate.Order(seats)
+		l.gate.Order(bundle)
 		weight += meta.Weight(bundle.Cost)
 		size += len(bundle.Calls)
 		if !bundle.Reads {

@@ -3,6 +3,7 @@ package voter
 import (
 	"time"
 
+	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
@@ -15,27 +16,20 @@ const (
 	reads class = iota
 	writes
 	urgent
-	// These hold the requests of names that have asked for much less than the heaviest.
-	lightReads
-	lightWrites
 	classes
 )
 
-func classOf(op meta.Op, heavy bool) class {
+func classOf(op meta.Op) class {
 	switch {
 	case op.IsUrgent():
 		return urgent
-	case op.IsRead() && heavy:
-		return reads
 	case op.IsRead():
-		return lightReads
-	case heavy:
-		return writes
+		return reads
 	}
-	return lightWrites
+	return writes
 }
 
-func (c class) reads() bool { return c == reads || c == lightReads }
+func (c class) reads() bool { return c == reads }
 
 // box is the ballot box of one bundle. It is answered once, and stays open
 // after that until every holder's and challenger's ballot has been checked.
@@ -77,9 +71,7 @@ type contents struct {
 	replyBytes int
 	count      int
 	weight     meta.Weight
-	// charge is the highest of its requests' names.
-	charge  uint32
-	waiting []waiter
+	waiting    []waiter
 
 	// arrivedAt is for the traffic alone. Every deadline is in ticks.
 	arrivedAt time.Duration
@@ -92,13 +84,9 @@ type waiter struct {
 	to       Recipient
 	tag      uint64
 	resender Resender
-	inFlight *meta.Weight
-	shared   *meta.Weight
-	price    meta.Weight
-	// name has been charged weight for the request.
-	name   string
-	weight meta.Weight
-	op     meta.Op
+	account  *flow.Account
+	weight   meta.Weight
+	op       meta.Op
 	// start and end are where its call lies in the box's.
 	start, end int32
 }
@@ -131,17 +119,16 @@ func (b *box) fits(r Request) bool {
 	return b.count < wire.MaxBundleCalls && len(b.calls)+len(r.Call) < wire.MaxBundleBytes
 }
 
-func (b *box) add(r Request, charge uint32) {
+func (b *box) add(r Request) {
 	b.calls = wire.AppendItem(b.calls, r.Call)
 	b.callBytes += len(r.Call)
 	b.waiting = append(b.waiting, waiter{
-		to: r.To, tag: r.Tag, resender: r.Resender, inFlight: r.InFlight, name: r.Name, weight: r.Weight, op: r.Op,
-		shared: r.Shared, price: r.Price, start: int32(len(b.calls) - len(r.Call)), end: int32(len(b.calls)),
+		to: r.To, tag: r.Tag, resender: r.Resender, account: r.Account, weight: r.Weight, op: r.Op,
+		start: int32(len(b.calls) - len(r.Call)), end: int32(len(b.calls)),
 	})
 	b.replyBytes += mostReplyBytes(r.Op)
 	b.count++
 	b.weight += r.Weight
-	b.charge = max(b.charge, charge)
 }
 
 // mostReplyBytes bounds a reply with its length. One that is not bulky holds at
@@ -160,7 +147,7 @@ func (b *box) send(view *wire.View, relay bool) *wire.Bundle {
 	b.accountable = true
 	b.relay = relay
 	return &wire.Bundle{
-		Gateway: b.gateway, Id: b.id, Calls: b.calls, Count: uint32(b.count), Cost: uint32(b.weight), Charge: b.charge,
+		Gateway: b.gateway, Id: b.id, Calls: b.calls, Count: uint32(b.count), Cost: uint32(b.weight),
 		Reads: b.class.reads(), Urgent: b.class == urgent, Relay: relay,
 	}
 }

@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"bytes"
 	"testing"
 
 	"ledgerline/internal/core/node"
@@ -13,7 +12,7 @@ import (
 type refusals int
 
 func (r *refusals) Deliver(_ uint64, reply []byte) {
-	if bytes.Equal(reply, meta.Overloaded.Reply()) {
+	if _, refused := meta.RefusalIn(reply); refused {
 		*r++
 	}
 }

@@ -67,7 +67,6 @@ func (v *Voter) refused(by string, refusal *wire.Refusal) {
 			v.sendAgain(b)
 		case refusal.Reason == wire.Refusal_OVERLOADED:
 			b.sentTo = ""
-			v.refund(b)
 			v.fail(b, meta.Overloaded)
 		default:
 			b.sentTo = ""

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"ledgerline/internal/core/admission"
+	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
@@ -38,9 +38,7 @@ const (
 
 // Request is one checked call on its way to the executors.
 type Request struct {
-	Op meta.Op
-	// Name is the caller's, which is charged the request's Weight.
-	Name   string
+	Op     meta.Op
 	Weight meta.Weight
 	// Call is the encoded caller followed by the encoded request. Submit copies it.
 	Call []byte
@@ -49,11 +47,8 @@ type Request struct {
 	Tag uint64
 	// Resender, unless nil, takes over that job if the answer is NeedsHeavy or PlaceNeeded.
 	Resender Resender
-	// InFlight, unless nil, includes the request's Weight until the voter is done with it.
-	InFlight *meta.Weight
-	// Shared, unless nil, includes its Price for as long.
-	Shared *meta.Weight
-	Price  meta.Weight
+	// Account, unless nil, includes the request's Weight until the voter is done with it.
+	Account *flow.Account
 }
 
 // Resender takes back a request that had no effect, and must be sent in another form. So nobody
@@ -97,7 +92,6 @@ type Voter struct {
 	pendingCalls int
 	pendingBytes int
 	sentAt       time.Duration
-	charges      admission.Charges
 
 	// minorityUntil is how long it takes itself to be short of links after a bundle found only a minority.
 	minorityUntil node.Ticks
@@ -123,11 +117,10 @@ func New(env node.Env) *Voter {
 func (v *Voter) Submit(r Request) {
 	if v.full(r.Op) {
 		v.traffic.Overloaded++
-		r.To.Deliver(r.Tag, meta.Overloaded.Reply())
+		r.To.Deliver(r.Tag, flow.CellFull)
 		return
 	}
-	charge, heavy := v.charges.Add(r.Name, uint32(r.Weight))
-	class := classOf(r.Op, heavy)
+	class := classOf(r.Op)
 	b := v.filling[class]
 	if b == nil || !b.fits(r) {
 		v.nextID++
@@ -137,12 +130,9 @@ func (v *Voter) Submit(r Request) {
 		v.filling[class] = b
 		v.queue(b)
 	}
-	b.add(r, charge)
-	if r.InFlight != nil {
-		*r.InFlight += r.Weight
-	}
-	if r.Shared != nil {
-		*r.Shared += r.Price
+	b.add(r)
+	if r.Account != nil {
+		r.Account.Sent(r.Weight, class == urgent)
 	}
 	v.pendingCalls++
 	v.pendingBytes += len(r.Call)
@@ -199,11 +189,15 @@ func (v *Voter) submit(submission *wire.Submission) {
 	v.env.Send(v.leader, &wire.Message{Body: &wire.Message_Submission{Submission: submission}})
 }
 
-// TellCallers has the leader tell every gateway of some names that are calling on this one.
-func (v *Voter) TellCallers(names []uint64) {
-	if v.leader != "" {
-		v.submit(&wire.Submission{Callers: &wire.Callers{Gateway: v.env.Self().ID, Names: names}})
+// Tell sends the leader what the gateway's queue has to say, unless that is nil.
+func (v *Voter) Tell(news *wire.Submission) {
+	if news == nil || v.leader == "" {
+		return
 	}
+	if news.Callers != nil {
+		news.Callers.Gateway = v.env.Self().ID
+	}
+	v.submit(news)
 }
 
 func (v *Voter) awaits(id uint64) bool { return v.boxes[id] != nil && !v.boxes[id].answered }
@@ -288,16 +282,9 @@ func (v *Voter) Link(peer *node.Peer, up bool) {
 	}
 }
 
-func (v *Voter) refund(b *box) {
-	for _, w := range b.waiting {
-		v.charges.Refund(w.name, uint32(w.weight))
-	}
-}
-
 // Tick gives up on the bundles whose time has run out.
 func (v *Voter) Tick() {
 	v.ticks++
-	v.charges.Tick()
 	v.tickLinks()
 	v.byAge = slices.DeleteFunc(v.byAge, func(b *box) bool {
 		v.noteShortage(b)
@@ -329,7 +316,11 @@ func (v *Voter) giveUp(b *box) {
 
 func (v *Voter) fail(b *box, code meta.Code) {
 	v.traffic.failed(code, len(b.waiting))
-	v.answer(b, slices.Repeat([][]byte{code.Reply()}, len(b.waiting)))
+	reply := code.Reply()
+	if code == meta.Overloaded {
+		reply = flow.CellFull
+	}
+	v.answer(b, slices.Repeat([][]byte{reply}, len(b.waiting)))
 	// Ballots that differ stay, so that a third can still show which was wrong.
 	if len(b.ballots) < 2 {
 		v.close(b)
@@ -338,14 +329,11 @@ func (v *Voter) fail(b *box, code meta.Code) {
 
 func (v *Voter) answer(b *box, replies [][]byte) {
 	for i, w := range b.waiting {
-		if w.inFlight != nil {
-			*w.inFlight -= w.weight
-		}
-		if w.shared != nil {
-			*w.shared -= w.price
+		if w.account != nil {
+			w.account.Answered(w.weight, b.class == urgent, b.agreed != nil)
 		}
 		if w.resender != nil && asksForResend(replies[i]) {
-			r := Request{Op: w.op, Name: w.name, Weight: w.weight, Call: b.calls[w.start:w.end], To: w.to, Tag: w.tag}
+			r := Request{Op: w.op, Weight: w.weight, Call: b.calls[w.start:w.end], To: w.to, Tag: w.tag}
 			w.resender.Resend(r, meta.Code(replies[i][0]))
 		} else {
 			w.to.Deliver(w.tag, replies[i])

@@ -211,7 +211,7 @@ func (w *world) submitted(s *wire.Submission) {
 }
 
 func (w *world) Deliver(_ uint64, reply []byte) {
-	if len(reply) == 1 {
+	if _, refused := meta.RefusalIn(reply); refused || len(reply) == 1 {
 		w.note("answer %v", meta.Code(reply[0]))
 		return
 	}

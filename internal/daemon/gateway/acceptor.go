@@ -72,7 +72,7 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		return nil, nil, err
 	}
 	a, entered := d.enter(caller)
-	if !caller.Admin && d.gateway.company.hasOthers(&a.pace) && !a.handshakes.Allow() {
+	if !caller.Admin && d.gateway.queue.HasOthers(&a.turns.Pace) && !a.handshakes.Allow() {
 		d.addressThrottle.slow(raw.RemoteAddr())
 	}
 	if !entered {
@@ -88,7 +88,7 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		d.gateway.openConns.forget(who)
 		who.disconnect()
 	})}
-	if secured.State.NegotiatedProtocol == api.BareProtocol {
+	if protocol := secured.State.NegotiatedProtocol; protocol == api.BareProtocol || protocol == api.ExplainingProtocol {
 		d.gateway.serveBare(conn, under, who)
 		return nil, nil, credentials.ErrConnDispatched
 	}

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"ledgerline/internal/core/flow"
 	"ledgerline/meta"
 )
 
@@ -39,7 +40,7 @@ type account struct {
 	window                                window
 	followUps                             followUps
 	effort                                effort
-	pace                                  pace
+	turns                                 flow.Name[queuedCall]
 	// reading holds up its gRPC connections, whatever they carry.
 	reading effort
 	// handshakes is nil for an administrator.
@@ -47,7 +48,9 @@ type account struct {
 }
 
 func newAccount(name string, allowed quota) *account {
-	return &account{name: name, quota: allowed, window: window{places: allowed.bulky}, pace: pace{hash: hashOf(name), gateways: 1}}
+	a := &account{name: name, quota: allowed, window: window{places: allowed.bulky}}
+	a.turns.Pace = flow.NewPace(name, allowed == adminQuota)
+	return a
 }
 
 // admit counts a call, unless the caller has too many. A quarter more is allowed

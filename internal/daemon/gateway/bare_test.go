@@ -25,8 +25,12 @@ type bareClient struct {
 }
 
 func tryBare(t *testing.T, cell *gatewaytest.Cell, who *pki.Credentials) (*bareClient, error) {
+	return tryProtocol(t, cell, who, api.BareProtocol)
+}
+
+func tryProtocol(t *testing.T, cell *gatewaytest.Cell, who *pki.Credentials, protocol string) (*bareClient, error) {
 	config := who.ClientConfig(gatewaytest.Name)
-	config.NextProtos = []string{api.BareProtocol}
+	config.NextProtos = []string{protocol}
 	conn, err := tls.Dial("tcp", cell.Gateways[0].Address, config)
 	if err != nil {
 		return nil, err

@@ -106,7 +106,7 @@ func (b *batch) Deliver(index uint64, reply []byte) {
 	if r.op.IsRead() {
 		instead = meta.Overloaded
 	}
-	p.outbox.put(r.tag, reply, instead)
+	p.outbox.put(r.tag, p.fit(reply), instead)
 	p.stir()
 	p.who.account.settle(1, r.end-r.start)
 	if b.answered++; b.answered == len(b.requests) {

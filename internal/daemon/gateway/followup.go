@@ -25,14 +25,6 @@ type followUps struct {
 	waiting []*followUp
 }
 
-// waitingSince returns now if none waits.
-func (e *followUps) waitingSince(now node.Ticks) node.Ticks {
-	if len(e.waiting) == 0 {
-		return now
-	}
-	return e.waiting[0].since
-}
-
 // followUp is a request that is heavy, or that was answered NEEDS_HEAVY or
 // PLACE_NEEDED (spec/SPEC.md §17). It belongs to the actor.
 //
@@ -97,7 +89,7 @@ func (g *gateway) startFollowUps(a *account) {
 		a.followUps.waiting = a.followUps.waiting[1:]
 		if late {
 			g.overQuota.Add(1)
-			e.to.Deliver(e.tag, meta.Overloaded.Reply())
+			e.to.Deliver(e.tag, tooManyCalls.Reply())
 			continue
 		}
 		a.followUps.running++
@@ -149,7 +141,7 @@ func (e *followUp) send(caller []byte, request *meta.Request, next func()) {
 	e.next = next
 	call := request.Append(slices.Clone(caller))
 	step := voter.Request{Op: request.Op, Weight: request.Weight(), Call: call, To: e}
-	g.pace(pacedCall{who: e.who, request: step, ofFollowUp: true})
+	g.enqueue(queuedCall{who: e.who, request: step, ofFollowUp: true})
 }
 
 func (e *followUp) sendRequest() { e.send(e.who.encoded, &e.request, e.heedAnswer) }
@@ -204,10 +196,10 @@ func (e *followUp) passOn(then func(*meta.Reply)) {
 	var reply meta.Reply
 	err := reply.Decode(string(e.reply))
 	switch {
-	case err != nil:
-		e.finish(meta.NoMajority.Reply())
 	case reply.Code.Refused() || reply.Code == meta.OutcomeUnknown:
 		e.finish(e.reply)
+	case err != nil:
+		e.finish(meta.NoMajority.Reply())
 	default:
 		then(&reply)
 	}

@@ -8,8 +8,8 @@
 //
 // A connection comes in at acceptor.go. Its requests are frames (pipeline.go) or typed
 // calls (unary.go), and both reach the voter through gateway.submit. One that is heavy, or
-// that the executors send back, becomes a follow-up (followup.go). A user's requests wait their
-// turn (pace.go) while other names are at work in the cell (company.go).
+// that the executors send back, becomes a follow-up (followup.go). Requests wait their
+// caller's turn (queue.go) while the gateway's part of the cell's budget is used up.
 package gateway
 
 import (
@@ -30,6 +30,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"ledgerline/api"
+	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/voter"
@@ -93,7 +94,7 @@ type gateway struct {
 	eased []*window
 	// ready are the follow-ups that can take their next step.
 	ready    []*followUp
-	company  company
+	queue    *flow.Queue[queuedCall]
 	watchers watchers
 	copier
 }
@@ -116,6 +117,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 		return nil, err
 	}
 	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: setting.Cells, post: post, now: env.Now, health: health.NewServer(), openConns: newOpenConns(), lanes: lanes}
+	g.queue = flow.NewQueue(g, env.Now)
 	g.cellIndex = setting.cellIndex()
 	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
 	g.Cells = uint32(len(g.cells))
@@ -123,7 +125,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	g.handshakeLimiter = newHandshakeLimiter(runtime.GOMAXPROCS(0))
 	g.awaitsList.Store(setting.Added)
 	config := g.openConns.guard(setting.Credentials.GatewayConfig())
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true // gRPC adds its own
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.ExplainingProtocol, api.BareProtocol}, true // gRPC adds its own
 	d := &acceptor{
 		gateway: g, accounts: map[string]*account{}, addressThrottle: newAddressThrottle(), handshakes: handshakes{turn: make(chan struct{}, 1)},
 		pass: setting.Credentials.Trust.Pass(), sisters: g.openConns.guard(setting.Credentials.SisterConfig()),
@@ -171,7 +173,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.room = roomIn(view)
 		g.cursorsHaveSlots.Store(wire.RulesOf(view) >= meta.Rules6)
 		g.openConns.expire(time.Unix(0, view.WallTime))
-		g.company.see(view, g.id, g.ticks)
+		g.queue.See(view, g.id)
 	}
 	if refusal := m.GetRefusal(); refusal != nil && refusal.Reason != wire.Refusal_NOT_LEADER {
 		g.answering.unheardFor = 0 // no other gateway would fare better
@@ -189,19 +191,10 @@ func (g *gateway) submit(who *identity, r voter.Request) {
 	if !g.room.allows(who, r) {
 		// NO_SPACE would be a voted answer, and false for the retry of a write that has taken effect.
 		g.overQuota.Add(1)
-		r.To.Deliver(r.Tag, meta.Overloaded.Reply())
+		r.To.Deliver(r.Tag, disksFull.Reply())
 		return
 	}
-	g.pace(pacedCall{who: who, request: r})
-}
-
-// submitPaced is submit for a request whose turn has come.
-func (g *gateway) submitPaced(who *identity, r voter.Request) {
-	if r.Op.IsBulky() {
-		g.submitBulky(who, r)
-	} else {
-		g.submitNow(who, r)
-	}
+	g.enqueue(queuedCall{who: who, request: r})
 }
 
 // submitNow is submit for a request that needs no place in a window, or has them all.
@@ -228,7 +221,7 @@ func (g *gateway) vote(who *identity, r voter.Request) {
 		r.To.Deliver(r.Tag, meta.NoMajority.Reply())
 		return
 	}
-	r.Name = who.account.name
+	r.Account = &who.account.turns.Account
 	g.Submit(r)
 }
 
@@ -240,7 +233,7 @@ func (g *gateway) Tick() {
 	g.watchers.tick(g.now())
 	g.ticks++
 	g.ticksSinceView++
-	g.tickCompany()
+	g.Tell(g.queue.Tick())
 	view, _, fresh := g.View()
 	cellVotes := fresh && view.Voting >= 2
 	unheard := g.tickUnheard(cellVotes) || g.missesCells()
@@ -269,7 +262,7 @@ func (g *gateway) showHealth() {
 // Flush implements node.Actor. Waking each pipeline only now puts all the
 // replies of a burst in one frame.
 func (g *gateway) Flush() {
-	g.releasePaced()
+	g.queue.Release()
 	// Each of these can make work for the other.
 	for len(g.ready) > 0 || len(g.eased) > 0 {
 		g.runFollowUps()

@@ -48,7 +48,7 @@ func identityOf(ctx context.Context) *identity {
 
 // hasCompany reports whether it is a user, and another name is at work in the cell.
 func (who *identity) hasCompany() bool {
-	return !who.admin && who.gateway.company.hasOthers(&who.account.pace)
+	return !who.admin && who.gateway.queue.HasOthers(&who.account.turns.Pace)
 }
 
 func (who *identity) certificate() *x509.Certificate { return who.State.PeerCertificates[0] }

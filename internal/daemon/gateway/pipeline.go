@@ -44,7 +44,7 @@ func (p *pipeline) accept(items []byte) error {
 	for len(items) > 0 {
 		tag, request, rest, _ := api.CutItem(items)
 		if code := b.add(tag, request); code != meta.OK {
-			p.outbox.put(tag, code.Reply(), code)
+			p.outbox.put(tag, p.refusal(code), code)
 			p.outbox.wake()
 		}
 		items = rest
@@ -56,6 +56,22 @@ func (p *pipeline) accept(items []byte) error {
 		p.gateway.post(b.submit)
 	}
 	return nil
+}
+
+// refusal is the reply to a request that batch.add has turned away.
+func (p *pipeline) refusal(code meta.Code) []byte {
+	if code == meta.Overloaded {
+		return p.fit(tooManyCalls.Reply())
+	}
+	return code.Reply()
+}
+
+// fit cuts a refusal down to its code, unless the client has asked for the cause and the wait.
+func (p *pipeline) fit(reply []byte) []byte {
+	if codeOf(reply) == meta.Overloaded && p.who.State.NegotiatedProtocol != api.ExplainingProtocol {
+		return reply[:1]
+	}
+	return reply
 }
 
 func countItems(items []byte) (count int, err error) {

@@ -67,6 +67,7 @@ func (p picture) describe(s *api.CellStatus, admin bool) {
 	s.Alarms, s.Trusted, s.Quarantined = v.Alarms, v.Trusted, v.Quarantined
 	s.WallTime, s.LeaseTimeMs, s.Counters = timestamp(v.WallTime), v.LeaseTime, countersOf(v.Counters)
 	s.LostBelow = v.LostBelow
+	s.LoadPercent = v.Budget.GetUsedPercent()
 	s.Rules = v.Rules
 	s.AttestedRules = v.AttestedRules
 	for _, member := range v.Members {

@@ -67,7 +67,7 @@ func (s metadataService) do(ctx context.Context, request *meta.Request) (*meta.R
 	}
 	if !who.account.admit(request.Op, len(call)) {
 		s.overQuota.Add(1)
-		return nil, api.StatusError(fmt.Errorf("%w: %s has too many requests outstanding", meta.Overloaded, who.account.name))
+		return nil, api.StatusError(tooManyCalls)
 	}
 	rpcOf(ctx).wrote = !request.Op.IsRead()
 	voted, err := await(ctx, s.gateway, func(answer func([]byte)) {
@@ -78,6 +78,9 @@ func (s metadataService) do(ctx context.Context, request *meta.Request) (*meta.R
 	})
 	if err != nil {
 		return nil, err
+	}
+	if refusal, refused := meta.RefusalIn(voted); refused {
+		return nil, api.StatusError(refusal)
 	}
 	reply := new(meta.Reply)
 	if reply.Decode(string(voted)) != nil {

@@ -121,7 +121,7 @@ func (g *gateway) admitWaiting() {
 			w.waiting[0], w.waiting = nil, w.waiting[1:]
 			if g.ticks-r.since > bulkyTicks {
 				g.overQuota.Add(1)
-				r.Deliver(r.request.Tag, meta.Overloaded.Reply())
+				r.Deliver(r.request.Tag, tooManyCalls.Reply())
 				continue
 			}
 			w.taken += r.placesIn(w)

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/credentials"
 
+	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/voter"
 	"ledgerline/internal/core/wire"
@@ -24,6 +25,7 @@ var leader = &node.Peer{ID: "m1"}
 func newStalled() *stalled {
 	s := &stalled{env: new(recorder), replies: map[meta.Code]int{}}
 	s.gateway = &gateway{Voter: voter.New(s.env), now: s.env.Now, openConns: newOpenConns(), window: window{places: gatewayBulky}}
+	s.queue = flow.NewQueue(s.gateway, s.env.Now)
 	s.Receive(leader, &wire.Message{Body: &wire.Message_History{History: new(wire.History)}})
 	s.Receive(leader, &wire.Message{Body: &wire.Message_View{View: &wire.View{Leader: leader.ID}}})
 	return s

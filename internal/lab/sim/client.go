@@ -124,7 +124,7 @@ func (c *client) send(r *request) {
 		w.after(w.about(50*time.Millisecond), func() { c.hear(a, meta.Reply{Code: meta.NoMajority}) })
 		return
 	}
-	gateway.after(w.about(w.pace.message), func() { gateway.voter.Submit(call) })
+	gateway.after(w.about(w.pace.message), func() { gateway.voter.submit(c.caller.Name, c.caller.Admin, call) })
 	// An impatient client has two attempts under way at once.
 	limit := attemptLimit
 	if w.oneIn(30) {
@@ -152,6 +152,9 @@ func (c *client) chooseGateway() *site {
 // Deliver implements voter.Recipient.
 func (c *client) Deliver(serial uint64, encoded []byte) {
 	a := c.w.oracle.answered(serial, encoded)
+	if _, refused := meta.RefusalIn(encoded); refused {
+		encoded = meta.Overloaded.Reply()
+	}
 	var reply meta.Reply
 	if err := reply.Decode(string(encoded)); err != nil {
 		c.w.violate(Voted, "the reply to %v is malformed", a)

@@ -9,7 +9,6 @@ import (
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/voter"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/variant"
@@ -30,7 +29,7 @@ type process struct {
 	// ends holds the newest connection to each site, by its index.
 	ends []*end
 	// voter is a gateway's, and store an executor's once it is open.
-	voter *voter.Voter
+	voter *gateway
 	store *store
 
 	// stated is set once the oracle has checked a DURABILITY statement of this instance.
@@ -73,7 +72,7 @@ func (p *process) build(env node.Env) (node.Actor, error) {
 		open := p.injector.Variant(p.openStore)
 		return executor.New(env, &p.w.cell, func() (variant.Store, error) { return open(variant.Options{}) })
 	case node.Gateway:
-		p.voter = voter.New(env)
+		p.voter = newGateway(env)
 		return p.voter, nil
 	}
 	return newWarden(p), nil

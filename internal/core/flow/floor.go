@@ -1,0 +1,228 @@
+package flow
+
+import (
+	"time"
+
+	"ledgerline/internal/core/node"
+)
+
+const (
+	// An executor trails once it has trailTicks more work in hand than the window, or has owed something for trailOmission.
+	// Both are far short of what makes it behind. A store trails at half of what costs it its place in the pool.
+	trailTicks    = node.Tenth
+	trailOmission = 2 * node.Tenth
+	trailStoreLag = 6
+
+	// maxWeightPerCall is the heaviest mix that the rating covers. Paths 28 deep, with a listing in every ten requests, come to 4.4.
+	maxWeightPerCall = 5
+	// ratingMargin keeps a load of just the rating from counting as more, whatever chance adds to it.
+	ratingMargin = 1.05
+	// offerTicks is the time over which the offered load is averaged.
+	offerTicks = node.Second / 2
+	// The cell is over its rating once the offers have run burstTicks ahead of that, and for lingerTicks afterwards.
+	burstTicks  = 7 * node.Tenth
+	lingerTicks = 2 * node.Second
+
+	// share is the part of the rating that is left during a loan, and of the two fastest seats' pace during a shortfall.
+	share = 0.25
+	// leastPace is the weight a tick that is always left.
+	leastPace = 5.5
+	// loanTicks is the most that can be borrowed, in time at the rating. What the cell does above
+	// the rating pays it back, and so does time, at the rate of forgiven.
+	loanTicks = float64(10 * node.Second)
+	forgiven  = 0.03
+
+	// A shortfall is believed for a second, and twice as long each time that it is found again, up to mostShortfall.
+	mostShortfall = 8 * node.Second
+	// In its last restTicks the slowest seat may catch up, since it will fall behind while the next is being found.
+	restTicks = 3 * node.Tenth
+	// Seats that do under 1/stallFactor of what they lately did may only be stalling, and have a second to recover.
+	stallFactor = 1.2
+	// Seats that do nearly the rating may be working off a fault, and their clients would rather wait than be refused.
+	nearly = 0.7
+
+	// The leader is starved of processor time while its ticks are on average starvedTick long,
+	// over about offerTicks. None counts for more than longestTick, so that a pause is no starvation.
+	starvedTick = 9 * node.Tick / 5
+	longestTick = 5 * node.Tick
+)
+
+// floor is how much a cell takes on while an executor trails the two fastest seats.
+//
+// That one may be honest, and then needs all the room that it can get. Or it may be a liar that wants to
+// throttle the cell, and nothing tells the two apart. So the cell waits for it only for reasons that no liar can give:
+//
+//   - It is offered more than its rating. The floor is then the rating, or less on a loan.
+//   - The two fastest seats fall short of the rating, or the leader is starved. The floor is then a share of their pace.
+type floor struct {
+	// ratedCalls is the rated load in requests a tick.
+	ratedCalls float64
+	// These are about what was offered in the last offerTicks. excess is the weight by which that has run ahead of the rating.
+	offeredCalls, offeredWeight, excess float64
+	// over counts down the time for which the cell is taken to be over its rating.
+	over node.Ticks
+	// borrowed is from 0 to loanTicks.
+	borrowed float64
+
+	// short counts the ticks for which the window has been full at a pace below the rating.
+	short node.Ticks
+	// stalling says that the seats had lately done much more when that began.
+	stalling bool
+	// firstSize is the window then.
+	firstSize float64
+	// shortfall counts down from belief. Seats that are held back show nothing of what they can do, so it must end and be found again.
+	shortfall, belief, sinceShortfall node.Ticks
+	// postponed is how long its end has been put off for a seat that is still working off the start of an overload.
+	postponed node.Ticks
+	// shortPace is that of the two fastest when they last fell short.
+	shortPace float64
+
+	// tickLength is the recent mean, as of tickedAt.
+	tickLength, tickedAt time.Duration
+
+	// credit is the weight that may still be ordered beside one that trails. Renewals and keepalives have their own.
+	credit, urgentCredit float64
+}
+
+func newFloor(ratedLoad int) floor {
+	return floor{ratedCalls: float64(ratedLoad) / float64(node.Second), tickLength: node.Tick, sinceShortfall: lingerTicks}
+}
+
+// applies leaves the seats alone while they may be about to show a shortfall.
+func (f *floor) applies() bool { return f.shortfall > 0 || f.over > 0 && f.short == 0 }
+
+// rated is the rated load in weight a tick, for requests like those that are being offered.
+func (f *floor) rated() float64 {
+	if f.offeredCalls < 1 {
+		return f.ratedCalls * maxWeightPerCall
+	}
+	return f.ratedCalls * min(max(ratingMargin*f.offeredWeight/f.offeredCalls, 1), maxWeightPerCall)
+}
+
+// offer takes back an earlier one if its figures are negative.
+func (f *floor) offer(calls, weight float64) {
+	f.offeredCalls += calls
+	f.offeredWeight += weight
+	f.excess += weight
+}
+
+// spend counts weight that is ordered. Renewals come on top of the rating, but in a shortfall they can be all that a seat can do.
+func (f *floor) spend(weight float64, urgent bool) {
+	if urgent {
+		f.urgentCredit -= weight
+	}
+	if !urgent || f.shortfall > 0 {
+		f.credit -= weight
+		f.borrowed -= weight / f.rated()
+	}
+}
+
+// tick is told whether an executor trails, whether the floor is holding work back for it, and whether waiting is about to cause refusals, or has.
+func (f *floor) tick(w *window, progress Progress, trails, braked, hurt bool) {
+	rated := f.rated()
+	f.followOffers(rated, braked, hurt)
+	f.followShortfall(rated, w, progress, hurt)
+
+	owed := min(max(f.offeredWeight, 0)/float64(offerTicks)/rated, 1)
+	if braked {
+		owed = 1
+	}
+	if f.shortfall > 0 {
+		owed = 0
+	}
+	f.borrowed = min(max(f.borrowed+owed-forgiven, 0), loanTicks)
+
+	pace, urgentPace := rated, f.ratedCalls
+	switch {
+	case f.shortfall > 0:
+		pace = min(max(share*f.shortPace, leastPace), rated)
+		urgentPace = pace
+	case f.borrowed < loanTicks-float64(node.Tenth) && f.sinceShortfall >= lingerTicks: // a loan would hide the next shortfall
+		pace = share * rated
+	}
+	f.credit = refill(f.credit, pace, trails)
+	f.urgentCredit = refill(f.urgentCredit, urgentPace, trails)
+	f.offeredCalls -= f.offeredCalls / float64(offerTicks)
+	f.offeredWeight -= f.offeredWeight / float64(offerTicks)
+}
+
+// refill adds a tick's credit. A debt stands only while an executor trails, and is never much more than one bundle.
+func refill(credit, pace float64, owing bool) float64 {
+	debt := pace
+	if owing {
+		debt = max(pace*float64(trailTicks), firstWindow)
+	}
+	return min(max(credit, -debt)+pace, pace*float64(trailTicks))
+}
+
+func (f *floor) followOffers(rated float64, braked, hurt bool) {
+	burst := rated * float64(burstTicks)
+	f.excess = max(f.excess-rated, 0)
+	f.over = max(f.over-1, 0)
+	// Clients that wait for their answers offer no more than they are given, so holding them back is a reason too.
+	if f.excess > burst || braked && f.over > 0 {
+		f.over = lingerTicks
+		f.excess = min(f.excess, burst/2)
+	}
+	// But a load within the rating is not refused for an excess that has ended.
+	if hurt && f.offeredWeight <= rated*float64(offerTicks) {
+		f.over = 0
+	}
+}
+
+func (f *floor) followShortfall(rated float64, w *window, progress Progress, hurt bool) {
+	length := min(progress.Now-f.tickedAt, longestTick)
+	if f.offeredCalls < 1 {
+		length = node.Tick // an idle leader may sleep through ticks
+	}
+	f.tickLength += (length - f.tickLength) / time.Duration(offerTicks)
+	f.tickedAt = progress.Now
+	enough := rated
+	if !hurt && f.over == 0 && f.sinceShortfall >= lingerTicks {
+		enough *= nearly
+	}
+	f.short++
+	if w.full.length == 0 || w.pace >= enough || progress.Shorthanded {
+		f.short = 0
+	}
+	if f.short == 1 {
+		f.stalling = w.lately > stallFactor*w.pace
+	}
+	// A window that is still growing has not found the seats' limit.
+	if f.short <= 1 || w.size() > stallFactor*f.firstSize {
+		f.short = min(f.short, 1)
+		f.firstSize = w.size()
+	}
+	// What is ordered cannot be taken back, so each moment of doubt adds to the arrears of a seat that is far slower than the rest.
+	patience := provenTicks
+	switch {
+	case f.sinceShortfall < lingerTicks:
+		patience = sampleTicks
+	case f.stalling && f.over == 0:
+		patience = node.Second
+	}
+
+	if f.shortfall == restTicks && progress.OldestOmission > trailOmission && f.postponed < lingerTicks {
+		f.postponed++
+	} else {
+		f.shortfall = max(f.shortfall-1, 0)
+	}
+	switch {
+	case f.tickLength >= starvedTick: // the executors beside it may have next to nothing
+		f.shortfall = max(f.shortfall, node.Second)
+		f.shortPace = 0
+	case f.short > max(patience, 3*w.delay) && w.full.gap == 0 && !w.probing():
+		f.shortPace = w.pace
+		if f.shortfall == 0 {
+			f.belief = min(max(2*f.belief, node.Second), mostShortfall)
+			f.shortfall = f.belief
+		}
+	}
+	f.sinceShortfall++
+	if f.shortfall > 0 {
+		f.sinceShortfall = 0
+	}
+	if f.sinceShortfall >= lingerTicks {
+		f.belief, f.postponed = 0, 0
+	}
+}

@@ -1,0 +1,433 @@
+package flow
+
+import (
+	"container/heap"
+	"math"
+	"slices"
+	"time"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
+)
+
+const (
+	// The gateways that are pressed share overbooking windows, so that the leader always has work at hand.
+	overbooking = 1.25
+	// A gateway whose answers are slower than the leader can see may stretch its part by up to mostStretch.
+	mostStretch = 8
+	// urgentShare is how much of its part renewals and keepalives may have in flight without waiting for a turn.
+	urgentShare = 0.75
+
+	// patienceTicks is how long a call may wait, which rides out a pause or an election. Waiting hurts from hurtTicks on.
+	patienceTicks = node.Second
+	hurtTicks     = 6 * node.Tenth
+	// A long queue is worth having only while it spares somebody a refusal. So until calmTicks
+	// have passed without one, a name may have only what it sends in shedTicks waiting, or leastQueue.
+	calmTicks  = 5 * node.Tenth
+	shedTicks  = node.Tenth / 2
+	leastQueue = 32
+	// standstillTicks without a voted answer is far longer than a round takes.
+	standstillTicks = 6 * node.Tenth
+	// tellTicks is the time between a gateway's words to the leader.
+	tellTicks = node.Tenth / 2
+)
+
+// These are shared by all who are refused, so a refusal allocates nothing.
+var (
+	// CellFull is the reply to a call for which the cell has no room.
+	CellFull   = meta.Refusal{Cause: meta.CellFull, Wait: shedTicks.Duration()}.Reply()
+	overPace   = meta.Refusal{Cause: meta.OverPace, Wait: shedTicks.Duration()}.Reply()
+	noMajority = meta.NoMajority.Reply()
+)
+
+// Cost is what a call counts for.
+type Cost struct {
+	// Weight counts towards the budget. Price counts towards its name's turns and its pace.
+	Weight, Price meta.Weight
+	// Urgent is for a renewal or a keepalive.
+	Urgent bool
+	// Continues says that it is a later step of a request, and goes before its name's new ones.
+	Continues bool
+}
+
+// Outlet takes the calls that have waited. Each is given to exactly one of these, which must not call the Queue.
+type Outlet[Call any] interface {
+	Pass(Call)
+	Refuse(call Call, reply []byte)
+}
+
+// Queue spends a gateway's part of the budget. While that is used up, each name's calls wait
+// behind each other, and the names take turns so that all get the same in price (self-clocked fair queueing).
+type Queue[Call any] struct {
+	outlet Outlet[Call]
+	clock  func() time.Duration
+	flight
+	Company
+	// budget is nil before the first view, and under a leader of the last release, which bounds the load by itself.
+	budget *wire.Budget
+	term   uint64
+	// part is the weight that may be in flight, and includes stretch.
+	part, stretch float64
+
+	// backlogged has every name with a call waiting. Each is in the line, or else held by its own pace.
+	backlogged, held []*Name[Call]
+	line             line[Call]
+	// front is the furthest place that has been served. A name joins near it, so that being away earns nothing.
+	front float64
+	// urgent counts the renewals and keepalives that wait, and urgentTurn says whose go first.
+	urgent, urgentTurn int
+	// demand is what the leader has yet to be told, if anything.
+	demand *wire.Demand
+	// pressed says that calls have waited for the part since the last view.
+	pressed bool
+}
+
+// flight is what a gateway has sent and not yet answered.
+type flight struct {
+	now                  node.Ticks
+	weight, urgentWeight meta.Weight
+	// movedAt is when a call last had a voted answer, or none was in flight. stoodStillAt is the last tick long after that.
+	movedAt, stoodStillAt node.Ticks
+}
+
+// Account counts one name's calls in flight. The voter keeps it up to date.
+type Account struct {
+	gateway *flight
+	weight  meta.Weight
+}
+
+// Sent counts a call.
+func (a *Account) Sent(weight meta.Weight, urgent bool) {
+	a.weight += weight
+	a.gateway.weight += weight
+	if urgent {
+		a.gateway.urgentWeight += weight
+	}
+}
+
+// Answered undoes Sent. It is told whether seats gave the answer.
+func (a *Account) Answered(weight meta.Weight, urgent, voted bool) {
+	a.weight -= weight
+	a.gateway.weight -= weight
+	if urgent {
+		a.gateway.urgentWeight -= weight
+	}
+	if voted {
+		a.gateway.movedAt = a.gateway.now
+	}
+}
+
+// Name is one caller's place in a Queue.
+type Name[Call any] struct {
+	Account
+	Pace
+	// calls has renewals and keepalives, then the calls that continue, and then the others.
+	calls [3]fifo[waiting[Call]]
+	// queued is the price of all those, and served about that of those which left in the last calmTicks.
+	queued, served float64
+	// place is the price that it has been served, on the scale of front. due adds its next call, and orders the line.
+	place, due float64
+	// listed says that it is in the line or among the held. The other two say that it is in the list of that name.
+	listed, held, backlogged bool
+	shedsUntil               node.Ticks
+}
+
+type waiting[Call any] struct {
+	call Call
+	Cost
+	since node.Ticks
+	// offered says that the leader has been told of it.
+	offered bool
+}
+
+// NewQueue returns a queue that lets everything pass until it has seen a budget.
+func NewQueue[Call any](outlet Outlet[Call], clock func() time.Duration) *Queue[Call] {
+	return &Queue[Call]{outlet: outlet, clock: clock, part: math.Inf(1), stretch: 1}
+}
+
+// Passes reports whether a call may be sent at once. If not, it must be given to Sheds, and then perhaps to Hold.
+func (q *Queue[Call]) Passes(n *Name[Call], cost Cost) bool {
+	n.gateway = &q.flight
+	if !cost.Urgent || n.queued > 0 {
+		q.noteWork(&n.Pace, cost.Weight, q.now)
+	}
+	hasRoom := n.queued == 0 && len(q.line) == 0 && float64(q.weight) < q.part
+	if !hasRoom && !(cost.Urgent && q.urgent == 0 && q.hasUrgentRoom()) {
+		return false
+	}
+	if !q.binds(&n.Pace) {
+		return true
+	}
+	if !q.isWithinPace(n, cost.Urgent, 0) {
+		return false
+	}
+	n.credit -= float64(cost.Price)
+	return true
+}
+
+func (q *Queue[Call]) hasUrgentRoom() bool { return float64(q.urgentWeight) < urgentShare*q.part }
+
+// isWithinPace reports whether a name that is bound to a pace may send, and has more than so much credit.
+// Its renewals do not wait for its other calls to be answered, which a backup may be holding up.
+// Reading the clock costs more than all else here, so that is put off while the credit lasts.
+func (q *Queue[Call]) isWithinPace(n *Name[Call], urgent bool, credit float64) bool {
+	if n.credit <= credit {
+		q.earn(&n.Pace, q.clock())
+	}
+	return n.credit > credit && (urgent || float64(n.weight)*n.spread() < q.allowed.inFlight)
+}
+
+// helping has a long queue leave in few parts, since a round costs six syncs however little it holds.
+func (q *Queue[Call]) helping(n *Name[Call]) float64 {
+	return max(min(q.allowed.burst/2/n.spread(), n.queued)-1, 0)
+}
+
+// Sheds returns the reply to a call that is not worth keeping, or else nil.
+func (q *Queue[Call]) Sheds(n *Name[Call], cost Cost) (reply []byte) {
+	if q.now >= n.shedsUntil || cost.Urgent || cost.Continues || n.queued <= n.room() || q.stoodStillAt == q.now {
+		return nil
+	}
+	n.shedsUntil = q.now + calmTicks
+	if n.held {
+		return overPace
+	}
+	q.offer(cost, 1).Hurt = true
+	return CellFull
+}
+
+func (n *Name[Call]) room() float64 {
+	return max(n.served*float64(shedTicks)/float64(calmTicks), leastQueue)
+}
+
+// Hold keeps a call until its turn.
+func (q *Queue[Call]) Hold(n *Name[Call], cost Cost, call Call) {
+	class := 2
+	switch {
+	case cost.Urgent:
+		class = 0
+		q.urgent++
+	case cost.Continues:
+		class = 1
+	}
+	// What a user asks for beyond its pace must not put the cell over its rating.
+	offered := !cost.Urgent && !n.held
+	if offered {
+		q.offer(cost, 1)
+	}
+	n.calls[class].push(waiting[Call]{call, cost, q.now, offered})
+	n.queued += float64(cost.Price)
+	if !n.backlogged {
+		n.backlogged = true
+		q.backlogged = append(q.backlogged, n)
+	}
+	if !n.listed {
+		n.listed = true
+		q.list(n)
+	}
+}
+
+func (q *Queue[Call]) list(n *Name[Call]) {
+	n.held = n.queued > 0 && q.isOverPace(n, q.helping(n))
+	switch {
+	case n.queued == 0:
+		n.listed = false
+	case n.held:
+		q.held = append(q.held, n)
+	default:
+		// It may make up for one costly call that has gone ahead of it, and no more.
+		n.place = max(n.place, q.front-float64(meta.HeavyWeight))
+		n.due = n.place + float64(n.next().first().Price)
+		heap.Push(&q.line, n)
+	}
+}
+
+// isOverPace is for a name that has a call waiting.
+func (q *Queue[Call]) isOverPace(n *Name[Call], credit float64) bool {
+	return q.binds(&n.Pace) && !q.isWithinPace(n, n.next().first().Urgent, credit)
+}
+
+// offer tells the leader of a call that it has not seen, or with -1 that it is about to see one of those.
+func (q *Queue[Call]) offer(cost Cost, calls int64) *wire.Demand {
+	demand := q.news()
+	demand.Calls += calls
+	demand.Weight += calls * int64(cost.Weight)
+	return demand
+}
+
+func (q *Queue[Call]) news() *wire.Demand {
+	if q.demand == nil {
+		q.demand = new(wire.Demand)
+	}
+	return q.demand
+}
+
+// Release passes on the calls whose turn has come.
+func (q *Queue[Call]) Release() {
+	if len(q.backlogged) == 0 {
+		return
+	}
+	q.releaseUrgent()
+	held := q.held
+	q.held = held[:0]
+	for _, n := range held {
+		q.list(n)
+	}
+	for len(q.line) > 0 && float64(q.weight) < q.part {
+		n := q.line[0]
+		if n.queued == 0 || q.isOverPace(n, 0) {
+			heap.Pop(&q.line)
+			q.list(n)
+			continue
+		}
+		n.place += q.pass(n, n.next())
+		q.front = max(q.front, n.place)
+		if n.queued > 0 {
+			n.due = n.place + float64(n.next().first().Price)
+			heap.Fix(&q.line, 0)
+		}
+	}
+	if len(q.line) > 0 && q.line[0].queued > 0 {
+		q.pressed = true
+		q.news().Pressed = true
+	}
+}
+
+// releaseUrgent takes one call of each name at a time. It leaves their
+// places in the line alone, so that renewing does not put a name's other calls last.
+func (q *Queue[Call]) releaseUrgent() {
+	for passedOver := 0; q.urgent > 0 && q.hasUrgentRoom() && passedOver < len(q.backlogged); {
+		q.urgentTurn = (q.urgentTurn + 1) % len(q.backlogged)
+		n := q.backlogged[q.urgentTurn]
+		passedOver++
+		if !n.calls[0].empty() && (!q.binds(&n.Pace) || q.isWithinPace(n, true, 0)) {
+			q.pass(n, &n.calls[0])
+			passedOver = 0
+		}
+	}
+}
+
+// next is for a name that has a call waiting.
+func (n *Name[Call]) next() *fifo[waiting[Call]] {
+	return &n.calls[slices.IndexFunc(n.calls[:], func(calls fifo[waiting[Call]]) bool { return !calls.empty() })]
+}
+
+func (q *Queue[Call]) pass(n *Name[Call], calls *fifo[waiting[Call]]) (price float64) {
+	w := q.take(n, calls)
+	price = float64(w.Price)
+	if w.offered {
+		q.offer(w.Cost, -1)
+	}
+	if q.binds(&n.Pace) {
+		n.credit -= price
+	}
+	n.served += price
+	q.outlet.Pass(w.call)
+	return price
+}
+
+func (q *Queue[Call]) take(n *Name[Call], calls *fifo[waiting[Call]]) waiting[Call] {
+	w := calls.pop()
+	n.queued -= float64(w.Price)
+	if w.Urgent {
+		q.urgent--
+	}
+	return w
+}
+
+// Tick refuses the calls that have waited too long. It returns what to tell the leader, or nil.
+func (q *Queue[Call]) Tick() *wire.Submission {
+	q.now++
+	if q.weight == 0 && len(q.line) == 0 {
+		q.movedAt = q.now
+	}
+	if q.now-q.movedAt > standstillTicks {
+		q.stoodStillAt = q.now
+	}
+	q.backlogged = slices.DeleteFunc(q.backlogged, func(n *Name[Call]) bool {
+		n.served -= n.served / float64(calmTicks)
+		for class := range n.calls {
+			q.expire(n, &n.calls[class])
+		}
+		n.backlogged = n.queued > 0 || n.listed || q.now < n.shedsUntil
+		return !n.backlogged
+	})
+	if q.now%tellTicks != 0 {
+		return nil
+	}
+	callers := q.tell(q.now)
+	if q.demand == nil && callers == nil {
+		return nil
+	}
+	demand := q.demand
+	q.demand = nil
+	return &wire.Submission{Demand: demand, Callers: callers}
+}
+
+func (q *Queue[Call]) expire(n *Name[Call], calls *fifo[waiting[Call]]) {
+	if calls.empty() || q.now-calls.first().since <= hurtTicks {
+		return
+	}
+	reply := overPace
+	if !n.held {
+		reply = CellFull
+		q.news().Hurt = true
+		// A user who floods renewals must not stop everybody's lease time.
+		if calls.first().Urgent && (n.admin || len(*calls) <= leastQueue) {
+			q.news().RefusesRenewals = true
+		}
+	}
+	for !calls.empty() && q.now-calls.first().since > patienceTicks {
+		w := q.take(n, calls)
+		// What has waited for want of a majority must not be called an overload, which clients hardly retry.
+		if q.stoodStillAt > w.since {
+			q.outlet.Refuse(w.call, noMajority)
+			continue
+		}
+		n.shedsUntil = q.now + calmTicks
+		q.outlet.Refuse(w.call, reply)
+	}
+	for q.now < n.shedsUntil && q.stoodStillAt != q.now && calls == &n.calls[2] && len(*calls) > 1 && n.queued > n.room() {
+		q.outlet.Refuse(q.take(n, calls).call, reply)
+	}
+}
+
+// See takes the budget from a view.
+func (q *Queue[Call]) See(view *wire.View, self string) {
+	q.see(view, self, q.now)
+	if view.Term != q.term && q.budget.GetBorrowedTicks() > 0 {
+		q.news().BorrowedTicks = q.budget.BorrowedTicks
+	}
+	q.term = view.Term
+	switch {
+	case view.Budget == nil:
+		q.part = math.Inf(1)
+	case view.Budget.Window == 0 && q.budget != nil:
+		return
+	case view.Budget.Window == 0:
+		q.part = firstWindow
+	default:
+		if q.pressed && !view.Budget.Full {
+			q.stretch = min(2*q.stretch, mostStretch)
+		} else if view.Budget.Full {
+			q.stretch = max(q.stretch/2, 1)
+		}
+		q.part = q.stretch * overbooking * float64(view.Budget.Window) / float64(max(view.Budget.Pressed, 1))
+	}
+	q.budget = view.Budget
+	q.pressed = false
+}
+
+// line is a heap of names, by when they are due.
+type line[Call any] []*Name[Call]
+
+func (l line[Call]) Len() int           { return len(l) }
+func (l line[Call]) Less(i, j int) bool { return l[i].due < l[j].due }
+func (l line[Call]) Swap(i, j int)      { l[i], l[j] = l[j], l[i] }
+func (l *line[Call]) Push(n any)        { *l = append(*l, n.(*Name[Call])) }
+
+func (l *line[Call]) Pop() any {
+	last := (*l)[len(*l)-1]
+	*l = (*l)[:len(*l)-1]
+	return last
+}

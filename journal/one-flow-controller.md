@@ -1,0 +1,58 @@
+# One flow controller
+
+**The problem.** Load control was two loops that never ran together in the simulator: the leader's [meter and brake](waiting-for-the-slowest.md), and the gateways' [crowd](hostile-users.md).
+The meter took any wait of 50 ms over a lone bundle's for a queue, admitted less, measured less, and admitted less again. With every sync 150 ms slower, a cell at a quarter of its
+capacity refused over 80% of its requests. And the excess of a real overload travelled to the leader before it was refused.
+
+## The design
+
+| Message | |
+|---|---|
+| `View.Budget` | The window, in weight; how many gateways are pressed; whether work waits at the leader; the time of a commit; the loan; the capacity in use. |
+| `Submission.Demand` | Every 50 ms while calls wait at a gateway: what was offered and is in no bundle, and whether anybody is close to a refusal. |
+
+- **The leader enforces the window itself**, so nothing rests on a gateway's following the budget. One of the last release is bounded by it, and refused after 0.8 s. Under a leader of the last release, a gateway has no budget and keeps only users' paces.
+- **The window is `pace × (2 × delay + 50 ms)`.** It needs no rating. It starts at 512 and doubles with each round trip, so a flood on a small machine never gets seconds of work ordered.
+- **A longer wait counts as delay only if nothing was done meanwhile and the window was not full, or if an empty round took that long after the seats ran dry.** Seats with a backlog keep finishing rounds, and a step in latency is a silence.
+- **The floor** keeps the brake's bounds on a liar: none within the rating, a loan of 10 s above it, and a quarter of the two fastest seats' pace if those fall short. Gateways hand the loan on to a new leader.
+- **A refusal has no effect**, since it is made before a bundle exists or before one is ordered. What waited while nothing was answered gets `NO_MAJORITY`.
+
+## Options
+
+These were weighed on paper, and only the last was built.
+
+| | |
+|---|---|
+| Seats report how long a round waited in them | It misses a queue anywhere else, such as a starved process's socket, and would call that delay. Seats of the last release do not report. |
+| A rate that follows the gradient of the wait | It ignores a constant delay, but a pace that was measured on cheap requests admits seconds of costly ones, and one that is too low refuses an idle cell's bursts. |
+| The least wait of the last seconds as the delay | A step is believed only after those seconds, and a slight overload raises it for ever. |
+| **A window, with silence and a probe for the delay** | It cannot refuse while the seats are idle, unless the delay is too low, and the probe bounds how long that lasts. |
+
+A user's pace stayed, with the gateways' exchange of names. Fair turns alone leave a bystander behind a full window, which is 50 ms.
+
+## What failed
+
+All but the last two showed in the model cell of `flow`'s tests, which runs the gate with three queues.
+
+- **A probe that drained the seats fully** left a full cell with 400 ms of latency 58 to 68% of its capacity, and 91% at 100 ms. It now ends when half a delay of work is left.
+- **Refilling the window at once** made one round of it, and the seats idled for a delay after each: 75 to 88%. With at most four ticks of work a tick, it is over 95%.
+- **Allowing the slowest seat what the fastest do in 0.1 s** made the load swing between the floor and the full pace, and left that seat 0.5 to 1.3 s behind. Its allowance now follows its own pace.
+- **Forgiving the floor's debt whenever nothing waited** let a whole bundle through in each tick, and left a starved seat 2.4 s behind.
+- **A loan hid a shortfall.** A small cell that was offered over its rating followed its slowest seat until the loan ended, and then buried it by 1.3 s. The floor now waits for that verdict.
+- **A growing window looked like a shortfall**, after an election in a distant cell, and a liar's store then held the cell to a quarter of that. Growth now restarts the count, and gateways keep the last budget until the new leader has one.
+- **Start-time fair queueing** put a bystander behind a hundred heavy calls that had the same start. Names are now ordered by when their next call would finish.
+- **Shedding that ended after 0.2 s without a refusal** let a slow cell's queue grow to a second again and again, in the simulator. It ends after 0.5 s.
+- By reading: a user's renewals waited behind its writes that a backup was holding, and an administrator's held-up renewals did not stop lease time.
+
+## Measured
+
+In the simulator, a cell that can do 2,000 requests a second and is offered 4,200 answers over 1,800. A call that finds room costs the queue 14 ns, and no allocation.
+
+## What remains
+
+- **F2a and F2b are open.** Their floods are within the rating, and the slow holder cannot do that. To wait for it would be a liar's throttle.
+- The crowd's loan is gone. From 5 to about 20 users who flood renames stay within the rating, so a holder that cannot do that many is no longer waited for, where it had 12 s.
+- A full cell's wait at the seats is twice the delay, where the old gate held it to the delay and 100 ms. That is shorter below a delay of 50 ms, and longer above.
+- Above a delay of 0.6 s the window no longer grows, and the cell carries less.
+- Names are equal within a gateway, and pressed gateways are equal. So a name at three gateways gets three shares.
+- A full disk is still `OVERLOADED`, with its own cause. `NO_SPACE` is a voted answer, and would be false for the retry of a write that has taken effect.
