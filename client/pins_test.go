@@ -202,3 +202,19 @@ func TestARetentionBeneathADirectoryThatAnOperatorMovesProtectsItsNewPath(t *tes
 		t.Error("the new path of a retained file was freed")
 	}
 }
+
+// The user's rename comes before any further request that the gateway might send.
+func TestARetentionThatAnOperatorMovesProtectsItsPathThoughItsParentMovesAtOnce(t *testing.T) {
+	cell, ctx := gatewaytest.Start(t, 1), t.Context()
+	admin, ada := join(t, cell, gatewaytest.Admin, ample), join(t, cell, gatewaytest.User, ample)
+	must(ada.Mkdir(ctx, "/new", 0o755))
+	must(ada.Mkdir(ctx, "/box", 0o755))
+	must(ada.Create(ctx, "/box/f", 0o644, client.Content{}))
+	must(ada.Retain(ctx, "/box/f", meta.Governance, time.Now().Add(time.Hour)))
+	atNth(cell, meta.OpPin, 1, func() gatewaytest.Fate {
+		cell.Interpose(meta.Call{Caller: gatewaytest.User, Request: meta.Request{Op: meta.OpRename, Path: "/new", ToPath: "/aside"}})
+		return gatewaytest.Answered
+	})
+	expect(t, admin.Rename(ctx, "/box", "/new/box", meta.Override), meta.OK)
+	expect(t, ada.Rename(ctx, "/new", "/gone", 0), meta.Retained)
+}

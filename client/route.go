@@ -84,6 +84,8 @@ func (p place) components() []string {
 // cellByNumber returns the cell of a request that has no place, or of its subject's handle.
 func (c *Client) cellByNumber(s *Session, r *meta.Request) int {
 	switch {
+	case r.Op == meta.OpMoves:
+		return meta.CellOf(r.At)
 	case s != nil && usesHandle(r):
 		return s.cellOfHandle(r.Handle)
 	case r.Lease != 0:

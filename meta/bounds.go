@@ -5,6 +5,7 @@ const (
 	SmallXattrBytes = 256
 	OwnerEvents     = 1 << 14
 	SuperuserEvents = 1 << 20
+	KeptMoves       = 1 << 14
 
 	MaxSteps        = 256
 	LightSteps      = 40

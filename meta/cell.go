@@ -41,6 +41,11 @@ func (p *Reply) Globalize(cell int) {
 	for i := range p.Places {
 		p.Places[i].Directory = InCell(cell, p.Places[i].Directory)
 	}
+	if p.Moves != nil {
+		for i, directory := range p.Moves.Directories {
+			p.Moves.Directories[i] = InCell(cell, directory)
+		}
+	}
 	p.Usage.Account = InCell(cell, p.Usage.Account)
 	p.Vault.Inode = InCell(cell, p.Vault.Inode)
 }

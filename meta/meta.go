@@ -54,10 +54,11 @@ const (
 	OpSetShares
 	OpSetLongestTerm
 	OpRevoke
-	OpPin // needs Rules6
+	OpPin   // needs Rules6
+	OpMoves // needs Rules6
 
 	// LastOp is the highest operation of any rules. Rules.LastOp gives that of one version.
-	LastOp = OpPin
+	LastOp = OpMoves
 )
 
 var opNames = [...]string{
@@ -65,7 +66,7 @@ var opNames = [...]string{
 	"Create", "Mkdir", "Mknod", "Symlink", "Link", "Unlink", "Rmdir", "Rename", "SetAttr",
 	"SetXattr", "RemoveXattr", "Retain", "Hold", "Unhold", "Watch", "Unwatch",
 	"OpenSession", "KeepAlive", "CloseSession", "Open", "Close", "Nonce", "Acquire", "Renew", "Release",
-	"Usage", "Places", "MakeVault", "SetQuota", "SetUsage", "SetShares", "SetLongestTerm", "Revoke", "Pin",
+	"Usage", "Places", "MakeVault", "SetQuota", "SetUsage", "SetShares", "SetLongestTerm", "Revoke", "Pin", "Moves",
 }
 
 func (o Op) String() string {
@@ -76,7 +77,7 @@ func (o Op) String() string {
 }
 
 // IsRead reports whether o leaves the state alone.
-func (o Op) IsRead() bool { return o <= OpChanges || o == OpUsage || o == OpPlaces }
+func (o Op) IsRead() bool { return o <= OpChanges || o == OpUsage || o == OpPlaces || o == OpMoves }
 
 // IsUrgent reports whether o keeps a lease or session alive, and so is shed last.
 func (o Op) IsUrgent() bool { return o == OpRenew || o == OpKeepAlive }
@@ -88,7 +89,9 @@ func (o Op) IsBulky() bool {
 
 // ChangesTree reports whether o writes inodes, entries or their quotas. These are
 // the writes that may be sent without a session.
-func (o Op) ChangesTree() bool { return o >= OpCreate && o <= OpUnwatch || o >= OpMakeVault }
+func (o Op) ChangesTree() bool {
+	return o >= OpCreate && o <= OpUnwatch || o >= OpMakeVault && o <= OpPin
+}
 
 // needsSession reports whether o is about a session, or about what one holds.
 func (o Op) needsSession() bool { return o >= OpKeepAlive && o <= OpRelease }

@@ -108,6 +108,16 @@ type Place struct {
 	Name      string
 }
 
+// Moves is a part of a cell's list of the directories that have changed their parents (spec/SPEC.md §7).
+type Moves struct {
+	// Leap changes when the cell is recovered or imported. Counts from before that mean nothing.
+	Leap uint64
+	// Count is the sequence of the latest move.
+	Count uint64
+	// Directories are those of the moves that follow the request's Cursor. There are none if the first of those is no longer kept.
+	Directories []uint64
+}
+
 // Reply is the answer to any request. Sections that it lacks are left zero.
 type Reply struct {
 	Code    Code
@@ -125,6 +135,7 @@ type Reply struct {
 	Usage   Usage
 	Vault   Vault
 	Places  []Place
+	Moves   *Moves
 }
 
 // Page is the entries of one List reply. They are decoded only when visited,
@@ -181,6 +192,7 @@ const (
 	tagUsage
 	tagVault
 	tagPlace
+	tagMoves
 )
 
 // skipTag consumes the next section's tag, if it is the given one.
@@ -233,6 +245,14 @@ func (r *reader) detail() EventDetail {
 	return EventDetail{Op: Op(r.byte()), Flags: Flags(r.u32()), Detail: r.u64(), Term: r.int(), Text: r.str(), Directory: r.u64()}
 }
 
+func (r *reader) moves() *Moves {
+	moves := &Moves{Leap: r.u64(), Count: r.u64()}
+	for range r.uint(MaxList) {
+		moves.Directories = append(moves.Directories, r.u64())
+	}
+	return moves
+}
+
 // Decode fills p from a reply's bytes. The strings of p share the memory of src.
 func (p *Reply) Decode(src string) error {
 	r := reader{rest: src}
@@ -282,6 +302,8 @@ func (p *Reply) Decode(src string) error {
 			p.Vault = Vault{Inode: r.u64(), Mode: RetainMode(r.byte()), PeriodSeconds: r.u64(), SettleMillis: r.u64()}
 		case tagPlace:
 			p.Places = append(p.Places, Place{Directory: r.u64(), Name: r.str()})
+		case tagMoves:
+			p.Moves = r.moves()
 		default:
 			r.fail()
 		}

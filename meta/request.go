@@ -72,7 +72,7 @@ type Request struct {
 	Start, Length uint64
 
 	Limit  uint32
-	Cursor uint64 // where Changes, Pin or Unhold goes on
+	Cursor uint64 // where Changes, Moves, Pin or Unhold goes on
 
 	RetainMode RetainMode
 	Until      int64  // wall time

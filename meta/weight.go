@@ -25,9 +25,10 @@ func (r *Request) Weight() Weight {
 	if isPage || isLock || r.Op == OpListXattr || r.Op == OpPlaces {
 		weight = 8
 	}
-	if isPage && r.Limit == 0 {
+	hasLimit := isPage || r.Op == OpMoves
+	if hasLimit && r.Limit == 0 {
 		weight += MaxList / 16
-	} else if isPage {
+	} else if hasLimit {
 		weight += int(r.Limit) / 16
 	}
 	weight += (slashes(r.Path) + slashes(r.ToPath)) / 16

@@ -18,6 +18,8 @@ func TestWeight(t *testing.T) {
 		{Request{Op: OpChanges}, 70},
 		{Request{Op: OpListXattr}, 8},
 		{Request{Op: OpPlaces}, 8},
+		{Request{Op: OpMoves, Limit: 15}, 1},
+		{Request{Op: OpMoves}, 63},
 		{Request{Op: OpAcquire}, 1},
 		{Request{Op: OpGetLease, Space: Flock}, 8},
 		{Request{Op: OpStat, Flags: Heavy}, HeavyWeight},

@@ -49,7 +49,7 @@ func limitsOf(rules meta.Rules) []int64 {
 		wire.MaxReadReplyBytes, meta.LightAnchors, meta.MaxSpread, meta.LightHolders, meta.ReaderLocks, meta.NameLocks,
 	}
 	if rules >= meta.Rules6 {
-		limits = append(limits, meta.SlotCursors)
+		limits = append(limits, meta.SlotCursors, meta.KeptMoves)
 	}
 	return limits
 }

@@ -23,22 +23,12 @@ type pinning struct {
 func withPins(who *identity, r voter.Request) voter.Recipient {
 	switch r.Op {
 	case meta.OpHold, meta.OpUnhold, meta.OpRetain, meta.OpPin:
-	case meta.OpRename:
-		if !who.admin || !overrides(r.Call) {
-			return r.To
-		}
 	default:
 		return r.To
 	}
 	e := newFollowUp(who, r)
 	e.tookEffect = true
 	return &pinning{followUp: e, write: e.request}
-}
-
-func overrides(call []byte) bool {
-	var decoded meta.Call
-	_ = checkInto(&decoded, call) // it has passed before
-	return decoded.Flags&meta.Override != 0
 }
 
 // Deliver implements voter.Recipient, for the answer to the client's own write.
@@ -57,8 +47,6 @@ func (p *pinning) Deliver(_ uint64, answer []byte) {
 		p.next = func() { p.pinLinks(reply.Attr.Inode, reply.Cursor, p.confirm) }
 	case reply.Code == meta.Exists && op == meta.OpHold:
 		p.next = p.pinHeld
-	case reply.Code == meta.OK && op == meta.OpRename:
-		p.next = p.pinMoved
 	default:
 		p.to.Deliver(p.tag, answer)
 		return
@@ -119,18 +107,6 @@ func (p *pinning) pinHeld() {
 			return
 		}
 		p.pinLinks(file.Inode, 1, p.confirm)
-	})
-}
-
-// pinMoved protects the new path of whatever an operator has moved in spite of its retention.
-func (p *pinning) pinMoved() {
-	w := &p.write
-	p.ask(operator, meta.Request{Op: meta.OpPin, At: w.ToAt, Path: w.ToPath}, func(*meta.Reply) {
-		if w.Flags&meta.Exchange == 0 {
-			p.confirm()
-			return
-		}
-		p.ask(operator, meta.Request{Op: meta.OpPin, At: w.At, Path: w.Path}, func(*meta.Reply) { p.confirm() })
 	})
 }
 

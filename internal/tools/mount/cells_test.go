@@ -107,3 +107,26 @@ func TestHoldersOfLocksChangeFilesInAnotherCell(t *testing.T) {
 			mv g h; truncate -s 7 h; echo $(cat d/f) $(ls ..); rm -r d h s p`, "one two lock v")
 	}
 }
+
+// expectAHolderServed locks a file in the volume v, and then reads f, which is in the first cell.
+func (r *rig) expectAHolderServed(m *Mount) {
+	r.ok(flock(r.open(m.path("v/lock")), unix.LOCK_EX))
+	haste.Store(int64(Patience))
+	defer haste.Store(0)
+	_, err := os.ReadFile(m.path("f"))
+	if err != nil {
+		r.Errorf("the holder was refused: %v", err)
+	}
+}
+
+func TestAHolderOfALockReachesACellWhoseRootSheCannotRead(t *testing.T) {
+	r := newRig(t)
+	r.addVolume()
+	admin := r.mount()
+	r.ok(admin.write("f", "text"))
+	r.ok(os.Chmod(admin.path("v"), 0o777))
+	r.ok(os.Chmod(admin.dir, 0o711))
+	m := r.mountAs(gatewaytest.User, 0)
+	r.holds(m.path("f"), "text")
+	r.expectAHolderServed(m)
+}

@@ -74,17 +74,6 @@ func TestSyncfsDoesNotWaitForAPausedMount(t *testing.T) {
 	r.ok(server.Process.Signal(unix.SIGCONT))
 }
 
-// expectAHolderServed locks a file in the volume v, and then reads f, which is in the first cell.
-func (r *rig) expectAHolderServed(m *Mount) {
-	r.ok(flock(r.open(m.path("v/lock")), unix.LOCK_EX))
-	haste.Store(int64(Patience))
-	defer haste.Store(0)
-	_, err := os.ReadFile(m.path("f"))
-	if err != nil {
-		r.Errorf("the holder was refused: %v", err)
-	}
-}
-
 // TestAStrangersLockOnARootStopsNoHolderOfAnotherLock is explained in journal/locks.md.
 func TestAStrangersLockOnARootStopsNoHolderOfAnotherLock(t *testing.T) {
 	r := newRig(t)
@@ -95,18 +84,5 @@ func TestAStrangersLockOnARootStopsNoHolderOfAnotherLock(t *testing.T) {
 	stranger := must(r.dial(gatewaytest.User).OpenSession(ctx, time.Minute))
 	root := must(stranger.Do(ctx, &meta.Request{Op: meta.OpOpen, Access: meta.Read})).Handle
 	must(stranger.Do(ctx, &meta.Request{Op: meta.OpAcquire, At: meta.Root, Handle: root, Space: meta.Fcntl, LeaseMode: meta.Shared, TTL: meta.MaxTTLMillis}))
-	r.expectAHolderServed(m)
-}
-
-// TestAHolderOfALockReachesACellWhoseRootSheCannotRead is explained in the same file.
-func TestAHolderOfALockReachesACellWhoseRootSheCannotRead(t *testing.T) {
-	r := newRig(t)
-	r.addVolume()
-	admin := r.mount()
-	r.ok(admin.write("f", "text"))
-	r.ok(os.Chmod(admin.path("v"), 0o777))
-	r.ok(os.Chmod(admin.dir, 0o711))
-	m := r.mountAs(gatewaytest.User, 0)
-	r.holds(m.path("f"), "text")
 	r.expectAHolderServed(m)
 }

@@ -139,7 +139,7 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 func (fs *filesystem) connect() (server, error) {
 	var served fuse.RawFileSystem = fs
 	if !fs.shared {
-		served = &parentGuard{filesystem: fs}
+		served = newParentGuard(fs)
 	}
 	block, err := newBlockServer(fs, served, fs.mountOptions())
 	if err == nil {

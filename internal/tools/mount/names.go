@@ -60,11 +60,24 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 }
 
 func (fs *filesystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.lookUp(header, name, out, func() error { return nil })
+}
+
+// lookUp calls check once the cell has answered, and gives the kernel nothing if that fails.
+func (fs *filesystem) lookUp(header *fuse.InHeader, name string, out *fuse.EntryOut, check func() error) fuse.Status {
 	if fs.enterSought(header, name, out) {
 		return fuse.OK
 	}
+	reply, err := fs.ask(header, meta.Request{Op: meta.OpStat, Path: name})
+	refusal := check()
+	if refusal != nil {
+		return fs.status(refusal)
+	}
 	fs.turnedBack.lookedUp(header.Pid)
-	return fs.askForEntry(header, meta.Request{Op: meta.OpStat, Path: name}, out)
+	if err == nil {
+		fs.enter(&reply.Attr, header, name, out)
+	}
+	return fs.status(err)
 }
 
 func (fs *filesystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
 )
 
 func TestAParentFollowsAnotherMountsMove(t *testing.T) {
@@ -78,7 +79,14 @@ func TestAParentFollowsAMoveAfterTheMountsOwn(t *testing.T) {
 }
 
 func TestNoCallGoesToTheOldParentOnAMountThatIsNotShared(t *testing.T) {
-	r := newRig(t)
+	newRig(t).checkNoCallGoesToTheOldParent()
+}
+
+func TestNoCallGoesToTheOldParentUnderRules5(t *testing.T) {
+	newRigUnder(t, meta.Rules5).checkNoCallGoesToTheOldParent()
+}
+
+func (r *rig) checkNoCallGoesToTheOldParent() {
 	here, there := r.mountAs(gatewaytest.User, 0), r.mount()
 	for i, c := range []struct{ before, after, want string }{
 		{":", "cat ../f", "new"},

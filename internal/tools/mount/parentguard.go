@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +20,8 @@ const (
 	maxClimbChecks = 64
 	// retryTime is ample for the kernel to repeat a call that it was refused.
 	retryTime = 20 * time.Millisecond
+	// showTime is how long a request waits for the kernel to be shown a move that does not mislead it.
+	showTime = 100 * time.Millisecond
 )
 
 // parentGuard serves a mount that is not shared, on which the kernel sends no request before it follows "..".
@@ -27,67 +31,153 @@ const (
 // where the cell has another, the guard shows the kernel the move and answers ESTALE. The kernel then walks the path again.
 type parentGuard struct {
 	*filesystem
+	moves moveReader
 	// refused has a *place for each thread whose latest request was a lookup that met a move.
 	// Callers outside the mount's PID namespace all have the number 0, so their key is the place itself.
 	refused sync.Map
-	// showing has the false climbs that are being mended. A caller may have taken one just before it vanished.
-	showing table[climb]
+	// renaming is shared by the mount's own renames, during which the tree lags behind the cell.
+	renaming sync.RWMutex
 }
 
-// climb is a way up the kernel's tree.
-type climb struct {
-	from, to uint64
-	steps    int
+func newParentGuard(fs *filesystem) *parentGuard {
+	return &parentGuard{filesystem: fs, moves: moveReader{filesystem: fs}}
 }
 
-// climbsTo returns the ways by which a caller could have come up to a directory.
-func (g *parentGuard) climbsTo(directory uint64) (climbs []climb) {
-	for _, c := range g.showing.all() {
-		if c.to == directory {
-			climbs = append(climbs, *c)
-		}
-	}
-	return append(climbs, g.tree.climbsTo(directory)...)
+// move is a directory that the kernel may have elsewhere than under its parent.
+type move struct {
+	directory, parent uint64
+	// misleads says that the way up from it leads the kernel to the request's directory, and the cell to another.
+	misleads bool
 }
 
-// check fails with ESTALE if the request may be about the wrong directory.
-func (g *parentGuard) check(header *fuse.InHeader) error {
+// beginCheck returns a function that fails with ESTALE if the request may be about the wrong directory.
+// The check runs meanwhile, so that its read can travel with the request's own.
+func (g *parentGuard) beginCheck(header *fuse.InHeader) (wait func() error) {
 	n, thread := g.nodes.get(header.NodeId), header.Pid
 	g.refused.Delete(thread)
-	if n.stored().Type != meta.TypeDirectory || thread == g.walker.Load() || isApart(thread) {
-		return nil
+	if n.stored().Type != meta.TypeDirectory || thread != 0 && thread == g.walker.Load() || isApart(thread) {
+		return func() error { return nil }
 	}
+	i := g.tree.beginInquiry(n.inode)
+	var check errgroup.Group
+	check.Go(func() error {
+		defer g.tree.endInquiry(i)
+		return g.check(i)
+	})
+	return check.Wait
+}
+
+func (g *parentGuard) check(i *inquiry) error {
+	var reads errgroup.Group
+	for _, cell := range g.tree.cellsBeneath(i.directory) {
+		reads.Go(func() error { return g.moves.catchUp(cell) })
+	}
+	err := reads.Wait()
+	if err != nil {
+		return err
+	}
+	moves, err := g.findMoves(i)
+	if len(moves) > 0 && err == nil {
+		g.renaming.Lock()
+		moves, err = g.findMoves(i)
+		g.renaming.Unlock()
+	}
+	if err != nil {
+		return err
+	}
+	return g.showAll(moves)
+}
+
+// findMoves checks the suspects beneath an inquiry's directory, and clears those that are where the kernel has them.
+func (g *parentGuard) findMoves(i *inquiry) (moves []move, err error) {
+	var mu sync.Mutex
 	var checks errgroup.Group
 	checks.SetLimit(maxClimbChecks)
-	for _, c := range g.climbsTo(n.inode) {
+	for _, c := range g.tree.climbs(i) {
 		checks.Go(func() error {
-			reply, err := g.cell.do(&meta.Request{Op: meta.OpStat, At: c.from, Path: strings.Repeat("/..", c.steps)[1:]})
+			m, err := g.checkClimb(i, c)
 			if isRefusal(err) {
 				return err
 			}
-			if err != nil || reply.Attr.Inode == n.inode {
-				return nil // one that is gone or shut away has no new place to show
+			if m != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				moves = append(moves, *m)
 			}
-			g.show(c)
-			if slices.Contains(g.tree.climbsTo(c.to), c) {
-				// A call that changes the old parent has it locked, and until it ends the kernel can move nothing out.
-				time.AfterFunc(retryTime, func() { g.show(c) })
-			}
-			return syscall.ESTALE
+			return nil // one that is gone or shut away has no new place to show
 		})
 	}
-	return checks.Wait()
+	err = checks.Wait()
+	return moves, err
 }
 
-// show has the kernel find the new place of the directory at which a false climb begins.
-func (g *parentGuard) show(c climb) {
-	defer g.showing.take(g.showing.add(&c))
-	g.showPlace(c.from, func() bool { return true })
+// checkClimb returns nil if there is nothing to show or to refuse.
+func (g *parentGuard) checkClimb(i *inquiry, c climb) (*move, error) {
+	reply, err := g.cell.do(&meta.Request{Op: meta.OpStat, At: c.from})
+	if errors.Is(err, meta.NotFound) || err == nil && reply.Attr.Nlink == 0 {
+		g.tree.clear(c)
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	parent := reply.Attr.Parent
+	if !g.tree.mayDiffer(c.from, parent) && !g.tree.hasVanished(i, c) {
+		g.tree.clear(c)
+		return nil, nil
+	}
+	reply, err = g.cell.do(&meta.Request{Op: meta.OpStat, At: c.from, Path: strings.Repeat("/..", c.steps)[1:]})
+	if err != nil {
+		return nil, err
+	}
+	return &move{c.from, parent, reply.Attr.Inode != i.directory}, nil
+}
+
+// showAll also shows the moves that do not mislead this request. They would be checked at every other, and refuse the next in the old parent.
+func (g *parentGuard) showAll(moves []move) error {
+	var needed, others sync.WaitGroup
+	for _, m := range moves {
+		if m.misleads {
+			needed.Go(func() { g.show(m) })
+		} else {
+			others.Go(func() { g.show(m) })
+		}
+	}
+	needed.Wait()
+	if slices.ContainsFunc(moves, func(m move) bool { return m.misleads }) {
+		return syscall.ESTALE
+	}
+	if len(moves) > 0 {
+		// The walk may need a lock that this caller holds.
+		ctx, ended := context.WithTimeout(context.Background(), showTime)
+		go func() {
+			others.Wait()
+			ended()
+		}()
+		<-ctx.Done()
+	}
+	return nil
+}
+
+// show has the kernel find a directory's new place.
+func (g *parentGuard) show(m move) {
+	isNeeded := func() bool { return g.tree.mayDiffer(m.directory, m.parent) }
+	g.showPlace(m.directory, isNeeded)
+	if isNeeded() {
+		// A call that changes the old parent has it locked, and until it ends the kernel can move nothing out.
+		time.AfterFunc(retryTime, func() { g.showPlace(m.directory, isNeeded) })
+	}
+}
+
+func (g *parentGuard) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	g.renaming.RLock()
+	defer g.renaming.RUnlock()
+	return g.filesystem.Rename(cancel, in, from, to)
 }
 
 // Lookup refuses twice. If the kernel was only confirming a name, it takes a refusal
 // to mean that the name has changed, and looks it up in the same directory.
-func (g *parentGuard) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+func (g *parentGuard) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	sought := &place{header.NodeId, name}
 	var caller any = header.Pid
 	if header.Pid == 0 {
@@ -97,20 +187,20 @@ func (g *parentGuard) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name
 	if wasRefused && *last.(*place) == *sought {
 		return g.status(syscall.ESTALE)
 	}
-	err := g.check(header)
-	if err == syscall.ESTALE {
-		g.refused.Store(caller, sought)
-		time.AfterFunc(moveTime, func() { g.refused.CompareAndDelete(caller, sought) }) // the thread may ask nothing more
-	}
-	if err != nil {
-		return g.status(err)
-	}
-	return g.filesystem.Lookup(cancel, header, name, out)
+	wait := g.beginCheck(header)
+	return g.lookUp(header, name, out, func() error {
+		err := wait()
+		if err == syscall.ESTALE {
+			g.refused.Store(caller, sought)
+			time.AfterFunc(moveTime, func() { g.refused.CompareAndDelete(caller, sought) }) // the thread may ask nothing more
+		}
+		return err
+	})
 }
 
-// guard answers a request unless check fails. The methods below are all that a path which ends in ".." can lead to.
+// guard answers a request unless its check fails. The methods below are all that a path which ends in ".." can lead to.
 func (g *parentGuard) guard(header *fuse.InHeader, answer func() fuse.Status) fuse.Status {
-	err := g.check(header)
+	err := g.beginCheck(header)()
 	if err != nil {
 		return g.status(err)
 	}
@@ -118,7 +208,13 @@ func (g *parentGuard) guard(header *fuse.InHeader, answer func() fuse.Status) fu
 }
 
 func (g *parentGuard) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	return g.guard(&in.InHeader, func() fuse.Status { return g.filesystem.GetAttr(cancel, in, out) })
+	wait := g.beginCheck(&in.InHeader)
+	status := g.filesystem.GetAttr(cancel, in, out)
+	err := wait()
+	if err != nil {
+		return g.status(err)
+	}
+	return status
 }
 
 func (g *parentGuard) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -16,10 +17,22 @@ type kernelTree struct {
 	// former has the parents under which the kernel may still have a directory. It cannot move one while a call has
 	// the old parent locked, and does not tell the mount that the lookup has failed.
 	former map[uint64][]uint64
+	// children counts the directories that may be in each, and cells those of each cell.
+	children map[uint64]int
+	cells    map[int]int
+
+	// suspects are the directories that the cell may have under another parent, as far as its moves have been read.
+	// Each has the number of the latest suspicion, so that a check clears only one that is older than itself.
+	suspects   map[uint64]uint64
+	suspicions uint64
+	inquiries  map[*inquiry]bool
 }
 
 func newKernelTree() *kernelTree {
-	return &kernelTree{places: map[uint64]place{}, latest: map[place]uint64{}, former: map[uint64][]uint64{}}
+	return &kernelTree{
+		places: map[uint64]place{}, latest: map[place]uint64{}, former: map[uint64][]uint64{},
+		children: map[uint64]int{}, cells: map[int]int{}, suspects: map[uint64]uint64{}, inquiries: map[*inquiry]bool{},
+	}
 }
 
 // put takes note of a reply that names a directory.
@@ -27,37 +40,67 @@ func (t *kernelTree) put(directory uint64, p place) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	former := slices.DeleteFunc(t.parentsOf(directory), func(parent uint64) bool { return parent == p.directory })
-	t.putLocked(directory, p)
-	if len(former) > 0 {
-		t.former[directory] = former
-	}
+	t.putLocked(directory, p, former...)
 }
 
 // confirm takes note that a process has entered a directory from a parent.
 func (t *kernelTree) confirm(directory, parent uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.places[directory].directory == parent {
-		delete(t.former, directory)
+	if t.places[directory].directory != parent || len(t.former[directory]) == 0 {
+		return
 	}
+	for i := range t.inquiries {
+		for _, c := range t.climbsTo(i.directory) {
+			if len(t.former[c.from]) > 0 {
+				i.vanished[c] = true
+			}
+		}
+	}
+	t.count(directory, -1)
+	delete(t.former, directory)
+	t.count(directory, +1)
 }
 
-func (t *kernelTree) putLocked(directory uint64, p place) {
+func (t *kernelTree) putLocked(directory uint64, p place, former ...uint64) {
 	if directory == 0 {
 		return
 	}
-	t.forgetLocked(directory)
+	if t.places[directory].directory != p.directory {
+		t.suspectLocked(directory) // the reply may be older than a move that has been read already
+	}
+	t.removeLocked(directory)
 	t.places[directory] = p
 	t.latest[p] = directory
+	if len(former) > 0 {
+		t.former[directory] = former
+	}
+	t.count(directory, +1)
+}
+
+func (t *kernelTree) count(directory uint64, change int) {
+	for _, parent := range t.parentsOf(directory) {
+		addTo(t.children, parent, change)
+		addTo(t.cells, meta.CellOf(directory), change)
+	}
+}
+
+func addTo[K comparable](counts map[K]int, key K, change int) {
+	counts[key] += change
+	if counts[key] == 0 {
+		delete(counts, key)
+	}
 }
 
 func (t *kernelTree) forget(directory uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.forgetLocked(directory)
+	t.removeLocked(directory)
+	delete(t.suspects, directory)
 }
 
-func (t *kernelTree) forgetLocked(directory uint64) {
+func (t *kernelTree) removeLocked(directory uint64) {
+	t.count(directory, -1)
 	if p := t.places[directory]; t.latest[p] == directory {
 		delete(t.latest, p)
 	}
@@ -92,27 +135,15 @@ func (t *kernelTree) mayDiffer(directory, parent uint64) bool {
 	return slices.ContainsFunc(t.parentsOf(directory), func(known uint64) bool { return known != parent })
 }
 
-// climbsTo returns the ways up to a directory from all that may be beneath it.
-func (t *kernelTree) climbsTo(directory uint64) (climbs []climb) {
+// cellsBeneath returns the cells of the directories that may be beneath one. Only the root spans several.
+func (t *kernelTree) cellsBeneath(directory uint64) []int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	children := map[uint64][]uint64{}
-	for child := range t.places {
-		for _, parent := range t.parentsOf(child) {
-			children[parent] = append(children[parent], child)
-		}
+	switch {
+	case t.children[directory] == 0:
+		return nil
+	case directory == meta.Root:
+		return slices.Collect(maps.Keys(t.cells))
 	}
-	level := []uint64{directory}
-	for steps := 1; steps <= meta.MaxSteps && len(level) > 0; steps++ {
-		var below []uint64
-		for _, parent := range level {
-			below = append(below, children[parent]...)
-		}
-		slices.Sort(below)
-		level = slices.Compact(below)
-		for _, from := range level {
-			climbs = append(climbs, climb{from, directory, steps})
-		}
-	}
-	return climbs
+	return []int{meta.CellOf(directory)}
 }

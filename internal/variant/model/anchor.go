@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"ledgerline/meta"
@@ -42,13 +43,23 @@ func (r *request) anchorWay(p place, t retention) {
 	r.raiseWay(p, t.mode, secondOf(t.until)+1)
 }
 
+// anchorAll anchors a way for an inode's own retention, and for those beneath it.
+func (r *request) anchorAll(n *node, p place) {
+	r.anchorWay(p, n.retention)
+	if n.governanceSecond > secondOf(r.now) { // no directory moves while its compliance second lasts
+		r.raiseWay(p, meta.Governance, n.governanceSecond)
+	}
+}
+
 func (r *request) raiseWay(p place, mode meta.RetainMode, until uint64) {
 	for _, d := range p.nearWay() {
 		d = r.current(d)
 		if d.number != meta.Root && *d.second(mode) < until {
 			*d.second(mode) = until
 			r.save(d)
-			r.raisedAnchors++
+			if !slices.Contains(r.anchored, d.number) {
+				r.anchored = append(r.anchored, d.number)
+			}
 		}
 	}
 }
@@ -112,10 +123,7 @@ func (r *request) pinPath() meta.Code {
 	if code != meta.OK {
 		return code
 	}
-	r.anchorWay(subject.place, subject.retention)
-	if subject.governanceSecond > secondOf(r.now) { // no directory moves while its compliance second lasts
-		r.raiseWay(subject.place, meta.Governance, subject.governanceSecond)
-	}
+	r.anchorAll(&subject.node, subject.place)
 	r.pinForHold(&subject.node, subject.place)
 	r.save(subject)
 	r.replyMoreLinks(subject)

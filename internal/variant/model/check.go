@@ -49,6 +49,7 @@ func (c *Checker) Check(m *Machine) error {
 	a.checkOrphans()
 	a.checkSessions()
 	a.checkFeeds()
+	a.checkMoves()
 	a.checkAccounts(c.TrueAccounts)
 	for number, i := range a.inodes {
 		a.require(i.isOrphan() || a.places[number] == max(i.links, 1), "inode %d has %d places and %d links", number, a.places[number], i.links)
@@ -285,6 +286,16 @@ func (a *audit) checkFeeds() {
 		f := decodeEndedFeed(decoder(value))
 		a.require(f.first < f.next, "the ended feed %q has no event", k)
 		expectEvents(numberIn(k, 0), f.first, f.next)
+	}
+}
+
+func (a *audit) checkMoves() {
+	count := a.moveCount()
+	if count > 0 {
+		a.expect(key(moveTable, 0))
+	}
+	for age := range min(count, meta.KeptMoves) {
+		a.expect(key(moveTable, count-age))
 	}
 }
 

@@ -84,7 +84,7 @@ func (r *request) lock(subject *inode) meta.Code {
 	}
 	locks := slices.Collect(r.members(key(lockIndex, subject.number)))
 	switch {
-	case h.access&needed == 0:
+	case h.access&needed == 0 && !(needed == meta.Read && r.isOpenToLocks(subject)):
 		return meta.AccessDenied
 	case r.conflictingLock(subject) != 0:
 		return meta.Conflict
@@ -96,6 +96,9 @@ func (r *request) lock(subject *inode) meta.Code {
 	r.grant(lease{inode: subject.number, space: r.Space, start: r.Start, length: r.Length})
 	return meta.OK
 }
+
+// isOpenToLocks reports whether a shared fcntl lock on an inode, and a test for any lock, need no access.
+func (r *request) isOpenToLocks(i *inode) bool { return i.number == meta.Root && !r.isVersion5() }
 
 // leavesNoRoomForReader reports whether the locks that an inode may still get are kept for others (§9).
 func (r *request) leavesNoRoomForReader(locks []uint64) bool {
@@ -148,7 +151,7 @@ func (r *request) testLock() meta.Code {
 	switch {
 	case code != meta.OK:
 		return code
-	case h.access == 0:
+	case h.access == 0 && !r.isOpenToLocks(subject):
 		return meta.AccessDenied
 	}
 	number := r.conflictingLock(subject)

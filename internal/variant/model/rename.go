@@ -47,7 +47,22 @@ func (r *request) rename() meta.Code {
 	}
 	s.prefix = 0
 	r.enter(s.node, target)
+	r.followMove(s, target)
+	if r.flag(meta.Exchange) {
+		r.followMove(t, source)
+	}
 	return meta.OK
+}
+
+// followMove takes an inode with the place that it has left.
+func (r *request) followMove(i *inode, to place) {
+	if r.isVersion5() {
+		return
+	}
+	r.anchorAll(&i.node, to)
+	if i.isDirectory() && i.directory.number != to.directory.number {
+		r.recordMove(i.number)
+	}
 }
 
 func (r *request) announceMove(i *inode, to place) {

@@ -1,6 +1,9 @@
 package model
 
-import "ledgerline/meta"
+import (
+	"cmp"
+	"ledgerline/meta"
+)
 
 // The tags of the sections of a reply (§6).
 const (
@@ -20,6 +23,7 @@ const (
 	usageTag
 	vaultTag
 	placeTag
+	movesTag
 )
 
 // The extras of attributes.
@@ -91,9 +95,7 @@ func (r *request) replyVault(p place) {
 
 // isFull reports whether a reply that has so many entries or events is full (§7).
 func (r *request) isFull(items int) bool {
-	limit := int(r.Limit)
-	if limit == 0 {
-		limit = meta.MaxList
-	}
-	return items >= limit || len(r.reply) >= meta.PageBytes
+	return items >= r.limit() || len(r.reply) >= meta.PageBytes
 }
+
+func (r *request) limit() int { return cmp.Or(int(r.Limit), meta.MaxList) }

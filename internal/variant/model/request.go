@@ -21,7 +21,7 @@ type request struct {
 
 	// These measure the effects, for the last table of §6. No write touches two accounts.
 	destroyedXattrs    uint64
-	raisedAnchors      int
+	anchored           []uint64 // directories, each once
 	eventBytes, spread int
 	charged            uint64 // the account
 	fileRise, byteRise big.Int
@@ -62,6 +62,7 @@ var operations = map[meta.Op]func(*request) meta.Code{
 	meta.OpRelease:        (*request).release,
 	meta.OpUsage:          (*request).usage,
 	meta.OpPlaces:         (*request).places,
+	meta.OpMoves:          (*request).moves,
 	meta.OpMakeVault:      forOperators((*request).makeVault),
 	meta.OpSetQuota:       forOperators((*request).setQuota),
 	meta.OpSetUsage:       forOperators((*request).setUsage),
@@ -145,7 +146,7 @@ func (r *request) attempt() []byte {
 
 func (r *request) checkEffects() meta.Code {
 	switch {
-	case r.isLight() && r.raisedAnchors > meta.LightAnchors:
+	case r.isLight() && len(r.anchored) > meta.LightAnchors:
 		return meta.NeedsHeavy
 	case r.isLight() && r.destroyedXattrs > meta.LightXattrs:
 		return meta.NeedsHeavy

@@ -63,7 +63,7 @@ var refusals = map[meta.Op]string{
 	meta.OpPin:            "NOT_PERMITTED NOT_FOUND VERSION_MISMATCH",
 }
 
-// tables must each be seen to gain a record and, but for the globals, to lose one.
+// tables must each be seen to gain a record and, but for the globals, to lose one. The loss of a move record is left to testLimits.
 const tables = "acdeghjlnopqrsuwxyz"
 
 // situation is a kind of success that the generator must reach.
@@ -97,11 +97,18 @@ var situations = map[string]situation{
 	"a retention of links": partial(meta.OpRetain),
 	"a further pin":        partial(meta.OpPin),
 	"a hold that stays":    partial(meta.OpUnhold),
-	"a fenced write":       func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpSetAttr && c.Lease != 0 },
-	"a guarded write":      func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpSetAttr && c.IfVersion != 0 },
-	"a lock":               func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpAcquire && c.Space != 0 },
-	"a conflicting lock":   func(_ *meta.Call, r *meta.Reply) bool { return r.Range.Length != 0 },
-	"an event's details":   func(_ *meta.Call, r *meta.Reply) bool { return len(r.Events) > 0 && r.Events[0].Detail.Op != 0 },
+	"some of the moves": func(c *meta.Call, r *meta.Reply) bool {
+		return r.Moves != nil && c.Cursor+uint64(len(r.Moves.Directories)) < r.Moves.Count
+	},
+	"moves after a leap": func(_ *meta.Call, r *meta.Reply) bool { return r.Moves != nil && r.Moves.Leap != 0 },
+	"a lock on the root": func(c *meta.Call, r *meta.Reply) bool {
+		return c.Space != 0 && c.Op == meta.OpAcquire && r.Lease.Inode == meta.Root
+	},
+	"a fenced write":     func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpSetAttr && c.Lease != 0 },
+	"a guarded write":    func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpSetAttr && c.IfVersion != 0 },
+	"a lock":             func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpAcquire && c.Space != 0 },
+	"a conflicting lock": func(_ *meta.Call, r *meta.Reply) bool { return r.Range.Length != 0 },
+	"an event's details": func(_ *meta.Call, r *meta.Reply) bool { return len(r.Events) > 0 && r.Events[0].Detail.Op != 0 },
 	"a missed change": func(_ *meta.Call, r *meta.Reply) bool {
 		return slices.ContainsFunc(r.Events, func(e meta.Event) bool { return e.Detail.Flags&meta.Missed != 0 })
 	},
@@ -175,7 +182,7 @@ func (seen *coverage) add(run *coverage) {
 }
 
 func (seen *coverage) check(t *testing.T) {
-	wanted := append(slices.Sorted(maps.Keys(situations)), "a void decision", "a decision")
+	wanted := append(slices.Sorted(maps.Keys(situations)), "a void decision", "a decision", tableChange('m', false))
 	for op := meta.OpStat; op <= meta.LastOp; op++ {
 		for code := range strings.FieldsSeq("OK " + refusals[op]) {
 			wanted = append(wanted, op.String()+" "+code)

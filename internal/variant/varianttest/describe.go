@@ -142,6 +142,9 @@ func describeReply(encoded []byte) string {
 	add(r.Cursor != 0, "cursor %s", describeCursor(r.Cursor))
 	add(r.Usage.Account != 0, "usage %s", describeFields(r.Usage))
 	add(r.Vault.Inode != 0, "vault %s", describeFields(r.Vault))
+	if r.Moves != nil {
+		add(true, "moves leap=%d count=%d directories=%v", r.Moves.Leap, r.Moves.Count, r.Moves.Directories)
+	}
 	return strings.Join(lines, "\n")
 }
 

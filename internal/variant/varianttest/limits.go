@@ -37,11 +37,13 @@ func testLimits(t *testing.T, v Variant) {
 	run("purge of retries", testPurgeRetries)
 	run("purge of jobs", testPurgeJobs)
 	run("pins of deep links", testDeepPins)
+	run("anchors of a move", testMovedAnchors)
 	run("retry units", testRetryUnits)
 	run("watches", testWatchQuota)
 	if !raceDetector {
 		run("links", testMaxLinks)
 		run("owner's ring", func(r *rig) { testRing(r, alice, meta.OwnerEvents) })
+		run("moves", testKeptMoves)
 		run("share of sessions", func(r *rig) { testShare(r, meta.OpOpenSession, meta.ShareSessions) })
 		run("share of handles", func(r *rig) { testShare(r, meta.OpOpen, meta.ShareHandles) })
 		run("share of leases", func(r *rig) { testShare(r, meta.OpAcquire, meta.ShareLeases) })
@@ -217,6 +219,44 @@ func testRing(r *rig, caller meta.Caller, capacity int) {
 	for range meta.OwnerEvents / meta.PurgeEvents {
 		r.purge()
 	}
+}
+
+func testKeptMoves(r *rig) {
+	for _, path := range []string{"a", "a/d", "b", "b/d"} {
+		r.expect(meta.OK, alice, meta.Request{Op: meta.OpMkdir, Path: path, Mode: 0o700})
+	}
+	swap := func(int) meta.Request {
+		return meta.Request{Op: meta.OpRename, Path: "a/d", ToPath: "b/d", Flags: meta.Exchange}
+	}
+	expectListed := func(cursor uint64, want int) {
+		r.t.Helper()
+		got := len(r.expect(meta.OK, bob, meta.Request{Op: meta.OpMoves, Cursor: cursor}).Moves.Directories)
+		if got != want {
+			r.t.Errorf("%d moves follow %d, want %d", got, cursor, want)
+		}
+	}
+	r.repeat(meta.OK, alice, meta.KeptMoves/2, swap)
+	expectListed(0, meta.MaxList)
+	r.repeat(meta.OK, alice, 1, swap)
+	r.restart()
+	expectListed(1, 0)
+	expectListed(2, meta.MaxList)
+	expectListed(meta.KeptMoves, 2)
+	// The old view must still show what has since been deleted.
+	r.hosts[0].behind = 3
+	expectListed(2, meta.MaxList)
+	r.repeat(meta.OK, alice, 3000, swap)
+}
+
+// testMovedAnchors has a rename raise one directory more than a light request may, and then just as many.
+func testMovedAnchors(r *rig) {
+	d := r.chain(meta.Root, meta.LightAnchors+1)
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpCreate, Path: "f"})
+	r.expect(meta.OK, root, meta.Request{Op: meta.OpRetain, Path: "f", RetainMode: meta.Governance, Until: r.next.WallTime + int64(time.Hour)})
+	move := meta.Request{Op: meta.OpRename, Path: "f", ToAt: d[meta.LightAnchors+1], ToPath: "f", Flags: meta.Override}
+	r.expect(meta.NeedsHeavy, root, move)
+	move.ToAt = d[meta.LightAnchors]
+	r.expect(meta.OK, root, move)
 }
 
 func testMaxLocks(r *rig) {

@@ -28,7 +28,7 @@ type profile struct {
 // usualWeights say how often the generator picks each operation.
 var usualWeights = [...]int{
 	meta.OpStat: 30, meta.OpReadlink: 6, meta.OpList: 20, meta.OpGetXattr: 10, meta.OpListXattr: 6,
-	meta.OpGetLease: 6, meta.OpChanges: 8, meta.OpUsage: 5, meta.OpPlaces: 5,
+	meta.OpGetLease: 6, meta.OpChanges: 8, meta.OpUsage: 5, meta.OpPlaces: 5, meta.OpMoves: 4,
 	meta.OpCreate: 30, meta.OpMkdir: 20, meta.OpMknod: 5, meta.OpSymlink: 10, meta.OpLink: 16,
 	meta.OpUnlink: 24, meta.OpRmdir: 14, meta.OpRename: 45, meta.OpSetAttr: 30, meta.OpSetXattr: 16,
 	meta.OpRemoveXattr: 6, meta.OpRetain: 8, meta.OpHold: 2, meta.OpUnhold: 8, meta.OpWatch: 3, meta.OpUnwatch: 4,

@@ -113,7 +113,7 @@ func lockedLinks(g *generator) {
 	link()
 }
 
-// overriddenMove moves a directory in spite of a retention beneath it, and pins it as a gateway would.
+// overriddenMove moves or exchanges a retained file, or the directory that holds it, in spite of the retention.
 func overriddenMove(g *generator) {
 	above, name := g.anyDirectory(), g.freshName()
 	box := g.as(root, meta.Request{Op: meta.OpMkdir, At: above, Path: name, Mode: 0o777}).Attr.Inode
@@ -121,7 +121,16 @@ func overriddenMove(g *generator) {
 	for _, file.Op = range []meta.Op{meta.OpCreate, meta.OpRetain} {
 		g.as(root, file)
 	}
-	g.as(root, meta.Request{Op: meta.OpRename, At: above, Path: name, ToAt: g.anyDirectory(), ToPath: g.freshName(), Flags: meta.Override})
+	move := meta.Request{Op: meta.OpRename, At: above, Path: name, ToAt: g.anyDirectory(), ToPath: g.freshName(), Flags: meta.Override}
+	if g.oneIn(3) {
+		move.At, move.Path = file.At, file.Path
+	}
+	if g.oneIn(3) {
+		g.as(root, meta.Request{Op: pick(g, meta.OpCreate, meta.OpMkdir), At: move.ToAt, Path: move.ToPath, Mode: 0o777})
+		move.At, move.Path, move.ToAt, move.ToPath = move.ToAt, move.ToPath, move.At, move.Path
+		move.Flags |= meta.Exchange
+	}
+	g.as(root, move)
 	for range g.IntN(10) {
 		g.send(g.call())
 	}

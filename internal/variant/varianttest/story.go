@@ -180,6 +180,9 @@ func orphanTale(g *generator) {
 // lockFight has two sessions take and test locks on one file.
 func lockFight(g *generator) {
 	file := g.place(&g.inodes, false)
+	if g.oneIn(4) {
+		file = meta.Request{} // the root, on which some locks need no access
+	}
 	file.Op = meta.OpOpen
 	clients := []*client{g.newClient(root), g.newClient(pick(g, root, alice))}
 	var handles []uint64

@@ -1,0 +1,111 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+// swapElsewhere exchanges two directories that no mount has looked at. Each time makes two moves.
+func (r *rig) swapElsewhere(times int) {
+	for _, path := range []string{"left", "left/d", "right", "right/d"} {
+		r.cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpMkdir, Path: path}})
+	}
+	for range times {
+		r.cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRename, Path: "left/d", ToPath: "right/d", Flags: meta.Exchange}})
+	}
+}
+
+// workBeneath returns the path of ../f from a directory that a user's mount has found in top/old, and has checked there.
+func (r *rig) workBeneath(top string) string {
+	here, there := r.mountAs(gatewaytest.User, 0), r.mount()
+	r.shell(there, 0, "cd "+top+"; mkdir old old/work new; echo old > old/f; echo new > new/f", "")
+	path := fmt.Sprintf("/proc/self/fd/%d/../f", r.openWith(here.path(top+"/old/work"), unix.O_PATH).Fd())
+	r.holds(path, "old\n")
+	return path
+}
+
+func TestAParentFollowsAMoveAmongOthers(t *testing.T) {
+	for name, c := range map[string]struct{ before, after int }{
+		"on a later page": {before: meta.MaxList},
+		"no longer kept":  {after: meta.KeptMoves / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			path := r.workBeneath(".")
+			r.swapElsewhere(c.before)
+			r.ok(r.session.Rename(t.Context(), "/old/work", "/new/work", 0))
+			r.swapElsewhere(c.after)
+			r.holds(path, "new\n")
+		})
+	}
+}
+
+func TestAParentFollowsAMoveInAnotherCell(t *testing.T) {
+	r := newRig(t)
+	r.addVolume()
+	path := r.workBeneath("v")
+	there := r.mount()
+	r.ok(unix.Rename(there.path("v/old/work"), there.path("v/new/work")))
+	r.holds(path, "new\n")
+}
+
+func TestAParentFollowsAMoveFromBeforeTheSwitchOfRules(t *testing.T) {
+	r := newRigUnder(t, meta.Rules5)
+	path := r.workBeneath(".")
+	r.ok(r.session.Rename(t.Context(), "/old/work", "/new/work", 0))
+	r.cell.Follow(meta.Rules6)
+	r.holds(path, "new\n")
+}
+
+func TestMovesElsewhereCauseNoCheckOfAKnownParent(t *testing.T) {
+	r := newRig(t)
+	here := r.mountAs(gatewaytest.User, 0)
+	for i := range 20 {
+		r.ok(os.Mkdir(here.path(fmt.Sprint(i)), 0o755))
+	}
+	must(os.Stat(here.dir))
+	var checks atomic.Int64
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpStat && c.At > meta.Root }) {
+			checks.Add(1)
+		}
+		return gatewaytest.Answered
+	})
+	r.swapElsewhere(20)
+	must(os.Stat(here.dir))
+	if checks.Load() != 0 {
+		t.Errorf("%d bundles had a read about a directory that had not moved", checks.Load())
+	}
+}
+
+func TestAMountsOwnMovesOfAParentRefuseNobody(t *testing.T) {
+	r := newRig(t)
+	here := r.mountAs(gatewaytest.User, 0)
+	r.ok(os.MkdirAll(here.path("a/d"), 0o755))
+	r.ok(os.Mkdir(here.path("b"), 0o755))
+	a := r.openWith(here.path("a"), unix.O_PATH)
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		paths := []string{here.path("a/d"), here.path("b/d")}
+		for i := 0; i < 40 && err == nil; i++ {
+			err = unix.Rename(paths[i%2], paths[1-i%2])
+		}
+		done <- err
+	}()
+	for len(done) == 0 {
+		err := unix.Fstat(int(a.Fd()), new(unix.Stat_t)) // the kernel does not repeat this call
+		if err != nil {
+			t.Errorf("fstat: %v", err)
+		}
+	}
+	r.ok(<-done)
+}
