@@ -83,6 +83,10 @@ Markers name the lock's cell and not its file, since one root's 1,024 locks woul
 
 The cost is counted and was not timed: one read for each lock and other cell that is used under it, and three writes for each change there, two of which it waits for. One cell pays nothing.
 Anybody who may read a root can lock it, and so hold up the calls that holders of other cells' locks make there. That gives `EAGAIN`, and never a wrong answer. The new rule would be the way to end it (M34a).
-A mount that may not read a root can neither take a marker there nor see one, and is refused likewise (M34b). To go on without markers would bring M34 back.
+A mount that may not read a root can neither take a marker there nor see one, and was refused likewise (M34b). To go on without markers would bring M34 back.
+So rules 6 ask for no access there. That opens M34a to clients that may not read the root, but such a root had stopped those mounts altogether.
+
+We found no small rule for M34a. A cell cannot tell a holder of another cell's lock from a stranger who claims to be one. If the next holder waits for markers, a stranger can place them, and a cap on their TTL only makes her repeat that.
+If the next holder breaks them, or raises a number, a stranger can do that too, and so refuse every guarded write. An end to it needs a proof of the lock that another cell can check.
 
 The first test of M34 passes as soon as the change waits for its marker, and so says little. `TestTheNextHolderOfALockWaitsForAChangeInAnotherCell` delivers the very request late. Both fail without the markers.

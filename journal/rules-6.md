@@ -78,5 +78,8 @@ One cell's cursor was refused in the other. `hold -r`, `hold --lift -r` and `ret
 | M33 | `Abandon` moved from `Close` to `SetAttr`, and spares a file with contents ([why](times-and-failed-saves.md#a-part-of-a-deposit-m33)). |
 | P10c | An `Unhold` that has more to do replies with the hold number + 1 as a cursor, which guards its repetitions. That was not enough: the `Pin` after an owner's `Retain` put back the pins just taken, so the lifting need never end. That `Pin` now only anchors. |
 | P10e | `Pin` passes a directory's governance second on to its way. The gateway already sent it after a move with `Override`. No directory moves while its compliance second lasts. That `Pin` goes by the path, so a rename in between defeats it (P10g). It needs the moved inode's number, or `Rename` must raise the way itself. |
+| P10g | So `Rename` raises the way itself, and the gateway sends nothing after it. The inode's number in the reply would still have left one round open. |
+| M25b | The cell lists the latest moves of directories ([following-moves](following-moves.md)). |
+| M34b | A shared fcntl lock on the root needs no access, nor does a test for one, so every mount can take and see markers ([locks](locks.md)). |
 
 P10d, K30e and N1b stay open. Taking several parents in a round only moves the limit of P10d. K30e needs another layout of the watch record, and N1b a way to sum an account's orphans.

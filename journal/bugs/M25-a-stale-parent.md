@@ -83,3 +83,4 @@ A path that begins at another process's entry in `/proc` stayed open (`TestAPare
 ## M25b: every caller
 
 A right answer comes before speed, so we took the first of those after all. The guard checks every directory for every caller, and no longer looks at `/proc`.
+Rules 6 make that cheap again ([following-moves](../following-moves.md)).

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/internal/tools/mount/mounttest"
 	"ledgerline/meta"
@@ -85,4 +86,23 @@ func TestAStrangersLockOnARootStopsNoHolderOfAnotherLock(t *testing.T) {
 	root := must(stranger.Do(ctx, &meta.Request{Op: meta.OpOpen, Access: meta.Read})).Handle
 	must(stranger.Do(ctx, &meta.Request{Op: meta.OpAcquire, At: meta.Root, Handle: root, Space: meta.Fcntl, LeaseMode: meta.Shared, TTL: meta.MaxTTLMillis}))
 	r.expectAHolderServed(m)
+}
+
+// TestACellThatIsDownStopsNoCallInAnotherOnAMountThatIsNotShared is explained in journal/following-moves.md.
+func TestACellThatIsDownStopsNoCallInAnotherOnAMountThatIsNotShared(t *testing.T) {
+	r := newRig(t)
+	other := r.addVolume()
+	r.ok(r.mount().write("f", "text"))
+	c := must(client.Dial(t.Context(), must(client.LoadConfig(r.cell.Config(gatewaytest.User))), client.Options{Patience: 2 * time.Second}))
+	t.Cleanup(c.Close)
+	m := r.mountWith(c, 0)
+	r.openWith(m.path("v"), unix.O_PATH)
+	haste.Store(int64(Patience))
+	defer haste.Store(0)
+	other.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.NoMajority })
+	defer other.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.Answered })
+	_, err := os.ReadFile(m.path("f"))
+	if err != nil {
+		t.Errorf("the healthy cell was out of reach: %v", err)
+	}
 }
