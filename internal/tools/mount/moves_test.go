@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
@@ -86,26 +87,27 @@ func TestMovesElsewhereCauseNoCheckOfAKnownParent(t *testing.T) {
 	}
 }
 
-func TestAMountsOwnMovesOfAParentRefuseNobody(t *testing.T) {
+// The test plays the mount's rename step by step, to have a check come between the cell's part and the tree's.
+func TestAMountsOwnMoveOfAParentRefusesNobody(t *testing.T) {
 	r := newRig(t)
 	here := r.mountAs(gatewaytest.User, 0)
 	r.ok(os.MkdirAll(here.path("a/d"), 0o755))
 	r.ok(os.Mkdir(here.path("b"), 0o755))
-	a := r.openWith(here.path("a"), unix.O_PATH)
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		paths := []string{here.path("a/d"), here.path("b/d")}
-		for i := 0; i < 40 && err == nil; i++ {
-			err = unix.Rename(paths[i%2], paths[1-i%2])
+	r.openWith(here.path("a/d"), unix.O_PATH)
+	a, b := here.fs.inodeAt(here.path("a")), here.fs.inodeAt(here.path("b"))
+
+	guard := newParentGuard(here.fs)
+	guard.renaming.RLock()
+	r.ok(r.session.Rename(t.Context(), "/a/d", "/b/d", 0))
+	wait := guard.beginCheck(&fuse.InHeader{NodeId: a})
+	gatewaytest.Eventually(t, "the check waits for the rename", func() bool {
+		isFree := guard.renaming.TryRLock()
+		if isFree {
+			guard.renaming.RUnlock()
 		}
-		done <- err
-	}()
-	for len(done) == 0 {
-		err := unix.Fstat(int(a.Fd()), new(unix.Stat_t)) // the kernel does not repeat this call
-		if err != nil {
-			t.Errorf("fstat: %v", err)
-		}
-	}
-	r.ok(<-done)
+		return !isFree
+	})
+	here.fs.tree.rename(place{a, "d"}, place{b, "d"}, false)
+	guard.renaming.RUnlock()
+	r.ok(wait())
 }
