@@ -25,6 +25,7 @@ const (
 	Handles     Table = 'h'
 	Jobs        Table = 'j'
 	Leases      Table = 'l'
+	Moves       Table = 'm'
 	SharedFiles Table = 'n'
 	Orphans     Table = 'o'
 	Backlinks   Table = 'p'
@@ -68,6 +69,7 @@ var formats = [256]format{
 	Handles:     {major: true, minorBytes: 8, live: true},
 	Jobs:        {major: true, live: true},
 	Leases:      {major: true, live: true},
+	Moves:       {major: true, live: true},
 	SharedFiles: {major: true},
 	Orphans:     {major: true, live: true},
 	Backlinks:   {major: true, minorBytes: 8, scanned: true},

@@ -286,7 +286,7 @@ func (j Job) Encode() []byte {
 	return out.Uint(j.Position.Directory).String(j.Position.Name).Uint(j.Origin.Directory).String(j.Origin.Name).Raw(j.Body)
 }
 
-// ParseUint reads a record that is one number: a name's shares, or the length of a large xattr.
+// ParseUint reads a record that is one number: a name's shares, a move, or the length of a large xattr.
 func ParseUint(value []byte) uint64 {
 	in := Reader{value}
 	return in.Uint()

@@ -46,7 +46,7 @@ type stripe struct {
 	sync.Mutex
 	sessions numbered[*session]
 	leases   numbered[lease]
-	// plain holds the globals, accounts, watch records and ended feeds, and an empty value for each orphan.
+	// plain holds the globals, accounts, moves, watch records and ended feeds, and an empty value for each orphan.
 	plain map[plainKey][]byte
 	// tenants needs no lock, since Fetch does not read it by the stripe's.
 	tenants numbered[tenants]

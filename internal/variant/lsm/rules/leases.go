@@ -80,11 +80,15 @@ func (r *request) refuseLock(wanted layout.Lease, access meta.Access) {
 	case wanted.Space == meta.Fcntl:
 		suffices = meta.Write
 	}
-	r.refuse(meta.AccessDenied, access&suffices == 0)
+	isFree := wanted.Space == meta.Fcntl && wanted.Mode == meta.Shared && r.isOpenToAll(wanted.Inode)
+	r.refuse(meta.AccessDenied, access&suffices == 0 && !isFree)
 	r.refuse(meta.Conflict, r.Unusually(func(t *live.Tables) bool { return t.HasRival(wanted) }))
 	r.refuse(meta.NoSpace, r.Unusually(func(t *live.Tables) bool { return t.LocksOn(wanted.Inode) >= meta.MaxLocks }))
 	r.refuse(meta.NoSpace, r.isOutOf(live.Leases))
 }
+
+// isOpenToAll reports whether a handle without access may take a shared fcntl lock on an inode, and test for any lock.
+func (r *request) isOpenToAll(number uint64) bool { return r.hasRules6() && number == meta.Root }
 
 // refuseReadersLock keeps some of an inode's locks for its owner and its writers (§9).
 func (r *request) refuseReadersLock(i *inode) {
@@ -128,7 +132,7 @@ func (r *request) testLock() {
 		return
 	}
 	rival := r.firstRival(r.wantedLock(subject))
-	r.refuse(meta.AccessDenied, subject.handle&(meta.Read|meta.Write) == 0)
+	r.refuse(meta.AccessDenied, subject.handle&(meta.Read|meta.Write) == 0 && !r.isOpenToAll(subject.Inode))
 	if rival == 0 {
 		return
 	}

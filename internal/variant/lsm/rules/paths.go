@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"slices"
 	"time"
 
 	"ledgerline/internal/variant/lsm/layout"
@@ -31,13 +32,27 @@ func (r *request) raise(w way, mode meta.RetainMode, second uint64) {
 			continue
 		}
 		r.amend(w, func(directory *layout.Node) {
-			// A Link may have raised it already, on its other way.
+			// The write may have raised it already, on its other way.
 			if *directory.SecondFor(mode) < second {
 				*directory.SecondFor(mode) = second
-				r.raised++
+				r.countRaised(directory.Inode)
 			}
 		})
-		r.overworked = !r.heavy && r.raised > meta.LightAnchors
+	}
+}
+
+func (r *request) countRaised(directory uint64) {
+	if !r.heavy && !slices.Contains(r.raised, directory) {
+		r.raised = append(r.raised, directory)
+		r.overworked = r.overworked || len(r.raised) > meta.LightAnchors
+	}
+}
+
+// protect anchors a way for an inode, and passes on its governance second: an override can move a directory from under the ones that its contents anchored.
+func (r *request) protect(i *inode, w way) {
+	r.anchor(i, w)
+	if i.GovernanceSecond > secondOf(r.Now) {
+		r.raise(w, meta.Governance, i.GovernanceSecond)
 	}
 }
 
@@ -111,11 +126,7 @@ func (r *request) protectPath() {
 	if subject == nil {
 		return
 	}
-	r.anchor(subject, subject.way)
-	if subject.GovernanceSecond > secondOf(r.Now) {
-		// An override may have moved the directory from under the ones that its contents anchored.
-		r.raise(subject.way, meta.Governance, subject.GovernanceSecond)
-	}
+	r.protect(subject, subject.way)
 	begun := r.beginPins(subject)
 	if begun {
 		r.putNode(subject)

@@ -101,3 +101,16 @@ func (r *request) places() {
 		r.replyMore()
 	}
 }
+
+func (r *request) moves() {
+	count := layout.ParseUint(r.Get(layout.Moves.Of(0)))
+	var listed uint64
+	if r.Cursor < count && r.Get(layout.Moves.Of(r.Cursor+1)) != nil {
+		listed = min(count-r.Cursor, uint64(r.pageLimit()))
+	}
+	// No round changes the leap, so the latest settings have that of any view.
+	r.reply = r.reply.Byte(movesTag).Uint(r.Settings().Leap).Uint(count).Uint(listed)
+	for i := range listed {
+		r.reply = r.reply.Raw(r.Must(layout.Moves.Of(r.Cursor + 1 + i)))
+	}
+}

@@ -55,8 +55,8 @@ type request struct {
 	numbered   bool
 	charge     txn.Charge
 	eventBytes int
-	// raised counts the directories whose anchors it has raised.
-	raised int
+	// raised has, for a light write, the directories whose anchors it has raised.
+	raised []uint64
 	// overworked says that a light write would destroy, raise or climb too much.
 	overworked bool
 	// repeating says that its one event is being announced at further places.
@@ -141,6 +141,7 @@ var operations = [meta.LastOp + 1]func(*request){
 	meta.OpChanges:        (*request).changes,
 	meta.OpUsage:          (*request).usage,
 	meta.OpPlaces:         (*request).places,
+	meta.OpMoves:          (*request).moves,
 	meta.OpCreate:         (*request).makeInode,
 	meta.OpMkdir:          (*request).makeInode,
 	meta.OpMknod:          (*request).makeInode,

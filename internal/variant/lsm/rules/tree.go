@@ -256,6 +256,15 @@ func (r *request) rename() {
 			r.Foretell(entryKey(&m.Node, m.to.plain()), m.Encode())
 		}
 	}
+	if !r.hasRules6() {
+		return
+	}
+	for _, m := range moves {
+		r.protect(m.inode, m.to.way)
+		if m.IsDirectory() && from.way.directory() != to.way.directory() {
+			r.RecordMove(m.Inode)
+		}
+	}
 }
 
 // refuseRename has the rows of Rename that follow "the same inode".

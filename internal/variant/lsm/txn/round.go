@@ -62,6 +62,9 @@ func (r *Round) Commit(tx *Tx, number uint64) {
 	if tx.prolonged.session != 0 {
 		r.applyProlonging(tx.prolonged)
 	}
+	for _, directory := range tx.moved {
+		r.applyMove(directory)
+	}
 	if len(tx.posts) > 0 {
 		r.applyPosts(tx)
 	}

@@ -98,6 +98,18 @@ func (r *Round) applyProlonging(p prolonging) {
 	}
 }
 
+// RecordMove gives a directory the next move record when the transaction commits. It reads nothing, so renames do not conflict over the count.
+func (tx *Tx) RecordMove(directory uint64) { tx.moved = append(tx.moved, directory) }
+
+func (r *Round) applyMove(directory uint64) {
+	count := layout.ParseUint(r.history.live.Get(layout.Moves.Of(0))) + 1
+	r.put(layout.Moves.Of(0), nil, layout.Writer(nil).Uint(count))
+	r.put(layout.Moves.Of(count), nil, layout.Writer(nil).Uint(directory))
+	if count > meta.KeptMoves {
+		r.put(layout.Moves.Of(count-meta.KeptMoves), nil, nil)
+	}
+}
+
 // post is an event that has yet to be given its sequence.
 type post struct {
 	watch layout.Key

@@ -41,6 +41,7 @@ type Tx struct {
 	touches   []touch
 	charge    Charge
 	prolonged prolonging
+	moved     []uint64
 	posts     []post
 	events    []byte
 	// sealed has a change for each write and then each touch, from Seal on.
@@ -139,6 +140,7 @@ func (tx *Tx) Discard() {
 	tx.posts = emptied(tx.posts)
 	tx.charge = Charge{}
 	tx.prolonged = prolonging{}
+	tx.moved = tx.moved[:0]
 	tx.sealed = nil
 	tx.events = tx.events[:0]
 }
