@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"slices"
 	"time"
 
 	"ledgerline/meta"
@@ -26,43 +27,55 @@ func (t *task) isAnchored(directory *inode) bool {
 	return directory.complianceSecond > now || directory.governanceSecond > now && !t.overridesGovernance()
 }
 
+// A raise is the last directory of a way, with the seconds that it will have.
+type raise struct {
+	way way
+	anchor
+}
+
 // billAnchors adds to the bill the directories of some ways that an inode's new retention will raise.
 func (t *task) billAnchors(i *inode, r retention, ways ...way) {
 	if i.isMember || !t.lasts(r) {
 		return
 	}
-	t.bill.anchored = r
-	var before way
 	for _, w := range ways {
-		for depth := range w {
-			isBilled := depth < len(before) && before[depth].number == w[depth].number
-			if w[depth].number != meta.Root && !isBilled && *t.directoryAt(w[:depth+1]).secondFor(r.mode) < r.firstSecondAfter() {
-				t.bill.raised = append(t.bill.raised, w[:depth+1])
-			}
+		t.billRaise(w, r.mode, r.firstSecondAfter())
+	}
+}
+
+// billArrival adds what an inode that Override may move raises on a way: for its own retention, and for those below it.
+func (t *task) billArrival(i *inode, w way) {
+	t.billAnchors(i, i.retention, w)
+	if i.governanceSecond > secondOf(t.now) {
+		t.billRaise(w, meta.Governance, i.governanceSecond)
+	}
+}
+
+func (t *task) billRaise(w way, mode meta.RetainMode, second uint64) {
+	b := &t.bill
+	for depth, s := range w {
+		if s.number == meta.Root {
+			continue
 		}
-		before = w
+		position := slices.IndexFunc(b.raised, func(r raise) bool { return r.way.last().number == s.number })
+		if position < 0 {
+			directory := t.directoryAt(w[:depth+1])
+			if *directory.secondFor(mode) >= second {
+				continue
+			}
+			position = len(b.raised)
+			b.raised = append(b.raised, raise{w[:depth+1], directory.anchor})
+		}
+		field := b.raised[position].secondFor(mode)
+		*field = max(*field, second)
 	}
 }
 
 func (t *task) raiseAnchors() {
-	r := t.bill.anchored
-	for _, w := range t.bill.raised {
-		directory := t.directoryAt(w)
-		*directory.secondFor(r.mode) = r.firstSecondAfter()
+	for _, r := range t.bill.raised {
+		directory := t.directoryAt(r.way)
+		directory.governanceSecond = r.governanceSecond
+		directory.complianceSecond = r.complianceSecond
 		t.save(directory)
-	}
-}
-
-// carryAnchor anchors the way of a directory that Override may have moved, for the retentions below it.
-func (t *task) carryAnchor(moved *inode) {
-	if moved.governanceSecond <= secondOf(t.now) {
-		return
-	}
-	for depth, s := range moved.way {
-		directory := t.directoryAt(moved.way[:depth+1])
-		if s.number != meta.Root && directory.governanceSecond < moved.governanceSecond {
-			directory.governanceSecond = moved.governanceSecond
-			t.save(directory)
-		}
 	}
 }

@@ -11,9 +11,8 @@ type bill struct {
 	// isLaborious says that an inode with many large xattrs is destroyed, or that a file's links lie far apart.
 	isLaborious bool
 	events      []event
-	// raised has the way into each directory that is to be anchored for the retention anchored.
-	raised   []way
-	anchored retention
+	// raised has each directory that is to be anchored, once.
+	raised []raise
 }
 
 func (b *bill) destroy(n *node) {

@@ -19,6 +19,7 @@ const (
 	handleTable    = 'h'
 	jobTable       = 'j'
 	leaseTable     = 'l'
+	moveTable      = 'm'
 	sharedTable    = 'n'
 	orphanTable    = 'o'
 	backlinkTable  = 'p'

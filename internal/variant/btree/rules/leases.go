@@ -80,6 +80,9 @@ func (t *task) rivalLock(wanted lease) uint64 {
 	return 0
 }
 
+// isOpenToLocks says that any handle on an inode may take a shared fcntl lock, and test for locks.
+func (t *task) isOpenToLocks(i *inode) bool { return i.number == meta.Root && t.isSince6() }
+
 type acquire struct{}
 
 func (acquire) declare(f footprint) {
@@ -111,7 +114,7 @@ func (op acquire) lock(t *task, i *inode) meta.Code {
 	}
 	wanted := t.wantedLock(i)
 	switch {
-	case t.ownHandle().access&enough == 0:
+	case t.ownHandle().access&enough == 0 && !(enough == meta.Read && t.isOpenToLocks(i)):
 		return meta.AccessDenied
 	case t.rivalLock(wanted) != 0:
 		return meta.Conflict
@@ -190,7 +193,7 @@ func (getLease) testLock(t *task) meta.Code {
 	if code != meta.OK {
 		return code
 	}
-	if t.ownHandle().access&(meta.Read|meta.Write) == 0 {
+	if t.ownHandle().access&(meta.Read|meta.Write) == 0 && !t.isOpenToLocks(i) {
 		return meta.AccessDenied
 	}
 	number := t.rivalLock(t.wantedLock(i))

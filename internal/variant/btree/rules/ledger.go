@@ -27,6 +27,8 @@ type Ledger struct {
 	endedFeeds table[uint64, endedFeed]
 	accounts   table[uint64, account]
 	shares     table[string, uint64]
+	// moveRecords is nil once a machine has made its history of moves from it.
+	moveRecords moveRecords
 
 	// These are by inode. A slice of locks ascends by number, and is replaced rather than changed.
 	openings table[uint64, openings]
@@ -168,7 +170,7 @@ func NewLedger() *Ledger {
 	secret := [2]uint64{g.word(), g.word()}
 	scatter := g.scatterer()
 	byNumber := func(number uint64) uint64 { return scatter.of(number, 64) }
-	l := &Ledger{clients: map[string]*client{}}
+	l := &Ledger{clients: map[string]*client{}, moveRecords: moveRecords{}}
 	l.sessions.rows.hash = byNumber
 	l.leases.rows.hash = byNumber
 	l.watches.rows.hash = byNumber

@@ -41,6 +41,7 @@ type Machine struct {
 	// The rest belongs to the serial stage.
 
 	schedule   schedule
+	moves      moveHistory
 	timers     *timers
 	generator  generator
 	purgedAt   time.Duration
@@ -58,6 +59,8 @@ func NewMachine(tree *store.Tree, ledger *Ledger, config Config, leaseTime uint6
 	g := newGenerator()
 	m := &Machine{tree: tree, ledger: ledger, timers: ledger.timers, generator: g, purgedAt: now, report: newReport()}
 	m.timers.setClock(leaseTime, now)
+	m.moves = ledger.moveRecords.history()
+	ledger.moveRecords = nil
 	m.overlay.scatter = g.scatterer()
 	m.sweeper = newSweeper(&m.overlay)
 	m.atlas.secret = [2]uint64{g.word(), g.word()}
@@ -142,8 +145,10 @@ func (m *Machine) Apply(round *variant.Round, given variant.Plan, now time.Durat
 	}
 
 	oldGlobals := m.ledger.globals
+	oldMoves := m.moves
 	m.execute(round, p, out)
 	m.report.tables(m.ledger, oldGlobals)
+	m.moves.reportSince(oldMoves, &m.report)
 	out.Fetches += int(m.fetches.Swap(0))
 	v := m.publish(*during)
 	m.report.handOver(out)
@@ -153,6 +158,7 @@ func (m *Machine) Apply(round *variant.Round, given variant.Plan, now time.Durat
 // publish reports the edits of the round that has ended, has them filed, and returns its view.
 func (m *Machine) publish(end moment) *view {
 	end.globals = m.ledger.globals
+	end.moves = m.moves
 	end.hasJobs = !m.ledger.jobs.IsEmpty()
 	end.history = m.ledger.endRound()
 	v := &view{machine: m, moment: end}

@@ -99,6 +99,12 @@ func (rename) declare(f footprint) {
 	target := f.onPlace(f.ToAt, f.ToPath)
 	f.expect(source.entry, target)
 	f.onLargeXattrs(target.entry)
+	// Only Override moves an inode that raises directories.
+	if f.has(meta.Override) && f.isOperator() {
+		f.slowTo(byItself)
+		f.onWay(source.way)
+		f.onWay(target.way)
+	}
 }
 
 func (rename) run(t *task) meta.Code {
@@ -216,6 +222,9 @@ func (m move) approveBill() meta.Code {
 		departure := event{kind: meta.EventMovedFrom, inode: i.number, way: i.way, name: i.name, carriesTree: i.isDirectory()}
 		m.bill.events = append(m.bill.events, departure)
 		m.bill.announce(meta.EventMovedTo, i.number, to.way, to.name)
+		if m.isSince6() {
+			m.billArrival(i, to.way)
+		}
 	}
 	if m.replaced != nil {
 		m.billRemoval(m.replaced)
@@ -248,6 +257,8 @@ func (m move) carryOut() {
 	m.attach(moved, m.target.way, m.target.name)
 	if m.crosses() {
 		m.recount(m.directoryAt(m.source.way), atSource)
+		m.recordMove(moved)
+		m.recordMove(m.swapped)
 	} else {
 		atTarget = atTarget.plus(atSource)
 	}

@@ -21,6 +21,7 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpChanges:        changes{},
 	meta.OpUsage:          usage{},
 	meta.OpPlaces:         places{},
+	meta.OpMoves:          moves{},
 	meta.OpCreate:         create{},
 	meta.OpMkdir:          mkdir{},
 	meta.OpMknod:          mknod{},

@@ -105,7 +105,9 @@ func (op pin) run(t *task) meta.Code {
 	if file == nil {
 		return meta.OK
 	}
-	op.anchor(t, file, toAnchor)
+	// The bill needs no approval, since the write is heavy and has no other cost.
+	t.billAnchors(file, file.retention, toAnchor)
+	t.raiseAnchors()
 	if toPin != nil {
 		t.pinLast(file, toPin)
 		t.save(file)
@@ -114,13 +116,13 @@ func (op pin) run(t *task) meta.Code {
 	return meta.OK
 }
 
-func (op pin) begin(t *task) meta.Code {
+func (pin) begin(t *task) meta.Code {
 	i, code := t.guardedSubject()
 	if code != meta.OK {
 		return code
 	}
-	op.anchor(t, i, i.way)
-	t.carryAnchor(i)
+	t.billArrival(i, i.way)
+	t.raiseAnchors()
 	t.beginPins(i)
 	t.save(i)
 	t.askForPins(i)
@@ -142,10 +144,4 @@ func (pin) nextWays(t *task) (file *inode, toAnchor, toPin way) {
 		toPin = t.nearWayInto(next)
 	}
 	return file, t.nearWayInto(parent), toPin
-}
-
-// anchor needs no approval of its bill, since the write is heavy and has no other cost.
-func (pin) anchor(t *task, i *inode, w way) {
-	t.billAnchors(i, i.retention, w)
-	t.raiseAnchors()
 }

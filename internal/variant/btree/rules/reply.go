@@ -25,6 +25,7 @@ const (
 	usageSection
 	vaultSection
 	placeSection
+	movesSection
 )
 
 // The extras of attributes.

@@ -9,7 +9,7 @@ import (
 // This file turns records into the ledger's rows, and rows into values.
 
 // ledgerRanges are the tables that a ledger is made from, as first letters and last.
-var ledgerRanges = []string{"aa", "gl", "oo", "rw", "zz"}
+var ledgerRanges = []string{"aa", "gm", "oo", "rw", "zz"}
 
 var isOfLedger = func() (tables [256]bool) {
 	for _, letters := range ledgerRanges {
@@ -80,6 +80,8 @@ func (l *Ledger) absorb(change record.Change) {
 		l.setJob(key.be64(), !change.Deleted)
 	case leaseTable:
 		l.setLease(key.be64(), row(change, decodeLease))
+	case moveTable:
+		l.moveRecords.set(key.be64(), row(change, decodeNumber), !change.Deleted)
 	case orphanTable:
 		l.setOrphan(key.be64(), !change.Deleted)
 	case retryTable:
@@ -87,7 +89,7 @@ func (l *Ledger) absorb(change record.Change) {
 	case sessionTable:
 		l.setSession(key.be64(), row(change, l.decodeSession))
 	case sharesTable:
-		l.shares.set(string(key.rest), row(change, func(d decoder) uint64 { return d.uint() }), !change.Deleted)
+		l.shares.set(string(key.rest), row(change, decodeNumber), !change.Deleted)
 	case watchTable:
 		l.setWatch(key.be64(), int(key.byte())%classes, row(change, decodeWatch))
 	case endedFeedTable:
@@ -105,6 +107,8 @@ func (l *Ledger) absorbRetry(session uint64, slot uint16, change record.Change) 
 	r.reply = d.rest
 	l.putRetry(session, r)
 }
+
+func decodeNumber(d decoder) uint64 { return d.uint() }
 
 func decodeAccount(d decoder) account {
 	return account{exists: true, files: d.int(), bytes: d.int(), fileLimit: d.uint(), byteLimit: d.uint()}

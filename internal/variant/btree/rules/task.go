@@ -13,8 +13,9 @@ type moment struct {
 	globals   globals
 	now       int64
 	leaseTime uint64
-	// hasJobs is set only at the end of a round.
+	// hasJobs and moves are set only at the end of a round.
 	hasJobs bool
+	moves   moveHistory
 	history
 }
 
