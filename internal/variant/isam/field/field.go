@@ -13,6 +13,7 @@ const (
 	Handles     = 'h'
 	Jobs        = 'j'
 	Leases      = 'l'
+	Moves       = 'm'
 	Shared      = 'n'
 	Orphans     = 'o'
 	Backlinks   = 'p'

@@ -1,4 +1,4 @@
-// Package live holds in memory the tables that quotas keep small, with the indexes and counts that follow from them.
+// Package live holds in memory the tables that quotas and bounds keep small, with the indexes and counts that follow from them.
 //
 // There is one copy. A standby has it follow the checkpoints. A machine borrows it and changes it
 // directly, so starting one costs nothing, and the rows that were not stored are set back when it stops.
@@ -11,7 +11,7 @@ import (
 )
 
 // Letters lists the live tables.
-const Letters = "aghlrsuwz"
+const Letters = "aghlmrsuwz"
 
 // Tables has one writer at a time. Others may only call Table.At, Holders and Upcoming.
 //
@@ -22,6 +22,7 @@ type Tables struct {
 	Sessions   Table[uint64, Session]
 	Handles    Table[HandleKey, Handle]
 	Leases     Table[uint64, Lease]
+	Moves      Table[uint64, uint64]
 	Retries    Table[RetryKey, Retry]
 	Shares     Table[string, uint64]
 	Watches    Table[WatchKey, Watch]
@@ -53,6 +54,7 @@ func New() *Tables {
 	define(t, &t.Sessions, sessionForm, t.sessionChanged)
 	define(t, &t.Handles, handleForm, t.handleChanged)
 	define(t, &t.Leases, leaseForm, t.leaseChanged)
+	define(t, &t.Moves, moveForm, nil)
 	define(t, &t.Retries, retryForm, t.retryChanged)
 	define(t, &t.Shares, sharesForm, nil)
 	define(t, &t.Watches, watchForm, t.watchChanged)

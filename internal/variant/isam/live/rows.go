@@ -153,6 +153,11 @@ var leaseForm = numbered(field.Leases,
 		}
 	})
 
+// MoveCount is the sequence whose row has the number of moves. Each other row has the directory that moved.
+const MoveCount = 0
+
+var moveForm = numbered(field.Moves, (*field.Writer).Uint, (*field.Reader).Uint)
+
 // RetryKey names a retry record.
 type RetryKey struct{ Session, Slot uint64 }
 

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"slices"
 	"time"
 
 	"ledgerline/internal/variant/isam/field"
@@ -23,47 +24,78 @@ func isAnchored(r *request, f *found) bool {
 	return f.anchor.complianceSecond > now || f.anchor.governanceSecond > now && !overrides(r, f)
 }
 
-func anchorWay(r *request) { r.anchorBelow(r.subject.way, nil) }
+// rise is a directory's second for one mode, as a write would leave it.
+type rise struct {
+	of     *directory
+	mode   meta.RetainMode
+	second uint64
+}
 
-// anchorBelow drafts the anchoring of a way for the subject, and leaves out what it shares with a way that is done.
-// It cannot stop at a directory that is high enough, since those above that one need not be.
-func (r *request) anchorBelow(way, done *directory) {
-	term := r.subject.retention
-	if r.subject.isMember || !term.lasts(r.now) {
-		return
+func needsAnchor(r *request, f *found) bool { return !f.isMember && f.retention.lasts(r.now) }
+func passesAnchorOn(r *request, f *found) bool {
+	return f.anchor.governanceSecond > secondOf(r.now)
+}
+
+func anchorWay(r *request)   { r.anchorFor(&r.subject, r.subject.way) }
+func protectPath(r *request) { r.protect(&r.subject, r.subject.way) }
+
+func protectNewPaths(r *request) {
+	r.protect(&r.subject, r.target.way)
+	if r.has(meta.Exchange) {
+		r.protect(&r.target, r.subject.way)
 	}
-	for d := way; d != nil && d.inode != meta.Root && !done.passes(d.inode); d = d.up {
+}
+
+// protect anchors a way for an inode's own retention, and for those below it that an operator may move.
+func (r *request) protect(f *found, way *directory) {
+	r.anchorFor(f, way)
+	if passesAnchorOn(r, f) {
+		r.draftRises(way, meta.Governance, f.anchor.governanceSecond)
+	}
+}
+
+func (r *request) anchorFor(f *found, way *directory) {
+	if needsAnchor(r, f) {
+		r.draftRises(way, f.retention.mode, secondOf(f.retention.until)+1)
+	}
+}
+
+// draftRises cannot stop at a directory that is high enough, since those above that one need not be.
+func (r *request) draftRises(way *directory, mode meta.RetainMode, second uint64) {
+	for d := way; d != nil && d.inode != meta.Root; d = d.up {
 		r.readDirectory(&r.spare, d)
-		if *r.spare.anchor.second(term.mode) <= secondOf(term.until) {
-			r.draft.raised = append(r.draft.raised, d)
+		if *r.spare.anchor.second(mode) < second {
+			r.draft.rises = append(r.draft.rises, rise{d, mode, second})
 		}
 	}
 }
 
+// raisesMany reports whether more than LightAnchors different directories would rise.
+func (d *draft) raisesMany() bool {
+	if len(d.rises) <= meta.LightAnchors {
+		return false
+	}
+	raised := make([]uint64, 0, meta.LightAnchors)
+	for _, up := range d.rises {
+		if slices.Contains(raised, up.of.inode) {
+			continue
+		}
+		if len(raised) == meta.LightAnchors {
+			return true
+		}
+		raised = append(raised, up.of.inode)
+	}
+	return false
+}
+
+// raiseAnchors never lowers an anchor, since a write may raise one twice.
 func raiseAnchors(r *request) {
-	term := r.subject.retention
-	for _, d := range r.draft.raised {
-		r.raise(d, term.mode, secondOf(term.until)+1)
-	}
-}
-
-// passAnchorUp protects the new path of an anchored directory that an operator has moved.
-func passAnchorUp(r *request) {
-	second := r.subject.anchor.governanceSecond
-	if second <= secondOf(r.now) {
-		return
-	}
-	for d := r.subject.way; d != nil && d.inode != meta.Root; d = d.up {
-		r.raise(d, meta.Governance, second)
-	}
-}
-
-// raise never lowers an anchor, since Pin may raise one twice.
-func (r *request) raise(d *directory, mode meta.RetainMode, second uint64) {
-	r.readDirectory(&r.spare, d)
-	if current := r.spare.anchor.second(mode); *current < second {
-		*current = second
-		r.save(&r.spare)
+	for _, up := range r.draft.rises {
+		r.readDirectory(&r.spare, up.of)
+		if current := r.spare.anchor.second(up.mode); *current < up.second {
+			*current = up.second
+			r.save(&r.spare)
+		}
 	}
 }
 

@@ -194,9 +194,13 @@ func handleMay(oneOf meta.Access) condition {
 	return func(r *request, _ *found) bool { return r.handle.Access&oneOf != 0 }
 }
 
-func handleAllowsLock(r *request, _ *found) bool {
+func wantsSharedRange(r *request, _ *found) bool {
+	return r.call.Space == meta.Fcntl && r.call.LeaseMode == meta.Shared
+}
+
+func handleAllowsLock(r *request, f *found) bool {
 	enough := meta.Read | meta.Write
-	if r.call.Space == meta.Fcntl && r.call.LeaseMode == meta.Shared {
+	if wantsSharedRange(r, f) {
 		enough = meta.Read
 	} else if r.call.Space == meta.Fcntl {
 		enough = meta.Write
@@ -241,7 +245,7 @@ func leaseConflicts(r *request, f *found) bool {
 
 func isTooMuchForLight(r *request, _ *found) bool {
 	destroysMuch := r.draft.doomed != nil && r.draft.doomed.largeXattrs > meta.LightXattrs
-	reachesFar := len(r.draft.raised) > meta.LightAnchors || r.draft.spread > meta.LightSteps
+	reachesFar := r.draft.raisesMany() || r.draft.spread > meta.LightSteps
 	return !r.isHeavy() && (destroysMuch || reachesFar || r.draft.eventBytes > meta.LightEventBytes)
 }
 

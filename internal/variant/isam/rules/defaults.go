@@ -73,5 +73,5 @@ func linkStartsDefault(r *request, f *found) bool {
 func startLinkedDefault(r *request) {
 	r.subject.startDefault(r.now, true)
 	anchorWay(r)
-	r.anchorBelow(r.target.way, r.subject.way)
+	r.anchorFor(&r.subject, r.target.way)
 }

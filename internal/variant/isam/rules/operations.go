@@ -183,6 +183,7 @@ var operations = [meta.LastOp + 1]operation{
 		reply:  steps{placeSections},
 		ahead:  steps{placeSections},
 	},
+	meta.OpMoves: {reply: steps{movesSection}},
 
 	// Writing the namespace (§8).
 
@@ -245,9 +246,12 @@ var operations = [meta.LastOp + 1]operation{
 			{entersDefault, meta.CrossVolume},
 			{all(flag(meta.Exchange), directoryHasDefault), meta.CrossVolume},
 		})),
-		draft:   steps{only(replaces, draftReplacement), announceMoves},
-		effects: steps{only(replaces, removeTarget), move},
-		ahead:   steps{expectMove, fetchParents, fetchBelongings, fetchJobs},
+		draft:   steps{only(replaces, draftReplacement), announceMoves, only(underRules6, protectNewPaths)},
+		effects: steps{only(replaces, removeTarget), move, only(all(crosses, underRules6), recordMoves)},
+		ahead: steps{
+			expectMove, fetchParents, fetchBelongings, fetchJobs,
+			only(all(flag(meta.Override), aMover(either(needsAnchor, passesAnchorOn))), fetchWay, fetchTargetsWay),
+		},
 	},
 	meta.OpSetAttr: {
 		find:    steps{theSubject},
@@ -417,8 +421,8 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpPin: {
 		find:    steps{theSubject},
 		refuse:  join(operator, subject, guard),
-		draft:   steps{anchorWay, only(needsPin, draftPin)},
-		effects: steps{saveSubject, changePins, passAnchorUp},
+		draft:   steps{protectPath, only(needsPin, draftPin)},
+		effects: steps{saveSubject, changePins},
 		reply:   steps{askForPins},
 		ahead:   steps{fetchWay},
 	},
@@ -465,7 +469,7 @@ var (
 	acquireLock = operation{
 		find: steps{theSubject, theRivalLock},
 		refuse: join(subject, guard, clauses{
-			{not(handleAllowsLock), meta.AccessDenied},
+			{not(either(handleAllowsLock, all(isRoot, underRules6, wantsSharedRange))), meta.AccessDenied},
 			{leaseExists, meta.Conflict},
 			{either(hasMostLocks, outOf(live.LeaseQuota)), meta.NoSpace},
 		}, where(all(not(handleMay(meta.Write)), not(isOwned)), clauses{
@@ -477,7 +481,7 @@ var (
 	}
 	testLock = operation{
 		find:   steps{theSubject, theRivalLock},
-		refuse: join(subject, clauses{{not(handleMay(meta.Read | meta.Write)), meta.AccessDenied}}),
+		refuse: join(subject, clauses{{not(either(handleMay(meta.Read|meta.Write), all(isRoot, underRules6))), meta.AccessDenied}}),
 		reply:  steps{only(leaseExists, holderSection, leaseSection, rangeSection)},
 	}
 	pinFurther = operation{

@@ -26,6 +26,7 @@ const (
 	usageTag
 	vaultTag
 	placeTag
+	movesTag
 )
 
 // The extras of attributes.

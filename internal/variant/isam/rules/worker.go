@@ -50,8 +50,8 @@ type draft struct {
 	addsLargeXattr bool
 	// spread is that of the file whose change it announces, as far as it was counted.
 	spread int
-	// raised lists the directories whose anchors it raises to the subject's retention.
-	raised []*directory
+	// rises may have several for one directory.
+	rises []rise
 	// pinWay has its pins changed by pinChange.
 	pinWay    *directory
 	pinChange int64
@@ -61,7 +61,7 @@ type draft struct {
 	leavesMore bool
 }
 
-func (d *draft) reset() { *d = draft{deliveries: d.deliveries[:0], raised: d.raised[:0]} }
+func (d *draft) reset() { *d = draft{deliveries: d.deliveries[:0], rises: d.rises[:0]} }
 
 func (w *writer) bytesOf(s string) []byte {
 	w.arena.Rest(s)
