@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"slices"
 	"time"
 
 	"ledgerline/meta"
@@ -34,18 +35,42 @@ func (a *anchor) holdsAt(now int64, c *meta.Call) bool {
 }
 
 // raising is the directories whose anchors a write raises. Like the post, it is drawn up first because its size can refuse the write.
-type raising struct {
-	directories []*directory
-	mode        meta.RetainMode
-	second      uint64
+type raising []rise
+
+// rise has the seconds that a directory is raised to, or 0 for one that stays.
+type rise struct {
+	directory *directory
+	to        anchor
 }
 
 func (r *raising) reset() {
-	clear(r.directories)
-	r.directories = r.directories[:0]
+	clear(*r)
+	*r = (*r)[:0]
 }
 
-// anchorWay adds a way to the raising, for a node as the write leaves it. A write anchors for one node only.
+// add lists a directory once, however often it is raised.
+func (r *raising) add(d *directory, mode meta.RetainMode, second uint64) {
+	i := slices.IndexFunc(*r, func(earlier rise) bool { return earlier.directory.inode == d.inode })
+	if i < 0 {
+		i = len(*r)
+		*r = append(*r, rise{directory: d})
+	}
+	to := (*r)[i].to.secondFor(mode)
+	*to = max(*to, second)
+}
+
+// protectWay is for Pin and Rename, since an override may move an inode with its retention, or with those beneath it.
+func (w *writer) protectWay(n *node, along way) {
+	if w.isVersion5() {
+		return
+	}
+	w.anchorWay(n, along)
+	if n.anchor.governance > secondOf(w.now) {
+		w.anchorUntil(meta.Governance, n.anchor.governance, along)
+	}
+}
+
+// anchorWay adds a way to the raising, for a node as the write leaves it.
 // The seconds are read from the records, since ways do not know them and earlier writes of the run may have raised them.
 func (w *writer) anchorWay(n *node, along way) {
 	if n.membership != outside || n.retention.mode == 0 || n.retention.until <= w.now {
@@ -56,25 +81,23 @@ func (w *writer) anchorWay(n *node, along way) {
 
 // anchorUntil adds the directories of a way whose second for a mode is lower to the raising.
 func (w *writer) anchorUntil(mode meta.RetainMode, second uint64, along way) {
-	r := &w.raising
-	r.mode = mode
-	r.second = second
-	earlier := way(r.directories)
 	var above node
 	for _, d := range along {
 		if d.inode == meta.Root {
 			continue
 		}
 		above.read(w.value(w.named(directories, d.place.name, d.place.directory)))
-		if *above.anchor.secondFor(r.mode) < r.second && !earlier.has(d.inode) {
-			r.directories = append(r.directories, d)
+		if *above.anchor.secondFor(mode) < second {
+			w.raising.add(d, mode, second)
 		}
 	}
 }
 
 func (w *writer) raise() {
-	r := &w.raising
-	for _, d := range r.directories {
-		w.amend(d, func(n *node) { *n.anchor.secondFor(r.mode) = r.second })
+	for _, r := range w.raising {
+		w.amend(r.directory, func(n *node) {
+			n.anchor.governance = max(n.anchor.governance, r.to.governance)
+			n.anchor.compliance = max(n.anchor.compliance, r.to.compliance)
+		})
 	}
 }

@@ -358,9 +358,10 @@ func (w *writer) checkAcquire(c *meta.Call, f *found, a *allowance) meta.Code {
 	} else if c.Space == meta.Fcntl {
 		enough = meta.Write
 	}
+	exempt := enough == meta.Read && w.isOpenToLocks(f)
 	conflicting, count := w.conflictingLock(c, f.inode)
 	return cmp.Or(
-		refuse(f.access&enough == 0, meta.AccessDenied),
+		refuse(f.access&enough == 0 && !exempt, meta.AccessDenied),
 		refuse(conflicting != 0, meta.Conflict),
 		refuse(count >= meta.MaxLocks || a.outOf(leaseQuota) || w.crowdsLocks(c, f, count), meta.NoSpace))
 }

@@ -110,7 +110,7 @@ func (w *writer) emit(dst []byte, i int) ([]byte, meta.Code) {
 // settle is the last table of §6. If that refuses nothing, it pays the toll, sends the post and raises the anchors.
 // So it comes after a write's events have been announced and its ways anchored, and before its other effects.
 func (w *writer) settle(c *meta.Call, t toll, destroyedXattrs uint64) meta.Code {
-	if isLight(c) && (len(w.raising.directories) > meta.LightAnchors || destroyedXattrs > meta.LightXattrs || w.post.bytes > meta.LightEventBytes) {
+	if isLight(c) && (len(w.raising) > meta.LightAnchors || destroyedXattrs > meta.LightXattrs || w.post.bytes > meta.LightEventBytes) {
 		return meta.NeedsHeavy
 	}
 	paid := w.pay(t)
@@ -198,9 +198,11 @@ func (w *writer) emitRename(c *meta.Call, from, to *found, number uint64) meta.C
 	}
 	w.announce(c, meta.EventMovedFrom, &from.node, from)
 	w.announce(c, meta.EventMovedTo, &from.node, to)
+	w.protectWay(&from.node, to.way)
 	if exchanges {
 		w.announce(c, meta.EventMovedFrom, &to.node, to)
 		w.announce(c, meta.EventMovedTo, &to.node, from)
+		w.protectWay(&to.node, from.way)
 	}
 	var destroys bool
 	var refusal meta.Code
@@ -214,6 +216,12 @@ func (w *writer) emitRename(c *meta.Call, from, to *found, number uint64) meta.C
 	}
 
 	source, target := from.place, to.place
+	if source.directory != target.directory {
+		w.recordMove(&from.node)
+		if exchanges {
+			w.recordMove(&to.node)
+		}
+	}
 	sourceGrowth, targetGrowth := growthBy(&from.node, -1), growthBy(&from.node, 1)
 	w.detach(from)
 	if replaces {

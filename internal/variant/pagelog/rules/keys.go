@@ -16,6 +16,7 @@ const (
 	handles     = 'h'
 	jobs        = 'j'
 	leases      = 'l'
+	moves       = 'm'
 	sharedFiles = 'n'
 	orphans     = 'o'
 	backlinks   = 'p'
@@ -49,8 +50,8 @@ const (
 	FavouredTables = "djoq"
 	// NodeTables are those whose values are nodes.
 	NodeTables = "deno"
-	// PinnedTables are whole in memory. Quotas bound them, or else only operators add to them.
-	PinnedTables = "aghlrsuwz"
+	// PinnedTables are whole in memory. Quotas or KeptMoves bound them, or else only operators add to them.
+	PinnedTables = "aghlmrsuwz"
 	// indexedTables are those from which others are derived.
 	indexedTables = "hls"
 	// scannedTables are those that are read in order.

@@ -56,6 +56,7 @@ func Start(disk *store.Store, resident *Resident, leaseTime uint64, now time.Dur
 	w.leaseTime = leaseTime
 	w.indexes, w.census = resident.handOver()
 	w.globals = readGlobals(w.value(startOf(globalTable)))
+	w.moveCount = w.moveRecord(0)
 	w.hasJobs = w.findsJob()
 	w.purged = map[uint64]string{}
 	w.watched = map[uint64]classSet{}

@@ -99,14 +99,8 @@ func (w *writer) emitPin(dst []byte, c *meta.Call, f *found) []byte {
 	if c.Cursor != 0 {
 		return w.emitFurtherPin(dst, c)
 	}
-	w.anchorWay(&f.node, f.way)
+	w.protectWay(&f.node, f.way)
 	w.raise()
-	// An override may have moved a directory with the retentions beneath it.
-	if f.anchor.governance > secondOf(w.now) {
-		w.raising.reset()
-		w.anchorUntil(meta.Governance, f.anchor.governance, f.way)
-		w.raise()
-	}
 	w.beginPins(f)
 	w.save(f)
 	if f.links > 1 {

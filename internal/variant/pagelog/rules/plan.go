@@ -251,7 +251,7 @@ func (r *reader) rehearseParent(parent uint64) {
 	}
 }
 
-// rehearseAnchors is for a write that may start a file's default.
+// rehearseAnchors is for a write that may start a file's default, or move a retention.
 func (r *reader) rehearseAnchors(c *meta.Call, subject, target *found) {
 	starts := false
 	switch c.Op {
@@ -259,6 +259,12 @@ func (r *reader) rehearseAnchors(c *meta.Call, subject, target *found) {
 		starts = len(subject.way) > 0 && subject.way.last().inherited().mode != 0
 	case meta.OpLink, meta.OpSetAttr, meta.OpClose:
 		starts = subject.inherited.mode != 0
+	case meta.OpRename:
+		// A plan does not know the time, but only an override moves a retention that lasts.
+		if overridesGovernance(c) && !r.isVersion5() {
+			r.rehearseWay(subject.way)
+			r.rehearseWay(target.way)
+		}
 	}
 	if starts && r.isVersion5() {
 		r.rehearseWay(subject.way)

@@ -17,6 +17,8 @@ type moment struct {
 	rules     meta.Rules
 	// staleBelow is the leap under version 5, which alone has stale feeds (§19), and otherwise 0.
 	staleBelow uint64
+	// leapNumber and moveCount repeat their records, for the sake of Moves. A plan has neither.
+	leapNumber, moveCount uint64
 }
 
 // isVersion5 reports whether the differences of §19 apply.

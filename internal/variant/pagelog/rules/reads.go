@@ -21,6 +21,8 @@ func (r *reader) answer(dst []byte, c *meta.Call) []byte {
 // read appends the sections of a reply to dst, which ends with its code. So do the functions that it calls.
 func (r *reader) read(dst []byte, c *meta.Call) ([]byte, meta.Code) {
 	switch {
+	case c.Op == meta.OpMoves:
+		return r.appendMoves(dst, c), meta.OK
 	case c.Op == meta.OpPlaces:
 		return r.places(dst, c)
 	case c.Op == meta.OpGetLease && c.Space == 0:
@@ -295,8 +297,11 @@ func (r *reader) getLease(dst []byte, c *meta.Call) ([]byte, meta.Code) {
 	return appendLease(appendNumber(dst, tagSession, l.session), c.Lease, l), meta.OK
 }
 
+// isOpenToLocks reports whether a handle needs no access for a shared fcntl lock, or to test for any lock (§9).
+func (m *moment) isOpenToLocks(f *found) bool { return f.inode == meta.Root && !m.isVersion5() }
+
 func (r *reader) testLock(dst []byte, c *meta.Call, f *found) ([]byte, meta.Code) {
-	if f.access&(meta.Read|meta.Write) == 0 {
+	if f.access&(meta.Read|meta.Write) == 0 && !r.isOpenToLocks(f) {
 		return nil, meta.AccessDenied
 	}
 	id, _ := r.conflictingLock(c, f.inode)

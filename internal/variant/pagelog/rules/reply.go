@@ -26,6 +26,7 @@ const (
 	tagUsage
 	tagVault
 	tagPlace
+	tagMoves
 )
 
 // The bits of the extras in attributes.

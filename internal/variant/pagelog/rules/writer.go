@@ -69,7 +69,10 @@ const usualReplyBytes = 80
 // apply executes a round.
 func (w *writer) apply(round *variant.Round, p *plan, out *variant.Results) {
 	w.whole = w.version // the round before
-	w.moment = moment{version: versionOf(round.Number), last: w.last, now: round.WallTime, leaseTime: round.LeaseTime, rules: round.Rules}
+	w.moment = moment{
+		version: versionOf(round.Number), last: w.last, now: round.WallTime, leaseTime: round.LeaseTime, rules: round.Rules,
+		leapNumber: w.globals.leap, moveCount: w.moveCount,
+	}
 	w.staleBelow = bit(w.globals.leap, w.isVersion5())
 	w.seed = round.Seed
 	w.prefetched = 0
