@@ -87,4 +87,6 @@ So it gives a write the same date in both, unless it always waits for such a mes
 | The gateway's clock as a witness | Chosen. It costs nothing, and covers every gateway on another machine. One that is ahead only makes writes wait. |
 | Only writes through a gateway on the leader's machine wait | Chosen for the rest. Every write is then dated on the word of two machines' clocks, read after it arrived. A cell whose monitors share one machine has no second clock to ask, and waits for nothing. |
 
+That wait was two ticks and a round trip. Under rules 6 it is one round trip, since the answer to a [check of the lead](reads-outside-the-log.md) bears the follower's time.
+
 A second reading found that the last release's gateway, which sends no time, counted as a witness during an upgrade, and a write was dated 2 h back. Its writes now wait too (`TestAGatewayThatTellsNoTimeIsNoWitness`).

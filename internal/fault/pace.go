@@ -2,7 +2,9 @@ package fault
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,7 +16,7 @@ import (
 // pace holds the rounds that an executor has been sent and has not taken yet.
 //
 // All are from one link and one subscription, in order, and each message has one
-// round or one preview. The leader bounds how many it sends ahead.
+// round, one preview, or the reads between two rounds. The leader bounds how many it sends ahead.
 type pace struct {
 	from    *node.Peer
 	waiting lane
@@ -38,9 +40,19 @@ func (p *pace) add(from *node.Peer, m *wire.Deliveries, now time.Duration) {
 		part.Subscription = m.Subscription
 		p.waiting.held = append(p.waiting.held, held{carrying(part), now})
 	}
+	placements := m.Placements
+	holdReadsBefore := func(round uint64) {
+		count := sort.Search(len(placements), func(i int) bool { return placements[i].Round >= round })
+		if count > 0 {
+			hold(&wire.Deliveries{Placements: placements[:count]})
+			placements = placements[count:]
+		}
+	}
 	for _, d := range m.Deliveries {
+		holdReadsBefore(d.Number)
 		hold(&wire.Deliveries{Deliveries: []*wire.Delivery{d}})
 	}
+	holdReadsBefore(math.MaxUint64)
 	if m.Preview != nil {
 		hold(&wire.Deliveries{Preview: m.Preview})
 	}
@@ -66,7 +78,7 @@ func (n *Node) deliver(from *node.Peer, m *wire.Message) {
 	if rounds.Resend != nil {
 		n.actor.Receive(from, carrying(&wire.Deliveries{Resend: rounds.Resend, Subscription: rounds.Subscription}))
 	}
-	if len(rounds.Deliveries) > 0 || rounds.Preview != nil {
+	if len(rounds.Deliveries)+len(rounds.Placements) > 0 || rounds.Preview != nil {
 		n.pace.add(from, rounds, n.Env.Now())
 	}
 }
@@ -107,7 +119,7 @@ func (n *Node) takeRounds() {
 		p.tookAt = now
 		p.waiting.release(now, take)
 	case len(p.waiting.held) > 0:
-		if p.first().Preview == nil {
+		if len(p.first().Deliveries) > 0 {
 			p.tookAt = now
 		}
 		m := p.waiting.held[0].message

@@ -28,13 +28,14 @@ func (s *seat) startJournaling() {
 	}
 	s.journaling.Do(func() error {
 		err := s.record(batch)
-		replies = s.signReplies(batch)
+		replies = s.signReplies(answersOf(batch))
 		return err
 	}, func() {
 		s.toJournal.busy = false
 		s.unjournaledBytes -= bytes
 		if s.next != 0 {
-			s.release(batch, replies)
+			s.sendReplies(replies)
+			s.answered = append(s.answered, batch...)
 		}
 	})
 }
@@ -52,9 +53,7 @@ func (s *seat) record(batch []*step) error {
 	return s.journal.flush(answersWrites)
 }
 
-// release sends the replies, and hands the store manager each checkpoint that was cut. The
-// vote comes later, so that the monitor can hold a vote without its replies against the seat.
-func (s *seat) release(batch []*step, replies []signedReplies) {
+func (s *seat) sendReplies(replies []signedReplies) {
 	for _, r := range replies {
 		to := r.Gateway
 		if r.toLeader {
@@ -64,7 +63,15 @@ func (s *seat) release(batch []*step, replies []signedReplies) {
 		}
 		s.env.Send(to, &wire.Message{Body: &wire.Message_Replies{Replies: r.Replies}})
 	}
-	for _, step := range batch {
+}
+
+// conclude queues rounds for the vote, and hands the store manager each checkpoint that was cut. A vote follows the replies
+// to its round and to the reads before it, so that the monitor can hold a vote without its replies against the seat.
+func (s *seat) conclude() {
+	for len(s.answered) > 0 && !s.placed.holdsBefore(s.answered[0].round.Number) {
+		step := s.answered[0]
+		s.answered[0] = nil
+		s.answered = s.answered[1:]
 		s.unvoted = append(s.unvoted, step)
 		if len(s.unvoted) >= batchRounds || sizeOf(s.unvoted) >= maxUnvotedBytes {
 			s.vote()
@@ -90,12 +97,26 @@ type signedReplies struct {
 	toLeader bool
 }
 
-// signReplies packs a batch's replies into messages, with one signature each.
-// It runs on the journaling worker.
-func (s *seat) signReplies(batch []*step) (messages []signedReplies) {
+// answer is a bundle with its reply.
+type answer struct {
+	to    *wire.Bundle
+	reply *wire.Reply
+}
+
+func answersOf(batch []*step) (answers []answer) {
+	for _, step := range batch {
+		for _, b := range step.bundles {
+			answers = append(answers, answer{b.Bundle, step.replyTo(b)})
+		}
+	}
+	return answers
+}
+
+// signReplies packs replies into messages, with one signature each. It runs on a worker.
+func (s *seat) signReplies(answers []answer) (messages []signedReplies) {
 	for _, gateway := range s.cell.Gateways {
 		for _, toLeader := range []bool{false, true} {
-			for _, replies := range packReplies(batch, gateway, toLeader) {
+			for _, replies := range packReplies(answers, gateway, toLeader) {
 				statement := node.State(s.env, wire.Statement_REPLY, replies[0].Round, nil, wire.ReplyDigests(gateway, replies))
 				messages = append(messages, signedReplies{&wire.Replies{Gateway: gateway, Replies: replies, Statement: statement}, toLeader})
 			}
@@ -105,21 +126,19 @@ func (s *seat) signReplies(batch []*step) (messages []signedReplies) {
 }
 
 // packReplies returns the replies for one gateway, in lists that each fit a message.
-func packReplies(batch []*step, gateway string, onlyRelayed bool) (lists [][]*wire.Reply) {
+func packReplies(answers []answer, gateway string, onlyRelayed bool) (lists [][]*wire.Reply) {
 	var list []*wire.Reply
 	size := 0
-	for _, step := range batch {
-		for _, b := range step.bundles {
-			if b.Gateway != gateway || onlyRelayed && !b.Relay {
-				continue
-			}
-			list = append(list, step.replyTo(b))
-			size += len(b.replies)
-			if size >= maxRepliesBytes || len(list) == wire.MaxReplies {
-				lists = append(lists, list)
-				list = nil
-				size = 0
-			}
+	for _, a := range answers {
+		if a.to.Gateway != gateway || onlyRelayed && !a.to.Relay {
+			continue
+		}
+		list = append(list, a.reply)
+		size += len(a.reply.Replies)
+		if size >= maxRepliesBytes || len(list) == wire.MaxReplies {
+			lists = append(lists, list)
+			list = nil
+			size = 0
 		}
 	}
 	if list != nil {

@@ -106,8 +106,8 @@ type sticklerView struct {
 }
 
 func (v *sticklerView) Read(call *meta.Call, plan variant.Plan, index int, dst []byte) ([]byte, error) {
-	own := plan.(*sticklerPlan)
-	v.of.require(!v.released && !own.released && call == &own.calls[index], "read with a view or plan that is released, or another's")
+	own, planned := plan.(*sticklerPlan)
+	v.of.require(!v.released && (!planned || !own.released && call == &own.calls[index]), "read with a view or plan that is released, or another's")
 	v.of.require(call.Path == pathFor(v.round), "read from the view of another round")
 	return append(dst, byte(meta.OK)), nil
 }

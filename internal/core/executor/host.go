@@ -47,8 +47,9 @@ type Host struct {
 	// chain is nil until the journal is open.
 	chain *chain
 
-	preparers                      [prepareLanes]node.Worker
-	executing, reading, journaling node.Worker
+	preparers             [prepareLanes]node.Worker
+	readers               [readLanes]node.Worker
+	executing, journaling node.Worker
 
 	// seat is nil unless a machine runs, or is starting or stopping.
 	seat         *seat
@@ -64,10 +65,13 @@ type Host struct {
 func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) (node.Actor, error) {
 	h := &Host{
 		env: env, cell: cell, manager: checkpoint.New(env, cell, open),
-		executing: env.NewWorker("execute"), reading: env.NewWorker("read"), journaling: env.NewWorker("journal"),
+		executing: env.NewWorker("execute"), journaling: env.NewWorker("journal"),
 	}
 	for i := range h.preparers {
 		h.preparers[i] = env.NewWorker("prepare")
+	}
+	for i := range h.readers {
+		h.readers[i] = env.NewWorker("read")
 	}
 	h.manager.Applied = h.applied
 	h.stateFile = newStateFile(env)

@@ -17,6 +17,7 @@ func (s *seat) accept(m *wire.Deliveries) {
 	if p := m.Preview; p != nil && p.Number == s.next+uint64(len(s.previews)) {
 		s.previews = append(s.previews, s.queue(p.Number, p.Round, p.Reads))
 	}
+	s.acceptPlacements(m.Placements)
 }
 
 func (s *seat) queue(number uint64, round []byte, reads [][]byte) *step {

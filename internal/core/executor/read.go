@@ -2,6 +2,7 @@ package executor
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"ledgerline/internal/core/checkpoint"
@@ -18,41 +19,46 @@ const (
 
 var replyBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// startReading answers the reads of rounds that have been applied, while later ones are applied.
+// startReading passes on the rounds that have been applied. It first answers any
+// reads that they hold, which they do only for the upgrade from 95de1ea.
 func (s *seat) startReading() {
-	batch := s.toRead.take(batchRounds)
-	if len(batch) == 0 {
-		return
-	}
-	s.reading.Do(func() error { return checkpoint.Blame(answerReads(batch)) }, func() {
-		s.toRead.busy = false
-		for _, step := range batch {
-			s.unplan(step)
-			s.unjournaledBytes += step.resultBytes()
+	for len(s.toRead.waiting) > 0 && !s.toRead.busy {
+		batch := s.toRead.take(batchRounds)
+		if !slices.ContainsFunc(batch, func(step *step) bool { return len(step.readBundles()) > 0 }) {
+			s.passRead(batch)
+			continue
 		}
-		s.views -= len(batch)
-		s.toJournal.waiting = append(s.toJournal.waiting, batch...)
-	})
+		s.readers[0].Do(func() error { return checkpoint.Blame(answerReads(batch)) }, func() { s.passRead(batch) })
+	}
 }
 
-// answerReads also releases each round's view and plans.
+func (s *seat) passRead(batch []*step) {
+	s.toRead.busy = false
+	for _, step := range batch {
+		s.keepView(step)
+		s.discard(step)
+		s.unjournaledBytes += step.resultBytes()
+	}
+	s.toJournal.waiting = append(s.toJournal.waiting, batch...)
+}
+
 func answerReads(batch []*step) error {
 	var tasks []func() error
 	reads := 0
 	for _, s := range batch {
 		for _, b := range s.readBundles() {
 			reads += b.end - b.first
-			tasks = append(tasks, func() error { return b.read(s.view, s.callsOf(b)) })
+			tasks = append(tasks, func() (err error) {
+				b.replies, err = read(s.view, s.callsOf(b), b.plan)
+				return err
+			})
 		}
 	}
-	err := inParallel(tasks, min(1+reads/readsPerThread, readThreads))
-	for _, s := range batch {
-		s.release()
-	}
-	return err
+	return inParallel(tasks, min(1+reads/readsPerThread, readThreads))
 }
 
-func (b *bundle) read(view variant.View, calls []meta.Call) (err error) {
+// read returns the replies to one bundle, each led by its length.
+func read(view variant.View, calls []meta.Call, plan variant.Plan) (replies []byte, err error) {
 	buffer := replyBuffers.Get().(*[]byte)
 	defer replyBuffers.Put(buffer)
 	packed := (*buffer)[:0]
@@ -63,10 +69,10 @@ func (b *bundle) read(view variant.View, calls []meta.Call) (err error) {
 		if start >= wire.MaxReadReplyBytes && calls[i].Op.IsBulky() {
 			packed = append(packed, byte(meta.Overloaded))
 		} else {
-			packed, err = view.Read(&calls[i], b.plan, i, packed)
+			packed, err = view.Read(&calls[i], plan, i, packed)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		size := len(packed) - start - 3
 		packed[start] = byte(size) | 0x80
@@ -74,6 +80,5 @@ func (b *bundle) read(view variant.View, calls []meta.Call) (err error) {
 		packed[start+2] = byte(size >> 14)
 	}
 	*buffer = packed
-	b.replies = bytes.Clone(packed)
-	return nil
+	return bytes.Clone(packed), nil
 }

@@ -25,10 +25,10 @@ const (
 var errStuck = errors.New("the variant is still in a round of a seat that it lost a minute ago")
 
 // seat is one tenure's pipeline. Each round passes four stages in order, each with its own
-// workers: it is prepared (prepare.go); it is executed (execute.go); its reads are answered (read.go);
+// workers: it is prepared (prepare.go); it is executed (execute.go); its view is kept for reads (read.go, placed.go);
 // and it is journaled. Only then are its replies and the vote sent (answer.go).
 //
-// A checkpoint is made only of journaled rounds, so the store never passes a live view.
+// A checkpoint is made only once the views before its round are released, so the store never passes a live view.
 type seat struct {
 	*Host
 	epoch uint64
@@ -65,6 +65,9 @@ type seat struct {
 	votes []byte
 	// changes are those of each round since the last checkpoint.
 	changes []record.Batch
+	placed  placedReads
+	// answered holds the rounds whose writes have been answered, until the reads before them have been too.
+	answered []*step
 	// unvoted holds the rounds that have been answered since the last vote.
 	unvoted  []*step
 	lastVote *wire.Message
@@ -135,7 +138,7 @@ func (s *seat) started(machine variant.Machine, from *wire.Certificate) {
 func (s *seat) stop() {
 	s.next = 0
 	s.toExecute.halted.Store(true)
-	if s.stopping || s.machine == nil || slices.Contains(s.laneBusy[:], true) || s.toExecute.jobs > 0 || s.toRead.busy || s.toJournal.busy {
+	if s.stopping || s.machine == nil || slices.Contains(s.laneBusy[:], true) || s.toExecute.jobs > 0 || s.toRead.busy || s.toJournal.busy || s.placed.busy() {
 		return
 	}
 	s.stopping = true
@@ -146,6 +149,7 @@ func (s *seat) stop() {
 		for _, step := range unreleased {
 			step.release()
 		}
+		s.placed.release()
 		s.machine.Stop()
 		return nil
 	}, func() {
@@ -178,8 +182,10 @@ func (s *seat) flush() {
 	}
 	s.passPrepared()
 	s.passExecuted()
-	s.startJournaling()
 	s.startReading()
+	s.startPlacedReads()
+	s.startJournaling()
+	s.conclude()
 	s.startExecuting()
 	s.startPreparing()
 }

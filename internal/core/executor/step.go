@@ -145,19 +145,23 @@ func (s *step) decode() {
 }
 
 func (s *step) addBundle(b *wire.Bundle, packed []byte, rules meta.Rules) {
-	calls := *s.calls
-	first := len(calls)
+	first := len(*s.calls)
+	*s.calls = appendCalls(*s.calls, packed, b.Reads, rules)
+	s.bundles = append(s.bundles, &bundle{Bundle: b, first: first, end: len(*s.calls)})
+}
+
+// appendCalls decodes a bundle of reads or of writes.
+func appendCalls(calls []meta.Call, packed []byte, reads bool, rules meta.Rules) []meta.Call {
 	for item := range wire.Items(packed) {
 		calls = append(calls, meta.Call{})
 		call := &calls[len(calls)-1]
 		// A received message is never changed, so the call's strings can point into it.
 		err := call.Decode(unsafe.String(unsafe.SliceData(item), len(item)))
-		if err != nil || call.Op.IsRead() != b.Reads || call.Needs() > rules {
-			*call = invalidCall(b.Reads)
+		if err != nil || call.Op.IsRead() != reads || call.Needs() > rules {
+			*call = invalidCall(reads)
 		}
 	}
-	*s.calls = calls
-	s.bundles = append(s.bundles, &bundle{Bundle: b, first: first, end: len(calls)})
+	return calls
 }
 
 // invalidCall stands in for a call that a gateway should have refused, or that
@@ -212,10 +216,14 @@ func (s *step) release() {
 		s.view.Release()
 		s.view = nil
 	}
-	clear(*s.calls)
-	*s.calls = (*s.calls)[:0]
-	callBuffers.Put(s.calls)
+	recycle(s.calls)
 	s.calls = nil
+}
+
+func recycle(calls *[]meta.Call) {
+	clear(*calls)
+	*calls = (*calls)[:0]
+	callBuffers.Put(calls)
 }
 
 // seal puts the round's results in canonical form, and returns the vote chain

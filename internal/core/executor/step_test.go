@@ -25,17 +25,17 @@ func (hoard) Read(call *meta.Call, _ variant.Plan, _ int, dst []byte) ([]byte, e
 func TestAFloodOfLargeReadsIsNotAnsweredInFull(t *testing.T) {
 	calls := slices.Repeat([]meta.Call{{Request: meta.Request{Op: meta.OpGetXattr}}}, wire.MaxBundleCalls)
 	calls[len(calls)-1].Op = meta.OpStat
-	b := bundle{end: len(calls)}
-	if err := b.read(hoard{}, calls); err != nil {
+	replies, err := read(hoard{}, calls, nil)
+	if err != nil {
 		t.Fatal(err)
 	}
 	var codes []meta.Code
-	for reply := range wire.Items(b.replies) {
+	for reply := range wire.Items(replies) {
 		codes = append(codes, meta.Code(reply[0]))
 	}
-	if len(codes) != len(calls) || len(b.replies) > wire.MaxReadReplyBytes+meta.MaxReplyBytes ||
+	if len(codes) != len(calls) || len(replies) > wire.MaxReadReplyBytes+meta.MaxReplyBytes ||
 		!slices.Equal(slices.Compact(codes), []meta.Code{meta.OK, meta.Overloaded, meta.OK}) {
-		t.Errorf("%d bytes, with the codes %v", len(b.replies), codes)
+		t.Errorf("%d bytes, with the codes %v", len(replies), codes)
 	}
 }
 

@@ -76,7 +76,7 @@ func TestADirectiveRecordsItsRoundAndWhetherALieWasProven(t *testing.T) {
 
 // Otherwise a gateway could have honest seats sign two answers to one question, and show one against the other.
 func TestNoRoundHoldsTwoBundlesOfOneName(t *testing.T) {
-	l := &leader{gate: flow.NewGate(1000), judge: judge.New(new(node.Cell), state.Genesis(), nil)}
+	l := &leader{Monitor: &Monitor{state: state.Genesis()}, gate: flow.NewGate(1000), judge: judge.New(new(node.Cell), state.Genesis(), nil)}
 	for _, bundle := range []*wire.Bundle{{Gateway: "g1", Id: 7}, {Gateway: "g2", Id: 7}, {Gateway: "g1", Id: 7, Reads: true}} {
 		l.gate.Admit(bundle)
 	}

@@ -22,6 +22,8 @@ const (
 type feed struct {
 	subscription uint64
 	from, next   uint64
+	// placement is the number of the next that it is to be sent, or spared.
+	placement uint64
 	// The rounds from next through previewed were sent when they were proposed.
 	previewed uint64
 	// proof is a round proposed after the subscription. Nothing is sent until it is
@@ -42,6 +44,8 @@ func (l *leader) subscribe(from *node.Peer, status *wire.Status) {
 	if f.subscription != status.Subscription && l.ticks-f.subscribedAt >= idleTicks {
 		f.subscribedAt = l.ticks
 		f.subscription, f.from, f.next, f.previewed = status.Subscription, status.WantedRound, status.WantedRound, 0
+		// It has had all that precedes its last round. The reads after that may have been lost.
+		f.placement = l.placed.firstAfter(max(status.WantedRound, 1) - 1)
 		f.proof, l.roundDue = l.state.Round+uint64(len(l.inFlight))+1, true
 	}
 	if l.ticks-f.certificatesAt >= idleTicks && status.WantedCertificate <= l.state.Certified {
@@ -95,16 +99,15 @@ func (l *leader) deliverReplay(executor string) {
 	}
 }
 
-// deliverSome sends one message. It holds a round back for up to patience after its
-// commit, to see whether its reads get answered without this executor, which is busy anyway.
+// deliverSome sends one message. It holds reads back for up to patience, to see
+// whether they get answered without this executor, which is busy anyway.
 func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64, patience node.Ticks) (more bool) {
-	var deliveries []*wire.Delivery
-	var spared []*wire.Bundle
-	seated := l.state.SeatOf(executor) >= 0
-	for size := 0; !more && f.next <= last; f.next++ {
+	var out shipment
+	seated := l.state.SeatOf(executor) >= 0 // a replay answers nobody
+	for ; (!seated || l.placed.pick(f, &out, patience, l.ticks)) && f.next <= last && out.bytes < maxDeliveryBytes; f.next++ {
 		held := l.reads.of(f.next)
 		if !seated {
-			held = nil // a replay answers nobody
+			held = nil
 		}
 		if held != nil && l.ticks-held.committedAt < patience && l.reads.awaited(held) {
 			break
@@ -117,17 +120,24 @@ func (l *leader) deliverSome(executor string, f *feed, unvoted, last uint64, pat
 		delivery := l.signDelivery(round)
 		if f.next > f.previewed {
 			delivery.Round = round.Round
-			delivery.Reads, spared = l.reads.pick(held, spared)
+			delivery.Reads, out.spared = l.reads.pick(held, out.spared)
 		}
-		deliveries = append(deliveries, delivery)
-		size += len(delivery.Round) + sizeOfCalls(delivery.Reads)
-		more = size >= maxDeliveryBytes
+		out.rounds = append(out.rounds, delivery)
+		out.bytes += len(delivery.Round) + sizeOfCalls(delivery.Reads)
 	}
-	if deliveries != nil {
-		l.sendRounds(executor, &wire.Deliveries{Deliveries: deliveries, Subscription: f.subscription})
+	if out.rounds != nil || out.placements != nil {
+		l.sendRounds(executor, &wire.Deliveries{Deliveries: out.rounds, Placements: out.placements, Subscription: f.subscription})
 	}
-	l.tellSpared(executor, spared)
-	return more
+	l.tellSpared(executor, out.spared)
+	return out.bytes >= maxDeliveryBytes
+}
+
+// shipment is one message to a seat, while it is being filled.
+type shipment struct {
+	rounds     []*wire.Delivery
+	placements []*wire.Placement
+	bytes      int
+	spared     []*wire.Bundle
 }
 
 // tellSpared keeps the gateways from holding an executor to reads that it was not sent.

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -90,6 +91,8 @@ type leader struct {
 	feeds   map[string]*feed
 	repeats map[string]*repeats
 	relayed map[string]*relayAllowance
+	placed  placements
+	checks  leadChecks
 	reads   reads
 	heardAt map[string]node.Ticks
 }
@@ -110,6 +113,8 @@ func newLeader(m *Monitor) *leader {
 		unresolved:  map[string][]*wire.Unresolved{},
 		timers:      timers.New(),
 		obligations: obligation.New(m.cell, m.state),
+		placed:      placements{unanswered: map[string][]*placement{}},
+		checks:      newLeadChecks(m.env),
 		relayed:     map[string]*relayAllowance{},
 		reads:       reads{answeredBelow: map[string]uint64{}},
 		feeds:       map[string]*feed{}, repeats: map[string]*repeats{}, heardAt: map[string]node.Ticks{},
@@ -199,6 +204,7 @@ func (l *leader) answerOrders(committed int) {
 func (l *leader) link(peer *node.Peer, up bool) {
 	l.obligations.Link(peer.ID)
 	delete(l.reads.answeredBelow, peer.ID)
+	l.placed.answer(peer.ID, math.MaxUint64) // a gateway sends its reads again on a new link
 	if peer.Kind == node.Executor {
 		delete(l.feeds, peer.ID)
 	}
@@ -221,6 +227,8 @@ func (l *leader) tick() {
 	l.tickTimers()
 	l.obligations.Tick()
 	l.reads.tick(l.ticks)
+	l.placed.tick(l.ticks, l.judge.Settled())
+	l.checks.tick()
 	l.countCells()
 	l.tickPause()
 	l.tickGate()

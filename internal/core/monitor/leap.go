@@ -65,6 +65,7 @@ func (l *leader) leap() {
 	}
 	round.LeapAt = max(time.Unix(0, now).UnixMilli(), 0) + 1
 	l.env.Log().Info("leaping past the numbers of any rounds that were lost", "to", time.UnixMilli(round.LeapAt))
+	l.placed.leap = l.nextRound()
 	err := l.submit(round, nil)
 	if err != nil {
 		l.env.Fail(err)

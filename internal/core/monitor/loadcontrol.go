@@ -58,7 +58,8 @@ func (l *leader) logIsFull() bool {
 
 // backlogs is what the gate goes by.
 func (l *leader) backlogs() flow.Backlogs {
-	return flow.Backlogs{Second: l.judge.Unsettled().Cost, Slowest: l.judge.Slowest().Cost}
+	second, slowest := l.readsOwed()
+	return flow.Backlogs{Second: l.judge.Unsettled().Cost + second, Slowest: l.judge.Slowest().Cost + slowest}
 }
 
 func (l *leader) hearDemand(gateway string, demand *wire.Demand) {

@@ -201,6 +201,10 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Raft:
 		m.joiner.told(m.idOf(from.ID), message.Instances)
 		m.replica.receive(m.idOf(from.ID), body.Raft)
+	case *wire.Message_LeadCheck:
+		m.answerCheck(from.ID, message)
+	case *wire.Message_LeadAnswer:
+		m.takeAnswer(from.ID, message)
 	case *wire.Message_Inquiry:
 		m.joiner.asked(m.idOf(from.ID), body.Inquiry)
 	case *wire.Message_Standing:

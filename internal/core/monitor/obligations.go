@@ -48,10 +48,13 @@ func (l *leader) relay(from *node.Peer, replies *wire.Replies) {
 // takeReceipt notes what a gateway has answered and what it lacks, and asks for the latter again.
 func (l *leader) takeReceipt(gateway string, submission *wire.Submission) {
 	l.reads.answeredBelow[gateway] = submission.AnsweredBelow
+	l.placed.answer(gateway, submission.AnsweredBelow)
 	if submission.Receipt == nil {
 		return
 	}
-	for _, request := range l.obligations.Receipt(gateway, submission.Receipt, l.judge.Voted) {
+	// The reads after a round are sure to have been answered only once the next has been voted on.
+	answered := func(place int) uint64 { return max(l.judge.Voted(place), 1) - 1 }
+	for _, request := range l.obligations.Receipt(gateway, submission.Receipt, answered) {
 		l.sendRounds(request.Executor, &wire.Deliveries{Resend: request.Resend})
 	}
 }

@@ -7,20 +7,15 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-const (
-	// maxReadRounds bounds the rounds whose reads are held.
-	maxReadRounds = 16384
-	// keepReadsTicks outlasts a gateway's interest in a bundle: 2 s for its majority, and 1.5 s for the rest.
-	keepReadsTicks = 4 * node.Second
-	// The reads of one round in checkedOneIn are spared nobody, so that a liar cannot escape them by lagging.
-	checkedOneIn = 16
-)
+// This file is only for the upgrade from 95de1ea. Until the cell is switched to rules 6, reads
+// go into the log. Afterwards they are placed between rounds (placed.go).
+
+// maxReadRounds bounds the rounds whose reads are held.
+const maxReadRounds = 16384
 
 // reads holds the read bundles of this leader's latest rounds, whose calls are not in
 // the log. If the leader falls they are lost, and their clients ask again.
-//
-// A seat that is sent a round late is spared the reads that have been answered. It
-// catches up sooner without them, and one that dawdles cannot make the leader hoard them.
+// A seat that is sent a round late is spared them as it is spared placements.
 type reads struct {
 	// rounds are consecutive. Those through freed have only the calls that are never spared.
 	rounds []roundReads

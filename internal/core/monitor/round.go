@@ -42,6 +42,7 @@ func (l *leader) flush() {
 	if !l.check.Passed() {
 		return
 	}
+	l.placeReads()
 	l.deliver()
 	if l.owesLeap() {
 		l.leap()
@@ -50,7 +51,7 @@ func (l *leader) flush() {
 	l.resolve()
 	for l.hasRoom() && l.clock.Ready() && !l.pacing() && !l.replica.handingOver() {
 		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.control.Decide(), Purge: l.purgeAgreed()}
-		if round.Control == nil && !round.Purge && l.gate.Next(l.backlogs()) == nil && !l.timers.Due(l.clock.Decidable()) && !l.roundDue {
+		if round.Control == nil && !round.Purge && l.nextToOrder() == nil && !l.timers.Due(l.clock.Decidable()) && !l.roundDue {
 			return
 		}
 		l.roundDue = false
@@ -108,6 +109,7 @@ func (l *leader) propose(round *wire.Round) error {
 	if seats := uint64(l.judge.Seated()); seats > 0 {
 		round.Voided, l.voids = l.voids/seats, l.voids%seats
 	}
+	round.PlacedReads = l.placed.countCalls()
 	return l.submit(round, l.fill(round))
 }
 
@@ -130,9 +132,8 @@ func (l *leader) submit(round *wire.Round, reads [][]byte) error {
 func (l *leader) fill(round *wire.Round) (reads [][]byte) {
 	var size int
 	var weight meta.Weight
-	seats := l.backlogs()
 	for weight < meta.RoundWeight && size < maxRoundBytes {
-		bundle := l.gate.Next(seats)
+		bundle := l.nextToOrder()
 		if bundle == nil {
 			break
 		}

@@ -10,16 +10,17 @@ import (
 
 // A write may begin a retention, so it is admitted only once two monitors have borne out the cell's time as of its
 // arrival. Their last readings will do if the clocks of the leader and of a gateway on another machine show that they
-// are fresh. Otherwise it waits here for the next (journal/time-in-doubt.md).
+// are fresh. Otherwise it waits here until a follower's clock shows that, or for the next readings (journal/time-in-doubt.md).
 
-// maxUndated bounds the bundles that wait. They usually do so for two ticks and a round trip.
+// maxUndated bounds the bundles that wait. They usually do so for one round trip.
 const maxUndated = 4096
 
-// undatedWrite is a bundle that arrived at a tick, when probe was the latest.
+// undatedWrite is a bundle that arrived at a tick, when probe was the latest. The first check of the lead that follows it is check.
 type undatedWrite struct {
 	bundle *wire.Bundle
 	at     node.Ticks
 	probe  uint64
+	check  uint64
 }
 
 // needsDate reports whether a bundle could begin a retention. Only the
@@ -28,8 +29,7 @@ func needsDate(bundle *wire.Bundle) bool { return !bundle.Reads && !bundle.Urgen
 
 // holdUndated keeps the writes that must wait for new readings, and returns the other bundles.
 func (l *leader) holdUndated(gateway string, submission *wire.Submission) (others []*wire.Bundle) {
-	own := clock.Reading{Wall: l.env.Wall().UnixNano(), Elapsed: l.elapsed()}
-	if l.isWitness(gateway, submission) && l.clock.IsCurrent(own, submission.WallTime) || l.refusesWrites() {
+	if l.isWitness(gateway, submission) && l.isCurrent(submission.WallTime) || l.refusesWrites() {
 		return submission.Bundles
 	}
 	for i, bundle := range submission.Bundles {
@@ -39,7 +39,7 @@ func (l *leader) holdUndated(gateway string, submission *wire.Submission) (other
 		case len(l.undated) >= maxUndated:
 			l.refuse(wire.Refusal_OVERLOADED, submission.Bundles[i:i+1])
 		default:
-			l.undated = append(l.undated, undatedWrite{bundle: bundle, at: l.ticks, probe: l.clock.LastProbe()})
+			l.undated = append(l.undated, undatedWrite{bundle: bundle, at: l.ticks, probe: l.clock.LastProbe(), check: l.checks.want()})
 		}
 	}
 	return others
@@ -54,7 +54,32 @@ func (l *leader) isWitness(gateway string, submission *wire.Submission) bool {
 	if there != "" && there != here && submission.WallTime != 0 {
 		return true
 	}
-	return !slices.ContainsFunc(l.cell.Monitors, func(id string) bool { return l.cell.MonitorMachines[id] != here })
+	return !slices.ContainsFunc(l.cell.Monitors, l.isElsewhere)
+}
+
+// isElsewhere reports whether a monitor is on another machine than this one.
+func (l *leader) isElsewhere(monitor string) bool {
+	return l.cell.MonitorMachines[monitor] != l.cell.MonitorMachines[l.env.Self().ID]
+}
+
+// isCurrent reports whether the last readings are fresh, by this machine's clocks and a witness's time of day.
+func (l *leader) isCurrent(witnessWall int64) bool {
+	return l.clock.IsCurrent(clock.Reading{Wall: l.env.Wall().UnixNano(), Elapsed: l.elapsed()}, witnessWall)
+}
+
+// admitWitnessed ends the wait of the writes that arrived before a check, if the follower that answers it is a witness for them.
+func (l *leader) admitWitnessed(follower string, answer *wire.LeadAnswer) {
+	if len(l.undated) == 0 || !l.isElsewhere(follower) || !l.isCurrent(answer.WallTime) {
+		return
+	}
+	var dated []*wire.Bundle
+	for _, w := range l.undated {
+		if w.check <= answer.Nonce {
+			dated = append(dated, w.bundle)
+		}
+	}
+	l.undated = slices.Delete(l.undated, 0, len(dated))
+	l.admit(dated)
 }
 
 // refusesWrites reports whether admit would turn away any write now.
@@ -80,9 +105,9 @@ func (l *leader) admitDated() {
 	}
 }
 
-// drain gives up every bundle that has yet to be ordered.
+// drain gives up every bundle that has yet to be ordered, or confirmed.
 func (l *leader) drain() []*wire.Bundle {
-	bundles := l.gate.Drain()
+	bundles := append(l.gate.Drain(), l.placed.abandonUnconfirmed()...)
 	for _, w := range l.undated {
 		bundles = append(bundles, w.bundle)
 	}

@@ -46,6 +46,9 @@ type box struct {
 	sentTo string
 	// sentBy is the view that the gateway went by then.
 	sentBy *wire.View
+	// digest is that of the calls, if they are reads. confirmation is nil until the leader has sent one.
+	digest       []byte
+	confirmation *wire.Confirmation
 	// relay says that it asked to be answered through the leader too.
 	relay    bool
 	ballots  []ballot
@@ -146,8 +149,12 @@ func (b *box) send(view *wire.View, relay bool) *wire.Bundle {
 	b.deadline = b.openedAt + boxTicks
 	b.accountable = true
 	b.relay = relay
+	if b.class.reads() {
+		digest := wire.Hash(b.calls)
+		b.digest = digest[:]
+	}
 	return &wire.Bundle{
 		Gateway: b.gateway, Id: b.id, Calls: b.calls, Count: uint32(b.count), Cost: uint32(b.weight),
-		Reads: b.class.reads(), Urgent: b.class == urgent, Relay: relay,
+		Reads: b.class.reads(), Urgent: b.class == urgent, Relay: relay, Digest: b.digest,
 	}
 }

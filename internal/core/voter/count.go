@@ -35,7 +35,8 @@ const (
 )
 
 func (b ballot) matches(other *wire.Reply) bool {
-	return b.Round == other.Round && bytes.Equal(b.RoundHash, other.RoundHash) && bytes.Equal(b.Replies, other.Replies)
+	return b.Round == other.Round && bytes.Equal(b.RoundHash, other.RoundHash) && bytes.Equal(b.Replies, other.Replies) &&
+		bytes.Equal(b.CallsDigest, other.CallsDigest)
 }
 
 func (b ballot) isFrom(seat *wire.Seat) bool {
@@ -125,7 +126,9 @@ func (v *Voter) countHolders(b *box) {
 	first, second, found := v.majority(seated)
 	if found {
 		v.agree(b, first, second)
-		v.release(b, first.Replies)
+		if b.mayRelease(first.Reply) {
+			v.release(b, first.Replies)
+		}
 		return
 	}
 	if len(seated) >= v.seatsFor(seated) && len(seated) > 1 {
@@ -199,7 +202,7 @@ func (v *Voter) weigh(b *box) {
 		case cast.verdict != unweighed || v.placeOf(*cast) < 0:
 		case cast.matches(b.agreed):
 			cast.verdict = seconds
-		case cast.provable(b.gateway, b.agreed.Round):
+		case cast.provable(b.gateway, b.agreed):
 			cast.verdict = dissents
 		default:
 			// It proves nothing, and so makes way for one that may. The omission stands.
@@ -214,10 +217,10 @@ func (v *Voter) weigh(b *box) {
 	}
 }
 
-// provable reports whether a ballot is its sender's signed answer for that round.
-func (b ballot) provable(gateway string, round uint64) bool {
+// provable reports whether a ballot is its sender's signed answer to the same question as another.
+func (b ballot) provable(gateway string, other *wire.Reply) bool {
 	// The leader has checked the signature on one that it relayed.
-	return b.Round == round && b.statement.Covers(gateway, b.Reply) && (b.relayed || b.from.Signed(b.statement))
+	return b.Question(gateway) == other.Question(gateway) && b.statement.Covers(gateway, b.Reply) && (b.relayed || b.from.Signed(b.statement))
 }
 
 // dispute shows the leader a dissent, if two variants other than the dissenter's contradict it.
@@ -235,5 +238,9 @@ func (v *Voter) dispute(b *box, dissent *ballot) {
 	dissent.verdict = disputed
 	v.traffic.Disputes++
 	dispute := &wire.Dispute{Round: dissent.Round, Bundle: b.id, Ballots: []*wire.Statement{dissent.statement, first.statement, second.statement}}
+	if len(dissent.CallsDigest) > 0 {
+		dispute.RoundHash = dissent.RoundHash
+		dispute.CallsDigest = dissent.CallsDigest
+	}
 	v.env.Send(v.view.Leader, &wire.Message{Body: &wire.Message_Dispute{Dispute: dispute}})
 }

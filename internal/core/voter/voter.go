@@ -80,7 +80,7 @@ type Voter struct {
 	leader string
 	links  map[string]*link
 
-	// nextID is that of the newest bundle. All below answeredBelow, which is never 0, are answered.
+	// nextID is that of the newest bundle. All reads below answeredBelow, which is never 0, are answered.
 	nextID, answeredBelow uint64
 
 	filling [classes]*box
@@ -200,7 +200,10 @@ func (v *Voter) Tell(news *wire.Submission) {
 	v.submit(news)
 }
 
-func (v *Voter) awaits(id uint64) bool { return v.boxes[id] != nil && !v.boxes[id].answered }
+func (v *Voter) awaits(id uint64) bool {
+	b := v.boxes[id]
+	return b != nil && b.class.reads() && !b.answered
+}
 
 func (v *Voter) unsentCalls() (n int) {
 	for _, b := range v.unsent {
@@ -217,6 +220,8 @@ func (v *Voter) Receive(from *node.Peer, m *wire.Message) {
 		v.cast(from, body.Replies.Statement, body.Replies.Replies, false)
 	case *wire.Message_Relay:
 		v.cast(&node.Peer{ID: body.Relay.Executor, Incarnation: body.Relay.Incarnation}, body.Relay.Statement, body.Relay.Replies, true)
+	case *wire.Message_Confirmation:
+		v.confirm(from.ID, body.Confirmation)
 	case *wire.Message_Spared:
 		v.spare(body.Spared)
 	case *wire.Message_View:

@@ -80,6 +80,10 @@ func (w *world) do(t *testing.T, words []string) {
 			refusal.Bundles[0], _ = strconv.ParseUint(args[2], 10, 64)
 		}
 		w.receive(args[0], &wire.Message{Body: &wire.Message_Refusal{Refusal: refusal}})
+	case "confirm": // the latest bundle, after a round, whose hash a third word may give
+		confirmation := &wire.Confirmation{RoundHash: []byte(strings.Join(args[2:], "")), Bundles: []uint64{w.voter.nextID}}
+		confirmation.Round, _ = strconv.ParseUint(args[1], 10, 64)
+		w.receive(args[0], &wire.Message{Body: &wire.Message_Confirmation{Confirmation: confirmation}})
 	case "spare":
 		w.receive(w.view.Leader, &wire.Message{Body: &wire.Message_Spared{Spared: &wire.Spared{Executor: args[0], Bundles: []uint64{w.voter.nextID}}}})
 	case "run": // as wait, while the leader is heard
@@ -143,6 +147,10 @@ func (w *world) reply(way, executor, text string, options []string) {
 		Bundle: number("bundle", w.voter.nextID), Round: number("round", 10), RoundHash: []byte(given["hash"]),
 		Replies: append(wire.AppendItem(nil, []byte(text)), make([]byte, number("size", 0))...),
 	}}
+	if calls := given["calls"]; calls != "" { // it was placed
+		digest := wire.Hash(wire.AppendItem(nil, []byte(map[string]string{"own": "call"}[calls])))
+		replies[0].CallsDigest = digest[:]
+	}
 	from := &node.Peer{ID: executor, Incarnation: number("incarnation", 1)}
 	from.Key = testKey(executor)
 	statement := &wire.Statement{Kind: wire.Statement_REPLY, Executor: executor, Incarnation: from.Incarnation, Digests: wire.ReplyDigests("g1", replies)}

@@ -13,13 +13,27 @@ func Question(gateway string, bundle, round uint64) Digest {
 	return Hash([]byte(gateway), Number(bundle), Number(round))
 }
 
+// Question names what this reply answers. For reads that were placed it names all that the
+// answer depends on, so no gateway or leader can make honest executors answer it differently.
+func (r *Reply) Question(gateway string) Digest {
+	if len(r.CallsDigest) == 0 {
+		return Question(gateway, r.Bundle, r.Round)
+	}
+	return Hash([]byte(gateway), Number(r.Bundle), Number(r.Round), r.RoundHash, r.CallsDigest)
+}
+
+// Question names what the disputed replies answer.
+func (d *Dispute) Question(gateway string) Digest {
+	return (&Reply{Bundle: d.Bundle, Round: d.Round, RoundHash: d.RoundHash, CallsDigest: d.CallsDigest}).Question(gateway)
+}
+
 func (r *Reply) answer() Digest { return Hash(r.RoundHash, r.Replies) }
 
 // ReplyDigests returns the digests of the REPLY statement on one message's replies.
 func ReplyDigests(gateway string, replies []*Reply) []byte {
 	digests := make([]byte, 0, 2*sha256.Size*len(replies))
 	for _, r := range replies {
-		question := Question(gateway, r.Bundle, r.Round)
+		question := r.Question(gateway)
 		answer := r.answer()
 		digests = append(digests, question[:]...)
 		digests = append(digests, answer[:]...)
@@ -44,7 +58,7 @@ func (s *Statement) AnswerTo(question Digest) []byte {
 func (s *Statement) Covers(gateway string, replies ...*Reply) bool {
 	for _, r := range replies {
 		answer := r.answer()
-		if !bytes.Equal(s.AnswerTo(Question(gateway, r.Bundle, r.Round)), answer[:]) {
+		if !bytes.Equal(s.AnswerTo(r.Question(gateway)), answer[:]) {
 			return false
 		}
 	}

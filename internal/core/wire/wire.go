@@ -99,7 +99,7 @@ func (r *Range) Digest() []byte {
 
 // Fits reports whether r is small enough to be the reply to so many calls.
 func (r *Reply) Fits(calls int) bool {
-	return len(r.RoundHash) <= sha256.Size && len(r.Replies) <= calls*(meta.MaxReplyBytes+4)
+	return max(len(r.RoundHash), len(r.CallsDigest)) <= sha256.Size && len(r.Replies) <= calls*(meta.MaxReplyBytes+4)
 }
 
 // Size is about what the message takes on a link, and in memory.
@@ -107,7 +107,7 @@ func (r *Replies) Size() int {
 	const headerBytes = 64
 	size := headerBytes + len(r.Statement.GetDigests())
 	for _, reply := range r.Replies {
-		size += headerBytes + len(reply.RoundHash) + len(reply.Replies)
+		size += headerBytes + len(reply.RoundHash) + len(reply.CallsDigest) + len(reply.Replies)
 	}
 	return size
 }

@@ -111,14 +111,15 @@ func (c *client) draw() meta.Request {
 	return r
 }
 
-func (c *client) send(r *request) {
+func (c *client) send(r *request) { c.sendTo(c.chooseGateway(), r) }
+
+func (c *client) sendTo(chosen *site, r *request) {
 	w := c.w
 	a := w.oracle.sent(r)
 	c.waiting = a
 	tagged := r.Request
 	tagged.Cursor = a.serial
 	call := voter.Request{Op: r.Op, Weight: r.Weight(), Call: tagged.Append(c.caller.Append(nil)), To: c, Tag: a.serial}
-	chosen := c.chooseGateway()
 	gateway := chosen.running
 	if gateway == nil {
 		w.after(w.about(50*time.Millisecond), func() { c.hear(a, meta.Reply{Code: meta.NoMajority}) })

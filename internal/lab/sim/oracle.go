@@ -33,6 +33,7 @@ type oracle struct {
 
 	attempts []*attempt
 	bundles  map[bundleID]*bundle
+	checks   leadChecks
 	// confirmed is the last round with a write that a client has been answered.
 	confirmed       uint64
 	leaseTimeRoseAt time.Duration
@@ -67,6 +68,7 @@ type pastRound struct {
 	*wire.Round
 	hash []byte
 	cuts uint64
+	view variant.View
 }
 
 type checkpoint struct{ round, sum uint64 }
@@ -81,6 +83,10 @@ type bundle struct {
 	calls   []meta.Call
 	round   uint64
 	ballots []ballot
+	// placed says that it is not in that round, but after it. It was submitted for the term at submittedAt.
+	placed      bool
+	term        uint64
+	submittedAt time.Duration
 }
 
 type ballot struct {
@@ -95,11 +101,14 @@ type verdict struct {
 	// expected is its reply, once it has been ordered.
 	expected []byte
 	answered bool
-	refused  bool
+	// voted says that the answer was not a gateway's own.
+	voted   bool
+	refused bool
 }
 
 func newOracle(w *world) *oracle {
-	return &oracle{w: w, truth: newTruth(), bundles: map[bundleID]*bundle{}, previews: map[previewBy][]byte{}}
+	checks := leadChecks{sentAt: map[uint64]time.Duration{}, answered: map[followerIn]time.Duration{}}
+	return &oracle{w: w, truth: newTruth(), checks: checks, bundles: map[bundleID]*bundle{}, previews: map[previewBy][]byte{}}
 }
 
 func newTruth() truth {
@@ -116,14 +125,14 @@ func (o *oracle) sent(r *request) *attempt {
 	return a
 }
 
-func (o *oracle) submitted(submitted *wire.Bundle) {
+func (o *oracle) submitted(submitted *wire.Bundle, term uint64) {
 	id := bundleID{submitted.Gateway, submitted.Id}
 	b := o.bundles[id]
 	if b == nil {
 		b = new(bundle)
 		o.bundles[id] = b
 	}
-	b.calls = nil
+	b.calls, b.term, b.submittedAt = nil, term, o.w.now
 	for item := range wire.Items(submitted.Calls) {
 		var call meta.Call
 		if err := call.Decode(string(item)); err != nil {
@@ -257,7 +266,7 @@ func (o *oracle) execute(number uint64, round *wire.Round) {
 	}
 	var results variant.Results
 	view, _ := o.machine.Apply(&step, nil, 0, &results) // the model never fails
-	defer view.Release()
+	o.rounds[number-1].view = view
 	o.contents.apply(results.Changes)
 	for i, decision := range step.Decisions {
 		if !slices.Contains(results.Void, i) {
@@ -344,6 +353,7 @@ func (o *oracle) answered(serial uint64, reply []byte) *attempt {
 		w.violate(WellMannered, "%v was answered twice", a)
 	}
 	a.answered = true
+	a.voted = !fromGateway(code)
 	switch {
 	case fromGateway(code):
 		w.count("errors: " + code.String())
@@ -352,6 +362,8 @@ func (o *oracle) answered(serial uint64, reply []byte) *attempt {
 		}
 	case a.Op.IsRead() && a.expected != nil && (a.bundle.round < a.confirmed || a.backers(reply) >= 2 && !bytes.Equal(reply, a.expected)):
 		w.violate(Fresh, "%v got %x, not the %x of round %d; round %d had been confirmed", a, reply, a.expected, a.bundle.round, a.confirmed)
+	case a.bundle.placed && !o.wasConfirmed(a.bundle):
+		w.violate(Fresh, "%v was answered before a majority had shown that its leader still led", a)
 	case !bytes.Equal(reply, a.expected):
 		w.violate(Voted, "%v got %x, not %x", a, reply, a.expected)
 	case a.backers(reply) < 2:

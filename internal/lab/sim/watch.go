@@ -52,15 +52,22 @@ func (o *oracle) watch(from *process, to *site, m *wire.Message) {
 	switch body := m.Body.(type) {
 	case *wire.Message_Submission:
 		for _, b := range body.Submission.Bundles {
-			o.submitted(b)
+			o.submitted(b, body.Submission.Term)
 		}
 	case *wire.Message_Deliveries:
 		for _, d := range body.Deliveries.Deliveries {
 			o.handedOut(handout{from.self.ID, d}, to)
 		}
+		for _, p := range body.Deliveries.Placements {
+			o.placed(p)
+		}
 		if p := body.Deliveries.Preview; p != nil {
 			o.previews[previewBy{from.self.ID, p.Number}] = p.Round
 		}
+	case *wire.Message_LeadCheck:
+		o.checks.sentAt[body.LeadCheck.Nonce] = o.w.now
+	case *wire.Message_LeadAnswer:
+		o.checks.answered[followerIn{from.self.ID, body.LeadAnswer.Term}] = o.checks.sentAt[body.LeadAnswer.Nonce]
 	case *wire.Message_Replies:
 		o.replied(from, to, body.Replies)
 	case *wire.Message_View:

@@ -90,3 +90,12 @@ func TestARevocationThatOnlyTheJournalsHoldIsKept(t *testing.T) {
 		t.Errorf("the new log revokes %q", recovered.Revoked)
 	}
 }
+
+// A read waits for no journal, so a client may have seen such rounds. A follower may not know that they were committed.
+func TestRoundsThatOnlyAMonitorsLogHoldsAreKept(t *testing.T) {
+	p := newPast(t).runTo(24)
+	seats := p.seats(2, 24)
+	p.runTo(28)
+	follower := &Folder{Name: "m2", Node: "m2", Rounds: p.rounds[:26], Accepted: p.rounds[26:], LastRound: 26}
+	p.expectLog(28, Choices{}, append(seats, follower)...)
+}

@@ -88,7 +88,7 @@ func (j *Judge) Dispute(gateway string, d *wire.Dispute) {
 	if !admitted {
 		return
 	}
-	question := wire.Question(gateway, d.Bundle, d.Round)
+	question := d.Question(gateway)
 	var variants []string
 	var answers [][]byte
 	for _, s := range d.Ballots {
@@ -108,6 +108,7 @@ func (j *Judge) Dispute(gateway string, d *wire.Dispute) {
 		return
 	}
 	read, known := j.votes.isRead(gateway, d.Bundle, d.Round)
+	read = read || len(d.CallsDigest) > 0
 	said := &wire.Dissent{Round: d.Round, Question: question[:], Answer: answers[0], NeedsProof: !read, MayBeRead: read || !known}
 	j.outvote(fmt.Sprintf("%s saw its reply in round %d contradict %s and %s", gateway, d.Round, d.Ballots[1].Executor, d.Ballots[2].Executor),
 		said, d.Ballots[0], d.Ballots[1:]...)

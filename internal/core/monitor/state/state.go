@@ -130,6 +130,7 @@ func (s *State) Apply(round *wire.Round, data []byte) {
 }
 
 func (s *State) count(round *wire.Round) {
+	s.Counters.Reads += round.PlacedReads
 	for _, bundle := range round.Reads {
 		s.Counters.Reads += uint64(bundle.Count)
 	}
