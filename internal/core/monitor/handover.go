@@ -22,6 +22,9 @@ func (m *Monitor) compareMonitors() {
 	for _, id := range m.fitness.Tick(m.replica.diskWait(), m.state.Seats) {
 		m.env.Send(id, &wire.Message{Body: &wire.Message_Ping{Ping: m.fitness.Ping(id)}})
 	}
+	for _, id := range m.cell.Monitors {
+		m.census.Of(id).Slow = m.fitness.HasSlowDisk(id)
+	}
 	if !m.replica.leads() || m.replica.handingOver() {
 		return
 	}

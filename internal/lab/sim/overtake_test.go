@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/fault"
 )
 
 // sever loses what one group sends to another for a while. It excuses nobody.
@@ -114,4 +115,24 @@ func TestASeatWhoseDiskIsLostWhileNobodyLeadsIsReplacedFairly(t *testing.T) {
 			t.Error(err)
 		}
 	}
+}
+
+// Its executors keep up as challengers, and not with the replies of a seat.
+func TestASlowMachineDoesNotKeepGettingSeats(t *testing.T) {
+	stageMachines(t, func(c cast) {
+		const span = 25 * time.Second
+		slow := c.stale.machine
+		executors := slices.DeleteFunc(slow.sites(), func(s *site) bool { return s.Kind != node.Executor })
+		c.trouble(span, executors...)
+		c.set(fault.Setting{Kind: fault.Dawdle, While: fault.Holder, Span: 800 * time.Millisecond}, span, executors...)
+		before := len(c.oracle.rounds)
+		c.runUntil(c.now + span)
+		ejections := 0
+		for _, round := range c.oracle.rounds[before:] {
+			ejections += len(round.GetControl().GetEjections())
+		}
+		if ejections > 3 {
+			c.violate(Steady, "one slow machine caused %d ejections", ejections)
+		}
+	})
 }

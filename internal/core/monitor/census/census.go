@@ -24,6 +24,8 @@ type Entry struct {
 	Linked  bool
 	Status  *wire.Status
 	Process *wire.Process
+	// Slow says that a monitor's disk has long been slow beside the others'.
+	Slow bool
 
 	heardAt node.Ticks
 	// advancedAt is when it last said that its store had moved.
@@ -95,9 +97,11 @@ func (c *Census) Standstill(id string) node.Ticks { return c.ticks - c.Of(id).ad
 // AttestedRules returns the newest rules that a node's warden has lately found in
 // its program, or 0 if that warden is not heard.
 func (c *Census) AttestedRules(id string) meta.Rules {
-	e := c.Of(id)
-	if c.ticks-e.watchedAt >= heardTicks {
+	if !c.HearsWardenOf(id) {
 		return 0
 	}
-	return meta.Rules(e.Process.GetNewestRules())
+	return meta.Rules(c.Of(id).Process.GetNewestRules())
 }
+
+// HearsWardenOf reports whether a node's warden has lately told of it.
+func (c *Census) HearsWardenOf(id string) bool { return c.ticks-c.Of(id).watchedAt < heardTicks }

@@ -296,6 +296,12 @@ func (t *Table) SomeDiskIsSlow() bool {
 	return slices.ContainsFunc(t.monitors, func(m monitor) bool { return node.Ticks(m.report.GetDiskWait()) >= SlowTicks })
 }
 
+// HasSlowDisk reports whether a monitor's disk has been slow for long enough to tell an operator.
+func (t *Table) HasSlowDisk(id string) bool {
+	m := t.of(id)
+	return m.defects&SlowDisk != 0 && m.defectsFor >= alarmTicks || node.Ticks(m.report.GetDiskWait()) >= hungTicks
+}
+
 // Complaints says what is wrong with a monitor, for an operator.
 func (t *Table) Complaints(id string) (complaints []string) {
 	m := t.of(id)
@@ -303,7 +309,7 @@ func (t *Table) Complaints(id string) (complaints []string) {
 	if m.defectsFor >= alarmTicks {
 		lasting = m.defects
 	}
-	if lasting&SlowDisk != 0 || node.Ticks(m.report.GetDiskWait()) >= hungTicks {
+	if t.HasSlowDisk(id) {
 		complaints = append(complaints, "has a slow disk")
 	}
 	if lasting&NoGateways != 0 {

@@ -62,6 +62,10 @@ type Standing struct {
 	Silence node.Ticks
 	// Drag is how old its oldest omission has lately been, on average, while a cell that was not starved waited.
 	Drag time.Duration
+	// Once it has had its trial, it either KeepsPace or Lags. Gains says that it is behind, but catching up. See pace.go.
+	KeepsPace, Lags, Gains bool
+	// LaggedAt is when it last lagged, or 0.
+	LaggedAt node.Ticks
 	// grace lets a holder that still votes use the room that is being made for it, before a challenger takes a share of its machine.
 	grace node.Ticks
 }
@@ -77,8 +81,11 @@ func (s Standing) Lapses() bool {
 // Late reports whether a holder may be overtaken.
 func (s Standing) Late() bool { return s.Behind && s.OverdueTicks >= LateTicks+s.grace }
 
+// Hung reports whether its votes have stopped.
+func (s Standing) Hung() bool { return s.Silence >= hungTicks }
+
 // Slow reports whether it is behind with votes that still come.
-func (s Standing) Slow() bool { return s.Owes == obligationNames[0] && s.Silence < hungTicks }
+func (s Standing) Slow() bool { return s.Owes == obligationNames[0] && !s.Hung() }
 
 // tenure is what this leader has seen of one executor since it was named. It goes with it into a seat.
 type tenure struct {
@@ -93,6 +100,7 @@ type tenure struct {
 	omissionAge node.Ticks
 	// behindAt is the last tick in which it was behind. The time up to then is in its overdue ticks.
 	behindAt node.Ticks
+	pace     pace
 }
 
 // omission holds the marks of one obligation that have fallen due and are not delivered, ascending.
@@ -142,8 +150,10 @@ func (j *Judge) reckon(t *tenure, owed Obligations) {
 
 	t.Owes = ""
 	t.omissionAge = 0
+	var ages [len(obligationNames)]node.Ticks
 	for obligation, name := range obligationNames {
-		t.omissionAge = max(t.omissionAge, t.omissions[obligation].age(delivered[obligation], due[obligation], j.now))
+		ages[obligation] = t.omissions[obligation].age(delivered[obligation], due[obligation], j.now)
+		t.omissionAge = max(t.omissionAge, ages[obligation])
 		if t.omissionAge >= BehindTicks && t.Owes == "" {
 			t.Owes = name
 		}
@@ -153,6 +163,7 @@ func (j *Judge) reckon(t *tenure, owed Obligations) {
 	if t.voted >= due[0] {
 		t.Silence = 0
 	}
+	j.followPace(t, ages[0])
 }
 
 func (j *Judge) charge(t *tenure) {

@@ -57,6 +57,14 @@ func (d *draft) reviewChallengers() {
 			d.put(place, new(wire.Seat))
 			continue
 		}
+		// A seat that has just fallen vacant need not wait for one that lags to work off its backlog.
+		vacated := d.places[seat].Empty() && !d.state.Seats[seat].Empty()
+		if vacated && standing.Started && standing.Behind && d.othersSettle(seat) && len(d.entry.Promotions) == 0 {
+			if afresh := d.candidate(named.Executor, seat); afresh != nil {
+				d.begin(place, afresh)
+			}
+			continue
+		}
 		fetching := !d.judge.Deadlocked() && min(d.now-standing.Since, d.census.Standstill(named.Executor)) < fetchTicks
 		if standing.Started || fetching {
 			continue
@@ -81,7 +89,8 @@ func (d *draft) challenge(seat int) {
 	}
 	c := &d.contests[seat]
 	heard := d.heardChallengers(seat)
-	if slices.ContainsFunc(heard, d.ready) || len(heard) > 0 && d.now < c.rivalAt {
+	promising := func(challenger *wire.Seat) bool { return d.ready(challenger) && !d.isNoBetter(challenger, seat) }
+	if slices.ContainsFunc(heard, promising) || len(heard) > 0 && d.now < c.rivalAt {
 		return
 	}
 	standby := d.bestStandby(seat, func(member node.Member) bool {
@@ -208,6 +217,7 @@ func (d *draft) drawbacks(candidate *wire.Seat) []uint64 {
 	return []uint64{
 		oneIf(slices.Contains(d.contests[seat].tried, candidate.Executor)),
 		oneIf(!d.judge.Current(candidate.Executor)),
+		oneIf(d.onSlowMachine(candidate.Executor)),
 		oneIf(slices.ContainsFunc(named, sameVariant)),
 		d.distrust(seat, candidate.Variant),
 		oneIf(d.state.Doubts(candidate.Executor)),

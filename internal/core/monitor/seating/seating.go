@@ -31,6 +31,10 @@ const (
 	headStartTicks = 25 * node.Tenth
 	// trustedTicks is how long a proved challenger waits for the copy that the operator has trusted.
 	trustedTicks = 5 * node.Second
+	// A late holder that is catching up is spared until it has been owing for reprieveTicks, and no longer, since
+	// a liar can catch up slowly too. If its challenger has lagged as well, it has recoveryTicks from the end of that.
+	reprieveTicks = 4 * node.Second
+	recoveryTicks = 20 * node.Second
 	// lingerTicks is how long challengers stay once their seat is in order, in case it lapses again.
 	lingerTicks = 10 * node.Second
 )
@@ -64,6 +68,8 @@ type draft struct {
 	entry  *wire.Control
 	places []*wire.Seat
 	now    node.Ticks
+	// slow is nil until slowMachines has found them.
+	slow []string
 }
 
 // New returns the seating for the state as it is now. Draw spreads the rotations in time.
@@ -110,12 +116,10 @@ func (d *draft) changeHolder(seat int) {
 	holder := d.places[seat]
 	standing := d.judge.Standing(holder)
 	replacement := d.replacement(seat)
-	// A challenger that has only just been proved has not had the time to fall behind with anything.
-	tested := replacement != nil && d.now-d.judge.Standing(replacement).ProvedAt >= judge.BehindTicks
 	switch {
 	case holder.Empty() && replacement != nil:
 		d.promote(seat, replacement)
-	case standing.Late() && tested:
+	case standing.Late() && replacement != nil && d.outdoes(replacement, standing):
 		late := d.judge.Ejection(holder.Executor, wire.Ejection_LATE, fmt.Sprintf("owed %s, and %s overtook it", standing.Owes, replacement.Executor))
 		if standing.Slow() && d.census.Hears(holder.Executor) {
 			late.Instance = 0 // a restart would mend nothing, and cost a starved cell a standby
@@ -131,11 +135,32 @@ func (d *draft) changeHolder(seat int) {
 	}
 }
 
+// outdoes reports whether a ready challenger has shown that it is better than a late holder.
+func (d *draft) outdoes(challenger *wire.Seat, holder judge.Standing) bool {
+	standing := d.judge.Standing(challenger)
+	if holder.Hung() {
+		// One that has only just been proved has not had the time to fall behind with anything.
+		return d.now-standing.ProvedAt >= judge.BehindTicks
+	}
+	excused := standing.LaggedAt != 0 && d.now-standing.LaggedAt < recoveryTicks
+	spared := holder.Gains && (d.now-holder.OwingSince < reprieveTicks || excused)
+	return standing.KeepsPace && !spared
+}
+
+// isNoBetter reports whether a challenger has failed its trial against a late holder that still votes.
+func (d *draft) isNoBetter(challenger *wire.Seat, seat int) bool {
+	holder := d.judge.Standing(d.places[seat])
+	return holder.Late() && !holder.Hung() && d.judge.Standing(challenger).Lags
+}
+
 // replacement returns the challenger that may take a seat now, or nil. One that
 // another seat no longer needs will do as well as the seat's own.
 func (d *draft) replacement(seat int) (replacement *wire.Seat) {
 	for _, challenger := range d.places[wire.SeatCount:] {
 		if !d.judge.Standing(challenger).Ready() || !d.judge.Present(challenger.Executor) || !d.allows(seat, challenger.Variant) {
+			continue
+		}
+		if d.isNoBetter(challenger, seat) {
 			continue
 		}
 		own := int(challenger.Challenges)
@@ -295,5 +320,5 @@ func (s *Seating) Alarms() (alarms []string) {
 	if hopeless {
 		alarms = append(alarms, fmt.Sprintf("%d of 3 seats are filled: no standby is ready", d.judge.Seated()))
 	}
-	return alarms
+	return append(alarms, d.machineAlarms()...)
 }

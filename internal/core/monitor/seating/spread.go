@@ -20,7 +20,7 @@ func (d *draft) safestSeating(seats []*wire.Seat, i int) []*wire.Seat {
 		}
 		other := slices.Clone(seats)
 		other[i] = d.candidate(member.ID, i)
-		if other[i] == nil {
+		if other[i] == nil || d.keepsBeingLate(member) {
 			continue
 		}
 		other = d.safestSeating(other, i+1)
@@ -32,14 +32,17 @@ func (d *draft) safestSeating(seats []*wire.Seat, i int) []*wire.Seat {
 }
 
 func (d *draft) cost(seats []*wire.Seat) []int {
-	exposure, changes := 0, 0
+	slow, exposure, changes := 0, 0, 0
 	for i, seat := range seats {
+		if d.onSlowMachine(seat.Executor) {
+			slow++
+		}
 		exposure += d.exposure(seat.Executor, seats, i)
 		if seat != d.state.Seats[i] {
 			changes++
 		}
 	}
-	return []int{exposure, changes}
+	return []int{slow, exposure, changes}
 }
 
 // exposure counts the other seats that one failure could take along with an

@@ -1,0 +1,88 @@
+package control
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/core/node"
+)
+
+// threeMachines has all four variants without machine z.
+const threeMachines = "a1@x b1@y c1@z d1@x a2@y b2@z c2@x d2@z d3@y"
+
+// runWithSlowHolders has some executors fall behind whenever they hold a seat, and returns the seconds in which z had one.
+func (c *cell) runWithSlowHolders(seconds int, ids ...string) (seated int) {
+	for _, p := range c.named(ids) {
+		p.turns = "slow"
+	}
+	for range seconds {
+		c.run(node.Second)
+		if slices.ContainsFunc(c.puppets, func(p *puppet) bool { return p.machine == "z" && c.state.Holds(p.id) }) {
+			seated++
+		}
+	}
+	return seated
+}
+
+func (c *cell) blames(machine string) bool {
+	return slices.ContainsFunc(c.control.View().Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, "machine "+machine+" is slow") })
+}
+
+func TestASlowMachineGetsNoSeatForAWhile(t *testing.T) {
+	c := spread(threeMachines)
+	c.runWithSlowHolders(15, "c1", "b2", "d2")
+	c.elect()
+	seated := c.runWithSlowHolders(10)
+	if seated > 0 || len(c.state.Ejections) != 2 || !c.blames("z") {
+		t.Fatalf("z had a seat for %d s, after %d ejections: %s", seated, len(c.state.Ejections), c.status())
+	}
+	// It is tried again, each time after twice as long.
+	c.runWithSlowHolders(120)
+	if len(c.state.Ejections) != 4 {
+		t.Fatalf("there were %d ejections: %s", len(c.state.Ejections), c.status())
+	}
+	for _, p := range c.puppets {
+		p.turns = ""
+	}
+	if c.runWithSlowHolders(120) == 0 || c.blames("z") {
+		t.Errorf("z is well, and still avoided: %s", c.status())
+	}
+}
+
+func TestASlowMachineGetsASeatThatNoOtherCanHave(t *testing.T) {
+	c := spread(threeMachines)
+	c.runWithSlowHolders(15, "c1", "b2", "d2")
+	for _, p := range c.puppets {
+		p.turns = ""
+		p.down = p.machine == "x" || p.id == "d3"
+		c.announce(p)
+	}
+	c.run(3 * node.Second)
+	if c.judge.Voting() != 3 || !c.blames("z") {
+		t.Error(c.status())
+	}
+}
+
+func TestOneVariantBlamesAMachineOnlyWithItsMonitor(t *testing.T) {
+	c := spread("a1@x b1@y c1@z c2@z c3@x")
+	c.runWithSlowHolders(15, "c1", "c2")
+	if len(c.state.Ejections) < 2 || c.blames("z") {
+		t.Fatalf("after %d ejections: %s", len(c.state.Ejections), c.status())
+	}
+	c.layout.Monitors = []string{"m1"}
+	c.census.Of("m1").Process = c.census.Of("c1").Process
+	c.census.Of("m1").Slow = true
+	c.runWithSlowHolders(5)
+	if !c.blames("z") || c.runWithSlowHolders(10) > 0 {
+		t.Error(c.status())
+	}
+}
+
+func TestTheOnlyMachineIsNotBlamed(t *testing.T) {
+	c := spread("a1@x b1@x c1@x d1@x c2@x")
+	c.runWithSlowHolders(15, "c1", "d1")
+	if len(c.state.Ejections) < 2 || c.blames("x") {
+		t.Errorf("after %d ejections: %s", len(c.state.Ejections), c.status())
+	}
+}
