@@ -220,16 +220,18 @@ func (r *replica) resetTimers() {
 // hearCandidate leaves a peer the time for its election, unless this monitor cannot vote for it.
 func (r *replica) hearCandidate(message *raftpb.Message, last rejoin.Position) {
 	preVote := message.GetType() == raftpb.MsgPreVote
-	// Later campaigns keep their spacing, since they may be failing for want of time.
-	better := last.Before(r.tail.last) && r.campaigns <= 1 && message.GetTerm() > r.term()
+	outdone := last.Before(r.tail.last) && message.GetTerm() > r.term()
 	switch {
-	case preVote && r.lead() != rejoin.Nobody:
-		r.preceded = true
-	case better:
-		r.silence = max(r.silence, silenceTicks)
-		r.campaignAt = r.silence + 1
 	case !preVote:
+		// Others may vote for it. If they do not, the old leader is gone all the same, and need not be waited for.
+		if outdone {
+			r.silence = max(r.silence, silenceTicks)
+		}
 		r.backOff()
+	case r.lead() != rejoin.Nobody:
+		r.preceded = true
+	case outdone && r.campaigns <= 1: // later ones keep their spacing, since they may be failing for want of time
+		r.campaignAt = min(r.campaignAt, r.silence+1)
 	}
 }
 

@@ -46,16 +46,20 @@ func TestALeaderThatKeepsStallingStillJudges(t *testing.T) {
 	stage(t, func(c cast) {
 		c.runUntil(c.now + timeout.Probation.Duration())
 		const span = 8 * time.Second
-		hung, term := c.seats[0], c.oracle.view.Term
+		hung, elections := c.seats[0], 0
 		c.trouble(span, hung)
 		c.freeze(span, hung)
 		for end := c.now + span - time.Second; c.broken == nil && c.now < end; {
+			term := c.oracle.view.Term
 			c.freeze(harmlessPause/2, c.storm.leader())
 			c.runUntil(c.now + time.Second)
+			if c.oracle.view.Term != term {
+				elections++
+			}
 		}
 		held := slices.ContainsFunc(c.oracle.view.Seats[:wire.SeatCount], func(s *wire.Seat) bool { return s.Executor == hung.ID })
-		if held || c.oracle.view.Term > term+2 {
-			c.violate(Steady, "the terms went from %d to %d, and %v holds its seat: %v", term, c.oracle.view.Term, hung, held)
+		if held || elections > 2 {
+			c.violate(Steady, "there were %d elections, and %v holds its seat: %v", elections, hung, held)
 		}
 		c.runUntil(c.now + time.Second)
 	})
