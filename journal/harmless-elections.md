@@ -48,7 +48,7 @@ What was wrong at first:
 - **Each election begins an era**, and `collect` must see each one. The monitors kept 256. They now keep 4,096, and after 128 in a day the timeout is 0.4 s.
 - A disk had only the timeout. The simulator's disks take up to 120 ms now and then, and the lead moved for nothing in 2 seeds of 10.
 - The slower follower decided. One that had just caught up remembered its own stall, and made an election 100 ms longer. Delays in a term's first second no longer count,
-  and a follower whose peer has given up waits half as long. The real run above was made before that.
+  and a follower whose peer has given up waits half as long. The figures above are from before that, and before the last change below.
 - A deaf leader's chosen successor may lack its last entry. The other follower then waited for 0.4 s. It was first made to stand at once, but so did a deposed leader that
   woke during an election, which split the votes three times.
 
