@@ -14,7 +14,9 @@ const maxReport = 2000
 func (s *seat) poll(now time.Duration) *wire.Reports {
 	reports := &wire.Reports{WantsPurge: s.machine.WantsPurge(now), Entropy: make([]byte, 16)}
 	s.machine.Entropy(reports.Entropy)
-	for _, timer := range s.machine.Fired(now, maxReport, nil) {
+	s.fired = s.machine.Fired(now, maxReport, s.fired[:0])
+	reports.Timers = slices.Grow(reports.Timers, 2*len(s.fired))
+	for _, timer := range s.fired {
 		reports.Timers = append(reports.Timers, timer.ID, timer.Deadline)
 	}
 	return reports

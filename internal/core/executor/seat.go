@@ -80,6 +80,8 @@ type seat struct {
 	// wantsPurge and entropy are from the last poll.
 	wantsPurge bool
 	entropy    []byte
+	// fired is room for one poll's timers. It belongs to the executing worker.
+	fired []variant.Timer
 	// lastFired ends with the latest timers that it reported, as pairs.
 	lastFired []uint64
 	// firings is nil until the machine runs.

@@ -3,6 +3,7 @@ package executor
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -44,9 +45,11 @@ type step struct {
 	round     variant.Round
 
 	// plan and view are nil once they have been released.
-	plan    variant.Plan
-	view    variant.View
+	plan variant.Plan
+	view variant.View
+	// Once the round is sealed, results has only its changes, sorted. The memory that Apply wrote to then goes back in spare.
 	results variant.Results
+	spare   *variant.Results
 	void    []uint64
 }
 
@@ -59,7 +62,10 @@ type bundle struct {
 	replies []byte
 }
 
-var callBuffers = sync.Pool{New: func() any { return new([]meta.Call) }}
+var (
+	callBuffers   = sync.Pool{New: func() any { return new([]meta.Call) }}
+	resultBuffers = sync.Pool{New: func() any { return new(variant.Results) }}
+)
 
 func newStep(number uint64, encoded []byte, reads [][]byte) *step {
 	s := &step{encoded: encoded, reads: reads, size: len(encoded), round: variant.Round{Number: number}}
@@ -119,6 +125,7 @@ func (s *step) decode() {
 	s.unpacked = nil
 	rules := wire.RulesOf(round)
 	s.calls = callBuffers.Get().(*[]meta.Call)
+	s.bundles = make([]*bundle, 0, len(round.Writes)+len(s.reads))
 	for _, b := range round.Writes {
 		s.addBundle(b, b.Calls, rules)
 	}
@@ -139,6 +146,7 @@ func (s *step) decode() {
 		Number: s.round.Number, Rules: rules, WallTime: round.WallTime, LeaseTime: round.LeaseTime, Purge: round.Purge, Writes: (*s.calls)[:writes:writes],
 	}
 	copy(s.round.Seed[:], round.Seed)
+	s.round.Decisions = slices.Grow(s.round.Decisions, len(round.Decisions)/2)
 	for i := 1; i < len(round.Decisions); i += 2 {
 		s.round.Decisions = append(s.round.Decisions, variant.Timer{ID: round.Decisions[i-1], Deadline: round.Decisions[i]})
 	}
@@ -177,10 +185,8 @@ func invalidCall(read bool) meta.Call {
 // execute applies the round, and keeps the view that its reads are answered from.
 func (s *step) execute(machine variant.Machine, now time.Duration) (err error) {
 	writes := len(s.round.Writes)
-	s.results = variant.Results{
-		Replies: make([]byte, 0, 48*writes), Ends: make([]int, 0, writes),
-		Changes: make([]byte, 0, 256*writes+12*len(s.round.Decisions)),
-	}
+	s.spare = resultBuffers.Get().(*variant.Results)
+	s.results = variant.Results{Replies: s.spare.Replies[:0], Ends: s.spare.Ends[:0], Changes: s.spare.Changes[:0]}
 	s.view, err = machine.Apply(&s.round, s.plan, now, &s.results)
 	if err != nil {
 		return err
@@ -242,7 +248,10 @@ func (s *step) seal(chain []byte) []byte {
 		void = append(void, wire.Number(uint64(i))...)
 		s.void = append(s.void, s.round.Decisions[i].ID, s.round.Decisions[i].Deadline)
 	}
-	s.results.Changes = s.results.Changes.Sorted()
+	*s.spare = s.results
+	s.results = variant.Results{Changes: s.results.Changes.Sorted()}
+	resultBuffers.Put(s.spare)
+	s.spare = nil
 	if s.leaps() {
 		s.raiseBase()
 	}

@@ -10,7 +10,8 @@ import (
 // Sorted returns the changes of b as a new sorted batch. Of several changes to
 // one key, the last wins.
 func (b Batch) Sorted() Batch {
-	spans := make([]span, 0, len(b)/32)
+	var room [512]span // a usual round needs no more
+	spans := room[:0]
 	for rest := b; ; {
 		c, after, ok := rest.Next()
 		if !ok {
