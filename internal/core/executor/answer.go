@@ -5,12 +5,8 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-const (
-	// maxUnvotedBytes keeps the void decisions of one vote within a small message.
-	maxUnvotedBytes = 256 << 10
-	// maxRepliesBytes is where one message of replies ends.
-	maxRepliesBytes = 2 << 20
-)
+// maxUnvotedBytes keeps the void decisions of one vote within a small message.
+const maxUnvotedBytes = 256 << 10
 
 func (s *seat) startJournaling() {
 	batch := s.toJournal.takeAll()
@@ -90,19 +86,6 @@ func (s *seat) conclude() {
 	}
 }
 
-// signedReplies is a message that waits for its rounds to be durable.
-type signedReplies struct {
-	*wire.Replies
-	// toLeader says that it repeats the replies to bundles that ask for a relay.
-	toLeader bool
-}
-
-// answer is a bundle with its reply.
-type answer struct {
-	to    *wire.Bundle
-	reply *wire.Reply
-}
-
 func answersOf(batch []*step) (answers []answer) {
 	for _, step := range batch {
 		for _, b := range step.bundles {
@@ -110,41 +93,6 @@ func answersOf(batch []*step) (answers []answer) {
 		}
 	}
 	return answers
-}
-
-// signReplies packs replies into messages, with one signature each. It runs on a worker.
-func (s *seat) signReplies(answers []answer) (messages []signedReplies) {
-	for _, gateway := range s.cell.Gateways {
-		for _, toLeader := range []bool{false, true} {
-			for _, replies := range packReplies(answers, gateway, toLeader) {
-				statement := node.State(s.env, wire.Statement_REPLY, replies[0].Round, nil, wire.ReplyDigests(gateway, replies))
-				messages = append(messages, signedReplies{&wire.Replies{Gateway: gateway, Replies: replies, Statement: statement}, toLeader})
-			}
-		}
-	}
-	return messages
-}
-
-// packReplies returns the replies for one gateway, in lists that each fit a message.
-func packReplies(answers []answer, gateway string, onlyRelayed bool) (lists [][]*wire.Reply) {
-	var list []*wire.Reply
-	size := 0
-	for _, a := range answers {
-		if a.to.Gateway != gateway || onlyRelayed && !a.to.Relay {
-			continue
-		}
-		list = append(list, a.reply)
-		size += len(a.reply.Replies)
-		if size >= maxRepliesBytes || len(list) == wire.MaxReplies {
-			lists = append(lists, list)
-			list = nil
-			size = 0
-		}
-	}
-	if list != nil {
-		lists = append(lists, list)
-	}
-	return lists
 }
 
 func (s *step) replyTo(b *bundle) *wire.Reply {

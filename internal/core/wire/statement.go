@@ -33,12 +33,16 @@ func (r *Reply) answer() Digest { return Hash(r.RoundHash, r.Replies) }
 func ReplyDigests(gateway string, replies []*Reply) []byte {
 	digests := make([]byte, 0, 2*sha256.Size*len(replies))
 	for _, r := range replies {
-		question := r.Question(gateway)
-		answer := r.answer()
-		digests = append(digests, question[:]...)
-		digests = append(digests, answer[:]...)
+		digests = r.AppendDigests(digests, gateway)
 	}
 	return digests
+}
+
+// AppendDigests appends this reply's part of a REPLY statement.
+func (r *Reply) AppendDigests(digests []byte, gateway string) []byte {
+	question := r.Question(gateway)
+	answer := r.answer()
+	return append(append(digests, question[:]...), answer[:]...)
 }
 
 // AnswerTo returns the digest of the first answer that a REPLY statement gives to a question, or nil.

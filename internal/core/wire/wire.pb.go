@@ -207,7 +207,7 @@ const (
 	Statement_AUDIT Statement_Kind = 2
 	// The digest of a range at checkpoint number. The subject is the digest of the request.
 	Statement_RANGE Statement_Kind = 3
-	// For each reply of one message, the digests of its question and its answer. The first is from round number.
+	// For each reply of one or more messages, the digests of its question and its answer. The first is from round number.
 	Statement_REPLY Statement_Kind = 4
 	// The executor's whole state, as of checkpoint number, would survive a power cut.
 	// The subject is that checkpoint's round, and the digest is that round's hash.
