@@ -83,9 +83,10 @@ func (s *seat) unplan(step *step) {
 	s.plannedWeight -= step.weight
 }
 
-// passPrepared passes on, in order, the rounds that are both prepared and committed.
+// passPrepared passes on, in order, the rounds that are prepared.
 func (s *seat) passPrepared() {
-	for !s.leaping && len(s.preparing) > 0 && s.preparing[0].prepared && !s.preparing[0].tentative() {
+	for !s.leaping && len(s.preparing) > 0 && s.preparing[0].prepared {
+		s.preparing[0].passed = true
 		s.leaping = s.preparing[0].leaps()
 		s.toExecute.waiting = append(s.toExecute.waiting, s.preparing[0])
 		s.preparing[0] = nil

@@ -30,9 +30,11 @@ type step struct {
 	prepared bool
 	// dropped is set for a preview that was given up while a lane had it.
 	dropped bool
-	// entry is nil until the round is known to be committed.
-	entry *wire.JournalEntry
-	cuts  uint64
+	// passed is set once it has been passed on for execution, and delivery once it is known to be committed.
+	passed   bool
+	delivery *wire.Delivery
+	entry    *wire.JournalEntry
+	cuts     uint64
 	// leapAt and revokes are known from decode on.
 	leapAt  int64
 	revokes bool
@@ -76,11 +78,14 @@ func newStep(number uint64, encoded []byte, reads [][]byte) *step {
 }
 
 func (s *step) commit(d *wire.Delivery) {
-	s.entry = &wire.JournalEntry{Number: d.Number, Position: d.Position, Hash: d.Hash, Round: s.encoded, Signature: d.Signature}
+	if s.entry == nil {
+		s.entry = &wire.JournalEntry{Number: d.Number, Hash: d.Hash, Round: s.encoded}
+	}
+	s.delivery = d
 	s.cuts = d.Cuts
 }
 
-func (s *step) tentative() bool { return s.entry == nil }
+func (s *step) tentative() bool { return s.delivery == nil }
 
 func (s *step) readBundles() []*bundle { return s.bundles[s.firstRead:] }
 
