@@ -22,47 +22,27 @@ func (s *seat) startJournaling() {
 		s.sealReplayed(batch, bytes)
 		return
 	}
-	earlier := s.unrecorded
-	s.unrecorded = nil
-	deliveries := make([]*wire.Delivery, len(batch))
-	var tentative []*step
-	for i, step := range batch {
-		deliveries[i] = step.delivery
-		if step.tentative() {
-			tentative = append(tentative, step)
-		}
-	}
 	s.journaling.Do(func() error {
-		for _, entry := range earlier {
-			err := s.journal.append(entry)
-			if err != nil {
-				return err
-			}
-		}
-		err := s.record(batch, deliveries)
+		err := s.record(batch)
 		replies = s.signReplies(answersOf(batch))
 		return err
 	}, func() {
 		s.toJournal.busy = false
 		s.unjournaledBytes -= bytes
 		if s.next != 0 {
-			s.held = append(s.held, journaled{batch, replies, tentative})
+			s.sendReplies(replies)
+			s.answered = append(s.answered, batch...)
 		}
 	})
 }
 
 // record extends the vote chain over a batch, and makes it durable.
-func (s *seat) record(batch []*step, deliveries []*wire.Delivery) (err error) {
+func (s *seat) record(batch []*step) error {
 	answersWrites := false
-	for i, step := range batch {
+	for _, step := range batch {
 		s.votes = step.seal(s.votes)
 		answersWrites = answersWrites || step.revokes || len(step.round.Writes) > 0 || len(step.results.Changes) > 0
-		if deliveries[i] == nil {
-			err = s.journal.append(step.entry, tentativeMark)
-		} else {
-			err = s.journal.append(step.committedEntry(deliveries[i]))
-		}
-		if err != nil {
+		if err := s.journal.append(step.entry); err != nil {
 			return err
 		}
 	}

@@ -237,7 +237,7 @@ func (h *Host) followSeat() {
 	}
 	replay := h.dueReplay()
 	switch {
-	case h.seat != nil && (h.seat.epoch != given.GetEpoch() || h.seat.overruled || h.seat.replay != nil && h.seat.replayIsOver(replay)):
+	case h.seat != nil && (h.seat.epoch != given.GetEpoch() || h.seat.replay != nil && h.seat.replayIsOver(replay)):
 		h.seat.stop()
 	case h.seat != nil && h.seat.isSpent():
 		h.leastBase = h.seat.leapt

@@ -14,8 +14,8 @@ func (s *seat) accept(m *wire.Deliveries) {
 			s.extend(d)
 		}
 	}
-	if p := m.Preview; p != nil && s.next != 0 && p.Number == s.next+uint64(len(s.previews)) {
-		s.takePreview(p)
+	if p := m.Preview; p != nil && p.Number == s.next+uint64(len(s.previews)) {
+		s.previews = append(s.previews, s.queue(p.Number, p.Round, p.Reads))
 	}
 	s.acceptPlacements(m.Placements)
 }
@@ -35,14 +35,9 @@ func (s *seat) extend(d *wire.Delivery) {
 		return
 	}
 	switch {
-	case s.previewed(d):
+	case len(s.previews) > 0 && bytes.Equal(d.Hash, wire.RoundHash(s.hash, d.Number, s.previews[0].encoded)):
 		s.previews[0].commit(d)
 		s.previews = slices.Delete(s.previews, 0, 1)
-	case s.ranAhead():
-		s.env.Log().Warn("starting again, since a round that was executed has been overruled", "round", d.Number)
-		s.overruled = true
-		s.next = 0
-		return
 	case len(d.Round) > 0:
 		s.dropPreviews()
 		s.queue(d.Number, d.Round, d.Reads).commit(d)
@@ -56,17 +51,16 @@ func (s *seat) extend(d *wire.Delivery) {
 }
 
 func (s *seat) dropPreviews() {
-	kept := 0
-	for kept < len(s.previews) && s.previews[kept].passed {
-		kept++
+	if len(s.previews) == 0 {
+		return
 	}
-	for _, step := range s.previews[kept:] {
+	for _, step := range s.previews {
 		step.dropped = true
 		if step.prepared {
 			s.discard(step)
 		}
 	}
-	s.previews = s.previews[:kept]
+	s.previews = nil
 	s.toPrepare = slices.DeleteFunc(s.toPrepare, (*step).tentative)
 	s.preparing = slices.DeleteFunc(s.preparing, (*step).tentative)
 }

@@ -32,9 +32,6 @@ type journalSegment struct{ number, lastRound uint64 }
 func openJournal(fs disk.FS, found *chain) (j *journal, err error) {
 	j = new(journal)
 	j.log, err = wal.Open(fs, journalDir, func(at wal.Location, record []byte) error {
-		if len(record) > 0 && record[0] == tentativeMark {
-			return nil
-		}
 		entry, err := parseEntry(record)
 		if err != nil {
 			return err
@@ -49,9 +46,6 @@ func openJournal(fs disk.FS, found *chain) (j *journal, err error) {
 // ReadJournal visits the entries in an executor's folder, in the order written.
 func ReadJournal(fs disk.FS, visit func(*wire.JournalEntry) error) error {
 	return wal.Read(fs, journalDir, func(_ wal.Location, record []byte) error {
-		if len(record) > 0 && record[0] == tentativeMark {
-			return nil
-		}
 		entry, err := parseEntry(record)
 		if err != nil {
 			return err
@@ -68,8 +62,8 @@ func parseEntry(record []byte) (*wire.JournalEntry, error) {
 	return entry, nil
 }
 
-func (j *journal) append(entry *wire.JournalEntry, mark ...byte) (err error) {
-	if j.scratch, err = (proto.MarshalOptions{}).MarshalAppend(append(j.scratch[:0], mark...), entry); err != nil {
+func (j *journal) append(entry *wire.JournalEntry) (err error) {
+	if j.scratch, err = (proto.MarshalOptions{}).MarshalAppend(j.scratch[:0], entry); err != nil {
 		return err
 	}
 	at, err := j.log.Append(j.scratch)

@@ -84,7 +84,7 @@ func (s *seat) releaseViews() {
 	p := &s.placed
 	for len(p.views) > 0 {
 		oldest := p.views[0]
-		mayBePlacedAt := (len(p.views) == 1 || oldest.round+1 >= s.next) && oldest.rules >= meta.Rules6
+		mayBePlacedAt := len(p.views) == 1 && oldest.rules >= meta.Rules6
 		if mayBePlacedAt || oldest.readers > 0 || len(p.waiting) > 0 && p.waiting[0].Round <= oldest.round {
 			return
 		}

@@ -83,10 +83,9 @@ func (s *seat) unplan(step *step) {
 	s.plannedWeight -= step.weight
 }
 
-// passPrepared passes on, in order, the rounds that are prepared.
+// passPrepared passes on, in order, the rounds that are both prepared and committed.
 func (s *seat) passPrepared() {
-	for !s.leaping && len(s.preparing) > 0 && s.preparing[0].prepared {
-		s.preparing[0].passed = true
+	for !s.leaping && len(s.preparing) > 0 && s.preparing[0].prepared && !s.preparing[0].tentative() {
 		s.leaping = s.preparing[0].leaps()
 		s.toExecute.waiting = append(s.toExecute.waiting, s.preparing[0])
 		s.preparing[0] = nil

@@ -44,10 +44,7 @@ func (s *seat) reportAgain() {
 
 // report carries the mark that the leader judges by, so it is also sent while a slow round holds up the polls.
 func (s *seat) report(timers []uint64) {
-	if s.next == 0 {
-		return
-	}
 	s.reportedAt = s.ticks
-	reports := &wire.Reports{Timers: timers, WantsPurge: s.wantsPurge, Entropy: s.entropy, ReportedThrough: min(s.firings.reportedThrough(), s.next-1)}
+	reports := &wire.Reports{Timers: timers, WantsPurge: s.wantsPurge, Entropy: s.entropy, ReportedThrough: s.firings.reportedThrough()}
 	s.tellLeader(&wire.Message{Body: &wire.Message_Reports{Reports: reports}})
 }

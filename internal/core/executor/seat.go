@@ -73,11 +73,6 @@ type seat struct {
 	lastVote *wire.Message
 	sent     sentReplies
 
-	// held waits for commits, and unrecorded has the true entries of rounds that were journaled before theirs.
-	held       []journaled
-	unrecorded []*wire.JournalEntry
-	overruled  bool
-
 	// stored is news for the machine: the last round that the store holds.
 	stored     uint64
 	pollDue    bool
@@ -191,7 +186,6 @@ func (s *seat) flush() {
 	s.passExecuted()
 	s.startReading()
 	s.startPlacedReads()
-	s.releaseCommitted()
 	s.startJournaling()
 	s.conclude()
 	s.startExecuting()

@@ -30,11 +30,9 @@ type step struct {
 	prepared bool
 	// dropped is set for a preview that was given up while a lane had it.
 	dropped bool
-	// passed is set once it has been passed on for execution, and delivery once it is known to be committed.
-	passed   bool
-	delivery *wire.Delivery
-	entry    *wire.JournalEntry
-	cuts     uint64
+	// entry is nil until the round is known to be committed.
+	entry *wire.JournalEntry
+	cuts  uint64
 	// leapAt and revokes are known from decode on.
 	leapAt  int64
 	revokes bool
@@ -78,14 +76,11 @@ func newStep(number uint64, encoded []byte, reads [][]byte) *step {
 }
 
 func (s *step) commit(d *wire.Delivery) {
-	if s.entry == nil {
-		s.entry = &wire.JournalEntry{Number: d.Number, Hash: d.Hash, Round: s.encoded}
-	}
-	s.delivery = d
+	s.entry = &wire.JournalEntry{Number: d.Number, Position: d.Position, Hash: d.Hash, Round: s.encoded, Signature: d.Signature}
 	s.cuts = d.Cuts
 }
 
-func (s *step) tentative() bool { return s.delivery == nil }
+func (s *step) tentative() bool { return s.entry == nil }
 
 func (s *step) readBundles() []*bundle { return s.bundles[s.firstRead:] }
 
