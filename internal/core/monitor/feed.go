@@ -20,7 +20,6 @@ const (
 
 // feed is the stream of rounds to one executor.
 type feed struct {
-	executor     string
 	subscription uint64
 	from, next   uint64
 	// placement is the number of the next that it is to be sent, or spared.
@@ -39,7 +38,7 @@ type feed struct {
 func (l *leader) subscribe(from *node.Peer, status *wire.Status) {
 	f := l.feeds[from.ID]
 	if f == nil {
-		f = &feed{executor: from.ID, subscribedAt: -node.Second, certificatesAt: -node.Second}
+		f = &feed{subscribedAt: -node.Second, certificatesAt: -node.Second}
 		l.feeds[from.ID] = f
 	}
 	if f.subscription != status.Subscription && l.ticks-f.subscribedAt >= idleTicks {

@@ -49,7 +49,7 @@ func (l *leader) checkLead() {
 	}
 	asked := c.quickest
 	lacksWitness := len(l.undated) > 0 && !slices.ContainsFunc(asked, l.isElsewhere)
-	if askAll || len(asked) == 0 || c.passed < c.sent || c.sent%everybodyOneIn == 0 || lacksWitness {
+	if len(asked) == 0 || c.passed < c.sent || c.sent%everybodyOneIn == 0 || lacksWitness {
 		asked = l.peers()
 	}
 	c.wanted = false

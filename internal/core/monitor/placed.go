@@ -62,8 +62,6 @@ type placement struct {
 	// check is the nonce of the first check of the lead that follows it.
 	check   uint64
 	checked bool
-	// skips is the holder that is not sent it, if any.
-	skips string
 	// answered is its gateway's word. Votes do not show that, since a liar may vote and withhold its replies.
 	answered bool
 }
@@ -161,7 +159,7 @@ func (l *leader) isPlaced(bundle *wire.Bundle) bool {
 }
 
 // placesReads reports whether every node is known to have the messages for that.
-func (l *leader) placesReads() bool { return wire.RulesOf(l.state) >= meta.Rules6 && !readsInLog }
+func (l *leader) placesReads() bool { return wire.RulesOf(l.state) >= meta.Rules6 }
 
 // nextToOrder returns the bundle for a round to take next, or nil.
 func (l *leader) nextToOrder() *wire.Bundle {
@@ -176,11 +174,10 @@ func (l *leader) nextToOrder() *wire.Bundle {
 func (l *leader) placeReads() {
 	p := &l.placed
 	now := l.env.Now()
-	if gap := now - p.lastAt; gap > 0 && gap < trialGap && p.owed >= busyReadCost {
+	if gap := now - p.lastAt; gap > 0 && gap < readGap && p.owed >= busyReadCost {
 		return
 	}
 	var checked bool
-	var skips string
 	for first := true; ; first = false {
 		bundle := l.gate.NextRead(l.backlogs())
 		if bundle == nil || !l.isPlaced(bundle) || l.lacksMajority() {
@@ -199,35 +196,17 @@ func (l *leader) placeReads() {
 		if first {
 			checked = node.Draw(l.env)%checkedOneIn == 0
 			p.lastAt = now
-			skips = l.thirdSeat(checked)
-		}
-		if bundle.Relay { // its gateway has lately lacked a second ballot
-			skips = ""
 		}
 		l.past.readBytes += uint64(len(bundle.Calls))
 		p.add(&placement{
 			Placement: &wire.Placement{Round: l.state.Round, Bundle: bundle},
 			gateway:   bundle.Gateway, id: bundle.Id, round: l.state.Round, hash: l.state.Hash,
-			at: l.ticks, check: l.checks.want(), checked: checked, skips: skips,
+			at: l.ticks, check: l.checks.want(), checked: checked,
 		})
 	}
 	// Only votes show which seat trails, so rounds must not be far apart in work.
 	l.roundDue = l.roundDue || p.costSince >= uint64(meta.RoundWeight)
 	l.checkLead()
-}
-
-// thirdSeat picks the holder that is left out of a batch: one that trails, or else each in turn.
-func (l *leader) thirdSeat(checked bool) string {
-	if !twoSeats || checked || l.judge.Seated() < wire.SeatCount {
-		return ""
-	}
-	third := int(l.checks.sent % wire.SeatCount)
-	for place := range wire.SeatCount {
-		if l.judge.Behind(place) > max(2, l.judge.Behind(third)) {
-			third = place
-		}
-	}
-	return l.state.Seats[third].Executor
 }
 
 // countCalls returns the number of calls that have been placed since the last round, for the next.
@@ -251,9 +230,6 @@ func (l *leader) confirmReads(check uint64) {
 	rest := p.from(p.confirmed)
 	due := rest[:sort.Search(len(rest), func(i int) bool { return rest[i].check > check })]
 	p.confirmed += uint64(len(due))
-	if confirmFirst {
-		return
-	}
 	for _, gateway := range l.cell.Gateways {
 		var confirmations []*wire.Confirmation
 		var last *wire.Confirmation
@@ -265,7 +241,6 @@ func (l *leader) confirmReads(check uint64) {
 				last = &wire.Confirmation{Round: placed.round, RoundHash: placed.hash}
 				confirmations = append(confirmations, last)
 			}
-			last.Skips = append(last.Skips, placed.skips)
 			last.Bundles = append(last.Bundles, placed.id)
 		}
 		for _, confirmation := range confirmations {
@@ -291,9 +266,6 @@ func (p *placements) pick(f *feed, to *shipment, patience, now node.Ticks) (done
 		switch {
 		case placed.round >= f.next:
 			return true
-		case confirmFirst && f.placement >= p.confirmed:
-			return false
-		case placed.skips == f.executor: // the confirmation says so
 		case placed.Placement == nil:
 			to.spared = append(to.spared, &wire.Bundle{Gateway: placed.gateway, Id: placed.id})
 		case !placed.checked && now-placed.at < patience, to.bytes >= maxDeliveryBytes:

@@ -148,7 +148,6 @@ func (b *box) send(view *wire.View, relay bool) *wire.Bundle {
 	b.sentBy = view
 	b.deadline = b.openedAt + boxTicks
 	b.accountable = true
-	relay = relay || b.relay
 	b.relay = relay
 	if b.class.reads() {
 		digest := wire.Hash(b.calls)

@@ -291,7 +291,6 @@ func (v *Voter) Link(peer *node.Peer, up bool) {
 func (v *Voter) Tick() {
 	v.ticks++
 	v.tickLinks()
-	v.askThird()
 	v.byAge = slices.DeleteFunc(v.byAge, func(b *box) bool {
 		v.noteShortage(b)
 		if !b.answered && v.ticks >= b.deadline {

@@ -2004,12 +2004,10 @@ func (x *Spared) GetBundles() []uint64 {
 // Confirmation tells a gateway after which round its reads were placed, and that
 // a majority of the monitors has been in the leader's term since they arrived.
 type Confirmation struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Round     uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	RoundHash []byte                 `protobuf:"bytes,2,opt,name=round_hash,json=roundHash,proto3" json:"round_hash,omitempty"`
-	Bundles   []uint64               `protobuf:"varint,3,rep,packed,name=bundles,proto3" json:"bundles,omitempty"`
-	// For each bundle, the holder that was not sent it, if any.
-	Skips         []string `protobuf:"bytes,4,rep,name=skips,proto3" json:"skips,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	RoundHash     []byte                 `protobuf:"bytes,2,opt,name=round_hash,json=roundHash,proto3" json:"round_hash,omitempty"`
+	Bundles       []uint64               `protobuf:"varint,3,rep,packed,name=bundles,proto3" json:"bundles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2061,13 +2059,6 @@ func (x *Confirmation) GetRoundHash() []byte {
 func (x *Confirmation) GetBundles() []uint64 {
 	if x != nil {
 		return x.Bundles
-	}
-	return nil
-}
-
-func (x *Confirmation) GetSkips() []string {
-	if x != nil {
-		return x.Skips
 	}
 	return nil
 }
@@ -8137,13 +8128,12 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vdirectories\x18\x03 \x03(\x06R\vdirectories\">\n" +
 	"\x06Spared\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x18\n" +
-	"\abundles\x18\x02 \x03(\x04R\abundles\"s\n" +
+	"\abundles\x18\x02 \x03(\x04R\abundles\"]\n" +
 	"\fConfirmation\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
 	"round_hash\x18\x02 \x01(\fR\troundHash\x12\x18\n" +
-	"\abundles\x18\x03 \x03(\x04R\abundles\x12\x14\n" +
-	"\x05skips\x18\x04 \x03(\tR\x05skips\"\xb0\x01\n" +
+	"\abundles\x18\x03 \x03(\x04R\abundles\"\xb0\x01\n" +
 	"\aRefusal\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.ledgerline.wire.Refusal.ReasonR\x06reason\x12\x18\n" +
 	"\abundles\x18\x02 \x03(\x04R\abundles\x12\x17\n" +
