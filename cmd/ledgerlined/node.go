@@ -26,5 +26,5 @@ func buildMonitor(kit *process.Kit) (node.Actor, error) {
 
 func buildGateway(kit *process.Kit) (node.Actor, error) {
 	c := kit.Config
-	return gateway.New(kit.Env, kit.Post, kit.Clients, &gateway.Setting{Credentials: c.Credentials, Cell: c.Cell.Name, Cells: c.Cells, Added: c.Cell.Added})
+	return gateway.New(kit.Env, kit.Post, kit.Clients, &gateway.Setting{Credentials: c.Credentials, Cell: c.Cell.Name, Cells: c.Cells, Added: c.Cell.Added, Loop: kit.Loop})
 }

@@ -35,6 +35,7 @@ func (g *gateway) serveBare(secure net.Conn, socket *socket, who *identity) {
 	b := &bare{secure: secure, socket: socket}
 	b.lane, b.number = g.lanes.next()
 	b.pipeline = newPipeline(g, who, b.wake)
+	b.pipeline.bare = b
 	b.frames = api.BareReader{From: secure, MaxBodyBytes: api.MaxFrameBytes}
 	socket.polled = true
 	_ = socket.control(func(fd int) error {
@@ -52,6 +53,7 @@ func (g *gateway) serveBare(secure net.Conn, socket *socket, who *identity) {
 	if b.receive() {
 		b.listen()
 	}
+	b.lane.loop.Serve()
 }
 
 func (b *bare) listen() {
@@ -119,6 +121,13 @@ func (b *bare) stopReading(err error) {
 func (b *bare) wake() {
 	if b.wakes.Add(1) == 1 {
 		b.lane.schedule(b)
+	}
+}
+
+// sendNow is wake for a caller that has the time to send a frame itself. It never blocks.
+func (b *bare) sendNow() {
+	if b.wakes.Add(1) == 1 {
+		b.sendAtOnce()
 	}
 }
 

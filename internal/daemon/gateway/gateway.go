@@ -107,12 +107,14 @@ type Setting struct {
 	Cells []string
 	// Added says that the cell is younger than the cluster, which may have revoked certificates before.
 	Added bool
+	// Loop, unless nil, lets the lanes run the actor themselves.
+	Loop Loop
 }
 
 // New returns a gateway's actor, and serves clients until the listener is closed.
 // post must run a function as one of the actor's events.
 func New(env node.Env, post func(func()), listener net.Listener, setting *Setting) (node.Actor, error) {
-	lanes, err := openLanes()
+	lanes, err := openLanes(setting.Loop, post)
 	if err != nil {
 		return nil, err
 	}
@@ -269,12 +271,7 @@ func (g *gateway) Flush() {
 		g.admitWaiting()
 	}
 	g.Voter.Flush()
-	for _, p := range g.stirred {
-		p.stirred = false
-		p.outbox.wake()
-	}
-	clear(g.stirred)
-	g.stirred = g.stirred[:0]
+	g.sendStirred()
 }
 
 // await runs event in the actor, and waits for the one answer that it or a later event gives.

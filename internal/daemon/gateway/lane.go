@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/nonblock"
 )
 
 // lane reads and writes many bare connections, with one goroutine for each direction.
@@ -22,6 +24,7 @@ type lane struct {
 	// poll is an epoll instance, for which Go's own poller waits.
 	poll   *os.File
 	pollFD int
+	loop   Loop
 	filled chan struct{}
 	closed chan struct{}
 
@@ -38,10 +41,13 @@ type lanes struct {
 	dealt atomic.Uint64
 }
 
-func openLanes() (*lanes, error) {
+func openLanes(loop Loop, post func(func())) (*lanes, error) {
+	if loop == nil {
+		loop = postingLoop(post)
+	}
 	opened := new(lanes)
 	for range max(1, runtime.GOMAXPROCS(0)/2) {
-		l, err := openLane()
+		l, err := openLane(loop)
 		if err != nil {
 			opened.close()
 			return nil, fmt.Errorf("making a poller: %w", err)
@@ -67,7 +73,7 @@ func (l *lanes) close() {
 	}
 }
 
-func openLane() (*lane, error) {
+func openLane(loop Loop) (*lane, error) {
 	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -77,7 +83,7 @@ func openLane() (*lane, error) {
 		return nil, err
 	}
 	l := &lane{
-		poll: os.NewFile(uintptr(fd), "epoll"), pollFD: fd,
+		poll: os.NewFile(uintptr(fd), "epoll"), pollFD: fd, loop: loop,
 		filled: make(chan struct{}, 1), closed: make(chan struct{}), members: map[uint64]*bare{},
 	}
 	go l.keepReading()
@@ -130,15 +136,16 @@ func (l *lane) keepReading() {
 	var count int
 	look := func(fd uintptr) bool {
 		var err error
-		count, err = unix.EpollWait(int(fd), events[:], 0)
+		count, err = nonblock.Events(int(fd), events[:])
 		return count > 0 || err == unix.EINTR
 	}
 	for poll, err := l.poll.SyscallConn(); err == nil && poll.Read(look) == nil; {
-		for _, event := range events[:max(count, 0)] {
+		for _, event := range events[:count] {
 			if b := l.member(event); b != nil {
 				b.takeTurn()
 			}
 		}
+		l.loop.Serve()
 	}
 }
 

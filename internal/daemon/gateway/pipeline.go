@@ -14,6 +14,8 @@ type pipeline struct {
 	gateway *gateway
 	who     *identity
 	outbox  outbox
+	// bare is its connection, or nil for one of gRPC's streams.
+	bare *bare
 	// stirred belongs to the actor, and says that the gateway lists this pipeline.
 	stirred bool
 }
@@ -34,7 +36,7 @@ func (p *pipeline) accept(items []byte) error {
 		// The actor answers, so that a gateway whose actor hangs seems as dead as it is.
 		p.outbox.expect(1)
 		p.who.spendIdle(1)
-		p.gateway.post(p.pong)
+		p.post(p.pong)
 		return nil
 	}
 	p.outbox.expect(count)
@@ -53,7 +55,7 @@ func (p *pipeline) accept(items []byte) error {
 	if len(b.requests) == 0 {
 		b.recycle()
 	} else {
-		p.gateway.post(b.submit)
+		p.post(b.submit)
 	}
 	return nil
 }
@@ -72,6 +74,15 @@ func (p *pipeline) fit(reply []byte) []byte {
 		return reply[:1]
 	}
 	return reply
+}
+
+// post leaves it to the reader of a bare connection to have the actor run, once it has read all there is.
+func (p *pipeline) post(event func()) {
+	if p.bare != nil {
+		p.bare.lane.loop.Queue(event)
+	} else {
+		p.gateway.post(event)
+	}
 }
 
 func countItems(items []byte) (count int, err error) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/api"
+	"ledgerline/internal/daemon/nonblock"
 )
 
 const (
@@ -81,10 +82,10 @@ func (s *socket) Read(p []byte) (n int, err error) {
 		return 0, os.ErrDeadlineExceeded
 	}
 	err = s.control(func(fd int) (err error) {
-		n, err = unix.Read(fd, p)
+		n, err = nonblock.Read(fd, p)
 		return err
 	})
-	s.taken += max(n, 0)
+	s.taken += n
 	if s.readable -= n; n < len(p) {
 		s.readable = 0 // asking again would only cost a system call
 	}
@@ -123,8 +124,8 @@ func (s *socket) Write(p []byte) (int, error) {
 func (s *socket) writeThrough(p []byte) (int, error) {
 	var written int
 	_ = s.control(func(fd int) error { // the write below will meet the error again
-		n, err := unix.Write(fd, p)
-		written = max(n, 0)
+		n, err := nonblock.Write(fd, p)
+		written = n
 		return err
 	})
 	if written == len(p) {
@@ -150,10 +151,10 @@ func (s *socket) flushAtOnce() bool {
 	}
 	var n int
 	_ = s.control(func(fd int) (err error) { // flush will meet the error again
-		n, err = unix.Write(fd, *s.held)
+		n, err = nonblock.Write(fd, *s.held)
 		return err
 	})
-	if rest := (*s.held)[max(n, 0):]; len(rest) > 0 {
+	if rest := (*s.held)[n:]; len(rest) > 0 {
 		*s.held = (*s.held)[:copy(*s.held, rest)]
 		return false
 	}

@@ -59,14 +59,14 @@ func newLoop(mesh *link.Mesh) *loop {
 	}
 	l.ctx, l.fail = context.WithCancelCause(context.Background())
 	l.turn.Lock()
-	mesh.DeliverBy(l.serve)
+	mesh.DeliverBy(l.Serve)
 	return l
 }
 
 // run returns the error that ended the node.
 func (l *loop) run(actor node.Actor) error {
 	var stopTimer func()
-	l.setTimer, stopTimer = startTimer(l.serve)
+	l.setTimer, stopTimer = startTimer(l.Serve)
 	defer stopTimer()
 	l.actor = actor
 	l.began = time.Now()
@@ -84,8 +84,8 @@ func (l *loop) run(actor node.Actor) error {
 	return context.Cause(l.ctx)
 }
 
-// serve sees to it that the events so far are handled, on the caller's goroutine if no other is at it.
-func (l *loop) serve() { l.serveFor(borrowTime) }
+// Serve sees to it that the events so far are handled, on the caller's goroutine if no other is at it.
+func (l *loop) Serve() { l.serveFor(borrowTime) }
 
 func (l *loop) serveFor(limit time.Duration) {
 	l.wanted.Store(true)
@@ -120,9 +120,12 @@ func (l *loop) burst() {
 		l.do(<-l.posts)
 	}
 	l.do(l.actor.Flush)
+	var wake node.Wake
+	l.do(func() { wake = node.NextWake(l.actor) })
+	flushed := time.Since(l.began)
 	l.mesh.Release()
 	ended := time.Since(l.began)
-	if next := l.schedule.next(); next != l.timerAt {
+	if next := l.schedule.next(wake, flushed); next != l.timerAt {
 		l.timerAt = next
 		l.setTimer(next - ended)
 	}
@@ -162,12 +165,12 @@ func (l *loop) Link(peer *node.Peer, up bool) { l.do(func() { l.actor.Link(peer,
 
 // post has the loop's own goroutine handle an event.
 func (l *loop) post(event func()) {
-	l.queue(event)
+	l.Queue(event)
 	nudge(l.called)
 }
 
-// queue leaves an event for the next burst, which the caller must bring about.
-func (l *loop) queue(event func()) {
+// Queue leaves an event for the next burst, which the caller must bring about.
+func (l *loop) Queue(event func()) {
 	select {
 	case l.posts <- event:
 		return

@@ -72,6 +72,11 @@ type Kit struct {
 	// Post makes a function one of the actor's events. Any goroutine but the
 	// actor's own may call it, and waits while too many are queued.
 	Post func(func())
+	// Loop is Post in two halves, for a goroutine that has the time to run the actor itself.
+	Loop interface {
+		Queue(event func())
+		Serve()
+	}
 	// Mux is the node's loopback HTTP endpoint.
 	Mux *http.ServeMux
 
@@ -153,6 +158,7 @@ func run(kit *Kit, build Build) error {
 	}
 	loop := newLoop(mesh)
 	kit.Config, kit.Post, kit.Mux = config, loop.post, newMux(loop)
+	kit.Loop = loop
 	kit.Env = newEnv(loop, config.Instance, config.Credentials.Key, osdisk.Dir(config.Dir))
 	go func() { loop.fail(serveHTTP(metrics, kit.Mux)) }()
 	go followLayout(orders, func(nodes []link.Address) { loop.post(func() { mesh.Update(nodes) }) })

@@ -15,9 +15,8 @@ type schedule struct {
 	ticked node.Ticks
 	// missed is how many came to nothing just before it.
 	missed node.Ticks
-	// nap is how many of the next may come late. It and flushAt, which is 0 for never, last until the next burst.
-	nap     node.Ticks
-	flushAt time.Duration
+	// nap is how many of the next may come late.
+	nap node.Ticks
 }
 
 // advance returns how many ticks the actor has slept through, and whether a further one is due.
@@ -27,24 +26,17 @@ func (s *schedule) advance(now time.Duration) (slept node.Ticks, due bool) {
 	slept = min(passed, s.nap)
 	s.ticked += passed
 	s.missed = max(passed-slept-1, 0)
-	s.nap = 0
-	s.flushAt = 0
 	return slept, passed > slept
 }
 
-func (s *schedule) flushBy(at time.Duration) {
-	if s.flushAt == 0 || at < s.flushAt {
-		s.flushAt = at
-	}
-}
-
-// next is when a burst is needed, if nothing else happens.
-func (s *schedule) next() time.Duration {
+// next takes the actor's word, and returns when a burst is needed if nothing else happens.
+func (s *schedule) next(wake node.Wake, now time.Duration) time.Duration {
+	s.nap = wake.LateTicks
 	tickAt := (s.ticked + s.nap + 1).Duration()
-	if s.flushAt == 0 {
+	if wake.FlushIn == 0 {
 		return tickAt
 	}
-	return min(tickAt, s.flushAt)
+	return min(tickAt, now+wake.FlushIn)
 }
 
 // startTimer calls fired after each time that is given to set, which replaces the one before.

@@ -60,8 +60,8 @@ func (w *worker) finish(done func()) {
 		w.loop.post(done)
 		return
 	}
-	w.loop.queue(done)
-	w.loop.serve()
+	w.loop.Queue(done)
+	w.loop.Serve()
 }
 
 func (w *worker) take() (next job, ok bool) {
