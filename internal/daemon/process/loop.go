@@ -38,6 +38,8 @@ type loop struct {
 	// running is set once the actor has been built.
 	running   atomic.Bool
 	overheard *overheard
+	// slack says that slowMonitorThread has been at work.
+	slack bool
 
 	// wanted says that an event has come since the last burst began. Whoever sets it then
 	// tries to take turn, and whoever gives up turn then looks at it, so no event is left waiting.
@@ -107,6 +109,7 @@ func (l *loop) serveFor(limit time.Duration) {
 // before any other tick, so that after a stall the actor hears what had arrived before it judges what is overdue.
 func (l *loop) burst() {
 	began := time.Since(l.began)
+	l.keepPunctual()
 	l.mesh.Hold()
 	slept, due := l.schedule.advance(began)
 	for range slept {

@@ -157,6 +157,7 @@ func run(kit *Kit, build Build) error {
 		kit.Note = os.NewFile(noteFD, "the warden's note")
 	}
 	loop := newLoop(mesh)
+	loop.slack = self.Kind != node.Executor && slowMonitorThread()
 	kit.Config, kit.Post, kit.Mux = config, loop.post, newMux(loop)
 	kit.Loop = loop
 	kit.Env = newEnv(loop, config.Instance, config.Credentials.Key, osdisk.Dir(config.Dir))

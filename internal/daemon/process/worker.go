@@ -37,6 +37,7 @@ func (w *worker) work() error {
 			return w.loop.ctx.Err()
 		}
 		for next, ok := w.take(); ok && w.loop.alive(); next, ok = w.take() {
+			w.loop.keepPunctual()
 			began := time.Now()
 			if err := next.run(); err != nil {
 				return err
