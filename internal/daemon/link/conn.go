@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -62,6 +63,8 @@ type conn struct {
 	// pushingBack is set while the reader waits for our own loop, when the
 	// silence is not the peer's.
 	pushingBack atomic.Bool
+	// silence belongs to keepPulsing.
+	silence time.Duration
 	// untold says that the inbox has messages of which the loop has not been told. It belongs to the reader.
 	untold bool
 
@@ -98,27 +101,47 @@ func (c *conn) run() {
 	var halves sync.WaitGroup
 	halves.Go(func() { c.close(c.keepReading()) })
 	halves.Go(func() { c.close(c.keepWriting()) })
-	c.close(c.watch())
+	<-c.ctx.Done()
 	c.socket.Close() // not the TLS connection, whose farewell could block
 	halves.Wait()
 	c.takeOutbox(nil)
 }
 
-func (c *conn) watch() error {
+// keepPulsing looks after every connection at once, which takes one wake-up.
+func (m *Mesh) keepPulsing(ctx context.Context) {
 	pulses := time.NewTicker(pulse)
 	defer pulses.Stop()
-	for silence := time.Duration(0); silence < silenceLimit; {
+	for {
 		select {
 		case <-pulses.C:
-		case <-c.ctx.Done():
-			return nil
+		case <-ctx.Done():
+			return
 		}
-		c.ping()
-		if silence += pulse; c.socket.heard.Swap(false) || c.pushingBack.Load() {
-			silence = 0
+		m.mu.Lock()
+		peers := slices.Collect(maps.Values(m.peers))
+		m.mu.Unlock()
+		for _, p := range peers {
+			p.mu.Lock()
+			c := p.newest
+			p.mu.Unlock()
+			if c != nil && c.ctx.Err() == nil {
+				c.pulse()
+			}
 		}
 	}
-	return errSilent
+}
+
+// pulse never blocks.
+func (c *conn) pulse() {
+	c.ping()
+	c.silence += pulse
+	if c.socket.heard.Swap(false) || c.pushingBack.Load() {
+		c.silence = 0
+	}
+	// The first pulse may come at any time after the connection was made.
+	if c.silence > silenceLimit {
+		c.close(errSilent)
+	}
 }
 
 // ping says something, unless that has been done since the last pulse or is being done.

@@ -103,6 +103,7 @@ func Start(ctx context.Context, credentials *pki.Credentials, listener net.Liste
 			m.running.Go(func() { m.keepDialing(ctx, p) })
 		}
 	}
+	m.running.Go(func() { m.keepPulsing(ctx) })
 	if listener != nil {
 		m.running.Go(func() { m.keepAccepting(ctx, listener) })
 	}

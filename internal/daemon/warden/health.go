@@ -63,15 +63,11 @@ func watch(ctx context.Context, address string, data folder, instance uint64) er
 // police returns what an executor has taken too much of, or nil when ctx ends.
 // It is apart from watch, whose pace the executor can slow.
 func police(ctx context.Context, c *child) error {
-	ticker := time.NewTicker(policeEvery)
-	defer ticker.Stop()
 	for {
 		if err := c.excess(); err != nil {
 			return err
 		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+		if !awaitNext(ctx, policeEvery) {
 			return nil
 		}
 	}

@@ -26,16 +26,9 @@ const (
 // gauge tells the monitors whether a node's disk is short of space, until ctx ends.
 // It is apart from the group, which a disk that hangs must not stop.
 func (sv *supervisor) gauge(ctx context.Context) {
-	ticker := time.NewTicker(reportEvery)
-	defer ticker.Stop()
 	var taken usage
 	var measuredAt time.Time
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	for awaitNext(ctx, reportEvery) {
 		var space syscall.Statfs_t
 		if syscall.Statfs(string(sv.folder), &space) != nil {
 			continue
