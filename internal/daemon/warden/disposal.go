@@ -200,16 +200,12 @@ func (sv *supervisor) noteOldStore() oldStore {
 
 // dispose deletes each store that is set aside, once the rule allows it, until ctx ends.
 func (sv *supervisor) dispose(ctx context.Context) {
-	ticker := time.NewTicker(disposeEvery)
-	defer ticker.Stop()
 	for {
 		err := sv.deleteOldStore(ctx)
 		if err != nil && ctx.Err() == nil {
 			sv.log.Error("cannot delete the store that was set aside", "error", err)
 		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+		if !awaitNext(ctx, disposeEvery) {
 			return
 		}
 	}
