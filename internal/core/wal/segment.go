@@ -63,6 +63,8 @@ type segment struct {
 	name string
 	file disk.File
 	size int64
+	// filled is the size of the file, once it has been scanned or begun.
+	filled int64
 	// empty says that the file was found too short to hold any record.
 	empty bool
 }
@@ -140,6 +142,7 @@ func (s *segment) scan(limit int64, visit func(Location, []byte) error) ([]byte,
 	if err != nil {
 		return nil, err
 	}
+	s.filled = size
 	data := make([]byte, max(size, headerBytes))
 	if _, err := s.file.ReadAt(data, 0); err != nil {
 		return nil, err

@@ -33,6 +33,9 @@ const (
 	stepsPerRemoval = 16
 )
 
+// stepsPerFilling is in how many steps a new file is filled with zeros, ahead of its records.
+const stepsPerFilling = 32
+
 // Location is where a record lies.
 type Location struct {
 	Segment uint64
@@ -117,9 +120,23 @@ func (l *Log) Write() error {
 		return l.failure
 	}
 	s := l.last()
-	_, l.failure = s.file.WriteAt(l.buffer, s.size-int64(len(l.buffer)))
+	start := s.size - int64(len(l.buffer))
+	l.buffer = append(l.buffer, make([]byte, l.zerosAhead(s))...)
+	_, l.failure = s.file.WriteAt(l.buffer, start)
+	s.filled = max(s.filled, start+int64(len(l.buffer)))
 	l.buffer = l.buffer[:0]
 	return l.failure
+}
+
+// zerosAhead is how many zeros should follow the buffer. A sync that makes a file longer takes twice as long
+// as one that overwrites, so a file grows in steps. They are no larger than the file, which a log that is
+// opened again and again keeps small, and are not worth their bytes to a log of large records.
+func (l *Log) zerosAhead(s *segment) int64 {
+	step := l.fs.SegmentBytes() / stepsPerFilling
+	if s.size <= s.filled || int64(len(l.buffer)) > step/4 {
+		return 0
+	}
+	return max(0, min(step, s.size, l.fs.SegmentBytes()-s.size))
 }
 
 // Sync makes the appended records durable.
@@ -240,6 +257,9 @@ func (l *Log) startSegment() error {
 	s, err := l.takeFile()
 	if err != nil {
 		return err
+	}
+	if s.filled, err = s.file.Size(); err != nil {
+		return errors.Join(err, s.file.Close())
 	}
 	s.header, s.size = next.keyed(), headerBytes
 	l.segments = append(l.segments, s)
