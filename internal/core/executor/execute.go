@@ -34,6 +34,8 @@ type execution struct {
 	// rounds counts those that have been queued and not taken back, and jobs those on the worker, of any kind.
 	rounds, jobs int
 	polling      bool
+	// foundTimers says that the last poll found some that had fired.
+	foundTimers bool
 	// halted is set once the machine is to stop. The worker then begins no more rounds.
 	halted atomic.Bool
 }
@@ -105,6 +107,7 @@ func (s *seat) startPolling() {
 		return nil
 	}, func() {
 		s.toExecute.polling = false
+		s.toExecute.foundTimers = len(reports.Timers) > 0
 		s.polled(reports, at)
 	})
 }

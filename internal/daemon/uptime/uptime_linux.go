@@ -2,6 +2,7 @@ package uptime
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -9,8 +10,10 @@ import (
 // Now returns the time since the machine started. All its processes read the same.
 func Now() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(err) // every kernel that Go supports has this clock
+	// A raw call does not wake the runtime's monitor thread, and a monitor makes one for every probe.
+	_, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0)
+	if errno != 0 {
+		panic(errno) // every kernel that Go supports has this clock
 	}
 	return time.Duration(now.Nano())
 }
