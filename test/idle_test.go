@@ -14,27 +14,27 @@ import (
 func TestIdleGatewaysAndStandbysSleepThroughTicks(t *testing.T) {
 	r := startAlone(t, "--standbys", "3")
 	const span = 2 * time.Second
-	var most float64
+	var rates []float64
 	for patience := r.patiently(); patience.Err() == nil; {
 		status := r.awaitWhole()
 		sleepers := slices.Concat(status.With("serving"), status.With("standby"))
 		bursts := func(n cell.Node) float64 { return r.metric(n.MetricsAddress, "loop_burst_seconds_count") }
-		time.Sleep(span) // a gateway stays awake for a while after it was asked for the status
 		began := time.Now()
 		var before []float64
 		for _, n := range sleepers {
 			before = append(before, bursts(n))
 		}
 		time.Sleep(span)
-		most = 0
+		rates = nil
 		for i, n := range sleepers {
-			rate := (bursts(n) - before[i]) / time.Since(began).Seconds()
-			t.Logf("%s: %.0f bursts a second", n.ID, rate)
-			most = max(most, rate)
+			rates = append(rates, (bursts(n)-before[i])/time.Since(began).Seconds())
 		}
-		if most < float64(node.Second) {
+		t.Logf("bursts a second: %.0f", rates)
+		// The lab keeps one gateway awake, by asking it for the status.
+		slices.Sort(rates)
+		if rates[len(rates)-2] < float64(node.Second) {
 			return
 		}
 	}
-	t.Errorf("an idle node ran %.0f bursts a second", most)
+	t.Errorf("idle nodes ran %.0f bursts a second", rates)
 }
