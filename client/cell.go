@@ -58,6 +58,8 @@ type cell struct {
 	oldest, newest uint64
 	// unsent and resting hold tags, some of calls that have since ended.
 	unsent, resting []uint64
+	// spacing says that a timer will send the unsent.
+	spacing bool
 	// credit is earned by answers, and spent on retrying meta.Overloaded.
 	credit       int
 	sweeper      *time.Timer
@@ -177,13 +179,6 @@ func (c *cell) add(router router, session *cellSession, r *meta.Request, done fu
 	}
 	c.keepSweeping()
 	return k.tag
-}
-
-// send queues an attempt. What gathers while the link is busy goes in one frame.
-func (c *cell) send(k *call) {
-	if c.unsent = append(c.unsent, k.tag); len(c.unsent) == 1 && c.link != nil {
-		c.wakeSender(c.link)
-	}
 }
 
 // end forgets a call, and makes its callback due. It is for use within report.

@@ -102,11 +102,13 @@ func (s *cellSession) keepAlive() {
 	})
 }
 
-// keepAliveIn sets the timer to a coarse grid, so that many sessions share a frame.
+// keepAliveGrid lets the keepalives of many sessions share a frame, but is too fine to make a burst of them.
+const keepAliveGrid = 2 * time.Millisecond
+
 func (s *cellSession) keepAliveIn(wait time.Duration) {
 	if s.timer != nil {
 		at := now()
-		s.timer.Reset((at + wait).Round(min(sweepEvery, wait/8)) - at)
+		s.timer.Reset((at + wait).Round(min(keepAliveGrid, wait/8)) - at)
 	}
 }
 

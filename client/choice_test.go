@@ -120,7 +120,8 @@ func (b *bench) dial(_, _ context.Context, gateway int) (*link, error) {
 	b.conns[gateway] = append(b.conns[gateway], far)
 	b.mu.Unlock()
 	go b.serve(gateway, far)
-	return newLink(gateway, near, near), nil
+	s := &socket{Conn: near, gathering: true}
+	return newLink(gateway, s, s), nil
 }
 
 func (b *bench) serve(gateway int, conn net.Conn) {

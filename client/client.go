@@ -64,6 +64,8 @@ type Client struct {
 	reporting sync.Mutex
 	// pairing is held, before a cell's lock, to fill a frame, and to queue two calls that must share one.
 	pairing sync.Mutex
+	// gathering is set between Gather and Flush.
+	gathering atomic.Bool
 
 	// mu is held to change known, whose slices are never changed.
 	mu     sync.Mutex

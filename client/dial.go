@@ -78,9 +78,11 @@ func (g gateways) link(ctx context.Context, index int) (*link, error) {
 	}
 	config := g.tls.Clone()
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.ExplainingProtocol, api.BareProtocol}, true
-	l := newLink(index, tls.Client(raw, config), raw)
+	s := newSocket(raw)
+	l := newLink(index, tls.Client(s, config), s)
 	stop := context.AfterFunc(ctx, l.cancel)
 	err = l.greet()
+	s.gathering = true
 	if !stop() {
 		err = ctx.Err()
 	}

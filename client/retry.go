@@ -185,6 +185,7 @@ func (c *cell) sweep() {
 	}
 	c.sweeping = false
 	if len(c.calls) > 0 {
+		c.dispatch() // whatever has been gathered for so long
 		c.watchLinks(at)
 		c.keepSweeping()
 	}

@@ -38,14 +38,18 @@ func (t *Timer) Set(after time.Duration) {
 
 // Run calls fired each time that the timer fires, until Close.
 func (t *Timer) Run(fired func()) {
-	var count [8]byte
-	look := func(fd uintptr) bool {
-		_, err := Read(int(fd), count[:])
-		return err == nil
-	}
-	for t.raw.Read(look) == nil {
+	for t.Wait() {
 		fired()
 	}
+}
+
+// Wait reports whether the timer fired before Close.
+func (t *Timer) Wait() bool { return t.raw.Read(hasFired) == nil }
+
+func hasFired(fd uintptr) bool {
+	var count [8]byte
+	_, err := Read(int(fd), count[:])
+	return err == nil
 }
 
 // Close ends Run.

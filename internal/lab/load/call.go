@@ -101,6 +101,7 @@ func (c *call) send(label string) {
 	c.isRead = c.request.Op.IsRead()
 	c.inFlight.Add(1)
 	c.track.Sent(label, c.standsIn, c.isRead, c.intended, time.Since(c.start))
+	c.gather(c.session)
 	c.session.Go(&c.request, c.callback)
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgerline/internal/daemon/nonblock"
 	"ledgerline/internal/lab/report"
 	"ledgerline/internal/lab/workload"
 )
@@ -75,7 +76,7 @@ func NewGenerator(ctx context.Context, ns *Namespace, w *workload.Workload, conn
 		return nil, err
 	}
 	for _, p := range g.pacers {
-		if p.alarm, err = newAlarm(); err != nil {
+		if p.alarm, err = nonblock.NewTimer(); err != nil {
 			g.Close()
 			return nil, err
 		}
@@ -137,7 +138,7 @@ func (g *Generator) Close() {
 	g.crowd.close(ctx)
 	for _, p := range g.pacers {
 		if p.alarm != nil {
-			p.alarm.close()
+			p.alarm.Close()
 		}
 	}
 }

@@ -36,6 +36,12 @@ type Conn interface {
 	OpenSession(ctx context.Context, ttl time.Duration) (Session, error)
 }
 
+// gatherer is a Conn that can send a burst of requests together, as client.Client does.
+type gatherer interface {
+	Gather() (first bool)
+	Flush()
+}
+
 // Session is a session that keeps itself alive, and fills in the session and
 // the ID of the requests that it sends.
 type Session interface {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgerline/internal/daemon/nonblock"
 	"ledgerline/internal/lab/report"
 	"ledgerline/internal/lab/workload"
 )
@@ -27,6 +28,11 @@ const (
 	// maxHandles bounds the open handles of all pacers, well below meta.MaxHandles.
 	maxHandles = 200_000
 
+	// A pacer writes its own frames if it has no more than fewConns, since more writes would make it late.
+	// One that is behind does so after each longestBurst of requests.
+	fewConns     = 4
+	longestBurst = 64
+
 	pathBlockBytes = 16 << 10
 )
 
@@ -44,7 +50,10 @@ type pacer struct {
 	spare     spareCalls
 	// paths is the block that the latest paths were cut from.
 	paths strings.Builder
-	alarm *alarm
+	alarm *nonblock.Timer
+	// gathered are the connections that hold some of the burst of requests under way.
+	gathered []gatherer
+	burst    int
 
 	sessions                     lookahead[*session, *roster]
 	hotSpots                     lookahead[uint32, struct{}]
@@ -69,6 +78,9 @@ func (g *Generator) newPacer(index int) *pacer {
 func (p *pacer) run(ctx context.Context) {
 	var woke time.Duration
 	for intended := range arrivals(p.workload, 1/float64(len(p.pacers)), p.newRandom(p.random.Uint64())) {
+		if intended > woke || p.burst >= longestBurst {
+			p.flush()
+		}
 		if intended > woke {
 			if !p.sleepUntil(ctx, max(intended, woke+wakeEvery)) {
 				return
@@ -77,7 +89,23 @@ func (p *pacer) run(ctx context.Context) {
 		}
 		p.offer(intended)
 	}
+	p.flush()
 	p.sleepUntil(ctx, p.workload.Total())
+}
+
+// gather is called before a request is sent in a session.
+func (p *pacer) gather(s *session) {
+	p.burst++
+	if s.conn != nil && len(p.crowd.conns) <= fewConns*len(p.pacers) && s.conn.Gather() {
+		p.gathered = append(p.gathered, s.conn)
+	}
+}
+
+func (p *pacer) flush() {
+	for _, conn := range p.gathered {
+		conn.Flush()
+	}
+	p.gathered, p.burst = p.gathered[:0], 0
 }
 
 // sleepUntil reports whether a time came before ctx ended.
@@ -87,7 +115,8 @@ func (p *pacer) sleepUntil(ctx context.Context, at time.Duration) bool {
 		if left <= 0 {
 			return true
 		}
-		p.alarm.sleep(min(left, tendEvery))
+		p.alarm.Set(min(left, tendEvery))
+		p.alarm.Wait()
 	}
 	return false
 }

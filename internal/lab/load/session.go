@@ -29,6 +29,7 @@ type session struct {
 	lost    <-chan struct{} // what Lost returns
 	number  uint32          // from 1, in the order of opening
 	dropped atomic.Bool
+	conn    gatherer // or nil
 }
 
 // gone reports whether the session's handles and leases may have ended with it.
@@ -75,11 +76,13 @@ func (c *crowd) openAll(ctx context.Context, places []int) error {
 // open puts a new session in a place, and keeps trying until ctx ends.
 func (c *crowd) open(ctx context.Context, place int) error {
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		opened, err := c.conns[place*len(c.conns)/len(c.places)].OpenSession(ctx, sessionTTL)
+		conn := c.conns[place*len(c.conns)/len(c.places)]
+		opened, err := conn.OpenSession(ctx, sessionTTL)
 		if err == nil {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			s := &session{Session: opened, lost: opened.Lost(), number: uint32(len(c.all) + 1)}
+			s.conn, _ = conn.(gatherer)
 			c.all, c.places[place], c.stale = append(c.all, s), s, true
 			return nil
 		}
