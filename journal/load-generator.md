@@ -91,3 +91,23 @@ stay infinite, and they are counted as `unsent`. So are arrivals beyond the boun
 used to pass for the service's refusals. With a small cell and the generator on four cores, and 7 s at 160,000 a
 second, the generator was 3.5 s behind and gave up 330,000 arrivals. The last refusal came in the second
 second after the peak, and the third was as before it.
+
+## Two spacings in a row
+
+A pacer sent a burst each 0.5 ms, and the client then slept 1 ms between frames, on a timer that is up to a millisecond late. In a profile at 20,000 operations a second,
+the scheduler took 19% of the generator, system calls 23%, and growing the stack of each new sender 3%. Choosing requests and checking answers took about 30%, and is unchanged.
+
+Whole runs on four shared cores could not tell the options apart: the same build's median wait went from 6 to 16 ms. So a throwaway pacer sent 40,000 reads a second
+through the client and TLS to a stub in another process, which noted how long after its intended time each arrived. These are four alternating runs of 3 s.
+
+| | Microseconds an operation, with the pacer's waking | Mean delay, ms | Frames a second |
+|---|---|---|---|
+| Before | 5.5, 7.7, 9.3, 10.6 | 0.76, 0.91, 1.09, 1.43 | 800 |
+| A gap of 0.5 ms, which each new call checks | 9.7, 9.7, 11.6, 12.6 | 0.51, 0.53, 0.66, 0.79 | 1,500 |
+| **The pacer gathers its burst, and writes the frame itself** | 4.2, 4.5, 5.2, 6.1 | 0.41, 0.43, 0.49, 0.71 | 1,750 |
+| The same with a burst each 0.25 ms | 5.0, 6.6, 7.3, 8.1 | 0.22, 0.28, 0.32, 0.56 | 3,200 |
+
+The generator uses the third, through `Client.Gather` and `Flush`. The fourth would gain 0.2 ms, for twice the frames in the gateway too. Other programs get the second, which is prompter than before
+but costs more at such a rate. All three also read and write without waking the runtime's monitor thread, which has no figure of its own. With many connections a pacer leaves the writes to other goroutines, or it would send late.
+
+Keepalives were rounded to a grid of 20 ms, so 40,000 sessions sent 120 at once. The grid is now 2 ms. That was not measured by itself.
