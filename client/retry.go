@@ -185,7 +185,8 @@ func (c *cell) sweep() {
 	}
 	c.sweeping = false
 	if len(c.calls) > 0 {
-		c.dispatch() // whatever has been gathered for so long
+		c.client.gathering.Store(false) // its Flush may never come
+		c.dispatch()
 		c.watchLinks(at)
 		c.keepSweeping()
 	}

@@ -51,9 +51,7 @@ func (c *cell) flush() {
 // send queues an attempt. What gathers while the link is busy goes in one frame.
 func (c *cell) send(k *call) {
 	c.unsent = append(c.unsent, k.tag)
-	if !c.client.gathering.Load() {
-		c.dispatch()
-	}
+	c.dispatch()
 }
 
 // dispatch has the unsent calls sent, now or when their frame is due. It is for use under the cell's lock.
@@ -79,7 +77,7 @@ func (c *cell) hasFrame(l *link, spaced bool) bool {
 		return false
 	case l.wantPing || l.trial.unsent:
 		return true
-	case l != c.link || len(c.unsent) == 0:
+	case l != c.link || len(c.unsent) == 0 || spaced && c.client.gathering.Load():
 		return false
 	case !spaced || l.inFlight < busyCalls || len(c.unsent) >= busyCalls:
 		return true
