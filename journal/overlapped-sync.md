@@ -64,4 +64,29 @@ It is not in use, because its price in faults is not known:
   simulator seeds and the same lab run at 5% of the rate. The fault tests in `test/` were not run on it.
 - After a restart, an executor cannot hold a later leader to the tentative round at the head of its journal.
 
-It is the first thing to take up if 2 ms are needed. Measure a leader's fall at full load first.
+## Built again, and tried through a leader's fall
+
+Commit 0c9fd1e8 ("executor: execute and journal a round while Raft commits it") has it on top of [previews](previews.md) and [reads outside the log](reads-outside-the-log.md), and the next commit removes it.
+A preview is executed, sealed, signed for and synced as a *tentative* record, which neither the head nor `recover` sees. Nothing leaves until the commit. The true entry goes to disk with the next sync.
+
+The load was `leases` with 300,000 files at 15,000 a second, on six cores of a busy machine. The leader was cut off from the other monitors for a second, and later killed. Runs alternated, and the checker found no violation.
+
+| ms | After the commit | Overlapped |
+|---|---|---|
+| A lone write, p50 | 2.35, 2.35, 2.22 | 1.99, 1.50, 1.72 |
+| Write p50 under load, before the faults | 15.5, 10.8, 16.9 | 12.1, 7.9, 9.2 |
+| The longest write when the leader is cut off | 166, 131, 319 | 281, 176, 188 |
+| The longest write when it is killed | 150, 113, 89 | 110, 133, 135 |
+| Worst window's p99, writes | 120, 99, 252 | 217, 124, 133 |
+
+In a fourth run, whose logs were kept, the killed leader's rounds were all committed by its successor. The cut overruled one, and all three seats dropped their machines within a millisecond. They needed 10 to 26 ms
+to start new ones, and executed 92 rounds again. That is up to half a second of load, so its cost grows with the rate, and the noise hides it at this one.
+
+**It stays out**, although it takes a fifth or more from a write's wait.
+
+- It weakens what an executor's disk proves. When a reply leaves, no executor has durably recorded that its round was committed. After a power cut, monitors with old disks could then lead on without the last
+  confirmed writes, where today the executors refute them and the cell stops. If heads claimed tentative rounds instead, an ordinary election could stop a sound cell. The way out would be for a leader to adopt such rounds, which is a new protocol of recovery.
+- Elections now come after 50 ms, and are meant to be harmless. This makes some of them stop all three seats together.
+
+**Half ways**, neither built. Syncing only the preview during the commit was thought safe, and gained 4% under load and 17% alone in a trial. It has the first fault too, and P1 asks that the reply be logged, not only the round.
+Executing during the commit and syncing after it has only the second, unless all four variants learn to undo a round.
