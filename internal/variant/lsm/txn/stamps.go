@@ -18,18 +18,41 @@ func (r *recent) mayHaveChanged(hash uint64, since Tick) bool {
 }
 
 // reshaped is about the writes of directories' nodes, and so ignores what their entries do to their tallies.
+//
+// A trail is checked against it for each of its steps and over a long time, and one wrong suspicion costs a whole walk.
+// So a slot also tells the last key that changed from all the others.
 type reshaped struct {
-	ticks  [1 << 15]atomic.Uint64
+	// last has the tick of a slot's last change, above the tag of its key.
+	last [reshapedSlots]atomic.Uint64
+	// others is no earlier than any change of a key with another tag. It is stored before last, and loaded after it.
+	others [reshapedSlots]atomic.Uint64
 	latest atomic.Uint64
 }
 
+const (
+	reshapedSlots = 1 << 15
+	tagBits       = 16
+)
+
+// slotAndTag looks only at the low half of a hash, which is all that marks and trails keep.
+func slotAndTag(hash uint64) (slot uint64, tag uint16) {
+	return hash % reshapedSlots, uint16(hash / reshapedSlots)
+}
+
 func (r *reshaped) note(hash uint64, tick Tick) {
-	r.ticks[hash%uint64(len(r.ticks))].Store(uint64(tick))
+	slot, tag := slotAndTag(hash)
+	last := r.last[slot].Load()
+	if last != 0 && uint16(last) != tag {
+		r.others[slot].Store(last >> tagBits)
+	}
+	r.last[slot].Store(uint64(tick)<<tagBits | uint64(tag))
 	r.latest.Store(uint64(tick))
 }
 
 func (r *reshaped) mayHaveChanged(hash uint64, since Tick) bool {
-	return Tick(r.ticks[hash%uint64(len(r.ticks))].Load()) > since
+	slot, tag := slotAndTag(hash)
+	last := r.last[slot].Load()
+	return Tick(last>>tagBits) > since && (uint16(last) == tag || Tick(r.others[slot].Load()) > since)
 }
 
 // areIntact reports whether none of some directories has been made, changed or removed after a tick.
