@@ -124,7 +124,17 @@ func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
 
 func (m *machine) guessWrites(p *plan, round *variant.Round) error {
 	p.base = m.forecast.base(round.Number, m.history)
-	return m.crew.each(len(p.guesses), func(i int, source lsm.Source) error { return p.guessWrite(round, i, source) })
+	return m.crew.each(len(p.guesses), func(i int, source lsm.Source) error {
+		p.approach(round.Writes, i)
+		return p.guessWrite(round, i, source)
+	})
+}
+
+// approach is called before each guess, in order, and looks ahead for many at once.
+func (p *plan) approach(calls []meta.Call, index int) {
+	if index%txn.Lookahead == 0 {
+		rules.Approach(p.pin, calls[index:])
+	}
 }
 
 func (p *plan) guessWrite(round *variant.Round, position int, source lsm.Source) error {
@@ -162,6 +172,7 @@ func (m *machine) PrepareReads(calls []meta.Call) (variant.Plan, error) {
 	p := m.newPlan(len(calls))
 	p.readRules = cmp.Or(meta.Rules(m.latestRules.Load()), meta.NewestRules)
 	return p, m.crew.each(len(calls), func(i int, source lsm.Source) error {
+		p.approach(calls, i)
 		g := p.guesses[i]
 		g.tx.Guess(p.pin, source)
 		// The view's times are not known yet, and a read that looks at them is run again.

@@ -146,3 +146,13 @@ func Glimpse[T string | []byte](value T) uint64 {
 	}
 	return uint64(value[0] + value[len(value)-1])
 }
+
+// GlimpseAll is Glimpse for every cache line of a text.
+func GlimpseAll(text string) uint64 {
+	const lineBytes = 64
+	sum := Glimpse(text)
+	for at := lineBytes; at < len(text); at += lineBytes {
+		sum += uint64(text[at])
+	}
+	return sum
+}

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -45,24 +46,40 @@ type Waypoint struct {
 	Node []byte
 }
 
-func (t trails) slot(directory uint64, path string) *atomic.Pointer[Trail] {
-	return &t[layout.Directories.Named(directory, path).Hash()%uint64(len(t))]
+func trailHash(directory uint64, path string) uint64 {
+	return layout.Directories.Named(directory, path).Hash()
+}
+
+func (t trails) slot(hash uint64) *atomic.Pointer[Trail] {
+	position, _ := bits.Mul64(hash, uint64(len(t)))
+	return &t[position]
+}
+
+// hasSpared is areIntact for the directories of a trail.
+func (r *reshaped) hasSpared(trail *Trail, since Tick) bool {
+	if Tick(r.latest.Load()) <= since {
+		return true
+	}
+	for i := range trail.steps {
+		if r.mayHaveChanged(uint64(trail.steps[i].hash), since) {
+			return false
+		}
+	}
+	return true
 }
 
 // Trail returns a trail that is true for the transaction, which then depends on it, or nil.
 func (tx *Tx) Trail(directory uint64, path string) *Trail {
 	h := tx.pin.history
-	trail := h.trails.slot(directory, path).Load()
+	trail := h.trails.slot(trailHash(directory, path)).Load()
 	if trail == nil || trail.directory != directory || trail.path != path || len(tx.writes) > 0 {
 		return nil
 	}
-	before := len(tx.passed)
+	if !h.reshaped.hasSpared(trail, min(trail.tick, tx.at)) {
+		return nil
+	}
 	for i := range trail.steps {
 		tx.passed = append(tx.passed, trail.steps[i].hash)
-	}
-	if !h.reshaped.areIntact(tx.passed[before:], min(trail.tick, tx.at)) {
-		tx.passed = tx.passed[:before]
-		return nil
 	}
 	return trail
 }
@@ -89,7 +106,7 @@ func (tx *Tx) LeaveTrail(directory uint64, path string, parent uint64, length in
 	if tx.serial != nil || len(tx.writes) > 0 || len(tx.foreseen) > 0 {
 		return
 	}
-	slot := tx.pin.history.trails.slot(directory, path)
+	slot := tx.pin.history.trails.slot(trailHash(directory, path))
 	present := slot.Load()
 	isAnother := present != nil && (present.directory != directory || present.path != path)
 	if isAnother && rand.IntN(triesToDisplace) != 0 {
