@@ -27,6 +27,15 @@ func (g *guess) release() {
 	guesses.Put(g)
 }
 
+// block is guesses that lie together. Each is reset when it is next used, since that has to load it anyway.
+type block [txn.Lookahead]guess
+
+// Writes and reads need different buffers, and so do not share blocks.
+var (
+	writeBlocks = sync.Pool{New: func() any { return new(block) }}
+	readBlocks  = sync.Pool{New: func() any { return new(block) }}
+)
+
 func (g *guess) write(round *variant.Round, base uint64, position int) (err error) {
 	g.Outcome, err = rules.Write(&g.tx, round, base, position, g.Reply)
 	return err
@@ -41,6 +50,9 @@ func (g *guess) read(clock rules.Clock, call *meta.Call) (err error) {
 type plan struct {
 	pin     txn.Pin
 	guesses []*guess
+	// The guesses lie in blocks, which go back to pool.
+	blocks []*block
+	pool   *sync.Pool
 
 	// readRules are those that the reads were guessed under. A view of others must run them again.
 	readRules meta.Rules
@@ -53,10 +65,15 @@ type plan struct {
 	purge *guess
 }
 
-func (m *machine) newPlan(calls int) *plan {
-	p := &plan{pin: m.history.Pin(), guesses: make([]*guess, calls)}
-	for i := range p.guesses {
-		p.guesses[i] = newGuess()
+func (m *machine) newPlan(calls int, pool *sync.Pool) *plan {
+	p := &plan{pin: m.history.Pin(), guesses: make([]*guess, 0, calls), pool: pool}
+	for len(p.guesses) < calls {
+		b := pool.Get().(*block)
+		p.blocks = append(p.blocks, b)
+		for i := range min(len(b), calls-len(p.guesses)) {
+			b[i].tx.Reset()
+			p.guesses = append(p.guesses, &b[i])
+		}
 	}
 	return p
 }
@@ -91,7 +108,10 @@ func (p *plan) reply(index int) []byte { return p.replies[p.bounds[index]:p.boun
 
 func (p *plan) Release() {
 	for _, g := range p.guesses {
-		g.release()
+		g.tx.Release()
+	}
+	for _, b := range p.blocks {
+		p.pool.Put(b)
 	}
 	if p.purge != nil {
 		p.purge.release()
@@ -102,7 +122,7 @@ func (p *plan) Release() {
 func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
 	guessed := m.forecast.expect(round)
 	m.history.AwaitTidier()
-	p := m.newPlan(len(round.Writes))
+	p := m.newPlan(len(round.Writes), &writeBlocks)
 	err := m.guessWrites(p, round)
 	if err == nil {
 		err = m.guessStrays(p, round)
@@ -169,7 +189,7 @@ func (m *machine) guessStrays(p *plan, round *variant.Round) error {
 }
 
 func (m *machine) PrepareReads(calls []meta.Call) (variant.Plan, error) {
-	p := m.newPlan(len(calls))
+	p := m.newPlan(len(calls), &readBlocks)
 	p.readRules = cmp.Or(meta.Rules(m.latestRules.Load()), meta.NewestRules)
 	return p, m.crew.each(len(calls), func(i int, source lsm.Source) error {
 		p.approach(calls, i)

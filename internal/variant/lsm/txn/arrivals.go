@@ -49,7 +49,7 @@ func (tx *Tx) retract() {
 			delete(a.expected, key)
 		}
 	}
-	tx.foretold = emptied(tx.foretold)
+	empty(&tx.foretold)
 }
 
 // Foresee is for a write that has just found no directory by GetShape. If one is about to arrive, a guess

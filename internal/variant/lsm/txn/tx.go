@@ -113,31 +113,40 @@ func (tx *Tx) restart(pin Pin, at Tick) {
 	tx.writing = false
 	tx.source = nil
 	tx.unchecked = false
-	tx.reads = emptied(tx.reads)
-	tx.foreseen = emptied(tx.foreseen)
+	empty(&tx.reads)
+	empty(&tx.foreseen)
 	tx.strayed = false
 	tx.scans = tx.scans[:0]
 	tx.marks = tx.marks[:0]
 	tx.passed = tx.passed[:0]
-	tx.assumed = assumptions{unusual: emptied(tx.assumed.unusual)}
+	empty(&tx.assumed.unusual)
+	tx.assumed.settings = nil
+	tx.assumed.denied = 0
+	tx.assumed.claimant = live.Claimant{}
+	tx.assumed.attempt = live.Attempt{}
 }
 
 // Reset makes the transaction as new, but for its buffers. It is needed before a run under another pin.
 func (tx *Tx) Reset() {
-	tx.retract()
+	tx.Release()
 	tx.restart(Pin{}, 0)
-	tx.memo.records = emptied(tx.memo.records)
+	empty(&tx.memo.records)
+}
+
+// Release gives up what the transaction shares with others, which is usually nothing. It must be reset before another run.
+func (tx *Tx) Release() {
+	tx.retract()
 	for _, fetched := range tx.memo.ranges {
 		fetched.Release()
 	}
-	tx.memo.ranges = emptied(tx.memo.ranges)
+	empty(&tx.memo.ranges)
 }
 
 // Discard drops the effects so far, and keeps what was read.
 func (tx *Tx) Discard() {
-	tx.writes = emptied(tx.writes)
-	tx.touches = emptied(tx.touches)
-	tx.posts = emptied(tx.posts)
+	empty(&tx.writes)
+	empty(&tx.touches)
+	empty(&tx.posts)
 	tx.charge = Charge{}
 	tx.prolonged = prolonging{}
 	tx.moved = tx.moved[:0]
@@ -145,9 +154,12 @@ func (tx *Tx) Discard() {
 	tx.events = tx.events[:0]
 }
 
-func emptied[T any](list []T) []T {
-	clear(list)
-	return list[:0]
+// empty leaves an empty list alone, since every pointer that is stored costs the collector while that runs.
+func empty[T any](list *[]T) {
+	if len(*list) > 0 {
+		clear(*list)
+		*list = (*list)[:0]
+	}
 }
 
 // failure carries an error from a method of Tx to Run.
