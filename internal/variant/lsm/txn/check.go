@@ -3,7 +3,6 @@ package txn
 import (
 	"slices"
 
-	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/internal/variant/lsm/live"
 	"ledgerline/meta"
 )
@@ -140,8 +139,6 @@ func (tx *Tx) readHolds(index int, tick Tick) bool {
 	case last == nil:
 		// The value at the tick is older than the history. So was the one that was read, unless it came from a change.
 		return next != nil && next.tick > tx.at
-	case m.shapeOnly && r.value != nil && last.value != nil:
-		return layout.SameShape(r.value, last.value)
 	}
 	return same(r.value, last.value)
 }

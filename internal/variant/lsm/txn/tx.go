@@ -27,7 +27,7 @@ type Tx struct {
 	// marks has a mark for each read. They lie apart because they are usually all that a check looks at.
 	marks []mark
 	reads []read
-	// passed has the low half of the hash of each directory on the trails that it took.
+	// passed has the low half of the hash of each directory whose shape it took, from a trail or by itself.
 	passed  []uint32
 	scans   []*shelf
 	assumed assumptions
@@ -63,7 +63,7 @@ type read struct {
 // mark is the low half of the hash of a read's key.
 type mark struct {
 	hash uint32
-	// shapeOnly says that the transaction did not look at a directory's tally.
+	// shapeOnly says that the transaction looked for a directory's shape, and found no directory.
 	shapeOnly bool
 }
 
@@ -225,7 +225,11 @@ func (tx *Tx) get(key layout.Key, shapeOnly bool) []byte {
 	} else {
 		value = tx.findStored(key, hash, shapeOnly)
 	}
-	if tx.guessing {
+	switch {
+	case !tx.guessing:
+	case shapeOnly && value != nil:
+		tx.passed = append(tx.passed, uint32(hash))
+	default:
 		tx.marks = append(tx.marks, mark{uint32(hash), shapeOnly})
 		tx.reads = append(tx.reads, read{key, hash, value})
 	}
