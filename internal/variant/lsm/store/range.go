@@ -1,7 +1,6 @@
 package store
 
 import (
-	"strings"
 	"sync"
 
 	"ledgerline/internal/variant/lsm/layout"
@@ -18,21 +17,21 @@ type Range struct {
 	Next     layout.Key
 	Trailing int
 	values   []byte
+	// names has the records' names back to back while they are being fetched, and nameEnds where each ends.
+	names    []byte
+	nameEnds []int
 }
 
 var ranges = sync.Pool{New: func() any { return new(Range) }}
 
 // FetchRange stops at the limit, or a little after it has enough bytes for a page, or once it has stepped over patience deletions in a row.
 func (s *Store) FetchRange(source lsm.Source, from layout.Key, limit, patience int) (*Range, error) {
-	const usualNameBytes = 28
 	r := ranges.Get().(*Range)
-	*r = Range{From: from, Records: r.Records[:0], values: r.values[:0]}
+	*r = Range{From: from, Records: r.Records[:0], values: r.values[:0], names: r.names[:0], nameEnds: r.nameEnds[:0]}
 	if r.values == nil {
 		// An empty value must not be nil.
 		r.values = []byte{}
 	}
-	var names strings.Builder
-	names.Grow(limit * usualNameBytes)
 	err := s.engineOf[from.Table].Family(source, from.Append(nil), from.FamilyEnd(), limit, func(encoded, value []byte) bool {
 		if value == nil {
 			r.Trailing++
@@ -40,14 +39,25 @@ func (s *Store) FetchRange(source lsm.Source, from layout.Key, limit, patience i
 		}
 		r.Trailing = 0
 		key, name := layout.SplitKey(encoded)
-		names.Write(name)
-		key.Name = names.String()[names.Len()-len(name):]
+		r.names = append(r.names, name...)
+		r.nameEnds = append(r.nameEnds, len(r.names))
 		start := len(r.values)
 		r.values = append(r.values, value...)
 		r.Records = append(r.Records, layout.Record{Key: key, Value: r.values[start:len(r.values):len(r.values)]})
-		return r.goesOn(encoded, len(r.Records) < limit && len(r.values)+names.Len() <= meta.PageBytes)
+		return r.goesOn(encoded, len(r.Records) < limit && len(r.values)+len(r.names) <= meta.PageBytes)
 	})
+	r.nameRecords()
 	return r, err
+}
+
+// nameRecords gives the keys their names, in one string of just the right size.
+func (r *Range) nameRecords() {
+	names := string(r.names)
+	start := 0
+	for i, end := range r.nameEnds {
+		r.Records[i].Key.Name = names[start:end]
+		start = end
+	}
 }
 
 // goesOn ends the range after a key, unless it has room.

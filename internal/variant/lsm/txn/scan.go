@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"slices"
 	"sort"
 
 	"ledgerline/internal/variant/lsm/layout"
@@ -19,6 +18,9 @@ type Cursor struct {
 	batch         int
 	// changed says that the store may lack some change to the family.
 	changed bool
+	// The first screened of stored have a bit each in suspects, from the lowest, which is set if the history may have a change of the record.
+	screened int
+	suspects uint64
 
 	// dead counts the deleted records since the last that exists, and trailing those that the store stepped over at the window's end.
 	dead, trailing int
@@ -75,16 +77,25 @@ func (c *Cursor) Next() {
 
 // take makes the lowest key of the window the current record, which may have been deleted.
 func (c *Cursor) take() {
-	if len(c.added) == 0 || len(c.stored) > 0 && c.stored[0].Key.Compare(c.added[0].Key) <= 0 {
+	comparison := -1
+	switch {
+	case len(c.stored) == 0:
+		comparison = +1
+	case len(c.added) > 0:
+		comparison = c.stored[0].Key.Compare(c.added[0].Key)
+	}
+	suspect := true
+	if comparison <= 0 {
+		suspect = c.changed && c.suspectNext()
 		c.Record = c.stored[0]
 		c.stored = c.stored[1:]
 	} else {
 		c.Record = c.added[0]
 	}
-	if len(c.added) > 0 && c.added[0].Key == c.Key {
+	if comparison >= 0 {
 		c.added = c.added[1:]
 	}
-	if c.changed {
+	if suspect {
 		last, _ := c.tx.pin.history.around(c.Key, c.Key.Hash(), c.tx.at)
 		if last != nil {
 			c.Value = last.value
@@ -93,6 +104,26 @@ func (c *Cursor) take() {
 	if c.Value == nil {
 		c.dead++
 	}
+}
+
+// suspectNext reports whether the history may have a change of the first stored record, which the caller then takes.
+// It looks for many records at once, so that the waits for memory overlap.
+func (c *Cursor) suspectNext() bool {
+	if c.screened == 0 {
+		var hashes [64]uint64
+		c.screened = min(len(c.stored), len(hashes))
+		for i := range c.screened {
+			hashes[i] = c.stored[i].Key.Hash()
+		}
+		for i, hash := range hashes[:c.screened] {
+			found := c.tx.pin.history.bucketOf(hash).summary.Load() & fingerprint(hash)
+			c.suspects |= min(found, 1) << i
+		}
+	}
+	suspect := c.suspects&1 != 0
+	c.suspects >>= 1
+	c.screened--
+	return suspect
 }
 
 // noteGap tells of the deleted records up to a key. Only a view does, since a guess may see a torn state, and the serial stage half a round.
@@ -140,7 +171,6 @@ func (c *Cursor) refill() {
 	}
 	if c.changed {
 		c.addFromHistory(first, batch)
-		c.approach()
 	}
 }
 
@@ -162,18 +192,6 @@ func (c *Cursor) addFromHistory(first layout.Key, batch int) {
 
 func (tx *Tx) skipGaps(from layout.Key) layout.Key {
 	return tx.pin.history.order.skip(from, tx.at, tx.pin.stored.Tick)
-}
-
-// approach loads what looking for changes to the stored records will need.
-func (c *Cursor) approach() {
-	const atOnce = 128
-	for records := range slices.Chunk(c.stored, atOnce) {
-		hashes := make([]uint64, 0, atOnce)
-		for i := range records {
-			hashes = append(hashes, records[i].Key.Hash())
-		}
-		c.tx.pin.history.glimpse(hashes)
-	}
 }
 
 // IsGuess reports whether the run will be checked, and perhaps repeated.
