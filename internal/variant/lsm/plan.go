@@ -153,7 +153,7 @@ func (m *machine) guessWrites(p *plan, round *variant.Round) error {
 // approach is called before each guess, in order, and looks ahead for many at once.
 func (p *plan) approach(calls []meta.Call, index int) {
 	if index%txn.Lookahead == 0 {
-		rules.Approach(p.pin, calls[index:])
+		rules.Approach(p.pin, calls[index:], func(i int) *txn.Tx { return &p.guesses[index+i].tx })
 	}
 }
 

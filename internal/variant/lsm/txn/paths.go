@@ -1,31 +1,58 @@
 package txn
 
 import (
+	"math"
 	"runtime"
+	"slices"
 	"strings"
 
 	"ledgerline/internal/variant/lsm/layout"
 )
 
-// Path is a lookup that a guess is about to make: from a directory through the components of Leading, to Last.
-type Path struct {
-	Directory     uint64
-	Leading, Last string
-
+// lead is a trail that was found or made for one transaction. It is checked like any other when it is taken.
+type lead struct {
+	// trail is nil, or one that all share, or own.
 	trail *Trail
-	hash  uint64
+	// own points into the call, and is kept for its buffers.
+	own *Trail
 }
 
-// ApproachPaths loads what some lookups will need, and changes nothing but the paths. One lookup is a chain of waits for
-// memory. Here each short loop takes one link of all the chains, so that their waits overlap.
-//
-// It knows nothing of permissions, symlinks or dots, and may be out of date. That only makes it load the wrong things.
+func (tx *Tx) ready(directory uint64, path string) *Trail {
+	for i := range tx.leads {
+		if tx.leads[i].trail.isFor(directory, path) {
+			return tx.leads[i].trail
+		}
+	}
+	return nil
+}
+
+// Path is a lookup that a guess is about to make. It has come to directory, and goes on through the components of leading to last.
+type Path struct {
+	*lead
+	directory     uint64
+	leading, last string
+	// trailHash names its trail, and hash is that of the key that it wants next.
+	trailHash, hash uint64
+}
+
+// FirstPath describes the path of a transaction that has been reset. The strings must last until it is reset again, or is not run any more.
+func (tx *Tx) FirstPath(directory uint64, leading, last string) Path {
+	return Path{lead: &tx.leads[0], directory: directory, leading: leading, last: last}
+}
+
+// SecondPath is FirstPath for the target of a link or a rename.
+func (tx *Tx) SecondPath(directory uint64, leading, last string) Path {
+	return Path{lead: &tx.leads[1], directory: directory, leading: leading, last: last}
+}
+
+// ApproachPaths gives each path's transaction a trail to the last directory, if memory knows one, and loads what finding the entry there will need.
+// One lookup is a chain of waits for memory. Here each short loop takes one link of all the chains, so that their waits overlap.
 func (p Pin) ApproachPaths(paths []Path) {
 	h := p.history
-	sum := h.approachTrails(paths)
-	sum += h.approachSteps(paths)
+	sum := h.findTrails(paths)
+	sum += p.makeTrails(paths)
 	for i := range paths {
-		paths[i].hash = layout.Entries.Named(paths[i].Directory, paths[i].Last).Hash()
+		paths[i].hash = layout.Entries.Named(paths[i].directory, paths[i].last).Hash()
 	}
 	for i := range paths {
 		sum += h.bucketOf(paths[i].hash).summary.Load() + h.store.GlimpseFileSet(paths[i].hash)
@@ -36,23 +63,18 @@ func (p Pin) ApproachPaths(paths []Path) {
 	runtime.KeepAlive(sum)
 }
 
-// approachTrails takes each path whose trail still holds to the end of that.
-func (h *History) approachTrails(paths []Path) (sum uint64) {
+// findTrails takes each path whose trail still holds to the end of that.
+func (h *History) findTrails(paths []Path) (sum uint64) {
 	for i := range paths {
-		paths[i].hash = trailHash(paths[i].Directory, paths[i].Leading)
+		paths[i].trailHash = trailHash(paths[i].directory, paths[i].leading)
 	}
 	for i := range paths {
-		paths[i].trail = h.trails.slot(paths[i].hash).Load()
+		paths[i].trail = h.trails.slot(paths[i].trailHash).Load()
 	}
 	for i := range paths {
 		trail := paths[i].trail
-		if trail == nil || trail.directory != paths[i].Directory || len(trail.path) != len(paths[i].Leading) || len(trail.steps) == 0 {
+		if trail == nil || trail.directory != paths[i].directory || len(trail.path) != len(paths[i].leading) {
 			paths[i].trail = nil
-		}
-	}
-	for i := range paths {
-		trail := paths[i].trail
-		if trail == nil {
 			continue
 		}
 		sum += layout.GlimpseAll(trail.path)
@@ -62,51 +84,91 @@ func (h *History) approachTrails(paths []Path) (sum uint64) {
 	}
 	for i := range paths {
 		path := &paths[i]
-		if path.trail != nil && path.Leading != "" && h.reshaped.hasSpared(path.trail, path.trail.tick) {
-			path.Directory = path.trail.steps[len(path.trail.steps)-1].head.Inode
-			path.Leading = ""
+		if path.leading == "" || !path.trail.isFor(path.directory, path.leading) || !h.reshaped.hasSpared(path.trail, path.trail.tick) {
+			path.trail = nil
+			continue
 		}
+		path.directory = path.trail.steps[len(path.trail.steps)-1].head.Inode
+		path.leading = ""
 	}
 	return sum
 }
 
-// approachSteps walks the other paths side by side through the store's cache of directories, as far as that knows them.
-func (h *History) approachSteps(paths []Path) (sum uint64) {
+// makeTrails walks the other paths side by side. It gives one up at whatever is not the name of a directory in memory, such as a dot or a symlink.
+func (p Pin) makeTrails(paths []Path) (sum uint64) {
 	type walker struct {
 		*Path
 		key layout.Key
 	}
-	walkers := make([]walker, 0, Lookahead)
+	h := p.history
+	tick := h.Latest().Tick
+	walkers := make([]walker, 0, 2*Lookahead)
 	for i := range paths {
-		if paths[i].Leading != "" {
+		if paths[i].leading != "" && len(paths[i].leading) <= math.MaxUint16 {
+			paths[i].begin(tick)
 			walkers = append(walkers, walker{Path: &paths[i]})
 		}
 	}
 	for len(walkers) > 0 {
 		for i := range walkers {
 			w := &walkers[i]
-			w.key = layout.Directories.Of(w.Directory)
-			w.key.Name, w.Leading, _ = strings.Cut(w.Leading, "/")
+			w.key = layout.Directories.Of(w.directory)
+			w.key.Name, w.leading, _ = strings.Cut(w.leading, "/")
 			w.hash = w.key.Hash()
 		}
-		for _, w := range walkers {
-			sum += h.store.GlimpseDirectorySlot(w.hash)
+		for i := range walkers {
+			sum += h.store.GlimpseDirectorySlot(walkers[i].hash)
 		}
-		for _, w := range walkers {
-			sum += h.store.GlimpseDirectory(w.hash)
+		for i := range walkers {
+			sum += h.store.GlimpseDirectory(walkers[i].hash)
 		}
 		goingOn := walkers[:0]
 		for _, w := range walkers {
-			node, _ := h.store.Cached(w.key, w.hash)
-			if node == nil {
+			node := p.knownShape(w.key, w.hash, tick)
+			if node == nil || len(w.own.shapes)+len(node)+len(w.own.steps)*stepBytes > maxTrailBytes {
 				continue
 			}
-			w.Directory = layout.InodeOf(node)
-			if w.Leading != "" {
+			head := layout.ParseHead(node)
+			w.own.add(head, w.key.Name, w.hash, node)
+			w.directory = head.Inode
+			if w.leading == "" {
+				w.trail = w.own
+				h.trails.offer(w.own, w.trailHash)
+			} else {
 				goingOn = append(goingOn, w)
 			}
 		}
 		walkers = goingOn
 	}
 	return sum
+}
+
+func (path *Path) begin(tick Tick) {
+	if path.own == nil {
+		path.own = new(Trail)
+	}
+	*path.own = Trail{directory: path.directory, path: path.leading, names: path.leading, tick: tick, steps: path.own.steps[:0], shapes: path.own.shapes[:0]}
+}
+
+// knownShape is GetShape as far as memory can answer it. If the store has moved past the tick, reshaped says so when the trail is taken.
+func (p Pin) knownShape(key layout.Key, hash uint64, tick Tick) []byte {
+	h := p.history
+	if h.reshaped.mayHaveChanged(hash, p.stored.Tick) {
+		last, _ := h.around(key, hash, tick)
+		if last != nil {
+			return last.value
+		}
+	}
+	node, _ := h.store.Cached(key, hash)
+	return node
+}
+
+// offer may keep a copy of a transaction's own trail for all.
+func (t trails) offer(own *Trail, hash uint64) {
+	slot := t.slot(hash)
+	if len(own.path)+len(own.shapes)+len(own.steps)*stepBytes > maxTrailBytes || !admits(slot, own.directory, own.path) {
+		return
+	}
+	path := strings.Clone(own.path)
+	slot.Store(&Trail{directory: own.directory, path: path, names: path, tick: own.tick, steps: slices.Clone(own.steps), shapes: append([]byte(nil), own.shapes...)})
 }

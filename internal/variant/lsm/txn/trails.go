@@ -27,15 +27,33 @@ type Trail struct {
 	path      string
 	tick      Tick
 	steps     []step
-	names     string
-	shapes    []byte
+	// names has the name of each step, with a slash between two.
+	names  string
+	shapes []byte
 }
 
-// step says where its name and shape end. They begin where those of the step before end.
+// step says where its name and shape end. They follow those of the step before.
 type step struct {
 	head              layout.Head
 	hash              uint32
 	nameEnd, shapeEnd uint16
+}
+
+// add adds a step whose name is the next in names.
+func (t *Trail) add(head layout.Head, name string, hash uint64, node []byte) {
+	t.shapes = append(t.shapes, shapeOf(head, node)...)
+	t.steps = append(t.steps, step{head, uint32(hash), uint16(t.nameStart(len(t.steps)) + len(name)), uint16(len(t.shapes))})
+}
+
+func (t *Trail) nameStart(i int) int {
+	if i == 0 {
+		return 0
+	}
+	return int(t.steps[i-1].nameEnd) + 1
+}
+
+func (t *Trail) isFor(directory uint64, path string) bool {
+	return t != nil && t.directory == directory && t.path == path
 }
 
 // Waypoint is a directory on a trail.
@@ -71,11 +89,11 @@ func (r *reshaped) hasSpared(trail *Trail, since Tick) bool {
 // Trail returns a trail that is true for the transaction, which then depends on it, or nil.
 func (tx *Tx) Trail(directory uint64, path string) *Trail {
 	h := tx.pin.history
-	trail := h.trails.slot(trailHash(directory, path)).Load()
-	if trail == nil || trail.directory != directory || trail.path != path || len(tx.writes) > 0 {
-		return nil
+	trail := tx.ready(directory, path)
+	if trail == nil {
+		trail = h.trails.slot(trailHash(directory, path)).Load()
 	}
-	if !h.reshaped.hasSpared(trail, min(trail.tick, tx.at)) {
+	if !trail.isFor(directory, path) || len(tx.writes) > 0 || !h.reshaped.hasSpared(trail, min(trail.tick, tx.at)) {
 		return nil
 	}
 	for i := range trail.steps {
@@ -95,42 +113,44 @@ func (t *Trail) Load(i int, into *Waypoint) {
 	}
 	s := &t.steps[i]
 	into.Head = s.head
-	into.Name = t.names[before.nameEnd:s.nameEnd]
+	into.Name = t.names[t.nameStart(i):s.nameEnd]
 	into.Node = t.shapes[before.shapeEnd:s.shapeEnd:s.shapeEnd]
+}
+
+// admits reports whether a slot should take a trail. Making one costs more than a walk, so a path that is seldom used should seldom take the place of another.
+func admits(slot *atomic.Pointer[Trail], directory uint64, path string) bool {
+	const triesToDisplace = 8
+	present := slot.Load()
+	return present == nil || present.isFor(directory, path) || rand.IntN(triesToDisplace) == 0
 }
 
 // LeaveTrail offers a chain of so many directories that the transaction has just read, of which the first lies in parent.
 func (tx *Tx) LeaveTrail(directory uint64, path string, parent uint64, length int, at func(int) *Waypoint) {
-	// Making a trail costs more than a walk, so a path that is seldom used should seldom take the place of another.
-	const triesToDisplace = 8
 	if tx.serial != nil || len(tx.writes) > 0 || len(tx.foreseen) > 0 {
 		return
 	}
 	slot := tx.pin.history.trails.slot(trailHash(directory, path))
-	present := slot.Load()
-	isAnother := present != nil && (present.directory != directory || present.path != path)
-	if isAnother && rand.IntN(triesToDisplace) != 0 {
+	if !admits(slot, directory, path) {
 		return
 	}
 	textBytes := len(path)
 	shapeBytes := 0
 	for i := range length {
-		textBytes += len(at(i).Name)
-		shapeBytes += len(shapeOf(at(i)))
+		textBytes += len(at(i).Name) + 1
+		shapeBytes += len(shapeOf(at(i).Head, at(i).Node))
 	}
 	if textBytes+shapeBytes+length*stepBytes > maxTrailBytes {
 		return
 	}
-	trail := &Trail{directory: directory, tick: tx.at, steps: make([]step, length), shapes: make([]byte, 0, shapeBytes)}
+	trail := &Trail{directory: directory, tick: tx.at, steps: make([]step, 0, length), shapes: make([]byte, 0, shapeBytes)}
 	var text strings.Builder
 	text.Grow(textBytes)
 	text.WriteString(path)
 	for i := range length {
 		point := at(i)
 		text.WriteString(point.Name)
-		trail.shapes = append(trail.shapes, shapeOf(point)...)
-		hash := layout.Directories.Named(parent, point.Name).Hash()
-		trail.steps[i] = step{point.Head, uint32(hash), uint16(text.Len() - len(path)), uint16(len(trail.shapes))}
+		text.WriteByte('/')
+		trail.add(point.Head, point.Name, layout.Directories.Named(parent, point.Name).Hash(), point.Node)
 		parent = point.Inode
 	}
 	trail.path = text.String()[:len(path)]
@@ -138,9 +158,9 @@ func (tx *Tx) LeaveTrail(directory uint64, path string, parent uint64, length in
 	slot.Store(trail)
 }
 
-func shapeOf(point *Waypoint) []byte {
-	if point.Parts&^layout.HasSubdirectories == 0 {
+func shapeOf(head layout.Head, node []byte) []byte {
+	if head.Parts&^layout.HasSubdirectories == 0 {
 		return nil
 	}
-	return point.Node
+	return node
 }

@@ -47,6 +47,8 @@ type Tx struct {
 	// sealed has a change for each write and then each touch, from Seal on.
 	sealed []change
 
+	// leads, which outlast a run, are what ApproachPaths found of the way to each of its paths.
+	leads [2]lead
 	// memo outlasts a run, so that a second run need not wait for the disk.
 	memo memo
 	// foretold, which also outlasts a run, is the keys that it has put in the arrivals.
@@ -131,6 +133,8 @@ func (tx *Tx) Reset() {
 	tx.Release()
 	tx.restart(Pin{}, 0)
 	empty(&tx.memo.records)
+	tx.leads[0].trail = nil
+	tx.leads[1].trail = nil
 }
 
 // Release gives up what the transaction shares with others, which is usually nothing. It must be reset before another run.
