@@ -83,7 +83,7 @@ func (t *Tables) Approach(c *Coming) (sum uint64) {
 		c.neighbours = append(c.neighbours, chains[0]|chains[1])
 	}
 	for _, s := range c.found {
-		sum += uint64(len(s.record) + s.use[Watches] + len(s.retries) + s.handles.Len() + s.leases.Len())
+		sum += uint64(len(s.record) + s.use[Watches] + len(s.retries) + s.handles.Len() + len(s.leases.few))
 	}
 	for _, number := range c.neighbours {
 		sum += t.stripe(number).leases.glimpse(number)
@@ -94,8 +94,7 @@ func (t *Tables) Approach(c *Coming) (sum uint64) {
 		}
 	}
 	for _, s := range c.found[lessees:] {
-		lowest, _ := s.leases.Min()
-		sum += lowest
+		sum += s.leases.glimpse()
 	}
 	sum += t.approachValues(c)
 	c.reset()

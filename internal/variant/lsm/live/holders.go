@@ -20,13 +20,17 @@ func newHoldings() holdings {
 	return holdings{btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})}
 }
 
+// add searches the tree once in the usual case, in which a session opens its only handle on an inode, or closes it.
 func (h holdings) add(inode, session uint64, handles int32) {
 	held := holding{inode, session, handles}
-	earlier, _ := h.tree.Get(held)
-	held.handles += earlier.handles
-	if held.handles == 0 {
-		h.tree.Delete(held)
+	var earlier holding
+	if handles > 0 {
+		earlier, _ = h.tree.Set(held)
 	} else {
+		earlier, _ = h.tree.Delete(held)
+	}
+	held.handles += earlier.handles
+	if earlier.handles != 0 && held.handles != 0 {
 		h.tree.Set(held)
 	}
 }

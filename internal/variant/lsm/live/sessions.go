@@ -20,7 +20,7 @@ type session struct {
 
 	retries slots
 	handles btree.Map[uint64, []byte]
-	leases  btree.Set[uint64]
+	leases  numberSet
 }
 
 var blankSession session
@@ -151,13 +151,13 @@ func (t *Tables) SessionsOf(text string, revokedToo bool, limit int) []uint64 {
 }
 
 // HasLeases reports whether a session has any lease.
-func (t *Tables) HasLeases(number uint64) bool { return t.sessionOrBlank(number).leases.Len() > 0 }
+func (t *Tables) HasLeases(number uint64) bool { return t.sessionOrBlank(number).leases.count() > 0 }
 
 // Belongings returns the first keys of a session's records in the order of the purge: leases, handles, retry records, and its own.
 func (t *Tables) Belongings(number uint64, limit int) (keys []layout.Key) {
 	s := t.sessionOrBlank(number)
-	keys = make([]layout.Key, 0, min(s.leases.Len()+s.handles.Len()+len(s.retries), limit)+1)
-	for _, lease := range lowest(&s.leases, 0, limit) {
+	keys = make([]layout.Key, 0, min(s.leases.count()+s.handles.Len()+len(s.retries), limit)+1)
+	for _, lease := range s.leases.lowest(limit) {
 		keys = append(keys, layout.Leases.Of(lease))
 	}
 	if len(keys) == limit {

@@ -31,6 +31,71 @@ func lowest(set *btree.Set[uint64], from uint64, limit int) (numbers []uint64) {
 	return numbers
 }
 
+// numberSet is numbers in ascending order. Most sessions have few leases, and a list costs one wait for memory where a tree costs two.
+type numberSet struct {
+	// few has the numbers while many is nil.
+	few  []uint64
+	many *btree.Set[uint64]
+}
+
+// mostFew bounds what an insertion or a deletion has to move.
+const mostFew = 128
+
+func (s *numberSet) count() int {
+	if s.many != nil {
+		return s.many.Len()
+	}
+	return len(s.few)
+}
+
+func (s *numberSet) insert(number uint64) {
+	if len(s.few) == mostFew {
+		s.many = new(btree.Set[uint64])
+		for _, kept := range s.few {
+			s.many.Insert(kept)
+		}
+		s.few = nil
+	}
+	if s.many != nil {
+		s.many.Insert(number)
+		return
+	}
+	at, found := slices.BinarySearch(s.few, number)
+	if !found {
+		s.few = slices.Insert(s.few, at, number)
+	}
+}
+
+func (s *numberSet) remove(number uint64) {
+	if s.many == nil {
+		at, found := slices.BinarySearch(s.few, number)
+		if found {
+			s.few = slices.Delete(s.few, at, at+1)
+		}
+		return
+	}
+	s.many.Delete(number)
+	if s.many.Len() <= mostFew/2 {
+		*s = numberSet{few: s.many.Keys()}
+	}
+}
+
+// lowest returns a list that is valid until the set changes.
+func (s *numberSet) lowest(limit int) []uint64 {
+	if s.many != nil {
+		return lowest(s.many, 0, limit)
+	}
+	return s.few[:min(len(s.few), limit)]
+}
+
+// glimpse loads the list into the processor's cache. The result means nothing.
+func (s *numberSet) glimpse() uint64 {
+	if len(s.few) == 0 {
+		return 0
+	}
+	return s.few[0] + s.few[len(s.few)/2] + s.few[len(s.few)-1]
+}
+
 // exchange puts a value, or with nil deletes it, and returns the one that was there.
 func exchange(records *btree.Map[uint64, []byte], number uint64, value []byte) (old []byte) {
 	if value == nil {

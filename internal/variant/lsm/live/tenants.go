@@ -93,7 +93,7 @@ func (t *Tables) putLease(number uint64, held lease) {
 // admit gives a lease to its session and its inode, and returns the one that follows it in its chain.
 func (t *Tables) admit(number uint64, l layout.Lease) (next uint64) {
 	s := t.session(l.Session)
-	s.leases.Insert(number)
+	s.leases.insert(number)
 	t.charge(l.Session, s, Leases, +1)
 	if l.Space != 0 {
 		at, _ := slices.BinarySearchFunc(t.locks[l.Inode], number, func(held lock, number uint64) int { return cmp.Compare(held.number, number) })
@@ -112,7 +112,7 @@ func (t *Tables) admit(number uint64, l layout.Lease) (next uint64) {
 // evict undoes admit.
 func (t *Tables) evict(number uint64, l layout.Lease, held lease) {
 	s := t.session(l.Session)
-	s.leases.Delete(number)
+	s.leases.remove(number)
 	t.charge(l.Session, s, Leases, -1)
 	if l.Space != 0 {
 		t.locks[l.Inode] = trimmed(slices.DeleteFunc(t.locks[l.Inode], func(held lock) bool { return held.number == number }))
@@ -131,12 +131,15 @@ func (t *Tables) evict(number uint64, l layout.Lease, held lease) {
 	t.setTenants(l.Inode, on)
 }
 
+// relink changes a lease of a chain in place, unless the number is 0.
 func (t *Tables) relink(number uint64, change func(*lease)) {
-	if number != 0 {
-		neighbour := t.leaseOf(number)
-		change(&neighbour)
-		t.putLease(number, neighbour)
+	if number == 0 {
+		return
 	}
+	s := t.stripe(number)
+	s.Lock()
+	defer s.Unlock()
+	change(&s.leases.items[s.leases.find(number)].value)
 }
 
 // HandlesOn returns how many handle records name an inode.
