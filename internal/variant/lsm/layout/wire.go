@@ -21,12 +21,6 @@ func (r *Reader) Byte() byte {
 
 // Uint reads a uint.
 func (r *Reader) Uint() uint64 {
-	// Most fields are one byte, and a predicted branch lets the next field be read without waiting for this one's length.
-	if len(r.Rest) > 0 && r.Rest[0] < 0x80 {
-		n := r.Rest[0]
-		r.Rest = r.Rest[1:]
-		return uint64(n)
-	}
 	n, length := leadingUint(r.Rest)
 	r.Rest = r.Rest[length:]
 	return n
