@@ -1,7 +1,9 @@
 package store
 
 import (
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/internal/variant/lsm/lsm"
@@ -20,12 +22,16 @@ type Range struct {
 	// names has the records' names back to back while they are being fetched, and nameEnds where each ends.
 	names    []byte
 	nameEnds []int
+	// sharers counts its users but for one.
+	sharers atomic.Int32
 }
 
 var ranges = sync.Pool{New: func() any { return new(Range) }}
 
 // FetchRange stops at the limit, or a little after it has enough bytes for a page, or once it has stepped over patience deletions in a row.
 func (s *Store) FetchRange(source lsm.Source, from layout.Key, limit, patience int) (*Range, error) {
+	// The range may outlive the call that the key points into.
+	from.Name = strings.Clone(from.Name)
 	r := ranges.Get().(*Range)
 	*r = Range{From: from, Records: r.Records[:0], values: r.values[:0], names: r.names[:0], nameEnds: r.nameEnds[:0]}
 	if r.values == nil {
@@ -69,5 +75,16 @@ func (r *Range) goesOn(encoded []byte, hasRoom bool) bool {
 	return hasRoom
 }
 
-// Release lets the range's memory be used again.
-func (r *Range) Release() { ranges.Put(r) }
+// Share adds a user, who must not change the range, and must release it.
+func (r *Range) Share() *Range {
+	r.sharers.Add(1)
+	return r
+}
+
+// Release ends one use. After the last, the range's memory is used again.
+func (r *Range) Release() {
+	sharers := r.sharers.Add(-1)
+	if sharers < 0 {
+		ranges.Put(r)
+	}
+}

@@ -77,6 +77,7 @@ type History struct {
 	reshaped *reshaped
 	arrivals arrivals
 	trails   trails
+	ranges   sharedRanges
 
 	mu     sync.Mutex
 	rounds []*round
@@ -103,6 +104,7 @@ func NewHistory(s *store.Store, memoryBytes int64) (*History, error) {
 		order:    new(order),
 		recent:   new(recent),
 		trails:   make(trails, memoryBytes/memoryForTrail+1),
+		ranges:   make(sharedRanges, memoryBytes/memoryForRange+1),
 		reshaped: new(reshaped),
 		arrivals: arrivals{expected: map[layout.Key]arrival{}},
 		stored:   Snapshot{Base: layout.ParseGlobals(tables.Get(layout.Globals.Of(0))).Base},

@@ -4,7 +4,6 @@ import (
 	"sort"
 
 	"ledgerline/internal/variant/lsm/layout"
-	"ledgerline/internal/variant/lsm/store"
 )
 
 // Cursor reads one family in order. It does not see the transaction's own writes. The zero Cursor has no records.
@@ -205,17 +204,4 @@ func (tx *Tx) Rehearse(from layout.Key, expected int) []layout.Record {
 		return nil
 	}
 	return tx.fetchRange(first, expected, leastGap).Records
-}
-
-func (tx *Tx) fetchRange(from layout.Key, limit, patience int) *store.Range {
-	for _, known := range tx.memo.ranges {
-		if known.From == from {
-			return known
-		}
-	}
-	tx.countFetch()
-	fetched, err := tx.pin.history.store.FetchRange(tx.source, from, limit, patience)
-	check(err)
-	tx.memo.ranges = append(tx.memo.ranges, fetched)
-	return fetched
 }
