@@ -131,6 +131,45 @@ None of these choices was timed against its alternative.
   The first check looked for the tables of the current version, and failed 5 of 20 runs of the shared test. The wrong guess was that a table had been deleted before it entered
   a manifest. That can happen, so saving a manifest now lists the folder too, but the test still failed. A merge drops its inputs some syncs before the manifest does, so the check now goes by what the manifest names.
 
+## Cheaper plans
+
+In a cell this variant's plans were the costliest, at 16 µs an operation under `leases`. The aim was to halve plans and `Apply`. **It was missed: they fell by a tenth to a sixth.**
+The profile is flat. On a deep tree, listings are a third of it, walks a fifth, and lookups in the tree an eighth. Under `leases` most of `Apply` is waits for lines of the live tables, which were already loaded ahead.
+
+The machine had three times as many busy threads as cores, and one program's figure moved by a factor of two between runs. So the gate's rounds were recorded once, at a million files:
+460,000 operations each of `leases` and of drawn workload 300549, in rounds of about 60 and 110 calls. Two programs replayed them at the same time on one core, and their replies and changes had the same checksum.
+Only figures of one pair can be compared. They are µs of processor time an operation, and leave out what it costs to move plans between processors.
+
+| Before → after, in three pairs | Plans | `Apply` | Reads in the view |
+|---|---|---|---|
+| `leases` | 8.7 → 8.0; 6.0 → 5.6; 7.9 → 7.4 | 3.2 → 2.7; 2.2 → 2.0; 2.8 → 2.6 | 1.1 → 0.9; 0.8 → 0.6; 1.1 → 0.9 |
+| 300549 | 15.9 → 13.6; 12.2 → 10.0; 16.1 → 13.5 | 2.3 → 2.3; 1.9 → 1.8; 2.3 → 2.2 | 3.9 → 3.4; 2.8 → 2.4; 3.8 → 3.3 |
+
+Each step had one pair, so a difference below about 5% shows little. The first four rows were measured without huge pages.
+
+| Step | Plans, unless it says otherwise |
+|---|---|
+| A slot of the table of reshaped directories tells its last key from the others, so fewer trails are suspected wrongly. | 300549: 20.0 → 19.8 |
+| The trails, buckets and cached files of 32 calls are loaded side by side. | 300549: 19.8 → 18.8. `leases`, with the step before: 9.6 → 8.8 |
+| Numbers are hashed by two keyed multiplications, and guesses are pooled in blocks and cleared once. | Not told apart from the noise. With the two steps before, on 300549: 30.9 → 29.6 |
+| A guess notes a directory that it passed by its hash alone. A listing hashes and copies each name once. | 300549, together: 29.6 → 28.7, reads 6.1 → 5.8, and 580 fewer bytes allocated an operation |
+| The paths without a trail are walked side by side, and that walk becomes the guess's trail. | 300549: 15.3 → 14.7 |
+| A session's leases are a list up to 128, a chain is relinked in place, and a holder is searched for once. | `leases`: `Apply` 2.46 → 2.22 |
+| Listings of one directory share a fetched range until the next checkpoint. A quarter to a third of them repeat one in that time. | 300549: 14.8 → 13.3. `leases`: 7.6 → 7.8 |
+
+Wrong guesses:
+
+- **That wrong suspicions were why trails failed on 300549.** An estimate said that half did. Curing that gained 1%, so the cause is more likely its renames of directories, and paths that are seldom used.
+- **That loading ahead alone would pay on a deep tree.** A walk that only loaded was then repeated by the guess, and hashed every name twice.
+- **That a short cut for fields of one byte would speed up parsing.** Plans took 11.29 µs without it and 11.27 with it. It is in "lsm: read a field of one byte at once", and was taken out again.
+- **That huge pages were a gain still to be had.** They took plans from 8.8 to 6.0 µs and `Apply` from 3.3 to 2.1 under `leases`, but an executor has them already. Only the replay lacked them.
+
+In one run of the gate each, side by side at 25,000 operations a second, an operation took 73.8 → 67.8 µs on 300549 and 54.3 → 52.7 on `leases`, the generator's included.
+On 300549 the serial stage fetched 0.04 → 0.17 records for 1,000 writes; two earlier runs of the old program had 0.24 and 0.50. A `stat` 25 deep cost 1.57 → 1.88 times one 4 deep, though both were cheaper.
+
+Nothing here was measured in a cell, or with more than a million files. No step was aimed at a standby's store, which took 1.0 to 1.7 µs.
+Under `leases` that came out 10 to 32% higher in all three pairs. The faster program reaches that part while the other still shares its core, which may be why: in one pair's profiles, setting the live tables took 320 ms against 348 before.
+
 ## What still misses
 
 - The purge and the exchange passed in the last run at 100 million files, but took 0.6 to 2.5 ms, and 65 to 120 µs, in six before it. At 1 million they take 0.5 ms and 29 µs. The gate counts the whole process, and flushes
