@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// An executor trails once it has trailTicks more work in hand than the window, or has owed something for trailOmission.
+	// An executor trails once it has trailTicks more work in hand than the two fastest, or has owed something for trailOmission.
 	// Both are far short of what makes it behind. A store trails at half of what costs it its place in the pool.
-	trailTicks    = node.Tenth
+	trailTicks    = 2 * node.Tenth
 	trailOmission = 2 * node.Tenth
 	trailStoreLag = 6
 
@@ -25,6 +25,8 @@ const (
 
 	// share is the part of the rating that is left during a loan, and of the two fastest seats' pace during a shortfall.
 	share = 0.25
+	// creditTicks of the floor can be saved up, or owed.
+	creditTicks = node.Tenth
 	// leastPace is the weight a tick that is always left.
 	leastPace = 5.5
 	// loanTicks is the most that can be borrowed, in time at the rating. What the cell does above
@@ -150,9 +152,9 @@ func (f *floor) tick(w *window, progress Progress, trails, braked, hurt bool) {
 func refill(credit, pace float64, owing bool) float64 {
 	debt := pace
 	if owing {
-		debt = max(pace*float64(trailTicks), firstWindow)
+		debt = max(pace*float64(creditTicks), firstWindow)
 	}
-	return min(max(credit, -debt)+pace, pace*float64(trailTicks))
+	return min(max(credit, -debt)+pace, pace*float64(creditTicks))
 }
 
 func (f *floor) followOffers(rated float64, braked, hurt bool) {

@@ -205,7 +205,7 @@ func (g *Gate) trails(seats Backlogs) bool {
 	if !g.floor.applies() {
 		return false
 	}
-	allowed := max(g.slowestPace*float64(g.window.length()+trailTicks), g.window.least())
+	allowed := max(g.inHand(seats)+g.slowestPace*float64(g.window.delay+trailTicks), g.window.least())
 	if g.floor.shortfall > 0 && g.floor.shortfall < restTicks {
 		allowed = g.window.least()
 	}

@@ -22,7 +22,7 @@ const (
 	// It is then refilled by helpingTicks of work a tick. Or it would all be one round, and the seats would idle for a delay after each.
 	helpingTicks = 4
 	// Probes idle the seats for half a delay. They are at least probeSpacing delays apart,
-	// and a second, or calmProbeTicks while nobody is near a refusal.
+	// and calmProbeTicks, or half of that while anybody is near a refusal.
 	probeSpacing   = 20
 	calmProbeTicks = 4 * node.Second
 	// quietTicks follow a probe's round, so that the seats do not take the next in the same batch.
@@ -193,7 +193,7 @@ func (w *window) measurePace(done float64, idle bool) {
 func (w *window) advanceProbe(progress Progress, inHand float64, hurt bool) {
 	spacing := calmProbeTicks
 	if hurt {
-		spacing = node.Second
+		spacing /= 2
 	}
 	due := w.probedAt == 0 || w.now-w.probedAt >= max(spacing, probeSpacing*w.delay)
 	switch {
