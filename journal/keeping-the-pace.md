@@ -39,3 +39,9 @@ The first version did nothing for a cell of three variants, where the spreading 
 One variant may not blame a machine. So a variant that has been late there twice is only no longer moved there to spread the seats, which makes that 3.
 
 A monitor's round trip is no evidence, since a distant site would always look slow.
+
+## On real processes
+
+Four cores were offered 30,000 operations a second, which is more than they do, beside four programs that each took a core for half of the time, in bursts of up to a second.
+One seat was killed in each run of 35 s. Three runs with these rules and three without had no false ejection, so this did not show a gain, and F1 stays open until it is tried at the rated load.
+Three votes were back after 355, 356 and 498 ms, and after 338, 339 and 642 without. The six runs had one needless election, in which no outcome was unknown.
