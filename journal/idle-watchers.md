@@ -28,3 +28,17 @@ A gateway believes a notice once executors of two variants have sent the same. T
 - **In a mixed cell** seats send no notice before rules 6, since the last release's gateways would close the link. Gateways then find silence, and poll.
 
 The Go client's watcher polls for its first idle second. Then it opens a `Watch` stream to its gateway, only to be woken, and pings the gateway once a second.
+
+## The figures
+
+On four shared cores, 6,000 idle watchers of 20 directories read 12 times in a second, where they had read 120,000 times. After one change in each directory, the last of them had heard in 0.47 s, and of 400 in 0.12 s.
+Each figure is from one run of `TestIdleWatchersReadLittleAndMissNothing -watchers N`. They shared one gateway, and three would read 30 times a second. What the seats pay to look through each round's changes was not measured.
+
+## What was not built
+
+- One poll for all streams: no read tells of several feeds, and each watcher has its own rights.
+- Learning that the whole cell has not changed: in a busy cell it always has.
+- Notices only at checkpoints: an event would wait for up to 250 ms.
+- Polling on while a reply says `more` without events: a job's events change the watch record like any others, and one user's jobs would make every stream poll.
+
+A leap expires cursors without changing a watch record, so seats leave out its notice, and the gap wakes everybody. That has no test of its own. The simulator's seats send notices, but its gateways have no watchers.

@@ -44,3 +44,10 @@ None had a refusal or an unknown outcome. With 2,000 clients, a pause of all mon
 
 If a client's gateway and its spare are both cut off, while both answer pings, it finds a third only after 5 s, where it took 1 s. That is the price of making no connection in a stall of 3 s.
 A write without a session now waits for a paused gateway until its patience ends, where it was given up as unknown after 0.5 s.
+
+## Later runs
+
+A gateway that could not send, and one that could not receive, cost 39 and 47 ms in the worst second of one run, with no error.
+
+A drawn workload at 15,000 a second, on 300 connections and two cores, swamped the generator too, whose lag was 2 to 7 s. The old client got 7,193, 4,512 and 6,580 answers a second, and the new one 5,735, 6,918 and 8,563.
+One run of the new had 16,591 requests that were unknown or took over 10 s, in place of refusals. The report does not say which.
