@@ -66,6 +66,8 @@ type leader struct {
 	proposedAt node.Ticks
 	// closedAt is the same moment on the monotonic clock.
 	closedAt time.Duration
+	// flushIn is what was left, at the last flush, of the first gap for which requests wait, or 0.
+	flushIn time.Duration
 	// The last round was committed at committedAt, commitTook after its proposal.
 	committedAt, commitTook node.Ticks
 	// wait is how long rounds have lately taken from their proposal to a majority.

@@ -18,10 +18,6 @@ const (
 	keepReadsTicks = 4 * node.Second
 	// One batch of reads in checkedOneIn is spared nobody, so that a liar cannot escape them by lagging.
 	checkedOneIn = 16
-	// While the seats have busyReadCost in hand, batches are at least readGap apart:
-	// each costs a dozen messages and three signatures, however little it holds.
-	busyReadCost = 32
-	readGap      = 700 * time.Microsecond
 	// Reads ride out a commit that hangs for up to frozenTicks. Longer, and they would make a cell seem well
 	// in which no write succeeds, and whose time stands still, so that no certificate expires.
 	frozenTicks = 2 * node.Second
@@ -174,7 +170,7 @@ func (l *leader) nextToOrder() *wire.Bundle {
 func (l *leader) placeReads() {
 	p := &l.placed
 	now := l.env.Now()
-	if gap := now - p.lastAt; gap > 0 && gap < readGap && p.owed >= busyReadCost {
+	if l.spacesReads() {
 		return
 	}
 	var checked bool

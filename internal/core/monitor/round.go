@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,11 +16,6 @@ const (
 	maxInFlight = 8
 	// A full round gains nothing by waiting. So many carry the rated load through syncs of 150 ms.
 	maxFullInFlight = 64
-	// While busyRounds are in flight, or the seats have busyCost of work in hand, rounds
-	// are at least paceGap apart: each costs six syncs, however little it holds.
-	busyRounds = 2
-	busyCost   = 128
-	paceGap    = 1400 * time.Microsecond
 	// These and meta.RoundWeight bound one round, so that neither a burst nor a cliff of expiries makes a long one.
 	maxRoundBytes     = 2 << 20
 	maxRoundDecisions = 512
@@ -39,6 +33,7 @@ type proposal struct {
 
 // flush closes rounds while there is work and room, and feeds the seats.
 func (l *leader) flush() {
+	l.flushIn = 0
 	if !l.check.Passed() {
 		return
 	}
@@ -49,7 +44,7 @@ func (l *leader) flush() {
 		return
 	}
 	l.resolve()
-	for l.hasRoom() && l.clock.Ready() && !l.pacing() && !l.replica.handingOver() {
+	for l.hasRoom() && l.clock.Ready() && !l.spacesRound() && !l.replica.handingOver() {
 		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.control.Decide(), Purge: l.purgeAgreed()}
 		if round.Control == nil && !round.Purge && l.nextToOrder() == nil && !l.timers.Due(l.clock.Decidable()) && !l.roundDue {
 			return
@@ -64,13 +59,8 @@ func (l *leader) flush() {
 
 // hasRoom allows for the rounds that are only on their way to distant followers and back.
 func (l *leader) hasRoom() bool {
-	travelling := int(l.fitness.Distance().Majority.Duration() / paceGap)
+	travelling := int(l.fitness.Distance().Majority.Duration() / roundSpacing.longest)
 	return len(l.inFlight) < maxInFlight+travelling || l.gate.HasFullRound() && len(l.inFlight) < maxFullInFlight
-}
-
-func (l *leader) pacing() bool {
-	gap := l.env.Now() - l.closedAt
-	return gap > 0 && gap < paceGap && (len(l.inFlight) >= busyRounds || l.judge.Unsettled().Cost >= busyCost)
 }
 
 func (l *leader) purgeAgreed() bool {

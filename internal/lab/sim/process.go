@@ -40,6 +40,8 @@ type process struct {
 	pauses   int
 	parked   []func()
 	flushing bool
+	// flushAt is when the timer that its actor asked for fires.
+	flushAt time.Duration
 }
 
 // spawn starts an instance at a site.
@@ -113,6 +115,16 @@ func (p *process) handle(run func()) {
 		p.after(p.w.about(p.w.pace.job), func() { p.flushing = false })
 	default:
 		p.actor.Flush()
+		p.setTimer()
+	}
+}
+
+// setTimer brings about the flush that an actor asks for. Its ticks are never late, which it could not tell anyway.
+func (p *process) setTimer() {
+	in := node.NextWake(p.actor).FlushIn
+	if at := p.w.now + in; in > 0 && (p.flushAt <= p.w.now || at < p.flushAt) {
+		p.flushAt = at
+		p.after(in, func() {})
 	}
 }
 

@@ -1,0 +1,70 @@
+package monitor
+
+import (
+	"time"
+
+	"ledgerline/internal/core/node"
+)
+
+// A spacing is a budget of processor time for batches whose cost hardly depends on what they hold. They
+// are further apart the more work the seats have in hand, so that time which is saved is not spent on
+// smaller batches. A lone client's next request comes later than its gap ends. See journal/wake-ups.md.
+type spacing struct {
+	// The gap is longest from busyCost on.
+	longest  time.Duration
+	busyCost uint64
+}
+
+var (
+	// A round costs six syncs and some thirty messages.
+	roundSpacing = spacing{longest: 1800 * time.Microsecond, busyCost: 64}
+	// A batch of reads costs a dozen messages and three signatures.
+	readSpacing = spacing{longest: 900 * time.Microsecond, busyCost: 32}
+)
+
+// busyRounds in flight get the longest gap too. A slow disk would otherwise be given many small ones.
+const busyRounds = 2
+
+// left is how much remains of the gap, so long after the last batch. A clock that
+// stands still or goes back holds nothing up.
+func (s spacing) left(since time.Duration, cost uint64) time.Duration {
+	if since <= 0 {
+		return 0
+	}
+	gap := s.longest * time.Duration(min(cost, s.busyCost)) / time.Duration(s.busyCost)
+	return max(gap-since, 0)
+}
+
+// spacesRound reports whether the next round must wait. A full one gains nothing by that.
+func (l *leader) spacesRound() bool {
+	if l.gate.HasFullRound() {
+		return false
+	}
+	cost := uint64(l.judge.Unsettled().Cost)
+	if len(l.inFlight) >= busyRounds {
+		cost = roundSpacing.busyCost
+	}
+	waiting := l.gate.HoldsWrites() || l.gate.HoldsReads() && !l.placesReads()
+	return l.holdBack(roundSpacing.left(l.env.Now()-l.closedAt, cost), waiting)
+}
+
+// spacesReads reports whether the next batch of reads must wait.
+func (l *leader) spacesReads() bool {
+	return l.holdBack(readSpacing.left(l.env.Now()-l.placed.lastAt, uint64(l.placed.owed)), l.gate.HoldsReads())
+}
+
+// holdBack reports whether any of a gap is left, and asks for a flush at its end if requests are waiting.
+func (l *leader) holdBack(left time.Duration, waiting bool) bool {
+	if waiting && left > 0 && (l.flushIn == 0 || left < l.flushIn) {
+		l.flushIn = left
+	}
+	return left > 0
+}
+
+// NextWake implements node.Sleeper. A monitor takes every tick on time.
+func (m *Monitor) NextWake() node.Wake {
+	if m.leader == nil {
+		return node.Wake{}
+	}
+	return node.Wake{FlushIn: m.leader.flushIn}
+}
