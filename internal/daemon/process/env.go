@@ -1,9 +1,12 @@
 package process
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"fmt"
 	"log/slog"
+	"runtime/pprof"
 	"time"
 
 	"ledgerline/internal/core/disk"
@@ -40,4 +43,10 @@ func (e *env) Disk() disk.FS                   { return e.folder }
 func (e *env) Fail(err error)                  { e.loop.fail(err) }
 func (e *env) Log() *slog.Logger               { return slog.Default() }
 
-func (e *env) NewWorker(name string) node.Worker { return newWorker(e.loop, name) }
+func (e *env) NewWorker(name string) node.Worker {
+	w := &worker{name: name, loop: e.loop, queued: make(chan struct{}, 1)}
+	go pprof.Do(context.Background(), pprof.Labels("worker", name), func(context.Context) {
+		e.Fail(fmt.Errorf("%s: %w", name, w.work()))
+	})
+	return w
+}

@@ -33,8 +33,6 @@ type loop struct {
 	fail  context.CancelCauseFunc
 	mesh  *link.Mesh
 	posts chan func()
-	// workers have jobs, and no goroutine yet.
-	workers chan *worker
 	// called wakes the loop's own goroutine.
 	called chan struct{}
 	// running is set once the actor has been built.
@@ -54,13 +52,11 @@ type loop struct {
 	schedule schedule
 	setTimer func(after time.Duration)
 	timerAt  time.Duration
-	// runner is the one that runs this burst, or nil if another goroutine does.
-	runner *runner
 }
 
 func newLoop(mesh *link.Mesh) *loop {
 	l := &loop{
-		mesh: mesh, posts: make(chan func(), maxPosts), workers: make(chan *worker, maxWorkers), called: make(chan struct{}, 1),
+		mesh: mesh, posts: make(chan func(), maxPosts), called: make(chan struct{}, 1),
 		stalls: stalls{stage: "loop"}, overheard: new(overheard), began: time.Now(),
 	}
 	l.ctx, l.fail = context.WithCancelCause(context.Background())
@@ -79,7 +75,7 @@ func (l *loop) run(actor node.Actor) error {
 	l.running.Store(true)
 	l.turn.Unlock()
 	for l.alive() {
-		l.serveFor(math.MaxInt64, nil)
+		l.serveFor(math.MaxInt64)
 		select {
 		case <-l.called:
 		case <-l.mesh.Ready():
@@ -91,12 +87,12 @@ func (l *loop) run(actor node.Actor) error {
 }
 
 // Serve sees to it that the events so far are handled, on the caller's goroutine if no other is at it.
-func (l *loop) Serve() { l.serveFor(borrowTime, nil) }
+func (l *loop) Serve() { l.serveFor(borrowTime) }
 
-func (l *loop) serveFor(limit time.Duration, r *runner) {
+func (l *loop) serveFor(limit time.Duration) {
 	l.wanted.Store(true)
 	for began := time.Now(); l.wanted.Load() && l.alive(); {
-		if time.Since(began) > limit || r != nil && r.next != nil {
+		if time.Since(began) > limit {
 			nudge(l.called)
 			return
 		}
@@ -104,9 +100,7 @@ func (l *loop) serveFor(limit time.Duration, r *runner) {
 			return
 		}
 		l.wanted.Store(false)
-		l.runner = r
 		l.burst()
-		l.runner = nil
 		l.turn.Unlock()
 	}
 }
