@@ -39,4 +39,4 @@ Ballast was preferred to a high `GOGC`, which multiplies a large heap as much as
 With no clients, the 15 processes of a cell took 2.4 to 2.5 cores of that machine, a virtual one, and 1.2 when
 confined to two. `GOMAXPROCS=4` changed nothing. About half of a profile is in futex and socket calls: the cost
 is in waking up, for ticks every 5 ms and for views, statuses and heartbeats, rather than in any one function.
-This is not solved.
+[Paying for work](paying-for-work.md) took that up.

@@ -8,7 +8,7 @@ import (
 
 // A spacing is a budget of processor time for batches whose cost hardly depends on what they hold. They
 // are further apart the more work the seats have in hand, so that time which is saved is not spent on
-// smaller batches. A lone client's next request comes later than its gap ends. See journal/wake-ups.md.
+// smaller batches. A lone client's next request comes later than its gap ends. See journal/paying-for-work.md.
 type spacing struct {
 	// The gap is longest from busyCost on.
 	longest  time.Duration

@@ -2,7 +2,7 @@
 //
 // An ordinary call wakes the runtime's monitor thread if that sleeps, and it then looks
 // every 20 µs for calls that block. For a node that sleeps between small messages, this
-// costs more than the messages. See journal/wake-ups.md.
+// costs more than the messages. See journal/paying-for-work.md.
 //
 // Every descriptor that is passed here must be in non-blocking mode.
 package nonblock
