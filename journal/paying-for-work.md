@@ -16,7 +16,7 @@ a minute. Each row is one run, not three alternating ones, so believe the counts
 | 1. Bursts run where their event is (ff9e82b0) | 19,200; 0.86 | 63,300 | 1.89 |
 | 2. Standbys sleep, and lanes run the gateway (492cf708) | 18,200; 1.04 | gateways 15,800 to 8,700 | 1.77 |
 | 3. Periodic checks share a wake-up (5d9e6790) | 13,200; 0.79 | | 1.94 |
-| 4. A slow monitor thread (88d85e41) | 12,100; 0.79 | its wake-ups in monitors 11,600 to 2,500, and 0.27 to 0.04 cores | 1.93 |
+| 4. A slow monitor thread (88d85e41) | 12,100; 0.79 | its wake-ups in monitors 11,600 (at 30,000 a second) to 2,500 (at 20,000), and 0.27 to 0.04 cores | 1.93 |
 | 5. Logs are filled ahead (55b0934a) | 11,600; 0.94 | commit 4.4 to 2.2 ms, in the seat 4.2 to 2.0, at 20,000 a second | 1.79 |
 | 6. Idle seats poll less, and a raw call reads the clock (9c1249c2) | 9,600; 0.65 to 1.23 | | |
 | 7. Gateways sleep between the console's questions (54f0b886) | 9,300; 0.91 to 1.04 | 580 rounds a second at 5,000 operations | 1.77 to 5.3 |
