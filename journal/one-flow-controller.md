@@ -14,7 +14,7 @@ capacity refused over 80% of its requests. And the excess of a real overload tra
 - **The leader enforces the window itself**, so nothing rests on a gateway's following the budget. One of the last release is bounded by it, and refused after 0.8 s. Under a leader of the last release, a gateway has no budget and keeps only users' paces.
 - **The window is `pace × (2 × delay + 50 ms)`.** It needs no rating. It starts at 512 and doubles with each round trip, so a flood on a small machine never gets seconds of work ordered.
 - **A longer wait counts as delay only if nothing was done meanwhile and the window was not full, or if an empty round took that long after the seats ran dry.** Seats with a backlog keep finishing rounds, and a step in latency is a silence.
-- **The floor** keeps the brake's bounds on a liar: none within the rating, a loan of 10 s above it, and a quarter of the two fastest seats' pace if those fall short. Gateways hand the loan on to a new leader.
+- **The floor** keeps the brake's bounds on a liar: none within the rating, a loan of 10 s above it, and a quarter of the two fastest seats' pace if those fall short, or if a holder and a challenger of another variant both lag. Gateways hand the loan on to a new leader.
 - **A refusal has no effect**, since it is made before a bundle exists or before one is ordered. What waited while nothing was answered gets `NO_MAJORITY`.
 
 ## Options
@@ -45,6 +45,20 @@ All but the last two showed in the model cell of `flow`'s tests, which runs the 
 - By reading: a user's renewals waited behind its writes that a backup was holding, and an administrator's held-up renewals did not stop lease time.
 
 ## Measured
+
+"Before" is efa48167, and "after" is eed50fec or a few minutes later. All runs but the first two rows' had six cores of a machine whose load average was 60 to 100.
+
+| Run | Before | After |
+|---|---|---|
+| Quiet 32 cores, `leases` at 120,000 a second, three runs each: median; worst window | 10.4 to 11.1; 19.7 to 22.5 ms | 9.7 to 10.4; 20.9 to 23.2 ms |
+| The same, offered 450,000: answered, with nobody ejected | 162,000; 185,000; 183,000 | 185,000; 191,000; 189,000 |
+| Every sync 150 ms slower for 6 s, at 20,000 a second: refused | 113,469, in one run | 0, in two |
+| That and the leader's messages 150 ms late, twice each, at 5,000: refused | over 80% under the slow syncs | 0, in two runs |
+| Each write takes 1 ms, and 3,200 requests a second are offered: answered | 974; 950; 972 | 1,040; 1,024; 1,032 |
+| 120,000 or 130,000 a second, on the six cores that the generator shared: answered | 49,000; 83,000; 59,000 | 35,000; 89,000; 61,000 |
+
+The last row is mostly noise: runs of one build differed twofold. A trace there showed the cell waiting for a seat that had owed nothing for 70 ms, so a seat may now have 0.2 s more in hand
+than the two fastest, and probes are 2 s apart. Two runs after that change gave 39,000 and 48,000, so **it is not shown to gain**, and may lose.
 
 In the simulator, a cell that can do 2,000 requests a second and is offered 4,200 answers over 1,800. A call that finds room costs the queue 14 ns, and no allocation.
 

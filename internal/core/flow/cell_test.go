@@ -36,9 +36,9 @@ type cell struct {
 	// The two fastest seats do capacity a tick. The third does thirdCapacity, or else keeps up.
 	capacity, thirdCapacity uint32
 	// Whatever the third does, it seems slowestLag behind.
-	slowestLag  node.Ticks
-	storeLag    uint64
-	shorthanded bool
+	slowestLag          node.Ticks
+	storeLag            uint64
+	shorthanded, twoLag bool
 
 	// rounds[0] has the number pruned+1. The others count rounds too.
 	rounds                                                    []*round
@@ -265,7 +265,7 @@ func (c *cell) tick() {
 	c.longestLag = max(c.longestLag, c.lag())
 	progress := Progress{
 		Proposed: uint64(c.proposed()), Committed: uint64(c.committed), Settled: uint64(c.settled),
-		OldestOmission: c.lag(), SlowestStore: c.storeLag, Shorthanded: c.shorthanded, Now: c.clock,
+		OldestOmission: c.lag(), SlowestStore: c.storeLag, Shorthanded: c.shorthanded, TwoLag: c.twoLag, Now: c.clock,
 	}
 	for _, bundle := range c.gate.Tick(c.backlogs(), progress) {
 		c.answer(bundle, false)

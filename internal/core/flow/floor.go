@@ -55,7 +55,7 @@ const (
 // throttle the cell, and nothing tells the two apart. So the cell waits for it only for reasons that no liar can give:
 //
 //   - It is offered more than its rating. The floor is then the rating, or less on a loan.
-//   - The two fastest seats fall short of the rating, or the leader is starved. The floor is then a share of their pace.
+//   - The two fastest seats fall short of the rating, two variants lag, or the leader is starved. The floor is then a share of their pace.
 type floor struct {
 	// ratedCalls is the rated load in requests a tick.
 	ratedCalls float64
@@ -213,6 +213,11 @@ func (f *floor) followShortfall(rated float64, w *window, progress Progress, hur
 	case f.tickLength >= starvedTick: // the executors beside it may have next to nothing
 		f.shortfall = max(f.shortfall, node.Second)
 		f.shortPace = 0
+	case progress.TwoLag && !progress.Shorthanded:
+		if f.shortfall == 0 {
+			f.shortPace = w.lately
+		}
+		f.shortfall = max(f.shortfall, restTicks+node.Tenth)
 	case f.short > max(patience, 3*w.delay) && w.full.gap == 0 && !w.probing():
 		f.shortPace = w.pace
 		if f.shortfall == 0 {

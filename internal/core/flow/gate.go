@@ -41,6 +41,8 @@ type Progress struct {
 	OldestOmission node.Ticks
 	// Shorthanded is set while a seat is vacant or silent. The second-fastest may then be the liar.
 	Shorthanded bool
+	// TwoLag is set while a holder and a challenger of another variant both fail to keep the pace. One of them is honest.
+	TwoLag bool
 	// Now is the leader's monotonic clock.
 	Now time.Duration
 }

@@ -494,3 +494,20 @@ func TestALiarCannotMakeADistantCellFallShortAfterAnElection(t *testing.T) {
 		c.elect()
 	}
 }
+
+// Its challenger does no better, so no one variant is the cause.
+func TestACellWithinItsRatingWaitsForASeatWhileTwoVariantsLag(t *testing.T) {
+	c := newCell(1500)
+	c.thirdCapacity = 600
+	expectNoRefusals(t, c.run(3*node.Second, load(900)))
+	c.twoLag = true
+	c.run(long/2, load(900))
+	o := c.run(long, load(900))
+	expectShare(t, "the load", o.done["a"], 600, 0.9, 1.05)
+	if o.longestLag >= behindTicks {
+		t.Errorf("it was %d ticks behind", o.longestLag)
+	}
+	c.twoLag = false
+	c.run(node.Second, load(900))
+	expectNoRefusals(t, c.run(long, load(900)))
+}

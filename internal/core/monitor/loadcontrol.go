@@ -71,7 +71,7 @@ func (l *leader) hearDemand(gateway string, demand *wire.Demand) {
 func (l *leader) tickGate() {
 	progress := flow.Progress{
 		Proposed: l.nextRound() - 1, Committed: l.state.Round, Settled: l.judge.Settled(),
-		OldestOmission: l.judge.OldestOmission(), Shorthanded: l.judge.Shorthanded(), Now: l.env.Now(),
+		OldestOmission: l.judge.OldestOmission(), Shorthanded: l.judge.Shorthanded(), TwoLag: l.judge.TwoLag(), Now: l.env.Now(),
 	}
 	progress.SecondStore, progress.SlowestStore = l.judge.StoreLags()
 	// What waits for want of a majority must not be called an overload, which clients hardly retry.
