@@ -32,7 +32,7 @@ A user's pace stayed, with the gateways' exchange of names. Fair turns alone lea
 
 ## What failed
 
-All but the last two showed in the model cell of `flow`'s tests, which runs the gate with three queues.
+All but the last three showed in the model cell of `flow`'s tests, which runs the gate with three queues.
 
 - **A probe that drained the seats fully** left a full cell with 400 ms of latency 58 to 68% of its capacity, and 91% at 100 ms. It now ends when half a delay of work is left.
 - **Refilling the window at once** made one round of it, and the seats idled for a delay after each: 75 to 88%. With at most four ticks of work a tick, it is over 95%.
@@ -42,6 +42,7 @@ All but the last two showed in the model cell of `flow`'s tests, which runs the 
 - **A growing window looked like a shortfall**, after an election in a distant cell, and a liar's store then held the cell to a quarter of that. Growth now restarts the count, and gateways keep the last budget until the new leader has one.
 - **Start-time fair queueing** put a bystander behind a hundred heavy calls that had the same start. Names are now ordered by when their next call would finish.
 - **Shedding that ended after 0.2 s without a refusal** let a slow cell's queue grow to a second again and again, in the simulator. It ends after 0.5 s.
+- **The rating was counted in ticks**, so a real cell that was paused a quarter of the time took 83% of it for an excess. The excess now goes by the clock.
 - By reading: a user's renewals waited behind its writes that a backup was holding, and an administrator's held-up renewals did not stop lease time.
 
 ## Measured
@@ -55,6 +56,7 @@ All but the last two showed in the model cell of `flow`'s tests, which runs the 
 | Every sync 150 ms slower for 6 s, at 20,000 a second: refused | 113,469, in one run | 0, in two |
 | That and the leader's messages 150 ms late, twice each, at 5,000: refused | over 80% under the slow syncs | 0, in two runs |
 | Each write takes 1 ms, and 3,200 requests a second are offered: answered | 974; 950; 972 | 1,040; 1,024; 1,032 |
+| Every node paused for 250 ms in each second, at 20,000 a second: refused | 27,720; 0 | 72,290 and 3,367 unknown, beside a compiler; 0; 0 |
 | 120,000 or 130,000 a second, on the six cores that the generator shared: answered | 49,000; 83,000; 59,000 | 35,000; 89,000; 61,000 |
 
 The last row is mostly noise: runs of one build differed twofold. A trace there showed the cell waiting for a seat that had owed nothing for 70 ms, so a seat may now have 0.2 s more in hand

@@ -122,6 +122,9 @@ func (f *floor) spend(weight float64, urgent bool) {
 // tick is told whether an executor trails, whether the floor is holding work back for it, and whether waiting is about to cause refusals, or has.
 func (f *floor) tick(w *window, progress Progress, trails, braked, hurt bool) {
 	rated := f.rated()
+	// Clients go on through the ticks that the leader misses.
+	elapsed := max(float64(progress.Now-f.tickedAt)/float64(node.Tick), 1)
+	f.excess = max(f.excess-rated*elapsed, 0)
 	f.followOffers(rated, braked, hurt)
 	f.followShortfall(rated, w, progress, hurt)
 
@@ -159,7 +162,6 @@ func refill(credit, pace float64, owing bool) float64 {
 
 func (f *floor) followOffers(rated float64, braked, hurt bool) {
 	burst := rated * float64(burstTicks)
-	f.excess = max(f.excess-rated, 0)
 	f.over = max(f.over-1, 0)
 	// Clients that wait for their answers offer no more than they are given, so holding them back is a reason too.
 	if f.excess > burst || braked && f.over > 0 {

@@ -511,3 +511,18 @@ func TestACellWithinItsRatingWaitsForASeatWhileTwoVariantsLag(t *testing.T) {
 	c.run(node.Second, load(900))
 	expectNoRefusals(t, c.run(long, load(900)))
 }
+
+// The leader misses those ticks, but its clients go on.
+func TestAMachineThatIsPausedAQuarterOfTheTimeIsNotOverItsRating(t *testing.T) {
+	const paused = node.Second / 4
+	c := newCell(2000)
+	c.slowestLag = trailing
+	for range 15 {
+		c.clock += paused.Duration()
+		expectNoRefusals(t, c.run(1, load(1000*uint32(paused))))
+		expectNoRefusals(t, c.run(node.Second-paused-1, load(1000)))
+		if c.gate.Waits() {
+			t.Fatal("the cell waits for a liar")
+		}
+	}
+}
