@@ -34,3 +34,47 @@ The same order keeps the store from passing a view: a checkpoint is made only on
 
 **A mixed cell.** The leader places and checks only under rules 6, when every node is known to have these messages. Until then, and for a bundle without a digest, reads go into the log as they did.
 A gateway needs no mode: an honest ballot on a placed read bears the digest, and one on a logged read does not.
+
+## What a review on paper changed
+
+| Break | Cure |
+|---|---|
+| A liar leaves the digest off an honest answer, so that the pair passes for a logged read and needs no confirmation. | Ballots match only if their digests do. |
+| An answer from before a machine's pause dates a write that came after it. | Only the answer to a check that was sent after the write counts. |
+| A paused gateway, or one write that a backup holds, leaves reads "in hand" and closes the shared window. | The gateway's word is about reads alone, and a read is also done once a later round is settled. A round is due after each `RoundWeight` of reads. |
+| Both followers' disks hang. They answer checks from memory, so reads pass for ever at a frozen time, and `status` says that all is well. | Reads are refused after 2 s without a commit. So a hung *majority* does stop them, as does 0.7 s without two seats' votes. |
+| A reply is asked for again before it was first sent, is then lost, and is never asked for again. | The leader asks only through the round before the seat's last vote. |
+| A check is lost with a link. | It is repeated each tick. |
+
+The first plan numbered the placements, and counted a seat's debts by that number. That needed a second account in the gateways, the leader and the
+seats. Holding a vote back until the earlier reads are done lets the account by rounds serve for both. We also moved the judge's due date for
+replies one round later, and took it back: it gave every liar 50 ms more, and an omission of one round's reads lapses before it can cost a seat.
+
+## Measured
+
+All figures are from one build, with a switch for each design (19b5b3e5, "monitor: try confirming the lead before a read, and reading on two seats"), run in turn three times.
+The cell and its generator had four cores of a machine that was overloaded by other work. They were full at 10,000 operations a second of `browse` with 50,000 files, on new seeds, and
+the same design's median varied threefold. So each read's median is given beside that of the same run's writes, and only **the ratio** is steady. No run had a refusal or a violation.
+
+| Design | Under load: read / write, ms | Ratio | Lone: read / write, ms | Ratio |
+|---|---|---|---|---|
+| Reads in the log | 20.7 / 20.7, 18.4 / 18.3, 26.6 / 26.5 | 1.00 to 1.01 | 2.22 / 2.80, 2.01 / 2.62, 2.08 / 2.67 | 0.77 to 0.79 |
+| **Confirmed beside the read, three seats** | 6.3 / 11.6, 20.6 / 43.0, 13.1 / 24.8 | **0.48 to 0.54** | 0.57 / 1.58, 1.85 / 5.44, 1.45 / 3.42 | **0.34 to 0.42** |
+| Confirmed before it | 13.4 / 23.3, 9.1 / 15.9, 11.6 / 20.2 | 0.57 to 0.58 | 1.06 / 2.59, 0.63 / 1.70, 0.83 / 2.10 | 0.37 to 0.41 |
+| Two seats | 13.4 / 21.0, 11.6 / 19.6, 13.4 / 19.1 | 0.59 to 0.70 | 0.94 / 2.35, 1.25 / 3.20, 1.20 / 2.96 | 0.39 to 0.41 |
+| No gap between batches | 7.4 / 15.0, 13.7 / 28.3, 9.1 / 17.9 | 0.48 to 0.51 | | |
+| Every check to both followers | 6.1 / 12.0, 14.1 / 27.0, 8.7 / 15.5 | 0.50 to 0.56 | 0.85 / 2.30, 1.81 / 4.77, 1.13 / 2.77 | 0.37 to 0.41 |
+
+Every design filled the four cores (3.2 to 3.6), so these runs say nothing about processor time at the rated load.
+
+**Before or beside.** Confirming first needs no message to the gateway, but adds the monitors' round trip to each read. That was about a tenth of the wait under load, within the noise for a lone read,
+and would be the whole distance between sites. Beside is chosen.
+
+**Two seats or three.** In the trial the third was sent one batch in sixteen, and a gateway that had no majority after two ticks sent the bundle again for all three.
+It cannot simply ask the third, which no longer has that view. So a lie costs a retry and leaves no evidence, unless it falls in the sample. The read also waits for the slower of two
+seats, and not for the second of three: its p99 was 0.84 to 1.22 of the writes', against 0.61 to 0.67. Three is chosen.
+
+**The gap** of 0.7 ms between batches, while the seats have reads in hand, showed neither gain nor cost here. It is kept as a bound: three gateways can
+submit 7,500 times a second, and each batch costs three signatures and a dozen messages. **Asking one follower** showed nothing either, and saves two of those messages.
+
+Not measured: the wait of a write through a gateway on the leader's machine. `TestAWriteIsDatedByTheAnswerToACheckThatFollowsIt` shows that it needs no tick.
