@@ -77,4 +77,10 @@ seats, and not for the second of three: its p99 was 0.84 to 1.22 of the writes',
 **The gap** of 0.7 ms between batches, while the seats have reads in hand, showed neither gain nor cost here. It is kept as a bound: three gateways can
 submit 7,500 times a second, and each batch costs three signatures and a dozen messages. **Asking one follower** showed nothing either, and saves two of those messages.
 
-Not measured: the wait of a write through a gateway on the leader's machine. `TestAWriteIsDatedByTheAnswerToACheckThatFollowsIt` shows that it needs no tick.
+**Slow disks.** With every sync 150 ms slower, at 6,000 a second, reads had a median of 2.4 to 5.9 ms in each second, and writes one of 520 to 560 ms. Nothing was refused. That was one run.
+
+**The follower's clock.** On three machines, with `leases` at 1,500 a second, a write's mean time at the leader was 3.5, 3.5 and 9.2 ms without checks, and 1.0, 3.1 and 2.7 ms with them.
+About a third of the writes come through the leader's own machine. The runs with checks also had their reads placed.
+
+**The simulator** holds each released read to a majority's answer to a later check, and catches a gateway that skips the confirmation within three seeds. Its clients are too few to have
+two checks under way often: a leader that confirmed by the check before survived 20 seeds, and is caught by `TestAReadIsConfirmedOnlyByACheckThatFollowsIt`.

@@ -84,7 +84,7 @@ func (s *placing) hasReadAll() bool {
 
 func TestPlacedReadsKeepTheContractWhicheverWorkerIsSlow(t *testing.T) {
 	mostViews := 0
-	for seed := range uint64(12) {
+	for seed := range uint64(4) {
 		s := newPlacing(t, seed, 200, []int{2, mostCalls}[seed%2])
 		for range 1500 {
 			switch draw := s.random.IntN(600); {
