@@ -67,7 +67,7 @@ In the simulator, a cell that can do 2,000 requests a second and is offered 4,20
 ## What remains
 
 - **F2a and F2b are open.** Their floods are within the rating, and the slow holder cannot do that. To wait for it would be a liar's throttle.
-- The crowd's loan is gone. From 5 to about 20 users who flood renames stay within the rating, so a holder that cannot do that many is no longer waited for, where it had 12 s.
+- The crowd's loan is gone. Up to about 20 users who flood writes can stay within the rating, so a holder that cannot do that many is no longer waited for. **F2a's holder now loses its seat after 2 s, where it lasted 21.**
 - A full cell's wait at the seats is twice the delay, where the old gate held it to the delay and 100 ms. That is shorter below a delay of 50 ms, and longer above.
 - Above a delay of 0.6 s the window no longer grows, and the cell carries less.
 - Names are equal within a gateway, and pressed gateways are equal. So a name at three gateways gets three shares.
