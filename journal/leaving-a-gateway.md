@@ -51,3 +51,12 @@ A gateway that could not send, and one that could not receive, cost 39 and 47 ms
 
 A drawn workload at 15,000 a second, on 300 connections and two cores, swamped the generator too, whose lag was 2 to 7 s. The old client got 7,193, 4,512 and 6,580 answers a second, and the new one 5,735, 6,918 and 8,563.
 One run of the new had 16,591 requests that were unknown or took over 10 s, in place of refusals. The report does not say which.
+
+At 4,000 a second the same two cores were 96 to 99% busy, and nothing was refused. These are the worst windows, in ms.
+
+| Measured from | Old client | New client |
+|---|---|---|
+| 2 s after the start, while spares are being made | 168, 107, 134 | 264, 326, 182 |
+| 14 s after | 72, 68, 172, 101, 117, 84 | 110, 53, 115, 79, 76, 258 |
+
+So a crowd that starts on a starved machine is slower at first, probably by its second handshakes. After that the runs differ more among themselves than the clients do.
