@@ -64,3 +64,6 @@ Only overwriting matters, and the log does that. Huge pages were proposed too, b
 The host's own work is under 2 µs a write. With its links, syncs and threads it is not: 6.5 µs an operation at 40,000 a second on saturated cores, and 14 at 25,000 with smaller rounds.
 That part falls with the number of rounds and messages. The ceiling is the variants' `Apply`, at 3 to 4 µs an operation of `leases`; 400,000 a second needs less than 2.5.
 A standby spends 0.1 to 0.3 µs an operation on fetching, checking and logging checkpoints, and the collector costs a seat 0.3 to 0.4, so neither was changed.
+
+On a quiet 32-core machine, with all of this and the changes to reads and wake-ups (54f0b886), `leases` at 120,000 a second took 9.7 cores in the executors. A write spent 2.7 ms in the seat, and a read 1.8.
+Both wait for their round's plan and its `Apply`. A round's plan is one call, and is free only as far as it fits within Raft's commit, about 1.5 ms. That is probably the next thing to shorten, but it was not traced.
