@@ -22,6 +22,19 @@ a minute. Each row is one run, not three alternating ones, so believe the counts
 | 7. Gateways sleep between the console's questions (54f0b886) | 9,300; 0.91 to 1.04 | 580 rounds a second at 5,000 operations | 1.77 to 5.3 |
 | 8. Gaps follow the work in hand, and end by a timer | 8,900; 1.14 | 500 rounds a second | 2.25, 2.72 |
 
+All together, in three alternating runs of each on the same busy cores. The later programs (20f1f9d3) also have reads outside the log, the flow controller and a cheaper seat.
+
+| | Before | After |
+|---|---|---|
+| Idle: wake-ups a second | 42,400, 48,400, 42,300 | 9,100, 9,200, 9,000 |
+| Idle: cores | 2.20, 1.70, 2.22 | 0.68, 0.67, 0.88 |
+| A lone write, ms | 3.87, 2.27, 6.43 | 1.50, 1.33, 2.50 |
+| At 10,000 a second: cores | 4.68, 4.47, 4.17 | 3.97, 4.06, 4.08 |
+| At 10,000 a second: the median write, ms | 8.8, 11.3, 20.4 | 5.6, 9.7, 9.3 |
+
+So a light load is still dear. It makes 500 rounds a second, and as many syncs as the rated load. A profile of the monitors and gateways
+has no large item left but the kernel's: switching threads is a fifth, and syncs, writes to sockets and decoding about a tenth each.
+
 ## What was built
 
 1. **The loop is a lock, not a goroutine.** A link's reader that has decoded all there is, a worker with an empty queue, a lane or the timer takes it and runs the burst. After 100 µs it
@@ -42,7 +55,7 @@ a minute. Each row is one run, not three alternating ones, so believe the counts
 
 - **Keeping `sysmon` slow by holding a processor** in a raw sleep, so that it never sleeps deeply and is never woken. Its wake-ups fell from 23,600 to 5,800 under load, but the cores
   stayed at 4.9 and the p99 went from 17 to 34 ms. It was ten lines, and was not committed.
-- **Letting any goroutine run any worker's jobs**, so that a round passes from stage to stage on one thread ("process: try letting any goroutine run any worker's jobs", removed
+- **Letting any goroutine run any worker's jobs**, so that a round passes from stage to stage on one thread ("process: try letting any goroutine run any worker's jobs", 7a60afa1, removed
   by the next commit). The three seats woke 19.5 times a round without `sysmon`, with it or without. It might gain on an idle machine, where it was not tried.
 
 ## Wrong guesses
