@@ -53,7 +53,21 @@ replies one round later, and took it back: it gave every liar 50 ms more, and an
 ## Measured
 
 All figures are from one build, with a switch for each design (19b5b3e5, "monitor: try confirming the lead before a read, and reading on two seats"), run in turn three times.
-The cell and its generator had four cores of a machine that was overloaded by other work. They were full at 10,000 operations a second of `browse` with 50,000 files, on new seeds, and
+
+On a quiet machine of 32 cores, with `leases` at 120,000 a second, a million files and no faults, for 10 s. Some runs met a busy host.
+
+| Design | Read p50, ms | Read p99 | Write p50 | Cores |
+|---|---|---|---|---|
+| Reads in the log | 10.4, 11.3, 10.5 | 21.2, 21.8, 20.9 | 10.2, 11.1, 10.4 | 16.4, 16.6, 16.1 |
+| **Confirmed beside the read, three seats** | 5.8, 6.0, 5.8 | 12.3, 12.7, 12.6 | 8.6, 8.9, 8.5 | 16.0, 17.1, 15.8 |
+| Confirmed before it | 6.3, 6.5, 6.7 | 13.5, 14.0, 14.4 | 9.1, 9.3, 9.7 | 16.3, 16.8, 17.2 |
+| Two seats | 6.7, 6.2, 7.3 | 19.5, 16.9, 21.4 | 9.0, 8.3, 10.1 | 16.4, 14.9, 17.4 |
+| No gap between batches | 5.7, 5.5, 6.9 | 12.2, 12.2, 16.1 | 8.8, 8.4, 11.8 | 17.1, 16.3, 18.6 |
+
+That misses the aim of 3 ms. Of a read's wait, 2.2 ms are in the generator, the client and the gateway's front, 1.8 in the seat, 1.3 on three hops and 0.4 at the leader. The confirmation adds 0.04.
+In the seat a read first waits for its round to be executed, and only then is planned. Not tried: planning it meanwhile, and placing it after the last round that had been delivered when it arrived.
+
+In the next table, the cell and its generator had four cores of a machine that was overloaded by other work. They were full at 10,000 operations a second of `browse` with 50,000 files, on new seeds, and
 the same design's median varied threefold. So each read's median is given beside that of the same run's writes, and only **the ratio** is steady. No run had a refusal or a violation.
 
 | Design | Under load: read / write, ms | Ratio | Lone: read / write, ms | Ratio |
@@ -65,8 +79,6 @@ the same design's median varied threefold. So each read's median is given beside
 | No gap between batches | 7.4 / 15.0, 13.7 / 28.3, 9.1 / 17.9 | 0.48 to 0.51 | | |
 | Every check to both followers | 6.1 / 12.0, 14.1 / 27.0, 8.7 / 15.5 | 0.50 to 0.56 | 0.85 / 2.30, 1.81 / 4.77, 1.13 / 2.77 | 0.37 to 0.41 |
 
-Every design filled the four cores (3.2 to 3.6), so these runs say nothing about processor time at the rated load.
-
 **Before or beside.** Confirming first needs no message to the gateway, but adds the monitors' round trip to each read. That was about a tenth of the wait under load, within the noise for a lone read,
 and would be the whole distance between sites. Beside is chosen.
 
@@ -74,8 +86,8 @@ and would be the whole distance between sites. Beside is chosen.
 It cannot simply ask the third, which no longer has that view. So a lie costs a retry and leaves no evidence, unless it falls in the sample. The read also waits for the slower of two
 seats, and not for the second of three: its p99 was 0.84 to 1.22 of the writes', against 0.61 to 0.67. Three is chosen.
 
-**The gap** of 0.7 ms between batches, while the seats have reads in hand, showed neither gain nor cost here. It is kept as a bound: three gateways can
-submit 7,500 times a second, and each batch costs three signatures and a dozen messages. **Asking one follower** showed nothing either, and saves two of those messages.
+**The gap** of 0.7 ms between batches, while the seats have reads in hand, saves about a core at the rated load, for 0.2 ms or so of a read's wait. Without it three gateways can
+submit 7,500 times a second, and each batch costs three signatures and a dozen messages. **Asking one follower** showed no effect on the wait, and saves two of those messages.
 
 **Slow disks.** With every sync 150 ms slower, at 6,000 a second, reads had a median of 2.4 to 5.9 ms in each second, and writes one of 520 to 560 ms. Nothing was refused. That was one run.
 
