@@ -187,24 +187,44 @@ func recoverFrom(t *testing.T, cut powerCut, batches []record.Batch) (*forgetful
 	return f, tables
 }
 
+// collectCuts returns the cuts of each of as many runs from one start as it takes to have enough.
+// One may not do: the later the store's passes are scheduled, the fewer they are, and the fewer changes there are to cut after.
+func collectCuts(t *testing.T, from powerCut, batches []record.Batch, enough int) (runs [][]powerCut) {
+	var random *rand.Rand
+	for collected := 0; collected < enough; {
+		f, tables := recoverFrom(t, from, batches)
+		if random != nil {
+			// A further run goes on with the random numbers, or it might repeat the same cuts.
+			f.mu.Lock()
+			f.random = random
+			f.mu.Unlock()
+		}
+		runThrough(t, f, tables, batches)
+		if len(f.cuts) == 0 {
+			t.Fatal("a whole run had no cut")
+		}
+		runs = append(runs, f.cuts)
+		collected += len(f.cuts)
+		random = f.random
+	}
+	return runs
+}
+
 // TestPowerCuts cuts the power all through a run, and then all through one that recovers from such a cut.
 func TestPowerCuts(t *testing.T) {
 	const cutsOfEachRun = 40
 	batches := history(120)
 	from := powerCut{}
 	for range 2 {
-		f, tables := recoverFrom(t, from, batches)
-		runThrough(t, f, tables, batches)
-		if len(f.cuts) < cutsOfEachRun {
-			t.Fatalf("only %d cuts", len(f.cuts))
-		}
+		runs := collectCuts(t, from, batches, cutsOfEachRun)
+		cuts := slices.Concat(runs...)
 		for i := range cutsOfEachRun {
 			t.Run("", func(t *testing.T) {
-				_, tables := recoverFrom(t, f.cuts[i*len(f.cuts)/cutsOfEachRun], batches)
+				_, tables := recoverFrom(t, cuts[i*len(cuts)/cutsOfEachRun], batches)
 				check(t, tables.Close())
 			})
 		}
-		from = f.cuts[len(f.cuts)/3]
+		from = runs[0][len(runs[0])/3]
 	}
 }
 
