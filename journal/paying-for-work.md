@@ -32,7 +32,17 @@ All together, in three alternating runs of each on the same busy cores. The late
 | At 10,000 a second: cores | 4.68, 4.47, 4.17 | 3.97, 4.06, 4.08 |
 | At 10,000 a second: the median write, ms | 8.8, 11.3, 20.4 | 5.6, 9.7, 9.3 |
 
-So a light load is still dear. It makes 500 rounds a second, and as many syncs as the rated load. A profile of the monitors and gateways
+**At the rated load the gain is small.** On 32 quiet cores, `leases` at 120,000 a second, three runs of 10 s each, of which some met a busy host. Both sides have change 1, and neither has change 8.
+
+| | 19b5b3e5, with reads outside the log | 54f0b886, with changes 2 to 7 and a cheaper seat |
+|---|---|---|
+| The median read, ms | 5.8, 6.0, 5.8 | 7.1, 5.7, 5.5 |
+| The median write, ms | 8.6, 8.9, 8.5 | 11.8, 8.4, 8.1 |
+| Cores | 16.0, 17.1, 15.8 | 17.0, 15.0, 14.9 |
+
+Executors take 9.7 of those cores, monitors 1.9, the generator 1.7 and gateways 1.5. A write spends 2.7 ms in the seat, 2.2 in the generator, the client and the gateway's front, and 1.5 in its commit.
+
+A light load is still dear too. It makes 500 rounds a second, and as many syncs as the rated load. A profile of the monitors and gateways
 has no large item left but the kernel's: switching threads is a fifth, and syncs, writes to sockets and decoding about a tenth each.
 
 ## What was built
