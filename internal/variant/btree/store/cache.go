@@ -19,7 +19,10 @@ const (
 
 // A cache holds records, and the absence of records, by a keyed hash. It has no pointers for the
 // collector to follow, takes memory only as it fills, and never changes a value that it has returned.
+// Reading takes no lock, so the loads of several lookups can be in flight together.
 type cache struct {
+	// tables are what readers see of the shards. One that has been replaced stays as it was.
+	tables     [cacheShards]atomic.Pointer[cacheTable]
 	shards     [cacheShards]cacheShard
 	shardBytes int
 	// evicted is set before the cache first forgets a record.
@@ -28,82 +31,95 @@ type cache struct {
 	isInUse atomic.Bool
 }
 
+// A cacheShard is what the writers of a table need.
 type cacheShard struct {
 	mu sync.Mutex
-	// slots is an open table whose length is 0 or a power of two, and which is never full.
-	slots []cacheSlot
-	taken int
-	// log is only appended to, until repack replaces it.
+	// taken counts the slots in use, and logged the bytes of the log.
+	taken, logged int
+}
+
+type cacheTable struct {
+	// slots is an open table of cacheSlots, whose length is a power of two, and which is never full.
+	slots []atomic.Uint64
+	// log is filled from the front. A record is written before its slot.
 	log record.Batch
 }
 
-type cacheSlot struct {
-	// tag is part of the hash, and is 0 only in a free slot.
-	tag uint32
-	// entry is an offset in the log, with usedBit if the record has been read since the last eviction.
-	entry uint32
-}
+// A cacheSlot is 0 if it is free. Its upper half is a tag, which is part of the hash. Its lower
+// is an offset in the log, with usedBit if the record has been read since the last eviction.
+type cacheSlot uint64
 
 const usedBit = 1 << 31
 
+func (s cacheSlot) tag() uint32 { return uint32(s >> 32) }
+
+func (s cacheSlot) offset() int { return int(s & (usedBit - 1)) }
+
+func (s cacheSlot) movedTo(offset int) cacheSlot { return s&^(usedBit-1) | cacheSlot(offset) }
+
+var emptyTable = &cacheTable{slots: make([]atomic.Uint64, 1)}
+
 func newCache(limitBytes int64) *cache {
 	// Slots, and room for the log to grow, take the other third.
-	return &cache{shardBytes: int(limitBytes / cacheShards * 2 / 3)}
+	c := &cache{shardBytes: int(limitBytes / cacheShards * 2 / 3)}
+	for i := range c.tables {
+		c.tables[i].Store(emptyTable)
+	}
+	return c
 }
 
 // isWhole says that the cache has every record that was ever put.
 func (c *cache) isWhole() bool { return !c.evicted.Load() }
 
+func shardOf(hash uint64) uint64 { return hash >> 32 % cacheShards }
+
+func (c *cache) tableOf(hash uint64) *cacheTable { return c.tables[shardOf(hash)].Load() }
+
 func (c *cache) lock(hash uint64) *cacheShard {
-	s := &c.shards[hash>>32%cacheShards]
+	s := &c.shards[shardOf(hash)]
 	s.mu.Lock()
 	return s
 }
 
 func tagOf(hash uint64) uint32 { return uint32(hash) | 1<<31 }
 
-func (s *cacheShard) record(slot cacheSlot) (change record.Change, encoded []byte) {
-	from := s.log[slot.entry&^usedBit:]
+func (t *cacheTable) record(slot cacheSlot) (change record.Change, encoded []byte) {
+	from := t.log[slot.offset():]
 	change, rest, _ := from.Next()
 	return change, from[:len(from)-len(rest)]
 }
 
-// find returns the slot of a key, or nil.
-func (s *cacheShard) find(hash uint64, key []byte) (*cacheSlot, record.Change) {
-	tag := tagOf(hash)
-	mask := uint32(len(s.slots) - 1)
-	for i := tag & mask; len(s.slots) > 0 && s.slots[i].tag != 0; i = (i + 1) & mask {
-		if s.slots[i].tag != tag {
-			continue
-		}
-		change, _ := s.record(s.slots[i])
-		if bytes.Equal(change.Key, key) {
-			return &s.slots[i], change
+// probe returns the first slot from a position on that is free or has a tag, and its position.
+func (t *cacheTable) probe(tag, position uint32) (cacheSlot, uint32) {
+	for ; ; position++ {
+		position &= uint32(len(t.slots) - 1)
+		slot := cacheSlot(t.slots[position].Load())
+		if slot == 0 || slot.tag() == tag {
+			return slot, position
 		}
 	}
-	return nil, record.Change{}
 }
 
-func (s *cacheShard) insert(slot cacheSlot) {
-	mask := uint32(len(s.slots) - 1)
-	i := slot.tag & mask
-	for s.slots[i].tag != 0 {
-		i = (i + 1) & mask
+// find returns the slot of a key, or else the free one in which it belongs.
+func (t *cacheTable) find(tag uint32, key []byte) (slot cacheSlot, position uint32, change record.Change) {
+	for slot, position = t.probe(tag, tag); slot != 0; slot, position = t.probe(tag, position+1) {
+		change, _ = t.record(slot)
+		if bytes.Equal(change.Key, key) {
+			break
+		}
 	}
-	s.slots[i] = slot
-	s.taken++
+	return slot, position, change
 }
 
 func (c *cache) get(hash uint64, key []byte) (value []byte, known bool) {
-	s := c.lock(hash)
-	defer s.mu.Unlock()
-	slot, change := s.find(hash, key)
-	if slot == nil {
+	t := c.tableOf(hash)
+	slot, position, change := t.find(tagOf(hash), key)
+	if slot == 0 {
 		return nil, false
 	}
-	// A store would take the line from every other core that has it.
-	if slot.entry&usedBit == 0 {
-		slot.entry |= usedBit
+	// A store would take the line from every other core that has it. One that a writer undoes costs only a chance to stay.
+	if slot&usedBit == 0 {
+		t.slots[position].Or(usedBit)
 	}
 	return valueOf(change), true
 }
@@ -131,8 +147,8 @@ func (c *cache) putIf(condition func() bool, hash uint64, key, value []byte) {
 func (c *cache) update(hash uint64, key, value []byte) {
 	s := c.lock(hash)
 	defer s.mu.Unlock()
-	slot, _ := s.find(hash, key)
-	if slot != nil {
+	slot, _, _ := c.tableOf(hash).find(tagOf(hash), key)
+	if slot != 0 {
 		c.store(s, hash, key, value)
 	}
 }
@@ -140,33 +156,37 @@ func (c *cache) update(hash uint64, key, value []byte) {
 func (c *cache) store(s *cacheShard, hash uint64, key, value []byte) {
 	const headerBytes = 6
 	needed := headerBytes + len(key) + len(value)
-	if len(s.log)+needed > cap(s.log) || 4*(s.taken+1) > 3*len(s.slots) {
-		c.repack(s, needed)
+	t := c.tableOf(hash)
+	if s.logged+needed > len(t.log) || 4*(s.taken+1) > 3*len(t.slots) {
+		t = c.repack(s, t, needed)
+		c.tables[shardOf(hash)].Store(t)
 	}
-	offset := uint32(len(s.log))
-	s.log.Add(record.Change{Key: key, Value: value, Deleted: value == nil})
-	slot, _ := s.find(hash, key)
-	if slot == nil {
-		s.insert(cacheSlot{tagOf(hash), offset})
-	} else {
-		slot.entry = slot.entry&usedBit | offset
+	slot, position, _ := t.find(tagOf(hash), key)
+	if slot == 0 {
+		slot = cacheSlot(tagOf(hash)) << 32
+		s.taken++
 	}
+	log := t.log[:s.logged]
+	log.Add(record.Change{Key: key, Value: value, Deleted: value == nil})
+	t.slots[position].Store(uint64(slot.movedTo(s.logged)))
+	s.logged = len(log)
 }
 
-// repack drops superseded records and absences. If the shard is over its limit, it evicts too.
-func (c *cache) repack(s *cacheShard, neededBytes int) {
+// repack returns a table without superseded records and absences. If the shard is over its limit, it evicts too.
+func (c *cache) repack(s *cacheShard, old *cacheTable, neededBytes int) *cacheTable {
 	var usedBytes, unusedBytes int
 	kept := make([]cacheSlot, 0, s.taken)
-	for _, slot := range s.slots {
-		if slot.tag == 0 {
+	for i := range old.slots {
+		slot := cacheSlot(old.slots[i].Load())
+		if slot == 0 {
 			continue
 		}
-		change, encoded := s.record(slot)
+		change, encoded := old.record(slot)
 		if change.Deleted {
 			continue
 		}
 		kept = append(kept, slot)
-		if slot.entry&usedBit != 0 {
+		if slot&usedBit != 0 {
 			usedBytes += len(encoded)
 		} else {
 			unusedBytes += len(encoded)
@@ -176,33 +196,38 @@ func (c *cache) repack(s *cacheShard, neededBytes int) {
 	if keptBytes > c.shardBytes {
 		c.evicted.Store(true)
 		keptBytes = c.shardBytes * 7 / 8
-		kept = s.evict(kept, min(usedBytes, keptBytes), max(keptBytes-usedBytes, 0))
+		kept = old.evict(kept, min(usedBytes, keptBytes), max(keptBytes-usedBytes, 0))
 	}
-	log := make(record.Batch, 0, min(keptBytes+keptBytes/2, c.shardBytes+c.shardBytes/4)+neededBytes)
-	s.slots = make([]cacheSlot, 1<<bits.Len(uint(len(kept)*3/2+1)))
-	s.taken = 0
+	t := &cacheTable{
+		slots: make([]atomic.Uint64, 1<<bits.Len(uint(len(kept)*3/2+1))),
+		log:   make(record.Batch, min(keptBytes+keptBytes/2, c.shardBytes+c.shardBytes/4)+neededBytes),
+	}
+	s.taken = len(kept)
+	s.logged = 0
 	for _, slot := range kept {
-		_, encoded := s.record(slot)
-		s.insert(cacheSlot{slot.tag, slot.entry&usedBit | uint32(len(log))})
-		log = append(log, encoded...)
+		_, encoded := old.record(slot)
+		// No slot has the tag 0, so this finds a free one.
+		_, position := t.probe(0, slot.tag())
+		t.slots[position].Store(uint64(slot.movedTo(s.logged)))
+		s.logged += copy(t.log[s.logged:], encoded)
 	}
-	s.log = log
+	return t
 }
 
 // evict keeps so many bytes of used records and of unused ones, and counts them all as unused from now on.
 // Those that it drops are spread evenly over the slots, lest the rest crowd together.
-func (s *cacheShard) evict(slots []cacheSlot, usedBytes, unusedBytes int) []cacheSlot {
+func (t *cacheTable) evict(slots []cacheSlot, usedBytes, unusedBytes int) []cacheSlot {
 	room := [2]int{unusedBytes, usedBytes}
 	var kept []cacheSlot
 	const strides = 16
 	first := rand.IntN(strides)
 	for stride := range strides {
 		for i := (first + stride) % strides; i < len(slots); i += strides {
-			_, encoded := s.record(slots[i])
-			used := slots[i].entry / usedBit
+			_, encoded := t.record(slots[i])
+			used := slots[i] / usedBit % 2
 			room[used] -= len(encoded)
 			if room[used] >= 0 {
-				kept = append(kept, cacheSlot{slots[i].tag, slots[i].entry &^ usedBit})
+				kept = append(kept, slots[i]&^usedBit)
 			}
 		}
 	}
