@@ -35,8 +35,8 @@ type Machine struct {
 	atlas    atlas
 	forecast forecast
 	runners  runners
-	// readers lends out tasks for reads.
-	readers sync.Pool
+	// readers lends out tasks for reads, and surveyors their like for plans.
+	readers, surveyors sync.Pool
 
 	// The rest belongs to the serial stage.
 
@@ -67,6 +67,7 @@ func NewMachine(tree *store.Tree, ledger *Ledger, config Config, leaseTime uint6
 	m.atlas.scatter = g.scatterer()
 	m.atlas.routes = make([][2]routePlace, (config.Routes+1)/2)
 	m.readers.New = func() any { return m.newTask(reading) }
+	m.surveyors.New = func() any { return newSurveyor(m) }
 	m.forecast.secret = [2]uint64{g.word(), g.word()}
 	m.forecast.planning = map[chan struct{}]uint64{}
 	m.desk.secret = [2]uint64{g.word(), g.word()}

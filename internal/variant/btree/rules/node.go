@@ -3,6 +3,7 @@ package rules
 import (
 	"iter"
 
+	"ledgerline/internal/variant/btree/varint"
 	"ledgerline/meta"
 )
 
@@ -368,4 +369,11 @@ func stubOf(value []byte) uint64 {
 		return 0
 	}
 	return d.uint()
+}
+
+// numberOf returns the inode number in a node, or 0 if that is cut short.
+func numberOf(value []byte) uint64 {
+	_, partsWidth := varint.Read(value[1:])
+	number, _ := varint.Read(value[1+max(partsWidth, 0):])
+	return number
 }

@@ -106,6 +106,13 @@ func (o *overlay) seek(wanted sortKey, key []byte) (*overlayShard, sorted.Positi
 	return shard, position, found
 }
 
+// sieveWord returns the word that get will ask first about a key.
+func (o *overlay) sieveWord(key []byte) *atomic.Uint64 {
+	wanted := sortKeyOf(key)
+	word, _ := o.sieveBits(wanted)
+	return &o.sieves[o.shardOf(wanted)][word]
+}
+
 // get returns a record as of a tick, and the tick that changed it last, which is 0 if the overlay lacks it.
 func (o *overlay) get(key []byte, when tick) (value []byte, changed tick) {
 	wanted := sortKeyOf(key)

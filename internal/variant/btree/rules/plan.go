@@ -23,6 +23,8 @@ type stock struct {
 	inode, directory uint64
 	pace             pace
 
+	// isWanting says that the call has yet to declare what it touches.
+	isWanting bool
 	// isLost says that a path went through a directory that was not there, but may be soon.
 	isLost bool
 
@@ -123,12 +125,10 @@ func (r *runner) fill(e *errand, index int) {
 	var ignored error
 	defer catch(&ignored)
 	s := &e.plan.stocks[index]
-	if !e.fills(index) {
+	if !s.isWanting {
 		return
 	}
-	*s = stock{seen: e.moment.tick, stored: e.plan.epoch.stored}
-	s.starts = s.startRoom[:0]
-	s.records = s.recordRoom[:0]
+	s.isWanting = false
 	t := &r.task
 	t.moment = e.moment
 	if index == len(e.calls) {
@@ -183,9 +183,12 @@ const maxWaitingRunners = 256
 func (m *Machine) prepare(calls []meta.Call, purge bool, round uint64) (p *plan, fetches int, err error) {
 	p = plans.Get().(*plan)
 	p.epoch = m.sweeper.current.Load()
-	// Each stock is cleared when it is filled.
+	// The rest of each stock is cleared when it is filled.
 	stocks := len(calls) + int(bit(1, purge))
 	p.stocks = slices.Grow(p.stocks[:0], stocks)[:stocks]
+	for i := range p.stocks {
+		p.stocks[i].isWanting = false
+	}
 	p.epoch.plans.Add(1)
 	// The moment is taken after the epoch, so that it is no earlier.
 	fetches, err = m.fillAll(p, calls, m.desk.latest())
@@ -228,7 +231,11 @@ func (m *Machine) retryLost(p *plan, calls []meta.Call, now func() *moment) (fet
 }
 
 func (m *Machine) run(e *errand) (fetches int, err error) {
-	for e.next < len(e.plan.stocks) && !e.fills(e.next) {
+	fetches, err = m.survey(e)
+	if err != nil {
+		return 0, err
+	}
+	for e.next < len(e.plan.stocks) && !e.plan.stocks[e.next].isWanting {
 		e.next++
 	}
 	var waiting []*runner

@@ -142,10 +142,17 @@ func (a *atlas) holds(s *sighting, m *moment) bool { return a.soundStops(s, m) =
 // route returns the route of as much of a path as leads straight down through directories. It returns nil if the start
 // is no directory, and may stop short, or return nil, where the way would be longer than maxStops.
 func (t *task) route(start uint64, path string, maxStops int) *route {
+	return t.routeFrom(nil, start, path, path, maxStops)
+}
+
+// routeFrom is route for a caller who has that of some beginning of the path, or else nil and the beginning at which to look for one.
+func (t *task) routeFrom(r *route, start uint64, near, path string, maxStops int) *route {
 	// The route stands for the records on its way, so they need no place in the stock.
 	s := t.stock
 	t.stock = nil
-	r := t.nearestRoute(start, path, maxStops)
+	if r == nil {
+		r = t.nearestRoute(start, near, maxStops)
+	}
 	if r != nil && len(r.path) < len(path) {
 		r = t.descend(r, strings.Clone(path), maxStops)
 	}
@@ -197,7 +204,7 @@ func (t *task) nearestRoute(start uint64, path string, maxStops int) *route {
 			break
 		}
 		for range 1 + tries*tries/4 {
-			path = strings.TrimRight(path[:max(strings.LastIndexByte(path, '/'), 0)], "/")
+			path = withoutLast(path)
 		}
 	}
 	w, isWhole := t.climb(start, maxStops)
@@ -239,11 +246,16 @@ func (t *task) recall(start uint64, path string) *route {
 			continue
 		}
 		r := places[i].route.Load()
-		if r != nil && r.start == start && r.path == path && t.machine.atlas.holds(&r.sighting, t.moment) {
+		if t.isRouteOf(r, start, path) {
 			return r
 		}
 	}
 	return nil
+}
+
+// isRouteOf reports whether a route, which may be nil, is that of a path and is true.
+func (t *task) isRouteOf(r *route, start uint64, path string) bool {
+	return r != nil && r.start == start && r.path == path && t.machine.atlas.holds(&r.sighting, t.moment)
 }
 
 // remember gives a route the place of an older one for its path, or else a free one, or else either.

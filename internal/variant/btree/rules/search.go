@@ -284,13 +284,28 @@ func (t *task) headStart(at uint64, path string) (h headStart, found bool) {
 			return h, true
 		}
 	}
-	trimmed := strings.TrimLeft(path, "/")
-	cut := strings.LastIndexByte(strings.TrimRight(trimmed, "/"), '/')
-	r := t.route(max(at, meta.Root), strings.TrimRight(trimmed[:max(cut, 0)], "/"), t.stepLimit(strings.Count(trimmed, "/")+1))
+	r := t.route(max(at, meta.Root), directoryPath(path), t.maxStopsFor(path))
+	return t.headStartBy(r, at, path)
+}
+
+// directoryPath returns all but the last component of a path, with no slash at either end.
+func directoryPath(path string) string { return withoutLast(strings.Trim(path, "/")) }
+
+func withoutLast(path string) string {
+	return strings.TrimRight(path[:max(strings.LastIndexByte(path, '/'), 0)], "/")
+}
+
+// maxStopsFor returns a bound on the stops that the search for a path may make.
+func (t *task) maxStopsFor(path string) int {
+	return t.stepLimit(strings.Count(strings.TrimLeft(path, "/"), "/") + 1)
+}
+
+// headStartBy is given the route of some beginning of a path's directory, or nil.
+func (t *task) headStartBy(r *route, at uint64, path string) (h headStart, found bool) {
 	if r == nil {
 		return h, false
 	}
-	rest := strings.TrimLeft(trimmed[len(r.path):], "/")
+	rest := strings.TrimLeft(strings.TrimLeft(path, "/")[len(r.path):], "/")
 	h = headStart{at: at, path: path, sighting: r.sighting, restStart: len(path) - len(rest), startDepth: r.startDepth}
 	h.limit = t.stepLimit(len(r.way) - 1 - r.startDepth + componentCount(rest))
 	h.seen = t.tick

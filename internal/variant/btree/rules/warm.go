@@ -6,7 +6,7 @@ import (
 	"ledgerline/meta"
 )
 
-// The functions here read memory that the serial stage is about to use, and have no other effect. Run one
+// The functions here read memory that the serial stage or a plan is about to use, and have no other effect. Run one
 // by one, each write would wait for a dozen cache misses in a row. Here the loads of one loop do not depend
 // on each other, so the processor has them in flight together, and each loop goes one pointer deeper.
 
@@ -171,4 +171,28 @@ func (l *Ledger) warmChanges(changes []record.Change) {
 		}
 	}
 	l.warmSessions(touches[:len(changes)])
+}
+
+// warm reads what it takes to check some routes and to start from them.
+func (a *atlas) warm(routes []*route) (sum uint64) {
+	const lineBytes = 64
+	for _, r := range routes {
+		sum += r.start + r.end + uint64(len(r.gates))
+	}
+	for _, r := range routes {
+		sum += r.way.last().number + uint64(r.way.last().mode) + a.reshaped[a.scatter.of(r.end, reshapedBits)].Load()
+		if len(r.gates) > 0 {
+			sum += uint64(r.gates[0].mode)
+		}
+	}
+	lastReshaped := a.lastReshaped.Load()
+	for _, r := range routes {
+		for i := len(r.path) - 1; i >= 0; i -= lineBytes {
+			sum += uint64(r.path[i])
+		}
+		for i := 0; i < len(r.way) && lastReshaped > uint64(r.seen); i++ {
+			sum += r.way[i].number
+		}
+	}
+	return sum
 }

@@ -1,0 +1,270 @@
+package rules
+
+import (
+	"encoding/binary"
+	"errors"
+	"strings"
+	"sync/atomic"
+
+	"ledgerline/internal/variant/btree/store"
+	"ledgerline/meta"
+)
+
+// A surveyor begins a plan. Nearly every call has a path that leads straight down, and needs its route and one to
+// three records. One by one, each would wait for twenty cache misses in a row, and change runners for its read.
+// The surveyor takes each step for a batch of paths before the next, in loops so short that their loads are in
+// flight together, and makes all the reads at the end. What it cannot do so, it leaves to the declarations.
+type surveyor struct {
+	task  task
+	leads []lead
+	// keys are those that the leads want next, each with its lead in owners.
+	keys   [][]byte
+	owners []*lead
+	// queries are for the records that memory lacks, and each is wanted by the call with its number in askers.
+	queries []store.Query
+	askers  []int
+	batch   []*store.Query
+	// warmth means nothing. It keeps the compiler from dropping the loads that warm the cache.
+	warmth uint64
+}
+
+// A lead is a path that is being followed.
+type lead struct {
+	call int
+	at   uint64
+	path string
+	// directory is the path without its last component, and near the beginning of that whose route is sought or found.
+	directory, near string
+	hash            uint64
+	places          *[2]routePlace
+	route           *route
+	// wantsSubdirectory says that the name is likely not to be a file's, and wantsParent that its directory will change.
+	wantsSubdirectory, wantsParent bool
+}
+
+func (l *lead) start() uint64 { return max(l.at, meta.Root) }
+
+var errNeedsDisk = errors.New("a route needs the disk")
+
+func newSurveyor(m *Machine) *surveyor {
+	giveUp := func([]*store.Query) { panic(failure{errNeedsDisk}) }
+	return &surveyor{task: task{machine: m, ledger: m.ledger, stage: preparing, fetch: giveUp}}
+}
+
+// survey clears the stocks of an errand and begins to fill them. It returns how many queries it put to the store.
+func (m *Machine) survey(e *errand) (fetches int, err error) {
+	s := m.surveyors.Get().(*surveyor)
+	s.task.moment = e.moment
+	for index := range e.plan.stocks {
+		if !e.fills(index) {
+			continue
+		}
+		cleared := &e.plan.stocks[index]
+		*cleared = stock{seen: e.moment.tick, stored: e.plan.epoch.stored, isWanting: true}
+		cleared.starts = cleared.startRoom[:0]
+		cleared.records = cleared.recordRoom[:0]
+		if index < len(e.calls) {
+			s.addLeads(index, &e.calls[index])
+		}
+		if len(s.leads) >= warmBatch {
+			s.follow(e)
+		}
+	}
+	s.follow(e)
+	fetches = len(s.queries)
+	err = s.fetch(e)
+	s.task.moment = nil
+	s.task.Call = nil
+	s.task.stock = nil
+	m.surveyors.Put(s)
+	return fetches, err
+}
+
+func (s *surveyor) addLeads(index int, call *meta.Call) {
+	add := func(at uint64, path string, wantsSubdirectory, wantsParent bool) {
+		if hasComponent(path) {
+			directory := directoryPath(path)
+			s.leads = append(s.leads, lead{
+				call: index, at: at, path: path, directory: directory, near: directory,
+				wantsSubdirectory: wantsSubdirectory, wantsParent: wantsParent,
+			})
+		}
+	}
+	if call.Handle != 0 {
+		return
+	}
+	switch call.Op {
+	case meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink, meta.OpRmdir:
+		add(call.At, call.Path, true, true)
+	case meta.OpUnlink:
+		add(call.At, call.Path, false, true)
+	case meta.OpRename, meta.OpLink:
+		add(call.At, call.Path, false, call.Op == meta.OpRename)
+		add(call.ToAt, call.ToPath, true, true)
+	case meta.OpList:
+		add(call.At, call.Path, true, false)
+	case meta.OpStat, meta.OpReadlink, meta.OpGetXattr, meta.OpListXattr, meta.OpSetAttr, meta.OpSetXattr, meta.OpRemoveXattr, meta.OpOpen, meta.OpAcquire:
+		add(call.At, call.Path, false, false)
+	}
+}
+
+// turnTo makes a call the task's.
+func (s *surveyor) turnTo(e *errand, call int) *task {
+	s.task.Call = &e.calls[call]
+	s.task.stock = &e.plan.stocks[call]
+	return &s.task
+}
+
+// follow takes the leads as far as memory goes.
+func (s *surveyor) follow(e *errand) {
+	if len(s.leads) == 0 {
+		return
+	}
+	// A directory that the atlas lacks mostly has its parent there, or else its grandparent.
+	const generations = 3
+	for generation := 0; generation < generations && s.recallRoutes(); generation++ {
+	}
+	for i := range s.leads {
+		l := &s.leads[i]
+		if l.route != nil && len(l.near) < len(l.directory) {
+			next, _, _ := strings.Cut(strings.TrimLeft(l.directory[len(l.near):], "/"), "/")
+			s.want(l, directoryTable, l.route.end, next)
+		}
+	}
+	s.warmKeys()
+	s.forgetKeys()
+	for i := range s.leads {
+		s.finishRoute(s.turnTo(e, s.leads[i].call), &s.leads[i])
+	}
+	s.warmKeys()
+	for i, key := range s.keys {
+		t := s.turnTo(e, s.owners[i].call)
+		value, known := t.peek(key)
+		if known {
+			t.settleFor(key, value)
+		} else {
+			s.queries = append(s.queries, store.Query{Key: key})
+			s.askers = append(s.askers, s.owners[i].call)
+		}
+	}
+	s.forgetKeys()
+	clear(s.leads)
+	s.leads = s.leads[:0]
+}
+
+// recallRoutes looks in the atlas for each lead that has no route, and shortens those that find none. It reports whether any did.
+func (s *surveyor) recallRoutes() (more bool) {
+	t := &s.task
+	seeking := make([]*lead, 0, warmBatch+1)
+	for i := range s.leads {
+		l := &s.leads[i]
+		if l.route == nil {
+			l.hash, l.places = t.placesOf(l.start(), l.near)
+			seeking = append(seeking, l)
+		}
+	}
+	var sum uint64
+	for _, l := range seeking {
+		sum += l.places[0].hash.Load()
+	}
+	found := make([]*route, 0, warmBatch+1)
+	for _, l := range seeking {
+		for i := range l.places {
+			if l.places[i].hash.Load() == l.hash {
+				l.route = l.places[i].route.Load()
+			}
+		}
+		if l.route != nil {
+			found = append(found, l.route)
+		}
+	}
+	s.warmth += sum + t.machine.atlas.warm(found)
+	for _, l := range seeking {
+		if !t.isRouteOf(l.route, l.start(), l.near) {
+			more = more || l.near != ""
+			l.route = nil
+			l.near = withoutLast(l.near)
+		}
+	}
+	return more
+}
+
+// finishRoute gives a lead's call its head start, and wants the records at the end of the path.
+func (s *surveyor) finishRoute(t *task, l *lead) {
+	// A guess reads a store that moves, and a route that needs the disk is left to a runner.
+	var ignored error
+	defer catch(&ignored)
+	r := l.route
+	if r == nil || len(r.path) < len(l.directory) {
+		r = t.routeFrom(r, l.start(), l.near, l.directory, t.maxStopsFor(l.path))
+	}
+	h, found := t.headStartBy(r, l.at, l.path)
+	if !found || len(r.path) < len(l.directory) {
+		return
+	}
+	name := strings.TrimRight(l.path[h.restStart:], "/")
+	if len(name) > meta.MaxName {
+		return
+	}
+	s.want(l, entryTable, r.end, name)
+	if l.wantsSubdirectory {
+		s.want(l, directoryTable, r.end, name)
+	}
+	if l.wantsParent {
+		s.want(l, directoryTable, t.parentOfLast(r.way), r.way.last().name)
+	}
+}
+
+func (s *surveyor) want(l *lead, table byte, directory uint64, name string) {
+	s.keys = append(s.keys, s.task.key(table, directory, name))
+	s.owners = append(s.owners, l)
+}
+
+func (s *surveyor) forgetKeys() {
+	clear(s.keys)
+	s.keys = s.keys[:0]
+	s.owners = s.owners[:0]
+}
+
+func (s *surveyor) warmKeys() {
+	m := s.task.machine
+	words := make([]*atomic.Uint64, 0, 4*warmBatch)
+	for _, key := range s.keys {
+		words = append(words, m.overlay.sieveWord(key))
+	}
+	for _, word := range words {
+		word.Load()
+	}
+	s.warmth += m.tree.Warm(s.keys)
+}
+
+// fetch reads the records that memory lacked.
+func (s *surveyor) fetch(e *errand) error {
+	for i := range s.queries {
+		s.batch = append(s.batch, &s.queries[i])
+	}
+	err := s.task.machine.tree.Fetch(s.batch)
+	for i := 0; i < len(s.queries) && err == nil; i++ {
+		q := &s.queries[i]
+		t := s.turnTo(e, s.askers[i])
+		t.keep(q.Key, q.Value, 0)
+		t.settleFor(q.Key, q.Value)
+	}
+	clear(s.queries)
+	s.queries = s.queries[:0]
+	s.askers = s.askers[:0]
+	s.batch = s.batch[:0]
+	return err
+}
+
+// settleFor spares the commonest calls their declaration, if the entry at the end of their path is a plain file.
+func (t *task) settleFor(key, value []byte) {
+	needsNoMore := t.Op == meta.OpStat || t.Op == meta.OpOpen || t.Op == meta.OpAcquire
+	if !needsNoMore || len(value) == 0 || meta.Type(value[0]) != meta.TypeFile {
+		return
+	}
+	t.stock.isWanting = false
+	t.stock.pace = inTurn
+	t.stock.directory = binary.BigEndian.Uint64(key[1:])
+	t.stock.inode = numberOf(value)
+}

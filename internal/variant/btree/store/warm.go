@@ -1,0 +1,101 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"ledgerline/internal/core/record"
+)
+
+// warmBatch is how many lookups are warmed at a time: enough to fill the processor's queue of loads.
+const warmBatch = 32
+
+// Warm reads the memory that Peek will use for some keys of the filtered tables, and has no other effect. One by one,
+// each lookup would wait for six cache misses in a row. Here each loop goes one pointer deeper for all of them, and
+// is so short that the processor has its loads in flight together. The result means nothing.
+func (t *Tree) Warm(keys [][]byte) (sum uint64) {
+	var hashes, unknownHashes [warmBatch]uint64
+	var positions [warmBatch]int
+	for len(keys) > 0 {
+		some := keys[:min(len(keys), warmBatch)]
+		keys = keys[len(some):]
+		for i, key := range some {
+			hashes[i] = t.secret.hash(key)
+		}
+		isCached, warmth := t.warmCaches(some, hashes[:len(some)])
+		l := t.level.Load()
+		unknown := 0
+		for i, key := range some {
+			if !isCached[i] && (key[0] != directoryTable || !t.directories.isWhole()) {
+				positions[unknown] = l.position(key)
+				unknownHashes[unknown] = hashes[i]
+				unknown++
+			}
+		}
+		sum += warmth + l.warmFilters(positions[:unknown], unknownHashes[:unknown])
+	}
+	return sum
+}
+
+// warmCaches also guesses which of at most warmBatch keys are in a cache.
+func (t *Tree) warmCaches(keys [][]byte, hashes []uint64) (isCached [warmBatch]bool, sum uint64) {
+	var tables [warmBatch]*cacheTable
+	var homes [warmBatch]*atomic.Uint64
+	for i, hash := range hashes {
+		tables[i] = t.cacheOf(keys[i]).tableOf(hash)
+	}
+	for i, hash := range hashes {
+		homes[i] = &tables[i].slots[int(tagOf(hash))&(len(tables[i].slots)-1)]
+	}
+	for _, home := range homes[:len(hashes)] {
+		sum += home.Load()
+	}
+	var records [warmBatch][]byte
+	found := 0
+	for i, hash := range hashes {
+		slot, _ := tables[i].probe(tagOf(hash), tagOf(hash))
+		if slot != 0 {
+			isCached[i] = true
+			records[found] = tables[i].log[slot.offset():]
+			found++
+		}
+	}
+	for _, logged := range records[:found] {
+		sum += uint64(logged[0])
+	}
+	// Only a record itself says where it ends, and what lies beyond may be being written.
+	for i, logged := range records[:found] {
+		_, rest, _ := record.Batch(logged).Next()
+		records[i] = logged[:len(logged)-len(rest)]
+	}
+	for _, logged := range records[:found] {
+		sum += uint64(logged[len(logged)/2]) + uint64(logged[len(logged)-1])
+	}
+	return isCached, sum
+}
+
+func (l *level) warmFilters(positions []int, hashes []uint64) (sum uint64) {
+	var all [warmBatch]*contents
+	for i, position := range positions {
+		all[i] = l.branches[position].contents.Load()
+	}
+	found := all[:len(positions)]
+	for _, c := range found {
+		sum += uint64(len(c.buffer.log) + len(c.buffer.filter))
+	}
+	for i, c := range found {
+		if c.buffer.filter != nil {
+			word, _ := filterBits(hashes[i], len(c.buffer.filter))
+			sum += c.buffer.filter[word].Load()
+		}
+		if c.extent != nil {
+			sum += uint64(len(c.extent.index) + len(c.extent.filter))
+		}
+	}
+	for i, c := range found {
+		if c.extent != nil {
+			word, _ := filterBits(hashes[i], len(c.extent.filter)/8)
+			sum += uint64(c.extent.filter[8*word]) + uint64(c.extent.index[0])
+		}
+	}
+	return sum
+}
