@@ -33,6 +33,8 @@ type overlayShard struct {
 	slots sorted.List[slot]
 	// gaps is nil if there are none.
 	gaps *gaps
+	// warmth means nothing. It keeps the compiler from dropping the loads that warm the cache.
+	warmth uint64
 }
 
 // A sieve rules out most keys that its shard lacks, with one cache line and no lock. It is changed under the shard's lock.
@@ -157,15 +159,27 @@ func (o *overlay) between(start, end []byte, when tick, limit int) (changes []re
 	group := sortKeyOf(start)
 	shard, position, _ := o.seek(group, start)
 	defer shard.mu.Unlock()
+	// The versions and their bytes lie all over the heap, so they are gathered first, and then read together.
+	newest := make([]*version, 0, maxChanges+1)
 	for s := range shard.slots.From(position) {
-		if !s.isOf(group) || bytes.Compare(s.newest.key, end) >= 0 {
+		if !s.isOf(group) || len(newest) > limit {
 			break
 		}
-		if limit == 0 {
-			return changes, s.newest.key
+		newest = append(newest, s.newest)
+	}
+	if len(newest) == 0 {
+		return nil, end
+	}
+	shard.warmth += warmVersions(newest)
+	changes = make([]record.Change, 0, len(newest))
+	for i, v := range newest {
+		if bytes.Compare(v.key, end) >= 0 {
+			break
 		}
-		limit--
-		v := s.newest.asOf(when)
+		if i == limit {
+			return changes, v.key
+		}
+		v = v.asOf(when)
 		if v != nil {
 			changes = append(changes, record.Change{Key: v.key, Value: v.value, Deleted: v.value == nil})
 		}

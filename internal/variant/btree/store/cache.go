@@ -36,6 +36,8 @@ type cacheShard struct {
 	mu sync.Mutex
 	// taken counts the slots in use, and logged the bytes of the log.
 	taken, logged int
+	// warmth means nothing. It keeps the compiler from dropping the loads that warm the log.
+	warmth uint64
 }
 
 type cacheTable struct {
@@ -174,6 +176,7 @@ func (c *cache) store(s *cacheShard, hash uint64, key, value []byte) {
 
 // repack returns a table without superseded records and absences. If the shard is over its limit, it evicts too.
 func (c *cache) repack(s *cacheShard, old *cacheTable, neededBytes int) *cacheTable {
+	s.warmth += warmAll(old.log[:s.logged])
 	var usedBytes, unusedBytes int
 	kept := make([]cacheSlot, 0, s.taken)
 	for i := range old.slots {

@@ -9,6 +9,8 @@ import (
 // warmBatch is how many lookups are warmed at a time: enough to fill the processor's queue of loads.
 const warmBatch = 32
 
+const lineBytes = 64
+
 // Warm reads the memory that Peek will use for some keys of the filtered tables, and has no other effect. One by one,
 // each lookup would wait for six cache misses in a row. Here each loop goes one pointer deeper for all of them, and
 // is so short that the processor has its loads in flight together. The result means nothing.
@@ -96,6 +98,24 @@ func (l *level) warmFilters(positions []int, hashes []uint64) (sum uint64) {
 			word, _ := filterBits(hashes[i], len(c.extent.filter)/8)
 			sum += uint64(c.extent.filter[8*word]) + uint64(c.extent.index[0])
 		}
+	}
+	return sum
+}
+
+// warm reads the changes at some positions, which lie in the log in the order in which they came.
+func (b *buffer) warm(first, end int) (sum uint64) {
+	last := len(b.log) - 1
+	for _, e := range b.order[first:end] {
+		at := int(e.offset)
+		sum += uint64(b.log[at]) + uint64(b.log[min(at+lineBytes, last)]) + uint64(b.log[min(at+2*lineBytes, last)])
+	}
+	return sum
+}
+
+// warmAll reads memory in order, which costs a fraction of reading it at random.
+func warmAll(memory []byte) (sum uint64) {
+	for i := 0; i < len(memory); i += lineBytes {
+		sum += uint64(memory[i])
 	}
 	return sum
 }

@@ -89,6 +89,9 @@ type pendingChanges struct {
 	// nextKey is the key at next, or nil if it has not been looked at.
 	nextKey []byte
 	row     row
+	// The changes before warmed have been read ahead. warmth keeps the compiler from dropping those loads.
+	warmed int
+	warmth uint64
 }
 
 func (w *window) changes() pendingChanges {
@@ -103,6 +106,10 @@ func (w *window) changes() pendingChanges {
 // yieldThrough yields the buffered records up to and including a key, or all if that is nil.
 func (p *pendingChanges) yieldThrough(key []byte, yield func(*row) bool) (hadKey, more bool) {
 	for p.next < p.end && !hadKey {
+		if p.next >= p.warmed {
+			p.warmed = min(p.next+warmBatch, p.end)
+			p.warmth += p.buffer.warm(p.next, p.warmed)
+		}
 		if p.nextKey == nil {
 			p.nextKey = p.buffer.at(p.next).Key
 		}
