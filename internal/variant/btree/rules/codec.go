@@ -113,6 +113,11 @@ func (d *decoder) uints(numbers []uint64) {
 	d.rest = rest
 }
 
+// encoded takes so many numbers as they are.
+func (d *decoder) encoded(count int) []byte {
+	return d.take(uint64(varint.Span(d.rest, count)))
+}
+
 func signed(zigzag uint64) int64 { return int64(zigzag>>1) ^ -int64(zigzag&1) }
 
 func (d *decoder) int() int64    { return signed(d.uint()) }

@@ -124,10 +124,14 @@ func (op list) run(t *task) meta.Code {
 			t.reply = t.reply.byte(moreSection)
 			break
 		}
-		t.load(&entry, c.value)
 		t.reply = t.reply.byte(entrySection).bytes(c.name)
-		t.replyInode(&entry, c.name)
 		page.sections++
+		if !t.has(meta.WithXattrs) && t.replyPlainFile(directory.number, c.value) {
+			c.advance()
+			continue
+		}
+		t.load(&entry, c.value)
+		t.replyInode(&entry, c.name)
 		if t.has(meta.WithXattrs) && t.may(&entry.ownership, mayRead) {
 			for name, value := range entry.small.pairs() {
 				if !t.hidesXattr(string(name)) {

@@ -64,21 +64,71 @@ func (t *task) replyAttr(i *inode) {
 func (t *task) replyInode(i *inode, listedName []byte) {
 	e := t.reply.uint(i.number).byte(0)
 	start := len(e)
-	e = t.appendAttributes(e, i, listedName)
+	t.reply = t.appendAttributes(e, i, listedName).withLength(start)
+}
+
+// withLength puts before all that follows a position its length, for which one byte has been left.
+func (e encoder) withLength(start int) encoder {
 	length := len(e) - start
 	if length < 0x80 {
 		e[start-1] = byte(length)
 	} else {
 		e = slices.Replace(e, start-1, start, binary.AppendUvarint(make([]byte, 0, 4), uint64(length))...)
 	}
-	t.reply = e
+	return e
+}
+
+// replyPlainFile is replyInode for a listed entry, if that is a regular file with nothing special, whose contents the caller
+// may see. Otherwise it appends nothing. Attributes have most of a node's numbers in the same form, so it only copies those.
+func (t *task) replyPlainFile(directory uint64, value []byte) (isPlain bool) {
+	const plainParts = partDigest | partLocator | partSmallXattrs | partPrefix
+	if len(value) < 2 || meta.Type(value[0]) != meta.TypeFile || value[1]&^plainParts != 0 {
+		return false
+	}
+	parts := value[1]
+	d := decoder{value[2:]}
+	number := d.encoded(1)
+	age := d.encoded(1)
+	owners := d.encoded(3)
+	size := d.encoded(1)
+	times := d.encoded(3)
+	if !t.Caller.Admin {
+		o := decoder{value[2+len(number)+len(age):]}
+		if !t.maySeeContents(&ownership{o.id(), o.id(), o.id()}) {
+			return false
+		}
+	}
+	contents := d.rest
+	var extras byte
+	if parts&partDigest != 0 {
+		extras |= extraDigest
+		d.take(uint64(len(meta.Digest{})))
+	}
+	if parts&partLocator != 0 {
+		extras |= extraLocator
+		d.bytes()
+	}
+	if parts&partSmallXattrs != 0 {
+		extras |= extraXattrs
+		d.uint()
+	}
+	contents = contents[:len(contents)-len(d.rest)]
+	e := t.reply.raw(number).byte(0)
+	start := len(e)
+	const links = 1
+	e = e.byte(value[0]).raw(owners).byte(links).raw(size).uint(directory).raw(age).raw(times)
+	t.reply = e.byte(extras).raw(contents).withLength(start)
+	return true
+}
+
+func (t *task) maySeeContents(o *ownership) bool {
+	return t.Caller.Admin || t.owns(o) || t.may(o, mayRead) || t.may(o, maySearch)
 }
 
 // shownContents returns an inode's digest and locator as the caller may see them (§6).
 func (t *task) shownContents(i *inode, isSubject bool) (digest, locator []byte) {
-	o := &i.ownership
 	switch {
-	case t.Caller.Admin || t.owns(o) || t.may(o, mayRead) || t.may(o, maySearch):
+	case t.maySeeContents(&i.ownership):
 		return i.digest, i.locator
 	case isSubject && t.cameByHandle(meta.Read):
 		return i.digest, i.locator

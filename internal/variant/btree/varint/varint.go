@@ -48,3 +48,24 @@ func Read(src []byte) (number uint64, width int) {
 	}
 	return binary.Uvarint(src)
 }
+
+// Span returns how many bytes the first count numbers take, or more than there are if those are cut short.
+func Span(src []byte, count int) (width int) {
+	for ; width+8 <= len(src); width += 8 {
+		for ends := ^binary.LittleEndian.Uint64(src[width:]) & continuationBits; ends != 0; ends &= ends - 1 {
+			count--
+			if count == 0 {
+				return width + bits.TrailingZeros64(ends)/8 + 1
+			}
+		}
+	}
+	for ; width < len(src); width++ {
+		if src[width] < 0x80 {
+			count--
+		}
+		if count == 0 {
+			break
+		}
+	}
+	return width + 1
+}

@@ -22,5 +22,15 @@ func TestItAgreesWithTheStandardLibrary(t *testing.T) {
 		if got != want || width != wantedWidth {
 			t.Fatalf("%x is read as %d in %d bytes, want %d in %d", encoded, got, width, want, wantedWidth)
 		}
+		count := 1 + random.IntN(4)
+		span := 0
+		for left := count; left > 0 && span <= len(encoded); span++ {
+			if span < len(encoded) && encoded[span] < 0x80 {
+				left--
+			}
+		}
+		if Span(encoded, count) != span {
+			t.Fatalf("%d numbers of %x span %d bytes, want %d", count, encoded, Span(encoded, count), span)
+		}
 	}
 }
