@@ -142,22 +142,15 @@ func (a *atlas) holds(s *sighting, m *moment) bool { return a.soundStops(s, m) =
 // route returns the route of as much of a path as leads straight down through directories. It returns nil if the start
 // is no directory, and may stop short, or return nil, where the way would be longer than maxStops.
 func (t *task) route(start uint64, path string, maxStops int) *route {
-	return t.routeFrom(nil, start, path, path, maxStops)
-}
-
-// routeFrom is route for a caller who has that of some beginning of the path, or else nil and the beginning at which to look for one.
-func (t *task) routeFrom(r *route, start uint64, near, path string, maxStops int) *route {
 	// The route stands for the records on its way, so they need no place in the stock.
 	s := t.stock
 	t.stock = nil
-	if r == nil {
-		r = t.nearestRoute(start, near, maxStops)
-	}
-	if r != nil && len(r.path) < len(path) {
-		r = t.descend(r, strings.Clone(path), maxStops)
+	d := descent{route: t.nearestRoute(start, path, maxStops), path: path, maxStops: maxStops}
+	for name := d.next(); name != ""; name = d.next() {
+		t.descend(&d, name, t.get(t.key(directoryTable, d.route.end, name)))
 	}
 	t.stock = s
-	return r
+	return d.route
 }
 
 // wayInto returns the way into a directory that exists, or nil if that has more than maxStops.
@@ -192,8 +185,7 @@ func (t *task) nearWayInto(directory uint64) way {
 	return w
 }
 
-// nearestRoute returns the route of a path, or else of some beginning of it. The longer it
-// looks, the more components it drops at a time, lest a long path be hashed hundreds of times.
+// nearestRoute returns the route of a path, or else of some beginning of it.
 func (t *task) nearestRoute(start uint64, path string, maxStops int) *route {
 	for tries := 0; ; tries++ {
 		r := t.recall(start, path)
@@ -203,9 +195,7 @@ func (t *task) nearestRoute(start uint64, path string, maxStops int) *route {
 		if path == "" {
 			break
 		}
-		for range 1 + tries*tries/4 {
-			path = withoutLast(path)
-		}
+		path = shortened(path, tries)
 	}
 	w, isWhole := t.climb(start, maxStops)
 	if !isWhole {
@@ -217,6 +207,15 @@ func (t *task) nearestRoute(start uint64, path string, maxStops int) *route {
 	}
 	t.remember(r)
 	return r
+}
+
+// shortened returns the beginning of a path to look for after so many earlier tries. The more
+// there were, the more components it drops, lest a long path be hashed hundreds of times.
+func shortened(path string, tries int) string {
+	for range 1 + tries*tries/4 {
+		path = withoutLast(path)
+	}
+	return path
 }
 
 // extend gives a route that is being made a way with one more stop.
@@ -306,35 +305,58 @@ func (t *task) placeOfDirectory(directory uint64) (parent uint64, name string, f
 	return parent, string(d.rest), true
 }
 
-// descend goes on from the route of a path's beginning. The routes that it makes share one way and the path, which it keeps.
-func (t *task) descend(r *route, path string, maxStops int) *route {
-	var w way
-	var n node
-	rest := strings.TrimLeft(path[len(r.path):], "/")
-	for rest != "" && len(r.way) < maxStops {
-		name, after, _ := strings.Cut(rest, "/")
-		if len(name) > meta.MaxName || name == "." || name == ".." {
-			break
-		}
-		value := t.get(t.key(directoryTable, r.end, name))
-		if value == nil {
-			break
-		}
-		if w == nil {
-			w = append(make(way, 0, min(len(r.way)+componentCount(rest), maxStops)), r.way...)
-		}
-		n.decode(value)
-		w = append(w, stopOf(&n, name))
-		r = new(*r)
-		r.path = path[:len(path)-len(rest)+len(name)]
-		r.seen = t.tick
-		r.extend(w)
-		if len(path) <= maxKeptPathBytes {
-			t.remember(r)
-		}
-		rest = strings.TrimLeft(after, "/")
+// A descent goes on from the route of a path's beginning. The routes that it makes share one way and one copy of the path.
+type descent struct {
+	// route is as far as it has come, or nil if there was none to begin with.
+	route    *route
+	path     string
+	maxStops int
+	// way is nil until the first step. isPrivate says that the route is not in the atlas, and so may still change.
+	way              way
+	isPrivate, ended bool
+}
+
+func (d *descent) rest() string { return strings.TrimLeft(d.path[len(d.route.path):], "/") }
+
+// next returns the subdirectory to look for, or "" if the descent has ended.
+func (d *descent) next() string {
+	if d.route == nil || d.ended || len(d.route.way) >= d.maxStops {
+		return ""
 	}
-	return r
+	name, _, _ := strings.Cut(d.rest(), "/")
+	if len(name) > meta.MaxName || name == "." || name == ".." {
+		return ""
+	}
+	return name
+}
+
+// descend takes the step that next has named, to a subdirectory's node, or ends the descent if that is nil.
+func (t *task) descend(d *descent, name string, value []byte) {
+	if value == nil {
+		d.ended = true
+		return
+	}
+	// This may fail, and must then leave the route as it was.
+	var n node
+	n.decode(value)
+	rest := d.rest()
+	if d.way == nil {
+		d.path = strings.Clone(d.path)
+		d.way = append(make(way, 0, min(len(d.route.way)+componentCount(rest), d.maxStops)), d.route.way...)
+	}
+	if !d.isPrivate {
+		d.route = new(*d.route)
+	}
+	r := d.route
+	r.path = d.path[:len(d.path)-len(rest)+len(name)]
+	r.seen = t.tick
+	d.way = append(d.way, stopOf(&n, r.path[len(r.path)-len(name):]))
+	r.extend(d.way)
+	// A directory on the way is worth a place only if other paths branch off there.
+	d.isPrivate = len(d.path) > maxKeptPathBytes || len(r.path) < len(d.path) && n.subdirectories < 2
+	if !d.isPrivate {
+		t.remember(r)
+	}
 }
 
 func componentCount(path string) int {

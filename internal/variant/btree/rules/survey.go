@@ -30,14 +30,18 @@ type surveyor struct {
 
 // A lead is a path that is being followed.
 type lead struct {
-	call int
-	at   uint64
-	path string
-	// directory is the path without its last component, and near the beginning of that whose route is sought or found.
-	directory, near string
-	hash            uint64
-	places          *[2]routePlace
-	route           *route
+	call      int
+	at        uint64
+	wholePath string
+	// The descent's path is all but the last component, and near is the beginning of that whose route is sought.
+	descent
+	near   string
+	hash   uint64
+	places *[2]routePlace
+	// name is that of the step in hand.
+	name string
+	// isSeeking says that the atlas may still have a route for it.
+	isSeeking bool
 	// wantsSubdirectory says that the name is likely not to be a file's, and wantsParent that its directory will change.
 	wantsSubdirectory, wantsParent bool
 }
@@ -64,7 +68,7 @@ func (m *Machine) survey(e *errand) (fetches int, err error) {
 		cleared.starts = cleared.startRoom[:0]
 		cleared.records = cleared.recordRoom[:0]
 		if index < len(e.calls) {
-			s.addLeads(index, &e.calls[index])
+			s.addLeads(s.turnTo(e, index), index)
 		}
 		if len(s.leads) >= warmBatch {
 			s.follow(e)
@@ -80,12 +84,13 @@ func (m *Machine) survey(e *errand) (fetches int, err error) {
 	return fetches, err
 }
 
-func (s *surveyor) addLeads(index int, call *meta.Call) {
+func (s *surveyor) addLeads(t *task, index int) {
+	call := t.Call
 	add := func(at uint64, path string, wantsSubdirectory, wantsParent bool) {
 		if hasComponent(path) {
 			directory := directoryPath(path)
 			s.leads = append(s.leads, lead{
-				call: index, at: at, path: path, directory: directory, near: directory,
+				call: index, at: at, wholePath: path, descent: descent{path: directory, maxStops: t.maxStopsFor(path)}, near: directory, isSeeking: true,
 				wantsSubdirectory: wantsSubdirectory, wantsParent: wantsParent,
 			})
 		}
@@ -120,21 +125,13 @@ func (s *surveyor) follow(e *errand) {
 	if len(s.leads) == 0 {
 		return
 	}
-	// A directory that the atlas lacks mostly has its parent there, or else its grandparent.
-	const generations = 3
-	for generation := 0; generation < generations && s.recallRoutes(); generation++ {
+	s.task.stock = nil
+	for tries := 0; s.recallRoutes(tries); tries++ {
+	}
+	for s.descendAll() {
 	}
 	for i := range s.leads {
-		l := &s.leads[i]
-		if l.route != nil && len(l.near) < len(l.directory) {
-			next, _, _ := strings.Cut(strings.TrimLeft(l.directory[len(l.near):], "/"), "/")
-			s.want(l, directoryTable, l.route.end, next)
-		}
-	}
-	s.warmKeys()
-	s.forgetKeys()
-	for i := range s.leads {
-		s.finishRoute(s.turnTo(e, s.leads[i].call), &s.leads[i])
+		s.arrive(s.turnTo(e, s.leads[i].call), &s.leads[i])
 	}
 	s.warmKeys()
 	for i, key := range s.keys {
@@ -152,13 +149,13 @@ func (s *surveyor) follow(e *errand) {
 	s.leads = s.leads[:0]
 }
 
-// recallRoutes looks in the atlas for each lead that has no route, and shortens those that find none. It reports whether any did.
-func (s *surveyor) recallRoutes() (more bool) {
+// recallRoutes looks in the atlas for each lead that is seeking, and reports whether any still is.
+func (s *surveyor) recallRoutes(tries int) (more bool) {
 	t := &s.task
 	seeking := make([]*lead, 0, warmBatch+1)
 	for i := range s.leads {
 		l := &s.leads[i]
-		if l.route == nil {
+		if l.isSeeking {
 			l.hash, l.places = t.placesOf(l.start(), l.near)
 			seeking = append(seeking, l)
 		}
@@ -180,29 +177,66 @@ func (s *surveyor) recallRoutes() (more bool) {
 	}
 	s.warmth += sum + t.machine.atlas.warm(found)
 	for _, l := range seeking {
-		if !t.isRouteOf(l.route, l.start(), l.near) {
-			more = more || l.near != ""
+		switch {
+		case t.isRouteOf(l.route, l.start(), l.near):
+			l.isSeeking = false
+		case l.near == "":
+			l.isSeeking = false
+			l.route = s.startRoute(l)
+		default:
 			l.route = nil
-			l.near = withoutLast(l.near)
+			l.near = shortened(l.near, tries)
+			more = true
 		}
 	}
 	return more
 }
 
-// finishRoute gives a lead's call its head start, and wants the records at the end of the path.
-func (s *surveyor) finishRoute(t *task, l *lead) {
-	// A guess reads a store that moves, and a route that needs the disk is left to a runner.
+// startRoute returns nil if that needs the disk, or if the records do not fit together, as those of a store that moves may not.
+func (s *surveyor) startRoute(l *lead) *route {
 	var ignored error
 	defer catch(&ignored)
-	r := l.route
-	if r == nil || len(r.path) < len(l.directory) {
-		r = t.routeFrom(r, l.start(), l.near, l.directory, t.maxStopsFor(l.path))
+	return s.task.nearestRoute(l.start(), "", l.maxStops)
+}
+
+// descendAll takes one step for each lead that has one left, and reports whether any had.
+func (s *surveyor) descendAll() (more bool) {
+	// A record that cannot be decoded is for Apply to report.
+	var ignored error
+	defer catch(&ignored)
+	defer s.forgetKeys()
+	for i := range s.leads {
+		l := &s.leads[i]
+		if l.ended {
+			continue
+		}
+		l.name = l.next()
+		l.ended = l.name == ""
+		if !l.ended {
+			s.want(l, directoryTable, l.route.end, l.name)
+		}
 	}
-	h, found := t.headStartBy(r, l.at, l.path)
-	if !found || len(r.path) < len(l.directory) {
+	s.warmKeys()
+	for i, key := range s.keys {
+		l := s.owners[i]
+		// A step that needs the disk ends the descent too.
+		value, _ := s.task.peek(key)
+		s.task.descend(&l.descent, l.name, value)
+	}
+	return len(s.keys) > 0
+}
+
+// arrive gives a lead's call its head start, and wants the records at the end of the path.
+func (s *surveyor) arrive(t *task, l *lead) {
+	r := l.route
+	if r == nil || len(r.path) < len(l.path) {
 		return
 	}
-	name := strings.TrimRight(l.path[h.restStart:], "/")
+	h, found := t.headStartBy(r, l.at, l.wholePath)
+	if !found {
+		return
+	}
+	name := strings.TrimRight(l.wholePath[h.restStart:], "/")
 	if len(name) > meta.MaxName {
 		return
 	}
