@@ -29,7 +29,8 @@ func (e *edit) isChange() bool {
 
 const deskTrays = 1 << 15
 
-// The desk is where the serial stage leaves its edits, for another goroutine to file in the overlay.
+// The desk is where the serial stage leaves its edits, for the first plan or read that needs them to file in the overlay.
+// Waking a goroutine for that would cost the serial stage as much as ten writes.
 // The overlay is large and shared, so each visit to it waits for memory several times. The desk stays
 // in the processor's cache, and can nearly always say that what a plan saw is still true.
 type desk struct {
@@ -38,10 +39,12 @@ type desk struct {
 	// isShared is set while lanes run. A lock waits for every earlier store, so it is not taken otherwise.
 	isShared bool
 	// last is the latest round that has ended, and filed the latest that is wholly in the overlay.
-	last    atomic.Pointer[view]
-	filed   atomic.Pointer[moment]
+	last  atomic.Pointer[view]
+	filed atomic.Pointer[moment]
+	// unfiled has the rounds between those. Whoever takes one holds filing until it is filed.
 	unfiled chan *view
-	done    chan struct{}
+	filing  sync.Mutex
+	overlay *overlay
 }
 
 // A tray has the latest edit of each of its keys that is not filed yet, and perhaps of others.
@@ -52,50 +55,53 @@ type tray struct {
 	first  *edit
 }
 
-// open starts the filing, in a machine whose state is at the given moment.
+// open is for a machine whose state is at the given moment.
 func (d *desk) open(o *overlay, start *view) {
-	// Apply waits if the filing is this many rounds behind.
+	// Apply does the filing if that is this many rounds behind.
 	const backlog = 16
+	d.overlay = o
 	d.last.Store(start)
 	d.filed.Store(&start.moment)
 	d.unfiled = make(chan *view, backlog)
-	d.done = make(chan struct{})
-	go func() {
-		defer close(d.done)
-		for v := range d.unfiled {
-			for _, e := range v.edits {
-				o.add(e.key, e.value, e.tick)
-			}
-			v.edits = nil
-			d.filed.Store(&v.moment)
-			v.filing.Done()
-		}
-	}()
 }
 
-// file has a round's edits filed. If there is nothing to wait for, it wakes nobody.
-func (d *desk) file(v *view) {
+// leave ends a round, whose edits wait to be filed.
+func (d *desk) leave(v *view) {
 	defer d.last.Store(v)
 	isClear := d.filed.Load().tick == d.last.Load().tick
 	if isClear && len(v.edits) == 0 {
 		d.filed.Store(&v.moment)
 		return
 	}
-	v.filing.Add(1)
+	if len(d.unfiled) == cap(d.unfiled) {
+		d.latest()
+	}
 	d.unfiled <- v
 }
 
-// latest waits for the rounds that have ended to be filed. A plan must see them, since
+// fileThrough returns once the overlay has the edits of a round that has ended, and of all before it.
+func (d *desk) fileThrough(end tick) {
+	if d.filed.Load().tick >= end {
+		return
+	}
+	d.filing.Lock()
+	defer d.filing.Unlock()
+	for d.filed.Load().tick < end {
+		v := <-d.unfiled
+		for _, e := range v.edits {
+			d.overlay.add(e.key, e.value, e.tick)
+		}
+		v.edits = nil
+		d.filed.Store(&v.moment)
+	}
+}
+
+// latest files the rounds that have ended. A plan must see them, since
 // their replies may have told its callers of a new path.
 func (d *desk) latest() *moment {
 	v := d.last.Load()
-	v.filing.Wait()
+	d.fileThrough(v.tick)
 	return &v.moment
-}
-
-func (d *desk) close() {
-	close(d.unfiled)
-	<-d.done
 }
 
 // trayOf may be called from any goroutine. The tables that writes scan have each group in one tray.

@@ -156,7 +156,7 @@ func (m *Machine) Apply(round *variant.Round, given variant.Plan, now time.Durat
 	return v, nil
 }
 
-// publish reports the edits of the round that has ended, has them filed, and returns its view.
+// publish reports the edits of the round that has ended, leaves them to be filed, and returns its view.
 func (m *Machine) publish(end moment) *view {
 	end.globals = m.ledger.globals
 	end.moves = m.moves
@@ -173,7 +173,7 @@ func (m *Machine) publish(end moment) *view {
 			m.report.changes.Add(e.change())
 		}
 	}
-	m.desk.file(v)
+	m.desk.leave(v)
 	return v
 }
 
@@ -221,7 +221,9 @@ func (t *task) genesis() {
 
 // Stored implements variant.Machine.
 func (m *Machine) Stored(round uint64) {
-	m.sweeper.stored(min(tick(round+1), m.desk.filed.Load().tick))
+	through := min(tick(round+1), m.desk.last.Load().tick)
+	m.desk.fileThrough(through)
+	m.sweeper.stored(through)
 }
 
 // Fired implements variant.Machine.
@@ -240,7 +242,6 @@ func (m *Machine) Entropy(p []byte) { m.generator.fill(p) }
 
 // Stop implements variant.Machine.
 func (m *Machine) Stop() {
-	m.desk.close()
 	m.sweeper.stop()
 	m.runners.stop()
 }
@@ -249,14 +250,13 @@ func (m *Machine) Stop() {
 type view struct {
 	machine *Machine
 	moment
-	// edits are the round's, until they have been filed. Reads wait for that.
-	edits  []*edit
-	filing sync.WaitGroup
+	// edits are the round's, until they have been filed.
+	edits []*edit
 }
 
 func (v *view) Read(call *meta.Call, given variant.Plan, index int, dst []byte) (reply []byte, err error) {
 	defer catch(&err)
-	v.filing.Wait()
+	v.machine.desk.fileThrough(v.tick)
 	var s *stock
 	if given != nil {
 		s = &given.(*plan).stocks[index]
