@@ -21,7 +21,8 @@ type claim struct {
 type crowd [2]sorted.Numbers
 
 func (c *claims) set(inode uint64, mode meta.LeaseMode, lease uint64, present bool) {
-	held := c.rows.get(inode)
+	hash := c.rows.hash(inode)
+	held := c.rows.getHashed(hash, inode)
 	switch {
 	case present && held.mode == 0:
 		held.lease = lease
@@ -38,9 +39,9 @@ func (c *claims) set(inode uint64, mode meta.LeaseMode, lease uint64, present bo
 		}
 	}
 	if held == (claim{}) {
-		c.rows.delete(inode)
+		c.rows.delete(hash, inode)
 	} else {
-		c.rows.put(inode, held)
+		c.rows.put(hash, inode, held)
 	}
 }
 

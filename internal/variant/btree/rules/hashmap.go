@@ -27,8 +27,7 @@ type hashCell[K comparable, V any] struct {
 	value V
 }
 
-func (m *hashMap[K, V]) locate(key K) (*hashShard[K, V], uint32) {
-	hash := m.hash(key)
+func (m *hashMap[K, V]) locate(hash uint64) (*hashShard[K, V], uint32) {
 	return &m.shards[hash>>(64-hashMapShardBits)], uint32(hash>>24) | 1<<31
 }
 
@@ -46,7 +45,11 @@ func (m *hashMap[K, V]) get(key K) (value V) {
 	if m.count == 0 {
 		return value
 	}
-	s, tag := m.locate(key)
+	return m.getHashed(m.hash(key), key)
+}
+
+func (m *hashMap[K, V]) getHashed(hash uint64, key K) (value V) {
+	s, tag := m.locate(hash)
 	if s.count == 0 {
 		return value
 	}
@@ -55,7 +58,7 @@ func (m *hashMap[K, V]) get(key K) (value V) {
 
 // warm loads the cell at which the search for a key begins, and decides nothing by what it holds.
 func (m *hashMap[K, V]) warm(key K) uint64 {
-	s, tag := m.locate(key)
+	s, tag := m.locate(m.hash(key))
 	if s.count == 0 {
 		return 0
 	}
@@ -64,8 +67,8 @@ func (m *hashMap[K, V]) warm(key K) uint64 {
 }
 
 // put returns the value that it replaces.
-func (m *hashMap[K, V]) put(key K, value V) (old V) {
-	s, tag := m.locate(key)
+func (m *hashMap[K, V]) put(hash uint64, key K, value V) (old V) {
+	s, tag := m.locate(hash)
 	if 8*s.count >= 5*len(s.cells) {
 		s.resize(max(2*len(s.cells), 4))
 	}
@@ -80,8 +83,8 @@ func (m *hashMap[K, V]) put(key K, value V) (old V) {
 }
 
 // delete returns the value that it removes.
-func (m *hashMap[K, V]) delete(key K) (old V) {
-	s, tag := m.locate(key)
+func (m *hashMap[K, V]) delete(hash uint64, key K) (old V) {
+	s, tag := m.locate(hash)
 	if s.count == 0 {
 		return old
 	}

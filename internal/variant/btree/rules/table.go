@@ -1,6 +1,9 @@
 package rules
 
-import "sync"
+import (
+	"math/bits"
+	"sync"
+)
 
 // A table is a map that holds the latest state, and remembers enough to answer for earlier rounds.
 // An absent key has the zero value. Only the serial stage changes a table, so that alone reads it without the lock.
@@ -14,24 +17,59 @@ type table[K comparable, V any] struct {
 // An undo has what some keys were before a round changed them. Each leads to that of a later
 // round, and a view holds the first after its own, so the collector frees those that no view needs.
 type undo[K comparable, V any] struct {
-	was  map[K]V
-	next *undo[K, V]
+	was []oldRow[K, V]
+	// index is an open table of positions in was, plus one. Its length is 0 or a power of two, and it is at most half full.
+	index []uint32
+	// expected is how many rows the round before changed.
+	expected int
+	next     *undo[K, V]
+}
+
+type oldRow[K comparable, V any] struct {
+	hash  uint64
+	key   K
+	value V
+}
+
+// find returns the cell of the index that has a key, or else the free one in which it belongs. The index has cells.
+func (u *undo[K, V]) find(hash uint64, key K) *uint32 {
+	for i := int(hash >> 32); ; i++ {
+		cell := &u.index[i&(len(u.index)-1)]
+		if *cell == 0 || u.was[*cell-1].hash == hash && u.was[*cell-1].key == key {
+			return cell
+		}
+	}
+}
+
+// note keeps a key's old value, unless it has one already.
+func (u *undo[K, V]) note(hash uint64, key K, old V) {
+	if len(u.was) == cap(u.was) {
+		room := max(2*len(u.was), u.expected+u.expected/2, 4)
+		u.was = append(make([]oldRow[K, V], 0, room), u.was...)
+		u.index = make([]uint32, 2<<bits.Len(uint(room-1)))
+		for i := range u.was {
+			*u.find(u.was[i].hash, u.was[i].key) = uint32(i + 1)
+		}
+	}
+	cell := u.find(hash, key)
+	if *cell == 0 {
+		u.was = append(u.was, oldRow[K, V]{hash, key, old})
+		*cell = uint32(len(u.was))
+	}
 }
 
 // set puts a row or deletes it, and returns what was there.
 func (t *table[K, V]) set(key K, value V, present bool) (old V) {
+	hash := t.rows.hash(key)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if present {
-		old = t.rows.put(key, value)
+		old = t.rows.put(hash, key, value)
 	} else {
-		old = t.rows.delete(key)
+		old = t.rows.delete(hash, key)
 	}
 	if t.open != nil {
-		_, changedBefore := t.open.was[key]
-		if !changedBefore {
-			t.open.was[key] = old
-		}
+		t.open.note(hash, key, old)
 	}
 	return old
 }
@@ -41,15 +79,17 @@ func (t *table[K, V]) before(u *undo[K, V], key K) V {
 	if u == nil {
 		return t.rows.get(key)
 	}
+	hash := t.rows.hash(key)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for ; u != nil; u = u.next {
-		old, changed := u.was[key]
-		if changed {
-			return old
+	// Only the last undo can be empty.
+	for ; u != nil && len(u.was) > 0; u = u.next {
+		position := *u.find(hash, key)
+		if position != 0 {
+			return u.was[position-1].value
 		}
 	}
-	return t.rows.get(key)
+	return t.rows.getHashed(hash, key)
 }
 
 // isEmpty goes by the latest state, and may be called from any goroutine.
@@ -62,12 +102,12 @@ func (t *table[K, V]) isEmpty() bool {
 // endRound returns the undo by which the table can be read as it is now, whatever happens to it later.
 func (t *table[K, V]) endRound() *undo[K, V] {
 	if t.open == nil {
-		t.open = &undo[K, V]{was: map[K]V{}}
+		t.open = new(undo[K, V])
 	}
 	if len(t.open.was) == 0 {
 		return t.open
 	}
-	next := &undo[K, V]{was: make(map[K]V, len(t.open.was))}
+	next := &undo[K, V]{expected: len(t.open.was)}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.open.next = next
@@ -77,10 +117,11 @@ func (t *table[K, V]) endRound() *undo[K, V] {
 
 // eachChange calls visit for every row that differs from what it was when the round began.
 func eachChange[K, V comparable](t *table[K, V], visit func(key K, old, latest V)) {
-	for key, old := range t.open.was {
-		latest := t.rows.get(key)
-		if latest != old {
-			visit(key, old, latest)
+	for i := range t.open.was {
+		old := &t.open.was[i]
+		latest := t.rows.getHashed(old.hash, old.key)
+		if latest != old.value {
+			visit(old.key, old.value, latest)
 		}
 	}
 }
