@@ -56,14 +56,13 @@ func (m *hashMap[K, V]) getHashed(hash uint64, key K) (value V) {
 	return s.cells[s.find(tag, key)].value
 }
 
-// warm loads the cell at which the search for a key begins, and decides nothing by what it holds.
-func (m *hashMap[K, V]) warm(key K) uint64 {
+// warm adds to some loads the cell at which the search for a key begins, from its start to its end.
+func (m *hashMap[K, V]) warm(ahead *loads, key K) {
 	s, tag := m.locate(m.hash(key))
-	if s.count == 0 {
-		return 0
+	if s.count > 0 {
+		mask := uint32(len(s.cells) - 1)
+		ahead.words = append(ahead.words, &s.cells[tag&mask].tag, &s.cells[(tag+1)&mask].tag)
 	}
-	mask := uint32(len(s.cells) - 1)
-	return uint64(s.cells[tag&mask].tag + s.cells[(tag+1)&mask].tag)
 }
 
 // put returns the value that it replaces.

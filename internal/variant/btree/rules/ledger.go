@@ -51,6 +51,7 @@ type Ledger struct {
 
 	// warmth means nothing. It keeps the compiler from dropping the loads that warm the cache.
 	warmth uint64
+	ahead  loads
 }
 
 // globals has base 0 before genesis.

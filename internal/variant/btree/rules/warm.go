@@ -13,6 +13,20 @@ import (
 // warmBatch is how many writes or timers are warmed at a time: enough to fill the processor's queue of loads.
 const warmBatch = 32
 
+// loads are words to read. Finding each takes so many instructions that the processor would have only two or three in flight.
+type loads struct{ words []*uint32 }
+
+// load makes the loads that have been asked for.
+func (l *Ledger) load() {
+	var sum uint32
+	for _, word := range l.ahead.words {
+		sum += *word
+	}
+	l.warmth += uint64(sum)
+	clear(l.ahead.words)
+	l.ahead.words = l.ahead.words[:0]
+}
+
 // A touch is what some change to the ledger is likely to use. A part that it does not use is 0.
 type touch struct {
 	session uint64
@@ -23,8 +37,9 @@ type touch struct {
 	retry int
 }
 
-// warmSessions goes from the rows of sessions and claims, which the caller has warmed, to what they hold.
+// warmSessions goes from the rows of sessions and claims, which the caller has asked for, to what they hold.
 func (l *Ledger) warmSessions(touches []touch) {
+	l.load()
 	var held [warmBatch]*holdings
 	var crowds [warmBatch]*crowd
 	for i, t := range touches {
@@ -33,36 +48,49 @@ func (l *Ledger) warmSessions(touches []touch) {
 			crowds[i] = l.claims.rows.get(t.inode).others
 		}
 	}
+	var sum uint64
 	for i := range touches {
-		l.warmth += held[i].warm()
+		sum += held[i].warm()
 		if crowds[i] != nil {
-			l.warmth += bit(1, crowds[i][0].IsEmpty()) + bit(1, crowds[i][1].IsEmpty())
+			sum += bit(1, crowds[i][0].IsEmpty()) + bit(1, crowds[i][1].IsEmpty())
 		}
 	}
 	// Clients take the lowest free slot, so that is mostly the position of the retry record too.
-	var replies [warmBatch][]byte
+	var retries [warmBatch]*retry
+	sets := make([][]uint64, 0, 4*warmBatch)
 	for i, t := range touches {
 		if held[i] == nil {
 			continue
 		}
 		if t.retry > 0 && t.retry <= len(held[i].retries) {
-			replies[i] = held[i].retries[t.retry-1].reply
+			retries[i] = &held[i].retries[t.retry-1]
 		}
 		if t.leases {
-			l.warmth += held[i].leases.Lowest()
+			sets = held[i].leases.AppendEnds(sets)
 		}
 		if crowds[i] != nil {
-			l.warmth += crowds[i][0].Lowest()
+			sets = crowds[i][0].AppendEnds(sets)
 		}
 		if t.handles {
-			l.warmth += held[i].handles.Lowest()
+			sets = held[i].handles.AppendEnds(sets)
+		}
+	}
+	for _, numbers := range sets {
+		sum += numbers[0] + numbers[len(numbers)/2] + numbers[len(numbers)-1]
+	}
+	var replies [warmBatch][]byte
+	for i, r := range retries[:len(touches)] {
+		if r != nil {
+			replies[i] = r.reply
+			sum += uint64(r.slot)
 		}
 	}
 	for _, reply := range replies[:len(touches)] {
 		if len(reply) > 0 {
-			l.warmth += uint64(reply[0] + reply[len(reply)-1])
+			sum += uint64(reply[0] + reply[len(reply)-1])
 		}
 	}
+	l.warmth += sum
 }
 
 // warmWrites is given the number of the first write.
@@ -70,8 +98,7 @@ func (l *Ledger) warmWrites(writes []meta.Call, stocks []stock, number uint64) {
 	var touches [warmBatch]touch
 	for i := range writes {
 		w := &writes[i]
-		l.warmth += l.sessions.rows.warm(w.Session) + stocks[i].warm()
-		l.warmth += l.warmRows(w, stocks[i].inode, number+uint64(i))
+		l.warmRows(w, stocks[i].inode, number+uint64(i))
 		touches[i] = touch{
 			session: w.Session,
 			inode:   stocks[i].inode,
@@ -81,6 +108,9 @@ func (l *Ledger) warmWrites(writes []meta.Call, stocks []stock, number uint64) {
 		}
 	}
 	l.warmSessions(touches[:len(writes)])
+	for i := range stocks {
+		l.warmth += stocks[i].warm()
+	}
 }
 
 func (s *stock) warm() (sum uint64) {
@@ -99,20 +129,26 @@ func (s *stock) warm() (sum uint64) {
 	return sum
 }
 
-func (l *Ledger) warmRows(write *meta.Call, inode, number uint64) (sum uint64) {
+func (l *Ledger) warmRows(write *meta.Call, inode, number uint64) {
+	l.sessions.rows.warm(&l.ahead, write.Session)
 	if write.LeaseMode != 0 {
-		sum += l.claims.rows.warm(inode) + l.leases.rows.warm(number)
+		l.claims.rows.warm(&l.ahead, inode)
+		l.leases.rows.warm(&l.ahead, number)
 	}
 	if write.Lease != 0 {
-		sum += l.leases.rows.warm(write.Lease) + l.claims.rows.warm(inode)
+		l.leases.rows.warm(&l.ahead, write.Lease)
+		l.claims.rows.warm(&l.ahead, inode)
 	}
 	switch write.Op {
-	case meta.OpOpen, meta.OpUnlink:
-		sum += l.openings.rows.warm(inode)
+	case meta.OpUnlink:
+		l.openings.rows.warm(&l.ahead, inode)
 	case meta.OpClose:
-		sum += l.openings.rows.warm(inode) + l.handles.rows.warm(handleKey{write.Session, write.Handle})
+		l.handles.rows.warm(&l.ahead, handleKey{write.Session, write.Handle})
+		fallthrough
+	case meta.OpOpen:
+		l.openings.rows.warm(&l.ahead, inode)
+		l.holders.rows.warm(&l.ahead, holderKey{inode, write.Session})
 	}
-	return sum
 }
 
 func (h *holdings) warm() uint64 {
@@ -124,8 +160,9 @@ func (h *holdings) warm() uint64 {
 
 func (l *Ledger) warmTimers(timers []variant.Timer) {
 	for _, timer := range timers {
-		l.warmth += l.leases.rows.warm(timer.ID)
+		l.leases.rows.warm(&l.ahead, timer.ID)
 	}
+	l.load()
 }
 
 func (l *Ledger) warmDecisions(decisions []variant.Timer) {
@@ -138,7 +175,8 @@ func (l *Ledger) warmDecisions(decisions []variant.Timer) {
 }
 
 func (l *Ledger) warmLease(held lease) touch {
-	l.warmth += l.sessions.rows.warm(held.session) + l.claims.rows.warm(held.inode)
+	l.sessions.rows.warm(&l.ahead, held.session)
+	l.claims.rows.warm(&l.ahead, held.inode)
 	return touch{session: held.session, inode: held.inode, leases: true}
 }
 
@@ -148,14 +186,16 @@ func (l *Ledger) warmChanges(changes []record.Change) {
 		key := decoder{change.Key}
 		switch key.byte() {
 		case leaseTable:
-			l.warmth += l.leases.rows.warm(key.be64())
+			l.leases.rows.warm(&l.ahead, key.be64())
 		case handleTable:
 			handle := handleKey{key.be64(), key.be64()}
-			l.warmth += l.handles.rows.warm(handle) + l.sessions.rows.warm(handle.session)
+			l.handles.rows.warm(&l.ahead, handle)
+			l.sessions.rows.warm(&l.ahead, handle.session)
 		case retryTable, sessionTable:
-			l.warmth += l.sessions.rows.warm(key.be64())
+			l.sessions.rows.warm(&l.ahead, key.be64())
 		}
 	}
+	l.load()
 	var touches [warmBatch]touch
 	for i, change := range changes {
 		key := decoder{change.Key}

@@ -35,8 +35,23 @@ func (s *Numbers) find(number uint64) (p Position, found bool) {
 	if p.chunk > 0 && number < later[p.chunk-1][0] {
 		p.chunk = sort.Search(len(later), func(i int) bool { return later[i][0] > number })
 	}
-	p.item, found = slices.BinarySearch(*s.list.chunk(p.chunk), number)
+	items := *s.list.chunk(p.chunk)
+	if len(items) > 0 && items[len(items)-1] < number {
+		return Position{p.chunk, len(items)}, false
+	}
+	p.item, found = slices.BinarySearch(items, number)
 	return p, found
+}
+
+// AppendEnds appends the runs of numbers at the two ends of the set, where most changes fall. None is empty, or may be changed.
+func (s *Numbers) AppendEnds(runs [][]uint64) [][]uint64 {
+	if !s.IsEmpty() {
+		runs = append(runs, s.list.first)
+	}
+	if later := s.list.later; len(later) > 0 {
+		runs = append(runs, later[len(later)-1])
+	}
+	return runs
 }
 
 // Above yields the numbers that are greater than a given one. The set must not change meanwhile.
