@@ -95,7 +95,7 @@ A branch that is mostly deleted is now drained at once, and the first listing to
 The first version took 11 µs a write on a mix like `ingest`, and 13 on one like `leases` (*busy*). Nearly all of it was cache misses, about 35 in a row.
 These together brought that to 5.8 and 7.9, side by side with the first:
 
-- Edits go on a small *desk*, and another goroutine files them in the overlay. The desk also says in one load that what a plan saw still holds.
+- Edits go on a small *desk*, and another goroutine files them in the overlay (since changed: see "Plans wait for memory too"). The desk also says in one load that what a plan saw still holds.
 - A plan hands over the search itself, as far as the last component, with permission already checked.
 - Loops of independent loads warm the ledger for 32 writes at a time, and for 32 changes in a standby.
 - Results are built in memory that is used again, and copied out once.
@@ -149,6 +149,45 @@ Rules 4 are gone. The store's format is unchanged: a leaf keeps a node's parts a
   The link count of the open leaves alone would miss the root, and a file that was moved away. A root that a commit has put back before the check is no loss.
 
 The first attempt gave `Missed` to a directory that moves under rules 5 too. One of sixteen random seeds caught that.
+
+## Plans wait for memory too
+
+A profile of the gate put 12 µs an operation into plans under `leases`, and 25 on draw 300549 (*busy*). Reading files was about 2 of those. The rest was some forty cache misses in a row, none above 0.7 µs.
+
+Runs of the gate differed by 40% on that machine, which hid most changes. So the gate's rounds and reads were recorded once, and replayed on one thread, with the thread's processor time taken for each stage.
+There were a million files and 500 MB, which gives the atlas about the share of the directories that it has at ten million in 4 GB. Rounds had 70 to 85 calls. Every version gave the same checksum of all replies.
+These are µs an operation, from three runs of each program in turn (*busy*). The collector's own threads and the drains are in neither.
+
+| | Plans | Apply | Reads |
+|---|---|---|---|
+| `leases`, before | 7.22, 7.30, 7.56 | 3.54, 3.64, 3.63 | 0.59, 0.62, 0.62 |
+| After | 5.09, 4.67, 4.21 | 2.75, 2.52, 2.19 | 0.48, 0.43, 0.38 |
+| Draw 300549, before | 12.33, 12.02, 12.06 | 2.98, 2.86, 2.88 | 1.48, 1.49, 1.44 |
+| After | 9.74, 8.68, 8.87 | 2.26, 1.97, 2.04 | 1.13, 1.02, 1.03 |
+
+Plans now include the filing of edits, which had a goroutine of its own and is not in the rows before: about 0.4 and 1.0 µs by the profile. The store's 0.5 and 0.9 µs did not change.
+**The aim was to halve these, and it was missed.** Each change is below against the one before it, for `leases` and then the draw. Those are one or two runs side by side, which differ by 10% or more by chance.
+
+| Change | Gain by itself |
+|---|---|
+| The caches are read without a lock | None: plans went from 7.7 to 8.5 and from 12.6 to 14.1, as did stages that it does not touch. A lock waits for earlier loads, so the next change needs it. |
+| A *survey* begins each plan. It takes each step for 32 paths before the next, reads for all of them at once, and spares a `Stat`, `Open` or `Acquire` of a plain file its coroutine. | Plans 8.5 to 5.1, and 14.1 to 10.9 |
+| The changes that a listing merges are read ahead, and so is a cache's log before it is repacked | Within the noise in the replay; plans 25.4 to 24.3 in the gate on the draw |
+| A listing copies a plain file's numbers without decoding them | Reads 0.62 to 0.45, and 1.64 to 1.23 |
+| Routes that the atlas lacks are built level by level for a batch, and a directory on the way is remembered only if paths branch there | Within the noise, and one run of the gate was 9% worse. It allocates fewer routes, and replaced the survey's fixed three tries. |
+| The first plan or read that needs a round's edits files them | Apply 3.48 to 2.90 and 2.71 to 2.27 under `leases`; not seen on the draw. The profile had 0.32 in waking the goroutine. |
+| A round's old rows are a list with an index, not a Go map | Apply 2.90 to 2.46 in one run and 2.27 to 2.66 in another; 1.61 to 1.42 on the draw |
+| The ledger's loads are gathered first and then made in one loop, and take in holders and both ends of a set | Apply 2.66 to 1.70 and 2.46 to 2.38; 1.42 to 1.25 on the draw |
+
+The last shows a wrong guess in the section on the serial stage: a loop that hashes a key and then loads its cell is too long for the processor to have many loads in flight.
+
+An atlas four times as large took 4 to 26% off plans. It was not kept, since its bound would be an eighth of the memory, and at 200 million files it would miss as often.
+
+In one run of the gate on the draw, a `stat` 25 deep went from 2.43 to 1.63 µs, and one 4 deep from 1.63 to 1.31. The serial stage's fetches rose from 0.08 to 0.19 for 1,000 writes,
+perhaps because a lost plan is retried against what has been filed, which may now be older.
+
+What is left of a plan under `leases` is the kernel's copy of each leaf (0.9 µs), its checksum and the walk through it (0.7), and batched misses in the caches and the atlas (about 1.4).
+Nothing here was measured on a quiet machine, in a cell, or with more than a million files.
 
 ## What went wrong
 
