@@ -176,3 +176,18 @@ Rules 4 are gone, and `underRules5` now means those rules alone, beside `underRu
 
 The store went on writing to a deleted file of pages through its descriptor, and the loss showed only at the next `Open`. It has two files at any size, so every `Apply` now calls `stat` on both.
 The catalog is replaced by one rename, so the check needs no lock and cannot fire falsely. A file that somebody replaces with another of the same name is not noticed by this check.
+
+## Waking the rewriter
+
+A profile of a live seat put much of the variants' time in goroutines of their own. Here plans and rounds have none: they run on the caller's, and a pass's missing pages go to the host's reader in one batch.
+But every `Append` woke the rewriter, which listed and sorted the sections and nearly always found nothing to do. `Append` now asks `needsPass` first.
+
+| `BenchmarkAppend`, µs of processor for 200 rows (noisy, 4 cores, run alternately) | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Waking it every time | 173 | 166 | 152 | 159 |
+| Only when a pass has work | 139 | 118 | 122 | 121 |
+
+That is about 0.2 µs a row, with 27 sections and no pass due. The gate and a live cell were not measured, nor a store with thousands of sections, where the question is one more walk over them in `Append`.
+Each batch still allocates 98 KB here, since it copies the layout, and the order of every section that it touches.
+
+`TestPowerCuts` once had 34 cuts where it wants 40, on a busy machine. How many passes a run makes, and so how many changes to its files, depends on scheduling. It now makes further runs from the same start until it has enough.

@@ -64,6 +64,26 @@ func (t *Tables) rewriteUntilStopped() {
 	}
 }
 
+// isUrgent reports whether a section must be rewritten even if memory is not short.
+func (t *Tables) isUrgent(s *section) bool {
+	return s.pending.rowBytes() >= 4*t.sectionBytes || s.pending.deletions > 0 && among(t.schema.Ranged, s) && s.isLittered()
+}
+
+// excessBytes is positive when memory for pending rows is short.
+func (t *Tables) excessBytes(sections layout) int {
+	return sections.pendingBytes() - t.pendingBytes*7/8
+}
+
+// needsPass reports whether choose would find anything. Few batches make it so, and asking costs less than waking the rewriter.
+func (t *Tables) needsPass(sections layout) bool {
+	for i := range sections {
+		if t.isUrgent(&sections[i]) {
+			return true
+		}
+	}
+	return t.excessBytes(sections) > 0
+}
+
 // choose returns the rewrites of one pass: of the sections that cannot wait, and then of the fullest while memory is short.
 func (t *Tables) choose(sections layout, all bool) (chosen []rewrite) {
 	type candidate struct{ index, urgency int }
@@ -80,8 +100,7 @@ func (t *Tables) choose(sections layout, all bool) (chosen []rewrite) {
 		if among(t.schema.Churning, s) {
 			urgency /= churnDiscount
 		}
-		littered := s.isLittered() && among(t.schema.Ranged, s)
-		if all || littered || s.pending.rowBytes() >= 4*t.sectionBytes {
+		if all || t.isUrgent(s) {
 			urgency += cannotWait
 		}
 		candidates = append(candidates, candidate{i, urgency})
@@ -90,7 +109,7 @@ func (t *Tables) choose(sections layout, all bool) (chosen []rewrite) {
 
 	// What a pass replaces is on the disk twice until the pass ends.
 	passBytes := max(8*t.sectionBytes, storedBytes/200)
-	excessBytes := sections.pendingBytes() - t.pendingBytes*7/8
+	excessBytes := t.excessBytes(sections)
 	if excessBytes > 0 {
 		excessBytes += t.pendingBytes / 64
 	}

@@ -247,9 +247,11 @@ func (t *Tables) Append(checkpoint uint64, changes record.Batch) error {
 		next := t.add(slices.Clone(*t.layout.Load()), changes)
 		t.unsaved = true
 		t.layout.Store(&next)
+		if t.needsPass(next) {
+			wake(t.toRewrite)
+		}
 	}
 	t.applied = max(t.applied, checkpoint)
-	wake(t.toRewrite)
 	return t.failure
 }
 

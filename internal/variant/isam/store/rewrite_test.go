@@ -1,0 +1,34 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"ledgerline/internal/core/record"
+)
+
+func TestPassIsAskedForExactlyWhenItHasWork(t *testing.T) {
+	value := make([]byte, 1000)
+	for reason, change := range map[string]func(batch *record.Batch, n int){
+		"a full section": func(batch *record.Batch, n int) { batch.Put(fmt.Appendf(nil, "e%05d", n), value) },
+		"deletions":      func(batch *record.Batch, n int) { batch.Delete(fmt.Appendf(nil, "e%05d", n)) },
+		"short memory":   func(batch *record.Batch, n int) { batch.Put(fmt.Appendf(nil, "%c%05d", 'a'+n%26, n), value) },
+	} {
+		t.Run(reason, func(t *testing.T) {
+			tables := &Tables{schema: testSchema, pendingBytes: 512 << 10, sectionBytes: 32 << 10}
+			sections := newLayout()
+			for n, hasWork := 0, false; !hasWork; n++ {
+				if n > mostDeletions {
+					t.Fatal("no pass ever had work")
+				}
+				var batch record.Batch
+				change(&batch, n)
+				sections = tables.add(sections, batch)
+				hasWork = len(tables.choose(sections, false)) > 0
+				if tables.needsPass(sections) != hasWork {
+					t.Fatalf("after %d changes a pass has work: %v, but needsPass says otherwise", n+1, hasWork)
+				}
+			}
+		})
+	}
+}
