@@ -64,10 +64,31 @@ func (c *cursor) open(p page, start string) {
 		c.rest = body[offset:]
 	}
 	text.Prefetch(string(c.rest[:min(len(c.rest), len(p)/(restarts+1))]))
-	c.next()
-	for len(c.key) > 0 && text.Of(c.key) < start {
-		c.next()
+	c.seek(start)
+}
+
+// seek goes on from a record that has its whole key. It compares only the keys that differ from the one before
+// within the bytes that have matched so far: any other falls short of the start at the same byte as that one did.
+func (c *cursor) seek(start string) {
+	key, rest := c.key, c.rest
+	for matched := 0; rest != ""; {
+		var form int
+		var suffix, stored string
+		form, suffix, stored, rest = nextRecord(rest)
+		key = nextKey(key, form, suffix)
+		if form/2 > matched {
+			continue
+		}
+		matched = form / 2
+		for matched < min(len(key), len(start)) && key[matched] == start[matched] {
+			matched++
+		}
+		if matched == len(start) || matched < len(key) && key[matched] > start[matched] {
+			c.key, c.stored, c.rest = key, stored, rest
+			return
+		}
 	}
+	c.key, c.rest = key[:0], ""
 }
 
 func (c *cursor) next() {
@@ -75,15 +96,19 @@ func (c *cursor) next() {
 		c.key = c.key[:0]
 		return
 	}
-	form, suffix, stored := nextRecord(&c.rest)
+	form, suffix, stored, rest := nextRecord(c.rest)
+	c.key, c.stored, c.rest = nextKey(c.key, form, suffix), stored, rest
+}
+
+// nextKey overwrites a key with that of the following record.
+func nextKey(key []byte, form int, suffix string) []byte {
 	shared := form / 2
 	if form%2 != 0 {
-		c.key[shared] = suffix[1]
+		key[shared] = suffix[1]
 		shared += 1 + int(suffix[0])
 		suffix = suffix[2:]
 	}
-	c.key = append(c.key[:shared], suffix...)
-	c.stored = stored
+	return append(key[:shared], suffix...)
 }
 
 // value returns the value that is stored so in the cursor's page. It may point into the page.
@@ -94,15 +119,15 @@ func (c *cursor) value(stored string, arena *text.Arena) string {
 	return arena.End(c.appendUnpacked(arena.Begin(), stored))
 }
 
-func nextRecord(records *text.Fields) (form int, suffix, value string) {
-	s := string(*records)
+func nextRecord(records text.Fields) (form int, suffix, value string, rest text.Fields) {
+	s := string(records)
 	if len(s) > 2 && s[0]|s[1] < 0x80 && s[2+s[1]] < 0x80 { // nearly always
 		valueAt := 3 + int(s[1])
 		end := valueAt + int(s[valueAt-1])
-		*records = text.Fields(s[end:])
-		return int(s[0]), s[2 : valueAt-1], s[valueAt:end]
+		return int(s[0]), s[2 : valueAt-1], s[valueAt:end], records[end:]
 	}
-	return int(records.Uint()), records.Text(), records.Text()
+	form, suffix, value = int(records.Uint()), records.Text(), records.Text()
+	return form, suffix, value, records
 }
 
 // appendPage appends a page of so many records. Their values need be valid only until the next is asked for.
