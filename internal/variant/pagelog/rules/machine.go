@@ -118,11 +118,7 @@ func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
 func (m *machine) PrepareReads(calls []meta.Call) (variant.Plan, error) {
 	var discarded []byte
 	// The view's rules are not known yet. A read needs no more of the disk under older rules than under the newest.
-	return m.makePlan(meta.NewestRules, len(calls), func(r *reader, index int) {
-		if !r.hasPlannedStat(&calls[index]) {
-			discarded = r.answer(discarded[:0], &calls[index])
-		}
-	})
+	return m.makePlan(meta.NewestRules, len(calls), func(r *reader, index int) { discarded = r.answer(discarded[:0], &calls[index]) })
 }
 
 func (m *machine) Apply(round *variant.Round, prepared variant.Plan, now time.Duration, out *variant.Results) (variant.View, error) {

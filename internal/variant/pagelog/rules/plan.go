@@ -136,21 +136,6 @@ func (r *reader) answerAsked() {
 	r.asked = r.asked[:0]
 }
 
-// hasPlannedStat reports whether the last pass led a Stat's path to an entry that holds its own node
-// and is no symlink. The search ends there, so another pass would ask for nothing.
-func (r *reader) hasPlannedStat(c *meta.Call) bool {
-	records := r.notes.records
-	if c.Op != meta.OpStat || c.Handle != 0 || skipSlashes(c.Path) == "" || len(records) == 0 {
-		return false
-	}
-	last := &records[len(records)-1]
-	if last.key[0] != entries || last.value == "" {
-		return false
-	}
-	_, isStub := stubbed(last.value)
-	return !isStub && meta.Type(last.value[0]) != meta.TypeSymlink
-}
-
 // rehearseWrite reads what a write will, whether or not it is going to be refused.
 func (r *reader) rehearseWrite(round *variant.Round, position int) {
 	c := &round.Writes[position]
