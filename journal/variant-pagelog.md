@@ -146,3 +146,27 @@ The store works through open descriptors, so it never saw a file lose its name. 
 and holding the log's lock would make a checkpoint wait for a lap's syncs. Instead a file counts as lost only if it was needed both before and after the listing, and cannot be opened.
 
 The test that all variants share passed before this change, because `Close` makes a lap and so writes a deleted journal's records again. A crash would have lost them. `TestADeletedFileIsNoticed` demands the error itself.
+
+## Searching a page
+
+A live seat's profile blamed much of the variants' time on waking goroutines. This one has little of that to save: plans, reads and `Apply` run on their caller's goroutine, and a plan's misses go to the disk in one batch.
+Only the filing of new keys is handed over, once for 256 of them. In a profile of `ingest` on a million files, the search within a cached page took 1.2 s, and all of `Apply` 2.8.
+It compared every key that it passed, and stored the cursor's pointers for each, which costs write barriers while the collector runs. It now works in local variables, and compares only the keys that could end it.
+
+The machine had three runnable threads for each core, so the gate's totals were useless (56 to 230 µs an operation). These are milliseconds in the profiles of six pairs of runs, old and new side by side.
+The new program had both this change and the shorter plan for a `Stat`, which makes the same lookups.
+
+| | Old | New | Sums |
+|---|---|---|---|
+| The search (`lookIn`) | 910, 660, 870, 660, 700, 600 | 710, 540, 570, 490, 470, 340 | 4,400 and 3,120 |
+| The delta and the filter (`lookBeside`), unchanged | 450, 370, 470, 460, 310, 350 | 380, 290, 400, 330, 340, 410 | 2,410 and 2,150 |
+| `Apply`, unchanged | 1,890, 1,890, 1,860, 2,030, 2,140, 1,920 | 1,940, 2,050, 2,010, 2,050, 1,930, 1,940 | 11,730 and 11,920 |
+| Rehearsing reads | 640, 650, 520, 250, 410, 250 | 330, 520, 510, 260, 360, 320 | 2,720 and 2,300 |
+| Answering reads | 1,480, 1,410, 1,810, 1,130, 1,360, 1,010 | 1,520, 1,840, 1,690, 1,060, 1,220, 1,210 | 8,200 and 8,540 |
+
+So the search is 20 to 30% cheaper, which is only about 2% of the variant's time. By itself, in six turns of `BenchmarkLookInMemory`, a whole lookup went from 491 to 506 ns to between 475 and 487 on a small store.
+On a million records the noise hid any difference (706 to 1,080, and 685 to 1,081).
+
+- Leaving out the second pass of a `Stat`'s plan looked good after three pairs, and not after six. Answering rose by about what rehearsing fell. It is the commit "pagelog: try leaving out the second pass of a Stat's plan", which the next takes back.
+- A further stage, to prefetch each lookup's quarter of its page, cost about 65 ns on the small store in four turns of six, and gained nothing that showed on the large one.
+- Not tried: filing new keys (1.0 s in that first profile) and the store's merging of deltas (0.9 s) are the next largest items.
