@@ -39,6 +39,8 @@ type cell struct {
 	slowestLag          node.Ticks
 	storeLag            uint64
 	shorthanded, twoLag bool
+	// users sends their calls in each tick. With it, no call stands for several.
+	users func()
 
 	// rounds[0] has the number pruned+1. The others count rounds too.
 	rounds                                                    []*round
@@ -141,6 +143,9 @@ func (c *cell) run(ticks node.Ticks, offers ...offer) outcome {
 		for _, o := range offers {
 			c.submit(o)
 		}
+		if c.users != nil {
+			c.users()
+		}
 		for _, g := range c.gateways {
 			g.flush()
 		}
@@ -161,7 +166,10 @@ func (g *testGateway) flush() {
 		for ; count < len(g.unsent) && g.unsent[count].Urgent == bundle.Urgent && bundle.Cost < uint32(meta.RoundWeight/4); count++ {
 			bundle.Cost += uint32(g.unsent[count].Weight)
 		}
-		bundle.Count = bundle.Cost / weightPerCall
+		bundle.Count = uint32(count)
+		if g.cell.users == nil {
+			bundle.Count = bundle.Cost / weightPerCall
+		}
 		g.cell.calls[bundle], g.unsent = g.unsent[:count], g.unsent[count:]
 		if !g.cell.gate.Admit(bundle) {
 			g.cell.answer(bundle, false)
@@ -280,7 +288,9 @@ func (c *cell) tick() {
 	}
 	for i, g := range c.gateways {
 		if demand := g.Tick().GetDemand(); demand != nil {
-			demand.Calls = demand.Weight / weightPerCall
+			if c.users == nil {
+				demand.Calls = demand.Weight / weightPerCall
+			}
 			c.gate.Hear(string(rune('0'+i)), demand)
 		}
 	}

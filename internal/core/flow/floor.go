@@ -81,6 +81,8 @@ type floor struct {
 
 	// tickLength is the recent mean, as of tickedAt.
 	tickLength, tickedAt time.Duration
+	// busy counts down from the last bundle, since renewals and keepalives are not among the offers.
+	busy node.Ticks
 
 	// credit is the weight that may still be ordered beside one that trails. Renewals and keepalives have their own.
 	credit, urgentCredit float64
@@ -176,7 +178,8 @@ func (f *floor) followOffers(rated float64, braked, hurt bool) {
 
 func (f *floor) followShortfall(rated float64, w *window, progress Progress, hurt bool) {
 	length := min(progress.Now-f.tickedAt, longestTick)
-	if f.offeredCalls < 1 {
+	f.busy = max(f.busy-1, 0)
+	if f.busy == 0 && f.offeredCalls < 1 {
 		length = node.Tick // an idle leader may sleep through ticks
 	}
 	f.tickLength += (length - f.tickLength) / time.Duration(offerTicks)

@@ -91,6 +91,14 @@ func (q *bundles) take() *wire.Bundle {
 	return bundle
 }
 
+// aheadOf is the queue's weight if it has been waiting for longer than another, which is not empty.
+func (q *bundles) aheadOf(other *bundles) float64 {
+	if q.empty() || q.first().number > other.first().number {
+		return 0
+	}
+	return float64(q.weight)
+}
+
 // NewGate returns the gate of a new leader, whose cell is rated for so many operations a second.
 func NewGate(ratedLoad int) *Gate {
 	return &Gate{
@@ -101,6 +109,7 @@ func NewGate(ratedLoad int) *Gate {
 
 // Admit reports whether a bundle may wait to be ordered, and if so keeps it.
 func (g *Gate) Admit(bundle *wire.Bundle) bool {
+	g.floor.busy = offerTicks
 	if !bundle.Urgent {
 		g.floor.offer(float64(bundle.Count), float64(bundle.Cost))
 	}
@@ -141,10 +150,14 @@ func (g *Gate) Next(seats Backlogs) *wire.Bundle {
 	return g.NextRead(seats)
 }
 
-// NextWrite is Next for writes alone. Renewals and keepalives go first, and the gateways bound their share.
+// NextWrite is Next for writes alone. Renewals and keepalives go first, but a flood of them takes its turn.
 func (g *Gate) NextWrite(seats Backlogs) *wire.Bundle {
 	if !g.urgent.empty() && (g.floor.urgentCredit > 0 || !g.trails(seats)) {
-		return g.urgent.first().Bundle
+		ahead := g.aheadOfUrgent(seats)
+		if g.window.overflow > 0 || g.hasRoom(seats, &g.urgent, ahead) {
+			return g.urgent.first().Bundle
+		}
+		g.full = g.full || ahead == 0
 	}
 	return g.nextOf(&g.writes, &g.reads, seats)
 }
@@ -157,19 +170,32 @@ func (g *Gate) nextOf(q, other *bundles, seats Backlogs) *wire.Bundle {
 	if q.empty() {
 		return nil
 	}
-	var ahead float64
-	if !other.empty() && other.first().number < q.first().number {
-		ahead = float64(other.weight)
-	}
+	ahead := other.aheadOf(q)
 	switch {
 	case g.floor.credit <= ahead && g.trails(seats):
 		g.braked = g.braked || ahead == 0
 		return nil
-	case g.inHand(seats)+ahead >= g.room() || !g.window.isOpen():
+	case !g.hasRoom(seats, q, ahead):
 		g.full = g.full || ahead == 0
 		return nil
 	}
 	return q.first().Bundle
+}
+
+// aheadOfUrgent is what a flood of renewals must leave room for. That is nothing while the floor holds the others back.
+func (g *Gate) aheadOfUrgent(seats Backlogs) float64 {
+	if g.floor.credit <= 0 && g.trails(seats) {
+		return 0
+	}
+	return g.writes.aheadOf(&g.urgent) + g.reads.aheadOf(&g.urgent)
+}
+
+// hasRoom lets a queue's first bundle overfill the window, unless it would pass others and so keep them out.
+func (g *Gate) hasRoom(seats Backlogs, q *bundles, ahead float64) bool {
+	if ahead > 0 {
+		ahead += float64(q.first().Cost)
+	}
+	return g.inHand(seats)+ahead < g.room() && g.window.isOpen()
 }
 
 // Order takes the bundle that Next has just returned. It must then be given to Release.
@@ -179,7 +205,7 @@ func (g *Gate) Order(bundle *wire.Bundle) {
 	}
 	g.ordered += uint64(bundle.Cost)
 	g.unreleased += uint64(bundle.Cost)
-	g.window.helping -= float64(bundle.Cost)
+	g.window.spend(float64(bundle.Cost), bundle.Urgent)
 	g.floor.spend(float64(bundle.Cost), bundle.Urgent)
 }
 

@@ -27,6 +27,9 @@ const (
 	calmTicks  = 5 * node.Tenth
 	shedTicks  = node.Tenth / 2
 	leastQueue = 32
+	// A queue that has stayed empty for drainedTicks, with most of the part unused, may be long again.
+	// Or a name that sends in bursts would lose most of each for ever.
+	drainedTicks = shedTicks / 2
 	// standstillTicks without a voted answer is far longer than a round takes.
 	standstillTicks = 6 * node.Tenth
 	// tellTicks is the time between a gateway's words to the leader.
@@ -130,7 +133,8 @@ type Name[Call any] struct {
 	place, due float64
 	// listed says that it is in the line or among the held. The other two say that it is in the list of that name.
 	listed, held, backlogged bool
-	shedsUntil               node.Ticks
+	// busyAt is the last tick at which it had a call waiting, or the part was in use.
+	shedsUntil, busyAt node.Ticks
 }
 
 type waiting[Call any] struct {
@@ -217,6 +221,7 @@ func (q *Queue[Call]) Hold(n *Name[Call], cost Cost, call Call) {
 	}
 	n.calls[class].push(waiting[Call]{call, cost, q.now, offered})
 	n.queued += float64(cost.Price)
+	n.busyAt = q.now
 	if !n.backlogged {
 		n.backlogged = true
 		q.backlogged = append(q.backlogged, n)
@@ -348,6 +353,11 @@ func (q *Queue[Call]) Tick() *wire.Submission {
 		n.served -= n.served / float64(calmTicks)
 		for class := range n.calls {
 			q.expire(n, &n.calls[class])
+		}
+		if n.queued > 0 || float64(q.weight) > q.part/4 {
+			n.busyAt = q.now
+		} else if q.now-n.busyAt >= drainedTicks {
+			n.shedsUntil = 0
 		}
 		n.backlogged = n.queued > 0 || n.listed || q.now < n.shedsUntil
 		return !n.backlogged

@@ -21,6 +21,8 @@ const (
 	gapTicks    = node.Tenth
 	// It is then refilled by helpingTicks of work a tick. Or it would all be one round, and the seats would idle for a delay after each.
 	helpingTicks = 4
+	// Renewals and keepalives may pass a full window at overflowShare of its pace. More would let a flood of them bury the seats.
+	overflowShare = 0.25
 	// Probes idle the seats for half a delay. They are at least probeSpacing delays apart,
 	// and calmProbeTicks, or half of that while anybody is near a refusal.
 	probeSpacing   = 20
@@ -65,6 +67,8 @@ type window struct {
 
 	// helping is the weight that may still be ordered in this tick, once the window has proved full.
 	helping float64
+	// overflow is the weight of renewals and keepalives that may still be ordered without room.
+	overflow float64
 
 	stage probeStage
 	// probe is the round that is being drained up to, or timed.
@@ -120,6 +124,13 @@ func (w *window) isOpen() bool {
 	return !w.probing() && (w.helping > 0 || w.limited.length <= provenTicks)
 }
 
+func (w *window) spend(weight float64, urgent bool) {
+	w.helping -= weight
+	if urgent {
+		w.overflow -= weight
+	}
+}
+
 func (w *window) probing() bool { return w.stage != noProbe }
 
 // isLimiting reports whether work is waiting at the leader.
@@ -135,6 +146,8 @@ func (w *window) tick(progress Progress, done float64, idle, full, braked bool) 
 	w.limited.tick(full || braked)
 	helping := helpingTicks * w.size() / float64(w.length())
 	w.helping = min(max(w.helping, -firstWindow)+helping, helping)
+	overflow := overflowShare * w.size()
+	w.overflow = min(max(w.overflow, -overflow)+overflow/float64(w.length()), overflow)
 	w.timeRounds(progress)
 	w.measurePace(max(done, w.done), idle)
 }

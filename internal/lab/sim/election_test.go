@@ -81,6 +81,20 @@ func TestAStallOfAllMonitorsIsOverWithinASecond(t *testing.T) {
 	})
 }
 
+// The oracle sees to it that nobody is ejected.
+func TestAShortPauseOfTheLeaderFailsNoRequest(t *testing.T) {
+	stage(t, func(c cast) {
+		c.runUntil(c.now + timeout.Probation.Duration())
+		c.untilAWriteIsInFlight(c.between(0, 2*node.Tick))
+		before := c.gatewayErrors()
+		c.freeze(harmlessPause, c.leader)
+		c.runUntil(c.now + 3*time.Second)
+		if c.gatewayErrors() > before {
+			c.violate(Serves, "%d requests failed", c.gatewayErrors()-before)
+		}
+	})
+}
+
 // The oracle sees to it that no write is ordered twice.
 func TestClientsSeeAnElectionOnlyAsAWait(t *testing.T) {
 	t.Parallel()

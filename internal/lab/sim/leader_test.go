@@ -97,7 +97,21 @@ func TestAFaultThatIsNotTheLeadersDoesNotMoveTheLead(t *testing.T) {
 				c.expectTheSameLeader(breakLasts + time.Second)
 			})
 		})
+		t.Run(name+", early in a term", func(t *testing.T) {
+			stage(t, func(c cast) {
+				harm(c)
+				c.expectTheSameLeader(breakLasts + time.Second)
+			})
+		})
 	}
+}
+
+// Later a pause may move the lead, since an election is then quicker than waiting.
+func TestAPauseOfANewLeaderDoesNotMoveTheLead(t *testing.T) {
+	stage(t, func(c cast) {
+		c.freeze(harmlessPause, c.leader)
+		c.expectTheSameLeader(breakLasts + time.Second)
+	})
 }
 
 func TestAnAlarmNamesAMonitorWhoseDiskHangsUntilItIsWell(t *testing.T) {

@@ -1,0 +1,53 @@
+//go:build known
+
+package flow
+
+import (
+	"testing"
+
+	"ledgerline/internal/core/node"
+)
+
+// journal/one-flow-controller.md explains these.
+
+// The two fastest seats do the rating in weight, and the third does a third of that.
+func TestAFloodOfUsersGivesWayToAHolderThatCannotDoItsRatedWeight(t *testing.T) {
+	for what, cost := range map[string]Cost{"heavy renames": heavyRename, "listings": longListing} {
+		c := newCell(ratedCalls)
+		c.thirdCapacity = ratedCalls / 3
+		c.users = func() { c.flood(100, cost, 10) }
+		var behind node.Ticks
+		for range 8 * node.Second {
+			if c.run(1).longestLag >= behindTicks {
+				behind++
+			}
+		}
+		if behind > node.Second {
+			t.Errorf("beside %s, the slow holder was behind for %v", what, behind.Duration())
+		}
+	}
+}
+
+func TestAFloodOfKeepalivesGetsNoMoreThanTheRatingWhileAHolderLags(t *testing.T) {
+	c := newCell(8 * ratedCalls)
+	c.slowestLag = 4 * node.Tenth
+	c.users = func() { c.flood(19, keepAlive, 1200) }
+	c.run(3 * node.Second)
+	if done := c.run(node.Second).done["flood"]; done > ratedLoad*11/10 {
+		t.Errorf("%d a second were done, which is over the rating of %d", done, ratedLoad)
+	}
+}
+
+func TestWorkWaitsLittleAtTheSeatsOfAFullCellWithSlowDisks(t *testing.T) {
+	for _, capacity := range []uint32{20, 100, 800} {
+		for _, latency := range []node.Ticks{node.Tenth, 4 * node.Tenth} {
+			c := newCell(capacity)
+			c.latency = latency
+			c.run(long, load(capacity/10))
+			c.run(long, load(2*capacity))
+			if o := c.run(long, load(2*capacity)); o.longestWait > latency+2*node.Tenth {
+				t.Errorf("with a capacity of %d and a latency of %d, work waited %d ticks", capacity, latency, o.longestWait)
+			}
+		}
+	}
+}
