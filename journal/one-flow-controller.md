@@ -64,8 +64,26 @@ than the two fastest, and probes are 2 s apart. Two runs after that change gave 
 
 In the simulator, a cell that can do 2,000 requests a second and is offered 4,200 answers over 1,800. A call that finds room costs the queue 14 ns, and no allocation.
 
+## What the old tests found
+
+The tests of the gateways' crowd went with it. Written again for the model cell (`users_test.go`), they showed five faults. The cell is rated for 50,000.
+
+| Fault | Before | Cure | After |
+|---|---|---|---|
+| Keepalives passed the window. So the leader never said that it was full, and the gateways stretched their parts. | 39 users put 4.5 s of work before the seats, and kept every other request out | They pass it at a quarter of its pace. Beyond that they take their turn. | Under 0.1 s; a bystander waits up to 0.34 s |
+| They counted towards no rating, so a holder that lagged was not waited for. | 228,000 a second | A rating of their own | Within a tenth of 50,000 |
+| A leader that got nothing else seemed idle, and so never starved. | 114,000 a second | Any bundle shows that it is awake. | 512 |
+| A keepalive with the flag `Heavy` weighs 256, and had the same turn as a plain one. | 39 users had a third of a bystander's renewals refused, and stopped lease time | Only those that weigh 1 are urgent. | None refused |
+| Each refusal on arrival prolonged the shedding, and the room shrank with what was served. A name that sent in bursts never recovered. | Ten users got 9,700 a second of their 125,000 | Shedding ends once the name's queue and three quarters of the part have been free for 25 ms. | Within a tenth of 125,000 |
+
+Ending the shedding at any empty queue let a slow cell's bundles grow, and its seats' wait doubled. Ending it only when the leader is not full changed nothing, since the bursts themselves keep it full.
+A bundle that passed older ones could overfill the window and keep them out for 0.8 s, so it now needs room for itself too.
+
+REAL
+
 ## What remains
 
+- **F2d and F4 are demands of the old tests that this design misses** (`known_test.go`). A hundred users leave a slow holder behind for 2.3 s, where 1 s was the limit. The seats' wait was at most the delay and 0.2 s.
 - **F2a and F2b are open.** Their floods are within the rating, and the slow holder cannot do that. To wait for it would be a liar's throttle.
 - The crowd's loan is gone. Up to about 20 users who flood writes can stay within the rating, so a holder that cannot do that many is no longer waited for. **F2a's holder now loses its seat after 2 s, where it lasted 21.**
 - A full cell's wait at the seats is twice the delay, where the old gate held it to the delay and 100 ms. That is shorter below a delay of 50 ms, and longer above.

@@ -63,6 +63,9 @@ type floor struct {
 	offeredCalls, offeredWeight, excess float64
 	// over counts down the time for which the cell is taken to be over its rating.
 	over node.Ticks
+	// These are excess and over for renewals and keepalives, which have a rating of their own and get no loan.
+	urgentExcess float64
+	urgentOver   node.Ticks
 	// borrowed is from 0 to loanTicks.
 	borrowed float64
 
@@ -124,9 +127,7 @@ func (f *floor) spend(weight float64, urgent bool) {
 // tick is told whether an executor trails, whether the floor is holding work back for it, and whether waiting is about to cause refusals, or has.
 func (f *floor) tick(w *window, progress Progress, trails, braked, hurt bool) {
 	rated := f.rated()
-	// Clients go on through the ticks that the leader misses.
-	elapsed := max(float64(progress.Now-f.tickedAt)/float64(node.Tick), 1)
-	f.excess = max(f.excess-rated*elapsed, 0)
+	f.excess = max(f.excess-rated*f.elapsed(progress), 0)
 	f.followOffers(rated, braked, hurt)
 	f.followShortfall(rated, w, progress, hurt)
 
@@ -148,9 +149,25 @@ func (f *floor) tick(w *window, progress Progress, trails, braked, hurt bool) {
 		pace = share * rated
 	}
 	f.credit = refill(f.credit, pace, trails)
-	f.urgentCredit = refill(f.urgentCredit, urgentPace, trails)
+	f.urgentCredit = refill(f.urgentCredit, urgentPace, trails || f.urgentOver > 0)
 	f.offeredCalls -= f.offeredCalls / float64(offerTicks)
 	f.offeredWeight -= f.offeredWeight / float64(offerTicks)
+}
+
+// elapsed counts the ticks that the leader has missed too, since clients go on through them.
+func (f *floor) elapsed(progress Progress) float64 {
+	return max(float64(progress.Now-f.tickedAt)/float64(node.Tick), 1)
+}
+
+// followUrgent comes before tick.
+func (f *floor) followUrgent(progress Progress, braked bool) {
+	burst := f.ratedCalls * float64(burstTicks)
+	f.urgentExcess = max(f.urgentExcess-f.ratedCalls*f.elapsed(progress), 0)
+	f.urgentOver = max(f.urgentOver-1, 0)
+	if f.urgentExcess > burst || braked && f.urgentOver > 0 {
+		f.urgentOver = lingerTicks
+		f.urgentExcess = min(f.urgentExcess, burst/2)
+	}
 }
 
 // refill adds a tick's credit. A debt stands only while an executor trails, and is never much more than one bundle.

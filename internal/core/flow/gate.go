@@ -64,7 +64,7 @@ type Gate struct {
 	// measured is set once the window has had time to grow.
 	measured bool
 	// These say that work has waited for the window, or for an executor that trails, since the last tick.
-	full, braked bool
+	full, braked, urgentBraked bool
 	// slowestDone is all the weight that the slowest has done, and slowestPace its recent mean in a tick.
 	slowestDone, slowestPace float64
 	// pressedAt is when each gateway last had calls waiting for its part of the budget.
@@ -110,7 +110,9 @@ func NewGate(ratedLoad int) *Gate {
 // Admit reports whether a bundle may wait to be ordered, and if so keeps it.
 func (g *Gate) Admit(bundle *wire.Bundle) bool {
 	g.floor.busy = offerTicks
-	if !bundle.Urgent {
+	if bundle.Urgent {
+		g.floor.urgentExcess += float64(bundle.Cost)
+	} else {
 		g.floor.offer(float64(bundle.Count), float64(bundle.Cost))
 	}
 	isWrite := g.queueOf(bundle) == &g.writes
@@ -152,7 +154,11 @@ func (g *Gate) Next(seats Backlogs) *wire.Bundle {
 
 // NextWrite is Next for writes alone. Renewals and keepalives go first, but a flood of them takes its turn.
 func (g *Gate) NextWrite(seats Backlogs) *wire.Bundle {
-	if !g.urgent.empty() && (g.floor.urgentCredit > 0 || !g.trails(seats)) {
+	switch {
+	case g.urgent.empty():
+	case g.floor.urgentCredit <= 0 && g.trailsUrgent(seats):
+		g.urgentBraked = true
+	default:
 		ahead := g.aheadOfUrgent(seats)
 		if g.window.overflow > 0 || g.hasRoom(seats, &g.urgent, ahead) {
 			return g.urgent.first().Bundle
@@ -229,10 +235,14 @@ func (g *Gate) room() float64 {
 func (g *Gate) inHand(seats Backlogs) float64 { return float64(seats.Second + g.unreleased) }
 
 // trails reports whether the cell waits for every executor, and one needs time to catch up with the two fastest seats.
-func (g *Gate) trails(seats Backlogs) bool {
-	if !g.floor.applies() {
-		return false
-	}
+func (g *Gate) trails(seats Backlogs) bool { return g.floor.applies() && g.isAnyBehind(seats) }
+
+// trailsUrgent is trails for renewals and keepalives, which can be over the rating by themselves.
+func (g *Gate) trailsUrgent(seats Backlogs) bool {
+	return (g.floor.applies() || g.floor.urgentOver > 0) && g.isAnyBehind(seats)
+}
+
+func (g *Gate) isAnyBehind(seats Backlogs) bool {
 	allowed := max(g.inHand(seats)+g.slowestPace*float64(g.window.delay+trailTicks), g.window.least())
 	if g.floor.shortfall > 0 && g.floor.shortfall < restTicks {
 		allowed = g.window.least()
@@ -263,7 +273,7 @@ func (g *Gate) Tick(seats Backlogs, progress Progress) (refused []*wire.Bundle) 
 	g.followSlowest(seats)
 	inHand := g.inHand(seats)
 	hurt := g.now-g.hurtAt < newsTicks
-	g.window.tick(progress, float64(g.ordered)-inHand, inHand == 0, g.full, g.braked)
+	g.window.tick(progress, float64(g.ordered)-inHand, inHand == 0, g.full, g.braked || g.urgentBraked)
 	g.measured = g.measured || g.now >= 2*sampleTicks+3*g.window.delay
 	g.window.advanceProbe(progress, inHand, hurt)
 
@@ -278,8 +288,9 @@ func (g *Gate) Tick(seats Backlogs, progress Progress) (refused []*wire.Bundle) 
 			g.hurtAt = g.now
 		}
 	}
+	g.floor.followUrgent(progress, g.urgentBraked)
 	g.floor.tick(&g.window, progress, g.trails(seats), g.braked, hurt)
-	g.full, g.braked = false, false
+	g.full, g.braked, g.urgentBraked = false, false, false
 	return refused
 }
 
@@ -304,7 +315,7 @@ func (g *Gate) AdmitsRenewals() bool {
 }
 
 // Waits reports whether the cell is full, and so waits for an executor that trails.
-func (g *Gate) Waits() bool { return g.floor.over > 0 || g.Starved() }
+func (g *Gate) Waits() bool { return g.floor.over > 0 || g.floor.urgentOver > 0 || g.Starved() }
 
 // Starved reports whether it does so because it cannot do its rated load.
 func (g *Gate) Starved() bool { return g.floor.sinceShortfall < lingerTicks }

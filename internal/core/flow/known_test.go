@@ -28,16 +28,6 @@ func TestAFloodOfUsersGivesWayToAHolderThatCannotDoItsRatedWeight(t *testing.T) 
 	}
 }
 
-func TestAFloodOfKeepalivesGetsNoMoreThanTheRatingWhileAHolderLags(t *testing.T) {
-	c := newCell(8 * ratedCalls)
-	c.slowestLag = 4 * node.Tenth
-	c.users = func() { c.flood(19, keepAlive, 1200) }
-	c.run(3 * node.Second)
-	if done := c.run(node.Second).done["flood"]; done > ratedLoad*11/10 {
-		t.Errorf("%d a second were done, which is over the rating of %d", done, ratedLoad)
-	}
-}
-
 func TestWorkWaitsLittleAtTheSeatsOfAFullCellWithSlowDisks(t *testing.T) {
 	for _, capacity := range []uint32{20, 100, 800} {
 		for _, latency := range []node.Ticks{node.Tenth, 4 * node.Tenth} {

@@ -99,6 +99,20 @@ func TestAFloodOfKeepalivesBuriesNoSeatAndKeepsNobodyOut(t *testing.T) {
 	}
 }
 
+func TestAFloodOfKeepalivesGetsNoMoreThanTheRatingWhileAHolderLags(t *testing.T) {
+	c := newCell(8 * ratedCalls)
+	c.slowestLag = 4 * node.Tenth
+	c.users = func() {
+		c.flood(19, keepAlive, 1200)
+		c.send("ada", "ada", stat, 100)
+	}
+	c.run(3 * node.Second)
+	o := c.run(node.Second)
+	if o.done["flood"] > ratedLoad*11/10 || o.done["flood"] < ratedLoad*9/10 || o.done["ada"] < 900 {
+		t.Errorf("%v were done in a second, in a cell that is rated for %d", o.done, ratedLoad)
+	}
+}
+
 // No liar can starve a leader, and the rating is then no measure of what the seats can do.
 func TestAStarvedCellHoldsAFloodOfKeepalivesDown(t *testing.T) {
 	c := newCell(8 * ratedCalls)
