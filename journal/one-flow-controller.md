@@ -77,9 +77,12 @@ The tests of the gateways' crowd went with it. Written again for the model cell 
 | Each refusal on arrival prolonged the shedding, and the room shrank with what was served. A name that sent in bursts never recovered. | Ten users got 9,700 a second of their 125,000 | Shedding ends once the name's queue and three quarters of the part have been free for 25 ms. | Within a tenth of 125,000 |
 
 Ending the shedding at any empty queue let a slow cell's bundles grow, and its seats' wait doubled. Ending it only when the leader is not full changed nothing, since the bursts themselves keep it full.
-A bundle that passed older ones could overfill the window and keep them out for 0.8 s, so it now needs room for itself too.
+Renewals that passed older bundles could overfill the window and keep those out for 0.8 s, so they now need room for themselves too.
+The same rule between reads and writes failed the simulator's overloaded cell on one seed (1,799 a second, from 1,840), and was taken back.
 
-REAL
+On real processes, a hundred users flooded keepalives for 5 s (`attack --names 100 keepalives`, rated for 16,000, with all on four cores). In one run before, the bystander had 32 errors
+and a healthy holder was overtaken. With the window alone it had none in two runs, but one of them still had an ejection. With the rating too, three runs had neither, and its p99 was 0.5 to 0.7 s.
+A hundred users' `stats`, `creates` and `light-events` took its p99 to about 3 s there, without an error.
 
 ## What remains
 

@@ -160,7 +160,7 @@ func (g *Gate) NextWrite(seats Backlogs) *wire.Bundle {
 		g.urgentBraked = true
 	default:
 		ahead := g.aheadOfUrgent(seats)
-		if g.window.overflow > 0 || g.hasRoom(seats, &g.urgent, ahead) {
+		if g.window.overflow > 0 || g.hasRoom(seats, ahead) {
 			return g.urgent.first().Bundle
 		}
 		g.full = g.full || ahead == 0
@@ -181,7 +181,7 @@ func (g *Gate) nextOf(q, other *bundles, seats Backlogs) *wire.Bundle {
 	case g.floor.credit <= ahead && g.trails(seats):
 		g.braked = g.braked || ahead == 0
 		return nil
-	case !g.hasRoom(seats, q, ahead):
+	case !g.hasRoom(seats, ahead):
 		g.full = g.full || ahead == 0
 		return nil
 	}
@@ -193,14 +193,14 @@ func (g *Gate) aheadOfUrgent(seats Backlogs) float64 {
 	if g.floor.credit <= 0 && g.trails(seats) {
 		return 0
 	}
-	return g.writes.aheadOf(&g.urgent) + g.reads.aheadOf(&g.urgent)
+	ahead := g.writes.aheadOf(&g.urgent) + g.reads.aheadOf(&g.urgent)
+	if ahead == 0 {
+		return 0
+	}
+	return ahead + float64(g.urgent.first().Cost) // or it would overfill the window, and keep them out again
 }
 
-// hasRoom lets a queue's first bundle overfill the window, unless it would pass others and so keep them out.
-func (g *Gate) hasRoom(seats Backlogs, q *bundles, ahead float64) bool {
-	if ahead > 0 {
-		ahead += float64(q.first().Cost)
-	}
+func (g *Gate) hasRoom(seats Backlogs, ahead float64) bool {
 	return g.inHand(seats)+ahead < g.room() && g.window.isOpen()
 }
 
@@ -235,7 +235,12 @@ func (g *Gate) room() float64 {
 func (g *Gate) inHand(seats Backlogs) float64 { return float64(seats.Second + g.unreleased) }
 
 // trails reports whether the cell waits for every executor, and one needs time to catch up with the two fastest seats.
-func (g *Gate) trails(seats Backlogs) bool { return g.floor.applies() && g.isAnyBehind(seats) }
+func (g *Gate) trails(seats Backlogs) bool {
+	if !g.floor.applies() {
+		return false
+	}
+	return g.isAnyBehind(seats)
+}
 
 // trailsUrgent is trails for renewals and keepalives, which can be over the rating by themselves.
 func (g *Gate) trailsUrgent(seats Backlogs) bool {
