@@ -59,7 +59,7 @@ known-exist:
 # The outside check of every promise: 20 minutes, as root, on an idle machine. test/blackbox/README.md lists the FLAGS.
 check-promises: build
 	go test ./test/blackbox
-	go build -o bin/ ./test/blackbox
+	go build -o bin/ ./test/blackbox/...
 	test/blackbox/check-promises $(FLAGS)
 
 # The judge's model check, DEEPER moves beyond the one in `make test`, and the larger models of
