@@ -2,6 +2,66 @@
 
 Somebody who wrote none of the product checks it against [the frozen list](../test/blackbox/PROMISES.md). Every run is counted, and none was repeated to get a pass.
 
+## 8 January 2027, commits b0d8cb95, 9fe108db and 1a9b2105
+
+This is a partial check, aimed at what was replaced since the last: reads outside the log, quick elections, hedging, flow control, sleeping watchers and nodes, and logs that are filled ahead.
+The list gained 13 promises. Of the 127, **66 held, 15 held in part, 7 are broken, 19 were not run and 20 have no check**, by the recorded check alone.
+It checked 2,282,608 answers in 196 scenarios and faults, and found 165 violations. None of 165 ejections was false.
+No run lost a confirmed write, ran one twice, gave a stale read of a file or an untrue error, ended a lease early or hung. No bug was new.
+
+The runs shared four to six cores of 32, up to five cells at a time, **at a load average of 70 to 250**.
+
+### Violations
+
+| Check | Times | Breaks | Bug | What was seen |
+|---|---|---|---|---|
+| `feed`, `links-late`, `links-feed` | 161, 1, 1 | FEED1, FEED2, FEED3, B5, API11 | K30e | After three recoveries, older cursors got `CURSOR_EXPIRED`, as in the last check. |
+| `cells-new-mount` | 1 | CELL4 | C14a | No mount could start while the first cell was stopped. |
+| `failover` | 1 | BACK4 | probably a lack of processor time | In `long-machine-then-leader` no write was answered for 7.5 s, and the limit is 5 s. The restarted monitor took 4.1 s from its start to its admission, beside a compiler and three other cells. In the run on 1a9b2105 the gap was 1.1 s. |
+
+Two more things broke no limit, and were not explained beyond the load. After `long-restart-without-third` the cell took 85 s to count as whole, of the 90 allowed, while a `Stat` took 0.7 s at the 99th percentile.
+And in `race-flood-of-a-slow-cell` the Go client gave up six leases of 1 to 3 s that it could not renew in time. It said so before any rival was granted one.
+
+### The runs
+
+| Run | Commit | Seed | Answers | Violated |
+|---|---|---|---|---|
+| 23 of the random scenarios, with power cuts | b0d8cb95 | 170685 | 212,250 |  |
+| random-three-variants, with `goclient` | b0d8cb95 | 575245 | 643,666 |  |
+| `grey-leader-*` | b0d8cb95 | 748559 | 330,601 |  |
+| the first 14 `race-*`, with `goclient` | b0d8cb95 | 859760 | 247,917 |  |
+| `race-frozen-side*`, 12 times | b0d8cb95 | 341489 | 39,731 |  |
+| `race-leader-with-a-slow-clock`, 5 times | b0d8cb95 | 947170 | 23,727 |  |
+| `race-flood-of-a-slow-cell`, with `goclient` | b0d8cb95 | 455333 | 31,171 |  |
+| long, with `goclient` | b0d8cb95 | 556931 | 215,731 | `failover` |
+| beyond | b0d8cb95 | 604346 | 101,799 | `feed`, `links-feed`, `links-late` |
+| archive | b0d8cb95 | 13577 | 8,994 |  |
+| `goclient --idle` for 130 s, with 46 pauses | b0d8cb95 | | not in the total |  |
+| selftest-roll-all-back, with `goclient` | b0d8cb95 | 68266 | 59,227, not in the total | caught by both checkers, as it must be |
+| backups | 9fe108db | 474473 | 262 |  |
+| clients | 9fe108db | 229695 | 319 | `cells-new-mount` |
+| door | 9fe108db | 808621 | 23,344 |  |
+| machines-moves | 9fe108db | 47667 | 54,509 |  |
+| mounts-two-cells | 9fe108db | 612065 | 7,003 |  |
+| races | 1a9b2105 | 49339 | 179,094 |  |
+| 18 of the random scenarios and `long-machine-then-leader`, with power cuts and `goclient` | 1a9b2105 | 206177 | 157,529 |  |
+| archive | 1a9b2105 | 504843 | 4,961 |  |
+
+Beside those answers, `goclient` judged about 53,000 writes under faults, of which 240 ended unknown and about 490 were refused. It found nothing.
+
+**Not run:** the lab's runs, so nothing at full load; `aimed`, `clock-in-doubt`, `grey-s*`, `large-checkpoints*`, `many-leases`, `mounts-one-cell`, the other changes of machines, the attacks and `selftest-all-lie`.
+TIME5, TIME7, KEEP1 and JUDGE1 count as held only because the scenarios that broke them last time are among those.
+
+### What the new scenarios can show
+
+A bug was planted in a copy of b0d8cb95: the gateway released a read without its leader's confirmation (the mutant `voter-releases-unconfirmed-read`).
+The first guess was that a deposed leader with a gateway and all three holders would then give stale reads. It gave none, in 8 plays of `race-frozen-side*` and 5 of `race-leader-with-a-slow-clock`.
+In the latter the old side went on answering for about a second, and the other side needed three to seat standbys and confirm a write. So a pass of those scenarios says little about the confirmation.
+`race-leader-alone` was written for that. It demands that a leader whose followers are paused answers no read, and it caught the planted bug in 3 plays of 3.
+
+Some attacks that were thought out on paper were not played, since the faults build cannot make them: a liar that answers a deposed leader without the digest, one that forges watchers' notices, and a machine whose clocks freeze.
+Nor were these: a liar's standby that trails at the rated load, a backup's pause beside a user's renewals, a name's spare connections filling its quota, and more elections between two collections than the monitors keep eras.
+
 ## 8 January 2027, commits f0c900d and 942a542
 
 This is a partial check, and the first of rules 6, for which the list gained 14 promises. Of the 114, **69 held, 8 held in part, 10 are broken, 7 were not run and 20 have no check**.
