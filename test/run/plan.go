@@ -85,6 +85,8 @@ var (
 		`test:Test.*TheLastRelease.*`,
 		// Linux weighs sessions only in the root group of the first version of cgroups.
 		`internal/daemon/confine:TestManyThreadsGetNoMoreThanANeighboursOne`,
+		// Debian has no package of bagit.py. The rest of the test runs without it.
+		`client/archive:TestOtherToolsAcceptTheManifests/bagit.py`,
 		// The mount has no O_TMPFILE, and the other case demands what POSIX forbids.
 		`internal/tools/mount:TestPosixSuite/.*/(Tmpfile|FcntlFlockLocksFile)`,
 	)
