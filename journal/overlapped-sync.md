@@ -82,7 +82,15 @@ The load was `leases` with 300,000 files at 15,000 a second, on six cores of a b
 In a fourth run, whose logs were kept, the killed leader's rounds were all committed by its successor. The cut overruled one, and all three seats dropped their machines within a millisecond. They needed 10 to 26 ms
 to start new ones, and executed 92 rounds again. That is up to half a second of load, so its cost grows with the rate, and the noise hides it at this one.
 
-**It stays out**, although it takes a fifth or more from a write's wait.
+It was then tried at the rated load, on a quiet 32-core machine: `leases` on 2 million files for 25 s, with the same two faults, in three alternating pairs. Nothing was refused.
+
+| ms | After the commit | Overlapped |
+|---|---|---|
+| Write p50 | 10.1, 9.1, 8.9 | 8.9, 8.9, 8.6 |
+| Worst window's p99 | 91, 65, 77 | 545, 467, 315 |
+| Longest time with no reply | 92, 87, 108 | 560, 487, 340 |
+
+**It stays out.** It takes a fifth or more from a lone write's wait, but at the rated load only 2 to 4% (12% beside the one run whose host was busy), and a leader's fall costs six times as much.
 
 - It weakens what an executor's disk proves. When a reply leaves, no executor has durably recorded that its round was committed. After a power cut, monitors with old disks could then lead on without the last
   confirmed writes, where today the executors refute them and the cell stops. If heads claimed tentative rounds instead, an ordinary election could stop a sound cell. The way out would be for a leader to adopt such rounds, which is a new protocol of recovery.
