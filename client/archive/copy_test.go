@@ -209,3 +209,28 @@ func TestAModeGivesNobodyMoreThanAnACLDid(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplacementThatIsRefusedLeavesTheOldFile(t *testing.T) {
+	r := newRig(t)
+	r.shell("echo old > old; head -c 5000 /dev/urandom > large; ln -s old link")
+	r.makeVault(time.Hour)
+	must(r.session.Mkdir(t.Context(), "/plain", 0o755))
+	for _, top := range []string{"/plain", "/vault"} {
+		r.put("old", top+"/f")
+		must(0, r.session.SetQuota(t.Context(), top, 0, 1000))
+		r.put("large", top+"/f")
+		r.failed(map[string]error{"large": meta.NoSpace})
+		r.equal(top, r.find(top, Query{}, "size", "4"), []string{top + "/f"})
+
+		r.put("link", top+"/f")
+		r.equal(top, r.find(top, Query{}, "type", "f,l"), r.find(top+"/f", Query{}, "type", "l"))
+		r.put("old", top+"/f")
+		r.failed(nil)
+
+		r.put("old", top+"/other")
+		must(0, r.session.SetQuota(t.Context(), top, 1, 0))
+		r.put("link", top+"/f")
+		r.failed(map[string]error{"link": meta.NoSpace})
+		r.equal(top, r.find(top, Query{}, "size", "4"), []string{top + "/f", top + "/other"})
+	}
+}

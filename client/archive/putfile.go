@@ -55,24 +55,30 @@ func (p *putter) putOne(e *placing) (*meta.Attr, error) {
 		p.unchanged.Add(1)
 		return found, p.update(e, found, nil, false)
 	}
-	if found != nil {
-		err = p.unlink(p.ctx, e, e.name, found.Inode)
-	}
-	if err != nil {
-		return nil, err
-	}
 	request := e.request(meta.OpMknod, e.name)
 	request.Type, request.Mode, request.Device = e.Attr.Type, e.Attr.Mode&0o700, e.Attr.Device
 	if e.Attr.Type == meta.TypeSymlink {
 		request = e.request(meta.OpSymlink, e.name)
 		request.Value = e.Attr.Text
 	}
-	made, err := p.change(request)
+	made, err := p.makeWhole(e, request, &request.Path, found)
 	if err != nil {
 		return nil, err
 	}
 	p.copied.Add(1)
 	return made, p.update(e, made, nil, true)
+}
+
+// makeWhole sends a request that makes an entry at once, under the name that it points to. What is replaced stays if that fails.
+func (p *putter) makeWhole(e *placing, request *meta.Request, name *string, replaced *meta.Attr) (*meta.Attr, error) {
+	if replaced == nil {
+		return p.change(request)
+	}
+	made, err := p.makePartial(e, request, name)
+	if err != nil {
+		return nil, err
+	}
+	return &made.Attr, p.name(e, made.Attr.Inode, replaced)
 }
 
 func (p *putter) unlink(ctx context.Context, e *placing, name string, inode uint64) error {
@@ -98,14 +104,7 @@ func (p *putter) putLink(e *placing, first *firstName) error {
 		return nil
 	}
 	link := &meta.Request{Op: meta.OpLink, At: inode, ToAt: e.in.attr.Inode, ToPath: e.name, Flags: e.Weight()}
-	if found == nil {
-		_, err = p.change(link)
-	} else {
-		_, err = p.makePartial(e, link, &link.ToPath)
-		if err == nil {
-			err = p.name(e, inode, found)
-		}
-	}
+	_, err = p.makeWhole(e, link, &link.ToPath, found)
 	if err == nil {
 		p.copied.Add(1)
 	} else if !client.IsOutage(err) {
@@ -150,7 +149,7 @@ func (p *putter) putFile(e *placing, found *meta.Attr) (*meta.Attr, error) {
 	if found != nil && (len(found.Holds) > 0 || found.RetainMode != 0 && found.RetainUntil > time.Now().UnixNano()) {
 		return nil, fmt.Errorf("%w: the archive has other contents under its name", meta.Retained)
 	}
-	made, err := p.deposit(s, found, e.in.inVault)
+	made, err := p.deposit(s, found, e.in.inVault && found == nil)
 	if errors.Is(err, errParted) {
 		made, err = p.deposit(s, nil, false)
 	}
@@ -208,7 +207,7 @@ func (p *putter) makePartial(e *placing, request *meta.Request, name *string) (*
 
 // deposit makes a file under its partial name, and gives it its own once it is whole. Until then the file is empty and open for
 // writing, so a vault does not lock it, even if the session ends. It would lock a file that had its contents and not yet its
-// name. So in a vault those two writes leave together.
+// name. So in a vault those two writes leave together, unless they replace a file, which must stay if the first fails.
 func (p *putter) deposit(s *source, replaced *meta.Attr, together bool) (*meta.Attr, error) {
 	create := s.request(meta.OpCreate, "")
 	create.Flags |= meta.AndOpen
@@ -249,7 +248,7 @@ func (p *putter) fill(s *source, created *meta.Reply, replaced *meta.Attr, toget
 	save.Set |= meta.SetContent
 	save.Size, save.Digest, save.Value = content.Size, content.Digest, content.Locator
 	if together {
-		file, err = p.saveAndName(s.placing, save, file.Inode, replaced)
+		file, err = p.saveAndName(s.placing, save, file.Inode)
 	} else {
 		file, err = p.change(save)
 	}
@@ -307,13 +306,7 @@ func (p *putter) name(e *placing, inode uint64, replaced *meta.Attr) error {
 }
 
 // saveAndName replaces nothing by its rename, which takes effect even if the save fails.
-func (p *putter) saveAndName(e *placing, save *meta.Request, inode uint64, replaced *meta.Attr) (*meta.Attr, error) {
-	if replaced != nil {
-		err := p.unlink(p.ctx, e, e.name, replaced.Inode)
-		if err != nil {
-			return nil, err
-		}
-	}
+func (p *putter) saveAndName(e *placing, save *meta.Request, inode uint64) (*meta.Attr, error) {
 	outcomes := p.bulk.DoPair(p.ctx, save, renameOf(e, inode, nil))
 	saved, named := outcomes[0], outcomes[1]
 	ctx := context.WithoutCancel(p.ctx) // whichever half is done must not stay so
