@@ -234,3 +234,12 @@ func TestAReplacementThatIsRefusedLeavesTheOldFile(t *testing.T) {
 		r.equal(top, r.find(top, Query{}, "size", "4"), []string{top + "/f", top + "/other"})
 	}
 }
+
+func TestOnlyPartialFilesArePassedOver(t *testing.T) {
+	r := newRig(t)
+	r.shell("mkdir -p t/" + partialName("d") + "; cd t; echo 1 > " + PartialPrefix + "notes; echo 2 > " + partialName("d") + "/f")
+	r.put("t", "/t")
+	r.get("/t", "back")
+	r.sameTrees("t", "back")
+	r.failed(nil)
+}

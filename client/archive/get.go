@@ -126,7 +126,7 @@ func (g *getter) nameOf(e *walk.Entry) (string, error) {
 func (g *getter) visit(e *walk.Entry) error {
 	in := g.open[len(g.open)-1]
 	name, err := g.nameOf(e)
-	isWanted := in.file != nil && (e.Parent == nil || !strings.HasPrefix(name, PartialPrefix))
+	isWanted := in.file != nil && !isPartial(e)
 	if e.IsDir() {
 		dir := new(target)
 		g.open = append(g.open, dir)

@@ -11,11 +11,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
+	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
@@ -29,6 +31,13 @@ const PartialPrefix = ".ledgerline-partial-"
 func partialName(name string) string {
 	sum := sha256.Sum256([]byte(name))
 	return PartialPrefix + hex.EncodeToString(sum[:12])
+}
+
+var partialPattern = regexp.MustCompile("^" + regexp.QuoteMeta(PartialPrefix) + "[0-9a-f]{24}$")
+
+// isPartial reports whether an entry is a copy's unfinished file. Anything that only looks similar is somebody's data.
+func isPartial(e *walk.Entry) bool {
+	return e.Parent != nil && !e.IsDir() && partialPattern.MatchString(e.Name)
 }
 
 // Totals is the outcome of a copy.

@@ -221,7 +221,7 @@ func (p *putter) putEntries(dir *walk.Entry, to *destination) error {
 			switch {
 			case err != nil:
 				err = fail(p.ctx, p.o, e.Entry, err)
-			case !strings.HasPrefix(name, PartialPrefix):
+			case !isPartial(e.Entry):
 				err = p.put(e)
 			}
 			if err != nil {
