@@ -65,7 +65,8 @@ var (
 
 // Manifest is a list of sums, for one run of Put. All of it is in memory.
 type Manifest struct {
-	top string
+	// top is the local tree as the user named it, and realTop without symlinks.
+	top, realTop string
 	// lines are by their paths from the top of the local tree, and loose by what other spellings of those have in common.
 	lines, loose map[string]*manifestLine
 	// own is the manifest's path from the top. In a bag, only the payload is listed.
@@ -103,7 +104,7 @@ func ReadManifest(name, local string) (*Manifest, error) {
 	}
 	top, name := realPath(local), realPath(name)
 	_, err = os.Stat(filepath.Join(filepath.Dir(name), "bagit.txt"))
-	m := &Manifest{top: local, lines: map[string]*manifestLine{}, loose: map[string]*manifestLine{}, isBag: err == nil && filepath.Dir(name) == top}
+	m := &Manifest{top: local, realTop: top, lines: map[string]*manifestLine{}, loose: map[string]*manifestLine{}, isBag: err == nil && filepath.Dir(name) == top}
 	m.own, _ = filepath.Rel(top, name)
 	base := likeliestBase(lines, top, top, filepath.Dir(name), realPath("."), filepath.Dir(top))
 	for _, line := range lines {
@@ -219,8 +220,9 @@ func exists(name string) bool {
 func pathWithin(e *walk.Entry) string { return path.Clean(strings.Join(e.Names(), "/")) }
 
 // lineOf returns nil for a local entry that is not listed.
-func (m *Manifest) lineOf(e *walk.Entry) *manifestLine {
-	name := pathWithin(e)
+func (m *Manifest) lineOf(e *walk.Entry) *manifestLine { return m.lineAt(pathWithin(e)) }
+
+func (m *Manifest) lineAt(name string) *manifestLine {
 	if line := m.lines[name]; line != nil {
 		return line
 	}
@@ -233,6 +235,24 @@ func (m *Manifest) meet(e *walk.Entry) *manifestLine {
 		line.met.Store(true)
 	}
 	return line
+}
+
+// checkOther is for an entry that has no contents. If it is listed, it must be a symlink to a file of the tree that is listed with
+// the same sum, and is checked under its own name. Otherwise the contents that its line stands for would not be deposited.
+func (m *Manifest) checkOther(e *walk.Entry) error {
+	line := m.meet(e)
+	if line == nil {
+		return nil
+	}
+	target := realPath(filepath.Join(m.realTop, pathWithin(e)))
+	info, statErr := os.Lstat(target)
+	within, err := filepath.Rel(m.realTop, target)
+	if e.Parent != nil && statErr == nil && err == nil && info.Mode().IsRegular() {
+		if other := m.lineAt(within); other != nil && bytes.Equal(other.sum, line.sum) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: it is a %s, and leads to no file of the tree with that sum", ErrMismatch, TypeNames[e.Attr.Type])
 }
 
 // agrees reports whether a file's further name is listed with the sum of its first, and so needs no check of its own.

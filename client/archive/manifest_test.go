@@ -67,3 +67,13 @@ func TestOnlyWhatMatchesAManifestIsDeposited(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkDoesNotPassForAFileThatAManifestLists(t *testing.T) {
+	r := newRig(t)
+	r.shell(`mkdir t; echo x > outside; cd t; for f in real other pipe dangling swapped; do echo $f > $f; done
+		ln -s real near; ln -s ../outside far; sha256sum * > ../sums
+		rm pipe; mkfifo pipe; ln -sf nowhere dangling; ln -sf other swapped; ln -s nowhere unlisted`)
+	r.putChecked("t", "/t", "sums")
+	r.failed(map[string]error{"t/far": ErrMismatch, "t/pipe": ErrMismatch, "t/dangling": ErrMismatch, "t/swapped": ErrMismatch})
+	r.equal("deposited", r.find("/t", Query{}), []string{"/t", "/t/near", "/t/other", "/t/real", "/t/unlisted"})
+}

@@ -49,7 +49,10 @@ func (p *putter) putOne(e *placing) (*meta.Attr, error) {
 		return p.putFile(e, found)
 	}
 	if p.Manifest != nil {
-		p.Manifest.meet(e.Entry) // a listed symlink stands for a file that is checked under its own name, or is not deposited
+		err = p.Manifest.checkOther(e.Entry)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if found != nil && isAlike(found, &e.Attr) {
 		p.unchanged.Add(1)
