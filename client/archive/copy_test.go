@@ -243,3 +243,10 @@ func TestOnlyPartialFilesArePassedOver(t *testing.T) {
 	r.sameTrees("t", "back")
 	r.failed(nil)
 }
+
+func TestAFileThatIsLongerThanItsSizeIsNotCutShort(t *testing.T) {
+	r := newRig(t)
+	must(Put(t.Context(), &Deposit{Session: r.session, Store: r.store}, "/proc/version", "/f", r))
+	r.equal("failures", len(r.failures), 1)
+	r.equal("entries", r.find("/", Query{}), []string{"/"})
+}

@@ -31,6 +31,8 @@ var (
 
 	errNeedsOwnPath = errors.New("a file's copy needs a path of its own, with its name at the end")
 	errOtherKind    = errors.New("its copy's name is taken, and only one of the two is a directory")
+	// errLongerThanSize is for the files of /proc, and of some network and FUSE file systems.
+	errLongerThanSize = errors.New("it holds more than its size says; copy it to a disk first")
 	// errParted says that a file got its name without its contents, and has been removed again.
 	errParted = errors.New("its contents and its name were not set together")
 )
@@ -272,6 +274,9 @@ func (p *putter) store(s *source, file *meta.Attr) (content client.Content, err 
 	now, statErr := statOpen(s.file)
 	if statErr == nil && (now.Size != s.opened.Size || now.Mtime != s.opened.Mtime || now.Ctime != s.opened.Ctime && now.Nlink == s.opened.Nlink) {
 		return content, ErrChanged
+	}
+	if beyond, _ := s.file.ReadAt(make([]byte, 1), int64(s.opened.Size)); beyond > 0 {
+		return content, errLongerThanSize
 	}
 	err = cmp.Or(err, statErr)
 	if err != nil || s.digest == nil {
