@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -249,4 +250,13 @@ func TestAFileThatIsLongerThanItsSizeIsNotCutShort(t *testing.T) {
 	must(Put(t.Context(), &Deposit{Session: r.session, Store: r.store}, "/proc/version", "/f", r))
 	r.equal("failures", len(r.failures), 1)
 	r.equal("entries", r.find("/", Query{}), []string{"/"})
+}
+
+func TestATimeOutOfRangeBecomesTheNearest(t *testing.T) {
+	for year, want := range map[int]int64{1601: math.MinInt64, 2000: 946684800e9, 2300: math.MaxInt64} {
+		at := unix.Timespec{Sec: time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC).Unix()}
+		if got := localAttr(&unix.Stat_t{Mtim: at, Atim: at}); got.Mtime != want || got.Atime != want {
+			t.Errorf("the year %d became %v", year, time.Unix(0, got.Mtime))
+		}
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -88,9 +89,12 @@ func localAttr(stat *unix.Stat_t) meta.Attr {
 	return meta.Attr{
 		Inode: stat.Ino, Parent: uint64(stat.Dev), Type: localTypes[stat.Mode&unix.S_IFMT], Mode: stat.Mode & 0o7777,
 		UID: stat.Uid, GID: stat.Gid, Nlink: uint64(stat.Nlink), Size: uint64(stat.Size), Device: uint64(stat.Rdev),
-		Atime: stat.Atim.Nano(), Mtime: stat.Mtim.Nano(), Ctime: stat.Ctim.Nano(),
+		Atime: nanosOf(stat.Atim), Mtime: nanosOf(stat.Mtim), Ctime: nanosOf(stat.Ctim),
 	}
 }
+
+// nanosOf stops at the years 1677 and 2262, as Sub does, and does not wrap round.
+func nanosOf(t unix.Timespec) int64 { return int64(time.Unix(t.Unix()).Sub(time.Unix(0, 0))) }
 
 // statIn also reads a symlink's target.
 func statIn(dir *os.File, name string) (meta.Attr, error) {
