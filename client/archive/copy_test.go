@@ -260,3 +260,13 @@ func TestATimeOutOfRangeBecomesTheNearest(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileDoesNotReplaceALinkToTheDirectoryThatItWasMeantFor(t *testing.T) {
+	r := newRig(t)
+	r.shell("echo f > f")
+	must(r.session.Mkdir(t.Context(), "/1871", 0o755))
+	must(r.session.Symlink(t.Context(), "1871", "/current"))
+	r.put("f", "/current")
+	r.failed(map[string]error{"f": errNeedsOwnPath})
+	r.equal("links", r.find("/", Query{}, "type", "l"), []string{"/current"})
+}

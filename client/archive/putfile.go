@@ -43,7 +43,7 @@ func (p *putter) putOne(e *placing) (*meta.Attr, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case found != nil && found.Type == meta.TypeDirectory && e.Parent == nil:
+	case found != nil && e.Parent == nil && p.leadsToDirectory(e, found):
 		return nil, errNeedsOwnPath
 	case found != nil && found.Type == meta.TypeDirectory:
 		return nil, errOtherKind
@@ -72,6 +72,17 @@ func (p *putter) putOne(e *placing) (*meta.Attr, error) {
 	}
 	p.copied.Add(1)
 	return made, p.update(e, made, nil, true)
+}
+
+// leadsToDirectory follows a symlink that the user has named, as cp does, unless that is to be replaced by another.
+func (p *putter) leadsToDirectory(e *placing, found *meta.Attr) bool {
+	if found.Type != meta.TypeSymlink || e.Attr.Type == meta.TypeSymlink {
+		return found.Type == meta.TypeDirectory
+	}
+	request := e.request(meta.OpStat, e.name)
+	request.Flags |= meta.Follow
+	target, err := p.change(request)
+	return err == nil && target.Type == meta.TypeDirectory
 }
 
 // makeWhole sends a request that makes an entry at once, under the name that it points to. What is replaced stays if that fails.
