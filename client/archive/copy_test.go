@@ -48,8 +48,8 @@ func TestATreeComesBackEqualAndASecondRunCopiesOnlyWhatDiffers(t *testing.T) {
 
 	r.shell("cd t; cp -p a/one.txt ../times; echo uno > a/one.txt; touch -r ../times a/one.txt; ln -sf other near; chmod 600 sparse")
 	changed := Totals{Copied: 4, Bytes: 4, Unchanged: first.Copied - 4, Directories: first.Directories}
-	r.equal("put of changes", r.put("t", "/v/new/t"), changed)
-	r.equal("get of changes", r.get("/v/new/t", "deep/back"), changed)
+	r.equal("put of changes", r.put("t/", "/v/new/t"), changed)
+	r.equal("get of changes", r.get("/v/new/t/", "deep/back"), changed)
 	r.sameTrees("t", "deep/back")
 
 	for _, name := range []string{"a/one.txt", "a/over"} {
@@ -81,7 +81,7 @@ func TestAUserDepositsIntoAVault(t *testing.T) {
 
 	must(r.session.Retain(t.Context(), "/vault/a/none", meta.Compliance, time.Now().Add(48*time.Hour)))
 	r.shell("echo more > t/a/none; echo more >> t/sparse; chmod u+w t/shut; echo late > t/shut/late")
-	r.equal("copied", r.put("t", "/vault").Copied, uint64(2))
+	r.equal("copied", r.put("t/", "/vault").Copied, uint64(2))
 	r.failed(map[string]error{"t/a/none": meta.Retained})
 	r.equal("leftovers", r.find("/", Query{}, "name", PartialPrefix+"*"), []string(nil))
 }
@@ -174,7 +174,7 @@ func TestGetWritesNothingOutsideItsTarget(t *testing.T) {
 	r.shell("echo old > outside/f; echo new > outside/same; mkdir back")
 	r.get("/first", "back/dir")
 	r.shell("ln -s ../outside/f back/file; ln outside/f back/hard; ln outside/same back/same; ln -s ../outside/f back/" + partialName("file") + "; cp -a outside before")
-	r.get("/t", "back")
+	r.get("/t/", "back")
 	r.failed(map[string]error{"/t/dir": errOtherKind})
 	r.sameTrees("before", "outside")
 	r.shell("for f in file hard same; do cmp t/$f back/$f; done")
@@ -193,7 +193,7 @@ func TestGetGivesNoNameToDamagedContents(t *testing.T) {
 	r.put("t", "/t")
 	r.damage("/t/bad")
 	must(r.session.Create(t.Context(), "/t/external", 0o644, client.Content{Size: 1, Digest: meta.Digest{1}, Locator: "tape:7"}))
-	r.get("/t", "back")
+	r.get("/t/", "back")
 	r.failed(map[string]error{"/t/bad": blob.ErrCorrupt, "/t/external": blob.ErrForeign})
 	r.equal("the target", r.shell("ls -A back; cat back/bad"), "bad\ngood\nolder\n")
 }
@@ -269,4 +269,41 @@ func TestAFileDoesNotReplaceALinkToTheDirectoryThatItWasMeantFor(t *testing.T) {
 	r.put("f", "/current")
 	r.failed(map[string]error{"f": errNeedsOwnPath})
 	r.equal("links", r.find("/", Query{}, "type", "l"), []string{"/current"})
+}
+
+// cp -r and rsync would put the tree into the directory that exists, and so would change nothing that was there.
+func TestATreeReplacesOtherContentsOnlyIfItsNameEndsWithASlash(t *testing.T) {
+	r := newRig(t)
+	r.shell(`mkdir -p one/sub two/sub; for f in README sub/same sub/link sub/twin sub/other own; do echo first > one/$f; done; : > one/empty
+		cd two; echo other > README; echo first > sub/same; ln -s same sub/link; ln README sub/twin; echo 2 | tee empty new sub/other
+		cd ..; chmod 1777 one; chmod 700 two; cp -a one mine; ln mine/sub/same elsewhere; touch -d 2001-01-01 elsewhere`)
+	taken := func(top string) map[string]error {
+		return map[string]error{top + "/README": ErrTaken, top + "/sub/link": ErrTaken, top + "/sub/twin": ErrTaken, top + "/sub/other": ErrTaken}
+	}
+	const kept = "cd %s; stat -c %%a .; cat README sub/link sub/twin sub/other empty new"
+	const merged = "1777\nfirst\nfirst\nfirst\nfirst\n2\n2\n"
+	r.put("one", "/deeds")
+	r.put("two", "/deeds")
+	r.failed(taken("two"))
+	r.get("/deeds", "back")
+	r.equal("put", r.shell(fmt.Sprintf(kept, "back")), merged)
+	r.put("two", "/two")
+	r.get("/two", "mine")
+	r.failed(taken("/two"))
+	r.equal("get", r.shell(fmt.Sprintf(kept, "mine")), merged)
+
+	r.shell("mkdir -m 700 harmless; echo 3 > harmless/third")
+	r.put("harmless", "/deeds")
+	r.equal("a shared directory", must(r.client.Stat(t.Context(), "/deeds")).Mode, uint32(0o1777))
+	r.put("harmless", "/harmless")
+	r.get("/harmless", "mine")
+	r.equal("a shared folder", r.shell("stat -c %a mine"), "1777\n")
+
+	r.put("two/", "/deeds")
+	r.get("/deeds/", "back")
+	r.get("/two/.", "mine")
+	for _, dir := range []string{"back", "mine"} {
+		r.equal(dir, r.shell(fmt.Sprintf(kept, dir)), r.shell(fmt.Sprintf(kept, "two")))
+	}
+	r.failed(nil)
 }

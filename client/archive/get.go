@@ -41,10 +41,11 @@ type Retrieval struct {
 type getter struct {
 	*Retrieval
 	tally
-	ctx    context.Context
-	o      Observer
-	bulk   *client.Bulk
-	isRoot bool
+	replacing replacing
+	ctx       context.Context
+	o         Observer
+	bulk      *client.Bulk
+	isRoot    bool
 	// tasks start in the order of a walk, and wait only for earlier ones.
 	tasks *errgroup.Group
 	large chan struct{}
@@ -64,14 +65,15 @@ type target struct {
 }
 
 // Get copies a file or tree of the archive to a local path, with its attributes and links. It writes nothing outside that
-// path but the folders above it, and a partial file beside it. It replaces files that differ, leaves alone those
-// that do not, and removes nothing else. So a run that was killed is resumed by another.
+// path but the folders above it, and a partial file beside it. It leaves alone what is there already, so a run that was killed is resumed
+// by another. What differs is replaced if remote is a file or ends with a slash, and otherwise fails with ErrTaken. It removes nothing else.
 func Get(ctx context.Context, r *Retrieval, remote, local string, o Observer) (Totals, error) {
 	top, err := walk.Top(ctx, r.Client, remote)
 	if err != nil {
 		return Totals{}, err
 	}
 	g := &getter{Retrieval: r, o: o, bulk: r.Client.Bulk(), isRoot: os.Geteuid() == 0, large: make(chan struct{}, largeAtOnce), links: linkedFiles{}}
+	g.replacing.learn(remote, top)
 	err = g.openAbove(top, local)
 	if err != nil {
 		return Totals{}, walk.About(local, err)
@@ -193,7 +195,7 @@ func (g *getter) leave(e *walk.Entry, failure error) error {
 		var err error
 		found, _ := statOpen(dir.file)
 		// The root is open to all, which no local folder should become. Another user's folder keeps its attributes.
-		if e.Attr.Inode != meta.Root && (g.isRoot || int(found.UID) == os.Geteuid()) {
+		if e.Attr.Inode != meta.Root && (g.isRoot || int(found.UID) == os.Geteuid()) && !g.spares(e, dir) {
 			err = g.setAttributes(e, dir.file, in, ".")
 		}
 		if e.Parent == nil && g.ctx.Err() == nil {
@@ -202,6 +204,14 @@ func (g *getter) leave(e *walk.Entry, failure error) error {
 		return fail(g.ctx, g.o, e, cmp.Or(failure, err))
 	})
 	return g.ctx.Err()
+}
+
+func (g *getter) spares(e *walk.Entry, dir *target) bool {
+	if e.Parent != nil || dir.isNew {
+		return false
+	}
+	names, _ := dir.file.Readdirnames(int(e.Attr.Size) + 1) // one more is enough to know
+	return g.replacing.sparesTop(e.Attr.Size, uint64(len(names)))
 }
 
 // link gives a further name to a file that has been fetched. If it fails, the caller fetches another copy.
@@ -214,6 +224,9 @@ func (g *getter) link(in *target, name string, first *firstName) error {
 	if err == nil && found.Inode == inode {
 		g.unchanged.Add(1)
 		return nil
+	}
+	if err == nil && !g.replacing.isAsked {
+		return fs.ErrExist // the caller compares the contents
 	}
 	from, err := openIn(g.above.file, g.topName, unix.O_PATH|unix.O_DIRECTORY, 0)
 	for _, component := range first.entry.Parent.Names() {
@@ -291,24 +304,31 @@ func (g *getter) keepIfSame(e *walk.Entry, in *target, name string) (same bool, 
 		return false, unlessMissing(err)
 	case found.Type == meta.TypeDirectory:
 		return false, errOtherKind
-	case !isAlike(&found, &e.Attr) || !hasAttributes && found.Nlink > 1:
-		return false, nil
+	case !isAlike(&found, &e.Attr):
+		return false, g.replacing.check(&found)
 	case found.Type != meta.TypeFile:
 		return hasAttributes, nil
 	}
 	file, err := openIn(in.file, name, unix.O_RDONLY, 0)
 	if err != nil {
-		return false, nil // it can still be replaced
+		return false, g.replacing.check(&found) // it can still be replaced
 	}
 	defer file.Close()
 	same = g.TrustTimes && found.Mtime == e.Attr.Mtime
 	if !same {
 		same, err = hasContents(g.ctx, file, &e.Attr)
 	}
-	if err == nil && same && found.Nlink == 1 && (!hasAttributes || e.Attr.Xattrs > 0) {
+	switch {
+	case err != nil:
+		return false, err
+	case !same:
+		return false, g.replacing.check(&found)
+	case found.Nlink > 1:
+		return hasAttributes, nil
+	case !hasAttributes || e.Attr.Xattrs > 0:
 		err = g.setAttributes(e, file, in, name)
 	}
-	return same, err
+	return true, err
 }
 
 func (g *getter) fetch(e *walk.Entry, in *target, name string) error {

@@ -41,6 +41,36 @@ func isPartial(e *walk.Entry) bool {
 	return e.Parent != nil && !e.IsDir() && partialPattern.MatchString(e.Name)
 }
 
+// ErrTaken says that a tree's copy has left alone something else that has an entry's name.
+var ErrTaken = errors.New("something else has its name at the target; choose another target, or end the first argument with a slash to replace it")
+
+// replacing decides what a copy may change of what was at its target. A tree's copy has the path that was given, where cp and rsync
+// would put it inside a directory that exists. So their users expect nothing there to be lost, unless the source ends with "/" or "/.".
+type replacing struct {
+	isAsked    bool
+	hasRefused atomic.Bool
+}
+
+func (r *replacing) learn(source string, top *walk.Entry) {
+	_, name := filepath.Split(source)
+	r.isAsked = !top.IsDir() || name == "" || name == "." || name == ".."
+}
+
+// check is for what differs from the original. An empty file has nothing to lose, and a killed run may have left it.
+func (r *replacing) check(found *meta.Attr) error {
+	if found == nil || r.isAsked || found.Type == meta.TypeFile && found.Size == 0 {
+		return nil
+	}
+	r.hasRefused.Store(true)
+	return ErrTaken
+}
+
+// sparesTop reports whether a top directory that existed keeps its attributes, since it is more than an earlier run's copy.
+// It takes the numbers of entries, once the copy has been filled.
+func (r *replacing) sparesTop(original, copied uint64) bool {
+	return !r.isAsked && (copied > original || r.hasRefused.Load())
+}
+
 // Totals is the outcome of a copy.
 type Totals struct {
 	// Copied counts the entries other than directories that were made, and Bytes their contents.

@@ -42,10 +42,11 @@ type Deposit struct {
 type putter struct {
 	*Deposit
 	tally
-	ctx    context.Context
-	o      Observer
-	bulk   *client.Bulk
-	isRoot bool
+	replacing replacing
+	ctx       context.Context
+	o         Observer
+	bulk      *client.Bulk
+	isRoot    bool
 	// tasks start in the order of a walk, and wait only for earlier ones.
 	tasks *errgroup.Group
 	large chan struct{}
@@ -61,6 +62,8 @@ type destination struct {
 	// isNew says that this run has made it, so that no name in it need be looked up.
 	isNew, inVault bool
 	entries        sync.WaitGroup
+	// names counts the local ones.
+	names uint64
 }
 
 // placing is one local entry, and where it goes.
@@ -77,8 +80,9 @@ func (p *placing) request(op meta.Op, name string) *meta.Request {
 	return &meta.Request{Op: op, At: p.in.attr.Inode, Path: name, Flags: p.Weight()}
 }
 
-// Put copies a local file or tree to a path of the archive, with its attributes and links. It replaces files that differ,
-// leaves alone those that do not, and removes nothing else. So a run that was killed is resumed by another.
+// Put copies a local file or tree to a path of the archive, with its attributes and links. It leaves alone what is there
+// already, so a run that was killed is resumed by another. What differs is replaced if local is a file or ends with a slash,
+// and otherwise fails with ErrTaken. It removes nothing else.
 func Put(ctx context.Context, d *Deposit, local, remote string, o Observer) (Totals, error) {
 	p := &putter{Deposit: d, o: o, bulk: d.Session.Bulk(), large: make(chan struct{}, largeAtOnce), links: linkedFiles{}}
 	p.isRoot = p.bulk.Client().User().UID == 0
@@ -87,6 +91,7 @@ func Put(ctx context.Context, d *Deposit, local, remote string, o Observer) (Tot
 		return Totals{}, err
 	}
 	defer top.in.local.Close()
+	p.replacing.learn(local, top.Entry)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	p.tasks, p.ctx = errgroup.WithContext(ctx)
@@ -215,6 +220,7 @@ func (p *putter) putEntries(dir *walk.Entry, to *destination) error {
 		if err != nil {
 			return fail(p.ctx, p.o, dir, err)
 		}
+		to.names += uint64(len(names))
 		for _, name := range names {
 			attr, err := statIn(to.local, name)
 			e := &placing{Entry: dir.Child(name, &attr), in: to, localName: name, name: name}
@@ -281,7 +287,7 @@ func (p *putter) finishDirectory(e *placing, dir *destination) error {
 	if !dir.isNew {
 		now, err = p.change(&meta.Request{Op: meta.OpStat, At: now.Inode, Flags: e.Weight()})
 	}
-	if err != nil {
+	if err != nil || e.Parent == nil && !dir.isNew && p.replacing.sparesTop(dir.names, now.Size) {
 		return err
 	}
 	xattrs, err := p.readXattrs(dir.local, &e.Attr)

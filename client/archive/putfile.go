@@ -60,6 +60,10 @@ func (p *putter) putOne(e *placing) (*meta.Attr, error) {
 		p.unchanged.Add(1)
 		return found, p.update(e, found, nil, false)
 	}
+	err = p.replacing.check(found)
+	if err != nil {
+		return nil, err
+	}
 	request := e.request(meta.OpMknod, e.name)
 	request.Type, request.Mode, request.Device = e.Attr.Type, e.Attr.Mode&0o700, e.Attr.Device
 	if e.Attr.Type == meta.TypeSymlink {
@@ -119,6 +123,10 @@ func (p *putter) putLink(e *placing, first *firstName) error {
 		p.unchanged.Add(1)
 		return nil
 	}
+	if found != nil && !p.replacing.isAsked {
+		_, err = p.putOne(e) // which compares the contents
+		return err
+	}
 	link := &meta.Request{Op: meta.OpLink, At: inode, ToAt: e.in.attr.Inode, ToPath: e.name, Flags: e.Weight()}
 	_, err = p.makeWhole(e, link, &link.ToPath, found)
 	if err == nil {
@@ -164,6 +172,10 @@ func (p *putter) putFile(e *placing, found *meta.Attr) (*meta.Attr, error) {
 	}
 	if found != nil && (len(found.Holds) > 0 || found.RetainMode != 0 && found.RetainUntil > time.Now().UnixNano()) {
 		return nil, fmt.Errorf("%w: the archive has other contents under its name", meta.Retained)
+	}
+	err = p.replacing.check(found)
+	if err != nil {
+		return nil, err
 	}
 	made, err := p.deposit(s, found, e.in.inVault && found == nil)
 	if errors.Is(err, errParted) {

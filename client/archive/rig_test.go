@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -89,7 +88,8 @@ func (r *rig) failed(want map[string]error) {
 	clear(r.failures)
 }
 
-func (r *rig) local(name string) string { return filepath.Join(r.dir, name) }
+// local keeps a slash at the end.
+func (r *rig) local(name string) string { return r.dir + "/" + name }
 
 func (r *rig) shell(script string) string {
 	r.Helper()

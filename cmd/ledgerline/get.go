@@ -12,8 +12,8 @@ func init() {
 		Short: "Copy a file or tree out of the archive",
 		Long: `Copy a file or tree out of the archive, with its attributes and links. LOCAL is the copy's own path.
 
-A file gets its name only once it matches its voted digest. Files that differ are replaced, and
-those that do not are left alone, so running the command again resumes it.`,
+A file gets its name only once it matches its voted digest. What is there already is left alone, so
+running the command again resumes it. A tree replaces files that differ only if REMOTE ends with a slash.`,
 		GroupID:           namespaceGroup,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeCopy(0),

@@ -16,8 +16,8 @@ func init() {
 		Short: "Copy a local file or tree into the archive",
 		Long: `Copy a local file or tree into the archive, with its attributes and links. REMOTE is the copy's own path.
 
-A file gets its name only once it is whole. Files that differ are replaced, and those that
-do not are left alone, so running the command again resumes it.`,
+A file gets its name only once it is whole. What is there already is left alone, so running
+the command again resumes it. A tree replaces files that differ only if LOCAL ends with a slash.`,
 		Example:           "  ledgerline put scans /deeds/1871\n  ledgerline put bag /bags/0042 --manifest bag",
 		GroupID:           namespaceGroup,
 		Args:              cobra.ExactArgs(2),
