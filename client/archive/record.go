@@ -67,10 +67,17 @@ type findings struct {
 type storedFinding struct {
 	Path      []byte `json:"p"`
 	Condition string `json:"c"`
+	Inode     uint64 `json:"i"`
+	// HasMoved says that it is still bad, but no longer at that path.
+	HasMoved bool `json:"m,omitempty"`
 }
 
 func (f storedFinding) finding() Finding {
-	return Finding{Path: string(f.Path), Condition: f.Condition}
+	found := Finding{Path: string(f.Path), Condition: f.Condition}
+	if f.HasMoved {
+		found.Detail = "it has moved since; a run of / names it"
+	}
+	return found
 }
 
 func (f *findings) bad() (count uint64) {
@@ -161,9 +168,18 @@ func isWithin(path, dir string) bool {
 }
 
 // supersede takes from a record what a finished run of another path has looked at again, and reports whether there was any.
-func (r *record) supersede(path string) bool {
+// Of the findings that the run may have met, it keeps those that stillOpen returns.
+func (r *record) supersede(path string, stillOpen func([]storedFinding) []storedFinding) bool {
 	before := r.Open.bad()
-	r.Open.Named = slices.DeleteFunc(r.Open.Named, func(f storedFinding) bool { return isWithin(string(f.Path), path) })
+	var covered []storedFinding
+	r.Open.Named = slices.DeleteFunc(r.Open.Named, func(f storedFinding) bool {
+		isCovered := f.HasMoved || isWithin(string(f.Path), path)
+		if isCovered {
+			covered = append(covered, f)
+		}
+		return isCovered
+	})
+	r.Open.Named = append(r.Open.Named, stillOpen(covered)...)
 	changed := false
 	if isWithin(string(r.Path), path) {
 		r.Open.Unnamed = 0
@@ -172,7 +188,7 @@ func (r *record) supersede(path string) bool {
 	if changed {
 		r.Unfinished = nil
 	}
-	return changed || r.Open.bad() != before
+	return changed || len(covered) > 0 || r.Open.bad() != before
 }
 
 // leastWorthKeeping prefers a record with no alarm and no schedule, and then that of the smallest tree.

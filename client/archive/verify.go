@@ -150,7 +150,7 @@ func (v *verifier) begin(ctx context.Context, name string) error {
 	return err
 }
 
-func roomFor(f storedFinding) int { return len(f.Path)*4/3 + 40 }
+func roomFor(f storedFinding) int { return len(f.Path)*4/3 + 70 }
 
 func (v *verifier) run(ctx context.Context, top *walk.Entry) error {
 	after := strings.Split(string(v.now.After), "/")
@@ -317,7 +317,7 @@ func (v *verifier) count(ctx context.Context, k *check) error {
 	}
 	if found.Condition != "" {
 		found.Path = e.Path()
-		v.note(ctx, found)
+		v.note(ctx, found, e.Attr.Inode)
 	}
 	v.last = e
 	v.o.Add(0)
@@ -331,8 +331,8 @@ func (v *verifier) count(ctx context.Context, k *check) error {
 	return v.Found(found)
 }
 
-func (v *verifier) note(ctx context.Context, found Finding) {
-	stored := storedFinding{[]byte(found.Path), found.Condition}
+func (v *verifier) note(ctx context.Context, found Finding, inode uint64) {
+	stored := storedFinding{Path: []byte(found.Path), Condition: found.Condition, Inode: inode}
 	if found.isLoss() {
 		v.roomLeft -= roomFor(stored)
 	}
@@ -370,7 +370,10 @@ func (v *verifier) finish(ctx context.Context) error {
 	}
 	r := v.record
 	r.Results = slices.Insert(r.Results[:min(len(r.Results), maxResults-1)], 0, v.now.Result)
+	stillOpen := func(earlier []storedFinding) []storedFinding { return v.movedAway(ctx, earlier) }
+	moved := stillOpen(r.Open.Named)
 	r.Open, r.Unfinished = v.now.Found, nil
+	r.Open.Named = slices.Concat(r.Open.Named, moved)
 	err := r.write(ctx, v.bulk)
 	if err != nil {
 		return err
@@ -379,11 +382,30 @@ func (v *verifier) finish(ctx context.Context) error {
 	for _, other := range records {
 		// A run of a part may have ended while this one was stopped, and knows better.
 		isOlder := len(other.Results) == 0 || other.Results[0].Ended.Before(v.now.Began)
-		if err == nil && string(other.Path) != string(r.Path) && isOlder && other.supersede(string(r.Path)) {
+		if err == nil && string(other.Path) != string(r.Path) && isOlder && other.supersede(string(r.Path), stillOpen) {
 			err = other.write(ctx, v.bulk)
 		}
 	}
 	return err
+}
+
+// movedAway returns the earlier findings that this run has not met, but whose files still exist and are bad.
+// A run that could not name all that it found cannot tell those apart, and keeps an alarm up anyway.
+func (v *verifier) movedAway(ctx context.Context, earlier []storedFinding) (moved []storedFinding) {
+	for _, f := range earlier {
+		if v.now.Found.Unnamed > 0 || slices.ContainsFunc(v.now.Found.Named, func(met storedFinding) bool { return met.Inode == f.Inode }) {
+			continue
+		}
+		reply, err := v.bulk.Do(ctx, &meta.Request{Op: meta.OpStat, At: f.Inode})
+		if err == nil && reply.Attr.Nlink > 0 {
+			err = v.Store.Check(ctx, &reply.Attr, func(bytes int) error { return v.wait(ctx, bytes) })
+		}
+		if unlessGone(err) != nil {
+			f.HasMoved = true
+			moved = append(moved, f)
+		}
+	}
+	return moved
 }
 
 // Watch verifies a path every so often until ctx ends, and tells of each run. The schedule counts from the beginning of

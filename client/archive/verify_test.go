@@ -181,3 +181,23 @@ func TestOtherToolsAcceptTheManifests(t *testing.T) {
 		}
 	})
 }
+
+func TestMovingABadFileDoesNotEndItsAlarm(t *testing.T) {
+	r := newRig(t)
+	r.shell("mkdir -p t/in t/out; echo deed > t/in/f")
+	r.put("t", "/t")
+	r.shell("cp -a " + r.where + " second")
+	r.damage("/t/in/f")
+	badAfter := func(how Verification, path string) uint64 {
+		_, _, err := r.verify(how, path)
+		must(0, err)
+		return r.knownBad()
+	}
+	got := []uint64{badAfter(Verification{}, "/t/in")}
+	must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpRename, Path: "/t/in/f", ToPath: "/t/out/f"}))
+	got = append(got, badAfter(Verification{}, "/t/in"), badAfter(Verification{}, "/t/out"))
+	must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpRename, Path: "/t/out/f", ToPath: "/f"}))
+	repair := Verification{Replica: must(r.store.OpenReplica(t.Context(), r.local("second")))}
+	got = append(got, badAfter(Verification{}, "/t"), badAfter(repair, "/f"))
+	r.equal("bad files", fmt.Sprint(got), "[1 1 1 1 0]")
+}
