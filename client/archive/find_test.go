@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"crypto/sha256"
 	"encoding/csv"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"ledgerline/client"
+	"ledgerline/client/walk"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -99,4 +101,14 @@ func TestAnInventoryKeepsUsersTextAsText(t *testing.T) {
 		got = append(got, row[0], row[12]+row[13])
 	}
 	r.equal("cells", got, []string{"/a,\"b\";'=1+1", "'=cmd|' /C calc'!A0", `"/not\xffutf8"`, "../plain", "/z", "'007"})
+}
+
+func TestAnInventoryHasTheSumOfAnEmptyFile(t *testing.T) {
+	var text strings.Builder
+	inventory := NewInventory(&text)
+	must(0, inventory.Write(Match{Entry: &walk.Entry{Name: "/f", Attr: meta.Attr{Type: meta.TypeFile}}}))
+	must(0, inventory.Flush())
+	if !strings.Contains(text.String(), fmt.Sprintf(",%x,", sha256.Sum256(nil))) {
+		t.Errorf("it has not:\n%s", &text)
+	}
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"crypto/sha256"
 	"encoding/csv"
 	"encoding/hex"
 	"fmt"
@@ -44,6 +45,8 @@ func (v *Inventory) Write(m Match) error {
 	}
 	if a.Digest != (meta.Digest{}) && a.Digest != meta.HiddenDigest {
 		digest = hex.EncodeToString(a.Digest[:])
+	} else if a.Type == meta.TypeFile && a.Size == 0 {
+		digest = fmt.Sprintf("%x", sha256.Sum256(nil)) // as a manifest has it
 	}
 	if a.RetainMode != 0 {
 		until = timeCell(a.RetainUntil)
