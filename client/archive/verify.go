@@ -400,7 +400,7 @@ func (v *verifier) movedAway(ctx context.Context, earlier []storedFinding) (move
 		if err == nil && reply.Attr.Nlink > 0 {
 			err = v.Store.Check(ctx, &reply.Attr, func(bytes int) error { return v.wait(ctx, bytes) })
 		}
-		if unlessGone(err) != nil {
+		if unlessGone(err) != nil && !errors.Is(err, blob.ErrForeign) {
 			f.HasMoved = true
 			moved = append(moved, f)
 		}
