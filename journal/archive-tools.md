@@ -17,12 +17,31 @@ A blob's name holds its file's inode and version, so the file must exist before 
 | Set the contents and rename in one frame | Nothing between the two. |
 
 Outside vaults `put` uses the second, and in them the last. The pair is no transaction: if the first write fails, the second still names an empty file, which `put` removes at once. So it never replaces a file.
+At first the old file was removed before the pair, and a quota that refused the new contents then left neither. A replacement now takes the second order in a vault too:
+a kill between its two writes can lock a spare copy (V1b), which is better than a loss. No order of today's writes survives a hold, which freezes a file as soon as it has contents (V1a).
 One write that did both would close the rest of the gap, but needs a new rule in four variants.
 
 Five `kill -9`s of a deposit of 10,000 files into a vault, with a settling time of 2 s, left 134 to 461 partial files each. None had contents or was locked, no empty file had a final name, and the next run left none.
 A deposit during which the monitors' leader and the only gateway were killed ended without an error, and came back equal.
 
 A second run compares digests, at 5,000 to 11,000 small files a second. Size and time alone would miss a file that changed and kept both, so that is the switch `--trust-times`. What it gains is the reading of the source, and was not timed.
+
+## What a copy may replace
+
+On a real cell, `put box1 /deeds` and then `put box2 /deeds` overwrote the first box's `README`, made `/deeds` private, and exited 0. `get /deeds home` did the same to a local folder.
+`cp -r` and `rsync` would have made `/deeds/box2`.
+
+| Option | |
+|---|---|
+| Nest, as `cp` does | The same command could not resume. |
+| Refuse a target that exists | Nor could it. |
+| A flag `--replace` | One more thing to learn, where `rsync` has a spelling already. |
+| Replace only if the source ends with `/` or `/.` | Chosen. Resuming never needs to replace, since a file gets its name only when it is whole. |
+
+A resumed run must still give the top directory its attributes. So it does, unless that has more entries than the original, or one of its files was refused.
+
+The same trial found five more ways to exit 0 wrongly: names that only began like a partial file's were left out, a symlink or FIFO passed for a file in a manifest,
+a file of `/proc` was deposited empty, the year 2300 became 1715, and moving a damaged file ended its alarm. Findings now hold the inode, which is read again before one is dropped.
 
 ## Small files
 

@@ -1,0 +1,57 @@
+//go:build known
+
+package archive
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+func renames(calls []meta.Call) bool {
+	return slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpRename })
+}
+
+func TestAHoldDuringADepositLocksNoPartialFile(t *testing.T) {
+	r := newRig(t)
+	r.shell("echo deed > f")
+	r.makeVault(time.Hour)
+	hold := sync.OnceFunc(func() {
+		r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpHold, Path: "/vault", Name: "case"}})
+	})
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if renames(calls) {
+			hold()
+		}
+		return gatewaytest.Answered
+	})
+	r.put("f", "/vault/f")
+	if left := r.find("/vault", Query{}, "name", PartialPrefix+"*", "size", "+0"); left != nil {
+		t.Errorf("a whole file is kept under its partial name: %q", left)
+	}
+}
+
+func TestAKillDuringAReplacementLocksNoPartialFile(t *testing.T) {
+	r := newRig(t)
+	r.shell("echo draft > old; echo deed > f")
+	r.makeVault(time.Hour)
+	r.put("old", "/vault/f")
+	victim := r.client
+	kill := sync.OnceFunc(func() { go victim.Close() })
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if renames(calls) {
+			kill()
+			return gatewaytest.Overloaded
+		}
+		return gatewaytest.Answered
+	})
+	_, _ = Put(t.Context(), &Deposit{Session: r.session, Store: r.store}, r.local("f"), "/vault/f", r) // it is killed
+	r.become(gatewaytest.Admin)
+	if left := r.find("/vault", Query{}, "name", PartialPrefix+"*", "size", "+0"); left != nil {
+		t.Errorf("a whole file is kept under its partial name: %q", left)
+	}
+}
