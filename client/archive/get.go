@@ -80,7 +80,7 @@ func Get(ctx context.Context, r *Retrieval, remote, local string, o Observer) (T
 	}
 	defer g.above.file.Close()
 	g.tasks, g.ctx = errgroup.WithContext(ctx)
-	g.tasks.SetLimit(getsAtOnce)
+	g.tasks.SetLimit(atOnce(getsAtOnce))
 	err = g.visit(top)
 	if err == nil {
 		w := walk.Walker{Bulk: g.bulk, Flags: meta.WithXattrs, Visit: g.visit, Leave: g.leave}

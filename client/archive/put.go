@@ -95,7 +95,7 @@ func Put(ctx context.Context, d *Deposit, local, remote string, o Observer) (Tot
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	p.tasks, p.ctx = errgroup.WithContext(ctx)
-	p.tasks.SetLimit(putsAtOnce)
+	p.tasks.SetLimit(atOnce(putsAtOnce))
 	err = p.put(top)
 	if err != nil {
 		stop()

@@ -156,7 +156,7 @@ func (v *verifier) run(ctx context.Context, top *walk.Entry) error {
 	after := strings.Split(string(v.now.After), "/")
 	inOrder, toRead := make(chan *check, checksAhead), make(chan *check)
 	group, ctx := errgroup.WithContext(ctx)
-	for range checksAtOnce {
+	for range atOnce(checksAtOnce) {
 		group.Go(func() error {
 			for k := range toRead {
 				v.read(ctx, k)
