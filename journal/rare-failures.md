@@ -75,3 +75,9 @@ Which variants sit first depends on who is heard first, and the fourth rarely do
 
 The system was right, and the test's scene was not set. It now restarts the cell once every store has the record, and demands all that it did. It then passed 12 of 12 runs with the race detector, over six choices of variants.
 Handing the seats on by `rotate` would have been quicker to write, but a small pool refuses that.
+
+## The quarantine that came half a second later: cause shown
+
+`TestWrongTwiceIsQuarantinedUntilPardoned` failed in one whole run of two. The same executor lied twice within 0.8 s, before the audits had borne out the two that outvoted it the first time.
+So its second ejection only terminated it, as the rule for suspects demands, and the cell was whole again without a quarantine. The log shows the decommissioning and the quarantine 0.5 s later.
+The test read the status once, in between. It now waits for the quarantine, and then demands the same seats and the same variant as before.

@@ -29,6 +29,10 @@ func (r *rig) unseated() string {
 func (r *rig) unseat(kind fault.Kind, variant, wantUnseated, wantQuarantined string) {
 	r.Helper()
 	r.replace(cell.On(kind, r.one("active", variant).ID), reasons[kind]...)
+	// A second lie counts only once the audits have borne out those that outvoted the first.
+	if wantQuarantined != "" {
+		r.await("a quarantine", func(s cell.Status) bool { return s.Quarantined != "" })
+	}
 	s := r.awaitRestart(len(r.Account().Incidents) - 1)
 	if unseated := r.unseated(); unseated != wantUnseated || s.Quarantined != wantQuarantined {
 		r.Fatalf("after %s on %s, %s has no seat and %q is in quarantine; want %s and %q",
