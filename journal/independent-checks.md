@@ -374,7 +374,7 @@ All 14 ejections were for lateness, on a machine that had a fault just then, and
 while each site in turn was cut off and returned. A later cut, with the clients on both sides, kept some waiting for over half a second.
 The refusals that were seen came with all three sites apart, and while two waited for the third after a power cut.
 
-**Not done.** Nothing here ran above 12,000 operations a second, so P5 at full load rests on [the benchmarks](../docs/BENCHMARKS.md). No executor lied on the
+**Not done.** Nothing here ran above 12,000 operations a second, so P5 at full load rests on [the benchmarks](earlier-benchmarks.md). No executor lied on the
 six machines, which ran the release build. Keys were rotated on them only before the last fixes. Several cells, backups and the mount were left to their own tests.
 The code was read as an attacker would only around the survey and `deploy`.
 

@@ -52,7 +52,7 @@ in part. Processor time alone did not explain it, so the next tool was a throwaw
 | [Free blocks a megabyte at a time](shared-disk.md) | Every long sync began with a discard | Not measured alone |
 | [A generator that draws ahead](load-generator.md) | Its own lag had a p99 of 3 to 12 ms | About 2.5 ms |
 
-[The benchmarks](../docs/BENCHMARKS.md) have the sum.
+[The benchmarks](earlier-benchmarks.md) have the sum.
 
 **Built and not kept: touching the heap ahead** (40e065c). The first touch of a huge page can take 7 ms in a virtual machine, and a promoted standby's heap grows
 fast. In a variant's own benchmark, a goroutine that touched pages ahead took the serial steps of over 4 ms from 17 to none. In a whole cell (4 million files, a kill and a

@@ -16,7 +16,7 @@ Each row is three single runs of the stock workloads on 10 million files. The va
 | Those changes | 120,000, with refusals in one run | Under `ingest` the disk had written 560 MB/s, and the logs' syncs were busy 77% of the time. | Each store writes less, and in small pieces: 13 to 30 MB/s a copy, where three had written 33 to 55. |
 | 9f98197 | 120,000, with none | `ingest` had worst windows of 175, 219 and 60 ms. The host took 215, 402 and 83 s of processor time from those runs. | |
 
-[BENCHMARKS.md](../docs/BENCHMARKS.md) compares the result with commit 1d15d76.
+[The earlier benchmarks](earlier-benchmarks.md) compares the result with commit 1d15d76.
 
 ## Wrong guesses
 

@@ -74,4 +74,4 @@ the first cell, with its rules unchanged.
 
 A volume lives in one cell, so it has that cell's ceiling: about 130,000 operations a second at a p99 of 20 ms, and about 255,000
 at saturation, with its state in the page cache. Its size is bounded by one executor's disk; 120 million files is the most that has
-been run in one. See [the benchmarks](../docs/BENCHMARKS.md).
+been run in one. See [the benchmarks](earlier-benchmarks.md).

@@ -1,8 +1,10 @@
-# Benchmarks
+# Benchmarks of earlier commits
+
+Most of these measure code that has since been replaced. [PERFORMANCE.md](../docs/PERFORMANCE.md) has the present figures.
 
 Syncs, TLS, voting, all six standbys and the checking of every answer are on in every figure. Every run is listed, in
 order. "Worst window" is the p99 of the worst 5 seconds, of reads or of writes, counted from the intended send time, with a
-refusal as infinite. [SCALE.md](SCALE.md) has several cells and 2 billion files; [LAB.md](LAB.md) explains the tool.
+refusal as infinite. [SCALE.md](../docs/SCALE.md) has several cells and 2 billion files; [LAB.md](../docs/LAB.md) explains the tool.
 
 ## The second specification, against commit 1d15d76
 
@@ -19,7 +21,7 @@ Everything below this section is of the first specification and its variants. Th
 | Draw 90512 | infinite, 565 | 917,106, 0 | 3.4, 0.21 | 15.3, 17.5 | 28, 123 |
 | Draw 90513 | infinite, infinite | 1,337,178, 817,309 | 42.8, 1.2 | 17.8, 21.2 | 163, 279 |
 
-Commit 1d15d76 also ejected a healthy executor in the last. [The journal](../journal/the-second-variants-in-a-cell.md) has the runs that led here, and [VARIANTS.md](VARIANTS.md) each variant's figures on 100 million files.
+Commit 1d15d76 also ejected a healthy executor in the last. [The journal](the-second-variants-in-a-cell.md) has the runs that led here, and [VARIANTS.md](../docs/VARIANTS.md) each variant's figures on 100 million files.
 
 ## What the safeguards against losing data cost
 
@@ -49,7 +51,7 @@ theirs: the machine's host took more time from every one of the older commit's r
 | 250,000 leases with one deadline | 2 s; p99 under 50 ms | 99% within 1,535 ms; worst window 34 ms | met, with little to spare |
 | An overload of 10 s | refusals, no ejection, normal in 5 s | at 400,000 a second, 1.7 times what it answers: normal after 1 s | met, short of twice the rate |
 | A dawdling executor | the rated load holds | it holds; worst window 23 and 38 ms | met |
-| Checkpoints and audit | under 10% | 6% of the cell's processor time; 13.5% with the engines' writes (an earlier build) | see [the journal](../journal/checkpoint-interval.md) |
+| Checkpoints and audit | under 10% | 6% of the cell's processor time; 13.5% with the engines' writes (an earlier build) | see [the journal](checkpoint-interval.md) |
 | Resync under `ingest` | 1.1 million files/s; p99 under 50 ms | Pebble 1.10, bbolt 1.07, SQLite 0.77 million, Badger not measured; 3 to 65% of seconds over 50 ms | **missed** |
 | State four times the memory | no false ejection | 16,500 to 24,000 ops/s; two false ejections, and none after a fix that was not put to the same test | **not shown** |
 | Disk a file, at 110 million | 100 and 300 bytes | SQLite 94 to 100, Pebble 103 to 106, bbolt 120 to 137 | met |
@@ -105,7 +107,7 @@ The present code has its default pool of four variants, and the baseline has thr
 
 Every run of the baseline broke P5, and seven had a false ejection; no run of the present code broke a promise. The machine's host took much time from the first `leases`
 run of the baseline, and from the first three runs of `browse`. That is about 7,500, 7,100 and 6,900 operations a second a core. The nine copies' folders
-hold 9 to 16% more than the baseline's at the end of a run. Without faults, [three shorter runs](../journal/previews.md) of an earlier commit gave 17.9, 16.5 and 15.8 ms.
+hold 9 to 16% more than the baseline's at the end of a run. Without faults, [three shorter runs](previews.md) of an earlier commit gave 17.9, 16.5 and 15.8 ms.
 
 **Whole runs on a slower machine** (32 Intel cores, idle; the code of 1c887e9) were worse. None had a refusal, a false ejection or a violation.
 
@@ -118,7 +120,7 @@ hold 9 to 16% more than the baseline's at the end of a run. Without faults, [thr
 Each of the first two had one bad second, apart from any fault, in which the generator itself sent up to 75 and 117 ms late. Every other second of theirs had a p99 of 9 to 40 ms.
 The third had three seconds of 119 to 167 ms in its warm-up, just after the fill, with the generator on time. **The cause of neither is known.**
 
-[The journal](../journal/one-machine.md) has the steps, and the figures of the builds between.
+[The journal](one-machine.md) has the steps, and the figures of the builds between.
 
 **Other trials** on the EPYC machine, single runs without a read-back, each from the file of its name in `workloads/` unless a flag is given. None had a violation or a false
 ejection. "Host" marks a run from which the machine's own host took much time.
@@ -167,7 +169,7 @@ window 444. From the seventh minute to the end, at a constant 10 million files:
 | Folder, MiB: first sample, highest, last | 1,489; 1,500; 1,420 | 1,628; 1,948; 1,514 | 1,421; 1,688; 1,588 |
 
 Two earlier hours, of `leases` with its files growing to 14 million, **went badly**. On 776b708 SQLite's seat was ejected as late in the read-back; slow listings after an
-hour's churn are [the likely cause](../journal/first-variant-sqlite.md). On 2167347, with the whole cell on three 8-core machines, five healthy seats were ejected as late in the second half, and 3% of
+hour's churn are [the likely cause](first-variant-sqlite.md). On 2167347, with the whole cell on three 8-core machines, five healthy seats were ejected as late in the second half, and 3% of
 the requests were refused. The stores have been rewritten since, but that layout and a growing tree have not been tried again for an hour.
 
 **The ceiling.** On this network only 30,000 a second held a p99 of 20 ms; on the faster one about 130,000 did.
@@ -190,7 +192,7 @@ ejected as late**; three voted again 1.9 s later. The window on a seat's feed co
 both now (664ef47). Why the seat stayed idle after the link returned is a guess, and the flood has not been repeated. The four short runs at 320,000 did not show it.
 
 **40,000 connections**, from six generators to six gateways, with 3 million files and the generators' own collectors off: the worst window was 46, 913, 44 and 46 ms under `leases`, and
-112 under `browse`. 36 connections gave 30 there, and gRPC 1,368. Three gateways of four cores were saturated, and gave 3.4 s. [The journal](../journal/many-connections.md) has the command and every run.
+112 under `browse`. 36 connections gave 30 there, and gRPC 1,368. Three gateways of four cores were saturated, and gave 3.4 s. [The journal](many-connections.md) has the command and every run.
 
 ## Large state
 
@@ -219,8 +221,8 @@ The fill made 275,000 files a second. Its **cold writes**, to every 16th file, r
 | A SQLite standby, later build, stopped after 100 s | | **0.73 million** | 39; 24 of 91; 105 | |
 
 The ∞ is 61,000 refusals within three seconds, when bbolt's seat stalled while SQLite's new one lagged. The successors were cold, and at this size two of the three missed the 5 s. Before the
-rewrite all three [copied](../journal/resync.md) 1.1 to 1.2 million files a second. In the first three rows SQLite's active reached an RSS of **2,468 MiB**. The "later build" is ff477a7 with
-a3c005f and e1396d7, and [with it](../journal/memory-outside-the-heap.md) the peaks were 1,521, 1,824 and 2,045.
+rewrite all three [copied](resync.md) 1.1 to 1.2 million files a second. In the first three rows SQLite's active reached an RSS of **2,468 MiB**. The "later build" is ff477a7 with
+a3c005f and e1396d7, and [with it](memory-outside-the-heap.md) the peaks were 1,521, 1,824 and 2,045.
 
 **Beyond memory.** Another process held all but 3 GB of each executor's machine, against 10 to 15 GB on disk: 3.4 times the memory for the smallest store, and over 4 for bbolt's.
 
@@ -239,7 +241,7 @@ a3c005f and e1396d7, and [with it](../journal/memory-outside-the-heap.md) the pe
 
 The disk sets the rate: each active made 35,000 to 65,000 reads a second, and used half its cores. Few of those were page faults, mostly under 150 a second and briefly 4,500. An overload that meets cold
 caches stopped all answers for up to 3.7 s, so set `rated_load` to what the disk can do. Both ejections came ten seconds after the load had stopped, while the seat
-was clearing its backlog. e1396d7 [bears with such a seat](../journal/overload.md), and the later build ejected nobody, but its seats never fell as far behind. Before the
+was clearing its backlog. e1396d7 [bears with such a seat](overload.md), and the later build ejected nobody, but its seats never fell as far behind. Before the
 rewrite, rated at 10,000, the cell answered 21,000 to 34,000 a second and held 20,000 with a p99 of 25 to 110 ms and 2% refused, **so it may have become slower here**.
 
 ## Against etcd
@@ -293,6 +295,6 @@ At low rates etcd answers reads sooner.
    requests, but it could keep warm the records that checkpoints change.
 2. **The ceiling** is the serial `Apply`. Rounds whose writes touch different directories could be applied side by side, in each variant's own way.
 3. **Separate machines** spend most of a request's time in six one-way trips. Sending replies for reads before the journal's sync, and the overlapped sync
-   ([journal](../journal/overlapped-sync.md)), would each save a little.
+   ([journal](overlapped-sync.md)), would each save a little.
 4. **40,000 connections** on a real network, where a gateway's machine does not spend as much on its tunnel as on the gateway.
-5. **A load limit that learns** what the disk can do, in place of a fixed rating. It has since been [built](../journal/one-flow-controller.md), and not measured here.
+5. **A load limit that learns** what the disk can do, in place of a fixed rating. It has since been [built](one-flow-controller.md), and not measured here.

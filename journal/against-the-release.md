@@ -1,0 +1,27 @@
+# What the work on speed gained together
+
+Reads left the log, load control was replaced, wake-ups were cut, and the host and the variants were tuned. Each has its own entry, with its gain by itself.
+Most of those were measured on a few busy cores, so this entry has the whole, on a quiet machine of 32. Commits ran alternately, three times each, and every run is listed. Waits are in ms.
+
+| 120,000 a second, 10 million files, with faults | Read p50 | Write p50 | Worst window | Cores |
+|---|---|---|---|---|
+| `leases`, 95de1ea | 12.3, 11.2, 11.4 | 12.1, 11.1, 11.3 | 47, 31, 78 | 21.5, 21.0, 21.0 |
+| `leases`, 9fe108db | 6.0, 6.1, 6.3 | 9.2, 9.5, 10.8 | 25, 46, **725** | 18.4, 18.2, 18.1 |
+| `ingest`, 95de1ea | 14.0, 12.0, 11.1 | 13.8, 11.8, 11.0 | 47, 113, 44 | 22.6, 21.8, 21.4 |
+| `ingest`, 3a4a4d94 | 6.3, 6.3, 6.2 | 9.4, 9.4, 9.4 | 45, 29, 42 | 20.4, 20.5, 20.0 |
+| `browse`, 1d15d76 | 7.9, 7.8, 7.7 | 7.7, 7.6, 7.5 | 17, 17, 131 | 16.3, 15.9, 15.2 |
+| `browse`, 1557b3e4 | 4.4, 4.4, 4.6 | 5.7, 5.8, 6.1 | 15, 15, 45 | 18.2, 18.0, 18.9 |
+
+A lone read took 1.79, 1.63 and 1.81 on 1d15d76, and 0.79, 0.78 and 0.83 on 1557b3e4. A lone write took 2.25, 2.04 and 2.25, and then 2.08, 2.02 and 2.13.
+
+**The median read is nearly halved, but the number that matters has not been shown to improve.** The worst windows overlap, and one was far worse. In that run the host withheld nothing, the longest write took 770 ms and
+the longest read 249, and the mean commit was 3.5 ms in place of 1.9. That suggests a stall of the disk, but its logs were not kept. Three runs of `ingest` that kept theirs met no such stall.
+
+**Processor time fell by a tenth, where the aim was a half.** It is still above the first version's. We guessed that wake-ups were most of it. They were at rest, where an idle cell went from about 2 cores to 0.7,
+but under load the executors take 12.4 of 18 cores, and the variants' tuning gained between 2% and 30% of their own time.
+
+**The ceiling has hardly moved on `leases`.** `Apply` is serial, and takes 3 to 4 µs an operation in a live seat. The aim of 400,000 a second needs under 2.5.
+Offered 450,000 on 2 million files, a cell answered 162,000, 185,000 and 183,000 before the flow controller (efa48167), and 185,000, 191,000 and 189,000 with it (eed50fec).
+Offered 600,000 on a million files, 1557b3e4 answered 178,000, 195,000 and 146,000. The generator then takes 6 cores, so these are no fine steps.
+
+**Next.** A read spends 2.5 ms in its seat and a write 3.6, with a third of the machine idle. A read waits for the round before it, and a round's plan is one call that can outlast the commit. Neither has been traced.
