@@ -88,6 +88,7 @@ A hundred users' `stats`, `creates` and `light-events` took its p99 to about 3 s
 
 - **F2d and F4 are demands of the old tests that this design misses** (`known_test.go`). A hundred users leave a slow holder behind for 2.3 s, where 1 s was the limit. The seats' wait was at most the delay and 0.2 s.
 - **F2a and F2b are open.** Their floods are within the rating, and the slow holder cannot do that. To wait for it would be a liar's throttle.
+- **F5a and F5b are open** (`known_test.go`). A name with over 32 keepalives waiting is taken for a flood, so refusing them stops no lease time, though they may be honest. Beside a holder that trails, a model cell rated for 8,000 refused 4,000 of eight users' 12,000 a second, and lease time never stopped. With ticks of 10 ms it did 552 of 4,000 a second, and lease time ran in 92% of the ticks. Reading the code had suggested 1,100, but the least pace is counted in ticks, which are then twice as long.
 - The crowd's loan is gone. Up to about 20 users who flood writes can stay within the rating, so a holder that cannot do that many is no longer waited for. **F2a's holder now loses its seat after 2 s, where it lasted 21.**
 - A full cell's wait at the seats is twice the delay, where the old gate held it to the delay and 100 ms. That is shorter below a delay of 50 ms, and longer above.
 - Above a delay of 0.6 s the window no longer grows, and the cell carries less.

@@ -25,6 +25,7 @@ type cell struct {
 	gateways [3]*testGateway
 	now      node.Ticks
 	term     uint64
+	rating   uint32
 	// clock is the leader's, on which a tick takes tickLength.
 	clock, tickLength time.Duration
 
@@ -94,8 +95,10 @@ type offer struct {
 
 func load(weight uint32) offer { return offer{name: "a", weight: weight} }
 
-func newCell(capacity uint32) *cell {
-	c := &cell{gate: NewGate(ratedLoad), capacity: capacity, tickLength: node.Tick, calls: map[*wire.Bundle][]call{}, owed: map[string]uint32{}}
+func newCell(capacity uint32) *cell { return newRatedCell(capacity, ratedLoad) }
+
+func newRatedCell(capacity, rating uint32) *cell {
+	c := &cell{gate: NewGate(int(rating)), rating: rating, capacity: capacity, tickLength: node.Tick, calls: map[*wire.Bundle][]call{}, owed: map[string]uint32{}}
 	for i := range c.gateways {
 		g := &testGateway{cell: c, names: map[string]*Name[call]{}}
 		g.Queue = NewQueue(g, func() time.Duration { return c.clock })
@@ -279,7 +282,7 @@ func (c *cell) tick() {
 		c.answer(bundle, false)
 	}
 	if c.now%viewTicks == 0 {
-		c.views = append(c.views, sentView{&wire.View{Term: c.term, RatedLoad: ratedLoad, Budget: c.gate.Budget()}, c.now})
+		c.views = append(c.views, sentView{&wire.View{Term: c.term, RatedLoad: c.rating, Budget: c.gate.Budget()}, c.now})
 	}
 	for ; len(c.views) > 0 && c.views[0].at+c.viewDelay <= c.now; c.views = c.views[1:] {
 		for _, g := range c.gateways {
@@ -299,7 +302,7 @@ func (c *cell) tick() {
 // elect gives the cell a new leader, which finds the old one's rounds in its log and its queue.
 func (c *cell) elect() {
 	old := c.gate
-	c.gate = NewGate(ratedLoad)
+	c.gate = NewGate(int(c.rating))
 	c.gate.ordered, c.gate.unreleased = old.unreleased, old.unreleased
 	c.gate.floor.tickedAt = c.clock
 	for _, bundle := range old.Drain() {
