@@ -17,6 +17,9 @@ A lone read took 1.79, 1.63 and 1.81 on 1d15d76, and 0.79, 0.78 and 0.83 on 1557
 **The median read is nearly halved, but the number that matters has not been shown to improve.** The worst windows overlap, and one was far worse. In that run the host withheld nothing, the longest write took 770 ms and
 the longest read 249, and the mean commit was 3.5 ms in place of 1.9. That suggests a stall of the disk, but its logs were not kept. Three runs of `ingest` that kept theirs met no such stall.
 
+**Failover gained most.** Under `leases` on 2 million files, a gateway and then the leader were killed, paused for 2 s and cut off for 2 s, one fault every 7 s. The worst window was 999, 918 and 897 on 95de1ea,
+and 140, 81 and 146 on e3b92f0a. Neither had a refusal, an unknown outcome or a violation. The first run of e3b92f0a had medians of 9.9 and 14.0, where the others had about 5 and 8, and we do not know why.
+
 **Processor time fell by a tenth, where the aim was a half.** It is still above the first version's. We guessed that wake-ups were most of it. They were at rest, where an idle cell went from about 2 cores to 0.7,
 but under load the executors take 12.4 of 18 cores, and the variants' tuning gained between 2% and 30% of their own time.
 
