@@ -46,6 +46,9 @@ func (p *Reply) Globalize(cell int) {
 			p.Moves.Directories[i] = InCell(cell, directory)
 		}
 	}
+	for i := range p.Trash {
+		p.Trash[i].globalize(cell)
+	}
 	p.Usage.Account = InCell(cell, p.Usage.Account)
 	p.Vault.Inode = InCell(cell, p.Vault.Inode)
 }

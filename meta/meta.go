@@ -57,8 +57,14 @@ const (
 	OpPin   // needs Rules6
 	OpMoves // needs Rules6
 
+	// These need Rules6.
+	OpTrash
+	OpTrashXattr
+	OpDropTrash
+	OpSetGauge
+
 	// LastOp is the highest operation of any rules. Rules.LastOp gives that of one version.
-	LastOp = OpMoves
+	LastOp = OpSetGauge
 )
 
 var opNames = [...]string{
@@ -67,6 +73,7 @@ var opNames = [...]string{
 	"SetXattr", "RemoveXattr", "Retain", "Hold", "Unhold", "Watch", "Unwatch",
 	"OpenSession", "KeepAlive", "CloseSession", "Open", "Close", "Nonce", "Acquire", "Renew", "Release",
 	"Usage", "Places", "MakeVault", "SetQuota", "SetUsage", "SetShares", "SetLongestTerm", "Revoke", "Pin", "Moves",
+	"Trash", "TrashXattr", "DropTrash", "SetGauge",
 }
 
 func (o Op) String() string {
@@ -77,20 +84,25 @@ func (o Op) String() string {
 }
 
 // IsRead reports whether o leaves the state alone.
-func (o Op) IsRead() bool { return o <= OpChanges || o == OpUsage || o == OpPlaces || o == OpMoves }
+func (o Op) IsRead() bool {
+	return o <= OpChanges || o == OpUsage || o == OpPlaces || o == OpMoves || o.ReadsTrash()
+}
+
+// ReadsTrash reports whether o is a read of the trash.
+func (o Op) ReadsTrash() bool { return o == OpTrash || o == OpTrashXattr }
 
 // IsUrgent reports whether o keeps a lease or session alive, and so is shed last.
 func (o Op) IsUrgent() bool { return o == OpRenew || o == OpKeepAlive }
 
 // IsBulky reports whether o is a read whose reply can be far longer than a path.
 func (o Op) IsBulky() bool {
-	return o == OpGetXattr || o == OpListXattr || o == OpList || o == OpChanges || o == OpPlaces
+	return o == OpGetXattr || o == OpListXattr || o == OpList || o == OpChanges || o == OpPlaces || o.ReadsTrash()
 }
 
 // ChangesTree reports whether o writes inodes, entries or their quotas. These are
 // the writes that may be sent without a session.
 func (o Op) ChangesTree() bool {
-	return o >= OpCreate && o <= OpUnwatch || o >= OpMakeVault && o <= OpPin
+	return o >= OpCreate && o <= OpUnwatch || o >= OpMakeVault && o <= OpPin || o == OpDropTrash || o == OpSetGauge
 }
 
 // needsSession reports whether o is about a session, or about what one holds.

@@ -136,6 +136,8 @@ type Reply struct {
 	Vault   Vault
 	Places  []Place
 	Moves   *Moves
+	Trash   []Trashed
+	Gauges  *Gauges
 }
 
 // Page is the entries of one List reply. They are decoded only when visited,
@@ -193,6 +195,8 @@ const (
 	tagVault
 	tagPlace
 	tagMoves
+	tagTrash
+	tagGauges
 )
 
 // skipTag consumes the next section's tag, if it is the given one.
@@ -304,6 +308,10 @@ func (p *Reply) Decode(src string) error {
 			p.Places = append(p.Places, Place{Directory: r.u64(), Name: r.str()})
 		case tagMoves:
 			p.Moves = r.moves()
+		case tagTrash:
+			p.Trash = append(p.Trash, r.trashed())
+		case tagGauges:
+			p.Gauges = r.gauges()
 		default:
 			r.fail()
 		}

@@ -68,6 +68,7 @@ type Request struct {
 
 	// Space makes Acquire take a lock, and GetLease look for one that would
 	// conflict. The lock covers Length bytes from Start, or with Length 0 all of them.
+	// For Trash and DropTrash, Start is a record's version (see TrashKey.Request).
 	Space         LockSpace
 	Start, Length uint64
 
@@ -119,6 +120,7 @@ func (r *Request) Check() error {
 }
 
 func (r *Request) checkFields() string {
+	hasRange := (r.Start != 0 || r.Length != 0) && r.Op != OpTrash && r.Op != OpDropTrash
 	switch {
 	case r.Op == 0 || r.Op > LastOp:
 		return "unknown operation"
@@ -138,9 +140,9 @@ func (r *Request) checkFields() string {
 		return "unknown access, lease or retention mode"
 	case r.Space > Fcntl:
 		return "unknown lock space"
-	case r.Space != Fcntl && (r.Start != 0 || r.Length != 0):
+	case hasRange && r.Space != Fcntl:
 		return "only an fcntl lock has a range"
-	case r.Start > 1<<63-1 || r.Length > 1<<63-r.Start:
+	case hasRange && (r.Start > 1<<63-1 || r.Length > 1<<63-r.Start):
 		return "the range ends beyond the largest file"
 	case r.Limit > MaxList:
 		return "the limit is too high"
@@ -200,6 +202,8 @@ func (r *Request) checkOperation() string {
 		if r.Period > MaxPeriodSeconds {
 			return "the term is out of range"
 		}
+	case OpSetGauge:
+		return r.checkGauge()
 	case OpSetShares, OpRevoke:
 		if r.Name == "" {
 			return "no caller is named"

@@ -25,7 +25,10 @@ func (r *Request) Weight() Weight {
 	if isPage || isLock || r.Op == OpListXattr || r.Op == OpPlaces {
 		weight = 8
 	}
-	hasLimit := isPage || r.Op == OpMoves
+	if r.Op.ReadsTrash() {
+		weight = 8 + TrashDeadlines
+	}
+	hasLimit := isPage || r.Op == OpMoves || r.Op == OpTrash
 	if hasLimit && r.Limit == 0 {
 		weight += MaxList / 16
 	} else if hasLimit {

@@ -6,6 +6,7 @@ import (
 	"hash"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -22,7 +23,7 @@ import (
 // would be judged a liar during an upgrade. docs/VERSIONS.md says what to do instead.
 var fingerprints = map[meta.Rules]string{
 	5: "2b56b12ee4727f73f93895b9",
-	6: "e6c0f4fd0d4d562d31e95d4d",
+	6: "60aab36df0ca8b7be056d174",
 }
 
 func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
@@ -50,6 +51,7 @@ func limitsOf(rules meta.Rules) []int64 {
 	}
 	if rules >= meta.Rules6 {
 		limits = append(limits, meta.SlotCursors, meta.KeptMoves)
+		limits = append(limits, meta.SpanMillis, meta.PeriodSpans, meta.TrashDeadlines, meta.TrashFactor, meta.RoomUnit)
 	}
 	return limits
 }
@@ -97,6 +99,7 @@ type script struct {
 	inodes  []uint64
 	handles []uint64
 	leases  []meta.Lease
+	trash   []meta.TrashKey
 }
 
 // play returns the round's changes.
@@ -148,6 +151,9 @@ func (s *script) learn(ops []meta.Op, replies []byte) {
 		s.inodes = keepLatest(s.inodes, reply.Attr.Inode)
 		s.handles = keepLatest(s.handles, reply.Handle)
 		s.leases = keepLatest(s.leases, reply.Lease)
+		for _, trashed := range reply.Trash {
+			s.trash = keepLatest(s.trash, trashed.TrashKey)
+		}
 	}
 }
 
@@ -227,6 +233,14 @@ func (s *script) request(op meta.Op) *meta.Request {
 			r.Size = s.Uint64N(100)
 			r.Files = s.Uint64N(100)
 		}
+	case meta.OpSetXattr:
+		if s.rules >= meta.Rules6 {
+			r.Value += rarely(s, 2, strings.Repeat("v", meta.SmallXattrBytes))
+		}
+	case meta.OpDropTrash:
+		r = oneOf(s, s.trash...).Request(op)
+	case meta.OpSetGauge:
+		r.Mode = meta.GaugeSpan
 	case meta.OpSetLongestTerm:
 		r.Period = 1000 + s.Uint64N(100)
 	case meta.OpRetain, meta.OpMakeVault:

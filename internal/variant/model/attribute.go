@@ -29,6 +29,7 @@ func (r *request) setAttr() meta.Code {
 		return code
 	}
 	n := r.withAttributes(subject)
+	r.discardContents(subject, &n)
 	if n.state == abandoned && (r.given(setsContents) || r.given(meta.SetMode) && subject.mode == 0) {
 		n.state = plain
 	}
@@ -44,6 +45,8 @@ func (r *request) change(subject *inode, n node) {
 	changed := &inode{n, subject.place}
 	r.stamp(changed, r.number)
 	r.addBytes(r.accountOfInode(subject), changed.charge(), subject.charge())
+	r.countFootprint(&subject.node, -1)
+	r.countFootprint(&n, +1)
 	r.announceChange(subject)
 	r.replyAttr(changed)
 }
@@ -146,9 +149,10 @@ func (r *request) setXattr() meta.Code {
 	}
 	sets := r.Op == meta.OpSetXattr
 	_, has := r.xattr(&subject.node, r.Name)
-	namesStore := r.isOperator() && subject.number == meta.Root && r.Name == meta.StoreXattr
+	isSetting := r.Name == meta.StoreXattr || r.Name == meta.HomesXattr && !r.isVersion5()
+	isExempt := r.isOperator() && subject.number == meta.Root && isSetting
 	switch {
-	case r.protectedFromChange(subject) && !namesStore:
+	case r.protectedFromChange(subject) && !isExempt:
 		return meta.Retained
 	case subject.kind == meta.TypeSymlink && !r.owns(subject):
 		return meta.NotPermitted
@@ -167,8 +171,12 @@ func (r *request) setXattr() meta.Code {
 	}
 	n := subject.node
 	r.dropXattr(&n, r.Name)
+	otherLarge := n.largeCount
 	if sets {
 		r.addXattr(&n, xattr{r.Name, r.Value})
+	}
+	if n.largeCount > otherLarge {
+		r.needRoom(n.uid, r.accountOfInode(subject))
 	}
 	r.change(subject, n)
 	return meta.OK

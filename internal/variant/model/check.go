@@ -50,6 +50,7 @@ func (c *Checker) Check(m *Machine) error {
 	a.checkSessions()
 	a.checkFeeds()
 	a.checkMoves()
+	a.checkTrash()
 	a.checkAccounts(c.TrueAccounts)
 	for number, i := range a.inodes {
 		a.require(i.isOrphan() || a.places[number] == max(i.links, 1), "inode %d has %d places and %d links", number, a.places[number], i.links)
@@ -193,6 +194,13 @@ func (a *audit) checkNode(i *inode) {
 	a.require(i.isOrphan() == (i.account != 0), "inode %d has the account %d", i.number, i.account)
 	a.require(i.holdNumber < a.base && len(i.holds) <= meta.MaxHolds && slices.IsSorted(i.holds), "inode %d has wrong holds", i.number)
 	a.require(i.smallBytes() <= meta.SmallXattrBytes && i.xattrCount() <= meta.MaxXattrs, "inode %d has too many xattrs", i.number)
+	a.checkLargeXattrs(&i.node)
+	figures := a.figures[a.accountOfInode(i)]
+	figures.bytes += int64(i.charge())
+	a.figures[a.accountOfInode(i)] = figures
+}
+
+func (a *audit) checkLargeXattrs(i *node) {
 	var count, bytes uint64
 	for k, length := range a.scan(key(xattrTable, i.number)) {
 		name := nameIn(k, 1)
@@ -204,9 +212,6 @@ func (a *audit) checkNode(i *inode) {
 		bytes += uint64(len(name) + len(value))
 	}
 	a.require(i.largeCount == count && i.largeBytes == bytes, "inode %d miscounts its large xattrs", i.number)
-	figures := a.figures[a.accountOfInode(i)]
-	figures.bytes += int64(i.charge())
-	a.figures[a.accountOfInode(i)] = figures
 }
 
 func (a *audit) checkMember(i *inode, path string) {

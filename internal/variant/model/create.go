@@ -24,7 +24,9 @@ func (r *request) create() meta.Code {
 	case r.hasLeftoverDefault(p.directory):
 		return meta.Retained
 	}
+	r.needRoom(r.Caller.UID, r.accountOf(p))
 	made := r.enter(r.newNode(p), p)
+	r.countFootprint(&made.node, +1)
 	r.addBytes(r.accountOf(p), made.charge(), 0)
 	r.announce(meta.EventCreated, made)
 	if opens {
@@ -115,6 +117,8 @@ func (r *request) link() meta.Code {
 	case subject.kind == meta.TypeFile && r.entersDefault(subject, p) && subject.inherited.isWeakerThan(p.directory.inherited):
 		return meta.CrossVolume
 	}
+	r.needRoom(r.Caller.UID, r.accountOf(p))
+	r.raiseGauge(meta.GaugeUsed, uint64(subject.uid), meta.RoomUnit)
 	r.sealLinked(subject, p)
 	r.delete(subject.backKey())
 	subject.prefix = 0

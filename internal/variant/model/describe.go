@@ -43,6 +43,10 @@ func decodeAny(table byte, d decoder) any {
 		return decodeRetry(d)
 	case sessionTable:
 		return decodeSession(d)
+	case trashTable:
+		return decodeTrashed(d)
+	case gaugeTable:
+		return d.int()
 	case watchTable:
 		return decodeFeed(d)
 	case endedFeedTable:

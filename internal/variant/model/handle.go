@@ -98,6 +98,7 @@ func (r *request) closeHandle(k string) *inode {
 	i := r.inode(h.inode)
 	switch {
 	case i.isOrphan() && !r.isOpen(i.number):
+		r.discard(meta.Destroyed, i)
 		r.destroy(i)
 	case !i.isOrphan() && h.access&deposit != 0 && i.state != fixed:
 		return i

@@ -93,10 +93,12 @@ func (r *request) countEntry(i *inode, change int) {
 
 // remove removes an entry (§8).
 func (r *request) remove(i *inode) {
+	r.discardEntry(i)
 	r.leave(i)
 	if i.links > 1 {
 		left := *i
 		left.links--
+		r.raiseGauge(meta.GaugeUsed, uint64(i.uid), -meta.RoomUnit)
 		r.stamp(&left, r.number)
 		return
 	}
@@ -125,9 +127,10 @@ func (r *request) loseLastPlace(i *inode) {
 
 func (r *request) destroy(orphan *inode) {
 	r.delete(orphan.nodeKey())
-	for _, k := range r.keys(key(xattrTable, orphan.number), all) {
-		r.deleteLargeXattr(orphan.number, nameIn(k, 1))
+	if r.isVersion5() {
+		r.deleteLargeXattrs(orphan.number)
 	}
+	r.countFootprint(&orphan.node, -1)
 	r.addBytes(orphan.account, 0, orphan.charge())
 	r.destroyedXattrs += orphan.largeCount
 }

@@ -19,6 +19,7 @@ type Machine struct {
 	timers              timers
 	appliedAt, purgedAt time.Duration
 	wantsPurge          bool
+	trashIsBehind       bool
 	draws               uint64 // of entropy
 
 	// These are of the round that has begun.
@@ -63,6 +64,7 @@ func (m *Machine) Begin(round *variant.Round, now time.Duration, out *variant.Re
 	}
 	if round.Purge {
 		m.purge()
+		m.trashIsBehind = m.dropLapsed()
 		m.purgedAt = now
 		m.wantsPurge = false
 	}
@@ -178,7 +180,7 @@ func (v view) Release() {}
 func (m *Machine) WantsPurge(now time.Duration) bool {
 	pause := 500 * time.Millisecond
 	switch {
-	case m.firstMember(key(endedIndex)) != 0 || m.hasAny(endedFeedTable) || m.hasAny(jobTable):
+	case m.firstMember(key(endedIndex)) != 0 || m.hasAny(endedFeedTable) || m.hasAny(jobTable) || m.trashIsBehind:
 		pause = 10 * time.Millisecond
 	case m.indexed(retryUnits.totalKey()) > 50_000:
 		pause = 40 * time.Millisecond

@@ -25,6 +25,7 @@ type node struct {
 	pins                  uint64
 	account               uint64
 	lastPinned            uint64 // equals firstPinned if its part is absent
+	overwritten           uint64
 	membership
 	vault
 	anchor
@@ -83,6 +84,7 @@ const (
 	accountPart
 	anchorPart
 	lastPinnedPart
+	overwrittenPart
 )
 
 func (n *node) isDirectory() bool  { return n.kind == meta.TypeDirectory }
@@ -187,6 +189,7 @@ func (n *node) encode() encoder {
 	parts.addNumber(accountPart, n.account)
 	parts.add(anchorPart, n.anchor != anchor{}, func(e encoder) encoder { return e.anchor(n.anchor) })
 	parts.add(lastPinnedPart, n.lastPinned != n.firstPinned, func(e encoder) encoder { return e.uint(n.lastPinned) })
+	parts.addNumber(overwrittenPart, n.overwritten)
 
 	e := make(encoder, 0, 64).byte(byte(n.kind)).uint(parts.bits).uint(n.number).uint(n.version - n.number)
 	e = e.id(n.mode).id(n.uid).id(n.gid).uint(n.size).times(n)
@@ -256,6 +259,8 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.lastPinned = n.firstPinned
 	case lastPinnedPart:
 		n.lastPinned = d.uint()
+	case overwrittenPart:
+		n.overwritten = d.uint()
 	}
 }
 

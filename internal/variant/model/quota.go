@@ -133,6 +133,7 @@ func (r *request) usage() meta.Code {
 	a, _ := r.account(number)
 	r.reply = append(r.section(usageTag).uint(number), a.encode()...)
 	r.replyVault(p)
+	r.replyGauges(number)
 	return meta.OK
 }
 

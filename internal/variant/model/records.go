@@ -5,6 +5,7 @@ import "ledgerline/meta"
 // The tables of §2.
 const (
 	accountTable   = 'a'
+	gaugeTable     = 'b'
 	eventTable     = 'c'
 	directoryTable = 'd'
 	entryTable     = 'e'
@@ -19,6 +20,7 @@ const (
 	parentTable    = 'q'
 	retryTable     = 'r'
 	sessionTable   = 's'
+	trashTable     = 't'
 	sharesTable    = 'u'
 	watchTable     = 'w'
 	xattrTable     = 'x'

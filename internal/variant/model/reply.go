@@ -24,6 +24,8 @@ const (
 	vaultTag
 	placeTag
 	movesTag
+	trashTag
+	gaugesTag
 )
 
 // The extras of attributes.

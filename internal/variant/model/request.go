@@ -25,6 +25,7 @@ type request struct {
 	eventBytes, spread int
 	charged            uint64 // the account
 	fileRise, byteRise big.Int
+	lacksRoom          bool
 }
 
 var operations = map[meta.Op]func(*request) meta.Code{
@@ -70,6 +71,10 @@ var operations = map[meta.Op]func(*request) meta.Code{
 	meta.OpSetLongestTerm: forOperators((*request).setLongestTerm),
 	meta.OpRevoke:         forOperators((*request).revoke),
 	meta.OpPin:            forOperators((*request).pinPath),
+	meta.OpTrash:          (*request).readTrash,
+	meta.OpTrashXattr:     (*request).readTrashXattr,
+	meta.OpDropTrash:      forOperators((*request).dropTrash),
+	meta.OpSetGauge:       forOperators((*request).setGauge),
 }
 
 func forOperators(operation func(*request) meta.Code) func(*request) meta.Code {
@@ -154,7 +159,7 @@ func (r *request) checkEffects() meta.Code {
 		return meta.NeedsHeavy
 	case r.isLight() && r.spread > meta.LightSteps:
 		return meta.NeedsHeavy
-	case r.passesLimit():
+	case r.passesLimit() || r.lacksRoom:
 		return meta.NoSpace
 	}
 	return meta.OK

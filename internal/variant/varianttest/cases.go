@@ -33,6 +33,7 @@ func testCases(t *testing.T, v Variant) {
 		for _, mode := range modes {
 			t.Run(filepath.Base(path)+"/"+mode, func(t *testing.T) {
 				s := &script{rig: newRig(t, v), known: map[string]uint64{}, counts: map[string]int{}}
+				s.suitsAllRules = slices.Contains(modes, "oldest")
 				if mode == "oldest" {
 					s.next.Rules = meta.OldestRules
 				}
@@ -79,6 +80,8 @@ type script struct {
 	known  map[string]uint64
 	counts map[string]int
 	lastID uint64
+	// suitsAllRules leaves the tables that the oldest rules lack out of the transcript. The rig compares them all the same.
+	suitsAllRules bool
 }
 
 func (s *script) command(d *datadriven.TestData) string {
@@ -125,7 +128,9 @@ func (s *script) command(d *datadriven.TestData) string {
 	}
 	if d.HasArg("+changes") {
 		for change := range step.results.Changes.All() {
-			fmt.Fprintln(&out, describeChange(change))
+			if !s.suitsAllRules || change.Key[0] != 'b' && change.Key[0] != 't' {
+				fmt.Fprintln(&out, describeChange(change))
+			}
 		}
 	}
 	return out.String()

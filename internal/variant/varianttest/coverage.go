@@ -61,10 +61,14 @@ var refusals = map[meta.Op]string{
 	meta.OpSetLongestTerm: "NOT_PERMITTED",
 	meta.OpRevoke:         "NOT_PERMITTED",
 	meta.OpPin:            "NOT_PERMITTED NOT_FOUND VERSION_MISMATCH",
+	meta.OpTrash:          "NOT_PERMITTED",
+	meta.OpTrashXattr:     "NOT_PERMITTED NO_ATTRIBUTE",
+	meta.OpDropTrash:      "NOT_PERMITTED NOT_FOUND NEEDS_HEAVY",
+	meta.OpSetGauge:       "NOT_PERMITTED",
 }
 
 // tables must each be seen to gain a record and, but for the globals, to lose one. The loss of a move record is left to testLimits.
-const tables = "acdeghjlnopqrsuwxyz"
+const tables = "abcdeghjlnopqrstuwxyz"
 
 // situation is a kind of success that the generator must reach.
 type situation func(call *meta.Call, reply *meta.Reply) bool
@@ -89,6 +93,9 @@ var situations = map[string]situation{
 	"AndSet":               flagged(meta.OpClose, meta.AndSet),
 	"WithXattrs":           flagged(meta.OpList, meta.WithXattrs),
 	"a partial listing":    partial(meta.OpList),
+	"a page of the trash":  partial(meta.OpTrash),
+	"too many deadlines":   func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpTrash && r.Cursor != 0 },
+	"lapsed trash":         func(_ *meta.Call, r *meta.Reply) bool { return r.Gauges != nil && r.Gauges.Lapsed > 0 },
 	"a partial feed":       partial(meta.OpChanges),
 	"some of the places":   partial(meta.OpPlaces),
 	"a partial revocation": partial(meta.OpRevoke),

@@ -68,7 +68,7 @@ func describeValue(field string, v reflect.Value) string {
 	case string:
 		return describeString(value)
 	case int64:
-		if field == "Files" || field == "Bytes" || field == "Term" {
+		if field == "Files" || field == "Bytes" || field == "Term" || field == "Used" {
 			return fmt.Sprint(value)
 		}
 		return time.Duration(value).String()
@@ -133,6 +133,9 @@ func describeReply(encoded []byte) string {
 	for _, place := range r.Places {
 		add(true, "place %s", describeFields(place))
 	}
+	for i := range r.Trash {
+		lines = append(lines, describeTrashed(&r.Trash[i]))
+	}
 	add(r.More, "more")
 	add(r.Session != 0, "session %d", r.Session)
 	add(r.Handle != 0, "handle %#x", r.Handle)
@@ -142,6 +145,9 @@ func describeReply(encoded []byte) string {
 	add(r.Cursor != 0, "cursor %s", describeCursor(r.Cursor))
 	add(r.Usage.Account != 0, "usage %s", describeFields(r.Usage))
 	add(r.Vault.Inode != 0, "vault %s", describeFields(r.Vault))
+	if r.Gauges != nil {
+		lines = append(lines, strings.TrimSpace("gauges "+describeFields(*r.Gauges)))
+	}
 	if r.Moves != nil {
 		add(true, "moves leap=%d count=%d directories=%v", r.Moves.Leap, r.Moves.Count, r.Moves.Directories)
 	}
@@ -180,8 +186,10 @@ func describeKey(key []byte) string {
 		return fmt.Sprintf("%c/%d", key[0], numberOf(key))
 	case key[0] == 'h' || key[0] == 'r' || key[0] == 'w':
 		return fmt.Sprintf("%c/%d/%#x", key[0], numberOf(key), key[9:])
-	case key[0] == 'c' && len(key) == 17:
-		return fmt.Sprintf("c/%d/%d", numberOf(key), numberOf(key[8:]))
+	case key[0] == 't' && len(key) >= 26:
+		return fmt.Sprintf("t/%d/%d/%s/%d", numberOf(key), numberOf(key[8:]), describeString(string(key[17:len(key)-9])), numberOf(key[len(key)-9:]))
+	case (key[0] == 'b' || key[0] == 'c') && len(key) == 17:
+		return fmt.Sprintf("%c/%d/%d", key[0], numberOf(key), numberOf(key[8:]))
 	case key[0] == 'p' && len(key) > 17:
 		return fmt.Sprintf("p/%d/%d/%s", numberOf(key), numberOf(key[8:]), describeString(string(key[17:])))
 	}

@@ -35,6 +35,7 @@ var usualWeights = [...]int{
 	meta.OpOpenSession: 2, meta.OpKeepAlive: 5, meta.OpCloseSession: 1, meta.OpOpen: 20, meta.OpClose: 20,
 	meta.OpNonce: 2, meta.OpAcquire: 12, meta.OpRenew: 5, meta.OpRelease: 6,
 	meta.OpMakeVault: 1, meta.OpSetQuota: 0, meta.OpSetUsage: 0, meta.OpSetShares: 1, meta.OpSetLongestTerm: 1, meta.OpRevoke: 1, meta.OpPin: 4,
+	meta.OpTrash: 8, meta.OpTrashXattr: 2, meta.OpDropTrash: 4, meta.OpSetGauge: 1,
 }
 
 var profiles = []profile{
@@ -42,14 +43,14 @@ var profiles = []profile{
 		name:    "mixed",
 		weights: map[meta.Op]int{meta.OpSetQuota: 3, meta.OpSetUsage: 3},
 		setUp:   func(g *generator) { g.mkdirs("a", "b", "ab") },
-		stories: []func(*generator){manyXattrs, manyHolds, manyLinks, symlinkChain, orphanTale, lockFight, deposit, swapUnderPaths, heldBeforeVault},
+		stories: []func(*generator){manyXattrs, manyHolds, manyLinks, symlinkChain, orphanTale, lockFight, deposit, swapUnderPaths, heldBeforeVault, trashTale, briefRoom},
 
 		storyEvery: 150, longestRound: 100, breadth: 200, anchorEvery: 8, oddNameEvery: 15,
 	},
 	{
 		name:    "conflicts",
 		weights: map[meta.Op]int{meta.OpRename: 120, meta.OpMkdir: 40, meta.OpRmdir: 30, meta.OpSymlink: 20, meta.OpRetain: 1, meta.OpHold: 0, meta.OpMakeVault: 0},
-		stories: []func(*generator){swapUnderPaths, swapUnderPaths, orphanTale, symlinkChain},
+		stories: []func(*generator){swapUnderPaths, swapUnderPaths, orphanTale, symlinkChain, trashTale},
 
 		storyEvery: 40, longestRound: 400, breadth: 15, anchorEvery: 4, oddNameEvery: 200,
 	},
@@ -65,7 +66,7 @@ var profiles = []profile{
 		name:    "volumes",
 		weights: map[meta.Op]int{meta.OpUsage: 20, meta.OpUnlink: 40, meta.OpSetXattr: 30, meta.OpHold: 0, meta.OpCloseSession: 2},
 		setUp:   makeVolumes,
-		stories: []func(*generator){tightenLimits, tightenLimits, tightenLimits, briefVolume, orphanTale},
+		stories: []func(*generator){tightenLimits, tightenLimits, tightenLimits, briefVolume, orphanTale, trashTale, briefRoom},
 
 		storyEvery: 30, longestRound: 200, breadth: 60, anchorEvery: 2, oddNameEvery: 5,
 	},

@@ -198,7 +198,7 @@ func forwardTale(g *generator) {
 func lockedRoot(g *generator) {
 	g.as(root, meta.Request{Op: meta.OpHold, Name: "root"})
 	for range 3 {
-		g.as(pick(g, root, root, super), meta.Request{Op: pick(g, meta.OpSetXattr, meta.OpRemoveXattr), Name: pick(g, meta.StoreXattr, meta.StoreXattr, "a")})
+		g.as(pick(g, root, root, super), meta.Request{Op: pick(g, meta.OpSetXattr, meta.OpRemoveXattr), Name: pick(g, meta.StoreXattr, meta.HomesXattr, "a")})
 	}
 	g.as(root, meta.Request{Op: meta.OpUnhold, Name: "root"})
 }

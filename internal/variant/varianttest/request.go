@@ -43,7 +43,8 @@ func (g *generator) call() meta.Call {
 
 func (g *generator) chooseCaller(call *meta.Call, subject *meta.Attr) {
 	call.Caller = pick(g, root, root, root, alice, alice, alice, bob, bob, carol, admin, super)
-	forOperators := call.Op >= meta.OpPlaces && call.Op <= meta.OpPin || call.Op == meta.OpHold || call.Op == meta.OpUnhold
+	forOperators := call.Op >= meta.OpPlaces && call.Op <= meta.OpPin || call.Op == meta.OpHold || call.Op == meta.OpUnhold ||
+		call.Op >= meta.OpTrash && call.Op <= meta.OpSetGauge
 	owner := slices.IndexFunc(callers, func(c meta.Caller) bool { return c.UID == subject.UID })
 	switch {
 	case forOperators && !g.oneIn(5):
@@ -190,6 +191,10 @@ func (g *generator) fitArguments(call *meta.Call, subject *meta.Attr) {
 		r.Period = pick[uint64](g, 0, 1, 2, 5, meta.MaxPeriodSeconds)
 	case meta.OpChanges:
 		r.Cursor = g.cursorFor(call, subject)
+	case meta.OpTrash, meta.OpTrashXattr, meta.OpDropTrash:
+		g.fitTrash(r)
+	case meta.OpSetGauge:
+		g.fitGauge(r)
 	case meta.OpMoves:
 		r.Cursor = pick(g, 0, 1, g.Uint64N(30), g.Uint64N(300), math.MaxUint64)
 	case meta.OpPin:
