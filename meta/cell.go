@@ -24,7 +24,7 @@ func InCell(cell int, number uint64) uint64 {
 
 // Localize turns the numbers of a request into those that their cell knows.
 func (r *Request) Localize() {
-	for _, number := range [...]*uint64{&r.Session, &r.At, &r.HintAt, &r.ToAt, &r.IfInode, &r.IfVersion, &r.Lease} {
+	for _, number := range [...]*uint64{&r.Session, &r.At, &r.HintAt, &r.ToAt, &r.IfInode, &r.IfVersion, &r.Lease, &r.Cached} {
 		*number &= 1<<numberBits - 1
 	}
 }
@@ -48,6 +48,10 @@ func (p *Reply) Globalize(cell int) {
 	}
 	for i := range p.Trash {
 		p.Trash[i].globalize(cell)
+	}
+	if p.Cache != nil {
+		p.Cache.ID = InCell(cell, p.Cache.ID)
+		p.Cache.Directory.globalize(cell)
 	}
 	p.Usage.Account = InCell(cell, p.Usage.Account)
 	p.Vault.Inode = InCell(cell, p.Vault.Inode)

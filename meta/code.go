@@ -46,9 +46,11 @@ const (
 	// flag Heavy or with a hint, so clients do not see them.
 	NeedsHeavy
 	PlaceNeeded
+	// Cached is such an answer too. The write must wait until a cache lease has ended.
+	Cached
 
 	// LastCode is the highest code.
-	LastCode = PlaceNeeded
+	LastCode = Cached
 )
 
 var codeNames = [...]string{
@@ -56,7 +58,7 @@ var codeNames = [...]string{
 	"NOT_PERMITTED", "INVALID", "NAME_TOO_LONG", "LOOP", "TOO_MANY_LINKS", "NO_ATTRIBUTE", "NO_SPACE",
 	"VERSION_MISMATCH", "CONFLICT", "LEASE_LOST", "BAD_HANDLE", "RETAINED", "CURSOR_EXPIRED",
 	"CROSS_VOLUME", "SESSION_ENDED", "STALE_REQUEST", "OVERLOADED", "NO_MAJORITY", "OUTCOME_UNKNOWN",
-	"NEEDS_HEAVY", "PLACE_NEEDED",
+	"NEEDS_HEAVY", "PLACE_NEEDED", "CACHED",
 }
 
 func (c Code) String() string {

@@ -11,7 +11,7 @@ import (
 var ErrMalformed = fmt.Errorf("%w: malformed encoding", Invalid)
 
 // requestFields is the number of fields in the wire form of a request.
-const requestFields = 39
+const requestFields = 40
 
 // Append appends the wire form of r: the operation, a uint with a bit for each
 // field that is not zero, and those fields. Numbers are uints (times as their
@@ -57,6 +57,7 @@ func (r *Request) Append(dst []byte) []byte {
 	w.str(r.HintName)
 	w.uint(uint64(r.Prefix))
 	w.uint(r.Files)
+	w.uint(r.Cached)
 	var bits [binary.MaxVarintLen64]byte
 	return slices.Insert(w.body, len(dst)+1, binary.AppendUvarint(bits[:0], w.present)...)
 }
@@ -115,6 +116,7 @@ func (r *Request) Decode(src string) error {
 	r.HintName = f.nonempty()
 	r.Prefix = uint8(f.nonzero(math.MaxUint8))
 	r.Files = f.nonzero(math.MaxUint64)
+	r.Cached = f.nonzero(math.MaxUint64)
 	if f.failed || f.rest != "" {
 		return ErrMalformed
 	}

@@ -22,8 +22,12 @@ func fullRequest() Request {
 
 func TestEveryFieldRoundTrips(t *testing.T) {
 	full := fullRequest()
-	requests := []Request{full}
+	// Cached excludes LeaseMode, and needs a write and a TTL.
+	requests := []Request{full, {Op: OpUnlink, Cached: 24, TTL: MaxCacheMillis}}
 	for field, value := range reflect.ValueOf(full).Fields() {
+		if field.Name == "Cached" {
+			continue
+		}
 		if value.IsZero() {
 			t.Fatalf("fullRequest does not set %s", field.Name)
 		}
@@ -37,6 +41,7 @@ func TestEveryFieldRoundTrips(t *testing.T) {
 	}
 	for _, want := range requests {
 		got := fullRequest() // Decode must overwrite all of it
+		got.Cached = 25
 		if err := got.Decode(string(want.Append(nil))); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v, %v\nwant %+v", got, err, want)
 		}

@@ -63,8 +63,12 @@ const (
 	OpDropTrash
 	OpSetGauge
 
+	OpCache
+	OpRenewCache
+	OpReleaseCache
+
 	// LastOp is the highest operation of any rules. Rules.LastOp gives that of one version.
-	LastOp = OpSetGauge
+	LastOp = OpReleaseCache
 )
 
 var opNames = [...]string{
@@ -74,6 +78,7 @@ var opNames = [...]string{
 	"OpenSession", "KeepAlive", "CloseSession", "Open", "Close", "Nonce", "Acquire", "Renew", "Release",
 	"Usage", "Places", "MakeVault", "SetQuota", "SetUsage", "SetShares", "SetLongestTerm", "Revoke", "Pin", "Moves",
 	"Trash", "TrashXattr", "DropTrash", "SetGauge",
+	"Cache", "RenewCache", "ReleaseCache",
 }
 
 func (o Op) String() string {

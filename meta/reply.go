@@ -138,6 +138,7 @@ type Reply struct {
 	Moves   *Moves
 	Trash   []Trashed
 	Gauges  *Gauges
+	Cache   *CacheLease
 }
 
 // Page is the entries of one List reply. They are decoded only when visited,
@@ -197,6 +198,7 @@ const (
 	tagMoves
 	tagTrash
 	tagGauges
+	tagCache
 )
 
 // skipTag consumes the next section's tag, if it is the given one.
@@ -312,6 +314,8 @@ func (p *Reply) Decode(src string) error {
 			p.Trash = append(p.Trash, r.trashed())
 		case tagGauges:
 			p.Gauges = r.gauges()
+		case tagCache:
+			p.Cache = r.cacheLease()
 		default:
 			r.fail()
 		}

@@ -65,6 +65,8 @@ type Request struct {
 	// Lease is the subject of a lease operation. On a write to the tree it is a
 	// fence: the write fails unless the session still holds that lease.
 	Lease uint64
+	// Cached is a cache lease that the write gives up, for a successor of TTL if it can have one.
+	Cached uint64
 
 	// Space makes Acquire take a lock, and GetLease look for one that would
 	// conflict. The lock covers Length bytes from Start, or with Length 0 all of them.
@@ -112,6 +114,9 @@ func (r *Request) Check() error {
 	problem := r.checkFields()
 	if problem == "" {
 		problem = r.checkOperation()
+	}
+	if problem == "" && (r.Cached != 0 || r.Op.IsCaching()) {
+		problem = r.checkCaching()
 	}
 	if problem != "" {
 		return fmt.Errorf("%w: %s", Invalid, problem)

@@ -26,7 +26,7 @@ const (
 // r uses. Under older ones it is answered Invalid and leaves no retry record,
 // just as a program that cannot decode it would answer.
 func (r *Request) Needs() Rules {
-	if r.Op > Rules5.LastOp() || r.Flags&Abandon != 0 {
+	if r.Op > Rules5.LastOp() || r.Flags&Abandon != 0 || r.Cached != 0 {
 		return Rules6
 	}
 	return OldestRules

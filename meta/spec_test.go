@@ -23,7 +23,7 @@ func TestTheSpecificationGivesTheseConstants(t *testing.T) {
 	for _, row := range regexp.MustCompile("`(\\w+)` \\| ([0-9,]+) \\|").FindAllStringSubmatch(string(text), -1) {
 		stated[row[1]] = row[2]
 	}
-	quotas := map[string]string{"sessions": "Sessions", "handles": "Handles", "leases": "Leases", "retry units": "Retries", "watches": "Watches"}
+	quotas := map[string]string{"sessions": "Sessions", "handles": "Handles", "leases": "Leases", "retry units": "Retries", "watches": "Watches", "cache leases": "CacheLeases"}
 	for _, row := range regexp.MustCompile(`\| ([a-z ]+) \| [^|]+ \| ([0-9,]+) \| ([0-9,]+) \| ([0-9,]+) \|`).FindAllStringSubmatch(string(text), -1) {
 		table := quotas[row[1]]
 		stated["Share"+table] = row[2]

@@ -34,6 +34,9 @@ func (r *Request) Weight() Weight {
 	} else if hasLimit {
 		weight += int(r.Limit) / 16
 	}
+	if r.Op == OpRenewCache || r.Op == OpReleaseCache {
+		weight += len(r.Value) / 8 / 4
+	}
 	weight += (slashes(r.Path) + slashes(r.ToPath)) / 16
 	weight += (len(r.Path) + len(r.ToPath) + len(r.Value)) / 1024
 	return Weight(weight)

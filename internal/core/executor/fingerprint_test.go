@@ -23,7 +23,7 @@ import (
 // would be judged a liar during an upgrade. docs/VERSIONS.md says what to do instead.
 var fingerprints = map[meta.Rules]string{
 	5: "2b56b12ee4727f73f93895b9",
-	6: "60aab36df0ca8b7be056d174",
+	6: "cc27480fcfb265f03160ca45",
 }
 
 func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
@@ -52,6 +52,8 @@ func limitsOf(rules meta.Rules) []int64 {
 	if rules >= meta.Rules6 {
 		limits = append(limits, meta.SlotCursors, meta.KeptMoves)
 		limits = append(limits, meta.SpanMillis, meta.PeriodSpans, meta.TrashDeadlines, meta.TrashFactor, meta.RoomUnit)
+		limits = append(limits, meta.MaxCacheMillis, meta.RecallMillis, meta.ContendedMillis, meta.BanMillis, meta.CacheBatch)
+		limits = append(limits, meta.ShareCacheLeases, meta.UserCacheLeases, meta.MaxCacheLeases)
 	}
 	return limits
 }
@@ -100,6 +102,7 @@ type script struct {
 	handles []uint64
 	leases  []meta.Lease
 	trash   []meta.TrashKey
+	caches  []uint64
 }
 
 // play returns the round's changes.
@@ -114,6 +117,14 @@ func (s *script) play(t *testing.T, machine variant.Machine, number uint64) reco
 	for _, lease := range s.leases {
 		if lease.Deadline <= round.LeaseTime {
 			round.Decisions = append(round.Decisions, lease.ID, lease.Deadline)
+		}
+	}
+	if s.rules >= meta.Rules6 {
+		// No reply gives the deadline of a cache record.
+		for _, timer := range machine.Fired(0, 100, nil) {
+			if timer.ID != s.session {
+				round.Decisions = append(round.Decisions, timer.ID, timer.Deadline)
+			}
 		}
 	}
 	encoded, err := proto.Marshal(round)
@@ -153,6 +164,9 @@ func (s *script) learn(ops []meta.Op, replies []byte) {
 		s.leases = keepLatest(s.leases, reply.Lease)
 		for _, trashed := range reply.Trash {
 			s.trash = keepLatest(s.trash, trashed.TrashKey)
+		}
+		if reply.Cache != nil {
+			s.caches = keepLatest(s.caches, reply.Cache.ID)
 		}
 	}
 }
@@ -241,6 +255,13 @@ func (s *script) request(op meta.Op) *meta.Request {
 		r = oneOf(s, s.trash...).Request(op)
 	case meta.OpSetGauge:
 		r.Mode = meta.GaugeSpan
+	case meta.OpCache, meta.OpRenewCache, meta.OpReleaseCache:
+		r.Session = 0
+		r.Value = meta.LeaseList(oneOf(s, s.caches...), oneOf(s, s.caches...))
+	case meta.OpMkdir:
+		if s.rules >= meta.Rules6 && r.LeaseMode == 0 {
+			r.Cached = oneOf(s, s.caches...)
+		}
 	case meta.OpSetLongestTerm:
 		r.Period = 1000 + s.Uint64N(100)
 	case meta.OpRetain, meta.OpMakeVault:

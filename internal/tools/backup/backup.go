@@ -12,7 +12,7 @@ import (
 	"ledgerline/internal/tools/backup/spill"
 )
 
-// The tables of spec/SPEC.md §2 that are copied, which are all but leases, retry records and move records.
+// The tables of spec/SPEC.md §2 that are copied, which are all but leases, cache records, retry records and move records.
 const (
 	accountTable   = 'a'
 	eventTable     = 'c'

@@ -42,6 +42,7 @@ func (r *request) setAttr() meta.Code {
 
 // change saves the subject's new node, stamped, announces that, and replies with attr.
 func (r *request) change(subject *inode, n node) {
+	r.disturb(subject)
 	changed := &inode{n, subject.place}
 	r.stamp(changed, r.number)
 	r.addBytes(r.accountOfInode(subject), changed.charge(), subject.charge())

@@ -51,6 +51,7 @@ func (c *Checker) Check(m *Machine) error {
 	a.checkFeeds()
 	a.checkMoves()
 	a.checkTrash()
+	a.checkCacheRecords()
 	a.checkAccounts(c.TrueAccounts)
 	for number, i := range a.inodes {
 		a.require(i.isOrphan() || a.places[number] == max(i.links, 1), "inode %d has %d places and %d links", number, a.places[number], i.links)

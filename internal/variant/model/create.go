@@ -119,6 +119,7 @@ func (r *request) link() meta.Code {
 	}
 	r.needRoom(r.Caller.UID, r.accountOf(p))
 	r.raiseGauge(meta.GaugeUsed, uint64(subject.uid), meta.RoomUnit)
+	r.disturb(subject)
 	r.sealLinked(subject, p)
 	r.delete(subject.backKey())
 	subject.prefix = 0

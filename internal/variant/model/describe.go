@@ -37,6 +37,8 @@ func decodeAny(table byte, d decoder) any {
 		return decodeHandle(d)
 	case jobTable:
 		return decodeJob(d)
+	case cacheTable:
+		return decodeCacheRecord(d)
 	case leaseTable:
 		return decodeLease(d)
 	case retryTable:

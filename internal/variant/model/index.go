@@ -21,6 +21,9 @@ const (
 	lockIndex         = 'k' // inode, lease
 	watchIndex        = 'f' // name, key of the watch record
 	slotIndex         = 'c' // slot: those that feeds have
+	leasedIndex       = 'D' // directory: its cache leases
+	recallIndex       = 'R' // directory, recall
+	banIndex          = 'B' // name: its bans
 )
 
 func named(table byte, name string) string { return string(encoder{table}.bytes(name)) }
@@ -59,6 +62,8 @@ func (s *state) indexEntries(k string, value decoder) map[string]int {
 		} else {
 			entries[key(lockIndex, l.inode, numberIn(k, 0))] = 1
 		}
+	case cacheTable:
+		return decodeCacheRecord(value).indexEntries(numberIn(k, 0))
 	case retryTable:
 		uses(retryUnits, s.session(numberIn(k, 0)).name, 1+len(decodeRetry(value).reply)/meta.RetryUnitBytes)
 	case watchTable:

@@ -75,6 +75,7 @@ func (r *request) enter(n node, p place) *inode {
 // leave deletes an inode's entry, and with it the node unless the file is shared.
 // The caller enters the node elsewhere, or disposes of it.
 func (r *request) leave(i *inode) {
+	r.disturb(i)
 	r.delete(i.entryKey())
 	r.delete(i.backKey())
 	r.countEntry(i, -1)
@@ -82,6 +83,7 @@ func (r *request) leave(i *inode) {
 
 func (r *request) countEntry(i *inode, change int) {
 	directory := r.current(i.directory)
+	r.disturb(directory)
 	directory.size += uint64(change)
 	if i.isDirectory() {
 		directory.subdirectories += uint64(change)

@@ -19,6 +19,8 @@ var (
 	leases     = quota{leaseTable, 32768, 1_500_000, 2_000_000}
 	retryUnits = quota{retryTable, 8192, 750_000, 1_000_000}
 	watches    = quota{watchTable, 16, 3072, 4096}
+
+	cacheLeases = quota{cacheTable, 1024, 150_000, 200_000}
 )
 
 func (q quota) useKey(name string) string { return string([]byte{useIndex, q.table}) + name }

@@ -12,6 +12,7 @@ const (
 	globalsTable   = 'g'
 	handleTable    = 'h'
 	jobTable       = 'j'
+	cacheTable     = 'k'
 	leaseTable     = 'l'
 	moveTable      = 'm'
 	sharedTable    = 'n'

@@ -26,6 +26,7 @@ const (
 	movesTag
 	trashTag
 	gaugesTag
+	cacheTag
 )
 
 // The extras of attributes.

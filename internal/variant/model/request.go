@@ -22,6 +22,7 @@ type request struct {
 	// These measure the effects, for the last table of §6. No write touches two accounts.
 	destroyedXattrs    uint64
 	anchored           []uint64 // directories, each once
+	disturbed          []uint64 // directories (§21), perhaps twice
 	eventBytes, spread int
 	charged            uint64 // the account
 	fileRise, byteRise big.Int
@@ -64,6 +65,9 @@ var operations = map[meta.Op]func(*request) meta.Code{
 	meta.OpUsage:          (*request).usage,
 	meta.OpPlaces:         (*request).places,
 	meta.OpMoves:          (*request).moves,
+	meta.OpCache:          (*request).cache,
+	meta.OpRenewCache:     (*request).renewCache,
+	meta.OpReleaseCache:   (*request).releaseCache,
 	meta.OpMakeVault:      forOperators((*request).makeVault),
 	meta.OpSetQuota:       forOperators((*request).setQuota),
 	meta.OpSetUsage:       forOperators((*request).setUsage),
@@ -124,7 +128,7 @@ func (r *request) write() []byte {
 	}
 	reply := r.attempt()
 	code := meta.Code(reply[0])
-	if code != meta.NeedsHeavy && code != meta.PlaceNeeded {
+	if code != meta.NeedsHeavy && code != meta.PlaceNeeded && code != meta.Cached {
 		r.put(retryKey(r.Session, r.ID), retry{r.ID, r.leaseTime, string(reply)}.encode())
 	}
 	return reply
@@ -141,8 +145,14 @@ func (r *request) attempt() []byte {
 	if code == meta.OK {
 		code = r.checkEffects()
 	}
+	if code == meta.OK {
+		code = r.passCacheLeases()
+	}
 	if code != meta.OK {
 		r.undo(before)
+		if code == meta.Cached {
+			r.recall()
+		}
 		return code.Reply()
 	}
 	r.updateAccount()

@@ -61,7 +61,7 @@ func (s *Store) Start(leaseTime uint64, now time.Duration) (variant.Machine, err
 func (s *Store) NewMachine(leaseTime uint64, now time.Duration) *Machine {
 	m := &Machine{state: newState(s.records.Copy()), timers: newTimers(), appliedAt: now, purgedAt: now}
 	m.leaseTime = leaseTime
-	for _, table := range []byte{leaseTable, sessionTable} {
+	for _, table := range []byte{cacheTable, leaseTable, sessionTable} {
 		for k, value := range m.scan(key(table)) {
 			m.timers.arm(timerOf(k, value))
 		}

@@ -39,6 +39,8 @@ func timerOf(k, value string) variant.Timer {
 		return variant.Timer{ID: numberIn(k, 0), Deadline: decodeLease(decoder(value)).deadline}
 	case value != "" && k[0] == sessionTable:
 		return variant.Timer{ID: numberIn(k, 0), Deadline: decodeSession(decoder(value)).deadline}
+	case value != "" && k[0] == cacheTable:
+		return variant.Timer{ID: numberIn(k, 0), Deadline: decodeCacheRecord(decoder(value)).deadline}
 	}
 	return variant.Timer{}
 }
@@ -53,9 +55,12 @@ func (ts *timers) arm(t variant.Timer) {
 // decide applies a decision that is not void.
 func (m *Machine) decide(t variant.Timer) {
 	delete(m.timers.live, t)
-	if m.has(key(leaseTable, t.ID)) {
+	switch {
+	case m.has(key(leaseTable, t.ID)):
 		m.delete(key(leaseTable, t.ID))
-	} else {
+	case m.has(key(cacheTable, t.ID)):
+		m.endCacheRecord(t.ID)
+	default:
 		m.endSession(t.ID)
 	}
 }

@@ -157,6 +157,9 @@ func (s *script) learn(call *meta.Call, reply meta.Reply) {
 	if reply.Handle != 0 {
 		count("h", reply.Handle)
 	}
+	if reply.Cache != nil {
+		count("k", reply.Cache.ID)
+	}
 	if reply.Cursor != 0 {
 		s.known["last"] = reply.Cursor
 	}
@@ -185,6 +188,8 @@ func (s *script) setup(calls []meta.Call) string {
 			made = append(made, fmt.Sprint("session=", reply.Session))
 		case reply.Lease.ID != 0:
 			made = append(made, fmt.Sprint("lease=", reply.Lease.ID))
+		case reply.Cache != nil:
+			made = append(made, fmt.Sprint("cache=", reply.Cache.ID))
 		case op == meta.OpWatch:
 			made = append(made, "cursor="+describeCursor(reply.Cursor))
 		}
@@ -225,6 +230,9 @@ func (s *script) parseCall(caller string, args []datadriven.CmdArg) (call meta.C
 		if arg.Key == "+groups" {
 			call.Caller.GID, call.Caller.Groups = s.parseGroups(arg.Vals)
 		}
+		if arg.Key == "+leases" {
+			call.Value = s.parseLeases(arg.Vals)
+		}
 		if strings.HasPrefix(arg.Key, "+") {
 			continue
 		}
@@ -242,6 +250,15 @@ func (s *script) parseCall(caller string, args []datadriven.CmdArg) (call meta.C
 		call.ID = s.lastID
 	}
 	return call
+}
+
+func (s *script) parseLeases(words []string) (list string) {
+	for _, word := range words {
+		var number uint64
+		s.parseField(reflect.ValueOf(&number).Elem(), "+leases", word)
+		list += meta.LeaseList(number)
+	}
+	return list
 }
 
 func (s *script) parseGroups(words []string) (gid uint32, further []uint32) {

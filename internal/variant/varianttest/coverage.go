@@ -54,6 +54,7 @@ var refusals = map[meta.Op]string{
 	meta.OpAcquire:        "VERSION_MISMATCH ACCESS_DENIED CONFLICT NO_SPACE",
 	meta.OpRenew:          "LEASE_LOST",
 	meta.OpRelease:        "LEASE_LOST",
+	meta.OpCache:          "NOT_FOUND NOT_DIRECTORY ACCESS_DENIED CONFLICT NO_SPACE",
 	meta.OpMakeVault:      "NOT_PERMITTED VERSION_MISMATCH NOT_DIRECTORY NOT_FOUND EXISTS INVALID NOT_EMPTY RETAINED",
 	meta.OpSetQuota:       "NOT_PERMITTED INVALID",
 	meta.OpSetUsage:       "NOT_PERMITTED INVALID",
@@ -68,7 +69,7 @@ var refusals = map[meta.Op]string{
 }
 
 // tables must each be seen to gain a record and, but for the globals, to lose one. The loss of a move record is left to testLimits.
-const tables = "abcdeghjlnopqrstuwxyz"
+const tables = "abcdeghjklnopqrstuwxyz"
 
 // situation is a kind of success that the generator must reach.
 type situation func(call *meta.Call, reply *meta.Reply) bool
@@ -111,6 +112,11 @@ var situations = map[string]situation{
 	"a lock on the root": func(c *meta.Call, r *meta.Reply) bool {
 		return c.Space != 0 && c.Op == meta.OpAcquire && r.Lease.Inode == meta.Root
 	},
+	"a cache lease in a vault": func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpCache && r.Vault.Inode != 0 },
+	"a renewed cache lease": func(c *meta.Call, r *meta.Reply) bool {
+		return c.Op == meta.OpRenewCache && strings.Contains(r.Value, "\x01")
+	},
+	"a successor":        func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpClose && r.Cache != nil },
 	"a fenced write":     func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpSetAttr && c.Lease != 0 },
 	"a guarded write":    func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpSetAttr && c.IfVersion != 0 },
 	"a lock":             func(c *meta.Call, _ *meta.Reply) bool { return c.Op == meta.OpAcquire && c.Space != 0 },
@@ -195,6 +201,10 @@ func (seen *coverage) check(t *testing.T) {
 			wanted = append(wanted, op.String()+" "+code)
 		}
 	}
+	for op := meta.OpCreate; op <= meta.OpUnhold; op++ {
+		wanted = append(wanted, op.String()+" CACHED")
+	}
+	wanted = append(wanted, "Close CACHED", "MakeVault CACHED")
 	for _, table := range []byte(tables) {
 		wanted = append(wanted, tableChange(table, false), tableChange(table, table != 'g'))
 	}

@@ -9,13 +9,13 @@ import (
 	"ledgerline/internal/variant"
 )
 
-// deadlines has the deadline of every session and lease that has a timer, by number.
+// deadlines has the deadline of every session, lease and cache record that has a timer, by number.
 type deadlines map[uint64]uint64
 
 func (d deadlines) follow(changes record.Batch) {
 	for c := range changes.All() {
 		switch {
-		case c.Key[0] != 's' && c.Key[0] != 'l':
+		case c.Key[0] != 's' && c.Key[0] != 'l' && c.Key[0] != 'k':
 		case c.Deleted || deadlineOf(c) == 0:
 			delete(d, numberOf(c.Key))
 		default:
@@ -24,13 +24,17 @@ func (d deadlines) follow(changes record.Batch) {
 	}
 }
 
-// deadlineOf reads the record of a session or a lease.
+// deadlineOf reads the record of a session or a lease, or a cache record.
 func deadlineOf(c record.Change) uint64 {
 	rest := c.Value
 	next := func() uint64 {
 		v, n := binary.Uvarint(rest)
 		rest = rest[n:]
 		return v
+	}
+	if c.Key[0] == 'k' {
+		next()
+		return next()
 	}
 	if first := next(); c.Key[0] == 's' {
 		rest = rest[first:]

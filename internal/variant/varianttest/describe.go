@@ -144,6 +144,9 @@ func describeReply(encoded []byte) string {
 	add(r.Value != "", "value %s", describeString(r.Value))
 	add(r.Cursor != 0, "cursor %s", describeCursor(r.Cursor))
 	add(r.Usage.Account != 0, "usage %s", describeFields(r.Usage))
+	if r.Cache != nil {
+		add(true, "cache %d %s", r.Cache.ID, describeFields(r.Cache.Directory))
+	}
 	add(r.Vault.Inode != 0, "vault %s", describeFields(r.Vault))
 	if r.Gauges != nil {
 		lines = append(lines, strings.TrimSpace("gauges "+describeFields(*r.Gauges)))

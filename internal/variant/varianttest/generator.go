@@ -27,6 +27,7 @@ type generator struct {
 	watched, defaulted         []uint64
 	paths                      []string    // from the root
 	sent                       []meta.Call // in sessions
+	holders                    []cacheHolder
 	// anchors are the directories that the profile made, and keeps coming back to.
 	anchors []uint64
 }
@@ -165,6 +166,9 @@ func (g *generator) learn(call *meta.Call, reply *meta.Reply) {
 	}
 	if attr.DefaultMode != 0 {
 		remember(&g.defaulted, attr.Inode, 30)
+	}
+	if reply.Cache != nil {
+		remember(&g.holders, cacheHolder{call.Caller.Name, reply.Cache.ID}, 30)
 	}
 	if attr.Watched {
 		remember(&g.watched, attr.Inode, 12)

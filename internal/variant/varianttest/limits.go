@@ -22,6 +22,7 @@ func testLimits(t *testing.T, v Variant) {
 			r.finish()
 		})
 	}
+	run("cache leases", testCacheQuota)
 	run("depth", testDepth)
 	run("deep feed", testDeepFeed)
 	run("pages", testPageLimits)

@@ -36,6 +36,7 @@ var usualWeights = [...]int{
 	meta.OpNonce: 2, meta.OpAcquire: 12, meta.OpRenew: 5, meta.OpRelease: 6,
 	meta.OpMakeVault: 1, meta.OpSetQuota: 0, meta.OpSetUsage: 0, meta.OpSetShares: 1, meta.OpSetLongestTerm: 1, meta.OpRevoke: 1, meta.OpPin: 4,
 	meta.OpTrash: 8, meta.OpTrashXattr: 2, meta.OpDropTrash: 4, meta.OpSetGauge: 1,
+	meta.OpCache: 0, meta.OpRenewCache: 0, meta.OpReleaseCache: 0,
 }
 
 var profiles = []profile{
@@ -101,6 +102,7 @@ var profiles = []profile{
 
 		storyEvery: 300, longestRound: 150, breadth: 30, anchorEvery: 3, oddNameEvery: 50, keepsRetries: true,
 	},
+	cacheProfile,
 }
 
 // mkdirs makes anchors that anybody may use.

@@ -35,6 +35,7 @@ func (g *generator) call() meta.Call {
 		call.IfInode = pick(g, 0, subject.Inode, subject.Inode, subject.Parent, pick(g, g.inodes...))
 		call.IfVersion = pick(g, 0, subject.Version, subject.Version, subject.Inode)
 	}
+	g.fitCaching(&call)
 	if call.Session != 0 && call.Op.NeedsID() {
 		g.sent = append(g.sent[max(len(g.sent)-300, 0):], call)
 	}

@@ -40,6 +40,8 @@ type rig struct {
 	now  time.Duration // the executors' clock
 	// begun is the round that the model has begun, or nil.
 	begun *step
+	// observe, unless nil, is called when a round has begun, with no call, and after each of its writes.
+	observe func(call *meta.Call, reply []byte)
 }
 
 func newRig(t testing.TB, variants ...Variant) *rig { return newLoadedRig(t, nil, 0, variants...) }
@@ -105,6 +107,9 @@ func (r *rig) begin() {
 	r.next.Purge = false
 	r.begun = s
 	r.model.Begin(&s.round, s.now, &s.results)
+	if r.observe != nil {
+		r.observe(nil, nil)
+	}
 }
 
 // add adds a call to the round that has begun. It returns the reply to a write, and nil for a read.
@@ -121,7 +126,11 @@ func (r *rig) add(call meta.Call) []byte {
 		return nil
 	}
 	r.begun.round.Writes = append(r.begun.round.Writes, call)
-	return r.model.Write(&call)
+	reply := r.model.Write(&call)
+	if r.observe != nil {
+		r.observe(&call, reply)
+	}
+	return reply
 }
 
 // end ends the round, answers its reads, and passes it on to the variants.

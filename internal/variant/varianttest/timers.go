@@ -74,6 +74,7 @@ func testTimers(t *testing.T, v Variant) {
 	run("renewed or released", testTimersReplaced)
 	run("decided", testTimersDecided)
 	run("revoked", testTimersRevoked)
+	run("cache records", testCacheTimers)
 	run("after Start", func(f *referee) {
 		f.acquire(10, 500, 3000)
 		f.pass(200*time.Millisecond, 10*time.Millisecond)
