@@ -266,6 +266,12 @@ func (s *Store) enrol(ctx context.Context, cells []*cell) error {
 
 // record gives a cell the store, if its assignment is as expected, and then has the store bear the marker of the cell's founding.
 func (s *Store) record(ctx context.Context, k *cell, expected func(*assignment) bool) error {
+	if k.hasTrash {
+		err := s.MarkTrash(ctx, k.index)
+		if err != nil {
+			return err
+		}
+	}
 	var founding string
 	err := update(ctx, s.client, k.index, func(a *assignment) error {
 		if !expected(a) {

@@ -90,6 +90,14 @@ func (b *bucket) stat(ctx context.Context, locator string) (minio.ObjectInfo, er
 	})
 }
 
+// duplicate fails for an object of over 5 GiB, which one request cannot copy.
+func (b *bucket) duplicate(ctx context.Context, from, to string) error {
+	return persist(ctx, func(ctx context.Context) error {
+		_, err := b.s3.Client.CopyObject(ctx, minio.CopyDestOptions{Bucket: b.name, Object: b.prefix + to}, minio.CopySrcOptions{Bucket: b.name, Object: b.prefix + from})
+		return err
+	})
+}
+
 // get returns once the object has begun to arrive.
 func (b *bucket) get(ctx context.Context, locator string) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -189,20 +197,25 @@ func (b *bucket) removeMany(ctx context.Context, locators []string) error {
 }
 
 func (b *bucket) list(ctx context.Context, folder string) iter.Seq2[string, error] {
-	return b.listKeys(ctx, folder, false)
+	return b.listKeys(ctx, folder, minio.ListObjectsOptions{Recursive: true})
+}
+
+func (b *bucket) listTop(ctx context.Context, folder string) iter.Seq2[string, error] {
+	return b.listKeys(ctx, folder, minio.ListObjectsOptions{})
 }
 
 // listKeys goes on where a try broke off, which it can since S3 lists in order.
-func (b *bucket) listKeys(ctx context.Context, folder string, withVersions bool) iter.Seq2[string, error] {
+func (b *bucket) listKeys(ctx context.Context, folder string, options minio.ListObjectsOptions) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		w, last, wanted := newWatchdog(), "", true
 		err := w.persist(ctx, func(ctx context.Context) error {
-			options := minio.ListObjectsOptions{Prefix: b.prefix + folder + "/", Recursive: true, WithVersions: withVersions, StartAfter: last}
+			options.Prefix, options.StartAfter = b.prefix+folder+"/", last
 			for object := range b.s3.ListObjectsIter(ctx, b.name, options) {
 				if object.Err != nil {
 					return object.Err
 				}
-				if object.Key == last || object.Key <= options.StartAfter {
+				isSubfolder := !options.Recursive && strings.HasSuffix(object.Key, "/")
+				if isSubfolder || object.Key == last || object.Key <= options.StartAfter {
 					continue
 				}
 				last = object.Key

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -20,11 +21,17 @@ const (
 	maxGarbage = 4_000_000
 	// collectWidth is how many blobs are examined or removed at a time.
 	collectWidth = 64
+	// dropWidth is how many trash records are dropped at a time.
+	dropWidth = 512
 )
 
 // Collection is the outcome of Collect.
 type Collection struct {
 	Examined int `json:"examined"`
+	// FromTrash says that only the blobs of expired trash records were examined, and those that earlier runs had to keep.
+	FromTrash bool `json:"from_trash,omitempty"`
+	// Trashed blobs were examined and kept, since the trash can still bring them back.
+	Trashed int `json:"trashed,omitempty"`
 	// Unreferenced blobs were removed, except in a dry run.
 	Unreferenced int `json:"unreferenced"`
 	// Spared blobs are dead in this history of the cluster, but another may point at them.
@@ -72,12 +79,28 @@ func (m *Marked) add(s Sparing) {
 	m.By[i] = s
 }
 
+// CollectOptions say how CollectWith works.
+type CollectOptions struct {
+	DryRun bool
+	// Sweep examines every blob, even if no sweep is due.
+	Sweep bool
+	// AcceptLoss is as for CollectAcceptingLoss, and implies Sweep.
+	AcceptLoss bool
+}
+
 // collector is one run of Collect.
 type collector struct {
 	*Store
-	admin       *client.Client
-	dryRun      bool
-	acceptsLoss bool
+	CollectOptions
+	admin *client.Client
+	bulk  *client.Bulk
+
+	// gauges are each cell's from when the run began, or nil for one without a trash.
+	gauges []*meta.Gauges
+	// candidates are the blobs to examine, unless the run sweeps. unread has each cell's first record for which they had no room.
+	candidates map[string]bool
+	unread     map[int]meta.TrashKey
+	oldNotes   []string
 
 	status *client.Status
 	// seen and lineages are by cell. A cell that the client has not heard of, whose inodes would all seem gone, has no lineage.
@@ -87,6 +110,8 @@ type collector struct {
 	mu      sync.Mutex
 	result  Collection
 	garbage map[string]bool
+	// kept are the blobs that the next run must look at again.
+	kept []string
 	// oldTraces say nothing that a later one does not.
 	oldTraces []string
 	// summaries take their place. The later one may be a user's, who could remove it.
@@ -94,22 +119,40 @@ type collector struct {
 }
 
 // Collect removes the blobs that no file points at or ever can, of those that were made in this history
-// of the cluster and are known to no other, nor to a backup with a mark. It is safe beside any other use of the store, depends on no
+// of the cluster and are known to no other, nor to the trash or a backup with a mark. It is safe beside any other use of the store, depends on no
 // clock of the caller's, and needs an administrator's client.
 func (s *Store) Collect(ctx context.Context, c *client.Client, dryRun bool) (Collection, error) {
-	return (&collector{Store: s, admin: c, dryRun: dryRun}).run(ctx)
+	return s.CollectWith(ctx, c, CollectOptions{DryRun: dryRun})
 }
 
 // CollectAcceptingLoss also removes what Collect spares for other histories. It is the administrator's word
 // that no clone uses the store, and that nobody wants the writes that a rollback undid.
 func (s *Store) CollectAcceptingLoss(ctx context.Context, c *client.Client, dryRun bool) (Collection, error) {
-	return (&collector{Store: s, admin: c, dryRun: dryRun, acceptsLoss: true}).run(ctx)
+	return s.CollectWith(ctx, c, CollectOptions{DryRun: dryRun, AcceptLoss: true})
 }
 
-func (k *collector) run(ctx context.Context) (Collection, error) {
-	k.garbage = map[string]bool{}
-	k.summaries = map[trace]bool{}
-	err := k.survey(ctx)
+// CollectWith is Collect with all its options. It also drops the trash records that have expired.
+func (s *Store) CollectWith(ctx context.Context, c *client.Client, options CollectOptions) (Collection, error) {
+	k := &collector{
+		Store: s, CollectOptions: options, admin: c, bulk: c.Bulk(),
+		garbage: map[string]bool{}, summaries: map[trace]bool{}, unread: map[int]meta.TrashKey{},
+	}
+	err := k.run(ctx)
+	k.result.More = k.result.More || len(k.unread) > 0
+	return k.result, err
+}
+
+func (k *collector) run(ctx context.Context) error {
+	err := checkAdmin(ctx, k.admin)
+	if err == nil {
+		k.gauges, err = trashGauges(ctx, k.admin)
+	}
+	if err == nil {
+		err = k.plan(ctx)
+	}
+	if err == nil {
+		err = k.survey(ctx)
+	}
 	if err == nil {
 		err = k.abortUploads(ctx)
 	}
@@ -120,17 +163,58 @@ func (k *collector) run(ctx context.Context) (Collection, error) {
 		err = k.reconsider(ctx)
 	}
 	if err == nil && len(k.garbage) > 0 {
-		// A mark that this misses was made after these blobs had died, so its backup names none of them.
-		err = k.spareMarked(ctx)
+		err = k.spareWanted(ctx)
 	}
 	k.result.Unreferenced = len(k.garbage)
-	if err != nil || k.dryRun {
-		return k.result, err
+	if err != nil || k.DryRun {
+		return err
 	}
+	err = k.removeGarbage(ctx)
+	if err != nil || k.result.More {
+		return err
+	}
+	err = k.leaveNotes(ctx)
+	if err != nil {
+		return err
+	}
+	return k.dropExpired(ctx)
+}
+
+// spareWanted looks at the marks last. One that it misses was made after these blobs had died
+// and their records had expired or gone, so its backup names none of them.
+func (k *collector) spareWanted(ctx context.Context) error {
+	err := k.spareTrashed(ctx)
+	if err != nil {
+		return err
+	}
+	return k.spareMarked(ctx)
+}
+
+// names is a whole listing in a sweep. Otherwise it yields the traces, which show every
+// history that has confirmed a save, and then the candidates.
+func (k *collector) names(ctx context.Context, list func(context.Context, string) iter.Seq2[string, error]) iter.Seq2[string, error] {
+	if !k.result.FromTrash {
+		return list(ctx, k.cluster)
+	}
+	return func(yield func(string, error) bool) {
+		for name, err := range k.listTop(ctx, k.cluster) {
+			if !yield(name, err) || err != nil {
+				return
+			}
+		}
+		for name := range k.candidates {
+			if !yield(name, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (k *collector) removeGarbage(ctx context.Context) error {
 	for t := range k.summaries {
-		err = k.putEmpty(ctx, t.newName(k.cluster))
+		err := k.putEmpty(ctx, t.newName(k.cluster))
 		if err != nil {
-			return k.result, err
+			return err
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -138,7 +222,7 @@ func (k *collector) run(ctx context.Context) (Collection, error) {
 	for _, name := range slices.AppendSeq(k.oldTraces, maps.Keys(k.garbage)) {
 		group.Go(func() error { return k.destroy(ctx, name) })
 	}
-	return k.result, group.Wait()
+	return group.Wait()
 }
 
 // destroy goes on after what the bucket keeps, which a later run will find again.
@@ -152,6 +236,7 @@ func (k *collector) destroy(ctx context.Context, name string) error {
 	if k.garbage[name] {
 		k.result.Unreferenced--
 		k.result.Locked++
+		k.keep(name)
 	}
 	return nil
 }
@@ -159,7 +244,7 @@ func (k *collector) destroy(ctx context.Context, name string) error {
 // survey asks the cells after it has listed the store, so that an era which began meanwhile is not taken for a stranger.
 func (k *collector) survey(ctx context.Context) (err error) {
 	k.status, err = adminStatus(ctx, k.admin)
-	if err == nil && !k.dryRun {
+	if err == nil && !k.DryRun {
 		err = k.prepare(ctx, k.cluster) // an older release left it open
 	}
 	if unguarded, is := errors.AsType[unguardedError](err); is {
@@ -167,10 +252,10 @@ func (k *collector) survey(ctx context.Context) (err error) {
 		k.result.Unguarded, err = unguarded.count, nil
 	}
 	if err == nil {
-		k.seen, err = k.sight(ctx)
+		k.seen, err = k.sight(ctx, k.names(ctx, k.list))
 	}
 	k.lineages = map[int]*lineage{}
-	for index := 0; err == nil && index < len(k.status.Cells); index++ {
+	for index := 0; err == nil && index < min(len(k.status.Cells), len(k.gauges)); index++ {
 		if k.seen[index] != nil {
 			err = k.surveyCell(ctx, index)
 		}
@@ -188,9 +273,11 @@ func (k *collector) survey(ctx context.Context) (err error) {
 
 // reconsider comes after the last question about a file. A cell that was rolled
 // back since the survey has answered for a history that the survey did not see.
-func (k *collector) reconsider(ctx context.Context) error {
-	err := reprieve(ctx, k.admin, k.garbage)
-	if err != nil || k.acceptsLoss {
+func (k *collector) reconsider(ctx context.Context) (err error) {
+	if !k.result.FromTrash {
+		err = reprieve(ctx, k.admin, k.garbage)
+	}
+	if err != nil || k.AcceptLoss {
 		return err
 	}
 	err = k.survey(ctx)
@@ -202,6 +289,7 @@ func (k *collector) reconsider(ctx context.Context) error {
 		if !k.isOursAlone(o) {
 			delete(k.garbage, name)
 			k.result.Spared++
+			k.keep(name)
 		}
 	}
 	return nil
@@ -235,19 +323,20 @@ func (k *collector) spareMarked(ctx context.Context) error {
 		if kept[hashName(name)] {
 			delete(k.garbage, name)
 			k.result.Marked.Blobs++
+			k.keep(name)
 		}
 	}
 	return nil
 }
 
-// checkRoom sets More once the run has all that it can hold. Marked blobs do not count, or they could fill every run.
+// checkRoom sets More once the run has all that it can hold. Marked and trashed blobs do not count, or they could fill every run.
 func (k *collector) checkRoom(ctx context.Context) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if len(k.garbage)+len(k.oldTraces) < maxGarbage {
 		return ctx.Err()
 	}
-	err := k.spareMarked(ctx)
+	err := k.spareWanted(ctx)
 	k.result.More = len(k.garbage)+len(k.oldTraces) >= maxGarbage/2
 	return err
 }
@@ -270,7 +359,7 @@ func (k *collector) surveyCell(ctx context.Context, index int) error {
 	}
 	l, missing, err := k.traceLineage(ctx, k.admin, index)
 	for _, name := range missing {
-		if err == nil && !k.dryRun {
+		if err == nil && !k.DryRun {
 			err = k.mark(ctx, name)
 		}
 	}
@@ -311,7 +400,7 @@ func (k *collector) examineTrace(name string, t trace) {
 	last := k.seen[t.cell][t.era]
 	switch {
 	case l == nil:
-	case !l.isOwn(t.era, t.at) && k.acceptsLoss:
+	case !l.isOwn(t.era, t.at) && k.AcceptLoss:
 		k.oldTraces = append(k.oldTraces, name)
 	case t.at < last.at && l.isOwn(t.era, last.at):
 		k.oldTraces = append(k.oldTraces, name)
@@ -326,6 +415,7 @@ func (k *collector) examine(ctx context.Context, o origin) error {
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		k.result.Unchecked++
+		k.keep(o.name)
 		return nil
 	}
 	if !dead {
@@ -333,10 +423,11 @@ func (k *collector) examine(ctx context.Context, o origin) error {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.acceptsLoss || k.isOursAlone(o) {
+	if k.AcceptLoss || k.isOursAlone(o) {
 		k.garbage[o.name] = true
 	} else {
 		k.result.Spared++
+		k.keep(o.name)
 	}
 	return nil
 }

@@ -38,20 +38,23 @@ type inspection struct {
 	clusters map[string]bool
 }
 
-// checkTree reads the blob of every file that a walk finds.
+// checkTree reads the blob of every file that a walk finds, and then those of the trash, to which files may move meanwhile.
 func (in *inspection) checkTree(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inspectWidth)
 	err := eachEntry(ctx, in.client, func(e *walk.Entry) error {
 		file := &e.Attr
-		o, isBlob := parseLocator(file.Locator)
-		if isBlob && o.inode == file.Inode && !in.isVerified(o.name) {
+		o, isBlob := blobOf(file)
+		if isBlob && !in.isVerified(o.name) {
 			group.Go(func() error {
 				return in.verify(ctx, o, file.Digest, fmt.Sprintf("%q, inode %d, points at", e.Path(), file.Inode))
 			})
 		}
 		return ctx.Err()
 	})
+	if err == nil {
+		err = in.checkTrash(ctx)
+	}
 	return cmp.Or(group.Wait(), err)
 }
 

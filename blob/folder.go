@@ -123,6 +123,37 @@ func (f *folder) put(_ context.Context, locator string, data *io.SectionReader) 
 	return f.writeIn(dir, path.Base(locator), data, top)
 }
 
+// duplicate makes a hard link, which is as good as a copy since a blob is never changed in place.
+func (f *folder) duplicate(_ context.Context, from, to string) error {
+	top, err := os.Stat(f.path)
+	if err != nil {
+		return err
+	}
+	source, err := f.parent(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	dir, err := f.parent(to)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	name := path.Base(to)
+	err = callIn(dir, "link", name, func(at int) error { return unix.Linkat(int(source.Fd()), path.Base(from), at, name, 0) })
+	if err != nil {
+		return err
+	}
+	file, err := openIn(dir, name, unix.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err == nil {
+		err = errors.Join(f.makeDurable(dir, file, top), file.Close())
+	}
+	if err != nil {
+		return errors.Join(err, removeIn(dir, name))
+	}
+	return nil
+}
+
 // writeIn makes a durable file in a subfolder.
 func (f *folder) writeIn(dir *os.File, name string, data *io.SectionReader, top fs.FileInfo) error {
 	file, err := openIn(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, blobMode)
@@ -230,11 +261,15 @@ func (f *folder) listAll(ctx context.Context, dir string) iter.Seq2[string, erro
 }
 
 func (f *folder) list(_ context.Context, dir string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) { f.listBeneath(dir, yield) }
+	return func(yield func(string, error) bool) { f.listBeneath(dir, !strings.Contains(dir, "/"), yield) }
+}
+
+func (f *folder) listTop(_ context.Context, dir string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) { f.listBeneath(dir, false, yield) }
 }
 
 // listBeneath goes no deeper than blobs lie, and reports whether to go on.
-func (f *folder) listBeneath(name string, yield func(string, error) bool) bool {
+func (f *folder) listBeneath(name string, descends bool, yield func(string, error) bool) bool {
 	var entries []fs.DirEntry
 	dir, err := f.open(name, unix.O_DIRECTORY, 0)
 	if err == nil {
@@ -249,8 +284,8 @@ func (f *folder) listBeneath(name string, yield func(string, error) bool) bool {
 		more := true
 		if !entry.IsDir() {
 			more = yield(name+"/"+entry.Name(), nil)
-		} else if !strings.Contains(name, "/") {
-			more = f.listBeneath(name+"/"+entry.Name(), yield)
+		} else if descends {
+			more = f.listBeneath(name+"/"+entry.Name(), false, yield)
 		}
 		if !more {
 			return false

@@ -22,6 +22,7 @@ type cell struct {
 	// now is where it runs.
 	now       home
 	recovered bool
+	hasTrash  bool
 }
 
 const (
@@ -44,7 +45,7 @@ func surveyCell(ctx context.Context, c *client.Client, status *client.Status, in
 		shown := status.Cells[index]
 		now := homeOf(shown)
 		if len(now.Folders) > 0 {
-			return &cell{index: index, name: shown.Name, assignment: a, now: now, recovered: shown.LostBelow != 0}, nil
+			return &cell{index: index, name: shown.Name, assignment: a, now: now, recovered: shown.LostBelow != 0, hasTrash: shown.Rules >= meta.Rules6}, nil
 		}
 		if time.Since(began) > statusPatience {
 			return nil, fmt.Errorf("the status does not say where %s runs", shown.Name)
@@ -122,7 +123,8 @@ func (s *Store) checkFounding(ctx context.Context, k *cell) error {
 		if err != nil {
 			return err
 		}
-		if strings.HasPrefix(name, s.foundingMarker(k.index, "")) && name != s.foundingMarker(k.index, k.Founding) && !markPartForm.MatchString(name) {
+		founding, isOfCell := strings.CutPrefix(name, s.foundingMarker(k.index, ""))
+		if isOfCell && founding != k.Founding && founding != trashMarker && !markPartForm.MatchString(name) {
 			return s.foreignError(k, name)
 		}
 	}
@@ -169,7 +171,7 @@ func checkAtStart(ctx context.Context, c *client.Client, cells []*cell) error {
 	if err != nil {
 		return nil
 	}
-	seen, _ := s.sight(ctx)
+	seen, _ := s.sight(ctx, s.list(ctx, s.cluster))
 	for _, k := range cells {
 		// A recovery forgets its eras, and has told of its losses itself.
 		if len(seen[k.index]) == 0 || k.recovered {

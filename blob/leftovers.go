@@ -12,7 +12,7 @@ import (
 func (k *collector) abortUploads(ctx context.Context) error {
 	err := k.eachUpload(ctx, k.cluster, func(name string, abort func() error) error {
 		useless, err := k.isUseless(ctx, name)
-		if useless && !k.dryRun {
+		if useless && !k.DryRun {
 			err = abort()
 		}
 		if useless && err == nil {
@@ -44,7 +44,7 @@ func (k *collector) isUseless(ctx context.Context, name string) (bool, error) {
 	if !isBlob || meta.CellOf(o.inode) >= len(k.status.Cells) {
 		return false, nil
 	}
-	if l := k.lineages[meta.CellOf(o.inode)]; l != nil && !l.isOwn(o.era, 0) && !k.acceptsLoss {
+	if l := k.lineages[meta.CellOf(o.inode)]; l != nil && !l.isOwn(o.era, 0) && !k.AcceptLoss {
 		return false, nil // a clone may be at work on it
 	}
 	dead, err := isDead(ctx, k.admin, o)

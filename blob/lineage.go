@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"regexp"
 	"strconv"
 	"time"
@@ -85,11 +86,11 @@ type sighting struct {
 // sightings has those of one cell.
 type sightings map[era]sighting
 
-// sight lists the store, and returns what it shows of each cell that has blobs or traces.
-func (s *Store) sight(ctx context.Context) (map[int]sightings, error) {
+// sight returns what a listing of the store shows of each cell that has blobs or traces.
+func (s *Store) sight(ctx context.Context, listing iter.Seq2[string, error]) (map[int]sightings, error) {
 	byCell := map[int]sightings{}
 	count := 0
-	for name, err := range s.list(ctx, s.cluster) {
+	for name, err := range listing {
 		err = cmp.Or(err, ctx.Err())
 		if err != nil {
 			return nil, err

@@ -162,15 +162,21 @@ func (s *Store) removeMark(ctx context.Context, id string) error {
 	}
 	slices.Sort(parts[id])
 	for _, name := range slices.Backward(parts[id]) {
-		err = s.purge(ctx, name)
-		if errors.Is(err, errLocked) {
-			err = s.remove(ctx, name)
-		}
+		err = s.discard(ctx, name)
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// discard purges a blob, or hides it if the bucket forbids that.
+func (s *Store) discard(ctx context.Context, name string) error {
+	err := s.purge(ctx, name)
+	if errors.Is(err, errLocked) {
+		return s.remove(ctx, name)
+	}
+	return err
 }
 
 // markParts returns the names of all parts of marks, by ID.

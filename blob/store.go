@@ -45,6 +45,8 @@ type backend interface {
 	put(ctx context.Context, locator string, data *io.SectionReader) error
 	// replace is put for a blob that may be there, damaged.
 	replace(ctx context.Context, o origin, data *io.SectionReader) error
+	// duplicate is put for data that another blob has. It fails if the store cannot do that by itself.
+	duplicate(ctx context.Context, from, to string) error
 	get(ctx context.Context, locator string) (io.ReadCloser, error)
 	// remove succeeds if there is no such blob.
 	remove(ctx context.Context, locator string) error
@@ -53,6 +55,8 @@ type backend interface {
 	purge(ctx context.Context, locator string) error
 	// list yields the locators beneath a folder, and ends after an error.
 	list(ctx context.Context, folder string) iter.Seq2[string, error]
+	// listTop is list for those that are in no subfolder.
+	listTop(ctx context.Context, folder string) iter.Seq2[string, error]
 	// listAll is list, with what has been removed and not purged.
 	listAll(ctx context.Context, folder string) iter.Seq2[string, error]
 	// eachUpload visits the puts beneath a folder that are unfinished and that no listing shows, until a visit fails.

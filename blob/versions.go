@@ -25,7 +25,7 @@ func (b *bucket) listAll(ctx context.Context, folder string) iter.Seq2[string, e
 	if err == nil {
 		b.versioned.Store(&versioned)
 	}
-	return b.listKeys(ctx, folder, versioned)
+	return b.listKeys(ctx, folder, minio.ListObjectsOptions{Recursive: true, WithVersions: versioned})
 }
 
 // purge removes each version by its ID, since in a bucket with versions a plain removal frees nothing.

@@ -74,6 +74,18 @@ func (k TrashKey) Request(op Op) *Request {
 	return &Request{Op: op, Cursor: k.Deadline, HintAt: k.Directory, HintName: k.Name, Start: k.Version}
 }
 
+// Next returns the position just after k.
+func (k TrashKey) Next() TrashKey {
+	k.Version++
+	return k
+}
+
+// Compare orders the keys of one cell.
+func (k TrashKey) Compare(other TrashKey) int {
+	return cmp.Or(cmp.Compare(k.Deadline, other.Deadline), cmp.Compare(k.Directory, other.Directory),
+		cmp.Compare(k.Name, other.Name), cmp.Compare(k.Version, other.Version))
+}
+
 // Trashed is a trash record.
 type Trashed struct {
 	TrashKey
@@ -85,14 +97,82 @@ type Trashed struct {
 	Time   int64
 	// Attr is the inode as it was, with its small xattrs but without retention or holds.
 	Attr Attr
-
-	key, value string
+	// Shared says that it has had several names at once, so that other records may be of the same inode.
+	Shared bool
 }
 
-// Append adds the record's section to a reply.
-func (t *Trashed) Append(reply []byte) []byte {
-	reply = append(binary.AppendUvarint(append(reply, tagTrash), uint64(len(t.key))), t.key...)
-	return append(binary.AppendUvarint(reply, uint64(len(t.value))), t.value...)
+// TrashReply encodes a page for a gateway that has taken something out of it. Its nodes have only the parts that Trashed shows.
+func TrashReply(records []Trashed, more bool, cursor uint64) []byte {
+	reply := OK.Reply()
+	for _, t := range records {
+		key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{'t'}, t.Deadline), t.Directory)
+		key = binary.BigEndian.AppendUint64(append(append(key, t.Name...), 0), t.Version)
+		value := binary.AppendVarint(appendNumbers([]byte{byte(t.Kind)}, t.Account, uint64(t.UID)), t.Time)
+		value = t.appendNode(appendTexts(value, t.Caller))
+		reply = appendTexts(append(reply, tagTrash), string(key), string(value))
+	}
+	if more {
+		reply = append(reply, tagMore)
+	}
+	if cursor != 0 {
+		reply = appendNumbers(append(reply, tagCursor), cursor)
+	}
+	return reply
+}
+
+func (t *Trashed) appendNode(to []byte) []byte {
+	a := &t.Attr
+	parts := uint64(digestPart | locatorPart | smallPart | targetPart | devicePart | largePart)
+	if t.Shared {
+		parts |= linksPart
+	}
+	to = appendNumbers(append(to, byte(a.Type)), parts, a.Inode, a.Version-a.Inode, uint64(a.Mode), uint64(a.UID), uint64(a.GID), a.Size)
+	to = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(to, a.Ctime), a.Mtime-a.Ctime), a.Atime-a.Ctime)
+	to = appendTexts(append(to, a.Digest[:]...), a.Locator)
+	to = appendNumbers(to, uint64(len(a.SmallXattrs)))
+	for _, x := range a.SmallXattrs {
+		to = appendTexts(to, x.Name, x.Value)
+	}
+	if t.Shared {
+		to = appendNumbers(to, a.Nlink)
+	}
+	return appendNumbers(appendTexts(to, a.Text), a.Device, uint64(a.Xattrs)-uint64(len(a.SmallXattrs)), 0)
+}
+
+func appendNumbers(to []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		to = binary.AppendUvarint(to, number)
+	}
+	return to
+}
+
+func appendTexts(to []byte, texts ...string) []byte {
+	for _, text := range texts {
+		to = append(binary.AppendUvarint(to, uint64(len(text))), text...)
+	}
+	return to
+}
+
+// EncodeTrashWay gives the Value by which a user's read of the trash shows a gateway its way (spec/SPEC.md §17).
+func EncodeTrashWay(keys []TrashKey) string {
+	var way []byte
+	for _, k := range keys {
+		way = appendTexts(appendNumbers(way, k.Deadline, k.Directory&MaxNumber, k.Version), k.Name)
+	}
+	return string(way)
+}
+
+// DecodeTrashWay refuses a key that no request could have as its position.
+func DecodeTrashWay(way string) (keys []TrashKey, err error) {
+	for r := (reader{rest: way}); r.rest != ""; {
+		var k TrashKey
+		k.Deadline, k.Directory, k.Version, k.Name = r.u64(), r.u64(), r.u64(), r.str()
+		if r.failed || len(keys) == MaxSteps || k.Request(OpTrash).Check() != nil {
+			return nil, ErrMalformed
+		}
+		keys = append(keys, k)
+	}
+	return keys, nil
 }
 
 func (t *Trashed) globalize(cell int) {
@@ -107,14 +187,15 @@ func (r *reader) gauges() *Gauges {
 }
 
 func (r *reader) trashed() Trashed {
-	t := Trashed{key: r.str(), value: r.str()}
-	if len(t.key) < trashKeyBytes {
+	var t Trashed
+	key := r.str()
+	value := reader{rest: r.str()}
+	if len(key) < trashKeyBytes {
 		r.fail()
 		return t
 	}
-	number := func(offset int) uint64 { return binary.BigEndian.Uint64([]byte(t.key[offset : offset+8])) }
-	t.TrashKey = TrashKey{number(1), Place{number(9), t.key[17 : len(t.key)-9]}, number(len(t.key) - 8)}
-	value := reader{rest: t.value}
+	number := func(offset int) uint64 { return binary.BigEndian.Uint64([]byte(key[offset : offset+8])) }
+	t.TrashKey = TrashKey{number(1), Place{number(9), key[17 : len(key)-9]}, number(len(key) - 8)}
 	t.Kind = TrashKind(value.byte())
 	t.Account = value.u64()
 	t.UID = value.u32()
@@ -122,6 +203,8 @@ func (r *reader) trashed() Trashed {
 	t.Caller = value.str()
 	t.Attr = value.node()
 	t.Attr.Parent = t.Directory
+	t.Shared = t.Attr.Nlink != 0
+	t.Attr.Nlink = max(t.Attr.Nlink, 1)
 	if value.failed {
 		r.fail()
 	}
@@ -143,7 +226,7 @@ const (
 )
 
 func (r *reader) node() Attr {
-	a := Attr{Type: Type(r.byte()), Nlink: 1}
+	a := Attr{Type: Type(r.byte())}
 	parts := r.u64()
 	a.Inode = r.u64()
 	a.Version = a.Inode + r.u64()

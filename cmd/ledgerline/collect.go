@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+
+	"ledgerline/blob"
 )
 
 func init() {
@@ -12,8 +14,12 @@ func init() {
 		Short: "Remove the stored contents that no file points at",
 		Long: `Remove the stored contents that no file points at.
 
-It is safe while files are being written, renamed or held open. It spares what a backup
-names until that backup's mark is released (see "ledgerline store marks").
+It is safe while files are being written, renamed or held open. It spares what the trash
+can still bring back, and what a backup names until that backup's mark is released
+(see "ledgerline store marks").
+
+In a large store it examines only what has expired from the trash. It sweeps the whole
+store once a month, and whenever trash has lapsed because no run came for a whole period.
 
 It also spares what a clone, or a write that a rollback undid, may point at, and what older
 releases stored, since nothing shows in which history that was.`,
@@ -22,6 +28,9 @@ releases stored, since nothing shows in which history that was.`,
 	}
 	openStore := storeFlag(cmd)
 	dryRun := cmd.Flags().Bool("dry-run", false, "count, and remove nothing")
+	// This gains the room of what crashed writers left, up to a month sooner. It is off because it examines every blob.
+	// Turn it on after many saves have been cut off (journal/trash.md).
+	sweep := cmd.Flags().Bool("sweep", false, "examine every blob now, which also finds what crashed writers left")
 	// This gains the room of blobs that only another history names; how much was not measured. It is off because that history may still
 	// need them. Turn it on once no clone uses the store and no rollback is to be undone
 	// (journal/bugs/R18c-collect-in-another-history.md).
@@ -31,17 +40,19 @@ releases stored, since nothing shows in which history that was.`,
 		if err != nil {
 			return err
 		}
-		collect := store.Collect
-		if *acceptLoss {
-			collect = store.CollectAcceptingLoss
-		}
-		result, err := collect(in.ctx, in.Client, *dryRun)
+		result, err := store.CollectWith(in.ctx, in.Client, blob.CollectOptions{DryRun: *dryRun, Sweep: *sweep, AcceptLoss: *acceptLoss})
 		if err != nil {
 			return err
 		}
 		text := fmt.Sprintf("removed %d of %d blobs", result.Unreferenced, result.Examined)
 		if *dryRun {
 			text = fmt.Sprintf("would remove %d of %d blobs", result.Unreferenced, result.Examined)
+		}
+		if result.FromTrash {
+			text += " that have left the trash"
+		}
+		if result.Trashed > 0 {
+			text += fmt.Sprintf("; kept %d that are in the trash (see `ledgerline trash`)", result.Trashed)
 		}
 		if result.Spared > 0 {
 			text += fmt.Sprintf("; spared %d that another history of the cluster may point at (see --accept-loss)", result.Spared)

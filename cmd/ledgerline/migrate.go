@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgerline/blob"
 	"ledgerline/client"
 	"ledgerline/internal/tools/backup"
 	"ledgerline/meta"
@@ -31,11 +32,12 @@ const (
 // migration takes one cell from rules 5 to rules 6 (spec/SPEC.md §19). Every step is safe to repeat, and to take beside clients.
 type migration struct {
 	*invocation
-	admin    client.Admin
-	index    int
-	cell     backup.Live
-	job      backup.Job
-	warnings io.Writer
+	admin     client.Admin
+	index     int
+	cell      backup.Live
+	job       backup.Job
+	warnings  io.Writer
+	openStore func(context.Context, *client.Client) (*blob.Store, error)
 	// began is by the cell's clock.
 	began time.Time
 
@@ -61,6 +63,9 @@ func (m *migration) run() error {
 	default:
 		err = m.refuseDefaults()
 	}
+	if err == nil && status.Rules < meta.Rules6 {
+		err = m.markStore()
+	}
 	if err == nil {
 		err = m.admin.SwitchRules(m.ctx, meta.Rules6)
 	}
@@ -75,6 +80,18 @@ func (m *migration) run() error {
 		return advised{fmt.Errorf("the cell follows rules 6, but its migration has not ended: %w; run `ledgerline switch-rules 6` again", err)}
 	}
 	return nil
+}
+
+// markStore keeps the last release's collect from the trash. A store that is set later is marked then.
+func (m *migration) markStore() error {
+	store, err := m.openStore(m.ctx, m.Client)
+	if err == nil {
+		err = store.MarkTrash(m.ctx, m.index)
+	}
+	if err == nil || errors.Is(err, blob.ErrNoStore) {
+		return nil
+	}
+	return fmt.Errorf("nothing was switched, since the store must first be marked against an older collect: %w", err)
 }
 
 func nodesWithout(rules meta.Rules, cell client.CellStatus) string {

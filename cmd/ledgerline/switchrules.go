@@ -26,13 +26,17 @@ unless every node's program has those rules; "ledgerline status" says when they 
 The switch to rules 6 is refused while a directory has a default retention, or a file
 beneath one is still being written. Afterwards it protects the paths of older locks, and
 corrects the volumes' figures. For that it copies the cell twice, as fsck does, while
-clients go on. If it is interrupted, run it again: "status" has an alarm until it has ended.`,
+clients go on. If it is interrupted, run it again: "status" has an alarm until it has ended.
+
+Rules 6 keep a trash. So the store of contents must be within reach: it first gets a
+marker that makes the last release's collect refuse.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cell := command.Flags().String("cell", "", "the `NAME` of the cell, if there are several")
 	o := new(backupOptions)
 	o.addScratch(command, "$TMPDIR")
 	o.addRate(command)
+	openStore := storeFlag(command)
 	command.ValidArgsFunction = cobra.NoFileCompletions
 	root.AddCommand(reading(command, func(in *invocation) error {
 		rules, err := strconv.ParseUint(in.args[0], 10, 32)
@@ -46,7 +50,7 @@ clients go on. If it is interrupted, run it again: "status" has an alarm until i
 		if meta.Rules(rules) == meta.Rules6 {
 			err = o.withCells(in, func(cells []backup.Live) error {
 				index := max(slices.Index(in.Cells(), *cell), 0)
-				m := &migration{invocation: in, admin: admin, index: index, cell: cells[index], job: o.job(command, os.TempDir()), warnings: command.ErrOrStderr()}
+				m := &migration{invocation: in, admin: admin, index: index, cell: cells[index], job: o.job(command, os.TempDir()), warnings: command.ErrOrStderr(), openStore: openStore}
 				return m.run()
 			})
 		} else {

@@ -23,8 +23,7 @@ const (
 	largeValueTable = 'y'
 
 	numberedKeyBytes = 1 + 8
-	// A backlink has the longest key.
-	maxKeyBytes = numberedKeyBytes + 8 + meta.MaxName
+	maxKeyBytes      = meta.MaxTrashKey
 )
 
 // largeTables are those that grow with the files, ascending.

@@ -205,6 +205,10 @@ func (g *gateway) submitNow(who *identity, r voter.Request) {
 		r.To.Deliver(r.Tag, meta.CursorExpired.Reply())
 		return
 	}
+	if r.Op.ReadsTrash() && !who.admin {
+		g.submitTrashView(who, r)
+		return
+	}
 	r = g.withLocalCursors(who, r)
 	r.To = withPins(who, r)
 	if r.Weight == meta.HeavyWeight {

@@ -9,7 +9,7 @@ import (
 // firstPage is short, because a well chosen prefix is shared by few names.
 const firstPage = 16
 
-// operator is the gateway as a caller. What it reads as one reaches no client: it
+// operator is the gateway as a caller. Apart from trashView, it shows no client what it reads as one: a search
 // only chooses a hint, and the executors check the client's own rights at that place.
 var operator = (&meta.Caller{Name: "gateway", Admin: true}).Append(nil)
 

@@ -15,6 +15,7 @@ import (
 // The tables of spec/SPEC.md §2 that are copied, which are all but leases, cache records, retry records and move records.
 const (
 	accountTable   = 'a'
+	gaugeTable     = 'b'
 	eventTable     = 'c'
 	directoryTable = 'd'
 	entryTable     = 'e'
@@ -26,6 +27,7 @@ const (
 	backlinkTable  = 'p'
 	parentTable    = 'q'
 	sessionTable   = 's'
+	trashTable     = 't'
 	sharesTable    = 'u'
 	watchTable     = 'w'
 	xattrTable     = 'x'

@@ -22,6 +22,7 @@ type dossier struct {
 	children         children
 	lengths, values  []largeXattr
 	open, written    bool
+	isDestroyed      bool
 
 	isSession, hasHandles bool
 	feeds                 uint64
@@ -49,6 +50,12 @@ func (t *tree) weigh(d *dossier, kind byte, fact *decoder) {
 		d.table = fact.byte()
 		d.at = meta.Place{Directory: fact.be64(), Name: fact.bytes()}
 		d.node = decodeNode(fact.left)
+	case destroyedFact:
+		t.require(d.table == 0 && !d.isDestroyed, "inode %d is in the trash as destroyed, but has another node", d.number)
+		if d.table == 0 {
+			d.isDestroyed = true
+			d.node = decodeNode(fact.left)
+		}
 	case stubFact:
 		d.stubs = appendUpTo(meta.MaxLinks, d.stubs, fact.place())
 	case backlinkFact:
@@ -107,6 +114,10 @@ func (t *tree) judge(d *dossier) {
 	t.require(highest < t.base || t.base == 0, "the number %d is in use, but the base is only %d", highest, t.base)
 	t.require(d.isSession || !d.hasHandles, "session %d does not exist, but has handles", d.number)
 	t.judgeFeed(d)
+	if d.isDestroyed {
+		t.judgeXattrs(d)
+		d.lengths, d.values = nil, nil
+	}
 	if d.table == 0 {
 		unused := len(d.stubs)+len(d.backlinks)+len(d.lengths)+len(d.values) == 0 && d.children.count == 0 && !d.open
 		t.require(unused, "inode %d does not exist, but has names, entries, xattrs or handles", d.number)

@@ -8,11 +8,13 @@ import (
 	"ledgerline/internal/core/record"
 )
 
-// Locators visits the locator of every file in a backup that Export has written.
+// Locators visits the locator of every file in a backup that Export has written, and of what its trash can still bring back.
 func (j Job) Locators(ctx context.Context, file *io.SectionReader, visit func(locator string)) error {
-	_, err := j.read(ctx, file, "marking", func(_ *format.Cell, records record.Batch) error {
+	_, err := j.read(ctx, file, "marking", func(cell *format.Cell, records record.Batch) error {
 		for c := range records.All() {
-			if !holdsNode(c.Key[0], c.Value) {
+			if c.Key[0] == trashTable && keyNumber(c.Key) > cell.LeaseMillis {
+				c.Value = (&decoder{left: c.Value}).trashed().node
+			} else if !holdsNode(c.Key[0], c.Value) {
 				continue
 			}
 			locator := decodeNode(c.Value).Locator

@@ -26,6 +26,7 @@ const (
 	accountPart
 	anchorPart
 	lastPinnedPart
+	overwrittenPart
 )
 
 // The states of a vault's member, after plain.
@@ -41,6 +42,7 @@ type node struct {
 	prefix, subdirectories, links uint64
 	largeCount, largeBytes        uint64
 	holdNumber, pins, account     uint64
+	overwritten                   uint64
 
 	member      bool
 	sinceMillis uint64
@@ -110,6 +112,7 @@ func (n *node) encode() encoder {
 	add(accountPart, n.account != 0, parts.uint(n.account))
 	add(anchorPart, n.anchor != anchor{}, parts.uint(n.anchor.governanceSecond, n.anchor.complianceSecond, n.anchor.pinned.first).byte(n.anchor.draft))
 	add(lastPinnedPart, n.anchor.pinned.last != n.anchor.pinned.first, parts.uint(n.anchor.pinned.last))
+	add(overwrittenPart, n.overwritten != 0, parts.uint(n.overwritten))
 
 	head := make(encoder, 0, 64+len(parts)).byte(byte(n.Type))
 	head = head.uint(bits, n.Inode, n.Version-n.Inode, uint64(n.Mode), uint64(n.UID), uint64(n.GID), n.Size)
@@ -132,7 +135,7 @@ func decodeNode(value []byte) (n node) {
 	n.Ctime = d.int()
 	n.Mtime = n.Ctime + d.int()
 	n.Atime = n.Ctime + d.int()
-	for bit := uint64(1); bit <= lastPinnedPart; bit <<= 1 {
+	for bit := uint64(1); bit <= overwrittenPart; bit <<= 1 {
 		n.decodePart(parts&bit, d)
 	}
 	return n
@@ -187,6 +190,8 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.anchor.pinned.last = n.anchor.pinned.first
 	case lastPinnedPart:
 		n.anchor.pinned.last = d.uint()
+	case overwrittenPart:
+		n.overwritten = d.uint()
 	}
 }
 

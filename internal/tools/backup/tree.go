@@ -20,6 +20,7 @@ const maxBase = 1 << 60
 // in this order, and those of one kind in the order of their records.
 const (
 	nodeFact      = iota // the key and the value of its node
+	destroyedFact        // a trash record says that it is gone: its last node
 	stubFact             // a stub names it: the place
 	backlinkFact         // it has a backlink or a parent record: the table and the place
 	childrenFact         // it has entries: a count of children
@@ -131,6 +132,10 @@ func (t *tree) file(table byte, key, value *decoder) (sound bool) {
 	case accountTable:
 		t.note(key.be64(), accountFact, nil)
 		skipNumbers(value, 4)
+	case gaugeTable:
+		return isSoundGauge(key.be64(), key.be64(), value.int())
+	case trashTable:
+		return t.fileTrashed(key, value)
 	case sharesTable:
 		return key.rest() != "" && value.uint() >= 2
 	case sessionTable:

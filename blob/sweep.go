@@ -1,0 +1,174 @@
+package blob
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"ledgerline/meta"
+)
+
+// A collection either sweeps, which examines every blob, or takes its candidates from the expired trash. It leaves notes in cellsDir:
+//
+//	swept-CELL-LAPSED-TIME-RANDOM   Empty. A whole sweep began at that lease time, when so many of the cell's records had lapsed.
+//	dead-RANDOM                     The names of blobs that may be dead and that no trash record will bring up again, one a line.
+//
+// Notes only say where to look. One that is lost or wrong costs room until the next sweep, and never a blob.
+var noteForm = regexp.MustCompile(`/(?:swept-(\d+)-(\d+)-(\d+)|dead)-[A-Z2-7]{8}$`)
+
+const (
+	// sweepEvery bounds how long the blobs of crashed writers stay, which no record names.
+	sweepEvery = 30 * 24 * time.Hour
+	// maxNoted is about 100 MB of names. A run that has to keep more leaves the next to sweep.
+	maxNoted = 1_000_000
+)
+
+// smallStore is how many blobs a sweep examines in about a second. A store that had fewer is swept again.
+var smallStore = 10_000
+
+// NoteDropped tells the next collection of the blobs of trash records that have been dropped early.
+func (s *Store) NoteDropped(ctx context.Context, locators []string) error {
+	var names []string
+	for _, locator := range locators {
+		o, isBlob := parseLocator(locator)
+		if isBlob {
+			names = append(names, o.name)
+		}
+	}
+	return s.noteDead(ctx, names)
+}
+
+func (s *Store) noteDead(ctx context.Context, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	list := strings.Join(names, "\n")
+	return s.put(ctx, cellsDir(s.cluster)+"/dead-"+rand.Text()[:8], io.NewSectionReader(strings.NewReader(list), 0, int64(len(list))))
+}
+
+// plan reads the notes, and gathers the candidates unless a sweep is due.
+func (k *collector) plan(ctx context.Context) error {
+	isSwept := make([]bool, len(k.gauges))
+	var lists []string
+	for name, err := range k.list(ctx, cellsDir(k.cluster)) {
+		if err != nil {
+			return err
+		}
+		note := noteForm.FindStringSubmatch(name)
+		if note == nil {
+			continue
+		}
+		k.oldNotes = append(k.oldNotes, name)
+		cell, err := strconv.Atoi(note[1])
+		if err != nil {
+			lists = append(lists, name)
+		} else if cell < len(isSwept) && stillHolds(note[2], note[3], k.gauges[cell]) {
+			isSwept[cell] = true
+		}
+	}
+	if k.Sweep || k.AcceptLoss || slices.Contains(isSwept, false) {
+		return nil
+	}
+	k.result.FromTrash = true
+	k.candidates = map[string]bool{}
+	for _, list := range lists {
+		err := k.readDead(ctx, list)
+		if err != nil {
+			return err
+		}
+	}
+	if len(k.candidates) >= maxGarbage/2 {
+		k.result.FromTrash, k.candidates = false, nil
+		return nil
+	}
+	return k.eachExpired(ctx, k.takeExpired)
+}
+
+// stillHolds reports whether a sweep is recent, and every record that has left the trash since was seen by a collection.
+func stillHolds(lapsed, began string, now *meta.Gauges) bool {
+	at, err := strconv.ParseUint(began, 10, 64)
+	return err == nil && now != nil && lapsed == fmt.Sprint(now.Lapsed) && now.LeaseTime-at < uint64(sweepEvery.Milliseconds())
+}
+
+func (k *collector) readDead(ctx context.Context, list string) error {
+	stored, err := k.get(ctx, list)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // another run has dealt with it
+	}
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	lines := bufio.NewScanner(stored)
+	for len(k.candidates) < maxGarbage/2 && lines.Scan() {
+		k.takeCandidate(parseName(lines.Text()))
+	}
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return nil // a crash has left zeros
+	}
+	return lines.Err()
+}
+
+func (k *collector) takeExpired(cell int, t *meta.Trashed) bool {
+	if len(k.candidates) >= maxGarbage*3/4 {
+		k.unread[cell] = t.TrashKey
+		return false
+	}
+	k.takeCandidate(blobOf(&t.Attr))
+	return true
+}
+
+// takeCandidate leaves out the blobs of the cluster from whose backup this one was made.
+func (k *collector) takeCandidate(o origin, isBlob bool) {
+	if isBlob && o.cluster == k.cluster {
+		k.candidates[strings.Clone(o.name)] = true
+	}
+}
+
+// keep has the next run look again at a blob that this one could not remove.
+func (k *collector) keep(name string) {
+	if len(k.kept) <= maxNoted {
+		k.kept = append(k.kept, name)
+	}
+}
+
+// leaveNotes follows a run that has examined all that it set out to.
+func (k *collector) leaveNotes(ctx context.Context) error {
+	mustSweep := len(k.kept) > maxNoted || slices.Contains(k.gauges, nil) || !k.result.FromTrash && k.result.Examined < smallStore
+	if mustSweep {
+		return k.removeNotes(ctx)
+	}
+	err := k.noteDead(ctx, k.kept)
+	if k.result.FromTrash {
+		k.oldNotes = slices.DeleteFunc(k.oldNotes, func(name string) bool { return strings.Contains(name, "/swept-") })
+	} else {
+		for cell, g := range k.gauges {
+			if err == nil {
+				err = k.putEmpty(ctx, fmt.Sprintf("%s/swept-%d-%d-%d-%s", cellsDir(k.cluster), cell, g.Lapsed, g.LeaseTime, rand.Text()[:8]))
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return k.removeNotes(ctx)
+}
+
+func (k *collector) removeNotes(ctx context.Context) error {
+	for _, name := range k.oldNotes {
+		err := k.discard(ctx, name)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// trashMarker is borne by the store for each cell that has a trash. Release 95de1ea takes it for another
+// founding of the cell, and so refuses to collect or to set the store, which would destroy the trash. Its error shows the name.
+const trashMarker = "has-a-trash-so-use-a-newer-ledgerline"
+
+// MarkTrash is called before a cell is switched to rules 6.
+func (s *Store) MarkTrash(ctx context.Context, cell int) error {
+	err := s.mark(ctx, s.foundingMarker(cell, trashMarker))
+	if errors.Is(err, fs.ErrExist) {
+		return nil // another command has just done so
+	}
+	return err
+}
+
+// Duplicate is Put for the contents that a trash record names. The copy has a name of its own, so the old blob stays dead.
+// Where the store can make it, by a link or inside the bucket, nothing is read.
+func (s *Store) Duplicate(ctx context.Context, file, former *meta.Attr) (client.Content, error) {
+	o, err := ownOrigin(former)
+	if err != nil {
+		return client.Content{}, err
+	}
+	content := client.Content{Size: former.Size, Digest: former.Digest, Locator: former.Locator}
+	name := newName(s.cluster, file, s.presentEra(ctx, meta.CellOf(file.Inode)))
+	err = s.duplicate(ctx, o.name, name)
+	if err != nil {
+		return s.PutCopy(ctx, file, content) // which also says best what is wrong
+	}
+	content.Locator = name + former.Locator[len(o.name):]
+	return content, s.checkOrRemove(ctx, file.Inode, name)
+}
+
+// blobOf returns the blob that an inode points at, if that was made for it.
+func blobOf(file *meta.Attr) (origin, bool) {
+	o, isBlob := parseLocator(file.Locator)
+	return o, isBlob && o.inode == file.Inode
+}
+
+// trashGauges returns those of each cell, with nil for one that has no trash.
+func trashGauges(ctx context.Context, c *client.Client) ([]*meta.Gauges, error) {
+	all := make([]*meta.Gauges, len(c.Cells()))
+	for cell := range all {
+		var err error
+		all[cell], err = c.Gauges(ctx, cell)
+		if err != nil && !errors.Is(err, client.ErrNoTrash) {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+// eachUnexpired visits the blobs of a cell's trash records whose deadlines are after a lease time.
+// It reads the cell's trash even if there was none when that time was taken, since the cell may have been switched since.
+func eachUnexpired(ctx context.Context, c *client.Client, cell int, after uint64, visit func(origin, *meta.Trashed)) error {
+	for t, err := range c.Bulk().Trash(ctx, client.TrashQuery{Cell: cell}, after+1) {
+		if errors.Is(err, meta.Invalid) {
+			_, err = c.Gauges(ctx, cell)
+			if errors.Is(err, client.ErrNoTrash) {
+				return nil
+			}
+			return cmp.Or(err, errors.New("a cell's rules were switched meanwhile"))
+		}
+		if err != nil {
+			return err
+		}
+		o, isBlob := blobOf(&t.Attr)
+		if isBlob {
+			visit(o, t)
+		}
+	}
+	return nil
+}
+
+// leaseTimeIn takes the gauges of a cell without a trash too.
+func leaseTimeIn(g *meta.Gauges) uint64 {
+	if g == nil {
+		return 0
+	}
+	return g.LeaseTime
+}
+
+// checkTrash is checkTree for what can still be brought back.
+func (in *inspection) checkTrash(ctx context.Context) error {
+	gauges, err := trashGauges(ctx, in.client)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(inspectWidth)
+	for cell := 0; err == nil && cell < len(gauges); cell++ {
+		err = eachUnexpired(ctx, in.client, cell, leaseTimeIn(gauges[cell]), func(o origin, t *meta.Trashed) {
+			group.Go(func() error {
+				if in.isVerified(o.name) || in.former != nil && errors.Is(in.former.find(ctx, o.name), fs.ErrNotExist) {
+					return nil
+				}
+				return in.verify(ctx, o, t.Attr.Digest, fmt.Sprintf("%q in the trash, inode %d, points at", t.Name, t.Attr.Inode))
+			})
+		})
+	}
+	return cmp.Or(group.Wait(), err)
+}
+
+// spareTrashed takes from the garbage what can still be brought back. The write that
+// killed a blob put its record too, so a reading that begins after it was found dead meets that.
+func (k *collector) spareTrashed(ctx context.Context) error {
+	for cell := range k.lineages {
+		err := eachUnexpired(ctx, k.admin, cell, leaseTimeIn(k.gauges[cell]), func(o origin, _ *meta.Trashed) {
+			if k.garbage[o.name] {
+				delete(k.garbage, o.name)
+				k.result.Trashed++
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachExpired visits the records that had expired when the run began, until a visit returns false. No write adds to those.
+func (k *collector) eachExpired(ctx context.Context, visit func(cell int, t *meta.Trashed) bool) error {
+	for cell, g := range k.gauges {
+		if g == nil {
+			continue
+		}
+		for t, err := range k.bulk.Trash(ctx, client.TrashQuery{Cell: cell}, 0) {
+			if err != nil {
+				return err
+			}
+			if t.Deadline > g.LeaseTime || !visit(cell, t) {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// dropExpired comes last, so that the next run repeats whatever this one has not finished.
+func (k *collector) dropExpired(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(dropWidth)
+	err := k.eachExpired(ctx, func(cell int, t *meta.Trashed) bool {
+		unread, hasStopped := k.unread[cell]
+		if hasStopped && t.Compare(unread) >= 0 {
+			return false
+		}
+		group.Go(func() error { return k.bulk.DropTrash(ctx, t, new(meta.User)) })
+		return true
+	})
+	return cmp.Or(group.Wait(), err)
+}

@@ -1,0 +1,145 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"ledgerline/meta"
+)
+
+// ErrNoTrash says that a cell has yet to be switched to rules 6.
+var ErrNoTrash = fmt.Errorf("%w: the cell has no trash before `ledgerline switch-rules 6`", meta.Invalid)
+
+// Gauges returns the figures of one cell's trash, and the room that the caller uses there.
+func (c *Client) Gauges(ctx context.Context, cell int) (*meta.Gauges, error) {
+	k, err := c.cell(cell)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := k.do(ctx, nil, &meta.Request{Op: meta.OpUsage, Flags: meta.WithDetails})
+	if err != nil {
+		return nil, err
+	}
+	if reply.Gauges == nil {
+		return nil, ErrNoTrash
+	}
+	return reply.Gauges, nil
+}
+
+// SetTrashPeriod sets how long every cell keeps what is removed or overwritten from now on. The shortest is 168 ms.
+func (c *Client) SetTrashPeriod(ctx context.Context, period time.Duration) error {
+	span := max((period.Milliseconds()+meta.PeriodSpans-1)/meta.PeriodSpans, 1)
+	return c.tellEveryCell(ctx, &meta.Request{Op: meta.OpSetGauge, Mode: meta.GaugeSpan, Size: uint64(span)})
+}
+
+// SetTrashLimit limits the contents that a volume's trash may keep. With 0 that is meta.TrashFactor times its quota.
+func (c *Client) SetTrashLimit(ctx context.Context, account, bytes uint64) error {
+	return errorOf(c.Do(ctx, &meta.Request{Op: meta.OpSetGauge, Mode: meta.GaugeTrashLimit, At: account, Size: bytes}))
+}
+
+// TrashQuery selects records of one cell's trash.
+type TrashQuery struct {
+	Cell int
+	// Directory is the one that they were in. With 0, which is for administrators, it may be any.
+	Directory uint64
+	// Name, unless empty, is the one that they had there.
+	Name string
+	// Way has the records of the removed directories that lead from a live one to Directory, its own included.
+	// Only a user needs it.
+	Way []meta.TrashKey
+}
+
+// inCell is meta.InCell for the numbers 0 and 1 too, so that they lead a request to that cell.
+func inCell(cell int, number uint64) uint64 { return uint64(cell)*(meta.MaxNumber+1) | number }
+
+// TrashPage returns the records from a position on, as far as one reply holds them, and the position that follows, or nil.
+// Of a user's files it has those that she owned or removed.
+func (b *Bulk) TrashPage(ctx context.Context, q TrashQuery, from meta.TrashKey) ([]meta.Trashed, *meta.TrashKey, error) {
+	request := from.Request(meta.OpTrash)
+	request.At, request.Name = inCell(q.Cell, q.Directory), q.Name
+	request.Value = b.wayFor(q.Way)
+	reply, err := b.Do(ctx, request)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case !reply.More:
+		return reply.Trash, nil, nil
+	case reply.Cursor > from.Deadline:
+		return reply.Trash, &meta.TrashKey{Deadline: reply.Cursor}, nil
+	case len(reply.Trash) == 0:
+		return nil, nil, errors.New("the listing of the trash does not advance")
+	}
+	next := reply.Trash[len(reply.Trash)-1].Next()
+	return reply.Trash, &next, nil
+}
+
+func (b *Bulk) wayFor(keys []meta.TrashKey) string {
+	if b.client.admin {
+		return ""
+	}
+	return meta.EncodeTrashWay(keys)
+}
+
+// Trash yields the records whose deadlines are not before a lease time, in the order of their keys. It ends after an error.
+func (b *Bulk) Trash(ctx context.Context, q TrashQuery, deadline uint64) iter.Seq2[*meta.Trashed, error] {
+	return func(yield func(*meta.Trashed, error) bool) {
+		for from := (&meta.TrashKey{Deadline: deadline}); from != nil; {
+			records, next, err := b.TrashPage(ctx, q, *from)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for i := range records {
+				if !yield(&records[i], nil) {
+					return
+				}
+			}
+			from = next
+		}
+	}
+}
+
+// TrashXattrs returns all the extended attributes of a record that q has selected. The large
+// ones are kept once for each inode, so they are its last, even if the record is of an earlier time.
+func (b *Bulk) TrashXattrs(ctx context.Context, q TrashQuery, t *meta.Trashed) ([]meta.Xattr, error) {
+	small := t.Attr.SmallXattrs
+	if int(t.Attr.Xattrs) == len(small) {
+		return small, nil
+	}
+	var large []meta.Xattr
+	request := &meta.Request{Op: meta.OpTrashXattr, At: t.Attr.Inode, Value: b.wayFor(q.Beneath(t).Way)}
+	for len(large) < meta.MaxXattrs {
+		reply, err := b.Do(ctx, request)
+		if errors.Is(err, meta.NoAttribute) || err == nil && len(reply.Names) == 0 {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		request.Name = reply.Names[0]
+		large = append(large, meta.Xattr{Name: request.Name, Value: reply.Value})
+	}
+	return append(large, small...), nil
+}
+
+// Beneath returns the query for what was in a removed directory, whose record q has selected.
+func (q TrashQuery) Beneath(directory *meta.Trashed) TrashQuery {
+	return TrashQuery{Cell: q.Cell, Directory: directory.Attr.Inode, Way: append(q.Way[:len(q.Way):len(q.Way)], directory.TrashKey)}
+}
+
+// DropTrash drops a record for good, unless it has gone. It is for operators, and as may make an administrator one.
+func (b *Bulk) DropTrash(ctx context.Context, t *meta.Trashed, as *meta.User) error {
+	request := t.Request(meta.OpDropTrash)
+	request.At, request.As = t.Attr.Inode, as
+	_, err := b.Do(ctx, request)
+	if errors.Is(err, meta.OutcomeUnknown) {
+		_, err = b.Do(ctx, request) // no key is used twice
+	}
+	if errors.Is(err, meta.NotFound) {
+		return nil
+	}
+	return err
+}

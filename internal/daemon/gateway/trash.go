@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"slices"
+	"strings"
+
+	"ledgerline/internal/core/voter"
+	"ledgerline/meta"
+)
+
+// The bits of one class of a mode.
+const (
+	mayRead   = 4
+	maySearch = 1
+)
+
+// trashView answers a user's read of the trash, which the executors show only to administrators (spec/SPEC.md §17).
+// It descends from a live directory, by the executors' word on that one and by the recorded modes of the removed ones.
+type trashView struct {
+	*followUp
+	user meta.User
+}
+
+func (g *gateway) submitTrashView(who *identity, r voter.Request) {
+	var call meta.Call
+	_ = call.Decode(string(r.Call)) // it has passed check
+	v := &trashView{followUp: newFollowUp(who, r), user: call.Caller.User}
+	v.next = v.begin
+	v.enqueue()
+}
+
+func (v *trashView) begin() {
+	way, err := meta.DecodeTrashWay(v.request.Value)
+	switch {
+	case err != nil:
+		v.finish(meta.Invalid.Reply())
+	case len(way) > 0 && way[0].Directory != 0:
+		v.enter(meta.Request{Op: meta.OpStat, At: way[0].Directory, Path: "."}, func() { v.descend(way) })
+	case len(way) > 0 || v.request.At == 0 || v.request.Op == meta.OpTrashXattr:
+		v.finish(meta.NotPermitted.Reply())
+	case v.request.Name != "":
+		v.enter(meta.Request{Op: meta.OpStat, At: v.request.At, Path: "."}, v.list)
+	default:
+		v.enter(meta.Request{Op: meta.OpList, At: v.request.At, Limit: 1}, v.list)
+	}
+}
+
+// enter goes on if the user may make a read of a live directory.
+func (v *trashView) enter(read meta.Request, then func()) {
+	v.demand(v.who.encoded, read, func(*meta.Reply) { then() })
+}
+
+// demand is ask for a read whose failure is the user's answer.
+func (v *trashView) demand(caller []byte, read meta.Request, then func(*meta.Reply)) {
+	v.ask(caller, read, func(reply *meta.Reply) {
+		if reply.Code != meta.OK {
+			v.finish(reply.Code.Reply())
+			return
+		}
+		then(reply)
+	})
+}
+
+// descend takes the rest of a way, whose first record lies in a directory that the user may search.
+func (v *trashView) descend(way []meta.TrashKey) {
+	read := way[0].Request(meta.OpTrash)
+	read.Limit = 1
+	v.demand(operator, *read, func(reply *meta.Reply) {
+		if len(reply.Trash) == 0 || reply.Trash[0].TrashKey != way[0] {
+			v.finish(meta.NotFound.Reply())
+			return
+		}
+		t, rest := &reply.Trash[0], way[1:]
+		leadsTo := v.request.At
+		if len(rest) > 0 {
+			leadsTo = rest[0].Directory
+		}
+		switch {
+		case t.Attr.Inode != leadsTo:
+			v.finish(meta.NotFound.Reply())
+		case len(rest) == 0 && v.request.Op == meta.OpTrashXattr:
+			v.showXattr(t)
+		case t.Attr.Type != meta.TypeDirectory || !v.may(maySearch, &t.Attr):
+			v.finish(meta.AccessDenied.Reply())
+		case len(rest) > 0:
+			v.descend(rest)
+		case v.request.Name == "" && !v.may(mayRead, &t.Attr):
+			v.finish(meta.AccessDenied.Reply())
+		default:
+			v.list()
+		}
+	})
+}
+
+func (v *trashView) owns(a *meta.Attr) bool { return v.user.UID == 0 || v.user.UID == a.UID }
+
+// may allows an owner everything, since she could have changed the mode.
+func (v *trashView) may(bit uint32, a *meta.Attr) bool {
+	if v.user.GID == a.GID || slices.Contains(v.user.Groups, a.GID) {
+		bit <<= 3
+	}
+	return v.owns(a) || a.Mode&bit != 0
+}
+
+func (v *trashView) hides(xattr string) bool {
+	return v.user.UID != 0 && strings.HasPrefix(xattr, "trusted.")
+}
+
+func (v *trashView) list() {
+	r := &v.request
+	v.listFrom(meta.TrashKey{Deadline: r.Cursor, Place: meta.Place{Directory: r.HintAt, Name: r.HintName}, Version: r.Start})
+}
+
+// listFrom passes over a page that has nothing for the user, since she could not go on from a name that she is not shown.
+func (v *trashView) listFrom(from meta.TrashKey) {
+	read := from.Request(meta.OpTrash)
+	read.At, read.Name, read.Limit = v.request.At, v.request.Name, v.request.Limit
+	v.demand(operator, *read, func(page *meta.Reply) {
+		var shown []meta.Trashed
+		for _, t := range page.Trash {
+			if t.Attr.Type == meta.TypeDirectory || v.owns(&t.Attr) || t.UID == v.user.UID {
+				shown = append(shown, v.censored(t))
+			}
+		}
+		if len(shown) == 0 && len(page.Trash) > 0 && page.More && page.Cursor == 0 {
+			v.listFrom(page.Trash[len(page.Trash)-1].Next())
+			return
+		}
+		v.finish(meta.TrashReply(shown, page.More, page.Cursor))
+	})
+}
+
+// censored keeps a user from reading a file by removing it.
+func (v *trashView) censored(t meta.Trashed) meta.Trashed {
+	a := &t.Attr
+	a.SmallXattrs = slices.DeleteFunc(a.SmallXattrs, func(x meta.Xattr) bool { return v.hides(x.Name) })
+	if v.may(mayRead, a) {
+		return t
+	}
+	a.Locator, a.SmallXattrs = "", nil
+	if a.Digest != (meta.Digest{}) {
+		a.Digest = meta.HiddenDigest
+	}
+	return t
+}
+
+// showXattr trusts the recorded mode only if it was the inode's last, as its large xattrs are.
+func (v *trashView) showXattr(t *meta.Trashed) {
+	if !v.owns(&t.Attr) && (t.Kind != meta.Destroyed || !v.may(mayRead, &t.Attr)) {
+		v.finish(meta.AccessDenied.Reply())
+		return
+	}
+	v.demand(operator, meta.Request{Op: meta.OpTrashXattr, At: t.Attr.Inode, Name: v.request.Name}, func(reply *meta.Reply) {
+		if slices.ContainsFunc(reply.Names, v.hides) {
+			v.request.Name = reply.Names[0]
+			v.showXattr(t)
+			return
+		}
+		v.finish(v.reply)
+	})
+}
