@@ -21,8 +21,6 @@ const (
 	maxGarbage = 4_000_000
 	// collectWidth is how many blobs are examined or removed at a time.
 	collectWidth = 64
-	// dropWidth is how many trash records are dropped at a time.
-	dropWidth = 512
 )
 
 // Collection is the outcome of Collect.
@@ -160,10 +158,14 @@ func (k *collector) run(ctx context.Context) error {
 		err = k.findGarbage(ctx)
 	}
 	if err == nil && len(k.garbage) > 0 {
+		err = k.spareTrashed(ctx)
+	}
+	if err == nil && len(k.garbage) > 0 {
 		err = k.reconsider(ctx)
 	}
 	if err == nil && len(k.garbage) > 0 {
-		err = k.spareWanted(ctx)
+		// A mark that this misses was made after these blobs had died and left the trash, so its backup names none of them.
+		err = k.spareMarked(ctx)
 	}
 	k.result.Unreferenced = len(k.garbage)
 	if err != nil || k.DryRun {
@@ -178,16 +180,6 @@ func (k *collector) run(ctx context.Context) error {
 		return err
 	}
 	return k.dropExpired(ctx)
-}
-
-// spareWanted looks at the marks last. One that it misses was made after these blobs had died
-// and their records had expired or gone, so its backup names none of them.
-func (k *collector) spareWanted(ctx context.Context) error {
-	err := k.spareTrashed(ctx)
-	if err != nil {
-		return err
-	}
-	return k.spareMarked(ctx)
 }
 
 // names is a whole listing in a sweep. Otherwise it yields the traces, which show every
@@ -336,7 +328,10 @@ func (k *collector) checkRoom(ctx context.Context) error {
 	if len(k.garbage)+len(k.oldTraces) < maxGarbage {
 		return ctx.Err()
 	}
-	err := k.spareWanted(ctx)
+	err := k.spareTrashed(ctx)
+	if err == nil {
+		err = k.spareMarked(ctx)
+	}
 	k.result.More = len(k.garbage)+len(k.oldTraces) >= maxGarbage/2
 	return err
 }
@@ -376,7 +371,7 @@ func (k *collector) surveyCell(ctx context.Context, index int) error {
 func (k *collector) findGarbage(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(collectWidth)
-	for name, err := range k.listAll(ctx, k.cluster) {
+	for name, err := range k.names(ctx, k.listAll) {
 		if err == nil {
 			err = k.checkRoom(ctx)
 		}

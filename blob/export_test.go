@@ -44,3 +44,10 @@ func (s *Store) Overwrite(ctx context.Context, name string, data []byte) {
 		gatewaytest.Must(0, s.put(ctx, name, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))))
 	}
 }
+
+// TakeEveryStoreForLarge lasts until the test ends.
+func TakeEveryStoreForLarge(t *testing.T) {
+	before := smallStore
+	t.Cleanup(func() { smallStore = before })
+	smallStore = 0
+}

@@ -2,6 +2,7 @@ package blob_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -86,6 +87,17 @@ func (a *archive) holds(file *meta.Attr, want string) {
 	if got := must(io.ReadAll(scratch)); string(got) != want {
 		a.Errorf("inode %d holds %.20q, want %.20q", file.Inode, got, want)
 	}
+}
+
+// Collect first empties the trash, so that a test sees what else keeps a blob. trash_test.go does not.
+func (a *archive) Collect(ctx context.Context, c *client.Client, dryRun bool) (blob.Collection, error) {
+	must(0, a.client.EmptyTrash(a.Context()))
+	return a.Store.Collect(ctx, c, dryRun)
+}
+
+func (a *archive) CollectAcceptingLoss(ctx context.Context, c *client.Client, dryRun bool) (blob.Collection, error) {
+	must(0, a.client.EmptyTrash(a.Context()))
+	return a.Store.CollectAcceptingLoss(ctx, c, dryRun)
 }
 
 func (a *archive) collects(want int, why string) {

@@ -147,15 +147,13 @@ func (k *collector) eachExpired(ctx context.Context, visit func(cell int, t *met
 
 // dropExpired comes last, so that the next run repeats whatever this one has not finished.
 func (k *collector) dropExpired(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(dropWidth)
-	err := k.eachExpired(ctx, func(cell int, t *meta.Trashed) bool {
-		unread, hasStopped := k.unread[cell]
-		if hasStopped && t.Compare(unread) >= 0 {
-			return false
-		}
-		group.Go(func() error { return k.bulk.DropTrash(ctx, t, new(meta.User)) })
-		return true
-	})
-	return cmp.Or(group.Wait(), err)
+	return k.bulk.DropTrash(ctx, func(drop func(*meta.Trashed) error) error {
+		return k.eachExpired(ctx, func(cell int, t *meta.Trashed) bool {
+			unread, hasStopped := k.unread[cell]
+			if hasStopped && t.Compare(unread) >= 0 {
+				return false
+			}
+			return drop(t) == nil
+		})
+	}, nil)
 }

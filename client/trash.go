@@ -1,11 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"ledgerline/meta"
 )
@@ -130,16 +133,62 @@ func (q TrashQuery) Beneath(directory *meta.Trashed) TrashQuery {
 	return TrashQuery{Cell: q.Cell, Directory: directory.Attr.Inode, Way: append(q.Way[:len(q.Way):len(q.Way)], directory.TrashKey)}
 }
 
-// DropTrash drops a record for good, unless it has gone. It is for operators, and as may make an administrator one.
-func (b *Bulk) DropTrash(ctx context.Context, t *meta.Trashed, as *meta.User) error {
+// EachTrashed visits every record of every cell that has a trash, until a visit fails. It is for administrators.
+func (b *Bulk) EachTrashed(ctx context.Context, visit func(*meta.Trashed) error) error {
+	for cell := range b.client.cells() {
+		_, err := b.client.Gauges(ctx, cell)
+		if errors.Is(err, ErrNoTrash) {
+			continue
+		}
+		for t, err := range b.Trash(ctx, TrashQuery{Cell: cell}, 0) {
+			if err == nil {
+				err = visit(t)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// DropTrash drops for good the records that each offers, many at once, and tells dropped of them unless that is nil.
+// It is for administrators, and acts as uid 0.
+func (b *Bulk) DropTrash(ctx context.Context, each func(drop func(*meta.Trashed) error) error, dropped func(*meta.Trashed)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(mostWindow)
+	err := each(func(t *meta.Trashed) error {
+		group.Go(func() error {
+			err := b.dropOne(ctx, t)
+			if err == nil && dropped != nil {
+				dropped(t)
+			}
+			return err
+		})
+		return ctx.Err()
+	})
+	return cmp.Or(group.Wait(), err)
+}
+
+// dropOne can repeat its write, since no key is used twice.
+func (b *Bulk) dropOne(ctx context.Context, t *meta.Trashed) error {
 	request := t.Request(meta.OpDropTrash)
-	request.At, request.As = t.Attr.Inode, as
+	request.At, request.As = t.Attr.Inode, new(meta.User)
 	_, err := b.Do(ctx, request)
 	if errors.Is(err, meta.OutcomeUnknown) {
-		_, err = b.Do(ctx, request) // no key is used twice
+		_, err = b.Do(ctx, request)
 	}
 	if errors.Is(err, meta.NotFound) {
 		return nil
 	}
 	return err
 }
+
+// EmptyTrash drops every record of every cell. It is for administrators.
+func (c *Client) EmptyTrash(ctx context.Context) error {
+	b := c.Bulk()
+	return b.DropTrash(ctx, func(drop func(*meta.Trashed) error) error { return b.EachTrashed(ctx, drop) }, nil)
+}
+
+// IsOperator reports whether the client is an administrator whose uid is 0.
+func (c *Client) IsOperator() bool { return c.admin && c.uid == 0 }

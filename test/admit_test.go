@@ -73,6 +73,7 @@ func TestACollectionAfterAFalseAdmissionSparesOnlyOlderContents(t *testing.T) {
 	r.do(meta.Request{Op: meta.OpUnlink, Path: "deed"})
 	later := r.saveOwnName("later")
 	r.do(meta.Request{Op: meta.OpUnlink, Path: "later"})
+	r.must(r.client.EmptyTrash(r.patiently()))
 	_, err = r.reachContents().Collect(r.patiently(), r.client, false)
 	r.must(err)
 	_, err = os.Stat(filepath.Join(where, lost.Locator))

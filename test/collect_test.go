@@ -130,6 +130,7 @@ func TestCollectorNeverTakesMovedForGone(t *testing.T) {
 	t.Logf("%d files fled from the collector", orphans)
 	q.must(q.session.Close(q.patiently()))
 	for ctx = q.patiently(); orphans > 0; {
+		q.must(q.client.EmptyTrash(ctx))
 		result, err := q.store.Collect(ctx, q.client, false)
 		q.must(err)
 		orphans -= result.Unreferenced
@@ -151,8 +152,12 @@ func (q *quarry) collectOne(ctx context.Context) error {
 	return q.collect(ctx, 1)
 }
 
-// collect demands that a collection removes exactly so many blobs.
+// collect demands that a collection removes exactly so many blobs, with no trash to spare any.
 func (q *quarry) collect(ctx context.Context, destroyed int) error {
+	err := q.client.EmptyTrash(ctx)
+	if err != nil {
+		return err
+	}
 	result, err := q.store.Collect(ctx, q.client, false)
 	if err == nil && result.Unreferenced != destroyed {
 		return fmt.Errorf("%d files were destroyed, but the collection was %+v", destroyed, result)

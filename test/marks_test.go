@@ -30,6 +30,7 @@ func TestACollectionSparesWhatABackupNames(t *testing.T) {
 	if _, err = r.command("export", filepath.Join(file, "missing", "backup")); err == nil {
 		t.Error("an export into a missing folder succeeded")
 	}
+	r.mustCommand("trash", "drop", "/")
 	r.mustCommand("export", file, "--store", t.TempDir(), "--no-mark")
 	r.mustCommand("export", file)
 	marks, err := store.Marks(r.patiently())
@@ -47,6 +48,7 @@ func TestACollectionSparesWhatABackupNames(t *testing.T) {
 			}
 		}
 	}
+	r.mustCommand("trash", "drop", "/")
 	r.mustCommand("collect")
 	r.expectContents(store, plain, "plain")
 	r.expectContents(store, linked, "linked")

@@ -81,6 +81,7 @@ func TestARecoveryDrawsNoNumberOfTheRoundsThatWereLost(t *testing.T) {
 
 	r.saveOwnName("removed")
 	r.do(meta.Request{Op: meta.OpUnlink, Path: "removed"})
+	r.must(r.client.EmptyTrash(r.patiently()))
 	store := r.reachContents()
 	collected, err := store.Collect(r.patiently(), r.client, false)
 	if err != nil || collected.Unreferenced != 1 {

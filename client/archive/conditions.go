@@ -129,17 +129,25 @@ func modified(a *meta.Attr) (nanos int64, has bool)      { return a.Mtime, true 
 func changed(a *meta.Attr) (nanos int64, has bool)       { return a.Ctime, true }
 func retainedUntil(a *meta.Attr) (nanos int64, has bool) { return a.RetainUntil, a.RetainMode != 0 }
 
-// byTime counts a length of time from now, in a direction.
+// ParseMoment reads a date, or a length of time from now in a direction, which is 1 or -1.
+func ParseMoment(text string, direction time.Duration) (time.Time, error) {
+	at, err := input.Date(text)
+	if err == nil {
+		return at, nil
+	}
+	var length input.Period
+	lengthErr := length.Set(text)
+	if lengthErr != nil {
+		return at, fmt.Errorf("%w; or else %w", err, lengthErr)
+	}
+	return time.Now().Add(direction * time.Duration(length)), nil
+}
+
 func byTime(before bool, direction time.Duration, of func(*meta.Attr) (int64, bool)) func(*Query, string) error {
 	return func(q *Query, text string) error {
-		at, err := input.Date(text)
+		at, err := ParseMoment(text, direction)
 		if err != nil {
-			var length input.Period
-			lengthErr := length.Set(text)
-			if lengthErr != nil {
-				return fmt.Errorf("%w; or else %w", err, lengthErr)
-			}
-			at = time.Now().Add(direction * time.Duration(length))
+			return err
 		}
 		q.demand(func(_ string, a *meta.Attr) bool {
 			nanos, has := of(a)

@@ -49,6 +49,8 @@ var ErrTaken = errors.New("something else has its name at the target; choose ano
 type replacing struct {
 	isAsked    bool
 	hasRefused atomic.Bool
+	// refusal takes the place of ErrTaken, unless it is nil.
+	refusal error
 }
 
 func (r *replacing) learn(source string, top *walk.Entry) {
@@ -62,7 +64,7 @@ func (r *replacing) check(found *meta.Attr) error {
 		return nil
 	}
 	r.hasRefused.Store(true)
-	return ErrTaken
+	return cmp.Or(r.refusal, ErrTaken)
 }
 
 // sparesTop reports whether a top directory that existed keeps its attributes, since it is more than an earlier run's copy.

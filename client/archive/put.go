@@ -51,6 +51,32 @@ type putter struct {
 	tasks *errgroup.Group
 	large chan struct{}
 	links linkedFiles
+	// copyFile makes a regular file, in place of what was found if that is not nil.
+	copyFile func(e *placing, found *meta.Attr) (*meta.Attr, error)
+}
+
+func newPutter(d *Deposit, o Observer) *putter {
+	p := &putter{Deposit: d, o: o, bulk: d.Session.Bulk(), large: make(chan struct{}, largeAtOnce), links: linkedFiles{}}
+	p.isRoot = p.bulk.Client().User().UID == 0
+	p.copyFile = p.putFile
+	return p
+}
+
+// run returns once the tasks that begin has started have ended.
+func (p *putter) run(ctx context.Context, begin func() error) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	p.tasks, p.ctx = errgroup.WithContext(ctx)
+	p.tasks.SetLimit(atOnce(putsAtOnce))
+	err := begin()
+	if err != nil {
+		stop()
+	}
+	ended := p.tasks.Wait()
+	if err == nil || errors.Is(err, context.Canceled) {
+		return cmp.Or(ended, err)
+	}
+	return err
 }
 
 // destination is a directory of the archive that is being filled.
@@ -64,6 +90,12 @@ type destination struct {
 	entries        sync.WaitGroup
 	// names counts the local ones.
 	names uint64
+}
+
+// wait returns once the directory has been made and filled, or that has failed.
+func (d *destination) wait() {
+	<-d.ready
+	d.entries.Wait()
 }
 
 // placing is one local entry, and where it goes.
@@ -84,26 +116,14 @@ func (p *placing) request(op meta.Op, name string) *meta.Request {
 // already, so a run that was killed is resumed by another. What differs is replaced if local is a file or ends with a slash,
 // and otherwise fails with ErrTaken. It removes nothing else.
 func Put(ctx context.Context, d *Deposit, local, remote string, o Observer) (Totals, error) {
-	p := &putter{Deposit: d, o: o, bulk: d.Session.Bulk(), large: make(chan struct{}, largeAtOnce), links: linkedFiles{}}
-	p.isRoot = p.bulk.Client().User().UID == 0
+	p := newPutter(d, o)
 	top, err := p.prepareTop(ctx, local, remote)
 	if err != nil {
 		return Totals{}, err
 	}
 	defer top.in.local.Close()
 	p.replacing.learn(local, top.Entry)
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	p.tasks, p.ctx = errgroup.WithContext(ctx)
-	p.tasks.SetLimit(atOnce(putsAtOnce))
-	err = p.put(top)
-	if err != nil {
-		stop()
-	}
-	ended := p.tasks.Wait()
-	if err == nil || errors.Is(err, context.Canceled) {
-		err = cmp.Or(ended, err)
-	}
+	err = p.run(ctx, func() error { return p.put(top) })
 	if err == nil && d.Manifest != nil {
 		err = d.Manifest.eachUnmet(func(name string) error { return o.Fail(walk.About(name, ErrNotThere)) })
 	}
@@ -172,7 +192,13 @@ func (p *putter) put(e *placing) error {
 	if e.IsDir() {
 		return p.putTree(e)
 	}
-	first, isFirst := p.links.meet(e.Attr.Parent, e.Entry)
+	p.startFile(e, e.Attr.Parent)
+	return p.ctx.Err()
+}
+
+// startFile links the entries that have the same inode and origin.
+func (p *putter) startFile(e *placing, origin uint64) {
+	first, isFirst := p.links.meet(origin, e.Entry)
 	var made *meta.Attr
 	p.start(e, func() (err error) {
 		defer p.o.Add(0)
@@ -186,7 +212,6 @@ func (p *putter) put(e *placing) error {
 			first.settle(made)
 		}
 	})
-	return p.ctx.Err()
 }
 
 func (p *putter) putTree(e *placing) error {
@@ -197,15 +222,11 @@ func (p *putter) putTree(e *placing) error {
 	dir := &destination{local: local, ready: make(chan struct{})}
 	p.start(e, func() error { return p.makeDirectory(e, dir) }, func() { close(dir.ready) })
 	err = p.putEntries(e.Entry, dir)
-	wait := func() {
-		<-dir.ready
-		dir.entries.Wait()
-	}
 	p.start(e, func() error {
-		wait()
+		dir.wait()
 		return p.finishDirectory(e, dir)
 	}, func() {
-		wait()
+		dir.wait()
 		local.Close()
 	})
 	return err
@@ -237,13 +258,16 @@ func (p *putter) putEntries(dir *walk.Entry, to *destination) error {
 	}
 }
 
+const filling = 0o700
+
+func fillingMode(original *meta.Attr) uint32 { return original.Mode&0o755 | filling }
+
 // makeDirectory leaves it open to its owner until it has been filled.
 func (p *putter) makeDirectory(e *placing, dir *destination) (err error) {
-	const filling = 0o700
 	found, err := p.lookUp(e)
 	if err == nil && found == nil {
 		request := e.request(meta.OpMkdir, e.name)
-		request.Mode = e.Attr.Mode&0o755 | filling
+		request.Mode = fillingMode(&e.Attr)
 		found, err = p.change(request)
 		dir.isNew = err == nil
 	}

@@ -48,7 +48,7 @@ func (p *putter) putOne(e *placing) (*meta.Attr, error) {
 	case found != nil && found.Type == meta.TypeDirectory:
 		return nil, errOtherKind
 	case e.Attr.Type == meta.TypeFile:
-		return p.putFile(e, found)
+		return p.copyFile(e, found)
 	}
 	if p.Manifest != nil {
 		err = p.Manifest.checkOther(e.Entry)
@@ -148,6 +148,7 @@ func (p *putter) putFile(e *placing, found *meta.Attr) (*meta.Attr, error) {
 	}
 	defer file.Close()
 	s := &source{placing: e, file: file}
+	s.store = func(made *meta.Attr) (client.Content, error) { return p.store(s, made) }
 	s.opened, err = statOpen(file)
 	if err == nil && s.opened.Type != meta.TypeFile {
 		err = ErrChanged
@@ -177,10 +178,7 @@ func (p *putter) putFile(e *placing, found *meta.Attr) (*meta.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
-	made, err := p.deposit(s, found, e.in.inVault && found == nil)
-	if errors.Is(err, errParted) {
-		made, err = p.deposit(s, nil, false)
-	}
+	made, err := p.depositWhole(s, found)
 	if err == nil {
 		p.copied.Add(1)
 		p.bytes.Add(made.Size)
@@ -188,7 +186,15 @@ func (p *putter) putFile(e *placing, found *meta.Attr) (*meta.Attr, error) {
 	return made, err
 }
 
-// source is a local file that is open.
+func (p *putter) depositWhole(s *source, replaced *meta.Attr) (*meta.Attr, error) {
+	made, err := p.deposit(s, replaced, s.in.inVault && replaced == nil)
+	if errors.Is(err, errParted) {
+		return p.deposit(s, nil, false)
+	}
+	return made, err
+}
+
+// source is a local file that is open, or a record of the trash.
 type source struct {
 	*placing
 	file   *os.File
@@ -196,6 +202,8 @@ type source struct {
 	xattrs []meta.Xattr
 	// digest is the SHA-256 that a manifest demands, if any does.
 	digest []byte
+	// store makes its contents durable for a new file.
+	store func(file *meta.Attr) (client.Content, error)
 }
 
 func (p *putter) isDeposited(s *source, found *meta.Attr) (bool, error) {
@@ -267,7 +275,7 @@ func (p *putter) fill(s *source, created *meta.Reply, replaced *meta.Attr, toget
 			return nil, fmt.Errorf("its attribute %s: %w", walk.Printable(xattr.Name), err)
 		}
 	}
-	content, err := p.store(s, file)
+	content, err := s.store(file)
 	if err != nil {
 		return nil, err
 	}
@@ -280,7 +288,7 @@ func (p *putter) fill(s *source, created *meta.Reply, replaced *meta.Attr, toget
 	} else {
 		file, err = p.change(save)
 	}
-	if err == nil && content.Locator != "" {
+	if err == nil && isBlob(content.Locator) {
 		err = p.Store.Confirm(p.ctx, file)
 	}
 	if err == nil && !together {

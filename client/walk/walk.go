@@ -36,6 +36,10 @@ type Walker struct {
 	// One page of each directory above the entry in hand comes on top of that.
 	Ahead int
 
+	// List, unless nil, takes the place of a directory's listing. It returns the entries that follow a name, in order,
+	// and the name after which to go on, which is empty at the end.
+	List func(ctx context.Context, dir *Entry, after string) (entries []*Entry, last string, err error)
+
 	// Enter and Prepare run ahead of the other steps, on many goroutines at once, so requests belong there.
 	// Enter comes before a directory is listed, and its error counts as the listing's.
 	// Prepare comes before anything beneath the page's entries is listed.
@@ -184,12 +188,11 @@ func (r *run) change(alter func()) {
 
 func (r *run) fetch(page *Page) {
 	defer close(page.ready)
-	var more bool
-	more, page.failure = r.list(page)
+	var added *Page
+	added, page.failure = r.list(page)
 	if page.failure != nil {
 		return
 	}
-	added := page.follow(more)
 	page.More = page.next != nil
 	r.change(func() {
 		r.held += pageCost + len(page.Entries) - page.cost
@@ -219,23 +222,31 @@ func (r *run) fetch(page *Page) {
 
 var errEmptyPage = errors.New("its listing does not advance")
 
-// list reports whether the page's range has more.
-func (r *run) list(page *Page) (more bool, err error) {
+// list returns the last of the pages that it has linked in after this one, if any.
+func (r *run) list(page *Page) (added *Page, err error) {
 	dir := page.Dir
 	if page.After == "" && r.Enter != nil {
 		err = r.Enter(r.ctx, dir)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
+	}
+	if r.List != nil {
+		var last string
+		page.Entries, last, err = r.List(r.ctx, dir, page.After)
+		if last != "" {
+			page.next = &Page{Dir: dir, After: last, ready: make(chan struct{})}
+		}
+		return page.next, err
 	}
 	reply, err := r.Bulk.Do(r.ctx, &meta.Request{Op: meta.OpList, At: dir.Attr.Inode, Name: page.After, Flags: r.Flags | dir.Weight()})
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	if reply.More && reply.Page.Len == 0 {
-		return false, errEmptyPage
+		return nil, errEmptyPage
 	}
-	return page.fill(reply), nil
+	return page.follow(page.fill(reply)), nil
 }
 
 // fill takes the entries of a reply that are in the page's range, and reports whether that has more.

@@ -37,7 +37,7 @@ func TestPointMakesAFileThatCanBeReadOrRefuses(t *testing.T) {
 	}
 	point("f", "scan", "text", nil)
 	point("g", gatewaytest.Must(c.Stat(t.Context(), "f")).Locator, "text", nil)
-	gatewaytest.Must(0, errors.Join(runLine(t, io.Discard, "rm /f"), runLine(t, io.Discard, "collect")))
+	gatewaytest.Must(0, errors.Join(runLine(t, io.Discard, "rm /f"), runLine(t, io.Discard, "trash drop /"), runLine(t, io.Discard, "collect")))
 	point("g", "scan", "fake", blob.ErrCorrupt)
 	point("g", "missing", "text", fs.ErrNotExist)
 	point("g", "../scan", "text", meta.Invalid)

@@ -30,6 +30,8 @@ var tour = []struct {
 	{line: "open /d/f"}, {line: "open /d/f", until: meta.OpKeepAlive},
 	{line: "watch /d", until: meta.OpChanges}, {line: "watch --stop /d"},
 	{line: "vault create /v --mode compliance --period 1h"}, {line: "quota /d"}, {line: "quota set /d --files 100"},
+	{line: "touch /d/t"}, {line: "xattr set /d/t user.a " + strings.Repeat("v", meta.SmallXattrBytes)}, {line: "rm /d/t"},
+	{line: "undelete /d/t"}, {line: "trash drop /d"}, {line: "trash period 1d"},
 	{line: "quota shares ada 2"}, {line: "quota longest-term 30d"}, {line: "revoke ada"},
 }
 

@@ -37,7 +37,10 @@ func init() {
 		if err != nil {
 			return err
 		}
+		summed := make(chan []archive.TrashSum, 1)
+		go func() { summed <- trashOf(in, status) }()
 		contents := contentsOf(in, status)
+		trash := <-summed
 		archive.AddAlarm(status, contents)
 		var cells []string
 		for _, cell := range status.Cells {
@@ -46,10 +49,14 @@ func init() {
 		for _, f := range contents {
 			cells = append(cells, "contents of "+describeFixity(f, 1, shownFindings))
 		}
+		for _, sum := range trash {
+			cells = append(cells, describeTrash(sum))
+		}
 		return in.out.record(struct {
 			*client.Status
-			Contents []archive.Fixity `json:"contents,omitempty"`
-		}{status, contents}, strings.Join(cells, "\n\n"))
+			Contents []archive.Fixity   `json:"contents,omitempty"`
+			Trash    []archive.TrashSum `json:"trash,omitempty"`
+		}{status, contents, trash}, strings.Join(cells, "\n\n"))
 	}))
 }
 

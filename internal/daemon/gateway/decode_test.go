@@ -23,8 +23,8 @@ func TestNoFieldOfATypedRequestIsIgnored(t *testing.T) {
 	methods := api.File_api_ledgerline_proto.Services().ByName("Metadata").Methods()
 	ops := map[string]meta.Op{"CreateOpen": meta.OpCreate, "SetAttrClose": meta.OpClose, "EndSessions": meta.OpRevoke}
 	for op := meta.OpStat; op <= meta.LastOp; op++ {
-		// Gateways look for places and pin them themselves, only the Go client follows moves and caches, and the name Revoke was taken.
-		if op != meta.OpPlaces && op != meta.OpPin && op != meta.OpMoves && op != meta.OpRevoke && !op.IsCaching() {
+		// Gateways look for places and pin them themselves, only the Go client follows moves, caches and uses the trash, and the name Revoke was taken.
+		if op != meta.OpPlaces && op != meta.OpPin && op != meta.OpMoves && op != meta.OpRevoke && !op.IsCaching() && (op < meta.OpTrash || op > meta.OpSetGauge) {
 			ops[op.String()] = op
 		}
 	}

@@ -29,7 +29,8 @@ type state struct {
 	Error string `json:"error,omitempty"`
 	Cells []cell `json:"cells"`
 	// Contents is nil until something has been verified.
-	Contents *contents `json:"contents,omitempty"`
+	Contents *contents          `json:"contents,omitempty"`
+	Trash    []archive.TrashSum `json:"trash,omitempty"`
 }
 
 type cell struct {
@@ -44,6 +45,8 @@ type console struct {
 	// verified is what was last read of the results of verify, at verifiedAt.
 	verified   []archive.Fixity
 	verifiedAt time.Time
+	// trash was read with them.
+	trash []archive.TrashSum
 }
 
 func newConsole() *console {
@@ -98,7 +101,7 @@ func (c *console) poll(ctx context.Context, cluster *client.Client) error {
 }
 
 func (c *console) observe(now time.Time, status *client.Status, traffic []client.Traffic) {
-	next := &state{At: now, Contents: contentsOf(c.verified)}
+	next := &state{At: now, Contents: contentsOf(c.verified), Trash: c.trash}
 	archive.AddAlarm(status, c.verified)
 	for _, s := range status.Cells {
 		if c.histories[s.Name] == nil {

@@ -39,6 +39,7 @@ func (c *console) readVerified(ctx context.Context, cluster *client.Client, stat
 	if err == nil {
 		c.verified = verified
 	}
+	c.trash = archive.SumTrash(ctx, cluster, status)
 }
 
 func contentsOf(verified []archive.Fixity) *contents {
@@ -75,5 +76,19 @@ func (c *console) serveMetrics(w http.ResponseWriter, r *http.Request) {
 	add("bytes", "Bytes that it read.", float64(sum.Bytes))
 	add("ended_timestamp_seconds", "When it ended, or 0.", float64(max(sum.Ended.Unix(), 0)))
 	add("due_timestamp_seconds", "When the next scheduled run should begin, or 0. It stays until that run has ended.", float64(max(sum.Due.Unix(), 0)))
+	for _, trash := range c.state.Load().Trash {
+		registerTrash(registry, trash)
+	}
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+}
+
+func registerTrash(registry *prometheus.Registry, sum archive.TrashSum) {
+	add := func(name, help string, value uint64) {
+		options := prometheus.GaugeOpts{Name: "ledgerline_trash_" + name, Help: help, ConstLabels: prometheus.Labels{"cell": sum.Cell}}
+		registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(value) }))
+	}
+	add("records", "Records in the trash, expired ones included.", sum.Records)
+	add("bytes", "Bytes of contents that they keep.", sum.Bytes)
+	add("lapsed_records", "Records that no collection took in time. If it has risen, the next one sweeps.", sum.Lapsed)
+	add("period_seconds", "How long a new record is kept.", sum.PeriodSeconds)
 }

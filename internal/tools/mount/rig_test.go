@@ -93,7 +93,10 @@ func (r *rig) holds(path, want string) {
 	}
 }
 
-func (r *rig) collect() int { return must(r.store.Collect(r.Context(), r.client, false)).Unreferenced }
+func (r *rig) collect() int {
+	must(0, r.client.EmptyTrash(r.Context()))
+	return must(r.store.Collect(r.Context(), r.client, false)).Unreferenced
+}
 
 // shell runs a script in the mount as a user who is also in group 500, and
 // checks that what it prints ends as wanted.

@@ -70,7 +70,8 @@ type Cell struct {
 	// process is that of its monitor.
 	process *wire.Process
 	// eras is replaced and never changed.
-	eras []*wire.Era
+	eras    []*wire.Era
+	skipped time.Duration
 }
 
 // Start starts a cell with so many gateways.
@@ -216,6 +217,13 @@ func (c *Cell) Follow(rules meta.Rules) {
 	c.rules = rules
 }
 
+// Skip moves the lease time of the rounds to come on.
+func (c *Cell) Skip(d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.skipped += d
+}
+
 // Interpose runs a write just before the bundle whose fate is being decided. Only the function given to Decide may call it.
 func (c *Cell) Interpose(write meta.Call) { c.apply([]meta.Call{write}) }
 
@@ -286,7 +294,7 @@ func (c *Cell) execute(gateway int, bundle *wire.Bundle) (Fate, *wire.Reply) {
 
 func (c *Cell) apply(writes []meta.Call) *variant.Results {
 	c.round++
-	now := time.Since(c.began)
+	now := time.Since(c.began) + c.skipped
 	round := variant.Round{
 		Number: c.round, Rules: c.rules, WallTime: time.Now().UnixNano(), LeaseTime: uint64(now.Milliseconds()),
 		Decisions: c.machine.Fired(now, 1000, nil), Purge: c.machine.WantsPurge(now), Writes: writes,
