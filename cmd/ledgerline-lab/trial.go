@@ -112,6 +112,7 @@ func (t *trial) load(ctx context.Context) (drained bool, err error) {
 		return false, fmt.Errorf("starting the checker: %w", err)
 	}
 	defer t.finishChecker(ctx, checker)
+	checker.WatchTrash()
 	if t.options.state != "" {
 		// If this run is killed, a stale state would blame the cell for its writes.
 		if err := os.Remove(t.options.state); err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/blob"
 	"ledgerline/client"
+	"ledgerline/client/archive"
 	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
@@ -25,7 +26,7 @@ var advice = map[meta.Code]string{
 	meta.Loop:            "symlinks go round in a circle, or the path is too deep; check it with `ledgerline ls -l`",
 	meta.TooManyLinks:    "the file has as many names as it can; remove one first",
 	meta.NoAttribute:     "`ledgerline xattr list` shows the attributes that it has",
-	meta.NoSpace:         "a quota or another limit is reached; remove or release something, or see `ledgerline quota --help`",
+	meta.NoSpace:         "a quota or another limit is reached; remove or release something, or see `ledgerline quota --help` and `ledgerline trash usage`",
 	meta.VersionMismatch: "it changed meanwhile; look again and retry",
 	meta.Conflict:        "another lease is in the way; retry once that ends",
 	meta.LeaseLost:       "stop relying on the lease, and acquire a new one",
@@ -50,6 +51,10 @@ func advise(err error) error {
 	var refusal meta.Refusal
 	switch {
 	case errors.As(err, new(advised)):
+		return err
+	case errors.Is(err, archive.ErrNotInTrash):
+		return fmt.Errorf("%w; `ledgerline trash` lists what can be brought back", err)
+	case errors.Is(err, client.ErrNoTrash):
 		return err
 	case errors.Is(err, blob.ErrMoved):
 		return fmt.Errorf("%w; give this one a store of its own, such as its copy of the contents, with `ledgerline store set`", err)

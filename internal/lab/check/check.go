@@ -94,6 +94,7 @@ type Checker struct {
 	ledger     []*deposit
 	holds      []hold
 	handles    []handle
+	discards []discard
 	drawn      map[string]bool // every handle and nonce
 }
 
@@ -185,6 +186,9 @@ func (c *Checker) Finish(ctx context.Context) Report {
 	}
 	if err == nil {
 		err = c.checkTree()
+	}
+	if err == nil {
+		err = c.checkTrash()
 	}
 	if err != nil {
 		c.violate(fmt.Sprintf("the final checks could not be made: %v", err))
