@@ -98,6 +98,12 @@ func (t *trial) load(ctx context.Context) (drained bool, err error) {
 		return false, err
 	}
 	defer observer.Close()
+	if w.TrashPeriod > 0 {
+		err = observer.SetTrashPeriod(ctx, w.TrashPeriod.Duration())
+	}
+	if err != nil {
+		return false, fmt.Errorf("setting the trash's period: %w", err)
+	}
 	generator, err := load.NewGenerator(ctx, t.ns, w, conns)
 	if err != nil {
 		return false, err

@@ -94,7 +94,7 @@ type Checker struct {
 	ledger     []*deposit
 	holds      []hold
 	handles    []handle
-	discards []discard
+	discards   []discard
 	drawn      map[string]bool // every handle and nonce
 }
 

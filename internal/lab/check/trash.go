@@ -65,7 +65,9 @@ func (c *Checker) lookFor(d discard, via sender, send func(sender, meta.Request)
 }
 
 // keptUntil is the earliest deadline that its record may have.
-func (d discard) keptUntil() uint64 { return d.before.LeaseTime + uint64(d.before.Period().Milliseconds()) }
+func (d discard) keptUntil() uint64 {
+	return d.before.LeaseTime + uint64(d.before.Period().Milliseconds())
+}
 
 func (d discard) judge(page *meta.Reply, leaseTime uint64) string {
 	tookEffect, mayHave := d.removal.err == nil, d.removal.is(meta.OutcomeUnknown)

@@ -33,6 +33,8 @@ type Workload struct {
 	SessionChurn []Churn    `json:"session_churn"`
 	Faults       []Fault    `json:"faults"`
 	Limits       Limits     `json:"limits,omitzero"`
+	// TrashPeriod, if positive, is given to the cell before the load begins, and stays.
+	TrashPeriod Seconds `json:"trash_period_s,omitzero"`
 }
 
 // Seconds is a time or a span in a workload. It may have a fraction.
