@@ -11,6 +11,10 @@ const (
 	MaxFrameBytes = 256 << 10
 )
 
+// RecallTag is the tag of an item that answers no request, and comes only on a pipeline that has been granted a cache lease.
+// It holds the code CACHED and a meta.NumberList of directories, whose leases a writer is waiting for.
+const RecallTag = 1<<64 - 1
+
 // CellsHeader is in the header of a Pipeline. It has a value for each of the
 // cluster's cells, in order: its name and its gateways' addresses, with spaces
 // between them.

@@ -30,13 +30,22 @@ func (r *Request) TakesCached() bool {
 	return changes && r.LeaseMode == 0
 }
 
-// LeaseList returns the Value of a RenewCache or ReleaseCache. The numbers are those that one cell knows, and a client names that cell by At.
-func LeaseList(leases ...uint64) string {
-	list := make([]byte, 0, 8*len(leases))
-	for _, lease := range leases {
-		list = binary.BigEndian.AppendUint64(list, lease)
+// NumberList encodes the leases in the Value of a RenewCache or ReleaseCache, or the directories in a recall.
+// The numbers are as one cell knows them, and a client names that cell by At.
+func NumberList(numbers ...uint64) string {
+	list := make([]byte, 0, 8*len(numbers))
+	for _, number := range numbers {
+		list = binary.BigEndian.AppendUint64(list, number)
 	}
 	return string(list)
+}
+
+// NumbersIn undoes NumberList.
+func NumbersIn(list string) (numbers []uint64) {
+	for ; len(list) >= 8; list = list[8:] {
+		numbers = append(numbers, binary.BigEndian.Uint64([]byte(list[:8])))
+	}
+	return numbers
 }
 
 func (r *Request) checkCaching() string {

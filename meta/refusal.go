@@ -18,6 +18,8 @@ const (
 	TooManyCalls
 	// DisksFull says that the cell's disks are down to their reserve.
 	DisksFull
+	// StillCached says that a write has waited in vain for cache leases to end.
+	StillCached
 )
 
 var causeTexts = map[Cause]string{
@@ -25,6 +27,7 @@ var causeTexts = map[Cause]string{
 	OverPace:     "this user asks for more than its pace while others are at work",
 	TooManyCalls: "too many requests are outstanding at the gateway",
 	DisksFull:    "the cell's disks are short of space",
+	StillCached:  "another client's cache lease on the directory has not ended",
 }
 
 // maxRefusalWait keeps a garbled reply from putting a client to sleep.

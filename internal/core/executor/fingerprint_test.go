@@ -257,7 +257,7 @@ func (s *script) request(op meta.Op) *meta.Request {
 		r.Mode = meta.GaugeSpan
 	case meta.OpCache, meta.OpRenewCache, meta.OpReleaseCache:
 		r.Session = 0
-		r.Value = meta.LeaseList(oneOf(s, s.caches...), oneOf(s, s.caches...))
+		r.Value = meta.NumberList(oneOf(s, s.caches...), oneOf(s, s.caches...))
 	case meta.OpMkdir:
 		if s.rules >= meta.Rules6 && r.LeaseMode == 0 {
 			r.Cached = oneOf(s, s.caches...)

@@ -52,6 +52,10 @@ func Admit(from *Peer, to Kind, m *wire.Message) error {
 		if len(body.Notice.GetDirectories()) > wire.MaxNoticed {
 			return errors.New("a notice of too many directories")
 		}
+	case *wire.Message_Recalls:
+		if len(body.Recalls.GetDirectories()) > wire.MaxNoticed {
+			return errors.New("a recall of too many directories")
+		}
 	case *wire.Message_CheckpointPart:
 		statement = body.CheckpointPart.GetStatement()
 	case *wire.Message_Range:
@@ -83,7 +87,7 @@ func allowed(from, to Kind, m *wire.Message) bool {
 		return from == Executor && to == Monitor
 	case *wire.Message_Replies:
 		return from == Executor && (to == Gateway || to == Monitor)
-	case *wire.Message_Notice:
+	case *wire.Message_Notice, *wire.Message_Recalls:
 		return from == Executor && to == Gateway
 	case *wire.Message_CheckpointRequest, *wire.Message_RangeRequest:
 		return (from == Executor || from == Gateway) && to == Executor

@@ -45,7 +45,7 @@ type Request struct {
 	// To is given exactly one reply, with Tag.
 	To  Recipient
 	Tag uint64
-	// Resender, unless nil, takes over that job if the answer is NeedsHeavy or PlaceNeeded.
+	// Resender, unless nil, takes over that job if the answer is NeedsHeavy, PlaceNeeded or Cached.
 	Resender Resender
 	// Account, unless nil, includes the request's Weight until the voter is done with it.
 	Account *flow.Account
@@ -353,7 +353,7 @@ func (v *Voter) answer(b *box, replies [][]byte) {
 }
 
 func asksForResend(reply []byte) bool {
-	return len(reply) == 1 && (meta.Code(reply[0]) == meta.NeedsHeavy || meta.Code(reply[0]) == meta.PlaceNeeded)
+	return len(reply) == 1 && meta.Code(reply[0]) >= meta.NeedsHeavy && meta.Code(reply[0]) <= meta.Cached
 }
 
 func (v *Voter) close(b *box) {

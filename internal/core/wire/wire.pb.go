@@ -533,6 +533,7 @@ type Message struct {
 	//	*Message_Complaint
 	//	*Message_Replies
 	//	*Message_Notice
+	//	*Message_Recalls
 	//	*Message_CheckpointRequest
 	//	*Message_CheckpointPart
 	//	*Message_RangeRequest
@@ -839,6 +840,15 @@ func (x *Message) GetNotice() *Notice {
 	return nil
 }
 
+func (x *Message) GetRecalls() *Notice {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Recalls); ok {
+			return x.Recalls
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetCheckpointRequest() *CheckpointRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Message_CheckpointRequest); ok {
@@ -1058,6 +1068,11 @@ type Message_Notice struct {
 	Notice *Notice `protobuf:"bytes,36,opt,name=notice,proto3,oneof"`
 }
 
+type Message_Recalls struct {
+	// The same, for the directories whose cache leases one round has recalled.
+	Recalls *Notice `protobuf:"bytes,410,opt,name=recalls,proto3,oneof"`
+}
+
 type Message_CheckpointRequest struct {
 	// Between executors; and a gateway may ask too, for a backup.
 	CheckpointRequest *CheckpointRequest `protobuf:"bytes,40,opt,name=checkpoint_request,json=checkpointRequest,proto3,oneof"`
@@ -1158,6 +1173,8 @@ func (*Message_Complaint) isMessage_Body() {}
 func (*Message_Replies) isMessage_Body() {}
 
 func (*Message_Notice) isMessage_Body() {}
+
+func (*Message_Recalls) isMessage_Body() {}
 
 func (*Message_CheckpointRequest) isMessage_Body() {}
 
@@ -8011,7 +8028,7 @@ var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\x94\x11\n" +
+	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xca\x11\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
 	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
@@ -8049,7 +8066,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\areports\x18! \x01(\v2\x18.ledgerline.wire.ReportsH\x00R\areports\x12:\n" +
 	"\tcomplaint\x18\" \x01(\v2\x1a.ledgerline.wire.ComplaintH\x00R\tcomplaint\x124\n" +
 	"\areplies\x18# \x01(\v2\x18.ledgerline.wire.RepliesH\x00R\areplies\x121\n" +
-	"\x06notice\x18$ \x01(\v2\x17.ledgerline.wire.NoticeH\x00R\x06notice\x12S\n" +
+	"\x06notice\x18$ \x01(\v2\x17.ledgerline.wire.NoticeH\x00R\x06notice\x124\n" +
+	"\arecalls\x18\x9a\x03 \x01(\v2\x17.ledgerline.wire.NoticeH\x00R\arecalls\x12S\n" +
 	"\x12checkpoint_request\x18( \x01(\v2\".ledgerline.wire.CheckpointRequestH\x00R\x11checkpointRequest\x12J\n" +
 	"\x0fcheckpoint_part\x18) \x01(\v2\x1f.ledgerline.wire.CheckpointPartH\x00R\x0echeckpointPart\x12D\n" +
 	"\rrange_request\x18* \x01(\v2\x1d.ledgerline.wire.RangeRequestH\x00R\frangeRequest\x12.\n" +
@@ -8892,108 +8910,109 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	57,  // 23: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
 	51,  // 24: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
 	18,  // 25: ledgerline.wire.Message.notice:type_name -> ledgerline.wire.Notice
-	60,  // 26: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	61,  // 27: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	62,  // 28: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	63,  // 29: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	76,  // 30: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	77,  // 31: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
-	64,  // 32: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	65,  // 33: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	70,  // 34: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
-	71,  // 35: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
-	9,   // 36: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
-	15,  // 37: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
-	14,  // 38: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
-	12,  // 39: ledgerline.wire.Submission.demand:type_name -> ledgerline.wire.Demand
-	11,  // 40: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
-	16,  // 41: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
-	0,   // 42: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
-	9,   // 43: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
-	9,   // 44: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	23,  // 45: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	27,  // 46: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	36,  // 47: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	29,  // 48: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	25,  // 49: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	38,  // 50: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	24,  // 51: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
-	30,  // 52: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
-	35,  // 53: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
-	32,  // 54: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
-	26,  // 55: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	29,  // 56: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	27,  // 57: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	86,  // 58: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	87,  // 59: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
-	7,   // 60: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
-	2,   // 61: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	37,  // 62: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	31,  // 63: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
-	54,  // 64: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	26,  // 65: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	43,  // 66: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
-	27,  // 67: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	36,  // 68: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	44,  // 69: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	75,  // 70: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	30,  // 71: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
-	31,  // 72: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
-	35,  // 73: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
-	40,  // 74: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
-	32,  // 75: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
-	41,  // 76: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	49,  // 77: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	9,   // 78: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
-	45,  // 79: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	46,  // 80: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	17,  // 81: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	47,  // 82: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
-	50,  // 83: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	54,  // 84: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	50,  // 85: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	54,  // 86: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	54,  // 87: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	3,   // 88: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	54,  // 89: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	54,  // 90: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	54,  // 91: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	62,  // 92: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
-	4,   // 93: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	54,  // 94: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
-	59,  // 95: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	34,  // 96: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
-	54,  // 97: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	62,  // 98: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	54,  // 99: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	72,  // 100: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	49,  // 101: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	49,  // 102: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	75,  // 103: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	5,   // 104: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	79,  // 105: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	43,  // 106: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
-	37,  // 107: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
-	78,  // 108: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
-	26,  // 109: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	81,  // 110: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	44,  // 111: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	14,  // 112: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	13,  // 113: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
-	6,   // 114: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	79,  // 115: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	58,  // 116: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	33,  // 117: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
-	36,  // 118: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	40,  // 119: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
-	7,   // 120: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	49,  // 121: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	1,   // 122: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
-	123, // [123:123] is the sub-list for method output_type
-	123, // [123:123] is the sub-list for method input_type
-	123, // [123:123] is the sub-list for extension type_name
-	123, // [123:123] is the sub-list for extension extendee
-	0,   // [0:123] is the sub-list for field type_name
+	18,  // 26: ledgerline.wire.Message.recalls:type_name -> ledgerline.wire.Notice
+	60,  // 27: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	61,  // 28: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	62,  // 29: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	63,  // 30: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	76,  // 31: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	77,  // 32: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
+	64,  // 33: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	65,  // 34: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	70,  // 35: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	71,  // 36: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	9,   // 37: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
+	15,  // 38: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
+	14,  // 39: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
+	12,  // 40: ledgerline.wire.Submission.demand:type_name -> ledgerline.wire.Demand
+	11,  // 41: ledgerline.wire.Submission.unresolved:type_name -> ledgerline.wire.Unresolved
+	16,  // 42: ledgerline.wire.Receipt.omissions:type_name -> ledgerline.wire.Omission
+	0,   // 43: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
+	9,   // 44: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
+	9,   // 45: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
+	23,  // 46: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	27,  // 47: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	36,  // 48: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	29,  // 49: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	25,  // 50: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	38,  // 51: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	24,  // 52: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
+	30,  // 53: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
+	35,  // 54: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
+	32,  // 55: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
+	26,  // 56: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	29,  // 57: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	27,  // 58: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	86,  // 59: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	87,  // 60: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
+	7,   // 61: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
+	2,   // 62: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	37,  // 63: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	31,  // 64: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
+	54,  // 65: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	26,  // 66: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	43,  // 67: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
+	27,  // 68: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	36,  // 69: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	44,  // 70: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	75,  // 71: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	30,  // 72: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
+	31,  // 73: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
+	35,  // 74: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
+	40,  // 75: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
+	32,  // 76: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
+	41,  // 77: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	49,  // 78: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	9,   // 79: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
+	45,  // 80: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	46,  // 81: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	17,  // 82: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	47,  // 83: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
+	50,  // 84: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	54,  // 85: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	50,  // 86: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	54,  // 87: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	54,  // 88: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	3,   // 89: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	54,  // 90: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	54,  // 91: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	54,  // 92: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	62,  // 93: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	4,   // 94: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	54,  // 95: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
+	59,  // 96: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	34,  // 97: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
+	54,  // 98: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	62,  // 99: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	54,  // 100: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	72,  // 101: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	49,  // 102: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	49,  // 103: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	75,  // 104: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	5,   // 105: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	79,  // 106: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	43,  // 107: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
+	37,  // 108: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
+	78,  // 109: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
+	26,  // 110: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	81,  // 111: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	44,  // 112: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	14,  // 113: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	13,  // 114: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
+	6,   // 115: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	79,  // 116: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	58,  // 117: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	33,  // 118: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
+	36,  // 119: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	40,  // 120: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
+	7,   // 121: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	49,  // 122: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	1,   // 123: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
+	124, // [124:124] is the sub-list for method output_type
+	124, // [124:124] is the sub-list for method input_type
+	124, // [124:124] is the sub-list for extension type_name
+	124, // [124:124] is the sub-list for extension extendee
+	0,   // [0:124] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -9030,6 +9049,7 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Complaint)(nil),
 		(*Message_Replies)(nil),
 		(*Message_Notice)(nil),
+		(*Message_Recalls)(nil),
 		(*Message_CheckpointRequest)(nil),
 		(*Message_CheckpointPart)(nil),
 		(*Message_RangeRequest)(nil),

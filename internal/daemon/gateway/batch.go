@@ -24,6 +24,7 @@ type batched struct {
 	op         meta.Op
 	weight     meta.Weight
 	start, end int // in calls
+	caching    *cacheUse
 }
 
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
@@ -50,6 +51,7 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 		return code
 	}
 	op, weight := decoded.Op, decoded.Weight()
+	caching := cacheUseOf(&decoded.Request)
 	prefix := decoded.Prefix
 	if !who.admin {
 		// A short backlink has whoever names the file by its number list all names with
@@ -67,7 +69,7 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 		return meta.Overloaded
 	}
 	b.calls = calls
-	b.requests = append(b.requests, batched{tag, op, weight, start, len(calls)})
+	b.requests = append(b.requests, batched{tag, op, weight, start, len(calls), caching})
 	return meta.OK
 }
 
@@ -105,6 +107,9 @@ func (b *batch) Deliver(index uint64, reply []byte) {
 	instead := meta.OutcomeUnknown
 	if r.op.IsRead() {
 		instead = meta.Overloaded
+	}
+	if r.caching != nil {
+		p.gateway.holders.follow(p, r.caching, reply)
 	}
 	p.outbox.put(r.tag, p.fit(reply), instead)
 	p.stir()

@@ -39,6 +39,7 @@ type followUp struct {
 	tag      uint64
 	since    node.Ticks
 	searches int
+	blockage blockage
 	// next is run in a flush: when the follow-up's turn comes, and then after each reply.
 	next  func()
 	reply []byte
@@ -65,6 +66,10 @@ func (g *gateway) submitHeavy(who *identity, r voter.Request) {
 
 // Resend implements voter.Resender.
 func (who *identity) Resend(r voter.Request, why meta.Code) {
+	if why == meta.Cached {
+		newBlockedWrite(who, r).Resend(r, why)
+		return
+	}
 	e := newFollowUp(who, r)
 	e.reply = why.Reply()
 	e.next = e.heedAnswer
@@ -172,6 +177,8 @@ func (e *followUp) heedAnswer() {
 		s.askPlaces(meta.Place{})
 	case code == meta.NeedsHeavy || code == meta.PlaceNeeded:
 		e.finish(meta.Overloaded.Reply())
+	case code == meta.Cached:
+		e.awaitCacheLeases()
 	case e.answered != nil:
 		e.passOn(e.answered)
 	default:

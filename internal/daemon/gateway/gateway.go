@@ -96,6 +96,8 @@ type gateway struct {
 	ready    []*followUp
 	queue    *flow.Queue[queuedCall]
 	watchers watchers
+	blocked  blockedWrites
+	holders  cacheHolders
 	copier
 }
 
@@ -165,12 +167,19 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 
 // Receive implements node.Actor.
 func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
+	former, _, _ := g.View()
 	g.Voter.Receive(from, m)
 	g.copier.hear(from, m)
 	if n := m.GetNotice(); n != nil {
 		g.watchers.hear(from, n, g.now())
 	}
+	if n := m.GetRecalls(); n != nil {
+		g.holders.hear(from, n)
+	}
 	if view, _, _ := g.View(); view != nil && view == m.GetView() {
+		if view.Term != former.GetTerm() {
+			g.holders.recalls.Forget()
+		}
 		g.ticksSinceView = 0
 		g.room = roomIn(view)
 		g.cursorsHaveSlots.Store(wire.RulesOf(view) >= meta.Rules6)
@@ -238,6 +247,8 @@ func (g *gateway) Tick() {
 	g.settleInquiries()
 	g.watchers.tick(g.now())
 	g.ticks++
+	g.blocked.tick(g.ticks)
+	g.holders.tick(g.ticks)
 	g.ticksSinceView++
 	g.Tell(g.queue.Tick())
 	view, _, fresh := g.View()
@@ -269,8 +280,9 @@ func (g *gateway) showHealth() {
 // replies of a burst in one frame.
 func (g *gateway) Flush() {
 	g.queue.Release()
-	// Each of these can make work for the other.
-	for len(g.ready) > 0 || len(g.eased) > 0 {
+	// Each of these can make work for the others.
+	for len(g.ready) > 0 || len(g.eased) > 0 || len(g.blocked.due) > 0 {
+		g.blocked.sendDue()
 		g.runFollowUps()
 		g.admitWaiting()
 	}

@@ -27,7 +27,7 @@ func (c *queuedCall) cost() flow.Cost {
 		return flow.Cost{Price: 1} // it pays through its follow-up
 	}
 	cost := flow.CostOf(c.request.Op, c.request.Weight, len(c.request.Call))
-	cost.Continues = c.ofFollowUp
+	cost.Continues = c.ofFollowUp || c.request.Op == meta.OpReleaseCache // a writer may be waiting for that
 	return cost
 }
 
@@ -36,6 +36,10 @@ func (g *gateway) enqueue(call queuedCall) {
 	name, cost := &call.who.account.turns, call.cost()
 	if g.queue.Passes(name, cost) {
 		g.Pass(call)
+		return
+	}
+	if op := call.request.Op; op == meta.OpCache || op == meta.OpRenewCache {
+		g.Refuse(call, flow.CellFull) // these are shed first, since their clients can do without
 		return
 	}
 	if reply := g.queue.Sheds(name, cost); reply != nil {

@@ -26,7 +26,7 @@ func (room room) allows(who *identity, r voter.Request) bool {
 		return true
 	}
 	switch r.Op {
-	case meta.OpOpenSession, meta.OpKeepAlive, meta.OpCloseSession, meta.OpRenew, meta.OpRelease, meta.OpUnwatch:
+	case meta.OpOpenSession, meta.OpKeepAlive, meta.OpCloseSession, meta.OpRenew, meta.OpRelease, meta.OpReleaseCache, meta.OpUnwatch:
 		return true
 	case meta.OpOpen:
 		return request.Access&meta.Write == 0 // a mount reads through a handle

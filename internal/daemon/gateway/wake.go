@@ -28,7 +28,7 @@ func (postingLoop) Serve()                  {}
 func (g *gateway) NextWake() node.Wake {
 	wake := g.Voter.NextWake()
 	a := &g.answering
-	if len(a.inquiries) > 0 || a.idleFor < node.Tenth || a.answeredWithin(node.Tenth, g.now()) || g.watchers.unwoken > 0 {
+	if len(a.inquiries) > 0 || a.idleFor < node.Tenth || a.answeredWithin(node.Tenth, g.now()) || g.watchers.unwoken > 0 || len(g.blocked.resting) > 0 {
 		wake.LateTicks = 0
 	}
 	return wake

@@ -75,7 +75,7 @@ func (g *generator) listedLease(call *meta.Call) string {
 	if g.oneIn(10) {
 		h.lease = pick(g, g.deadlines.timers()...).ID
 	}
-	return meta.LeaseList(h.lease)
+	return meta.NumberList(h.lease)
 }
 
 func (g *generator) takeCacheLease(caller meta.Caller, directory uint64) uint64 {
@@ -130,9 +130,9 @@ func writeBesideHolder(g *generator) {
 	if directory == 0 {
 		return
 	}
-	leases := meta.LeaseList(g.takeCacheLease(alice, directory))
+	leases := meta.NumberList(g.takeCacheLease(alice, directory))
 	if g.oneIn(2) {
-		leases += meta.LeaseList(leaseIn(g.as(meta.Caller{Name: alice.Name}, meta.Request{Op: meta.OpCache, At: directory, Path: "d", TTL: 100})))
+		leases += meta.NumberList(leaseIn(g.as(meta.Caller{Name: alice.Name}, meta.Request{Op: meta.OpCache, At: directory, Path: "d", TTL: 100})))
 	}
 	c := g.newClient(root)
 	var request meta.Request
@@ -203,7 +203,7 @@ func testCacheQuota(r *rig) {
 	r.refuse(meta.NoSpace, alice, cacheRequest("d"))
 	r.refuse(meta.Cached, bob, meta.Request{Op: meta.OpCreate, Path: "f"})
 	r.wait(meta.RecallMillis * time.Millisecond)
-	r.expect(meta.OK, alice, meta.Request{Op: meta.OpReleaseCache, Value: meta.LeaseList(last, own)})
+	r.expect(meta.OK, alice, meta.Request{Op: meta.OpReleaseCache, Value: meta.NumberList(last, own)})
 	r.refuse(meta.NoSpace, alice, cacheRequest("d"))
 	if !raceDetector {
 		r.repeat(meta.OK, root, meta.UserCacheLeases-meta.ShareCacheLeases+1, func(int) meta.Request { return cacheRequest("d") })
@@ -211,7 +211,7 @@ func testCacheQuota(r *rig) {
 		r.expect(meta.NoSpace, bob, cacheRequest("d"))
 		last := leaseIn(r.repeat(meta.OK, root, meta.MaxCacheLeases-meta.UserCacheLeases, func(int) meta.Request { return cacheRequest("d") }))
 		r.refuse(meta.NoSpace, root, cacheRequest("d"))
-		r.expect(meta.OK, root, meta.Request{Op: meta.OpReleaseCache, Value: meta.LeaseList(last)})
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpReleaseCache, Value: meta.NumberList(last)})
 		r.expect(meta.OK, root, cacheRequest("d"))
 	}
 }
@@ -235,9 +235,9 @@ func testCacheTimers(f *referee) {
 		successor := send(root, meta.Request{Op: meta.OpCreate, Path: path + "/own", Cached: send(root, cacheRequest(path)), TTL: 200})
 		renewed, released, early := send(alice, cacheRequest(path)), send(bob, cacheRequest(path)), send(carol, cacheRequest(path))
 		f.pass(100*time.Millisecond, 10*time.Millisecond)
-		send(alice, meta.Request{Op: meta.OpRenewCache, Value: meta.LeaseList(renewed), TTL: meta.MaxCacheMillis})
+		send(alice, meta.Request{Op: meta.OpRenewCache, Value: meta.NumberList(renewed), TTL: meta.MaxCacheMillis})
 		send(root, meta.Request{Op: meta.OpCreate, Path: path + "/f"})
-		send(carol, meta.Request{Op: meta.OpReleaseCache, Value: meta.LeaseList(early)})
+		send(carol, meta.Request{Op: meta.OpReleaseCache, Value: meta.NumberList(early)})
 		if restarts {
 			f.restart()
 			for timer := range f.timers {
@@ -245,7 +245,7 @@ func testCacheTimers(f *referee) {
 			}
 		}
 		f.pass(300*time.Millisecond, 10*time.Millisecond)
-		send(bob, meta.Request{Op: meta.OpReleaseCache, Value: meta.LeaseList(released)})
+		send(bob, meta.Request{Op: meta.OpReleaseCache, Value: meta.NumberList(released)})
 		decide(successor, renewed)
 		f.pass(11*time.Second, 50*time.Millisecond)
 		decide(successor, renewed, released)

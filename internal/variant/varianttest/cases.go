@@ -256,7 +256,7 @@ func (s *script) parseLeases(words []string) (list string) {
 	for _, word := range words {
 		var number uint64
 		s.parseField(reflect.ValueOf(&number).Elem(), "+leases", word)
-		list += meta.LeaseList(number)
+		list += meta.NumberList(number)
 	}
 	return list
 }

@@ -19,6 +19,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/notice"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/variant"
@@ -51,8 +52,11 @@ const (
 // Cell is the pretend cell. Its test stops it.
 type Cell struct {
 	Gateways []*Gateway
-	t        testing.TB
-	name     string
+	// TimersStopped keeps all timers from being decided. They fire again.
+	TimersStopped atomic.Bool
+
+	t    testing.TB
+	name string
 	// directory is what its gateways say of the cluster.
 	directory []string
 	// cells is how many its monitor has recorded that a gateway must tell of.
@@ -67,6 +71,7 @@ type Cell struct {
 	term     uint64
 	fate     func(gateway int, calls []meta.Call) Fate
 	commands []*wire.Command
+	recalls  []*wire.Notice
 	// process is that of its monitor.
 	process *wire.Process
 	// eras is replaced and never changed.
@@ -299,11 +304,24 @@ func (c *Cell) apply(writes []meta.Call) *variant.Results {
 		Number: c.round, Rules: c.rules, WallTime: time.Now().UnixNano(), LeaseTime: uint64(now.Milliseconds()),
 		Decisions: c.machine.Fired(now, 1000, nil), Purge: c.machine.WantsPurge(now), Writes: writes,
 	}
+	if c.TimersStopped.Load() {
+		round.Decisions = nil
+	}
 	_, _ = rand.Read(round.Seed[:])
 	results := new(variant.Results)
 	view := Must(c.machine.Apply(&round, nil, now, results))
 	view.Release()
+	if recalls := notice.Recalls(c.round, results.Changes); recalls != nil {
+		c.recalls = append(c.recalls, recalls)
+	}
 	return results
+}
+
+// recallsAfter returns all but the first so many.
+func (c *Cell) recallsAfter(heard int) []*wire.Notice {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.recalls[heard:]
 }
 
 var seats = []*wire.Seat{

@@ -40,9 +40,12 @@ func (g *Gateway) Release() {
 }
 
 func (g *Gateway) answer(replies ...*wire.Reply) {
-	m := &wire.Message{Body: &wire.Message_Replies{Replies: &wire.Replies{Replies: replies}}}
+	g.hearSeats(&wire.Message{Body: &wire.Message_Replies{Replies: &wire.Replies{Replies: replies}}})
+}
+
+func (g *Gateway) hearSeats(m *wire.Message) {
 	for _, seat := range seats {
-		g.Actor.Receive(&node.Peer{ID: seat.Executor, Kind: node.Executor, Incarnation: seat.Incarnation}, m)
+		g.Actor.Receive(&node.Peer{ID: seat.Executor, Kind: node.Executor, Variant: seat.Variant, Incarnation: seat.Incarnation}, m)
 	}
 }
 
@@ -77,6 +80,8 @@ type instance struct {
 	actor node.Actor
 	posts chan func()
 	sent  []*wire.Message
+	// recalls counts those that it has heard.
+	recalls int
 }
 
 var leader = &node.Peer{ID: "m1", Kind: node.Monitor}
@@ -118,12 +123,21 @@ func (l *instance) run() {
 		for range len(l.posts) {
 			(<-l.posts)()
 		}
-		for l.actor.Flush(); len(l.sent) > 0; l.actor.Flush() {
+		for l.flush(); len(l.sent) > 0; l.flush() {
 			m := l.sent[0]
 			l.sent = l.sent[1:]
 			l.handle(m)
 		}
 	}
+}
+
+// flush first passes on the recalls that are new.
+func (l *instance) flush() {
+	for _, recalls := range l.cell.recallsAfter(l.recalls) {
+		l.recalls++
+		l.hearSeats(&wire.Message{Body: &wire.Message_Recalls{Recalls: recalls}})
+	}
+	l.actor.Flush()
 }
 
 func (l *instance) hearMonitor() {
