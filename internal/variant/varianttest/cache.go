@@ -45,17 +45,20 @@ func (g *generator) fitCaching(call *meta.Call) {
 	case call.Op == meta.OpCache:
 		place := g.place(pick(g, &g.inodes, g.anyDirectories(), g.anyDirectories()), false)
 		call.At, call.Path = place.At, place.Path
+		if g.oneIn(2) {
+			call.Caller.Name = g.freshName()
+		}
 	case call.Op.IsCaching():
 		call.Value = ""
 		for range pick(g, 1, 1, 2, 5, meta.CacheBatch) {
-			call.Value += g.listedLease(call)
+			call.Value += meta.NumberList(g.heldLease(call))
 		}
 	case g.oneIn(5):
 		call.LeaseMode = 0
 		if !call.TakesCached() {
 			return
 		}
-		call.Cached = pick(g, pickRecent(g, g.holders).lease, pickRecent(g, g.holders).lease, pick(g, g.inodes...))
+		call.Cached = g.heldLease(call)
 	default:
 		return
 	}
@@ -66,8 +69,8 @@ func (g *generator) fitCaching(call *meta.Call) {
 	}
 }
 
-// listedLease returns a number for a list, and may give the call its holder's name. Other timers' numbers must be left alone.
-func (g *generator) listedLease(call *meta.Call) string {
+// heldLease returns a number that may be a cache lease, and may give the call its holder's name. Other timers' numbers must be left alone.
+func (g *generator) heldLease(call *meta.Call) uint64 {
 	h := pickRecent(g, g.holders)
 	if h.name != "" && g.oneIn(2) {
 		call.Caller.Name = h.name
@@ -75,11 +78,14 @@ func (g *generator) listedLease(call *meta.Call) string {
 	if g.oneIn(10) {
 		h.lease = pick(g, g.deadlines.timers()...).ID
 	}
-	return meta.NumberList(h.lease)
+	return h.lease
 }
 
-func (g *generator) takeCacheLease(caller meta.Caller, directory uint64) uint64 {
-	return leaseIn(g.as(caller, meta.Request{Op: meta.OpCache, At: directory, TTL: g.cacheTTL()}))
+// freshOperator is not banned, as the usual callers mostly are.
+func (g *generator) freshOperator() meta.Caller { return meta.Caller{Name: g.freshName(), Admin: true} }
+
+func (g *generator) takeCacheLease(caller meta.Caller, at uint64, path string) uint64 {
+	return leaseIn(g.as(caller, meta.Request{Op: meta.OpCache, At: at, Path: path, TTL: g.cacheTTL()}))
 }
 
 func leaseIn(reply meta.Reply) uint64 {
@@ -89,7 +95,7 @@ func leaseIn(reply meta.Reply) uint64 {
 	return reply.Cache.ID
 }
 
-// furnish makes a directory with a file f that has a hold, a file g that has an xattr, a directory d, and a file with the links l and m.
+// furnish makes a directory with a file f that has a hold, a file g that has an xattr, a directory d, and a file with the link l, which has or had another, m.
 func (g *generator) furnish() uint64 {
 	directory := g.as(root, meta.Request{Op: meta.OpMkdir, At: g.anyDirectory(), Path: g.freshName(), Mode: 0o777}).Attr.Inode
 	if directory == 0 {
@@ -102,6 +108,9 @@ func (g *generator) furnish() uint64 {
 	} {
 		request.At = directory
 		g.as(root, request)
+	}
+	if g.oneIn(3) {
+		g.as(root, meta.Request{Op: meta.OpUnlink, At: directory, Path: "m"})
 	}
 	return directory
 }
@@ -130,10 +139,8 @@ func writeBesideHolder(g *generator) {
 	if directory == 0 {
 		return
 	}
-	leases := meta.NumberList(g.takeCacheLease(alice, directory))
-	if g.oneIn(2) {
-		leases += meta.NumberList(leaseIn(g.as(meta.Caller{Name: alice.Name}, meta.Request{Op: meta.OpCache, At: directory, Path: "d", TTL: 100})))
-	}
+	holder := g.freshOperator()
+	leases := meta.NumberList(g.takeCacheLease(holder, directory, pick(g, "", "", "d")), g.takeCacheLease(holder, directory, pick(g, "", "d", "none")))
 	c := g.newClient(root)
 	var request meta.Request
 	for range 6 {
@@ -141,7 +148,7 @@ func writeBesideHolder(g *generator) {
 		g.in(c, request)
 	}
 	if g.oneIn(2) {
-		g.as(alice, meta.Request{Op: meta.OpReleaseCache, Value: leases})
+		g.as(holder, meta.Request{Op: meta.OpReleaseCache, Value: leases})
 	}
 	c.lastID--
 	g.in(c, request)
@@ -154,8 +161,8 @@ func writeThrough(g *generator) {
 	if directory == 0 {
 		return
 	}
-	lease := leaseIn(g.as(root, meta.Request{Op: meta.OpCache, At: directory, Path: pick(g, "", "", "d"), TTL: g.cacheTTL()}))
-	c := g.newClient(root)
+	c := g.newClient(g.freshOperator())
+	lease := g.takeCacheLease(c.caller, directory, pick(g, "", "", "d"))
 	for range 8 {
 		request := g.furnishedWrite(directory)
 		if g.oneIn(5) {
@@ -179,14 +186,15 @@ func crossedLeases(g *generator) {
 	if from == 0 || to == 0 {
 		return
 	}
+	holder := g.freshOperator()
 	var lease uint64
 	for range 2 {
 		request := meta.Request{Op: meta.OpCache, At: pick(g, from, to), Path: pick(g, "", "d"), TTL: g.cacheTTL(), Set: meta.SetAtimeNow}
-		lease = leaseIn(g.as(root, request))
+		lease = leaseIn(g.as(holder, request))
 		request.Op = pick(g, meta.OpSetAttr, meta.OpStat, meta.OpStat)
 		g.as(root, request)
 	}
-	g.as(root, meta.Request{Op: meta.OpRename, At: from, Path: "d", ToAt: to, ToPath: "d", Flags: pick(g, 0, meta.Exchange), Cached: lease, TTL: 100})
+	g.as(holder, meta.Request{Op: meta.OpRename, At: from, Path: "d", ToAt: to, ToPath: "d", Flags: pick(g, 0, meta.Exchange), Cached: lease, TTL: 100})
 }
 
 func cacheRequest(path string) meta.Request {

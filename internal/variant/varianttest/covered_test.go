@@ -69,7 +69,7 @@ func (c *coverChecker) observe(call *meta.Call, encoded []byte) {
 		for what, was := range h.covered {
 			c.compared++
 			if is := now[h.directory][what]; is != was {
-				c.t.Fatalf("in %v, lease %d covers %q, which was\n%s\nand is\n%s\n%s", c.begun, number, what, was, is, c.begun.describe(len(c.begun.round.Writes)))
+				c.t.Fatalf("in %v, lease %d covers %q, which was\n%q\nand is\n%q\n%s", c.begun, number, what, was, is, c.begun.describe(len(c.begun.round.Writes)))
 			}
 		}
 		h.covered = now[h.directory]

@@ -72,13 +72,13 @@ var bugs = []bug{
 	{"every lock prolongs its session", "random", "lease.go", "l.space != 0 && r.TTL == meta.MaxTTLMillis", "false"},
 
 	// Cache leases.
-	{"a link does not disturb its subject", "random", "create.go", "r.disturb(subject)", ""},
-	{"a directory moves beneath its cache lease", "random", "inode.go", "r.disturb(i)", ""},
-	{"a file that once had two links is not covered", "random", "cache.go", "i.nlink() == 1", "i.links == 0"},
+	{"a link does not disturb its subject", "random/caches", "create.go", "r.disturb(subject)", ""},
+	{"a directory moves beneath its cache lease", "random/caches", "inode.go", "r.disturb(i)", ""},
+	{"a file that once had two links is not covered", "random/caches", "cache.go", "i.nlink() == 1", "i.links == 0"},
 	{"a cache lease is renewed across a leap", "cases", "cache.go", " && number >= s.globals().leap", ""},
 	{"a late holder is spared a millisecond", "cases", "cache.go", "meta.RecallMillis <= ", "meta.RecallMillis < "},
-	{"CACHED is kept", "random", "request.go", " && code != meta.Cached", ""},
-	{"a contended lease has a successor", "random", "cache.go", "if r.isRenewable(r.Cached)", "if true"},
+	{"CACHED is kept", "random/caches", "request.go", " && code != meta.Cached", ""},
+	{"a contended lease has a successor", "random/caches", "cache.go", "if r.isRenewable(r.Cached)", "if true"},
 
 	// Paths, attributes and default retention.
 	{"a reader keeps a draft open", "random", "default.go", "key(writerIndex,", "key(openIndex,"},
