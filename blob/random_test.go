@@ -117,7 +117,7 @@ func (b *bustle) backUp(ctx context.Context) error {
 		}
 		return nil
 	}))
-	for range 4 {
+	for range 16 { // they skip about two periods
 		err = errors.Join(err, b.collect(ctx))
 	}
 	return errors.Join(err, b.read(ctx, files...), b.ReleaseMark(ctx, mark.ID))
@@ -141,7 +141,7 @@ func (b *bustle) audit(ctx context.Context) error {
 }
 
 func TestCollectionsBesideWritersRestoresAndBackupsLoseNothing(t *testing.T) {
-	const enough = 100
+	const enough = 300
 	ctx := t.Context()
 	b := &bustle{archive: newLargeArchive(t, t.TempDir())}
 	must(0, b.client.SetTrashPeriod(ctx, 4*time.Second))
