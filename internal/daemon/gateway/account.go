@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ledgerline/internal/core/flow"
+	"ledgerline/internal/core/node"
 	"ledgerline/meta"
 )
 
@@ -41,6 +42,8 @@ type account struct {
 	followUps                             followUps
 	effort                                effort
 	turns                                 flow.Name[queuedCall]
+	// uncachedUntil is when it may have cache leases again. It belongs to the actor.
+	uncachedUntil node.Ticks
 	// reading holds up its gRPC connections, whatever they carry.
 	reading effort
 	// handshakes is nil for an administrator.

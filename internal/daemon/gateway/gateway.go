@@ -174,7 +174,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.watchers.hear(from, n, g.now())
 	}
 	if n := m.GetRecalls(); n != nil {
-		g.holders.hear(from, n)
+		g.holders.hear(from, n, g.ticks)
 	}
 	if view, _, _ := g.View(); view != nil && view == m.GetView() {
 		if view.Term != former.GetTerm() {

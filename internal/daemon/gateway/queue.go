@@ -33,12 +33,16 @@ func (c *queuedCall) cost() flow.Cost {
 
 // enqueue sends a call on, or has it wait for its caller's turn.
 func (g *gateway) enqueue(call queuedCall) {
+	if call.asksForLease() && g.ticks < call.who.account.uncachedUntil {
+		g.Refuse(call, slowHolder.Reply())
+		return
+	}
 	name, cost := &call.who.account.turns, call.cost()
 	if g.queue.Passes(name, cost) {
 		g.Pass(call)
 		return
 	}
-	if op := call.request.Op; op == meta.OpCache || op == meta.OpRenewCache {
+	if call.asksForLease() {
 		g.Refuse(call, flow.CellFull) // these are shed first, since their clients can do without
 		return
 	}

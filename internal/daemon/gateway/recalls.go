@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"ledgerline/api"
 	"ledgerline/internal/core/node"
@@ -10,8 +12,21 @@ import (
 	"ledgerline/meta"
 )
 
-// heldTicks is how long a cache lease is remembered after its grant or renewal, at least. It is well over a lease's life.
-const heldTicks = node.Second
+const (
+	// heldTicks is how long a cache lease is remembered after its grant or renewal, at least. It is well over a lease's life.
+	heldTicks = node.Second
+	// A grant that comes within overtakenTicks of a recall was ordered before it, since the directory is contended for longer.
+	overtakenTicks = 5 * node.Tenth
+
+	// The cell bans only a holder that is 200 ms late, so one that is a little quicker could slow a fifth of all writes for ever.
+	// A user who takes over promptTicks to release gets no lease here for delayPenalty times the excess. An administrator's
+	// name is spared, since it may stand for all the mounts of a site.
+	promptTicks         = 3 * node.Tenth / 10
+	delayPenalty        = 50
+	longestPenaltyTicks = 10 * node.Second
+)
+
+var slowHolder = meta.Refusal{Cause: meta.OverPace, Wait: time.Second}
 
 // cacheHolders knows which pipelines were granted cache leases, and passes recalls on to them. That is only a
 // hint, so all of it may be wrong or lost: a writer then waits for a timer. It belongs to the actor.
@@ -19,12 +34,15 @@ type cacheHolders struct {
 	recalls     notice.Reader
 	byLease     map[uint64]*cacheHolder
 	byDirectory map[uint64]map[*cacheHolder]struct{}
+	recalledAt  map[uint64]node.Ticks
 }
 
 type cacheHolder struct {
-	pipeline  *pipeline
-	directory uint64
-	until     node.Ticks
+	pipeline   *pipeline
+	directory  uint64
+	until      node.Ticks
+	recalled   bool
+	recalledAt node.Ticks
 }
 
 // cacheUse is what a request does with cache leases.
@@ -53,38 +71,47 @@ func (hs *cacheHolders) follow(p *pipeline, use *cacheUse, encoded []byte) {
 	if codeOf(encoded) != meta.OK || reply.Decode(string(encoded)) != nil {
 		return
 	}
-	until := p.gateway.ticks + heldTicks
+	now := p.gateway.ticks
 	for _, lease := range use.leases {
 		switch h := hs.byLease[lease]; {
-		case h == nil || h.pipeline != p:
-		case use.renews:
-			h.until = until
-		default:
-			hs.forget(lease)
+		case h == nil || h.pipeline.who.account != p.who.account:
+		case !use.renews:
+			hs.forget(lease, now)
+		case !h.recalled:
+			h.until = now + heldTicks
 		}
 	}
 	if reply.Cache != nil {
-		hs.add(reply.Cache.ID, &cacheHolder{p, reply.Cache.Directory.Inode, until})
+		hs.add(p, reply.Cache.ID, reply.Cache.Directory.Inode)
 	}
 }
 
-func (hs *cacheHolders) add(lease uint64, h *cacheHolder) {
+func (hs *cacheHolders) add(p *pipeline, lease, directory uint64) {
 	if hs.byLease == nil {
 		hs.byLease = map[uint64]*cacheHolder{}
 		hs.byDirectory = map[uint64]map[*cacheHolder]struct{}{}
 	}
-	hs.forget(lease) // a retry record gives it again
-	if hs.byDirectory[h.directory] == nil {
-		hs.byDirectory[h.directory] = map[*cacheHolder]struct{}{}
+	now := p.gateway.ticks
+	hs.forget(lease, now) // a retry record gives it again
+	if hs.byDirectory[directory] == nil {
+		hs.byDirectory[directory] = map[*cacheHolder]struct{}{}
 	}
+	h := &cacheHolder{pipeline: p, directory: directory, until: now + heldTicks}
 	hs.byLease[lease] = h
-	hs.byDirectory[h.directory][h] = struct{}{}
+	hs.byDirectory[directory][h] = struct{}{}
+	if at, found := hs.recalledAt[directory]; found && now-at < overtakenTicks {
+		hs.tell([]uint64{directory}, now)
+	}
 }
 
-func (hs *cacheHolders) forget(lease uint64) {
+func (hs *cacheHolders) forget(lease uint64, now node.Ticks) {
 	h := hs.byLease[lease]
 	if h == nil {
 		return
+	}
+	if who := h.pipeline.who; h.recalled && !who.admin && now > h.recalledAt+promptTicks {
+		penalty := min(delayPenalty*(now-h.recalledAt-promptTicks), longestPenaltyTicks)
+		who.account.uncachedUntil = max(who.account.uncachedUntil, now+penalty)
 	}
 	delete(hs.byLease, lease)
 	delete(hs.byDirectory[h.directory], h)
@@ -97,22 +124,35 @@ func (hs *cacheHolders) tick(now node.Ticks) {
 	if now%heldTicks != 0 {
 		return
 	}
+	maps.DeleteFunc(hs.recalledAt, func(_ uint64, at node.Ticks) bool { return now-at >= overtakenTicks })
 	for lease, h := range hs.byLease {
 		if h.until <= now {
-			hs.forget(lease)
+			hs.forget(lease, now)
 		}
 	}
 }
 
-// hear tells each holder once of each lease. So a client is sent no more hints than it was sent grants.
-func (hs *cacheHolders) hear(from *node.Peer, n *wire.Notice) {
+func (hs *cacheHolders) hear(from *node.Peer, n *wire.Notice, now node.Ticks) {
 	believed, _ := hs.recalls.Hear(from, n)
 	if !believed {
 		return
 	}
-	recalled := map[*pipeline][]uint64{}
+	if hs.recalledAt == nil {
+		hs.recalledAt = map[uint64]node.Ticks{}
+	}
 	for _, directory := range n.Directories {
+		hs.recalledAt[directory] = now
+	}
+	hs.tell(n.Directories, now)
+}
+
+// tell tells each holder once of each lease. So a client is sent no more hints than it was sent grants.
+func (hs *cacheHolders) tell(directories []uint64, now node.Ticks) {
+	recalled := map[*pipeline][]uint64{}
+	for _, directory := range directories {
 		for h := range hs.byDirectory[directory] {
+			h.recalled = true
+			h.recalledAt = now
 			recalled[h.pipeline] = append(recalled[h.pipeline], directory)
 		}
 		delete(hs.byDirectory, directory)
@@ -122,4 +162,9 @@ func (hs *cacheHolders) hear(from *node.Peer, n *wire.Notice) {
 		p.outbox.put(api.RecallTag, append(meta.Cached.Reply(), meta.NumberList(slices.Compact(directories)...)...), meta.Cached)
 		p.stir()
 	}
+}
+
+// asksForLease reports whether a call is one that its client can do without.
+func (c *queuedCall) asksForLease() bool {
+	return c.request.Op == meta.OpCache || c.request.Op == meta.OpRenewCache
 }
