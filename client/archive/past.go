@@ -52,6 +52,8 @@ type pastReader struct {
 	bulk *client.Bulk
 	// firstDeadline gives, by cell, the lowest that is of interest. A cell is asked only if a path leads there.
 	firstDeadline []func() (uint64, error)
+	// inPlace says that what is found will be brought back at the same path.
+	inPlace bool
 }
 
 func newPastReader(ctx context.Context, bulk *client.Bulk) *pastReader {
@@ -115,11 +117,11 @@ func (r *pastReader) top(ctx context.Context, whole string) (*walk.Entry, error)
 }
 
 func (r *pastReader) lookUp(ctx context.Context, dir *walk.Entry, name string, follows bool) (*past, error) {
-	stat := r.bulk.Client().Lstat
-	if follows {
-		stat = r.bulk.Client().Stat
+	live, err := r.bulk.Client().Lstat(ctx, path.Join(dir.Name, name))
+	entry := live
+	if err == nil && follows && live.Type == meta.TypeSymlink {
+		live, err = r.bulk.Client().Stat(ctx, path.Join(dir.Name, name))
 	}
-	live, err := stat(ctx, path.Join(dir.Name, name))
 	if err != nil && !errors.Is(err, meta.NotFound) && !errors.Is(err, meta.NotDirectory) {
 		return nil, err
 	}
@@ -133,10 +135,20 @@ func (r *pastReader) lookUp(ctx context.Context, dir *walk.Entry, name string, f
 	}
 	p := page.of(name)
 	p.live = live
+	if r.inPlace && follows && entry != nil {
+		p.records = slices.DeleteFunc(p.records, func(t trashed) bool { return !r.mayInherit(entry, &t.Attr) })
+	}
 	if live == nil && len(p.records) == 0 {
 		return nil, ErrNotInTrash
 	}
 	return p.sorted(), nil
+}
+
+// mayInherit reports whether what has taken a removed directory's name may be given its files.
+// That directory may be all that kept them private, so a stranger's may not, and nor may a symlink.
+func (r *pastReader) mayInherit(live, removed *meta.Attr) bool {
+	isTrusted := live.UID == removed.UID || live.UID == r.bulk.Client().User().UID
+	return live.Type == meta.TypeDirectory && removed.Type == meta.TypeDirectory && isTrusted
 }
 
 // pastPage gathers the names that follow one, up to the last that all its sources have given whole.

@@ -36,8 +36,6 @@ type undeleter struct {
 	how       *Restoration
 	openStore func() error
 	uid       uint32
-	// inPlace says that the copy's path is the original's.
-	inPlace bool
 	// hasFound says that the walk has met something to bring back.
 	hasFound bool
 }
@@ -61,11 +59,11 @@ func Undelete(ctx context.Context, how *Restoration, path, to string, o Observer
 		u.Store, err = how.OpenStore()
 		return err
 	})
+	u.inPlace = to == "" || to == path
 	top, err := u.top(ctx, path)
 	if err != nil {
 		return Totals{}, err
 	}
-	u.inPlace = to == "" || to == path
 	u.choose(top)
 	u.replacing.isAsked = how.Replace || u.inPlace && !top.IsDir()
 	if top.IsDir() || pastOf(top).chosen != nil {
@@ -90,8 +88,7 @@ func (u *undeleter) choose(e *walk.Entry) {
 		case e.Parent == nil && !u.inPlace:
 			return false
 		case p.live.Type == meta.TypeDirectory:
-			// A stranger who has taken a private directory's name must not be handed its files.
-			return t.Attr.Type != meta.TypeDirectory || p.live.UID != t.Attr.UID && p.live.UID != u.uid
+			return !u.mayInherit(p.live, &t.Attr)
 		}
 		return !replaces
 	})

@@ -119,12 +119,16 @@ func TestAFileComesBackAsPrivateAsItsDirectoriesKeptIt(t *testing.T) {
 	r.shell("mkdir -p t/private/d; echo secret > t/private/d/f; echo other > t/g; chmod 700 t/private")
 	r.put("t", "/t")
 	r.removeTree("/t")
-	r.become(gatewaytest.User)
-	r.send(meta.Request{Op: meta.OpMkdir, Path: "/t", Mode: 0o755})
-	r.become(gatewaytest.Admin)
-	_, err := r.undelete(Restoration{}, "/t", "")
-	r.equal("into a stranger's directory", errors.Is(err, ErrNotInTrash), true)
-	r.send(meta.Request{Op: meta.OpRename, Path: "/t", ToPath: "/hers"})
+	for _, op := range []meta.Op{meta.OpMkdir, meta.OpSymlink} {
+		r.become(gatewaytest.User)
+		r.send(meta.Request{Op: op, Path: "/t", Mode: 0o755, Value: "/"})
+		r.become(gatewaytest.Admin)
+		for _, name := range []string{"/t/", "/t/g"} {
+			_, err := r.undelete(Restoration{}, name, "")
+			r.equal(fmt.Sprint(name, " after a stranger's ", op), errors.Is(err, ErrNotInTrash), true)
+		}
+		r.send(meta.Request{Op: meta.OpRename, Path: "/t", ToPath: op.String()})
+	}
 	must(r.undelete(Restoration{}, "/t/private/d/f", ""))
 	r.equal("the tree", r.find("/t", Query{}), []string{"/t", "/t/private", "/t/private/d", "/t/private/d/f"})
 	r.equal("the mode", must(r.client.Stat(t.Context(), "/t/private")).Mode, uint32(0o700))
@@ -213,6 +217,17 @@ func TestAUserSeesAndRestoresOnlyWhatWasHers(t *testing.T) {
 	r.failed(map[string]error{"/t/shut": meta.AccessDenied, "/t/open/secret": meta.AccessDenied})
 	r.equal("hers now", r.find("/t", Query{}, "type", "f", "user", "1000"), []string{"/t/open/hers", "/t/open/public"})
 	r.equal("her attribute", r.send(meta.Request{Op: meta.OpGetXattr, Path: "/t/open/hers", Name: "user.large"}).Value, large)
+}
+
+func TestAFormerOwnerIsNotShownAFilesLaterXattrs(t *testing.T) {
+	r := newRig(t)
+	r.become(gatewaytest.User)
+	r.send(meta.Request{Op: meta.OpCreate, Path: "f", Mode: 0o600, Value: "tape:1"})
+	r.send(meta.Request{Op: meta.OpSetXattr, Path: "f", Name: "user.a", Value: strings.Repeat("v", 300)})
+	r.send(meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetSize})
+	r.cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetUID, UID: 7}})
+	must(r.undelete(Restoration{}, "/f", "/copy"))
+	r.failed(map[string]error{"/f": meta.AccessDenied})
 }
 
 func TestWhatHasExpiredOrBeenDroppedStaysGone(t *testing.T) {

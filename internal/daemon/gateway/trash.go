@@ -79,7 +79,7 @@ func (v *trashView) descend(way []meta.TrashKey) {
 		case t.Attr.Inode != leadsTo:
 			v.finish(meta.NotFound.Reply())
 		case len(rest) == 0 && v.request.Op == meta.OpTrashXattr:
-			v.showXattr(t)
+			v.checkXattrs(t)
 		case t.Attr.Type != meta.TypeDirectory || !v.may(maySearch, &t.Attr):
 			v.finish(meta.AccessDenied.Reply())
 		case len(rest) > 0:
@@ -144,12 +144,24 @@ func (v *trashView) censored(t meta.Trashed) meta.Trashed {
 	return t
 }
 
-// showXattr trusts the recorded mode only if it was the inode's last, as its large xattrs are.
+// checkXattrs trusts the recorded mode only if it was the inode's last, as its large xattrs are. Once the
+// inode is gone, the owner of an earlier link is trusted too, since a restoration may meet that record first.
+func (v *trashView) checkXattrs(t *meta.Trashed) {
+	v.ask(operator, meta.Request{Op: meta.OpStat, At: t.Attr.Inode}, func(live *meta.Reply) {
+		isGone := live.Code == meta.NotFound
+		switch {
+		case live.Code == meta.OK && v.may(mayRead, &live.Attr) && v.may(mayRead, &t.Attr):
+		case isGone && t.Kind == meta.Destroyed && v.may(mayRead, &t.Attr):
+		case isGone && t.Kind == meta.Unlinked && v.owns(&t.Attr):
+		default:
+			v.finish(meta.AccessDenied.Reply())
+			return
+		}
+		v.showXattr(t)
+	})
+}
+
 func (v *trashView) showXattr(t *meta.Trashed) {
-	if !v.owns(&t.Attr) && (t.Kind != meta.Destroyed || !v.may(mayRead, &t.Attr)) {
-		v.finish(meta.AccessDenied.Reply())
-		return
-	}
 	v.demand(operator, meta.Request{Op: meta.OpTrashXattr, At: t.Attr.Inode, Name: v.request.Name}, func(reply *meta.Reply) {
 		if slices.ContainsFunc(reply.Names, v.hides) {
 			v.request.Name = reply.Names[0]
