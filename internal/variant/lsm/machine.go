@@ -28,6 +28,8 @@ type machine struct {
 	// appliedAt and purgedAt are by the executor's clock.
 	appliedAt, purgedAt time.Duration
 	wantsPurge          bool
+	// purgeIsBehind says that the last purge may have left lapsed trash.
+	purgeIsBehind bool
 }
 
 func start(s *store.Store, options variant.Options, leaseTime uint64, now time.Duration) (variant.Machine, error) {
@@ -64,6 +66,7 @@ func (m *machine) Apply(round *variant.Round, handed variant.Plan, now time.Dura
 	if round.Purge {
 		m.purgedAt = now
 		m.wantsPurge = false
+		m.purgeIsBehind = stage.purgeIsBehind
 	}
 	return &view{history: m.history, tick: snapshot.Tick, clock: rules.ClockOf(round)}, nil
 }
@@ -85,7 +88,7 @@ func (m *machine) WantsPurge(now time.Duration) bool {
 func (m *machine) purgeInterval() time.Duration {
 	const manyRetryUnits = 50_000
 	switch tables := m.history.Live(); {
-	case tables.HasBacklog():
+	case tables.HasBacklog() || m.purgeIsBehind:
 		return 10 * time.Millisecond
 	case tables.Total(live.RetryUnits) > manyRetryUnits:
 		return 35 * time.Millisecond

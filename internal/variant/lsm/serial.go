@@ -17,6 +17,8 @@ type serialStage struct {
 	spare *guess
 	live  *live.Tables
 	out   *variant.Results
+	// purgeIsBehind is what the round's purge returned.
+	purgeIsBehind bool
 }
 
 func (s *serialStage) run() error {
@@ -53,7 +55,7 @@ func (s *serialStage) decide(tx *txn.Tx) {
 		if i%txn.Lookahead == 0 {
 			s.ApproachDecisions(s.round.Decisions[i:min(i+txn.Lookahead, len(s.round.Decisions))])
 		}
-		ended, void := rules.Decide(tx, timer)
+		ended, void := rules.Decide(tx, rules.ClockOf(s.round), timer)
 		if void {
 			s.out.Void = append(s.out.Void, i)
 			continue
@@ -63,12 +65,13 @@ func (s *serialStage) decide(tx *txn.Tx) {
 	}
 }
 
-func (s *serialStage) purge() error {
+func (s *serialStage) purge() (err error) {
 	if !s.round.Purge {
 		return nil
 	}
 	tx := &s.enter(s.plan.purge).tx
-	return rules.Purge(tx, rules.ClockOf(s.round), func() { s.Commit(tx, 0) })
+	s.purgeIsBehind, err = rules.Purge(tx, rules.ClockOf(s.round), func() { s.Commit(tx, 0) })
+	return err
 }
 
 // approach brings the guesses from a position on into the processor's cache.

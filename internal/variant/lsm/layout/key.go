@@ -17,26 +17,29 @@ type Table byte
 
 // The tables of the specification.
 const (
-	Accounts    Table = 'a'
-	Events      Table = 'c'
-	Directories Table = 'd'
-	Entries     Table = 'e'
-	Globals     Table = 'g'
-	Handles     Table = 'h'
-	Jobs        Table = 'j'
-	Leases      Table = 'l'
-	Moves       Table = 'm'
-	SharedFiles Table = 'n'
-	Orphans     Table = 'o'
-	Backlinks   Table = 'p'
-	Parents     Table = 'q'
-	Retries     Table = 'r'
-	Sessions    Table = 's'
-	Shares      Table = 'u'
-	Watches     Table = 'w'
-	Xattrs      Table = 'x'
-	XattrValues Table = 'y'
-	EndedFeeds  Table = 'z'
+	Accounts     Table = 'a'
+	Gauges       Table = 'b'
+	Events       Table = 'c'
+	Directories  Table = 'd'
+	Entries      Table = 'e'
+	Globals      Table = 'g'
+	Handles      Table = 'h'
+	Jobs         Table = 'j'
+	CacheRecords Table = 'k'
+	Leases       Table = 'l'
+	Moves        Table = 'm'
+	SharedFiles  Table = 'n'
+	Orphans      Table = 'o'
+	Backlinks    Table = 'p'
+	Parents      Table = 'q'
+	Retries      Table = 'r'
+	Sessions     Table = 's'
+	Trash        Table = 't'
+	Shares       Table = 'u'
+	Watches      Table = 'w'
+	Xattrs       Table = 'x'
+	XattrValues  Table = 'y'
+	EndedFeeds   Table = 'z'
 )
 
 // Derived tables sum up other records, so that a read of an old round can ask about them. They are never stored or reported.
@@ -61,30 +64,33 @@ type format struct {
 }
 
 var formats = [256]format{
-	Accounts:    {major: true, live: true},
-	Events:      {major: true, minorBytes: 8, scanned: true},
-	Directories: {major: true, scanned: true},
-	Entries:     {major: true, scanned: true},
-	Globals:     {live: true},
-	Handles:     {major: true, minorBytes: 8, live: true},
-	Jobs:        {major: true, live: true},
-	Leases:      {major: true, live: true},
-	Moves:       {major: true, live: true},
-	SharedFiles: {major: true},
-	Orphans:     {major: true, live: true},
-	Backlinks:   {major: true, minorBytes: 8, scanned: true},
-	Parents:     {major: true},
-	Retries:     {major: true, minorBytes: 2, live: true},
-	Sessions:    {major: true, live: true},
-	Shares:      {live: true},
-	Watches:     {major: true, minorBytes: 1, live: true},
-	Xattrs:      {major: true, scanned: true},
-	XattrValues: {major: true},
-	EndedFeeds:  {major: true, live: true},
-	Writers:     {major: true, live: true},
-	Holders:     {major: true, minorBytes: 8, live: true},
-	AnyJob:      {live: true},
-	Locks:       {major: true, live: true},
+	Accounts:     {major: true, live: true},
+	Gauges:       {major: true, minorBytes: 8, live: true},
+	Events:       {major: true, minorBytes: 8, scanned: true},
+	Directories:  {major: true, scanned: true},
+	Entries:      {major: true, scanned: true},
+	Globals:      {live: true},
+	Handles:      {major: true, minorBytes: 8, live: true},
+	Jobs:         {major: true, live: true},
+	CacheRecords: {major: true, live: true},
+	Leases:       {major: true, live: true},
+	Moves:        {major: true, live: true},
+	SharedFiles:  {major: true},
+	Orphans:      {major: true, live: true},
+	Backlinks:    {major: true, minorBytes: 8, scanned: true},
+	Parents:      {major: true},
+	Retries:      {major: true, minorBytes: 2, live: true},
+	Sessions:     {major: true, live: true},
+	Trash:        {minorBytes: 8, scanned: true},
+	Shares:       {live: true},
+	Watches:      {major: true, minorBytes: 1, live: true},
+	Xattrs:       {major: true, scanned: true},
+	XattrValues:  {major: true},
+	EndedFeeds:   {major: true, live: true},
+	Writers:      {major: true, live: true},
+	Holders:      {major: true, minorBytes: 8, live: true},
+	AnyJob:       {live: true},
+	Locks:        {major: true, live: true},
 }
 
 // IsLive reports whether all the table's keys are kept in memory.
@@ -112,7 +118,7 @@ type Key struct {
 const FamilyBytes = 9
 
 // MaxKeyBytes is the length of the longest encoded key.
-const MaxKeyBytes = 2*FamilyBytes + meta.MaxName
+const MaxKeyBytes = meta.MaxTrashKey
 
 // Record is a key with its value.
 type Record struct {

@@ -29,6 +29,7 @@ const (
 	HasAccount
 	HasAnchor
 	HasLastPinned
+	HasOverwritten
 )
 
 // Access is what decides who may use an inode.
@@ -101,6 +102,8 @@ type Node struct {
 	IsDraft                                         bool
 	// LastPinned is a part only where it differs from FirstPinned.
 	LastPinned uint64
+	// Overwritten is the deadline of the last trash record of kind 3.
+	Overwritten uint64
 }
 
 // SecondFor returns the field that says until when a directory is anchored in a mode other than 0.
@@ -256,6 +259,8 @@ func (n *Node) parsePart(part Parts, in *Reader) {
 		n.IsDraft = in.Byte() != 0
 	case HasLastPinned:
 		n.LastPinned = in.Uint()
+	case HasOverwritten:
+		n.Overwritten = in.Uint()
 	}
 }
 
@@ -292,14 +297,20 @@ func (n *Node) parts() Parts {
 		HasVault.when(n.IsVault) |
 		HasAccount.when(n.Account != 0) |
 		HasAnchor.when(n.GovernanceSecond|n.ComplianceSecond|n.FirstPinned != 0 || n.IsDraft) |
-		HasLastPinned.when(n.LastPinned != n.FirstPinned)
+		HasLastPinned.when(n.LastPinned != n.FirstPinned) |
+		HasOverwritten.when(n.Overwritten != 0)
 }
 
 // Encode returns the node as a new value.
-func (n *Node) Encode() []byte {
+func (n *Node) Encode() []byte { return n.appendTo(NewWriter(n.usualBytes())) }
+
+func (n *Node) usualBytes() int {
 	const usualFixedBytes = 56
+	return usualFixedBytes + len(n.Digest) + len(n.Locator) + len(n.Target) + len(n.SmallXattrs.Encoded)
+}
+
+func (n *Node) appendTo(out Writer) Writer {
 	parts := n.parts()
-	out := NewWriter(usualFixedBytes + len(n.Digest) + len(n.Locator) + len(n.Target) + len(n.SmallXattrs.Encoded))
 	out = out.Byte(byte(n.Type)).Uint(uint64(parts)).Uint(n.Inode).Uint(n.Version - n.Inode)
 	out = out.Uint(uint64(n.Mode)).Uint(uint64(n.UID)).Uint(uint64(n.GID)).Uint(n.Size)
 	out = out.Int(n.Ctime).Int(n.Mtime - n.Ctime).Int(n.Atime - n.Ctime)
@@ -343,6 +354,8 @@ func (n *Node) appendPart(part Parts, out Writer) Writer {
 		return out.Uint(n.GovernanceSecond).Uint(n.ComplianceSecond).Uint(n.FirstPinned).Bool(n.IsDraft)
 	case HasLastPinned:
 		return out.Uint(n.LastPinned)
+	case HasOverwritten:
+		return out.Uint(n.Overwritten)
 	}
 	return out.Uint(n.Account)
 }

@@ -89,6 +89,16 @@ func (n *numbered[V]) remove(number uint64) {
 	}
 }
 
+// putOrRemove keeps no item for the zero value.
+func putOrRemove[V comparable](n *numbered[V], number uint64, value V) {
+	var zero V
+	if value == zero {
+		n.remove(number)
+	} else {
+		n.put(number, value)
+	}
+}
+
 func (n *numbered[V]) resize(length int) {
 	old := n.items
 	n.items = make([]item[V], length)

@@ -19,15 +19,17 @@ const (
 	Leases
 	RetryUnits
 	Watches
+	CacheLeases
 	quotas
 )
 
 var limits = [quotas]struct{ share, users, all uint64 }{
-	Sessions:   {meta.ShareSessions, meta.UserSessions, meta.MaxSessions},
-	Handles:    {meta.ShareHandles, meta.UserHandles, meta.MaxHandles},
-	Leases:     {meta.ShareLeases, meta.UserLeases, meta.MaxLeases},
-	RetryUnits: {meta.ShareRetries, meta.UserRetries, meta.MaxRetries},
-	Watches:    {meta.ShareWatches, meta.UserWatches, meta.MaxWatches},
+	Sessions:    {meta.ShareSessions, meta.UserSessions, meta.MaxSessions},
+	Handles:     {meta.ShareHandles, meta.UserHandles, meta.MaxHandles},
+	Leases:      {meta.ShareLeases, meta.UserLeases, meta.MaxLeases},
+	RetryUnits:  {meta.ShareRetries, meta.UserRetries, meta.MaxRetries},
+	Watches:     {meta.ShareWatches, meta.UserWatches, meta.MaxWatches},
+	CacheLeases: {meta.ShareCacheLeases, meta.UserCacheLeases, meta.MaxCacheLeases},
 }
 
 type use [quotas]int
@@ -64,6 +66,14 @@ func (t *Tables) dropIfIdle(n *name) {
 	if n.use == (use{}) && n.shares == nil {
 		delete(t.names, n.text)
 	}
+}
+
+// countByName counts a change in what a name has outside its sessions.
+func (t *Tables) countByName(text string, quota Quota, rise int) {
+	n := t.name(text)
+	n.use[quota] += rise
+	t.total[quota] += rise
+	t.dropIfIdle(n)
 }
 
 // IsOperator reports whether a caller is both an administrator and the superuser.

@@ -20,7 +20,7 @@ type Watcher struct {
 }
 
 // Settings are the parts that seldom change of records that change all the time: who watches, which directories have
-// accounts, the longest term and the leap. A change replaces them, so one comparison of pointers checks all that a write learned here.
+// accounts, the longest term, the leap and two gauges. A change replaces them, so one comparison of pointers checks all that a write learned here.
 type Settings struct {
 	watchers *btree.Map[uint64, [Classes]*Watcher]
 	accounts *btree.Set[uint64]
@@ -28,6 +28,9 @@ type Settings struct {
 	LongestTerm uint64
 	// Leap is the same in every round of a machine, so reads may use it too.
 	Leap uint64
+	// SpanMillis and Room are the gauges of those names.
+	SpanMillis uint64
+	Room       int64
 }
 
 func newSettings() *Settings {
@@ -103,6 +106,10 @@ func (t *Tables) follow(key layout.Key, old, value []byte) {
 		t.followWatch(key, old, value)
 	case layout.EndedFeeds:
 		t.followEndedFeed(key.Major, old, value)
+	case layout.CacheRecords:
+		t.followCacheRecord(key.Major, old, value)
+	case layout.Gauges:
+		t.followGauge(layout.Gauge{Kind: key.Major, Number: key.Minor}, layout.ParseGauge(value))
 	case layout.Accounts:
 		if count(old) != count(value) {
 			t.replaceSettings(func(s *Settings) {
@@ -121,6 +128,15 @@ func (t *Tables) follow(key layout.Key, old, value []byte) {
 	}
 }
 
+func (t *Tables) followGauge(gauge layout.Gauge, figure int64) {
+	switch gauge {
+	case layout.Gauge{Kind: meta.GaugeSpan}:
+		t.replaceSettings(func(s *Settings) { s.SpanMillis = uint64(figure) })
+	case layout.Gauge{Kind: meta.GaugeRoom}:
+		t.replaceSettings(func(s *Settings) { s.Room = figure })
+	}
+}
+
 func (t *Tables) followWatch(key layout.Key, old, value []byte) {
 	was := layout.ParseWatch(old)
 	is := layout.ParseWatch(value)
@@ -129,12 +145,12 @@ func (t *Tables) followWatch(key layout.Key, old, value []byte) {
 	}
 	watchers := t.Settings().WatchersOf(key.Major)
 	if old != nil {
-		t.countWatch(watchers[key.Minor].Name, -1)
+		t.countByName(watchers[key.Minor].Name, Watches, -1)
 		watchers[key.Minor] = nil
 	}
 	if value != nil {
 		watchers[key.Minor] = &Watcher{is.Caller(), is.Number, is.Slot}
-		t.countWatch(watchers[key.Minor].Name, +1)
+		t.countByName(watchers[key.Minor].Name, Watches, +1)
 	}
 	t.replaceSettings(func(s *Settings) {
 		s.watchers = s.watchers.Copy()
@@ -148,17 +164,10 @@ func (t *Tables) followWatch(key layout.Key, old, value []byte) {
 
 func (t *Tables) followEndedFeed(feed uint64, old, value []byte) {
 	if old != nil {
-		t.countWatch(layout.ParseEndedFeed(old).Name, -1)
+		t.countByName(layout.ParseEndedFeed(old).Name, Watches, -1)
 	}
 	if value != nil {
-		t.countWatch(layout.ParseEndedFeed(value).Name, +1)
+		t.countByName(layout.ParseEndedFeed(value).Name, Watches, +1)
 	}
 	include(&t.endedFeeds, feed, value != nil)
-}
-
-func (t *Tables) countWatch(text string, rise int) {
-	n := t.name(text)
-	n.use[Watches] += rise
-	t.total[Watches] += rise
-	t.dropIfIdle(n)
 }

@@ -35,6 +35,7 @@ type Tables struct {
 	holdings holdings
 	names    map[string]*name
 	total    use
+	cache    cacheIndex
 
 	allSessions, endedSessions, endedFeeds btree.Set[uint64]
 	// Jobs can be large, so only their numbers are here.
@@ -46,7 +47,7 @@ type stripe struct {
 	sync.Mutex
 	sessions numbered[*session]
 	leases   numbered[lease]
-	// plain holds the globals, accounts, moves, watch records and ended feeds, and an empty value for each orphan.
+	// plain holds the globals, accounts, gauges, moves, cache records, watch records and ended feeds, and an empty value for each orphan.
 	plain map[plainKey][]byte
 	// tenants needs no lock, since Fetch does not read it by the stripe's.
 	tenants numbered[tenants]
@@ -66,6 +67,7 @@ func New() *Tables {
 	for i := range t.stripes {
 		t.stripes[i] = stripe{plain: map[plainKey][]byte{}}
 	}
+	t.cache.bans = map[string]int{}
 	t.settings.Store(newSettings())
 	return t
 }
@@ -217,11 +219,14 @@ func (t *Tables) HasBacklog() bool {
 	return t.endedSessions.Len()+t.endedFeeds.Len()+t.jobs.Len() > 0
 }
 
-// Decided says that a session or lease is about to be ended by the decision for its timer.
+// Decided says that a session, lease or cache record is about to be ended by the decision for its timer.
 func (t *Tables) Decided(owner layout.Key) {
-	if owner.Table == layout.Leases {
+	switch owner.Table {
+	case layout.Leases:
 		t.Wheel.owe(t.leaseOf(owner.Major).timer)
-	} else {
+	case layout.CacheRecords:
+		t.Wheel.owe(t.cache.timers.get(owner.Major))
+	default:
 		t.Wheel.owe(t.sessionOrBlank(owner.Major).timer)
 	}
 }

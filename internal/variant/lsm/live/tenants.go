@@ -40,11 +40,7 @@ func (t *Tables) leaseOf(number uint64) lease { return t.stripe(number).leases.g
 func (t *Tables) tenantsOf(inode uint64) tenants { return t.stripe(inode).tenants.get(inode) }
 
 func (t *Tables) setTenants(inode uint64, on tenants) {
-	if on == (tenants{}) {
-		t.stripe(inode).tenants.remove(inode)
-	} else {
-		t.stripe(inode).tenants.put(inode, on)
-	}
+	putOrRemove(&t.stripe(inode).tenants, inode, on)
 }
 
 func (t *Tables) countHandle(session uint64, value []byte, rise int32) {

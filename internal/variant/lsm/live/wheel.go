@@ -107,7 +107,7 @@ func (w *Wheel) recycle(id timerID) {
 
 // move gives an owner's timer a deadline, where 0 is none, and returns the timer that it has afterwards.
 func (w *Wheel) move(id timerID, owner, deadline uint64) timerID {
-	if id != 0 && w.at(id).Deadline == deadline {
+	if id != 0 && w.at(id).Deadline == deadline && w.at(id).state != owed {
 		return id
 	}
 	if id != 0 && w.at(id).state != owed {

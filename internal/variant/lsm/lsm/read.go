@@ -35,6 +35,20 @@ func (t *Tree) Family(source Source, from, end []byte, expected int, yield func(
 	r := t.newReading(source, end)
 	// The table that is asked has a key from there on. If that is not of the family, no later table has one that is.
 	r.placeAll(r.sift(v.runs, from, t.familyHash(from)), from, 1)
+	return t.readExpected(r, expected, yield)
+}
+
+// Range is Family for keys of any families, for which the filters are of no use.
+func (t *Tree) Range(source Source, from, end []byte, expected int, yield func(key, value []byte) bool) error {
+	v := t.hold()
+	defer t.release(v)
+	r := t.newReading(source, end)
+	r.placeAll(v.runs, from, 1)
+	return t.readExpected(r, expected, yield)
+}
+
+// readExpected carries out a reading whose cursors have been placed.
+func (t *Tree) readExpected(r *reading, expected int, yield func(key, value []byte) bool) error {
 	r.apportion(expected)
 	t.wasted.Add(int64(r.each(yield)))
 	return r.finish()

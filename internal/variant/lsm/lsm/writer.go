@@ -20,6 +20,8 @@ const (
 	familyFilterBits = 8
 	// A block in memory is short, so that a search of it is. Its overhead is its place in the lists, and its share of the filter.
 	memoryBlockBytes, memoryBlockOverhead = 768, 96
+	// trashBlockBytes is large, since the trash is vast and seldom read, and each block has a key in memory.
+	trashBlockBytes = 8 * pageBytes
 	// maxHashes bounds the memory for building the filter of a file of very small records.
 	maxHashes = 1 << 20
 )
@@ -121,6 +123,9 @@ func (w *writer) extendBlock(key, value []byte) (added bool) {
 	}
 	before := len(w.block)
 	room := pagesFor(before) * pageBytes
+	if layout.Table(key[0]) == layout.Trash {
+		room = max(room, trashBlockBytes)
+	}
 	w.encoder.add(w.table.last, key, value)
 	if w.inMemory || len(w.block) <= room || (room-before)*wasteShare > room {
 		return true

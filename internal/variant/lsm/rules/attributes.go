@@ -41,8 +41,9 @@ func (r *request) setAttr() {
 		return
 	}
 	before := subject.Charge()
-	r.setSize(&subject.Node)
+	taken := footprintOf(&subject.Node)
 	if r.gives(resizing) {
+		r.resize(subject)
 		// The writer that closes has finished, and no other may change what it stored.
 		r.seal(subject, r.Op != meta.OpClose && subject.handle&meta.Write != 0)
 	}
@@ -52,6 +53,7 @@ func (r *request) setAttr() {
 	r.setAccess(&subject.Node)
 	r.setTimes(&subject.Node, owner)
 	r.recharge(subject, before)
+	r.moveUsed(taken, footprintOf(&subject.Node))
 	r.saveAndReply(subject)
 }
 
@@ -191,7 +193,7 @@ func (r *request) changeXattr() {
 	sets := r.Op == meta.OpSetXattr
 	small, large := r.findXattr(&subject.Node)
 	exists := small != nil || large != nil
-	isExempt := subject.Inode == meta.Root && r.Name == storeXattr && r.isOperator()
+	isExempt := subject.Inode == meta.Root && (r.Name == storeXattr || r.hasRules6() && r.Name == meta.HomesXattr) && r.isOperator()
 	r.refuse(meta.Retained, !isExempt && r.isProtectedFromChange(subject))
 	r.refuse(meta.NotPermitted, subject.Type == meta.TypeSymlink && !r.owns(subject.Access))
 	r.refuse(meta.NotPermitted, meta.IsPrivilegedXattr(r.Name) && !r.isSuperuser())
@@ -204,6 +206,7 @@ func (r *request) changeXattr() {
 		return
 	}
 	before := subject.Charge()
+	taken := footprintOf(&subject.Node)
 	if small != nil {
 		subject.SmallXattrs = subject.SmallXattrs.Without(r.Name)
 	}
@@ -214,20 +217,22 @@ func (r *request) changeXattr() {
 		subject.LargeBytes -= uint64(len(r.Name)) + layout.ParseUint(large)
 	}
 	if sets {
-		r.addXattr(&subject.Node)
+		r.addXattr(subject)
 	}
 	r.recharge(subject, before)
+	r.moveUsed(taken, footprintOf(&subject.Node))
 	r.saveAndReply(subject)
 }
 
-func (r *request) addXattr(node *layout.Node) {
+func (r *request) addXattr(subject *inode) {
 	length := len(r.Name) + len(r.Value)
-	if length+node.SmallXattrs.PairBytes() <= meta.SmallXattrBytes {
-		node.SmallXattrs = node.SmallXattrs.With(r.Name, r.Value)
+	if length+subject.SmallXattrs.PairBytes() <= meta.SmallXattrBytes {
+		subject.SmallXattrs = subject.SmallXattrs.With(r.Name, r.Value)
 		return
 	}
-	r.Insert(layout.Xattrs.Named(node.Inode, r.Name), layout.Writer(nil).Uint(uint64(len(r.Value))))
-	r.Insert(layout.XattrValues.Named(node.Inode, r.Name), append([]byte{}, r.Value...))
-	node.LargeXattrs++
-	node.LargeBytes += uint64(length)
+	r.Insert(layout.Xattrs.Named(subject.Inode, r.Name), layout.Writer(nil).Uint(uint64(len(r.Value))))
+	r.Insert(layout.XattrValues.Named(subject.Inode, r.Name), append([]byte{}, r.Value...))
+	subject.LargeXattrs++
+	subject.LargeBytes += uint64(length)
+	r.needRoom(subject.UID, r.accountOf(subject))
 }

@@ -169,6 +169,7 @@ func (r *request) putNode(i *inode) { r.Put(homeKey(&i.Node, i.plain()), i.Encod
 
 // saveAndReply is how every write of one inode's attributes ends.
 func (r *request) saveAndReply(i *inode) {
+	r.disturbCovering(i)
 	r.save(i)
 	r.announceChange(i)
 	r.replyAttr(i)
@@ -198,6 +199,7 @@ func (r *request) attach(node *layout.Node, at place) {
 
 // detach undoes attach.
 func (r *request) detach(i *inode) {
+	r.disturbCovering(i)
 	r.Delete(entryKey(&i.Node, i.plain()))
 	if i.IsDirectory() {
 		r.Remove(layout.Parents.Of(i.Inode), i.plain().Encode())
@@ -215,13 +217,15 @@ func (r *request) count(node *layout.Node, at place, entries int) {
 	}
 	r.Touch(at.way.key(), r.recentNode(at.way), entries, subdirectories)
 	r.charge.Files += int64(entries)
+	r.disturbed.Add(at.way.directory())
 }
 
 // removeEntry is the effect of Unlink and Rmdir (§8). The write's account has been set.
 func (r *request) removeEntry(i *inode) {
 	r.detach(i)
 	if i.Links > 1 {
-		i.Links--
+		r.putTrash(r.byCaller(meta.Unlinked, r.charge.Account), &i.Node, i.plain())
+		r.setLinks(i, i.Links-1)
 		r.save(i)
 		return
 	}
@@ -238,9 +242,10 @@ func (r *request) removeEntry(i *inode) {
 		r.Delete(layout.Accounts.Of(i.Inode))
 	}
 	if !r.isOpenMoreThan(0, i.Inode) {
-		r.destroyXattrs(&i.Node)
+		r.destroy(r.byCaller(meta.Destroyed, r.charge.Account), &i.Node, i.plain())
 		return
 	}
+	r.putTrash(r.byCaller(meta.Unlinked, r.charge.Account), &i.Node, i.plain())
 	orphan := i.Node
 	orphan.Prefix = 0
 	orphan.Links = 0
@@ -251,14 +256,33 @@ func (r *request) removeEntry(i *inode) {
 	r.Insert(layout.Orphans.Of(i.Inode), orphan.Encode())
 }
 
+func (r *request) setLinks(file *inode, links uint64) {
+	taken := footprintOf(&file.Node)
+	file.Links = links
+	r.moveUsed(taken, footprintOf(&file.Node))
+}
+
 func (r *request) isOpenMoreThan(handles int, number uint64) bool {
 	return r.Unusually(func(t *live.Tables) bool { return t.HandlesOn(number) > handles })
 }
 
-// destroyXattrs finishes the destruction of an inode whose node has been deleted.
-func (r *request) destroyXattrs(node *layout.Node) {
+// destroy finishes the destruction of an inode whose node has been deleted.
+func (r *request) destroy(record layout.Trashed, node *layout.Node, at layout.Place) {
 	r.charge.Lost += node.Charge()
+	r.weighXattrs(node)
+	r.moveUsed(footprintOf(node), footprint{})
+	r.putTrash(record, node, at)
+	if !r.hasRules6() {
+		r.deleteXattrs(node)
+	}
+}
+
+// weighXattrs keeps a light write from doing away with an inode that has many large xattrs.
+func (r *request) weighXattrs(node *layout.Node) {
 	r.overworked = r.overworked || !r.heavy && node.LargeXattrs > meta.LightXattrs
+}
+
+func (r *request) deleteXattrs(node *layout.Node) {
 	if r.overworked {
 		return
 	}

@@ -14,15 +14,17 @@ type purge struct {
 	*request
 	globals layout.GlobalValues
 	commit  func()
+	// isBehind says that lapsed trash took all the work that it may.
+	isBehind bool
 }
 
 // nobody makes the requests that no client sent.
 var nobody = meta.Call{Request: meta.Request{Flags: meta.Heavy}}
 
-func runPurge(tx *txn.Tx, clock Clock, commit func(), tasks ...func(*purge)) error {
+func runPurge(tx *txn.Tx, clock Clock, commit func(), tasks ...func(*purge)) (isBehind bool, err error) {
 	p := &purge{request: newRequest(tx, clock, &nobody, nil), commit: commit}
 	defer p.finish()
-	return tx.Run(func() {
+	err = tx.Run(func() {
 		p.globals = layout.ParseGlobals(p.Must(globalsKey))
 		for _, task := range tasks {
 			task(p)
@@ -30,16 +32,18 @@ func runPurge(tx *txn.Tx, clock Clock, commit func(), tasks ...func(*purge)) err
 		p.Put(globalsKey, p.globals.Encode())
 		p.settle()
 	})
+	return p.isBehind, err
 }
 
-// Purge runs in the serial stage. Commit makes the transaction's effects so far.
-func Purge(tx *txn.Tx, clock Clock, commit func()) error {
-	return runPurge(tx, clock, commit, (*purge).endedSessions, (*purge).oldRetries, (*purge).endedFeed, (*purge).jobs)
+// Purge runs in the serial stage. Commit makes the transaction's effects so far. If it is behind with the trash, the next is wanted soon.
+func Purge(tx *txn.Tx, clock Clock, commit func()) (isBehind bool, err error) {
+	return runPurge(tx, clock, commit, (*purge).endedSessions, (*purge).oldRetries, (*purge).endedFeed, (*purge).jobs, (*purge).lapsedTrash)
 }
 
 // RehearsePurge runs the tasks that read the store and commits nothing, so that the transaction has most of what Purge will need.
 func RehearsePurge(tx *txn.Tx, clock Clock) error {
-	return runPurge(tx, clock, func() {}, (*purge).rehearseEndedSessions, (*purge).jobs)
+	_, err := runPurge(tx, clock, func() {}, (*purge).rehearseEndedSessions, (*purge).jobs, (*purge).lapsedTrash)
+	return err
 }
 
 // rehearseEndedSessions keeps no effects, since every read would have to look through them.

@@ -21,16 +21,20 @@ func (r *request) accountAt(w way) uint64 {
 	return meta.Root
 }
 
+func (r *request) accountOf(i *inode) uint64 {
+	if i.IsOrphan() {
+		return i.Account
+	}
+	return r.accountAt(i.way)
+}
+
 // recharge has an inode's account follow a change of its charge.
 func (r *request) recharge(i *inode, before uint64) {
 	after := i.Charge()
 	if after == before {
 		return
 	}
-	r.charge.Account = i.Account
-	if !i.IsOrphan() {
-		r.charge.Account = r.accountAt(i.way)
-	}
+	r.charge.Account = r.accountOf(i)
 	r.charge.Gained = after - min(before, after)
 	r.charge.Lost = before - min(before, after)
 }
@@ -51,11 +55,22 @@ func (r *request) usage() {
 	account := layout.ParseAccount(r.Get(layout.Accounts.Of(number)))
 	r.reply = r.reply.Byte(usageTag).Uint(number).Raw(account.Encode())
 	r.replyVault(w)
+	if r.hasRules6() && r.has(meta.WithDetails) {
+		r.replyGauges(number)
+	}
+}
+
+func forAdministrators(operation func(*request)) func(*request) {
+	return onlyFor(func(caller *meta.Caller) bool { return caller.Admin }, operation)
 }
 
 func forOperators(operation func(*request)) func(*request) {
+	return onlyFor(live.IsOperator, operation)
+}
+
+func onlyFor(isPermitted func(*meta.Caller) bool, operation func(*request)) func(*request) {
 	return func(r *request) {
-		r.refuse(meta.NotPermitted, !r.isOperator())
+		r.refuse(meta.NotPermitted, !isPermitted(&r.Caller))
 		if !r.refused() {
 			operation(r)
 		}

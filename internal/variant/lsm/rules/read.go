@@ -88,10 +88,6 @@ func (r *request) replyEntry(entry *inode) {
 }
 
 func (r *request) places() {
-	r.refuse(meta.NotPermitted, !r.Caller.Admin)
-	if r.refused() {
-		return
-	}
 	backlink := r.Scan(layout.Backlink(r.At, r.hint()).Successor(), meta.MaxPlaces+1)
 	for listed := 0; backlink.Valid() && listed < meta.MaxPlaces; listed++ {
 		r.reply = r.reply.Byte(placeTag).Uint(backlink.Key.Minor).String(backlink.Key.Name)

@@ -33,7 +33,7 @@ type Outcome struct {
 	Reply []byte
 	// Numbered says that a write's number is in its reply or its records, so that they hold for that base only.
 	Numbered bool
-	// Timed says that the reply depends on whether a file has settled, which is the only way in which a read depends on the clock.
+	// Timed says that the reply depends on the lease time, as it does if it asks whether a file has settled. No read depends on the clock otherwise.
 	Timed bool
 }
 
@@ -54,6 +54,8 @@ type request struct {
 	n          uint64
 	numbered   bool
 	charge     txn.Charge
+	room       txn.Room
+	disturbed  live.Disturbance
 	eventBytes int
 	// raised has, for a light write, the directories whose anchors it has raised.
 	raised []uint64
@@ -140,7 +142,7 @@ var operations = [meta.LastOp + 1]func(*request){
 	meta.OpGetLease:       (*request).getLease,
 	meta.OpChanges:        (*request).changes,
 	meta.OpUsage:          (*request).usage,
-	meta.OpPlaces:         (*request).places,
+	meta.OpPlaces:         forAdministrators((*request).places),
 	meta.OpMoves:          (*request).moves,
 	meta.OpCreate:         (*request).makeInode,
 	meta.OpMkdir:          (*request).makeInode,
@@ -174,6 +176,13 @@ var operations = [meta.LastOp + 1]func(*request){
 	meta.OpSetLongestTerm: forOperators((*request).setLongestTerm),
 	meta.OpRevoke:         forOperators((*request).revoke),
 	meta.OpPin:            forOperators((*request).protectPath),
+	meta.OpTrash:          forAdministrators((*request).listTrash),
+	meta.OpTrashXattr:     forAdministrators((*request).trashXattr),
+	meta.OpDropTrash:      forOperators((*request).dropTrash),
+	meta.OpSetGauge:       forOperators((*request).setGauge),
+	meta.OpCache:          (*request).cache,
+	meta.OpRenewCache:     (*request).renewCache,
+	meta.OpReleaseCache:   (*request).releaseCache,
 }
 
 // write is "What is common to writes" (§6).
@@ -188,7 +197,7 @@ func (r *request) write() {
 		return
 	}
 	r.perform()
-	if r.Op.NeedsID() && r.code != meta.NeedsHeavy && r.code != meta.PlaceNeeded {
+	if r.Op.NeedsID() && r.code != meta.NeedsHeavy && r.code != meta.PlaceNeeded && r.code != meta.Cached {
 		r.Put(slot, layout.Retry{ID: r.ID, LeaseTime: r.LeaseTime, Reply: r.encodedReply()}.Encode())
 	}
 }
@@ -228,10 +237,14 @@ func (r *request) perform() {
 	r.refuse(meta.NeedsHeavy, r.overworked || !r.heavy && r.eventBytes > meta.LightEventBytes)
 	if !r.refused() {
 		allowed := r.Charge(r.charge)
-		r.refuse(meta.NoSpace, !allowed)
+		r.refuse(meta.NoSpace, !allowed || !r.HasRoom(r.room))
+		r.heedCacheLeases()
 	}
 	if r.refused() {
 		r.Discard()
+	}
+	if r.code == meta.Cached {
+		r.recall()
 	}
 }
 

@@ -226,6 +226,7 @@ func (r *request) changeHolds() {
 	}
 	if isLast && subject.FirstPinned != 0 {
 		// The last hold goes only after its pins.
+		r.disturbCovering(subject)
 		r.putNode(subject)
 		r.replyAttr(subject)
 		r.replyMore()

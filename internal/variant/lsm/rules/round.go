@@ -60,14 +60,24 @@ func RaiseBase(tx *txn.Tx, writes int) {
 	tx.Put(globalsKey, globals.Encode())
 }
 
-// Decide ends the lease or session of a timer, and returns its key, unless the decision is void (§9).
-func Decide(tx *txn.Tx, timer variant.Timer) (ended layout.Key, void bool) {
+// Decide ends the lease, cache record or session of a timer, and returns its key, unless the decision is void (§9).
+func Decide(tx *txn.Tx, clock Clock, timer variant.Timer) (ended layout.Key, void bool) {
 	if timer.Deadline == 0 {
 		return layout.Key{}, true
 	}
 	key := layout.Leases.Of(timer.ID)
 	if layout.ParseLease(tx.Get(key)).Deadline == timer.Deadline {
 		tx.Delete(key)
+		return key, false
+	}
+	key = layout.CacheRecords.Of(timer.ID)
+	cached := layout.ParseCacheRecord(tx.Get(key))
+	if cached.Deadline == timer.Deadline {
+		var ban []byte
+		if cached.Kind == layout.CacheLease {
+			ban = endedCacheLease(tx, clock, cached)
+		}
+		tx.Put(key, ban)
 		return key, false
 	}
 	key = layout.Sessions.Of(timer.ID)

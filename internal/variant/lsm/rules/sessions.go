@@ -138,7 +138,7 @@ func (r *request) closeHandle(key layout.Key, stamp func(*layout.Node)) (cost in
 		node := layout.ParseNode(orphan)
 		r.Delete(layout.Orphans.Of(number))
 		r.charge.Account = node.Account
-		r.destroyXattrs(&node)
+		r.destroy(layout.Trashed{Kind: meta.Destroyed, Account: node.Account, UID: node.UID, Time: r.Now}, &node, layout.Place{})
 		return costOfReading + int(node.LargeXattrs)
 	case access&layout.Depositing == 0:
 		return 1

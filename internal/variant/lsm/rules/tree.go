@@ -31,6 +31,8 @@ func (r *request) makeInode() {
 	}
 	r.charge.Account = r.accountAt(at.way)
 	r.charge.Gained = made.Charge()
+	r.needRoom(r.Caller.UID, r.charge.Account)
+	r.moveUsed(footprint{}, footprintOf(&made.Node))
 	r.attach(&made.Node, at)
 	r.announce(meta.EventCreated, made, at)
 	r.replyAttr(made)
@@ -161,7 +163,9 @@ func (r *request) link() {
 		r.Vacant(layout.SharedFiles.Of(file.Inode))
 		r.Put(entryKey(&file.Node, file.plain()), layout.Stub(file.Inode))
 	}
-	file.Links = file.Nlink() + 1
+	r.needRoom(r.Caller.UID, r.charge.Account)
+	r.disturbCovering(file)
+	r.setLinks(file, file.Nlink()+1)
 	r.save(file)
 	r.attach(&file.Node, to)
 	r.announce(meta.EventCreated, file, to)

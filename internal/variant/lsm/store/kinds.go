@@ -15,13 +15,13 @@ type kind struct {
 
 var (
 	// liveKind is written constantly, and read when the store opens.
-	liveKind = &kind{folder: "live", tables: "aghjlmorsuwz", memoryShare: 64}
+	liveKind = &kind{folder: "live", tables: "abghjklmorsuwz", memoryShare: 64}
 	// treeKind is read when the directory cache misses.
 	treeKind = &kind{folder: "tree", tables: "dq", filterBits: 10, hasNodes: true, memoryShare: 256}
 	// filesKind is nearly all the reads.
 	filesKind = &kind{folder: "files", tables: "enx", filterBits: 10, hasNodes: true, memoryShare: 40}
-	// asideKind is seldom read, and never for a record that may be missing, so most of it needs no filters.
-	asideKind = &kind{folder: "aside", tables: "cpy", memoryShare: 256}
+	// asideKind is seldom read, and hardly ever for a record that may be missing, so most of it needs no filters.
+	asideKind = &kind{folder: "aside", tables: "cpty", memoryShare: 256}
 
 	kinds = []*kind{liveKind, treeKind, filesKind, asideKind}
 )

@@ -38,7 +38,7 @@ func (s *Store) FetchRange(source lsm.Source, from layout.Key, limit, patience i
 		// An empty value must not be nil.
 		r.values = []byte{}
 	}
-	err := s.engineOf[from.Table].Family(source, from.Append(nil), from.FamilyEnd(), limit, func(encoded, value []byte) bool {
+	err := s.readFamily(source, from, limit, func(encoded, value []byte) bool {
 		if value == nil {
 			r.Trailing++
 			return r.goesOn(encoded, r.Trailing < patience)
@@ -54,6 +54,13 @@ func (s *Store) FetchRange(source lsm.Source, from layout.Key, limit, patience i
 	})
 	r.nameRecords()
 	return r, err
+}
+
+func (s *Store) readFamily(source lsm.Source, from layout.Key, expected int, yield func(key, value []byte) bool) error {
+	if from.Table == layout.Trash {
+		return s.trash.read(source, from.Append(nil), expected, yield)
+	}
+	return s.engineOf[from.Table].Family(source, from.Append(nil), from.FamilyEnd(), expected, yield)
 }
 
 // nameRecords gives the keys their names, in one string of just the right size.

@@ -33,6 +33,7 @@ type Store struct {
 	engines     []*engine
 	engineOf    [256]*engine
 	directories *directoryCache
+	trash       trashTable
 	// files is nil unless the live tables are lent, since a standby reads nothing.
 	files     fileCache
 	fileBytes int64
@@ -85,7 +86,7 @@ func (s *Store) preload() error {
 	directoriesErr := s.engineOf[layout.Directories].Scan(nil, []byte{byte(layout.Directories) + 1}, func(key, value []byte) bool {
 		return s.directories.preload(layout.ParseKey(key), value)
 	})
-	return errors.Join(liveErr, directoriesErr)
+	return errors.Join(liveErr, directoriesErr, s.trash.open(s.engineOf[layout.Trash].Tree))
 }
 
 // Marks implements variant.Store.
@@ -137,18 +138,23 @@ func (s *Store) write(changes record.Batch, write func(*engine, []record.Batch) 
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	parts := map[*engine][]record.Batch{}
+	var trashed record.Batch
 	for table, part := range byTable(changes) {
 		e := s.engineOf[table]
 		if e == nil {
 			return fmt.Errorf("a change to table %q, which the specification lacks", table)
 		}
 		parts[e] = append(parts[e], part)
+		if layout.Table(table) == layout.Trash {
+			trashed = part
+		}
 	}
 	var group errgroup.Group
 	for _, e := range s.engines {
 		group.Go(func() error { return write(e, parts[e]) })
 	}
-	return errors.Join(group.Wait(), s.broken)
+	err := group.Wait()
+	return errors.Join(err, s.trash.follow(trashed), s.broken)
 }
 
 // byTable cuts a sorted batch where the table changes.

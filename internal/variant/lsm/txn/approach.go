@@ -24,6 +24,9 @@ func (r *Round) Approach(coming []*Tx) {
 		if len(tx.passed) > 0 {
 			sum += uint64(tx.passed[0])
 		}
+		if len(tx.rises) > 0 {
+			sum += tx.rises[0].gauge.Kind
+		}
 		for i := range tx.sealed {
 			changes = append(changes, &tx.sealed[i])
 		}

@@ -18,6 +18,8 @@ type assumptions struct {
 	claimant live.Claimant
 	// attempt, unless it is zero, is to be one that the claimant may make.
 	attempt live.Attempt
+	// disturbed is to meet no cache lease.
+	disturbed live.Disturbance
 	// unusual is the other conditions that are not to be true.
 	unusual []func(*live.Tables) bool
 }
@@ -27,7 +29,7 @@ func (a *assumptions) hold(tables *live.Tables) bool {
 	if a.denied != 0 || a.attempt.ID != 0 {
 		standing = tables.Standing(a.claimant)
 	}
-	if a.settings != nil && a.settings != tables.Settings() || standing&a.denied != 0 {
+	if a.settings != nil && a.settings != tables.Settings() || standing&a.denied != 0 || tables.Blocks(&a.disturbed) {
 		return false
 	}
 	if a.attempt.Session != 0 && !tables.Admits(a.attempt, a.claimant.Name, standing) {
@@ -69,6 +71,12 @@ func (tx *Tx) AssumesAdmitted(call *meta.Call) bool {
 	return true
 }
 
+// IsBlocked reports whether a cache lease stands in the write's way. A guess assumes not.
+func (tx *Tx) IsBlocked(disturbed *live.Disturbance) bool {
+	tx.assumed.disturbed = *disturbed
+	return !tx.guessing && tx.pin.history.live.Blocks(disturbed)
+}
+
 // Unusually reports whether a condition was true before the write. A guess assumes not.
 func (tx *Tx) Unusually(condition func(*live.Tables) bool) bool {
 	if !tx.guessing {
@@ -100,7 +108,7 @@ func (r *Round) Holds(tx *Tx) bool {
 			return false
 		}
 	}
-	return tx.assumed.hold(h.live) && !r.exceedsLimit(tx.charge)
+	return tx.assumed.hold(h.live) && !r.exceedsLimit(tx.charge) && r.hasRoom(tx.room)
 }
 
 // HoldsAt reports whether a guess of a read saw what it would have seen in a snapshot, be that earlier or later than its own.

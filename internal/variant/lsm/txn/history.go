@@ -71,6 +71,10 @@ type History struct {
 	buckets *[buckets]bucket
 	order   *order
 	latest  atomic.Pointer[Snapshot]
+	// trashFront is a key that no trash record is below. Only the serial stage changes it.
+	trashFront atomic.Pointer[layout.Key]
+	// rises has what the open round adds to each gauge.
+	rises map[layout.Gauge]int64
 	// recent and coming belong to the serial stage.
 	recent   *recent
 	coming   live.Coming
@@ -102,6 +106,7 @@ func NewHistory(s *store.Store, memoryBytes int64) (*History, error) {
 		live:     tables,
 		buckets:  new([buckets]bucket),
 		order:    new(order),
+		rises:    map[layout.Gauge]int64{},
 		recent:   new(recent),
 		trails:   make(trails, memoryBytes/memoryForTrail+1),
 		ranges:   make(sharedRanges, memoryBytes/memoryForRange+1),
@@ -112,6 +117,7 @@ func NewHistory(s *store.Store, memoryBytes int64) (*History, error) {
 		untidy:   make(chan struct{}, 1),
 	}
 	h.latest.Store(new(h.stored))
+	h.trashFront.Store(new(layout.TrashFrom(0)))
 	h.tidier.Go(h.tidy)
 	return h, nil
 }

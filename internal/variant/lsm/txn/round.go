@@ -48,8 +48,11 @@ func (r *Round) Commit(tx *Tx, number uint64) {
 	}
 	for i := range tx.writes {
 		c := &tx.sealed[i]
-		if c.key.Table == layout.Directories {
+		switch {
+		case c.key.Table == layout.Directories:
 			r.history.reshaped.note(c.hash, r.Tick)
+		case c.key.Table == layout.Trash && c.value != nil:
+			r.history.lowerTrashFront(c.key)
 		}
 		r.apply(c)
 	}
@@ -58,6 +61,9 @@ func (r *Round) Commit(tx *Tx, number uint64) {
 	}
 	if tx.charge != (Charge{}) {
 		r.applyCharge(tx.charge)
+	}
+	for _, rise := range tx.rises {
+		r.history.rises[rise.gauge] += rise.by
 	}
 	if tx.prolonged.session != 0 {
 		r.applyProlonging(tx.prolonged)
@@ -141,6 +147,7 @@ func (r *Round) sortOwnKeys() {
 // End publishes the round, and appends its changes as §3 counts them.
 func (r *Round) End(changes *record.Batch) Snapshot {
 	h := r.history
+	r.putGauges()
 	r.Base = layout.ParseGlobals(h.live.Get(layout.Globals.Of(0))).Base
 	h.publish(new(r.round))
 	h.live.Unlock()

@@ -15,6 +15,8 @@ type Cursor struct {
 	from          layout.Key
 	more          bool
 	batch         int
+	// end, unless nil, is the key at which the cursor stops.
+	end *layout.Key
 	// changed says that the store may lack some change to the family.
 	changed bool
 	// The first screened of stored have a bit each in suspects, from the lowest, which is set if the history may have a change of the record.
@@ -27,12 +29,15 @@ type Cursor struct {
 	deadFrom layout.Key
 	isAfter  bool
 
-	// Record is the current record. Its value is nil at the end.
+	// Record is the current record. At the end its value is nil, and no further record is below its key.
 	layout.Record
 }
 
 // Scan returns a cursor at the first record of a family from a key on. It reads the store in batches of the size that the caller expects to need.
-func (tx *Tx) Scan(from layout.Key, expected int) Cursor {
+func (tx *Tx) Scan(from layout.Key, expected int) Cursor { return tx.ScanBelow(from, nil, expected) }
+
+// ScanBelow is Scan up to an end, unless that is nil. It does not step over the deletions beyond.
+func (tx *Tx) ScanBelow(from layout.Key, end *layout.Key, expected int) Cursor {
 	order := tx.pin.history.order
 	shelf := order.shelfOf(from)
 	lastChange := Tick(shelf.tick.Load())
@@ -46,7 +51,7 @@ func (tx *Tx) Scan(from layout.Key, expected int) Cursor {
 	if tx.guessing {
 		tx.scans = append(tx.scans, shelf)
 	}
-	c := Cursor{tx: tx, from: from, more: true, batch: expected, changed: changed, deadFrom: from}
+	c := Cursor{tx: tx, from: from, end: end, more: true, batch: expected, changed: changed, deadFrom: from}
 	c.Next()
 	return c
 }
@@ -61,10 +66,14 @@ func (c *Cursor) Next() {
 		switch {
 		case len(c.stored) > 0 || len(c.added) > 0:
 			c.take()
+		case c.more && c.hasReachedEnd(c.from):
+			c.Key = c.from
+			return
 		case c.more:
 			c.refill()
 		default:
-			c.noteGap(c.deadFrom.NextFamily())
+			c.Key = c.deadFrom.NextFamily()
+			c.noteGap(c.Key)
 			return
 		}
 	}
@@ -72,7 +81,12 @@ func (c *Cursor) Next() {
 	c.dead = 0
 	c.deadFrom = c.Key
 	c.isAfter = true
+	if c.hasReachedEnd(c.Key) {
+		c.Value = nil
+	}
 }
+
+func (c *Cursor) hasReachedEnd(key layout.Key) bool { return c.end != nil && key.Compare(*c.end) >= 0 }
 
 // take makes the lowest key of the window the current record, which may have been deleted.
 func (c *Cursor) take() {

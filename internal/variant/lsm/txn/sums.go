@@ -18,10 +18,27 @@ type touch struct {
 
 type rise struct{ entries, subdirectories int8 }
 
+func (r rise) stamp(directory *layout.Node, number uint64, wallTime int64) {
+	directory.Size += uint64(r.entries)
+	directory.Subdirectories += uint64(r.subdirectories)
+	directory.Version = number
+	directory.Ctime = wallTime
+	directory.Mtime = wallTime
+}
+
 // Touch stamps a directory and adds to its counts, whatever they are when the transaction commits.
 // Node is what GetShape returned for it. The transaction does not see the result.
 func (tx *Tx) Touch(key layout.Key, node []byte, entries, subdirectories int) {
 	tx.touches = append(tx.touches, touch{tx.pin.history.newEffect(key, node, nil), rise{int8(entries), int8(subdirectories)}})
+}
+
+// ShowTouches does to a directory's node, as Get returned it, what the transaction's touches will do when it commits.
+func (tx *Tx) ShowTouches(key layout.Key, node *layout.Node, number uint64, wallTime int64) {
+	for i := range tx.touches {
+		if tx.touches[i].key == key {
+			tx.touches[i].rise.stamp(node, number, wallTime)
+		}
+	}
 }
 
 func (r *Round) applyTouch(c *change, number uint64) {
@@ -30,11 +47,7 @@ func (r *Round) applyTouch(c *change, number uint64) {
 		c.old = last.value
 	}
 	node := layout.ParseNode(c.old)
-	node.Size += uint64(c.rise.entries)
-	node.Subdirectories += uint64(c.rise.subdirectories)
-	node.Version = number
-	node.Ctime = r.wallTime
-	node.Mtime = r.wallTime
+	c.rise.stamp(&node, number, r.wallTime)
 	c.value = node.Encode()
 	r.apply(c)
 }

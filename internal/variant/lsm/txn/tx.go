@@ -40,6 +40,8 @@ type Tx struct {
 	writes    []effect
 	touches   []touch
 	charge    Charge
+	room      Room
+	rises     []gaugeRise
 	prolonged prolonging
 	moved     []uint64
 	posts     []post
@@ -126,6 +128,7 @@ func (tx *Tx) restart(pin Pin, at Tick) {
 	tx.assumed.denied = 0
 	tx.assumed.claimant = live.Claimant{}
 	tx.assumed.attempt = live.Attempt{}
+	tx.assumed.disturbed = live.Disturbance{}
 }
 
 // Reset makes the transaction as new, but for its buffers. It is needed before a run under another pin.
@@ -152,6 +155,8 @@ func (tx *Tx) Discard() {
 	empty(&tx.touches)
 	empty(&tx.posts)
 	tx.charge = Charge{}
+	tx.room = Room{}
+	tx.rises = tx.rises[:0]
 	tx.prolonged = prolonging{}
 	tx.moved = tx.moved[:0]
 	tx.sealed = nil
