@@ -191,3 +191,11 @@ That is about 0.2 µs a row, with 27 sections and no pass due. The gate and a li
 Each batch still allocates 98 KB here, since it copies the layout, and the order of every section that it touches.
 
 `TestPowerCuts` once had 34 cuts where it wants 40, on a busy machine. How many passes a run makes, and so how many changes to its files, depends on scheduling. It now makes further runs from the same start until it has enough.
+
+## The trash and cache leases
+
+Gauges and cache records are two more live tables. A row's absence was already its zero value, and a round already reported only the rows that differ at its end, so gauges needed nothing else.
+Each write's row has a new column, `disturbs`, which is read only while the count of cache leases is not 0.
+
+The trash is a paged table without filters. Its fences would still have taken over a byte of memory for each record, so its pages have 32 KiB, which the format already allowed for long rows. By arithmetic that leaves 0.2 bytes.
+The worker keeps a key below which there is no record, and not only a deadline. So the purge looks at the table only when that key has lapsed, and never steps over what it has dropped.

@@ -52,8 +52,9 @@ var nodeColumns = []store.Column{
 func Open(options variant.Options) (variant.Store, error) {
 	memoryBytes := int(options.MemoryBytes)
 	paged, err := store.Open(options, store.Schema{
-		Unfiltered: string([]byte{field.Events, field.Backlinks}),
-		Ranged:     string([]byte{field.Directories, field.Entries, field.Jobs, field.Backlinks}),
+		Unfiltered: string([]byte{field.Events, field.Backlinks, field.Trash}),
+		SeldomRead: string(field.Trash),
+		Ranged:     string([]byte{field.Directories, field.Entries, field.Jobs, field.Backlinks, field.Trash}),
 		Churning:   live.Letters,
 		Packed:     string([]byte{field.Directories, field.Entries, field.Shared}),
 		Columns:    nodeColumns,

@@ -6,12 +6,14 @@ import "encoding/binary"
 // The first byte of a key.
 const (
 	Accounts    = 'a'
+	Gauges      = 'b'
 	Events      = 'c'
 	Directories = 'd'
 	Entries     = 'e'
 	Globals     = 'g'
 	Handles     = 'h'
 	Jobs        = 'j'
+	Caches      = 'k'
 	Leases      = 'l'
 	Moves       = 'm'
 	Shared      = 'n'
@@ -20,6 +22,7 @@ const (
 	Parents     = 'q'
 	Retries     = 'r'
 	Sessions    = 's'
+	Trash       = 't'
 	Shares      = 'u'
 	Watches     = 'w'
 	LargeXattrs = 'x'
@@ -29,6 +32,14 @@ const (
 
 // OwnerBytes is the length of a key's table and first number.
 const OwnerBytes = 9
+
+// OwnerOf returns what the keys of one scan have in common: the table and, unless that is gone through whole, the first number.
+func OwnerOf(key []byte) []byte {
+	if key[0] == Jobs || key[0] == Trash {
+		return key[:1]
+	}
+	return key[:OwnerBytes]
+}
 
 // Writer appends fields to itself.
 type Writer []byte

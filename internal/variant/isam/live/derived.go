@@ -78,6 +78,7 @@ const (
 	LeaseQuota
 	RetryQuota
 	WatchQuota
+	CacheQuota
 	quotas
 )
 
@@ -86,7 +87,7 @@ type Use [quotas]int32
 
 // census counts what each name uses.
 //
-// A tenant's use is its watches, and the use of its holders. Neither is kept once its use is nothing.
+// A tenant's use is its watches and cache leases, and the use of its holders. Neither is kept once its use is nothing.
 type census struct {
 	Total      Use
 	names      map[string]*tenant

@@ -11,7 +11,7 @@ import (
 )
 
 // Letters lists the live tables.
-const Letters = "aghlmrsuwz"
+const Letters = "abghklmrsuwz"
 
 // Tables has one writer at a time. Others may only call Table.At, Holders and Upcoming.
 //
@@ -19,6 +19,8 @@ const Letters = "aghlmrsuwz"
 type Tables struct {
 	Globals    Table[struct{}, Globals]
 	Accounts   Table[uint64, Account]
+	Gauges     Table[GaugeKey, int64]
+	Caches     Table[uint64, Cache]
 	Sessions   Table[uint64, Session]
 	Handles    Table[HandleKey, Handle]
 	Leases     Table[uint64, Lease]
@@ -34,6 +36,7 @@ type Tables struct {
 	holdings Table[holdingKey, holding]
 
 	indexes
+	cacheIndexes
 	census
 
 	// OnTimer, unless nil, is told of each pair that enters or leaves Deadlines.
@@ -51,6 +54,8 @@ func New() *Tables {
 	t := &Tables{census: census{names: map[string]*tenant{}}}
 	define(t, &t.Globals, globalsForm, nil)
 	define(t, &t.Accounts, accountForm, nil)
+	define(t, &t.Gauges, gaugeForm, nil)
+	define(t, &t.Caches, cacheForm, t.cacheChanged)
 	define(t, &t.Sessions, sessionForm, t.sessionChanged)
 	define(t, &t.Handles, handleForm, t.handleChanged)
 	define(t, &t.Leases, leaseForm, t.leaseChanged)

@@ -57,6 +57,20 @@ var accountForm = numbered(field.Accounts,
 	},
 	func(r *field.Reader) Account { return Account{true, r.Int(), r.Int(), r.Uint(), r.Uint()} })
 
+// GaugeKey names a gauge.
+type GaugeKey struct{ Kind, Number uint64 }
+
+var gaugeForm = form[GaugeKey, int64]{
+	table: field.Gauges,
+	writeKey: func(w *field.Writer, k GaugeKey) {
+		w.Be64(k.Kind)
+		w.Be64(k.Number)
+	},
+	readKey:    func(r *field.Reader) GaugeKey { return GaugeKey{r.Be64(), r.Be64()} },
+	writeValue: (*field.Writer).Int,
+	readValue:  (*field.Reader).Int,
+}
+
 // Session is a session in any state.
 type Session struct {
 	Exists               bool

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/live"
 )
 
@@ -53,7 +54,7 @@ type arrival struct {
 func (g *Gaps) Beyond(key []byte, epoch live.Epoch) string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s := g.surveys[string(ownerOf(key))]
+	s := g.surveys[string(field.OwnerOf(key))]
 	if s == nil {
 		return ""
 	}
@@ -74,7 +75,7 @@ func (g *Gaps) Beyond(key []byte, epoch live.Epoch) string {
 func (g *Gaps) Add(from, to []byte, epoch live.Epoch) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s := g.surveyOf(string(ownerOf(from)))
+	s := g.surveyOf(string(field.OwnerOf(from)))
 	if epoch < s.since {
 		return
 	}
@@ -128,7 +129,7 @@ func (g *Gaps) admit(touched []touch, numbers []touchNumber, epoch live.Epoch) {
 	g.published = epoch
 	for i := 0; i < len(numbers) && len(g.surveys) > 0; i++ {
 		t := &touched[numbers[i]-1]
-		s := g.surveys[string(ownerOf(t.Key))]
+		s := g.surveys[string(field.OwnerOf(t.Key))]
 		if s != nil && t.After != nil {
 			key := string(t.Key)
 			s.arrivals = append(s.arrivals, arrival{key, epoch})

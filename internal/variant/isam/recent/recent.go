@@ -274,16 +274,8 @@ func (g *Generation) bucket(hash Hash) *atomic.Pointer[row] {
 	return &g.buckets[hash&Hash(len(g.buckets)-1)]
 }
 
-// ownerOf returns a key's table and first number. All jobs have one owner, since the purge goes through them in order.
-func ownerOf(key []byte) []byte {
-	if key[0] == field.Jobs {
-		return key[:1]
-	}
-	return key[:field.OwnerBytes]
-}
-
 func (g *Generation) family(key []byte) *family {
-	return &g.families[HashOf(ownerOf(key))&Hash(len(g.families)-1)]
+	return &g.families[HashOf(field.OwnerOf(key))&Hash(len(g.families)-1)]
 }
 
 func (g *Generation) find(key []byte, hash Hash) *row {

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"iter"
 
 	"ledgerline/internal/variant/isam/field"
@@ -60,10 +61,17 @@ func (r *request) newMtime(f *found) int64 {
 }
 
 func draftAttributes(r *request) {
+	f := &r.subject
+	size, digest, locator := f.size, f.digest, f.locator
 	for _, setting := range settings {
 		if r.call.Set&setting.given != 0 {
-			setting.apply(r, &r.subject)
+			setting.apply(r, f)
 		}
+	}
+	hadContents := len(digest) > 0 || len(locator) > 0
+	keepsContents := f.size == size && bytes.Equal(f.digest, digest) && bytes.Equal(f.locator, locator)
+	if hadContents && !keepsContents && underRules6(r, f) {
+		draftOverwrite(r)
 	}
 }
 
@@ -112,6 +120,7 @@ func addXattr(r *request) {
 	f.largeXattrs++
 	f.largeXattrBytes += uint64(ownBytes)
 	r.draft.addsLargeXattr = true
+	r.draft.need = need{f.uid, f}
 }
 
 func saveLargeXattr(r *request) {

@@ -106,6 +106,7 @@ func xattrIsLong(r *request, _ *found) bool { return r.xattr.largeBytes() > meta
 func xattrIsTrusted(r *request, _ *found) bool    { return meta.IsTrustedXattr(r.call.Name) }
 func xattrIsPrivileged(r *request, _ *found) bool { return meta.IsPrivilegedXattr(r.call.Name) }
 func xattrNamesStore(r *request, _ *found) bool   { return r.call.Name == meta.StoreXattr }
+func xattrNamesHomes(r *request, _ *found) bool   { return r.call.Name == meta.HomesXattr }
 
 // resizesContents says that the new size would not be that of the contents which the digest names.
 func resizesContents(r *request, f *found) bool {

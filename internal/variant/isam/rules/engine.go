@@ -36,8 +36,8 @@ func NewEngine(paged *store.Tables, tables *live.Tables, memoryBytes int) (*Engi
 	e := &Engine{shared: shared{tables, newAtlas(memoryBytes / 64)}, paged: paged, recent: recent.New()}
 	e.plans.New = func() any { return &plan{engine: e} }
 	e.requests.New = func() any { return &reader{request: request{shared: &e.shared}} }
-	e.latest.Store(&view{engine: e, generation: e.recent.Current(), watched: tables.Watched})
-	e.worker = request{shared: &e.shared, writer: &writer{changes: e.recent}, moment: moment{watched: &tables.Watched}}
+	e.latest.Store(&view{engine: e, generation: e.recent.Current(), watched: tables.Watched, trashFrom: startOfTrash})
+	e.worker = request{shared: &e.shared, writer: &writer{changes: e.recent}, moment: moment{watched: &tables.Watched, trashFrom: startOfTrash}}
 	e.worker.written = e.recent
 
 	p := e.newPlan(0)
@@ -76,6 +76,7 @@ func (e *Engine) Execute(round *variant.Round, given variant.Plan, out *variant.
 	v.rules = round.Rules
 	v.leap = e.worker.leap
 	v.hasJobs = e.worker.hasJobs
+	v.trashFrom = e.worker.trashFrom
 	e.latest.Store(v)
 	return v, nil
 }
@@ -100,7 +101,7 @@ const (
 func (e *Engine) Backlog() Backlog {
 	const manyRetryUnits = 50_000
 	switch {
-	case !e.live.EndedSessions.Empty() || !e.live.EndedFeedSet.Empty() || e.worker.hasJobs:
+	case !e.live.EndedSessions.Empty() || !e.live.EndedFeedSet.Empty() || e.worker.hasJobs || e.worker.trashWaits:
 		return WorkWaiting
 	case e.live.Total[live.RetryQuota] > manyRetryUnits:
 		return ManyRetries
@@ -248,7 +249,7 @@ func (e *Engine) reader(p *plan, query *store.Query, v *view) *reader {
 		query.Branch(&p.query)
 	}
 	r.use(p, query, v.epoch)
-	r.moment = moment{v.rules, v.now, v.leaseTime, &v.watched, v.leap, v.hasJobs}
+	r.moment = moment{v.rules, v.now, v.leaseTime, &v.watched, v.leap, v.hasJobs, v.trashFrom}
 	r.planning = false
 	return r
 }
@@ -273,6 +274,7 @@ type view struct {
 	watched    live.Watched
 	leap       uint64
 	hasJobs    bool
+	trashFrom  string
 }
 
 // mostReadPasses is low because each pass starts the read afresh. The last waits for its pages one by one.

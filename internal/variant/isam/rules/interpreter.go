@@ -19,9 +19,11 @@ type operation struct {
 	// refuse gives the answer of its first clause that holds.
 	refuse clauses
 	// draft works out what the write would do, and changes only the request.
-	draft   steps
-	effects steps
-	reply   steps
+	draft steps
+	// disturbs is looked at only while some directory has a cache lease.
+	disturbs directories
+	effects  steps
+	reply    steps
 
 	// ahead is run by plans alone, after find, to fetch what the later columns will read.
 	ahead steps
@@ -79,6 +81,8 @@ type moment struct {
 	leap uint64
 	// hasJobs says whether the state has a job. The worker keeps it true to each write.
 	hasJobs bool
+	// trashFrom is a key below which the state has no trash record. The worker keeps that true too.
+	trashFrom string
 }
 
 // findings is what the column find leaves for the others.
@@ -88,6 +92,7 @@ type findings struct {
 	lease           numberedLease
 	watch           live.Watch
 	xattr           xattr
+	trashed         trashed
 	// astray says that a plan has met a directory that does not exist, which an earlier write may yet supply.
 	astray bool
 }
@@ -160,8 +165,12 @@ func (r *request) interpret(op *operation) meta.Code {
 		answer = meta.OK
 	}
 	r.out.Byte(byte(answer))
-	if answer == meta.OK {
-		r.run(op.reply)
+	if answer != meta.OK {
+		return answer
+	}
+	r.run(op.reply)
+	if r.call.Cached != 0 {
+		r.giveUpCacheLease()
 	}
 	return answer
 }
@@ -170,6 +179,9 @@ func (r *request) takeEffect(op *operation) meta.Code {
 	r.draft.reset()
 	r.run(op.draft)
 	answer := r.verdict(ofEveryDraft)
+	if answer == carryOn && r.live.Total[live.CacheQuota] > 0 {
+		answer = r.recall(op.disturbs)
+	}
 	if answer == carryOn {
 		r.run(op.effects)
 		r.run(afterEveryWrite)
@@ -205,7 +217,7 @@ func (r *request) write() {
 		return
 	}
 	answer = r.interpret(op)
-	if call.Op.NeedsID() && answer != meta.NeedsHeavy && answer != meta.PlaceNeeded {
+	if call.Op.NeedsID() && answer != meta.NeedsHeavy && answer != meta.PlaceNeeded && answer != meta.Cached {
 		r.live.Retries.Set(slot, live.Retry{ID: call.ID, LeaseTime: r.leaseTime, Reply: string(r.out[r.replyStart:])})
 	}
 }
@@ -221,6 +233,9 @@ func (r *request) foresee() {
 		return
 	}
 	r.run(op.ahead)
+	if r.call.Cached != 0 {
+		r.fetchLeased()
+	}
 	r.out = r.out[:0]
 }
 

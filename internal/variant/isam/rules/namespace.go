@@ -162,13 +162,18 @@ func draftSymlink(r *request) {
 
 func draftNewEntry(r *request) {
 	r.draft.bill = bill{of: &r.subject, files: 1, gained: r.subject.charge()}
+	r.draft.need = need{r.call.Caller.UID, &r.subject}
 	r.announce(meta.EventCreated, &r.subject, &r.subject)
 }
 
-func enterSubject(r *request) { r.enter(&r.subject) }
+func enterSubject(r *request) {
+	r.enter(&r.subject)
+	r.occupy(r.subject.footprint(), +1)
+}
 
 func draftLink(r *request) {
 	r.draft.bill = bill{of: &r.target, files: 1}
+	r.draft.need = need{r.call.Caller.UID, &r.target}
 	r.announce(meta.EventCreated, &r.subject, &r.target)
 }
 
@@ -188,6 +193,7 @@ func shareSubject(r *request) {
 
 func linkSubject(r *request) {
 	r.subject.links++
+	r.occupy(r.subject.oneLink(), +1)
 	r.stamp(&r.subject)
 	r.enterAt(r.subject, &r.target)
 }
@@ -214,9 +220,11 @@ func (r *request) draftRemovalOf(f *found) {
 }
 
 func (r *request) remove(f *found) {
+	r.trashEntry(f)
 	r.leave(f)
 	if f.links > 1 {
 		f.links--
+		r.occupy(f.oneLink(), -1)
 		r.stamp(f)
 		r.save(f)
 		return
@@ -232,9 +240,17 @@ func (r *request) remove(f *found) {
 		r.pin(f.way, -1)
 	}
 	if r.draft.doomed == f {
-		r.deleteLargeXattrs(f)
+		r.destroy(f)
 	} else {
 		r.orphan(f)
+	}
+}
+
+// destroy follows the deletion of a node. From rules 6 on, its large xattrs stay with its trash record.
+func (r *request) destroy(f *found) {
+	r.occupy(f.footprint(), -1)
+	if underRules5(r, f) {
+		r.deleteLargeXattrs(f)
 	}
 }
 

@@ -49,6 +49,8 @@ type node struct {
 	// account is 0 unless the inode is an orphan.
 	account uint64
 	anchor  anchor
+	// overwritten is the deadline of the trash record that has its earlier contents (§20).
+	overwritten uint64
 }
 
 // anchor is what protects the paths of locks outside vaults (§11).
@@ -104,6 +106,7 @@ const (
 	accountPart
 	anchorPart
 	lastPinnedPart
+	overwrittenPart
 )
 
 func (n *node) isDirectory() bool { return n.kind == meta.TypeDirectory }
@@ -182,6 +185,8 @@ func (n *node) decodePart(part uint64, r *field.Reader) {
 		n.anchor.lastPinned = n.anchor.firstPinned
 	case lastPinnedPart:
 		n.anchor.lastPinned = r.Uint()
+	case overwrittenPart:
+		n.overwritten = r.Uint()
 	}
 }
 
@@ -209,7 +214,8 @@ func (n *node) parts() uint64 {
 		bit(vaultPart, n.isVault) |
 		bit(accountPart, n.account != 0) |
 		bit(anchorPart, n.anchor != anchor{}) |
-		bit(lastPinnedPart, n.anchor.pinsSeveral())
+		bit(lastPinnedPart, n.anchor.pinsSeveral()) |
+		bit(overwrittenPart, n.overwritten != 0)
 }
 
 func (n *node) encode(w *field.Writer) {
@@ -274,6 +280,8 @@ func (n *node) encodePart(part uint64, w *field.Writer) {
 		w.Byte(byte(bit(1, n.anchor.isDraft)))
 	case lastPinnedPart:
 		w.Uint(n.anchor.lastPinned)
+	case overwrittenPart:
+		w.Uint(n.overwritten)
 	}
 }
 

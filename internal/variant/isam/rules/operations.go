@@ -41,6 +41,7 @@ var (
 	ofEveryDraft = clauses{
 		{isTooMuchForLight, meta.NeedsHeavy},
 		{overrunsAccount, meta.NoSpace},
+		{lacksRoom, meta.NoSpace},
 	}
 	afterEveryWrite = steps{raiseAnchors, chargeAccount, deliverEvents}
 )
@@ -94,7 +95,7 @@ var (
 		{all(hasDefault, underRules6, setsContents), meta.Retained},
 	})
 	xattrsAreClosed = join(fenced, subject, guard, clauses{
-		{all(protectedFromChange, not(all(isRoot, xattrNamesStore, byOperator))), meta.Retained},
+		{all(protectedFromChange, not(all(isRoot, byOperator, either(xattrNamesStore, all(xattrNamesHomes, underRules6))))), meta.Retained},
 		{all(is(meta.TypeSymlink), not(isOwned)), meta.NotPermitted},
 		{all(xattrIsPrivileged, not(bySuperuser)), meta.NotPermitted},
 		{all(isStickyDirectory, not(isOwned)), meta.NotPermitted},
@@ -106,6 +107,7 @@ var (
 var (
 	setsContents = sets(meta.SetContent | meta.SetSize)
 	draftSetting = changing(draftAttributes, only(all(underRules5, setsContents), seal))
+	saveSetting  = steps{trashOverwritten, saveSubject, followFootprint}
 	fetchSetting = steps{fetchAudience, only(all(underRules5, hasDefault, setsContents), fetchWay)}
 )
 
@@ -115,12 +117,13 @@ var askForPins = only(all(underRules6, hasOtherLinks), moreSection, firstParentS
 // making is the row of an operation that makes an inode.
 func making(further clauses, particulars ...step) operation {
 	return operation{
-		find:    steps{thePlace},
-		refuse:  join(notMakeable, further, intoDefault),
-		draft:   slices.Concat(steps{draftInode}, particulars, steps{draftNewEntry}),
-		effects: steps{enterSubject, only(opensToo, openSubject, only(wantsLease, grantLease))},
-		reply:   steps{attrSection, only(opensToo, handleSection, only(wantsLease, leaseSection), only(isMember, vaultSection))},
-		ahead:   steps{fetchParents, only(all(directoryHasDefault, creates, underRules5), fetchWay)},
+		find:     steps{thePlace},
+		refuse:   join(notMakeable, further, intoDefault),
+		draft:    slices.Concat(steps{draftInode}, particulars, steps{draftNewEntry}),
+		disturbs: directories{ofThePlace},
+		effects:  steps{enterSubject, only(opensToo, openSubject, only(wantsLease, grantLease))},
+		reply:    steps{attrSection, only(opensToo, handleSection, only(wantsLease, leaseSection), only(isMember, vaultSection))},
+		ahead:    steps{fetchParents, only(all(directoryHasDefault, creates, underRules5), fetchWay)},
 	}
 }
 
@@ -132,11 +135,12 @@ func changing(edits ...step) steps {
 // removing is the row of Unlink or Rmdir.
 func removing(further clauses) operation {
 	return operation{
-		find:    steps{thePlace},
-		refuse:  join(notRemovable, further),
-		draft:   steps{draftRemoval},
-		effects: steps{removeSubject},
-		ahead:   steps{fetchParents, fetchBelongings, fetchJobs},
+		find:     steps{thePlace},
+		refuse:   join(notRemovable, further),
+		draft:    steps{draftRemoval},
+		disturbs: directories{ofThePlace, coveringSubject},
+		effects:  steps{removeSubject},
+		ahead:    steps{fetchParents, fetchBelongings, fetchJobs},
 	}
 }
 
@@ -209,10 +213,11 @@ var operations = [meta.LastOp + 1]operation{
 			{not(isOwned), meta.NotPermitted},
 			{all(underRules5, is(meta.TypeFile), entersDefault, hasWeakerDefault), meta.CrossVolume},
 		}, aboutTarget(intoDefault)),
-		draft:   steps{only(linkStartsDefault, startLinkedDefault), draftLink},
-		effects: steps{shareSubject, linkSubject},
-		reply:   steps{attrSection},
-		ahead:   steps{fetchParents, fetchJobs, only(linkStartsDefault, fetchWay, fetchTargetsWay)},
+		draft:    steps{only(linkStartsDefault, startLinkedDefault), draftLink},
+		disturbs: directories{ofTheTargetsPlace, coveringSubject},
+		effects:  steps{shareSubject, linkSubject},
+		reply:    steps{attrSection},
+		ahead:    steps{fetchParents, fetchJobs, only(linkStartsDefault, fetchWay, fetchTargetsWay)},
 	},
 	meta.OpUnlink: removing(clauses{{is(meta.TypeDirectory), meta.IsDirectory}}),
 	meta.OpRmdir: removing(clauses{
@@ -246,20 +251,22 @@ var operations = [meta.LastOp + 1]operation{
 			{entersDefault, meta.CrossVolume},
 			{all(flag(meta.Exchange), directoryHasDefault), meta.CrossVolume},
 		})),
-		draft:   steps{only(replaces, draftReplacement), announceMoves, only(underRules6, protectNewPaths)},
-		effects: steps{only(replaces, removeTarget), move, only(all(crosses, underRules6), recordMoves)},
+		draft:    steps{only(replaces, draftReplacement), announceMoves, only(underRules6, protectNewPaths)},
+		disturbs: directories{ofThePlace, ofTheTargetsPlace, coveringSubject, coveringTarget},
+		effects:  steps{only(replaces, removeTarget), move, only(all(crosses, underRules6), recordMoves)},
 		ahead: steps{
 			expectMove, fetchParents, fetchBelongings, fetchJobs,
 			only(all(flag(meta.Override), aMover(either(needsAnchor, passesAnchorOn))), fetchWay, fetchTargetsWay),
 		},
 	},
 	meta.OpSetAttr: {
-		find:    steps{theSubject},
-		refuse:  notSettable,
-		draft:   draftSetting,
-		effects: steps{saveSubject},
-		reply:   steps{attrSection},
-		ahead:   fetchSetting,
+		find:     steps{theSubject},
+		refuse:   notSettable,
+		draft:    draftSetting,
+		disturbs: directories{coveringSubject},
+		effects:  saveSetting,
+		reply:    steps{attrSection},
+		ahead:    fetchSetting,
 	},
 	meta.OpSetXattr: {
 		find: steps{theSubject, theXattr},
@@ -268,18 +275,20 @@ var operations = [meta.LastOp + 1]operation{
 			{all(not(hasXattr), flag(meta.MustExist)), meta.NoAttribute},
 			{all(not(hasXattr), hasMostXattrs), meta.NoSpace},
 		}),
-		draft:   changing(dropXattr, addXattr),
-		effects: steps{saveSubject, saveLargeXattr},
-		reply:   steps{attrSection},
-		ahead:   steps{fetchAudience},
+		draft:    changing(dropXattr, addXattr),
+		disturbs: directories{coveringSubject},
+		effects:  steps{saveSubject, saveLargeXattr, followFootprint},
+		reply:    steps{attrSection},
+		ahead:    steps{fetchAudience},
 	},
 	meta.OpRemoveXattr: {
-		find:    steps{theSubject, theXattr},
-		refuse:  join(xattrsAreClosed, clauses{{not(hasXattr), meta.NoAttribute}}),
-		draft:   changing(dropXattr),
-		effects: steps{saveSubject, saveLargeXattr},
-		reply:   steps{attrSection},
-		ahead:   steps{fetchAudience},
+		find:     steps{theSubject, theXattr},
+		refuse:   join(xattrsAreClosed, clauses{{not(hasXattr), meta.NoAttribute}}),
+		draft:    changing(dropXattr),
+		disturbs: directories{coveringSubject},
+		effects:  steps{saveSubject, saveLargeXattr, followFootprint},
+		reply:    steps{attrSection},
+		ahead:    steps{fetchAudience},
 	},
 
 	// Sessions, handles and leases (§9).
@@ -340,7 +349,7 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpUsage: {
 		find:   steps{theSubject},
 		refuse: subject,
-		reply:  steps{lookInside, usageSection, only(placeIsInVault, vaultSection)},
+		reply:  steps{lookInside, usageSection, only(placeIsInVault, vaultSection), only(all(flag(meta.WithDetails), underRules6), gaugesSection)},
 	},
 	meta.OpSetQuota: {
 		find:    steps{theSubject},
@@ -372,10 +381,11 @@ var operations = [meta.LastOp + 1]operation{
 			{hasEntries, meta.NotEmpty},
 			{isLocked, meta.Retained},
 		}),
-		draft:   changing(draftVault),
-		effects: steps{saveSubject, pinWay},
-		reply:   steps{attrSection},
-		ahead:   steps{fetchWay},
+		draft:    changing(draftVault),
+		disturbs: directories{coveringSubject},
+		effects:  steps{saveSubject, pinWay},
+		reply:    steps{attrSection},
+		ahead:    steps{fetchWay},
 	},
 	meta.OpRetain: {
 		find: steps{theSubject},
@@ -391,10 +401,11 @@ var operations = [meta.LastOp + 1]operation{
 			{all(underRules5, flag(meta.Default), either(defaultIsTooLong, weakensDefault)), meta.NotPermitted},
 			{all(underRules6, flag(meta.Default), hasDefaultMode), meta.NotPermitted},
 		})),
-		draft:   changing(only(isMember, fixSubject), draftRetention),
-		effects: steps{saveSubject, only(isMember, fixWay)},
-		reply:   steps{attrSection, only(givesRetainMode, askForPins)},
-		ahead:   steps{fetchAudience, fetchWay},
+		draft:    changing(only(isMember, fixSubject), draftRetention),
+		disturbs: directories{coveringSubject},
+		effects:  steps{saveSubject, only(isMember, fixWay)},
+		reply:    steps{attrSection, only(givesRetainMode, askForPins)},
+		ahead:    steps{fetchAudience, fetchWay},
 	},
 	meta.OpHold: {
 		find: steps{theSubject},
@@ -402,10 +413,11 @@ var operations = [meta.LastOp + 1]operation{
 			{hasHold, meta.Exists},
 			{hasMostHolds, meta.NoSpace},
 		}),
-		draft:   changing(only(isMember, fixSubject), addHold, only(needsPin, draftPin)),
-		effects: steps{saveSubject, only(isMember, fixWay), changePins},
-		reply:   steps{attrSection, askForPins},
-		ahead:   steps{fetchAudience, fetchWay},
+		draft:    changing(only(isMember, fixSubject), addHold, only(needsPin, draftPin)),
+		disturbs: directories{coveringSubject},
+		effects:  steps{saveSubject, only(isMember, fixWay), changePins},
+		reply:    steps{attrSection, askForPins},
+		ahead:    steps{fetchAudience, fetchWay},
 	},
 	meta.OpUnhold: {
 		find: steps{theSubject},
@@ -413,10 +425,11 @@ var operations = [meta.LastOp + 1]operation{
 			{not(hasHold), meta.NotFound},
 			{all(underRules6, cursorNamesOtherHold), meta.VersionMismatch},
 		}),
-		draft:   steps{only(all(hasOneHold, pinsParents), draftUnpin), only(not(leavesMore), changing(dropHold)...)},
-		effects: steps{saveSubject, changePins},
-		reply:   steps{attrSection, only(leavesMore, moreSection, holdCursorSection)},
-		ahead:   steps{fetchAudience, only(pinsParents, fetchUnpin)},
+		draft:    steps{only(all(hasOneHold, pinsParents), draftUnpin), only(not(leavesMore), changing(dropHold)...)},
+		disturbs: directories{coveringSubject},
+		effects:  steps{saveSubject, changePins},
+		reply:    steps{attrSection, only(leavesMore, moreSection, holdCursorSection)},
+		ahead:    steps{fetchAudience, only(pinsParents, fetchUnpin)},
 	},
 	meta.OpPin: {
 		find:    steps{theSubject},
@@ -462,6 +475,47 @@ var operations = [meta.LastOp + 1]operation{
 		reply: steps{eventSections},
 		ahead: steps{eventSections},
 	},
+
+	// The trash (§20).
+
+	meta.OpTrash: {
+		refuse: clauses{{not(byAdministrator), meta.NotPermitted}},
+		reply:  steps{trashSections},
+		ahead:  steps{trashSections},
+	},
+	meta.OpTrashXattr: {
+		find: steps{only(byAdministrator, theNextLargeValue)},
+		refuse: clauses{
+			{not(byAdministrator), meta.NotPermitted},
+			{not(hasNextLargeValue), meta.NoAttribute},
+		},
+		reply: steps{nextLargeValueSections},
+	},
+	meta.OpDropTrash: {
+		find:    steps{only(byOperator, theTrashed)},
+		refuse:  join(operator, clauses{{not(isTrashed), meta.NotFound}}),
+		draft:   steps{only(wasDestroyed, doomSubject)},
+		effects: steps{dropTrashed},
+		ahead:   steps{fetchTrashedXattrs},
+	},
+	meta.OpSetGauge: {refuse: operator, effects: steps{setGauge}},
+
+	// Cache leases (§21).
+
+	meta.OpCache: {
+		find: steps{theSubject},
+		refuse: join(subject, clauses{
+			{not(is(meta.TypeDirectory)), meta.NotDirectory},
+			{isOrphan, meta.NotFound},
+			{not(may(toSearch)), meta.AccessDenied},
+			{isContended, meta.Conflict},
+			{either(callerIsBanned, outOf(live.CacheQuota)), meta.NoSpace},
+		}),
+		effects: steps{grantCacheLease},
+		reply:   steps{cacheSection, lookInside, only(placeIsInVault, vaultSection)},
+	},
+	meta.OpRenewCache:   {effects: steps{renewCacheLeases}, reply: steps{renewedSection}},
+	meta.OpReleaseCache: {effects: steps{releaseCacheLeases}},
 }
 
 // The rows that a flag or a field selects.
@@ -499,11 +553,12 @@ var (
 		reply:   steps{attrSection},
 	}
 	setAndClose = operation{
-		find:    steps{theSubject, theLease},
-		refuse:  notSettable,
-		draft:   slices.Concat(draftSetting, steps{draftClosing}),
-		effects: steps{saveSubject, closeHandle, only(leaseIsHeld, releaseLease)},
-		reply:   steps{attrSection},
-		ahead:   slices.Concat(fetchSetting, steps{only(isOrphan, fetchBelongings)}),
+		find:     steps{theSubject, theLease},
+		refuse:   notSettable,
+		draft:    slices.Concat(draftSetting, steps{draftClosing}),
+		disturbs: directories{coveringSubject},
+		effects:  slices.Concat(saveSetting, steps{closeHandle, only(leaseIsHeld, releaseLease)}),
+		reply:    steps{attrSection},
+		ahead:    slices.Concat(fetchSetting, steps{only(isOrphan, fetchBelongings)}),
 	}
 )

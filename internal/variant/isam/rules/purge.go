@@ -9,7 +9,7 @@ import (
 )
 
 // purgeTasks is the purge (§13).
-var purgeTasks = steps{purgeSessions, purgeRetries, purgeFeed, purgeJobs}
+var purgeTasks = steps{purgeSessions, purgeRetries, purgeFeed, purgeJobs, purgeTrash}
 
 // costlyClosing is the cost of closing a handle that may change a node.
 const costlyClosing = 8
@@ -191,6 +191,7 @@ func (r *request) foreseePurge() {
 			fetchBelongings(r)
 		}
 	}
+	r.findLapsed(func([]byte) { fetchTrashedXattrs(r) })
 	cursor := r.live.Globals.At(r.epoch, struct{}{}).JobCursor
 	positions := map[uint64]place{}
 	for range meta.PurgeTurns {

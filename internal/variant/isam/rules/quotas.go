@@ -12,6 +12,7 @@ var allowances = [...]struct{ share, users, all int }{
 	live.LeaseQuota:   {meta.ShareLeases, meta.UserLeases, meta.MaxLeases},
 	live.RetryQuota:   {meta.ShareRetries, meta.UserRetries, meta.MaxRetries},
 	live.WatchQuota:   {meta.ShareWatches, meta.UserWatches, meta.MaxWatches},
+	live.CacheQuota:   {meta.ShareCacheLeases, meta.UserCacheLeases, meta.MaxCacheLeases},
 }
 
 func outOf(quota live.Quota) condition {
@@ -64,8 +65,12 @@ type bill struct {
 	gained, lost uint64
 }
 
-func noteCharge(r *request) { r.draft.bill = bill{of: &r.subject, lost: r.subject.charge()} }
-func recharge(r *request)   { r.draft.bill.gained = r.subject.charge() }
+func noteCharge(r *request) {
+	r.draft.bill = bill{of: &r.subject, lost: r.subject.charge()}
+	r.draft.footprint = r.subject.footprint()
+}
+
+func recharge(r *request) { r.draft.bill.gained = r.subject.charge() }
 
 // billedAccount returns the zero account if there is nothing to count.
 func (r *request) billedAccount() (number uint64, account live.Account) {

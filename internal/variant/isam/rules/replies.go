@@ -27,6 +27,9 @@ const (
 	vaultTag
 	placeTag
 	movesTag
+	trashTag
+	gaugesTag
+	cacheTag
 )
 
 // The extras of attributes.

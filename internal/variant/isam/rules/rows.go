@@ -150,7 +150,7 @@ type scan struct {
 	start, end, firstDeleted          []byte
 }
 
-// scanFrom uses one of the two scans for the rows from a key on, of those that have its table and first number.
+// scanFrom uses one of the two scans for the rows from a key on, of those that have its owner.
 // With after, the key itself is left out.
 func (r *rows) scanFrom(which int, key []byte, after bool, expectedRows int) *scan {
 	s := &r.scans[which]
@@ -177,10 +177,7 @@ func (s *scan) bound(key []byte, after bool) {
 	if after {
 		s.start = append(s.start, 0)
 	}
-	s.end = append(s.end[:0], key[:field.OwnerBytes]...)
-	if key[0] == field.Jobs {
-		s.end = s.end[:1]
-	}
+	s.end = append(s.end[:0], field.OwnerOf(key)...)
 	for s.end[len(s.end)-1] == 0xff {
 		s.end = s.end[:len(s.end)-1]
 	}

@@ -70,6 +70,11 @@ func (r *request) decide(number, deadline uint64) bool {
 		r.endSession(number)
 		return true
 	}
+	cache := r.live.Caches.Get(number)
+	if cache.Kind != 0 && cache.Deadline == deadline {
+		r.endCacheRecord(number, cache)
+		return true
+	}
 	return false
 }
 
@@ -161,8 +166,9 @@ func closeHandle(r *request) {
 	f := &r.subject
 	r.live.Handles.Delete(r.handleKey())
 	if r.draft.doomed != nil {
+		r.trashOrphan(f)
 		r.evict(f)
-		r.deleteLargeXattrs(f)
+		r.destroy(f)
 	}
 	if !closingStamps(r, f) {
 		return

@@ -16,6 +16,8 @@ import (
 type writer struct {
 	changes *recent.Rows
 	wanted  warm.List
+	// trashWaits says that the latest purge may have left lapsed records.
+	trashWaits bool
 
 	// These belong to the round. globals is saved at its end.
 	applying live.Epoch
@@ -42,7 +44,12 @@ type writer struct {
 // draft is what a write would do, beyond the changes to the nodes that it has found.
 type draft struct {
 	bill bill
-	// doomed is the inode that it destroys, or nil.
+	need need
+	// footprint is the subject's before the write.
+	footprint footprint
+	// overwrite is 0 unless it overwrites its subject.
+	overwrite meta.TrashKind
+	// doomed is the inode that it destroys, or whose last trash record it drops, or nil.
 	doomed         *found
 	deliveries     []delivery
 	eventBytes     int
@@ -59,6 +66,7 @@ type draft struct {
 	// The effects leave these for the reply.
 	newHandle  uint64
 	leavesMore bool
+	renewed    []byte
 }
 
 func (d *draft) reset() { *d = draft{deliveries: d.deliveries[:0], rises: d.rises[:0]} }

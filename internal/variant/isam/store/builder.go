@@ -43,7 +43,7 @@ func (b *builder) add(key, value []byte) {
 	shared := commonPrefix(b.lastKey, key)
 	sharing, suffix := b.abbreviate(key, shared)
 	packed := b.pack(value)
-	if b.open && len(b.data)-b.page().offset+mostLengthBytes+len(suffix)+len(packed) > blockBytes {
+	if b.open && len(b.data)-b.page().offset+mostLengthBytes+len(suffix)+len(packed) > b.pageBytes {
 		b.closePage()
 	}
 	if b.open {

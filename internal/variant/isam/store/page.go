@@ -11,7 +11,7 @@ import (
 )
 
 // A page is a checksum, the length of its body, and the body, padded to whole blocks. It has
-// one block unless a single row needs more. The body holds rows in key order, each as
+// one block unless a single row needs more, or its table is seldom read. The body holds rows in key order, each as
 //
 //	uint 2 × shared + repeats, uint length of suffix, uint length of value + 1 (0 for a deletion), suffix, value
 //
@@ -22,6 +22,7 @@ const (
 	secondNumberEnd = 17
 
 	blockBytes      = variant.BlockBytes
+	longPageBytes   = 8 * blockBytes
 	pageHeaderBytes = 8
 )
 

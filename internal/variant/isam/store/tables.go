@@ -24,8 +24,10 @@ import (
 
 // Schema says how tables are used. Its strings list the letters of tables.
 type Schema struct {
-	// Unfiltered tables are read only by range.
+	// Unfiltered tables are read by range, or for rows that exist.
 	Unfiltered string
+	// SeldomRead tables have long pages, so that their outlines take next to no memory.
+	SeldomRead string
 	// Ranged tables are read by range for requests, which must not have to step over many deletions.
 	Ranged string
 	// Churning tables are small, and their rows are soon overwritten, so writing them to pages frees memory only for a moment.
@@ -51,10 +53,15 @@ func among(tables string, s *section) bool {
 type form struct {
 	filtered bool
 	columns  []Column
+	// pageBytes is the most that a page of several rows takes.
+	pageBytes int
 }
 
 func (s *Schema) formOf(of *section) form {
-	f := form{filtered: !among(s.Unfiltered, of)}
+	f := form{filtered: !among(s.Unfiltered, of), pageBytes: blockBytes}
+	if among(s.SeldomRead, of) {
+		f.pageBytes = longPageBytes
+	}
 	if among(s.Packed, of) {
 		f.columns = s.Columns
 	}
