@@ -54,13 +54,15 @@ func isFenced(c *meta.Call) bool {
 	return c.Op >= meta.OpCreate && c.Op <= meta.OpUnhold || c.Op == meta.OpMakeVault || c.Op == meta.OpClose && c.Flags&meta.AndSet != 0
 }
 
+func isForOperators(op meta.Op) bool { return op >= meta.OpMakeVault && op <= meta.OpSetGauge }
+
 // check returns the first of an operation's own refusals.
 func (w *writer) check(i int) meta.Code {
 	r := &w.run
 	c := &r.calls[i]
 	f := &r.subjects[i]
 	a := &r.allowances[i]
-	if c.Op >= meta.OpMakeVault && !isOperator(&c.Caller) {
+	if isForOperators(c.Op) && !isOperator(&c.Caller) {
 		return meta.NotPermitted
 	}
 	if f.refusal != meta.OK {
@@ -97,6 +99,8 @@ func (w *writer) check(i int) meta.Code {
 		return cmp.Or(guard(c, &f.node), w.checkAcquire(c, f, a))
 	case meta.OpWatch:
 		return w.checkWatch(c, f, a)
+	case meta.OpCache:
+		return w.checkCache(c, f, a)
 	case meta.OpUnwatch:
 		return w.checkUnwatch(c, f)
 	case meta.OpOpenSession:
@@ -259,7 +263,7 @@ func (w *writer) checkSetAttr(c *meta.Call, f *found) meta.Code {
 		refuse(rewrites, w.refuseDefault(w.defaultOf(&f.node))))
 }
 
-// storeXattr is the one xattr that no lock on the root keeps from operators (§8).
+// storeXattr is an xattr that no lock on the root keeps from operators (§8).
 const storeXattr = "system.ledgerline.store"
 
 func (w *writer) checkXattr(c *meta.Call, f *found) meta.Code {
@@ -267,7 +271,8 @@ func (w *writer) checkXattr(c *meta.Call, f *found) meta.Code {
 	_, isLarge := w.largeXattr(&f.node, c.Name)
 	has := isSmall || isLarge
 	removes := c.Op == meta.OpRemoveXattr
-	exempt := f.inode == meta.Root && c.Name == storeXattr && isOperator(&c.Caller)
+	isSetting := c.Name == storeXattr || c.Name == meta.HomesXattr && !w.isVersion5()
+	exempt := f.inode == meta.Root && isSetting && isOperator(&c.Caller)
 	reserved := f.kind == meta.TypeSymlink && !f.ownedBy(&c.Caller.User) || meta.IsPrivilegedXattr(c.Name) && c.Caller.UID != 0
 	return cmp.Or(
 		refuse(!exempt && w.refuseChange(c, f) != meta.OK, meta.Retained),

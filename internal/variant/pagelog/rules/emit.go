@@ -21,16 +21,13 @@ func (w *writer) emitAll(out *variant.Results) {
 		if r.admissions[i] == repeated {
 			out.Replies = append(out.Replies, readRetry(r.retries[i]).reply...)
 		} else if refusal == meta.OK {
-			w.consult(r.notes[i])
-			w.post.reset()
-			w.raising.reset()
-			out.Replies, refusal = w.emit(append(out.Replies, byte(meta.OK)), i)
+			out.Replies, refusal = w.attempt(append(out.Replies, byte(meta.OK)), i)
 		}
 		if refusal != meta.OK {
 			out.Replies = append(out.Replies[:start], byte(refusal))
 		}
 		out.Ends = append(out.Ends, len(out.Replies))
-		if r.admissions[i] == admitted && r.retryKeys[i] != "" && refusal != meta.NeedsHeavy && refusal != meta.PlaceNeeded {
+		if r.admissions[i] == admitted && r.retryKeys[i] != "" && refusal != meta.NeedsHeavy && refusal != meta.PlaceNeeded && refusal != meta.Cached {
 			w.keepReply(i, text.Of(out.Replies[start:]))
 		}
 	}
@@ -41,6 +38,24 @@ func (w *writer) keepReply(i int, reply string) {
 	record := encode(&w.scribe, retry{r.calls[i].ID, w.leaseTime, reply})
 	w.set(r.retryKeys[i], r.retries[i], record)
 	w.census.count(r.calls[i].Caller.Name, retryQuota, retryUnits(record)-retryUnits(r.retries[i]))
+}
+
+// attempt is emit with what cache leases add to any write.
+func (w *writer) attempt(dst []byte, i int) ([]byte, meta.Code) {
+	r := &w.run
+	c := &r.calls[i]
+	w.consult(r.notes[i])
+	w.post.reset()
+	w.raising.reset()
+	w.findBlocking(c, &r.subjects[i], &r.targets[i])
+	dst, refusal := w.emit(dst, i)
+	switch {
+	case refusal == meta.Cached:
+		w.putRecall(r.number(i))
+	case refusal == meta.OK && c.Cached != 0:
+		dst = w.giveUpCache(dst, c, r.number(i))
+	}
+	return dst, refusal
 }
 
 // emit has the effects of a write that has met its own refusals, unless settle refuses them, and appends its sections.
@@ -101,6 +116,14 @@ func (w *writer) emit(dst []byte, i int) ([]byte, meta.Code) {
 		}
 	case meta.OpRevoke:
 		dst = w.emitRevoke(dst, c)
+	case meta.OpDropTrash:
+		return dst, w.emitDropTrash(c)
+	case meta.OpCache:
+		dst = appendVault(w.grantCache(dst, c, f, number), w.wayInto(f))
+	case meta.OpRenewCache:
+		dst = w.emitRenewCache(dst, c)
+	case meta.OpReleaseCache:
+		w.emitReleaseCache(c)
 	default:
 		w.emitSetting(c, f)
 	}
@@ -112,6 +135,13 @@ func (w *writer) emit(dst []byte, i int) ([]byte, meta.Code) {
 func (w *writer) settle(c *meta.Call, t toll, destroyedXattrs uint64) meta.Code {
 	if isLight(c) && (len(w.raising) > meta.LightAnchors || destroyedXattrs > meta.LightXattrs || w.post.bytes > meta.LightEventBytes) {
 		return meta.NeedsHeavy
+	}
+	if t.lacksRoom {
+		return meta.NoSpace
+	}
+	if len(w.caching.blocking) > 0 {
+		a := readAccount(w.value(w.key(accounts, t.account)))
+		return cmp.Or(refuse(!a.affords(t), meta.NoSpace), meta.Cached)
 	}
 	paid := w.pay(t)
 	if !paid {
@@ -138,10 +168,12 @@ func (w *writer) emitMake(dst []byte, i int) ([]byte, meta.Code) {
 		w.seal(c, &f.node, f.way, meta.Access(bit(uint64(c.Access), c.Flags&meta.AndOpen != 0)))
 	}
 	w.announce(c, meta.EventCreated, &f.node, f)
-	refusal := w.settle(c, toll{account: w.accountAt(f.way), files: 1, addedBytes: f.charge()}, 0)
+	account := w.accountAt(f.way)
+	refusal := w.settle(c, toll{account: account, files: 1, addedBytes: f.charge(), lacksRoom: w.lacksRoom(c, c.Caller.UID, account)}, 0)
 	if refusal != meta.OK {
 		return dst, refusal
 	}
+	w.occupy(f.uid, f.footprint())
 	w.attach(f)
 	w.grow(f.way.last(), growthBy(&f.node, 1), number)
 	if c.Op == meta.OpCreate && c.Flags&meta.AndOpen != 0 {
@@ -157,7 +189,8 @@ func (w *writer) emitLink(dst []byte, c *meta.Call, f, to *found, number uint64)
 		w.anchorWay(&f.node, to.way)
 	}
 	w.announce(c, meta.EventCreated, &f.node, to)
-	refusal := w.settle(c, toll{account: w.accountAt(to.way), files: 1}, 0)
+	account := w.accountAt(to.way)
+	refusal := w.settle(c, toll{account: account, files: 1, lacksRoom: w.lacksRoom(c, c.Caller.UID, account)}, 0)
 	if refusal != meta.OK {
 		return dst, refusal
 	}
@@ -169,6 +202,7 @@ func (w *writer) emitLink(dst []byte, c *meta.Call, f, to *found, number uint64)
 		w.attach(f)
 	}
 	f.links++
+	w.occupy(f.uid, meta.RoomUnit)
 	w.stamp(&f.node, number)
 	w.save(f)
 	to.node = f.node
@@ -181,7 +215,7 @@ func (w *writer) emitRemove(c *meta.Call, f *found, number uint64) meta.Code {
 	w.announce(c, meta.EventRemoved, &f.node, f)
 	destroys, refusal := w.settleRemoval(c, f)
 	if refusal == meta.OK {
-		w.remove(f, destroys, number)
+		w.remove(c, f, destroys, number)
 		w.grow(f.way.last(), growthBy(&f.node, -1), number)
 	}
 	return refusal
@@ -225,7 +259,7 @@ func (w *writer) emitRename(c *meta.Call, from, to *found, number uint64) meta.C
 	sourceGrowth, targetGrowth := growthBy(&from.node, -1), growthBy(&from.node, 1)
 	w.detach(from)
 	if replaces {
-		w.remove(to, destroys, number)
+		w.remove(c, to, destroys, number)
 		targetGrowth.add(&to.node, -1)
 	}
 	if exchanges {
@@ -261,6 +295,12 @@ func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, d
 	if destroys || changed.charge() != f.charge() {
 		t = toll{account: w.accountOf(f), addedBytes: bit(changed.charge(), !destroys), removedBytes: f.charge()}
 	}
+	overwrites := w.overwrites(&f.node, &changed)
+	if overwrites {
+		t.lacksRoom = w.lacksRoom(c, c.Caller.UID, w.accountOf(f))
+	} else if setsLargeXattr(c, &changed) {
+		t.lacksRoom = w.lacksRoom(c, f.uid, w.accountOf(f))
+	}
 	needsJob, refusal := w.announceChange(c, f)
 	if refusal == meta.OK {
 		refusal = w.settle(c, t, bit(f.largeXattrs, destroys))
@@ -278,6 +318,13 @@ func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, d
 		w.pin(f.way, 1)
 	case changed.membership == fixed && f.membership != fixed:
 		w.fixWay(f.way)
+	}
+	if overwrites {
+		w.discardContents(c, f, &changed)
+	}
+	if changed.uid != f.uid || changed.footprint() != f.footprint() {
+		w.occupy(f.uid, -f.footprint())
+		w.occupy(changed.uid, changed.footprint())
 	}
 	f.node = changed
 	if c.Op == meta.OpHold {
@@ -351,11 +398,18 @@ func (w *writer) changeXattr(c *meta.Call, n *node) {
 	n.largeXattrBytes += uint64(len(c.Name) + len(c.Value))
 }
 
+func setsLargeXattr(c *meta.Call, changed *node) bool {
+	if c.Op != meta.OpSetXattr {
+		return false
+	}
+	_, isSmall := changed.smallXattrs.find(c.Name, xattrWidth)
+	return !isSmall
+}
+
 // writeLargeXattr changes the records of the xattr that a write names, if it was large or has become so.
 func (w *writer) writeLargeXattr(c *meta.Call, old, changed *node) {
 	length, wasLarge := w.largeXattr(old, c.Name)
-	_, isSmall := changed.smallXattrs.find(c.Name, xattrWidth)
-	isLarge := c.Op == meta.OpSetXattr && !isSmall
+	isLarge := setsLargeXattr(c, changed)
 	if !wasLarge && !isLarge {
 		return
 	}
@@ -503,6 +557,8 @@ func (w *writer) emitSetting(c *meta.Call, f *found) {
 			count = w.End(text.AppendUint(w.Begin(), uint64(c.Limit)))
 		}
 		w.set(key, w.value(key), count)
+	case meta.OpSetGauge:
+		w.moveGauge(uint64(c.Mode), c.At, int64(c.Size)-w.tally(uint64(c.Mode), c.At).figure)
 	case meta.OpSetLongestTerm:
 		w.globals.longestTermSeconds = c.Period
 	}

@@ -8,26 +8,29 @@ import (
 
 // The tables of the specification (§2).
 const (
-	accounts    = 'a'
-	events      = 'c'
-	directories = 'd'
-	entries     = 'e'
-	globalTable = 'g'
-	handles     = 'h'
-	jobs        = 'j'
-	leases      = 'l'
-	moves       = 'm'
-	sharedFiles = 'n'
-	orphans     = 'o'
-	backlinks   = 'p'
-	parents     = 'q'
-	retries     = 'r'
-	sessions    = 's'
-	shares      = 'u'
-	watches     = 'w'
-	xattrSizes  = 'x'
-	xattrValues = 'y'
-	endedFeeds  = 'z'
+	accounts     = 'a'
+	gauges       = 'b'
+	events       = 'c'
+	directories  = 'd'
+	entries      = 'e'
+	globalTable  = 'g'
+	handles      = 'h'
+	jobs         = 'j'
+	cacheRecords = 'k'
+	leases       = 'l'
+	moves        = 'm'
+	sharedFiles  = 'n'
+	orphans      = 'o'
+	backlinks    = 'p'
+	parents      = 'q'
+	retries      = 'r'
+	sessions     = 's'
+	trash        = 't'
+	shares       = 'u'
+	watches      = 'w'
+	xattrSizes   = 'x'
+	xattrValues  = 'y'
+	endedFeeds   = 'z'
 )
 
 // Tables that are derived from those. They are in memory only, and never among a round's changes.
@@ -50,12 +53,12 @@ const (
 	FavouredTables = "djoq"
 	// NodeTables are those whose values are nodes.
 	NodeTables = "deno"
-	// PinnedTables are whole in memory. Quotas or KeptMoves bound them, or else only operators add to them.
-	PinnedTables = "aghlmrsuwz"
+	// PinnedTables are whole in memory. Quotas, KeptMoves or the number of users bound them, or else only operators add to them.
+	PinnedTables = "abghklmrsuwz"
 	// indexedTables are those from which others are derived.
 	indexedTables = "hls"
 	// scannedTables are those that are read in order.
-	scannedTables = "cdehjprswxzKO"
+	scannedTables = "cdehjprstwxzKO"
 )
 
 var (

@@ -29,7 +29,7 @@ const (
 )
 
 // machine implements variant.Machine. Plans and views share its first four fields with the serial stage.
-// Of the writer, a plan for a purge reads the indexes' shelf and lastPurged.
+// Of the writer, a plan for a purge reads the indexes' shelf, lastPurged and trashFloor.
 type machine struct {
 	disk           *store.Store
 	resident       *Resident
@@ -58,6 +58,9 @@ func Start(disk *store.Store, resident *Resident, leaseTime uint64, now time.Dur
 	w.globals = readGlobals(w.value(startOf(globalTable)))
 	w.moveCount = w.moveRecord(0)
 	w.hasJobs = w.findsJob()
+	w.tallies.known = map[gaugeID]*tally{}
+	w.trashFloor.Store(new(w.key(trash, 0)))
+	w.loadCaching()
 	w.purged = map[uint64]string{}
 	w.watched = map[uint64]classSet{}
 	w.scan(startOf(watches), endOf(watches), meta.MaxWatches, func(key, value string) bool {
@@ -110,7 +113,7 @@ func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
 		case index < writes+decisions:
 			r.rehearseDecision(round.Decisions[index-writes])
 		case round.Purge:
-			r.rehearsePurge(m.writer.indexes, m.writer.lastPurged.Load())
+			r.rehearsePurge(&m.writer, round.LeaseTime)
 		}
 	})
 }
@@ -152,7 +155,7 @@ func (m *machine) WantsPurge(now time.Duration) bool {
 func (w *writer) purgeInterval() time.Duration {
 	hasEndedSession := w.indexes.listed.First(startOf(endedSessions), endOf(endedSessions)).Key != ""
 	switch {
-	case hasEndedSession || w.hasJobs || w.first(startOf(endedFeeds), endOf(endedFeeds)).Key != "":
+	case hasEndedSession || w.hasJobs || w.trashIsBehind || w.first(startOf(endedFeeds), endOf(endedFeeds)).Key != "":
 		return urgentPurge
 	case w.census.total[retryQuota] > crowdedRetries:
 		return crowdedPurge

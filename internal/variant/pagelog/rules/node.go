@@ -26,6 +26,7 @@ const (
 	partAccount
 	partAnchor
 	partLastPinned
+	partOverwritten
 )
 
 const (
@@ -113,7 +114,7 @@ type node struct {
 
 	prefix, since, subdirectories, links, device uint64
 	largeXattrs, largeXattrBytes                 uint64
-	holdNumber, pins, account                    uint64
+	holdNumber, pins, account, overwritten       uint64
 
 	retention retention
 	inherited term
@@ -207,6 +208,8 @@ func (n *node) readPart(part uint64, f *text.Fields) {
 		n.anchor.lastPinned = n.anchor.firstPinned
 	case partLastPinned:
 		n.anchor.lastPinned = f.Uint()
+	case partOverwritten:
+		n.overwritten = f.Uint()
 	}
 }
 
@@ -235,7 +238,8 @@ func (n *node) parts() uint64 {
 		bit(partVault, n.isVault()) |
 		bit(partAccount, n.isOrphan()) |
 		bit(partAnchor, n.anchor != anchor{}) |
-		bit(partLastPinned, n.anchor.lastPinned != n.anchor.firstPinned)
+		bit(partLastPinned, n.anchor.lastPinned != n.anchor.firstPinned) |
+		bit(partOverwritten, n.overwritten != 0)
 }
 
 func (s *scribe) encodeNode(n *node) string {
@@ -289,6 +293,8 @@ func (n *node) appendPart(dst []byte, part uint64) []byte {
 		return n.anchor.appendTo(dst)
 	case partLastPinned:
 		return text.AppendUint(dst, n.anchor.lastPinned)
+	case partOverwritten:
+		return text.AppendUint(dst, n.overwritten)
 	}
 	return text.AppendUint(dst, n.account)
 }

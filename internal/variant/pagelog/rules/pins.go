@@ -85,6 +85,10 @@ func (w *writer) emitUnhold(dst []byte, c *meta.Call, f *found, number uint64) (
 	if f.holds.count() > 1 || f.anchor.firstPinned == f.anchor.lastPinned {
 		return w.emitChange(dst, c, f, number, false)
 	}
+	refusal := w.settle(c, toll{}, 0)
+	if refusal != meta.OK {
+		return dst, refusal
+	}
 	w.unpinFirst(f)
 	w.save(f)
 	dst = append(w.appendAttr(dst, c, f), tagMore)

@@ -151,6 +151,12 @@ func (r *reader) rehearseWrite(round *variant.Round, position int) {
 	if c.Op == meta.OpOpen || c.Op == meta.OpCreate && c.Flags&meta.AndOpen != 0 {
 		r.newHandle(c.Session, &round.Seed, position)
 	}
+	if c.Cached != 0 {
+		r.rehearseGivingUp(c)
+	}
+	if c.Op == meta.OpDropTrash {
+		r.rehearseDrop(r.value(r.trashPosition(c)))
+	}
 	var subject, target found
 	r.resolvePaths(c, &subject, &target)
 	if subject.refusal != meta.OK || target.refusal != meta.OK {
@@ -300,12 +306,13 @@ func (r *reader) rehearseWay(w way) {
 }
 
 // rehearsePurge reads about what the next purge will. It takes no notes of handles, which would be too many to search.
-func (r *reader) rehearsePurge(x indexes, lastPurged *string) {
+func (r *reader) rehearsePurge(w *writer, leaseTime uint64) {
 	r.planning = false
 	r.consult(nil)
 	g := readGlobals(r.value(startOf(globalTable)))
-	r.rehearseEndedSessions(x, g.sessionCursor, lastPurged)
+	r.rehearseEndedSessions(w.indexes, g.sessionCursor, w.lastPurged.Load())
 	r.rehearseJobs(g.jobCursor)
+	r.rehearseLapse(*w.trashFloor.Load(), leaseTime)
 	r.planning = true
 }
 

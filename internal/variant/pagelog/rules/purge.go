@@ -10,12 +10,13 @@ import (
 // costlyHandle is what the purge spends on closing a handle that may change an inode.
 const costlyHandle = 8
 
-// purge does the four tasks of §13.
+// purge does the five tasks of §13.
 func (w *writer) purge() {
 	w.purgeSessions()
 	w.purgeRetries()
 	w.purgeFeed()
 	w.purgeJobs()
+	w.purgeTrash()
 }
 
 func (w *writer) draw() uint64 {

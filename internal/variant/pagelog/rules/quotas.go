@@ -16,6 +16,7 @@ const (
 	leaseQuota
 	retryQuota
 	watchQuota
+	cacheQuota
 	quotaCount
 )
 
@@ -23,9 +24,9 @@ const (
 type use [quotaCount]int32
 
 var (
-	forOneShare = use{meta.ShareSessions, meta.ShareHandles, meta.ShareLeases, meta.ShareRetries, meta.ShareWatches}
-	forUsers    = use{meta.UserSessions, meta.UserHandles, meta.UserLeases, meta.UserRetries, meta.UserWatches}
-	forAll      = use{meta.MaxSessions, meta.MaxHandles, meta.MaxLeases, meta.MaxRetries, meta.MaxWatches}
+	forOneShare = use{meta.ShareSessions, meta.ShareHandles, meta.ShareLeases, meta.ShareRetries, meta.ShareWatches, meta.ShareCacheLeases}
+	forUsers    = use{meta.UserSessions, meta.UserHandles, meta.UserLeases, meta.UserRetries, meta.UserWatches, meta.UserCacheLeases}
+	forAll      = use{meta.MaxSessions, meta.MaxHandles, meta.MaxLeases, meta.MaxRetries, meta.MaxWatches, meta.MaxCacheLeases}
 )
 
 // census is the use by each name that has any, and their total.
@@ -128,7 +129,7 @@ func (w *writer) sharesOf(caller *meta.Caller) int64 {
 // maxWriteUnits is more retry units than the reply to any write takes.
 const maxWriteUnits = 32
 
-// isSafeFrom reports whether so many writes, of anybody's, could not use it up. Watches are made by writes that run alone.
+// isSafeFrom reports whether so many writes, of anybody's, could not use it up. Watches and cache leases are made by writes that run alone.
 func (a *allowance) isSafeFrom(writes int) bool {
 	return min(a.left[sessionQuota], a.left[handleQuota], a.left[leaseQuota], a.left[retryQuota]/maxWriteUnits) > int64(writes)
 }
@@ -192,6 +193,12 @@ type toll struct {
 	account                  uint64
 	files                    int64
 	addedBytes, removedBytes uint64
+	// lacksRoom says that the write needs room, and there is none (§20).
+	lacksRoom bool
+}
+
+func (a *account) affords(t toll) bool {
+	return !exceeds(a.files, uint64(max(t.files, 0)), a.fileLimit) && !exceeds(a.bytes, t.addedBytes-min(t.addedBytes, t.removedBytes), a.byteLimit)
 }
 
 // pay changes the account, unless that would take it over a limit.
@@ -205,11 +212,10 @@ func (w *writer) pay(t toll) bool {
 		return true
 	}
 	a := readAccount(before)
-	addedFiles, removedFiles := uint64(max(t.files, 0)), uint64(max(-t.files, 0))
-	if exceeds(a.files, addedFiles, a.fileLimit) || exceeds(a.bytes, t.addedBytes-min(t.addedBytes, t.removedBytes), a.byteLimit) {
+	if !a.affords(t) {
 		return false
 	}
-	a.files = moved(a.files, addedFiles, removedFiles)
+	a.files = moved(a.files, uint64(max(t.files, 0)), uint64(max(-t.files, 0)))
 	a.bytes = moved(a.bytes, t.addedBytes, t.removedBytes)
 	w.set(key, before, encode(&w.scribe, a))
 	return true

@@ -27,6 +27,12 @@ func (r *reader) read(dst []byte, c *meta.Call) ([]byte, meta.Code) {
 		return r.places(dst, c)
 	case c.Op == meta.OpGetLease && c.Space == 0:
 		return r.getLease(dst, c)
+	case c.Op.ReadsTrash() && !c.Caller.Admin:
+		return nil, meta.NotPermitted
+	case c.Op == meta.OpTrash:
+		return r.appendTrash(dst, c), meta.OK
+	case c.Op == meta.OpTrashXattr:
+		return r.trashXattr(dst, c)
 	}
 	var f found
 	r.findSubject(&f, c)
@@ -52,7 +58,7 @@ func (r *reader) read(dst []byte, c *meta.Call) ([]byte, meta.Code) {
 	case meta.OpChanges:
 		return r.changes(dst, c, &f)
 	}
-	return r.usage(dst, &f), meta.OK
+	return r.usage(dst, c, &f), meta.OK
 }
 
 // refuse returns a refusal if its condition holds. With cmp.Or it spells a table of the specification.
@@ -278,7 +284,7 @@ func (r *reader) places(dst []byte, c *meta.Call) ([]byte, meta.Code) {
 	return dst, meta.OK
 }
 
-func (r *reader) usage(dst []byte, f *found) []byte {
+func (r *reader) usage(dst []byte, c *meta.Call, f *found) []byte {
 	described := f.way
 	number := r.accountOf(f)
 	if f.isDirectory() && !f.isOrphan() {
@@ -286,7 +292,11 @@ func (r *reader) usage(dst []byte, f *found) []byte {
 		number = r.accountAt(described)
 	}
 	dst = readAccount(r.value(r.key(accounts, number))).appendTo(appendNumber(dst, tagUsage, number))
-	return appendVault(dst, described)
+	dst = appendVault(dst, described)
+	if c.Flags&meta.WithDetails == 0 || r.isVersion5() {
+		return dst
+	}
+	return r.appendGauges(dst, c, number)
 }
 
 func (r *reader) getLease(dst []byte, c *meta.Call) ([]byte, meta.Code) {

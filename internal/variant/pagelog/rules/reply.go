@@ -27,6 +27,9 @@ const (
 	tagVault
 	tagPlace
 	tagMoves
+	tagTrash
+	tagGauges
+	tagCache
 )
 
 // The bits of the extras in attributes.

@@ -15,7 +15,7 @@ const (
 // its columns. Resolving finds what each write is about, checking finds each one's refusal, and emitting has the effects,
 // in order. The first two therefore see the state as it was before the run.
 //
-// What commutes (§18) is not read until it is emitted: a directory's counts, accounts and feeds.
+// What commutes (§18) is not read until it is emitted: a directory's counts, accounts and feeds. Nor are gauges, the trash and cache records.
 type run struct {
 	calls []meta.Call
 	// position is that of the first write in its round, and base is that write's number.
@@ -92,7 +92,7 @@ func shapeOf(c *meta.Call) shape {
 	case meta.OpRename:
 		return twoPlaces
 	case meta.OpOpenSession, meta.OpKeepAlive, meta.OpCloseSession, meta.OpNonce, meta.OpRenew, meta.OpRelease,
-		meta.OpSetShares, meta.OpSetLongestTerm, meta.OpRevoke:
+		meta.OpSetShares, meta.OpSetLongestTerm, meta.OpRevoke, meta.OpDropTrash, meta.OpSetGauge, meta.OpRenewCache, meta.OpReleaseCache:
 		return noPath
 	case meta.OpPin:
 		if c.Cursor != 0 {
@@ -187,10 +187,11 @@ func (w *writer) resolve(i int) {
 func rankOf(c *meta.Caller) [2]bool { return [2]bool{c.Admin, isOperator(c)} }
 
 // mustRunAlone reports whether a write may read or change something that others use without claiming it:
-// a directory, a session's standing, or what operators set.
+// a directory, a session's standing, or what operators set. The reply to one that gives up a cache lease may pass maxWriteUnits.
 func (r *run) mustRunAlone(i int) bool {
-	op := r.calls[i].Op
-	return op == meta.OpCloseSession || op >= meta.OpMakeVault || r.subjects[i].isDirectory() || r.targets[i].isDirectory()
+	c := &r.calls[i]
+	sets := isForOperators(c.Op) && c.Op != meta.OpDropTrash
+	return c.Op == meta.OpCloseSession || sets || c.Cached != 0 || r.subjects[i].isDirectory() || r.targets[i].isDirectory()
 }
 
 // mayFollowOn reports whether an earlier write of the run could matter to this one in a way that no claim shows.

@@ -133,10 +133,16 @@ func (w *writer) wouldDestroy(f *found) bool {
 }
 
 // remove removes an entry (§8), but leaves its directory and its account to the caller.
-func (w *writer) remove(f *found, destroys bool, number uint64) {
+func (w *writer) remove(c *meta.Call, f *found, destroys bool, number uint64) {
+	if destroys {
+		w.discard(c, f, meta.Destroyed)
+	} else {
+		w.discard(c, f, meta.Unlinked)
+	}
 	w.detach(f)
 	if f.links > 1 {
 		f.links--
+		w.occupy(f.uid, -meta.RoomUnit)
 		w.stamp(&f.node, number)
 		w.save(f)
 		return
@@ -152,7 +158,7 @@ func (w *writer) remove(f *found, destroys bool, number uint64) {
 		w.dropAccount(f.inode)
 	}
 	if destroys {
-		w.dropXattrs(&f.node)
+		w.release(&f.node)
 		return
 	}
 	f.account = w.accountAt(f.way)
@@ -168,6 +174,14 @@ func (w *writer) dropAccount(directory uint64) {
 	before := w.value(key)
 	if before != "" {
 		w.set(key, before, "")
+	}
+}
+
+// release is for an inode that is destroyed. From version 6 on, its large xattrs stay with its trash record.
+func (w *writer) release(n *node) {
+	w.occupy(n.uid, -n.footprint())
+	if w.isVersion5() {
+		w.dropXattrs(n)
 	}
 }
 
@@ -217,7 +231,10 @@ func (w *writer) deleteHandle(key, record, holder string) {
 // destroyOrphan leaves the account to the caller.
 func (w *writer) destroyOrphan(f *found) {
 	w.set(f.key, f.value, "")
-	w.dropXattrs(&f.node)
+	w.release(&f.node)
+	if !w.isVersion5() {
+		w.putTrash(f, trashed{kind: meta.Destroyed, account: f.account, uid: f.uid, time: w.now, node: f.value})
+	}
 }
 
 // newborn returns the node that Create, Mkdir, Mknod or Symlink makes at the end of a way.

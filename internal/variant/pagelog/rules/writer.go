@@ -9,11 +9,13 @@ import (
 	"ledgerline/meta"
 )
 
-// writer is the serial stage. Between writes, its indexes, census, watched, slots and hasJobs agree with the records.
+// writer is the serial stage. Between writes, its indexes, census, caching, watched, slots and hasJobs agree with the records.
 type writer struct {
 	reader
 	indexes indexes
 	census  census
+	caching caching
+	tallies tallies
 	watched map[uint64]classSet
 	hasJobs bool
 	slots   slotSet
@@ -25,6 +27,10 @@ type writer struct {
 	purged map[uint64]string
 	// lastPurged is the latest of those. Plans read it.
 	lastPurged atomic.Pointer[string]
+	// trashFloor is at or below the key of every trash record. Plans read it too.
+	trashFloor atomic.Pointer[string]
+	// trashIsBehind says that the latest purge spent all that it may on lapsed records.
+	trashIsBehind bool
 
 	seed    [32]byte
 	run     run
@@ -104,6 +110,7 @@ func (w *writer) apply(round *variant.Round, p *plan, out *variant.Results) {
 		done += w.executeRun(round.Writes, done, p, out)
 	}
 	w.consult(nil)
+	w.recordGauges()
 	w.globals.base += uint64(len(round.Writes))
 	if w.globals != before {
 		w.set(startOf(globalTable), encode(&w.scribe, before), encode(&w.scribe, w.globals))
@@ -130,7 +137,7 @@ func (w *writer) genesis() {
 	w.set(startOf(globalTable), "", encode(&w.scribe, w.globals))
 }
 
-// decide ends the lease or session that has a timer, and returns false if none has.
+// decide ends the lease, session or cache record that has a timer, and returns false if none has.
 func (w *writer) decide(timer variant.Timer) bool {
 	record := w.value(w.key(leases, timer.ID))
 	if record != "" && readLease(record).deadline == timer.Deadline {
@@ -139,7 +146,7 @@ func (w *writer) decide(timer variant.Timer) bool {
 		return true
 	}
 	if timer.Deadline == 0 || w.session(timer.ID).deadline != timer.Deadline {
-		return false
+		return w.decideCache(timer)
 	}
 	w.indexes.timers.Decide(timer.ID)
 	w.endSession(timer.ID)
