@@ -13,7 +13,15 @@ type bill struct {
 	events      []event
 	// raised has each directory that is to be anchored, once.
 	raised []raise
+	// payer is the user whose room the write needs, if it needs any.
+	needsRoom bool
+	payer     uint32
+	disturbed directorySet
+	// rises are added while the write has its effects, and refuse nothing.
+	rises []rise
 }
+
+func (b *bill) clear() { *b = bill{events: b.events[:0], rises: b.rises[:0]} }
 
 func (b *bill) destroy(n *node) {
 	b.freedBytes += n.charge()
@@ -59,6 +67,13 @@ func (t *task) approve(account uint64) meta.Code {
 	if b.addedBytes > b.freedBytes && exceeds(a.bytes, b.addedBytes-b.freedBytes, a.byteLimit) {
 		return meta.NoSpace
 	}
+	if t.lacksRoom(a) {
+		return meta.NoSpace
+	}
+	code := t.awaitCaches()
+	if code != meta.OK {
+		return code
+	}
 	t.deliver(post)
 	t.raiseAnchors()
 	return meta.OK
@@ -77,6 +92,7 @@ func exceeds(figure int64, rise, limit uint64) bool {
 // approveChange is approve for a write that changes its subject in place. The subject need not have
 // changed yet, and its way and number never do.
 func (t *task) approveChange(i *inode) meta.Code {
+	t.bill.disturbed.addCovering(i)
 	anybodyWatches := t.ledger.watches.rows.count > 0
 	if anybodyWatches && !i.isOrphan() {
 		t.bill.events = append(t.bill.events, changeOf(i))
@@ -95,9 +111,10 @@ func (t *task) approveChange(i *inode) meta.Code {
 	return code
 }
 
-// pay brings an approved bill into its account. This may come later than the write, but bills
+// pay brings an approved bill into its account and the gauges. This may come later than the write, but bills
 // must be paid in the order of their writes, since sums that stop at a bound do not commute.
 func (t *task) pay(b *bill) {
+	t.ledger.payRises(b)
 	if b.files == 0 && b.addedBytes == b.freedBytes {
 		return
 	}

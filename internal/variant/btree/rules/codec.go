@@ -12,12 +12,14 @@ import (
 // The tables of the state (§2).
 const (
 	accountTable   = 'a'
+	gaugeTable     = 'b'
 	eventTable     = 'c'
 	directoryTable = 'd'
 	entryTable     = 'e'
 	globalsTable   = 'g'
 	handleTable    = 'h'
 	jobTable       = 'j'
+	cacheTable     = 'k'
 	leaseTable     = 'l'
 	moveTable      = 'm'
 	sharedTable    = 'n'
@@ -26,6 +28,7 @@ const (
 	parentTable    = 'q'
 	retryTable     = 'r'
 	sessionTable   = 's'
+	trashTable     = 't'
 	sharesTable    = 'u'
 	watchTable     = 'w'
 	xattrTable     = 'x'
@@ -161,10 +164,18 @@ func (a *arena) eventKey(feed, sequence uint64) []byte {
 // successor returns the least key that is greater than a given one.
 func (a *arena) successor(key []byte) []byte { return a.claim(a.room().raw(key).byte(0)) }
 
-// groupEnd returns the least key above all those that have the stem of a given one.
+// groupOf returns how the keys begin that can be scanned together with a given one.
+func groupOf(key []byte) []byte {
+	if key[0] == trashTable {
+		return key[:1]
+	}
+	return key[:stemBytes]
+}
+
+// groupEnd returns the least key above the group of a given one.
 func (a *arena) groupEnd(key []byte) []byte {
 	number := binary.BigEndian.Uint64(key[1:])
-	if number+1 == 0 {
+	if number+1 == 0 || key[0] == trashTable {
 		return []byte{key[0] + 1}
 	}
 	return a.key(key[0], number+1, "")

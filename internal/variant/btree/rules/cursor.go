@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"ledgerline/internal/core/record"
@@ -24,7 +25,7 @@ func (p *page) covers(key []byte) bool {
 // A cursor walks the records of one group in order, through the store's pages and the overlay together.
 type cursor struct {
 	// name is the present record's key without its stem. value is nil once there are no more.
-	name, value []byte
+	key, name, value []byte
 
 	task *task
 	// wanted is how many records to ask for at a time.
@@ -54,6 +55,12 @@ func (t *task) scan(start []byte, wanted int) cursor {
 	return c
 }
 
+// skipTo is scan for a later key of the same group, which the page in hand may cover.
+func (c *cursor) skipTo(start []byte, wanted int) {
+	*c = cursor{task: c.task, wanted: wanted, page: c.page, reached: start, end: c.end}
+	c.advance()
+}
+
 func (c *cursor) isDone() bool { return c.value == nil }
 
 func (c *cursor) advance() {
@@ -78,6 +85,7 @@ func (c *cursor) advance() {
 			continue
 		}
 		if !next.Deleted {
+			c.key = next.Key
 			c.name = next.Key[stemBytes:]
 			c.value = next.Value
 			c.bare = nil
@@ -163,8 +171,10 @@ func (t *task) pageAt(start, end []byte, wanted int) *page {
 	p.Query = store.Query{Key: start, End: end, Limit: wanted + 4, Records: p.Records}
 	t.fetch([]*store.Query{&p.Query})
 	// The store may stop at a fence that is past every key of the group, and too short to be one.
-	if !bytes.HasPrefix(p.Reached, start[:stemBytes]) {
+	if !bytes.HasPrefix(p.Reached, groupOf(start)) {
 		p.Reached = end
+	} else if len(p.Reached) < stemBytes {
+		p.Reached = slices.Concat(p.Reached, make([]byte, stemBytes-len(p.Reached)))
 	}
 	if t.stage == preparing && t.stock != nil {
 		t.stock.pages = append(t.stock.pages, p)

@@ -128,9 +128,16 @@ func (t *task) billRemoval(i *inode) {
 
 // remove removes the entry by which an inode came. The caller counts that in its directory.
 func (t *task) remove(i *inode) {
+	isDestroyed := i.links <= 1 && t.opened(i.number).handles == 0
+	if isDestroyed {
+		t.destroy(i)
+	} else if t.isSince6() {
+		t.discard(meta.Unlinked, i)
+	}
 	t.detach(i)
 	if i.links > 1 {
 		i.links--
+		t.useRoom(i.uid, -meta.RoomUnit)
 		t.restamp(i)
 		return
 	}
@@ -141,8 +148,7 @@ func (t *task) remove(i *inode) {
 	if i.isDirectory() {
 		t.retireDirectory(i)
 	}
-	if t.opened(i.number).handles == 0 {
-		t.deleteLargeXattrs(i)
+	if isDestroyed {
 		return
 	}
 	i.membership = membership{}

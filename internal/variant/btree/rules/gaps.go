@@ -42,7 +42,7 @@ func (g *gaps) add(added gap) {
 		return
 	}
 	before := g.list.At(g.list.Seek(func(other *gap) bool { return bytes.Compare(other.end, added.start) < 0 }))
-	adjoins := before != nil && bytes.Equal(before.end, added.start) && bytes.HasPrefix(before.start, added.start[:stemBytes])
+	adjoins := before != nil && bytes.Equal(before.end, added.start) && bytes.HasPrefix(before.start, groupOf(added.start))
 	if adjoins && before.since == added.since {
 		before.end = added.end
 	} else {
@@ -84,7 +84,7 @@ func (o *overlay) pastGaps(key []byte, when tick) []byte {
 	if shard.gaps == nil {
 		return key
 	}
-	stem := key[:stemBytes]
+	stem := groupOf(key)
 	for next := range shard.gaps.list.From(shard.gaps.seek(key)) {
 		if next.since > when || bytes.Compare(next.start, key) > 0 || !bytes.HasPrefix(next.start, stem) {
 			break

@@ -27,6 +27,8 @@ type Ledger struct {
 	endedFeeds table[uint64, endedFeed]
 	accounts   table[uint64, account]
 	shares     table[string, uint64]
+	gauges     table[gaugeKey, int64]
+	caches     table[uint64, cacheRecord]
 	// moveRecords is nil once a machine has made its history of moves from it.
 	moveRecords moveRecords
 
@@ -36,10 +38,13 @@ type Ledger struct {
 	orphans  table[uint64, bool]
 	claims   claims
 	holders  table[holderKey, holder]
+	caching  hashMap[uint64, caching]
 
 	timers  *timers
 	clients map[string]*client
 	total   use
+	// bans counts those of each name. During a resync it may have two.
+	bans map[string]int64
 	// slotUse counts the watch records in each slot that Watch can give. During a resync two may share one.
 	slotUse [meta.MaxWatches + 1]int32
 	// allSessions and feedsToPurge have the keys of sessions and endedFeeds in order.
@@ -158,7 +163,7 @@ type account struct {
 	fileLimit, byteLimit uint64
 }
 
-// A client is a caller's name. It is in the ledger for as long as it has a session or a watch.
+// A client is a caller's name. It is in the ledger for as long as it has a session, a watch or a cache lease.
 type client struct {
 	name          string
 	use           use
@@ -171,7 +176,7 @@ func NewLedger() *Ledger {
 	secret := [2]uint64{g.word(), g.word()}
 	scatter := g.scatterer()
 	byNumber := func(number uint64) uint64 { return scatter.of(number, 64) }
-	l := &Ledger{clients: map[string]*client{}, moveRecords: moveRecords{}}
+	l := &Ledger{clients: map[string]*client{}, bans: map[string]int64{}, moveRecords: moveRecords{}}
 	l.sessions.rows.hash = byNumber
 	l.leases.rows.hash = byNumber
 	l.watches.rows.hash = byNumber
@@ -181,6 +186,9 @@ func NewLedger() *Ledger {
 	l.locks.rows.hash = byNumber
 	l.orphans.rows.hash = byNumber
 	l.claims.rows.hash = byNumber
+	l.caches.rows.hash = byNumber
+	l.caching.hash = byNumber
+	l.gauges.rows.hash = func(key gaugeKey) uint64 { return scatter.of(key.number<<3^key.kind, 64) }
 	l.handles.rows.hash = func(key handleKey) uint64 { return byNumber(byNumber(key.session) ^ key.number) }
 	l.holders.rows.hash = func(key holderKey) uint64 { return byNumber(byNumber(key.inode) ^ key.session) }
 	l.shares.rows.hash = func(name string) uint64 { return siphash.Hash(secret[0], secret[1], []byte(name)) }
@@ -375,10 +383,10 @@ func (l *Ledger) setWatch(directory uint64, class int, w watch) {
 		return
 	}
 	if w.watcher != nil {
-		l.countWatch(w.name, +1)
+		l.countByName(w.name, watchQuota, +1)
 	}
 	if old.watcher != nil {
-		l.countWatch(old.name, -1)
+		l.countByName(old.name, watchQuota, -1)
 	}
 }
 
@@ -405,17 +413,17 @@ func (l *Ledger) setEndedFeed(feed uint64, ended endedFeed) {
 	old := l.endedFeeds.set(feed, ended, ended.exists)
 	l.feedsToPurge.Set(feed, ended.exists)
 	if ended.exists {
-		l.countWatch(ended.name, +1)
+		l.countByName(ended.name, watchQuota, +1)
 	}
 	if old.exists {
-		l.countWatch(old.name, -1)
+		l.countByName(old.name, watchQuota, -1)
 	}
 }
 
-func (l *Ledger) countWatch(name string, sign int64) {
+func (l *Ledger) countByName(name string, q quota, sign int64) {
 	c := l.client(name)
-	c.use[watchQuota] += sign
-	l.total[watchQuota] += sign
+	c.use[q] += sign
+	l.total[q] += sign
 	l.dropIfIdle(c)
 }
 
@@ -441,6 +449,8 @@ type history struct {
 	locks    *undo[uint64, []uint64]
 	orphans  *undo[uint64, bool]
 	holders  *undo[holderKey, holder]
+	gauges   *undo[gaugeKey, int64]
+	caches   *undo[uint64, cacheRecord]
 }
 
 func (l *Ledger) endRound() history {
@@ -456,5 +466,7 @@ func (l *Ledger) endRound() history {
 		locks:    l.locks.endRound(),
 		orphans:  l.orphans.endRound(),
 		holders:  l.holders.endRound(),
+		gauges:   l.gauges.endRound(),
+		caches:   l.caches.endRound(),
 	}
 }

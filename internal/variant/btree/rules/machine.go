@@ -7,6 +7,7 @@
 package rules
 
 import (
+	"bytes"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,9 @@ type Machine struct {
 	generator  generator
 	purgedAt   time.Duration
 	wantsPurge bool
+	// No trash record is below trashFront. isLapsing says that the latest purge may have left some that have lapsed.
+	trashFront []byte
+	isLapsing  bool
 	// gaveSlots says that a round of rules 6 has run, so every feed has a slot.
 	gaveSlots bool
 	// seed, report and fetches are those of the round in hand.
@@ -61,6 +65,7 @@ func NewMachine(tree *store.Tree, ledger *Ledger, config Config, leaseTime uint6
 	m.timers.setClock(leaseTime, now)
 	m.moves = ledger.moveRecords.history()
 	ledger.moveRecords = nil
+	m.trashFront = encoder(nil).stem(trashTable, 0)
 	m.overlay.scatter = g.scatterer()
 	m.sweeper = newSweeper(&m.overlay)
 	m.atlas.secret = [2]uint64{g.word(), g.word()}
@@ -72,7 +77,7 @@ func NewMachine(tree *store.Tree, ledger *Ledger, config Config, leaseTime uint6
 	m.forecast.planning = map[chan struct{}]uint64{}
 	m.desk.secret = [2]uint64{g.word(), g.word()}
 	// Only plans see this moment, and the oldest rules make them fetch the most.
-	m.desk.open(&m.overlay, &view{moment: moment{rules: meta.OldestRules, globals: ledger.globals, leaseTime: leaseTime, history: ledger.endRound()}})
+	m.desk.open(&m.overlay, &view{moment: moment{rules: meta.OldestRules, globals: ledger.globals, leaseTime: leaseTime, trashFront: m.trashFront, history: ledger.endRound()}})
 	m.schedule = schedule{clerk: m.newTask(applying), minAhead: config.MinAhead}
 	for range config.Lanes {
 		m.schedule.lanes = append(m.schedule.lanes, &lane{task: m.newTask(applying)})
@@ -172,7 +177,11 @@ func (m *Machine) publish(end moment) *view {
 		if e.isChange() {
 			m.report.changes.Add(e.change())
 		}
+		if e.key[0] == trashTable && e.value != nil && bytes.Compare(e.key, m.trashFront) < 0 {
+			m.trashFront = e.key
+		}
 	}
+	v.trashFront = m.trashFront
 	m.desk.leave(v)
 	return v
 }
@@ -233,7 +242,7 @@ func (m *Machine) Fired(now time.Duration, limit int, dst []variant.Timer) []var
 
 // WantsPurge implements variant.Machine.
 func (m *Machine) WantsPurge(now time.Duration) bool {
-	m.wantsPurge = m.wantsPurge || now-m.purgedAt >= m.ledger.purgeInterval()
+	m.wantsPurge = m.wantsPurge || now-m.purgedAt >= m.purgeInterval()
 	return m.wantsPurge
 }
 

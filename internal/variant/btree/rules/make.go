@@ -71,6 +71,8 @@ func (t *task) bear(b birth) meta.Code {
 	}
 	t.bill.files = 1
 	t.bill.addedBytes = b.child.charge()
+	t.bill.needRoom(t.Caller.UID)
+	t.bill.disturbed.add(b.parent.number)
 	t.bill.announce(meta.EventCreated, b.child.number, b.way, b.name)
 	code := t.approve(t.accountOf(b.way))
 	if code != meta.OK {
@@ -79,6 +81,7 @@ func (t *task) bear(b birth) meta.Code {
 	if len(t.bill.raised) > 0 {
 		b.parent = t.directoryAt(b.way)
 	}
+	t.useRoom(b.child.uid, b.child.roomTaken())
 	t.attach(b.child, b.way, b.name)
 	t.recount(b.parent, tallyOf(b.child))
 	if t.Op == meta.OpCreate && t.has(meta.AndOpen) {
@@ -220,6 +223,9 @@ func (op link) run(t *task) meta.Code {
 		}
 	}
 	t.bill.files = 1
+	t.bill.needRoom(t.Caller.UID)
+	t.bill.disturbed.add(p.directory().number)
+	t.bill.disturbed.addCovering(i)
 	t.bill.announce(meta.EventCreated, i.number, p.way, p.name)
 	code = t.approve(t.accountOf(p.way))
 	if code != meta.OK {
@@ -231,6 +237,7 @@ func (op link) run(t *task) meta.Code {
 		t.attach(i, i.way, i.name)
 	}
 	i.links++
+	t.useRoom(i.uid, meta.RoomUnit)
 	t.stamp(i)
 	t.replyAttr(i)
 	t.attach(i, p.way, p.name)

@@ -64,6 +64,8 @@ func (t *task) removeEntry(asDirectory bool) meta.Code {
 		return code
 	}
 	t.billRemoval(i)
+	t.bill.disturbed.add(i.directory)
+	t.bill.disturbed.addCovering(i)
 	code = t.approve(t.accountOf(p.way))
 	if code != meta.OK {
 		return code
@@ -232,6 +234,10 @@ func (m move) approveBill() meta.Code {
 	announce(m.source.entry, m.target)
 	if m.swapped != nil {
 		announce(m.swapped, m.source)
+	}
+	for _, p := range [...]*place{&m.source, &m.target} {
+		m.bill.disturbed.add(p.directory().number)
+		m.bill.disturbed.addCovering(p.entry)
 	}
 	return m.approve(m.accountOf(m.source.way))
 }

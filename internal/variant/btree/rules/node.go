@@ -26,6 +26,7 @@ const (
 	partAccount
 	partAnchor
 	partLastPinned
+	partOverwritten
 )
 
 const (
@@ -61,6 +62,8 @@ type node struct {
 	anchor
 	// lastPinned ends the run of parents that begins at firstPinned. Unlike other parts, it equals that when absent.
 	lastPinned uint64
+	// overwritten is the long deadline of the latest overwrite (§20).
+	overwritten uint64
 }
 
 // An anchor is the part that protects paths outside vaults (§11).
@@ -267,6 +270,8 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.lastPinned = n.firstPinned
 	case partLastPinned:
 		n.lastPinned = d.uint()
+	case partOverwritten:
+		n.overwritten = d.uint()
 	default:
 		panic(inconsistent("inode %d has the unknown part %#x", n.number, part))
 	}
@@ -297,7 +302,8 @@ func (n *node) parts() uint64 {
 		bit(partVault, n.isVault) |
 		bit(partAccount, n.isOrphan()) |
 		bit(partAnchor, n.anchor != anchor{}) |
-		bit(partLastPinned, n.lastPinned != n.firstPinned)
+		bit(partLastPinned, n.lastPinned != n.firstPinned) |
+		bit(partOverwritten, n.overwritten != 0)
 }
 
 func (n *node) hasDefault() bool { return n.defaultMode != 0 || n.defaultPeriod != 0 }
@@ -358,6 +364,8 @@ func (e encoder) part(part uint64, n *node) encoder {
 		return e.uint(n.governanceSecond).uint(n.complianceSecond).uint(n.firstPinned).byte(byte(bit(1, n.isDraft)))
 	case partLastPinned:
 		return e.uint(n.lastPinned)
+	case partOverwritten:
+		return e.uint(n.overwritten)
 	}
 	return e.uint(n.account)
 }

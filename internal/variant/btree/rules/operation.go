@@ -54,6 +54,13 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpSetLongestTerm: setLongestTerm{},
 	meta.OpRevoke:         revoke{},
 	meta.OpPin:            pin{},
+	meta.OpTrash:          listTrash{},
+	meta.OpTrashXattr:     trashXattr{},
+	meta.OpDropTrash:      dropTrash{},
+	meta.OpSetGauge:       setGauge{},
+	meta.OpCache:          takeCache{},
+	meta.OpRenewCache:     renewCache{},
+	meta.OpReleaseCache:   releaseCache{},
 }
 
 // A pace says how freely a write can be moved within its round.
@@ -89,6 +96,9 @@ func declare(t *task) declaration {
 	if t.Lease != 0 {
 		f.slowTo(inTurn)
 	}
+	if t.Cached != 0 {
+		f.onCached()
+	}
 	return t.declared
 }
 
@@ -114,9 +124,11 @@ func (f footprint) touch(w way, i *inode) {
 		return
 	}
 	f.declared.directories = [2]uint64{w.last().number, f.declared.directories[0]}
-	account := f.account(f.accountOf(w))
+	number := f.accountOf(w)
+	account := f.account(number)
+	isLimited := account.fileLimit != 0 || account.byteLimit != 0 || f.isRationed(number)
 	isOpen := i != nil && f.opened(i.number).handles > 0
-	if isOpen || account.fileLimit != 0 || account.byteLimit != 0 || f.isWatched(w) {
+	if isOpen || isLimited || f.isWatched(w) || f.ledger.caching.get(w.last().number).leases > 0 {
 		f.slowTo(inTurn)
 	}
 }

@@ -14,7 +14,11 @@ import (
 // A tick is a round's number plus one, so that 0 is the state in which the machine started.
 type tick uint64
 
-const overlayShardBits = 12
+const (
+	overlayShardBits = 12
+	// trashShard has that table and no other, so its keys are in order across deadlines.
+	trashShard = 1 << overlayShardBits
+)
 
 // The overlay has the tree's records that recent rounds have changed, in each version that a view may need.
 // A key that it lacks as of some tick has not changed between the forgotten tick and that one.
@@ -22,8 +26,8 @@ const overlayShardBits = 12
 // The records of one directory, or of one inode, share a shard and lie in order there. So a
 // listing is a short walk, and writes to different directories seldom meet at a lock.
 type overlay struct {
-	shards    [1 << overlayShardBits]overlayShard
-	sieves    [1 << overlayShardBits]sieve
+	shards    [trashShard + 1]overlayShard
+	sieves    [trashShard + 1]sieve
 	scatter   scatterer
 	forgotten atomic.Uint64
 }
@@ -41,6 +45,9 @@ type overlayShard struct {
 type sieve [8]atomic.Uint64
 
 func (o *overlay) shardOf(k sortKey) uint64 {
+	if k.lead>>56 == trashTable {
+		return trashShard
+	}
 	return o.scatter.of(k.number+k.lead>>56<<48, overlayShardBits)
 }
 
@@ -71,7 +78,7 @@ func sortKeyOf(key []byte) sortKey {
 }
 
 func (k sortKey) isOf(group sortKey) bool {
-	return k.number == group.number && k.lead>>56 == group.lead>>56
+	return k.lead>>56 == group.lead>>56 && (k.number == group.number || k.lead>>56 == trashTable)
 }
 
 // A version has a nil value if the record is deleted.

@@ -13,10 +13,11 @@ import (
 const closingCost = 8
 
 // purgeInterval is how long after one purge the machine asks for the next.
-func (l *Ledger) purgeInterval() time.Duration {
+func (m *Machine) purgeInterval() time.Duration {
 	const manyRetryUnits = 50_000
+	l := m.ledger
 	switch {
-	case !l.endedSessions.IsEmpty() || !l.feedsToPurge.IsEmpty() || !l.jobs.IsEmpty():
+	case !l.endedSessions.IsEmpty() || !l.feedsToPurge.IsEmpty() || !l.jobs.IsEmpty() || m.isLapsing:
 		return 10 * time.Millisecond
 	case l.total[retryQuota] > manyRetryUnits:
 		return 40 * time.Millisecond
@@ -29,6 +30,7 @@ func (t *task) purge() {
 	t.purgeRetries()
 	t.purgeFeed()
 	t.purgeJobs()
+	t.purgeTrash()
 }
 
 func (t *task) drawNumber() {
@@ -72,6 +74,7 @@ func (t *task) purgeHandle(key handleKey) (cost int) {
 	if c.doomed != nil {
 		cost += int(c.doomed.largeCount)
 		t.pay(&bill{account: c.doomed.account, freedBytes: c.doomed.charge()})
+		t.ledger.payRises(&t.bill)
 	}
 	if c.deposit != nil {
 		t.drawNumber()
@@ -191,6 +194,7 @@ func (t *task) takeTurn(file uint64) (steps int) {
 
 // foreseePurge looks at the records of the tree that the next purge is likely to need.
 func (t *task) foreseePurge() {
+	t.eachLapsed(t.trashFront, func(_ []byte, r *trashed) { footprint{t}.onDrop(r) })
 	handles, jobs := t.ledger.upcoming(t.moment)
 	var keys [][]byte
 	var closed []handle

@@ -15,6 +15,7 @@ const (
 	leaseQuota
 	retryQuota
 	watchQuota
+	cacheQuota
 	quotas
 )
 
@@ -26,6 +27,7 @@ var limits = [quotas]struct{ share, users, all int64 }{
 	leaseQuota:   {meta.ShareLeases, meta.UserLeases, meta.MaxLeases},
 	retryQuota:   {meta.ShareRetries, meta.UserRetries, meta.MaxRetries},
 	watchQuota:   {meta.ShareWatches, meta.UserWatches, meta.MaxWatches},
+	cacheQuota:   {meta.ShareCacheLeases, meta.UserCacheLeases, meta.MaxCacheLeases},
 }
 
 // allowance is how much of a table the caller's shares allow its name.
@@ -66,6 +68,9 @@ func (usage) run(t *task) meta.Code {
 	}
 	t.reply = t.reply.byte(usageSection).uint(number).account(t.account(number))
 	t.replyVault(w)
+	if t.has(meta.WithDetails) && t.isSince6() {
+		t.replyGauges(number)
+	}
 	return meta.OK
 }
 

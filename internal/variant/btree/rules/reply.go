@@ -26,6 +26,9 @@ const (
 	vaultSection
 	placeSection
 	movesSection
+	trashSection
+	gaugesSection
+	cacheSection
 )
 
 // The extras of attributes.
@@ -50,7 +53,9 @@ func (t *task) perform() meta.Code {
 	}
 	if code != meta.OK {
 		t.reply = t.reply[:start].byte(byte(code))
-		t.bill = bill{events: t.bill.events}
+		t.bill.clear()
+	} else if t.Cached != 0 {
+		t.giveUpCached()
 	}
 	return code
 }
@@ -81,19 +86,22 @@ func (e encoder) withLength(start int) encoder {
 // replyPlainFile is replyInode for a listed entry, if that is a regular file with nothing special, whose contents the caller
 // may see. Otherwise it appends nothing. Attributes have most of a node's numbers in the same form, so it only copies those.
 func (t *task) replyPlainFile(directory uint64, value []byte) (isPlain bool) {
-	const plainParts = partDigest | partLocator | partSmallXattrs | partPrefix
-	if len(value) < 2 || meta.Type(value[0]) != meta.TypeFile || value[1]&^plainParts != 0 {
+	const plainParts = partDigest | partLocator | partSmallXattrs | partPrefix | partOverwritten
+	d := decoder{value}
+	if meta.Type(d.byte()) != meta.TypeFile {
 		return false
 	}
-	parts := value[1]
-	d := decoder{value[2:]}
+	parts := d.uint()
+	if parts&^plainParts != 0 {
+		return false
+	}
 	number := d.encoded(1)
 	age := d.encoded(1)
+	o := d
 	owners := d.encoded(3)
 	size := d.encoded(1)
 	times := d.encoded(3)
 	if !t.Caller.Admin {
-		o := decoder{value[2+len(number)+len(age):]}
 		if !t.maySeeContents(&ownership{o.id(), o.id(), o.id()}) {
 			return false
 		}

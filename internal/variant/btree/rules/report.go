@@ -57,6 +57,12 @@ func (r *report) tables(l *Ledger, oldGlobals globals) {
 	eachChange(&l.accounts, func(directory uint64, _, latest account) {
 		reportRow(r, r.key.stem(accountTable, directory), latest, encoder.account)
 	})
+	eachChange(&l.gauges, func(key gaugeKey, _, latest int64) {
+		reportRow(r, r.key.stem(gaugeTable, key.kind).be64(key.number), latest, encoder.int)
+	})
+	eachChange(&l.caches, func(number uint64, _, latest cacheRecord) {
+		reportRow(r, r.key.stem(cacheTable, number), latest, encoder.cacheRecord)
+	})
 	eachChange(&l.sessions, func(number uint64, _, latest session) {
 		reportRow(r, r.key.stem(sessionTable, number), latest, encoder.session)
 	})

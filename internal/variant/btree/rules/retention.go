@@ -375,6 +375,11 @@ func (unhold) run(t *task) meta.Code {
 	case t.isSince6() && t.Cursor != 0 && t.Cursor != i.holdNumber+1:
 		return meta.VersionMismatch
 	case i.holds.count == 1 && i.firstPinned != i.lastPinned:
+		t.bill.disturbed.addCovering(i)
+		code = t.awaitCaches()
+		if code != meta.OK {
+			return code
+		}
 		// The last hold outlasts its pins, so that the parents cannot change meanwhile.
 		t.unpinFirst(i)
 		t.save(i)

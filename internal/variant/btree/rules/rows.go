@@ -9,7 +9,7 @@ import (
 // This file turns records into the ledger's rows, and rows into values.
 
 // ledgerRanges are the tables that a ledger is made from, as first letters and last.
-var ledgerRanges = []string{"aa", "gm", "oo", "rw", "zz"}
+var ledgerRanges = []string{"ab", "gm", "oo", "rs", "uw", "zz"}
 
 var isOfLedger = func() (tables [256]bool) {
 	for _, letters := range ledgerRanges {
@@ -72,6 +72,10 @@ func (l *Ledger) absorb(change record.Change) {
 	switch key.byte() {
 	case accountTable:
 		l.setAccount(key.be64(), row(change, decodeAccount))
+	case gaugeTable:
+		l.setGauge(gaugeKey{key.be64(), key.be64()}, row(change, decodeGauge))
+	case cacheTable:
+		l.setCache(key.be64(), row(change, decodeCacheRecord))
 	case globalsTable:
 		l.globals = row(change, decodeGlobals)
 	case handleTable:
@@ -109,6 +113,24 @@ func (l *Ledger) absorbRetry(session uint64, slot uint16, change record.Change) 
 }
 
 func decodeNumber(d decoder) uint64 { return d.uint() }
+
+func decodeGauge(d decoder) int64 { return d.int() }
+
+func decodeCacheRecord(d decoder) cacheRecord {
+	r := cacheRecord{kind: cacheKind(d.byte()), deadline: d.uint(), name: string(d.bytes())}
+	for i := 0; i < len(r.directories) && len(d.rest) > 0; i++ {
+		r.directories[i] = d.uint()
+	}
+	return r
+}
+
+func (e encoder) cacheRecord(r cacheRecord) encoder {
+	e = e.byte(byte(r.kind)).uint(r.deadline).string(r.name)
+	for _, directory := range r.directories.all() {
+		e = e.uint(directory)
+	}
+	return e
+}
 
 func decodeAccount(d decoder) account {
 	return account{exists: true, files: d.int(), bytes: d.int(), fileLimit: d.uint(), byteLimit: d.uint()}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"slices"
 	"sync"
 
 	"ledgerline/meta"
@@ -194,6 +195,7 @@ func (s *schedule) runAhead(_ int, l *lane) {
 		t.perform()
 		s.tickets[position].reply = t.reply[start:]
 		s.tickets[position].bill = t.bill
+		s.tickets[position].bill.rises = slices.Clone(t.bill.rises)
 	}
 	l.positions = l.positions[:0]
 }
@@ -225,7 +227,7 @@ func (s *schedule) takeTurn(position int) {
 	}
 	t.pay(&done.bill)
 	code := meta.Code(done.reply[0])
-	if isRetried(t.Call) && code != meta.NeedsHeavy && code != meta.PlaceNeeded {
+	if isRetried(t.Call) && code != meta.NeedsHeavy && code != meta.PlaceNeeded && code != meta.Cached {
 		kept := retry{slot: slotOf(t.Call), id: t.ID, leaseTime: t.leaseTime, reply: done.reply}
 		t.ledger.putRetry(t.Session, kept)
 		t.machine.report.putRetry(t.Session, kept)

@@ -197,8 +197,10 @@ func (t *task) closingOf(key handleKey, h handle) closing {
 func (t *task) close(c closing) {
 	t.ledger.setHandle(c.key, handle{})
 	if c.doomed != nil {
-		t.unsave(c.doomed)
-		t.deleteLargeXattrs(c.doomed)
+		// The same write may have changed it since.
+		last := t.orphan(c.doomed.number)
+		t.destroy(last)
+		t.unsave(last)
 		t.ledger.setOrphan(c.doomed.number, false)
 	}
 }

@@ -28,7 +28,7 @@ func (op setAttr) change(t *task, i *inode, isDoomed bool) meta.Code {
 	if code != meta.OK {
 		return code
 	}
-	before := i.ownership
+	before := *i
 	if isDoomed {
 		t.bill.destroy(&i.node)
 		op.assign(t, i)
@@ -37,11 +37,20 @@ func (op setAttr) change(t *task, i *inode, isDoomed bool) meta.Code {
 		op.assign(t, i)
 		t.bill.addedBytes = i.charge()
 	}
+	overwrites := t.isSince6() && i.overwrites(&before.node)
+	if overwrites {
+		t.bill.needRoom(t.Caller.UID)
+	}
 	code = t.approveChange(i)
 	if code != meta.OK {
 		return code
 	}
-	if i.ownership != before {
+	if overwrites {
+		t.discardContents(&before, i)
+	}
+	if i.ownership != before.ownership {
+		t.useRoom(before.uid, -i.roomTaken())
+		t.useRoom(i.uid, i.roomTaken())
 		t.reshape(i)
 	}
 	t.restamp(i)

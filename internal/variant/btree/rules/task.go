@@ -13,9 +13,10 @@ type moment struct {
 	globals   globals
 	now       int64
 	leaseTime uint64
-	// hasJobs and moves are set only at the end of a round.
-	hasJobs bool
-	moves   moveHistory
+	// hasJobs, moves and trashFront are set only at the end of a round.
+	hasJobs    bool
+	moves      moveHistory
+	trashFront []byte
 	history
 }
 
@@ -69,7 +70,7 @@ func (t *task) begin(call *meta.Call, s *stock) {
 	t.stock = s
 	t.lent = 0
 	t.wandered = false
-	t.bill = bill{events: t.bill.events[:0]}
+	t.bill.clear()
 }
 
 func (t *task) newInode() *inode {

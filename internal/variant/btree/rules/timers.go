@@ -54,7 +54,9 @@ func (ts *timers) dropLapsed() {
 	}
 }
 
-func (ts *timers) liveBound() int { return ts.ledger.leases.rows.count + ts.ledger.sessions.rows.count }
+func (ts *timers) liveBound() int {
+	return ts.ledger.leases.rows.count + ts.ledger.sessions.rows.count + ts.ledger.caches.rows.count
+}
 
 func (ts *timers) isOfLease(timer variant.Timer) bool {
 	l := ts.ledger.leases.rows.get(timer.ID)
@@ -66,8 +68,13 @@ func (ts *timers) isOfSession(timer variant.Timer) bool {
 	return s.hasTimer() && s.deadline == timer.Deadline
 }
 
+func (ts *timers) isOfCache(timer variant.Timer) bool {
+	r := ts.ledger.caches.rows.get(timer.ID)
+	return r.kind != 0 && r.deadline == timer.Deadline
+}
+
 func (ts *timers) isCurrent(timer variant.Timer) bool {
-	return ts.isOfLease(timer) || ts.isOfSession(timer)
+	return ts.isOfLease(timer) || ts.isOfSession(timer) || ts.isOfCache(timer)
 }
 
 // arm is called once the ledger has the timer. It sweeps a little, so that a client who
@@ -91,15 +98,24 @@ func (ts *timers) decide(timer variant.Timer) bool {
 		ts.ledger.setLease(timer.ID, lease{})
 	case ts.isOfSession(timer):
 		ts.ledger.endSession(timer.ID)
+	case ts.isOfCache(timer):
+		// This comes first, since arming a ban sweeps the heap.
+		ts.noteDecided(timer)
+		ts.ledger.endCache(timer.ID, ts.leaseTime)
+		return true
 	default:
 		return false
 	}
+	ts.noteDecided(timer)
+	return true
+}
+
+func (ts *timers) noteDecided(timer variant.Timer) {
 	if ts.fired[timer] {
 		delete(ts.fired, timer)
 	} else {
 		ts.owed[timer] = true
 	}
-	return true
 }
 
 func (ts *timers) fire(now time.Duration, limit int, dst []variant.Timer) []variant.Timer {

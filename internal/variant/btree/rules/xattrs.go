@@ -99,9 +99,10 @@ func (ofXattr) declare(f footprint) {
 	}
 }
 
-// isExempt lets an operator name the store of contents even if the root is locked.
+// isExempt lets an operator name the store of contents, and the homes of volumes, even if the root is locked.
 func (ofXattr) isExempt(t *task, i *inode) bool {
-	return i.number == meta.Root && t.Name == meta.StoreXattr && t.isOperator()
+	isSetting := t.Name == meta.StoreXattr || t.Name == meta.HomesXattr && t.isSince6()
+	return i.number == meta.Root && isSetting && t.isOperator()
 }
 
 func (ofXattr) isReserved(t *task, i *inode) bool {
@@ -129,6 +130,7 @@ func (op ofXattr) find(t *task) (*inode, xattr, meta.Code) {
 // replace removes the old xattr, if there is one, and adds the request's if adds is set.
 func (ofXattr) replace(t *task, i *inode, old xattr, adds bool) meta.Code {
 	t.bill.freedBytes = i.charge()
+	taken := i.roomTaken()
 	if old.large != nil {
 		i.largeCount--
 		i.largeBytes -= uint64(len(t.Name)) + old.length
@@ -143,6 +145,7 @@ func (ofXattr) replace(t *task, i *inode, old xattr, adds bool) meta.Code {
 	addsLarge := adds && smallBytes > meta.SmallXattrBytes
 	var item []byte
 	if addsLarge {
+		t.bill.needRoom(i.uid)
 		i.largeCount++
 		i.largeBytes += uint64(newBytes)
 	} else if adds {
@@ -162,6 +165,7 @@ func (ofXattr) replace(t *task, i *inode, old xattr, adds bool) meta.Code {
 		t.set(t.key(xattrTable, i.number, t.Name), nil, length)
 		t.set(t.key(valueTable, i.number, t.Name), nil, t.claim(t.room().rest(t.Value)))
 	}
+	t.useRoom(i.uid, i.roomTaken()-taken)
 	t.restamp(i)
 	t.replyAttr(i)
 	return meta.OK

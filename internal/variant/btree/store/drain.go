@@ -62,7 +62,7 @@ func (c *contents) isHollow() bool {
 		return false
 	}
 	stem := c.buffer.stem
-	return len(stem) == 0 || isFiltered(stem) || stem[0] == backlinkTable
+	return len(stem) == 0 || isFiltered(stem) || stem[0] == backlinkTable || stem[0] == trashTable
 }
 
 // plan chooses the branches to drain as things will stand at a given time, and sets drainers to work.

@@ -12,6 +12,7 @@ const (
 	directoryTable = 'd'
 	backlinkTable  = 'p'
 	parentTable    = 'q'
+	trashTable     = 't'
 )
 
 // isFiltered says whether a key is of a table in which single records are looked up. Those alone
