@@ -418,7 +418,10 @@ type Node struct {
 	// For an active that is behind its peers: what it owes, in words.
 	Owes string `protobuf:"bytes,150,opt,name=owes,proto3" json:"owes,omitempty"`
 	// For a standby that executes as a challenger: the seat that it may take, from 1.
-	Challenges    uint32 `protobuf:"varint,151,opt,name=challenges,proto3" json:"challenges,omitempty"`
+	Challenges uint32 `protobuf:"varint,151,opt,name=challenges,proto3" json:"challenges,omitempty"`
+	// For an executor that is heard: opening, lagging, stranded, rebuilding, flushing or current.
+	Store         string   `protobuf:"bytes,930,opt,name=store,proto3" json:"store,omitempty"`
+	Opening       *Opening `protobuf:"bytes,931,opt,name=opening,proto3" json:"opening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +610,81 @@ func (x *Node) GetChallenges() uint32 {
 	return 0
 }
 
+func (x *Node) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *Node) GetOpening() *Opening {
+	if x != nil {
+		return x.Opening
+	}
+	return nil
+}
+
+type Opening struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Seconds uint32                 `protobuf:"varint,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	// How many checkpoints it has applied again, and how many it has to. Both are 0 until the engine is open.
+	Replayed      uint32 `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	ToReplay      uint32 `protobuf:"varint,3,opt,name=to_replay,json=toReplay,proto3" json:"to_replay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Opening) Reset() {
+	*x = Opening{}
+	mi := &file_api_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Opening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Opening) ProtoMessage() {}
+
+func (x *Opening) ProtoReflect() protoreflect.Message {
+	mi := &file_api_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Opening.ProtoReflect.Descriptor instead.
+func (*Opening) Descriptor() ([]byte, []int) {
+	return file_api_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Opening) GetSeconds() uint32 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+func (x *Opening) GetReplayed() uint32 {
+	if x != nil {
+		return x.Replayed
+	}
+	return 0
+}
+
+func (x *Opening) GetToReplay() uint32 {
+	if x != nil {
+		return x.ToReplay
+	}
+	return 0
+}
+
 type Resync struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 0 to 1.
@@ -620,7 +698,7 @@ type Resync struct {
 
 func (x *Resync) Reset() {
 	*x = Resync{}
-	mi := &file_api_status_proto_msgTypes[4]
+	mi := &file_api_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +710,7 @@ func (x *Resync) String() string {
 func (*Resync) ProtoMessage() {}
 
 func (x *Resync) ProtoReflect() protoreflect.Message {
-	mi := &file_api_status_proto_msgTypes[4]
+	mi := &file_api_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +723,7 @@ func (x *Resync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resync.ProtoReflect.Descriptor instead.
 func (*Resync) Descriptor() ([]byte, []int) {
-	return file_api_status_proto_rawDescGZIP(), []int{4}
+	return file_api_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Resync) GetShare() float64 {
@@ -697,7 +775,7 @@ type Ejection struct {
 
 func (x *Ejection) Reset() {
 	*x = Ejection{}
-	mi := &file_api_status_proto_msgTypes[5]
+	mi := &file_api_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +787,7 @@ func (x *Ejection) String() string {
 func (*Ejection) ProtoMessage() {}
 
 func (x *Ejection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_status_proto_msgTypes[5]
+	mi := &file_api_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +800,7 @@ func (x *Ejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ejection.ProtoReflect.Descriptor instead.
 func (*Ejection) Descriptor() ([]byte, []int) {
-	return file_api_status_proto_rawDescGZIP(), []int{5}
+	return file_api_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ejection) GetSerial() uint64 {
@@ -814,7 +892,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_api_status_proto_msgTypes[6]
+	mi := &file_api_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +904,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_status_proto_msgTypes[6]
+	mi := &file_api_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +917,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_api_status_proto_rawDescGZIP(), []int{6}
+	return file_api_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Evidence) GetKind() string {
@@ -915,7 +993,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_api_status_proto_msgTypes[7]
+	mi := &file_api_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1005,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_api_status_proto_msgTypes[7]
+	mi := &file_api_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1018,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_api_status_proto_rawDescGZIP(), []int{7}
+	return file_api_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -995,7 +1073,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_api_status_proto_msgTypes[8]
+	mi := &file_api_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1085,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_status_proto_msgTypes[8]
+	mi := &file_api_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1098,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_api_status_proto_rawDescGZIP(), []int{8}
+	return file_api_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Bucket) GetUpToMs() uint64 {
@@ -1047,7 +1125,7 @@ type LineageRequest struct {
 
 func (x *LineageRequest) Reset() {
 	*x = LineageRequest{}
-	mi := &file_api_status_proto_msgTypes[9]
+	mi := &file_api_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1137,7 @@ func (x *LineageRequest) String() string {
 func (*LineageRequest) ProtoMessage() {}
 
 func (x *LineageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_status_proto_msgTypes[9]
+	mi := &file_api_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1150,7 @@ func (x *LineageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
 func (*LineageRequest) Descriptor() ([]byte, []int) {
-	return file_api_status_proto_rawDescGZIP(), []int{9}
+	return file_api_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LineageRequest) GetPast() bool {
@@ -1094,7 +1172,7 @@ type LineageReply struct {
 
 func (x *LineageReply) Reset() {
 	*x = LineageReply{}
-	mi := &file_api_status_proto_msgTypes[10]
+	mi := &file_api_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1184,7 @@ func (x *LineageReply) String() string {
 func (*LineageReply) ProtoMessage() {}
 
 func (x *LineageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_status_proto_msgTypes[10]
+	mi := &file_api_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1197,7 @@ func (x *LineageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineageReply.ProtoReflect.Descriptor instead.
 func (*LineageReply) Descriptor() ([]byte, []int) {
-	return file_api_status_proto_rawDescGZIP(), []int{10}
+	return file_api_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LineageReply) GetRound() uint64 {
@@ -1149,7 +1227,7 @@ type Reign struct {
 
 func (x *Reign) Reset() {
 	*x = Reign{}
-	mi := &file_api_status_proto_msgTypes[11]
+	mi := &file_api_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1239,7 @@ func (x *Reign) String() string {
 func (*Reign) ProtoMessage() {}
 
 func (x *Reign) ProtoReflect() protoreflect.Message {
-	mi := &file_api_status_proto_msgTypes[11]
+	mi := &file_api_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1252,7 @@ func (x *Reign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reign.ProtoReflect.Descriptor instead.
 func (*Reign) Descriptor() ([]byte, []int) {
-	return file_api_status_proto_rawDescGZIP(), []int{11}
+	return file_api_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reign) GetId() uint64 {
@@ -1244,7 +1322,7 @@ const file_api_status_proto_rawDesc = "" +
 	"\x0foutcome_unknown\x18\x05 \x01(\x04R\x0eoutcomeUnknown\"6\n" +
 	"\x04Wait\x12\x18\n" +
 	"\bup_to_us\x18\x01 \x01(\x04R\x06upToUs\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xf3\x04\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xbd\x05\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -1275,7 +1353,13 @@ const file_api_status_proto_rawDesc = "" +
 	"\x04owes\x18\x96\x01 \x01(\tR\x04owes\x12\x1f\n" +
 	"\n" +
 	"challenges\x18\x97\x01 \x01(\rR\n" +
-	"challenges\"q\n" +
+	"challenges\x12\x15\n" +
+	"\x05store\x18\xa2\a \x01(\tR\x05store\x121\n" +
+	"\aopening\x18\xa3\a \x01(\v2\x16.ledgerline.v1.OpeningR\aopening\"\\\n" +
+	"\aOpening\x12\x18\n" +
+	"\aseconds\x18\x01 \x01(\rR\aseconds\x12\x1a\n" +
+	"\breplayed\x18\x02 \x01(\rR\breplayed\x12\x1b\n" +
+	"\tto_replay\x18\x03 \x01(\rR\btoReplay\"q\n" +
 	"\x06Resync\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x01R\x05share\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +
@@ -1337,40 +1421,42 @@ func file_api_status_proto_rawDescGZIP() []byte {
 	return file_api_status_proto_rawDescData
 }
 
-var file_api_status_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_status_proto_goTypes = []any{
 	(*CellStatus)(nil),            // 0: ledgerline.v1.CellStatus
 	(*Traffic)(nil),               // 1: ledgerline.v1.Traffic
 	(*Wait)(nil),                  // 2: ledgerline.v1.Wait
 	(*Node)(nil),                  // 3: ledgerline.v1.Node
-	(*Resync)(nil),                // 4: ledgerline.v1.Resync
-	(*Ejection)(nil),              // 5: ledgerline.v1.Ejection
-	(*Evidence)(nil),              // 6: ledgerline.v1.Evidence
-	(*Counters)(nil),              // 7: ledgerline.v1.Counters
-	(*Bucket)(nil),                // 8: ledgerline.v1.Bucket
-	(*LineageRequest)(nil),        // 9: ledgerline.v1.LineageRequest
-	(*LineageReply)(nil),          // 10: ledgerline.v1.LineageReply
-	(*Reign)(nil),                 // 11: ledgerline.v1.Reign
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	(*Opening)(nil),               // 4: ledgerline.v1.Opening
+	(*Resync)(nil),                // 5: ledgerline.v1.Resync
+	(*Ejection)(nil),              // 6: ledgerline.v1.Ejection
+	(*Evidence)(nil),              // 7: ledgerline.v1.Evidence
+	(*Counters)(nil),              // 8: ledgerline.v1.Counters
+	(*Bucket)(nil),                // 9: ledgerline.v1.Bucket
+	(*LineageRequest)(nil),        // 10: ledgerline.v1.LineageRequest
+	(*LineageReply)(nil),          // 11: ledgerline.v1.LineageReply
+	(*Reign)(nil),                 // 12: ledgerline.v1.Reign
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
 }
 var file_api_status_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.v1.CellStatus.nodes:type_name -> ledgerline.v1.Node
-	5,  // 1: ledgerline.v1.CellStatus.ejections:type_name -> ledgerline.v1.Ejection
-	7,  // 2: ledgerline.v1.CellStatus.counters:type_name -> ledgerline.v1.Counters
-	12, // 3: ledgerline.v1.CellStatus.wall_time:type_name -> google.protobuf.Timestamp
+	6,  // 1: ledgerline.v1.CellStatus.ejections:type_name -> ledgerline.v1.Ejection
+	8,  // 2: ledgerline.v1.CellStatus.counters:type_name -> ledgerline.v1.Counters
+	13, // 3: ledgerline.v1.CellStatus.wall_time:type_name -> google.protobuf.Timestamp
 	1,  // 4: ledgerline.v1.CellStatus.traffic:type_name -> ledgerline.v1.Traffic
 	2,  // 5: ledgerline.v1.Traffic.read_waits:type_name -> ledgerline.v1.Wait
 	2,  // 6: ledgerline.v1.Traffic.write_waits:type_name -> ledgerline.v1.Wait
-	4,  // 7: ledgerline.v1.Node.resync:type_name -> ledgerline.v1.Resync
-	12, // 8: ledgerline.v1.Ejection.at:type_name -> google.protobuf.Timestamp
-	6,  // 9: ledgerline.v1.Ejection.evidence:type_name -> ledgerline.v1.Evidence
-	8,  // 10: ledgerline.v1.Counters.lateness:type_name -> ledgerline.v1.Bucket
-	11, // 11: ledgerline.v1.LineageReply.reigns:type_name -> ledgerline.v1.Reign
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 7: ledgerline.v1.Node.resync:type_name -> ledgerline.v1.Resync
+	4,  // 8: ledgerline.v1.Node.opening:type_name -> ledgerline.v1.Opening
+	13, // 9: ledgerline.v1.Ejection.at:type_name -> google.protobuf.Timestamp
+	7,  // 10: ledgerline.v1.Ejection.evidence:type_name -> ledgerline.v1.Evidence
+	9,  // 11: ledgerline.v1.Counters.lateness:type_name -> ledgerline.v1.Bucket
+	12, // 12: ledgerline.v1.LineageReply.reigns:type_name -> ledgerline.v1.Reign
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_status_proto_init() }
@@ -1378,14 +1464,14 @@ func file_api_status_proto_init() {
 	if File_api_status_proto != nil {
 		return
 	}
-	file_api_status_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_status_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_status_proto_rawDesc), len(file_api_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -358,7 +358,7 @@ func (x Membership_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_Step.Descriptor instead.
 func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68, 0}
 }
 
 type Member_Role int32
@@ -419,7 +419,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74, 0}
 }
 
 type Command_Kind int32
@@ -497,7 +497,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -5376,6 +5376,8 @@ type Status struct {
 	OffChain bool `protobuf:"varint,72,opt,name=off_chain,json=offChain,proto3" json:"off_chain,omitempty"`
 	// Its resync waits for another copy of its variant, since too few vouch for a range.
 	AwaitsFellow bool `protobuf:"varint,360,opt,name=awaits_fellow,json=awaitsFellow,proto3" json:"awaits_fellow,omitempty"`
+	// Present from its start until its store has been opened and mended.
+	Opening *Opening `protobuf:"bytes,930,opt,name=opening,proto3" json:"opening,omitempty"`
 	// It can serve the checkpoints after this one.
 	KeptAfter uint64 `protobuf:"varint,4,opt,name=kept_after,json=keptAfter,proto3" json:"kept_after,omitempty"`
 	// The size of those that the monitor has not yet said to forget.
@@ -5463,6 +5465,13 @@ func (x *Status) GetAwaitsFellow() bool {
 		return x.AwaitsFellow
 	}
 	return false
+}
+
+func (x *Status) GetOpening() *Opening {
+	if x != nil {
+		return x.Opening
+	}
+	return nil
 }
 
 func (x *Status) GetKeptAfter() uint64 {
@@ -5597,6 +5606,67 @@ func (x *Progress) GetSecondsLeft() uint32 {
 	return 0
 }
 
+type Opening struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Seconds uint32                 `protobuf:"varint,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	// How many checkpoints it has applied again, and how many it has to. Both are 0 until the engine is open.
+	Replayed      uint32 `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	ToReplay      uint32 `protobuf:"varint,3,opt,name=to_replay,json=toReplay,proto3" json:"to_replay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Opening) Reset() {
+	*x = Opening{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Opening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Opening) ProtoMessage() {}
+
+func (x *Opening) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Opening.ProtoReflect.Descriptor instead.
+func (*Opening) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *Opening) GetSeconds() uint32 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+func (x *Opening) GetReplayed() uint32 {
+	if x != nil {
+		return x.Replayed
+	}
+	return 0
+}
+
+func (x *Opening) GetToReplay() uint32 {
+	if x != nil {
+		return x.ToReplay
+	}
+	return 0
+}
+
 type CheckpointRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -5607,7 +5677,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5619,7 +5689,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5632,7 +5702,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -5663,7 +5733,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5675,7 +5745,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5688,7 +5758,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -5741,7 +5811,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5753,7 +5823,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5766,7 +5836,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -5818,7 +5888,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5830,7 +5900,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5843,7 +5913,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -5884,7 +5954,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5896,7 +5966,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5909,7 +5979,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *HeadRequest) GetNonce() uint64 {
@@ -5933,7 +6003,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5945,7 +6015,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5958,7 +6028,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Head) GetNonce() uint64 {
@@ -6001,7 +6071,7 @@ type LeadCheck struct {
 
 func (x *LeadCheck) Reset() {
 	*x = LeadCheck{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6013,7 +6083,7 @@ func (x *LeadCheck) String() string {
 func (*LeadCheck) ProtoMessage() {}
 
 func (x *LeadCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6026,7 +6096,7 @@ func (x *LeadCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadCheck.ProtoReflect.Descriptor instead.
 func (*LeadCheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LeadCheck) GetTerm() uint64 {
@@ -6056,7 +6126,7 @@ type LeadAnswer struct {
 
 func (x *LeadAnswer) Reset() {
 	*x = LeadAnswer{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6068,7 +6138,7 @@ func (x *LeadAnswer) String() string {
 func (*LeadAnswer) ProtoMessage() {}
 
 func (x *LeadAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6081,7 +6151,7 @@ func (x *LeadAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadAnswer.ProtoReflect.Descriptor instead.
 func (*LeadAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *LeadAnswer) GetTerm() uint64 {
@@ -6122,7 +6192,7 @@ type ClockProbe struct {
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6134,7 +6204,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6147,7 +6217,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -6203,7 +6273,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6215,7 +6285,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6228,7 +6298,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -6293,7 +6363,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6305,7 +6375,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6318,7 +6388,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -6345,7 +6415,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6357,7 +6427,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6370,7 +6440,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -6393,7 +6463,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6405,7 +6475,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6418,7 +6488,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Fitness) GetReaches() []string {
@@ -6450,7 +6520,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6462,7 +6532,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6475,7 +6545,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Inquiry) GetInstance() uint64 {
@@ -6519,7 +6589,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6531,7 +6601,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6544,7 +6614,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Standing) GetInstance() uint64 {
@@ -6625,7 +6695,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6637,7 +6707,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6650,7 +6720,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Membership) GetStep() Membership_Step {
@@ -6693,7 +6763,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6705,7 +6775,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6718,7 +6788,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -6751,7 +6821,7 @@ type DisposalReport struct {
 
 func (x *DisposalReport) Reset() {
 	*x = DisposalReport{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6763,7 +6833,7 @@ func (x *DisposalReport) String() string {
 func (*DisposalReport) ProtoMessage() {}
 
 func (x *DisposalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6776,7 +6846,7 @@ func (x *DisposalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisposalReport.ProtoReflect.Descriptor instead.
 func (*DisposalReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *DisposalReport) GetAskedAt() int64 {
@@ -6818,7 +6888,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6830,7 +6900,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6843,7 +6913,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Reach) GetCertified() uint64 {
@@ -6897,15 +6967,17 @@ type Process struct {
 	// Why its installed program cannot be started, although nothing is damaged.
 	Unfit string `protobuf:"bytes,82,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	// An executor's or a monitor's disk has no more than its reserve left, or no more than half of that.
-	ShortOfSpace  bool `protobuf:"varint,623,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
-	NearlyFull    bool `protobuf:"varint,624,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	ShortOfSpace bool `protobuf:"varint,623,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
+	NearlyFull   bool `protobuf:"varint,624,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	// How much of its disk an executor may fill with checkpoints for others. The last release's warden does not say.
+	KeepBytes     *uint64 `protobuf:"varint,930,opt,name=keep_bytes,json=keepBytes,proto3,oneof" json:"keep_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6917,7 +6989,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6930,7 +7002,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Process) GetId() string {
@@ -7087,6 +7159,13 @@ func (x *Process) GetNearlyFull() bool {
 	return false
 }
 
+func (x *Process) GetKeepBytes() uint64 {
+	if x != nil && x.KeepBytes != nil {
+		return *x.KeepBytes
+	}
+	return 0
+}
+
 // View is the leader's picture of the cell. Its seats are committed state.
 type View struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -7139,7 +7218,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7151,7 +7230,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7164,7 +7243,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -7395,7 +7474,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7407,7 +7486,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7420,7 +7499,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Member) GetId() string {
@@ -7521,7 +7600,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7533,7 +7612,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7546,7 +7625,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -7602,7 +7681,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7614,7 +7693,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7627,7 +7706,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Command) GetId() uint64 {
@@ -7741,7 +7820,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7753,7 +7832,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7766,7 +7845,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -7809,7 +7888,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7821,7 +7900,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7834,7 +7913,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{77}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -7897,7 +7976,7 @@ type Tie_Claim struct {
 
 func (x *Tie_Claim) Reset() {
 	*x = Tie_Claim{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7909,7 +7988,7 @@ func (x *Tie_Claim) String() string {
 func (*Tie_Claim) ProtoMessage() {}
 
 func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7958,7 +8037,7 @@ type Dissent_Check struct {
 
 func (x *Dissent_Check) Reset() {
 	*x = Dissent_Check{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7970,7 +8049,7 @@ func (x *Dissent_Check) String() string {
 func (*Dissent_Check) ProtoMessage() {}
 
 func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8480,7 +8559,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"statements\x18\x01 \x03(\v2\x1a.ledgerline.wire.StatementR\n" +
 	"statements\x122\n" +
 	"\x06belied\x18\x02 \x01(\v2\x1a.ledgerline.wire.StatementR\x06belied\x124\n" +
-	"\x05range\x18\xe6\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\x05range\"\x9f\x05\n" +
+	"\x05range\x18\xe6\x01 \x01(\v2\x1d.ledgerline.wire.RangeRequestR\x05range\"\xd4\x05\n" +
 	"\x06Status\x123\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Status.PhaseR\x05phase\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12:\n" +
@@ -8489,7 +8568,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"durability\x12\x1a\n" +
 	"\bstranded\x18G \x01(\bR\bstranded\x12\x1b\n" +
 	"\toff_chain\x18H \x01(\bR\boffChain\x12$\n" +
-	"\rawaits_fellow\x18\xe8\x02 \x01(\bR\fawaitsFellow\x12\x1d\n" +
+	"\rawaits_fellow\x18\xe8\x02 \x01(\bR\fawaitsFellow\x123\n" +
+	"\aopening\x18\xa2\a \x01(\v2\x18.ledgerline.wire.OpeningR\aopening\x12\x1d\n" +
 	"\n" +
 	"kept_after\x18\x04 \x01(\x04R\tkeptAfter\x12\x1d\n" +
 	"\n" +
@@ -8514,7 +8594,11 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05share\x18\x01 \x01(\x01R\x05share\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\x04R\arecords\x12!\n" +
-	"\fseconds_left\x18\x04 \x01(\rR\vsecondsLeft\"C\n" +
+	"\fseconds_left\x18\x04 \x01(\rR\vsecondsLeft\"\\\n" +
+	"\aOpening\x12\x18\n" +
+	"\aseconds\x18\x01 \x01(\rR\aseconds\x12\x1a\n" +
+	"\breplayed\x18\x02 \x01(\rR\breplayed\x12\x1b\n" +
+	"\tto_replay\x18\x03 \x01(\rR\btoReplay\"C\n" +
 	"\x11CheckpointRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xa2\x01\n" +
@@ -8614,7 +8698,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05reach\x18\xd2\x01 \x01(\v2\x16.ledgerline.wire.ReachR\x05reach\"H\n" +
 	"\x05Reach\x12\x1c\n" +
 	"\tcertified\x18\x01 \x01(\x04R\tcertified\x12!\n" +
-	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xed\x04\n" +
+	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xa1\x05\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -8642,7 +8726,10 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05unfit\x18R \x01(\tR\x05unfit\x12%\n" +
 	"\x0eshort_of_space\x18\xef\x04 \x01(\bR\fshortOfSpace\x12 \n" +
 	"\vnearly_full\x18\xf0\x04 \x01(\bR\n" +
-	"nearlyFull\"\x97\a\n" +
+	"nearlyFull\x12#\n" +
+	"\n" +
+	"keep_bytes\x18\xa2\a \x01(\x04H\x00R\tkeepBytes\x88\x01\x01B\r\n" +
+	"\v_keep_bytes\"\x97\a\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -8774,7 +8861,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),        // 0: ledgerline.wire.Refusal.Reason
 	(Dissent_Check_Outcome)(0), // 1: ledgerline.wire.Dissent.Check.Outcome
@@ -8836,50 +8923,51 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Complaint)(nil),          // 57: ledgerline.wire.Complaint
 	(*Status)(nil),             // 58: ledgerline.wire.Status
 	(*Progress)(nil),           // 59: ledgerline.wire.Progress
-	(*CheckpointRequest)(nil),  // 60: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),     // 61: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),       // 62: ledgerline.wire.RangeRequest
-	(*Range)(nil),              // 63: ledgerline.wire.Range
-	(*HeadRequest)(nil),        // 64: ledgerline.wire.HeadRequest
-	(*Head)(nil),               // 65: ledgerline.wire.Head
-	(*LeadCheck)(nil),          // 66: ledgerline.wire.LeadCheck
-	(*LeadAnswer)(nil),         // 67: ledgerline.wire.LeadAnswer
-	(*ClockProbe)(nil),         // 68: ledgerline.wire.ClockProbe
-	(*Reading)(nil),            // 69: ledgerline.wire.Reading
-	(*Ping)(nil),               // 70: ledgerline.wire.Ping
-	(*Echo)(nil),               // 71: ledgerline.wire.Echo
-	(*Fitness)(nil),            // 72: ledgerline.wire.Fitness
-	(*Inquiry)(nil),            // 73: ledgerline.wire.Inquiry
-	(*Standing)(nil),           // 74: ledgerline.wire.Standing
-	(*Membership)(nil),         // 75: ledgerline.wire.Membership
-	(*Processes)(nil),          // 76: ledgerline.wire.Processes
-	(*DisposalReport)(nil),     // 77: ledgerline.wire.DisposalReport
-	(*Reach)(nil),              // 78: ledgerline.wire.Reach
-	(*Process)(nil),            // 79: ledgerline.wire.Process
-	(*View)(nil),               // 80: ledgerline.wire.View
-	(*Member)(nil),             // 81: ledgerline.wire.Member
-	(*History)(nil),            // 82: ledgerline.wire.History
-	(*Command)(nil),            // 83: ledgerline.wire.Command
-	(*Outcome)(nil),            // 84: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),       // 85: ledgerline.wire.JournalEntry
-	(*Tie_Claim)(nil),          // 86: ledgerline.wire.Tie.Claim
-	(*Dissent_Check)(nil),      // 87: ledgerline.wire.Dissent.Check
+	(*Opening)(nil),            // 60: ledgerline.wire.Opening
+	(*CheckpointRequest)(nil),  // 61: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),     // 62: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),       // 63: ledgerline.wire.RangeRequest
+	(*Range)(nil),              // 64: ledgerline.wire.Range
+	(*HeadRequest)(nil),        // 65: ledgerline.wire.HeadRequest
+	(*Head)(nil),               // 66: ledgerline.wire.Head
+	(*LeadCheck)(nil),          // 67: ledgerline.wire.LeadCheck
+	(*LeadAnswer)(nil),         // 68: ledgerline.wire.LeadAnswer
+	(*ClockProbe)(nil),         // 69: ledgerline.wire.ClockProbe
+	(*Reading)(nil),            // 70: ledgerline.wire.Reading
+	(*Ping)(nil),               // 71: ledgerline.wire.Ping
+	(*Echo)(nil),               // 72: ledgerline.wire.Echo
+	(*Fitness)(nil),            // 73: ledgerline.wire.Fitness
+	(*Inquiry)(nil),            // 74: ledgerline.wire.Inquiry
+	(*Standing)(nil),           // 75: ledgerline.wire.Standing
+	(*Membership)(nil),         // 76: ledgerline.wire.Membership
+	(*Processes)(nil),          // 77: ledgerline.wire.Processes
+	(*DisposalReport)(nil),     // 78: ledgerline.wire.DisposalReport
+	(*Reach)(nil),              // 79: ledgerline.wire.Reach
+	(*Process)(nil),            // 80: ledgerline.wire.Process
+	(*View)(nil),               // 81: ledgerline.wire.View
+	(*Member)(nil),             // 82: ledgerline.wire.Member
+	(*History)(nil),            // 83: ledgerline.wire.History
+	(*Command)(nil),            // 84: ledgerline.wire.Command
+	(*Outcome)(nil),            // 85: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),       // 86: ledgerline.wire.JournalEntry
+	(*Tie_Claim)(nil),          // 87: ledgerline.wire.Tie.Claim
+	(*Dissent_Check)(nil),      // 88: ledgerline.wire.Dissent.Check
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	68,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	69,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	73,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	74,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
-	66,  // 4: ledgerline.wire.Message.lead_check:type_name -> ledgerline.wire.LeadCheck
-	67,  // 5: ledgerline.wire.Message.lead_answer:type_name -> ledgerline.wire.LeadAnswer
+	69,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	70,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	74,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	75,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	67,  // 4: ledgerline.wire.Message.lead_check:type_name -> ledgerline.wire.LeadCheck
+	68,  // 5: ledgerline.wire.Message.lead_answer:type_name -> ledgerline.wire.LeadAnswer
 	10,  // 6: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
 	53,  // 7: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	83,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	80,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	82,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	84,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	81,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	83,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
 	21,  // 11: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
 	52,  // 12: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	84,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	85,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
 	48,  // 14: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
 	28,  // 15: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
 	41,  // 16: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
@@ -8892,16 +8980,16 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	57,  // 23: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
 	51,  // 24: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
 	18,  // 25: ledgerline.wire.Message.notice:type_name -> ledgerline.wire.Notice
-	60,  // 26: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	61,  // 27: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	62,  // 28: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	63,  // 29: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	76,  // 30: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	77,  // 31: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
-	64,  // 32: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	65,  // 33: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	70,  // 34: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
-	71,  // 35: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	61,  // 26: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	62,  // 27: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	63,  // 28: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	64,  // 29: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	77,  // 30: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	78,  // 31: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
+	65,  // 32: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	66,  // 33: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	71,  // 34: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	72,  // 35: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
 	9,   // 36: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
 	15,  // 37: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
 	14,  // 38: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
@@ -8924,8 +9012,8 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	26,  // 55: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
 	29,  // 56: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
 	27,  // 57: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	86,  // 58: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	87,  // 59: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
+	87,  // 58: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	88,  // 59: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
 	7,   // 60: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
 	2,   // 61: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
 	37,  // 62: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
@@ -8936,7 +9024,7 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	27,  // 67: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
 	36,  // 68: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
 	44,  // 69: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	75,  // 70: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	76,  // 70: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
 	30,  // 71: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
 	31,  // 72: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
 	35,  // 73: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
@@ -8958,42 +9046,43 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	54,  // 89: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
 	54,  // 90: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
 	54,  // 91: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	62,  // 92: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	63,  // 92: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
 	4,   // 93: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
 	54,  // 94: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
-	59,  // 95: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	34,  // 96: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
-	54,  // 97: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	62,  // 98: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	54,  // 99: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	72,  // 100: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	49,  // 101: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	49,  // 102: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	75,  // 103: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	5,   // 104: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	79,  // 105: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	43,  // 106: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
-	37,  // 107: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
-	78,  // 108: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
-	26,  // 109: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	81,  // 110: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	44,  // 111: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	14,  // 112: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	13,  // 113: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
-	6,   // 114: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	79,  // 115: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	58,  // 116: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	33,  // 117: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
-	36,  // 118: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	40,  // 119: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
-	7,   // 120: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	49,  // 121: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	1,   // 122: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
-	123, // [123:123] is the sub-list for method output_type
-	123, // [123:123] is the sub-list for method input_type
-	123, // [123:123] is the sub-list for extension type_name
-	123, // [123:123] is the sub-list for extension extendee
-	0,   // [0:123] is the sub-list for field type_name
+	60,  // 95: ledgerline.wire.Status.opening:type_name -> ledgerline.wire.Opening
+	59,  // 96: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	34,  // 97: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
+	54,  // 98: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	63,  // 99: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	54,  // 100: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	73,  // 101: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	49,  // 102: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	49,  // 103: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	76,  // 104: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	5,   // 105: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	80,  // 106: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	43,  // 107: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
+	37,  // 108: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
+	79,  // 109: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
+	26,  // 110: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	82,  // 111: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	44,  // 112: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	14,  // 113: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	13,  // 114: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
+	6,   // 115: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	80,  // 116: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	58,  // 117: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	33,  // 118: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
+	36,  // 119: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	40,  // 120: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
+	7,   // 121: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	49,  // 122: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	1,   // 123: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
+	124, // [124:124] is the sub-list for method output_type
+	124, // [124:124] is the sub-list for method input_type
+	124, // [124:124] is the sub-list for extension type_name
+	124, // [124:124] is the sub-list for extension extendee
+	0,   // [0:124] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -9043,14 +9132,15 @@ func file_internal_core_wire_wire_proto_init() {
 	}
 	file_internal_core_wire_wire_proto_msgTypes[15].OneofWrappers = []any{}
 	file_internal_core_wire_wire_proto_msgTypes[28].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[73].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[72].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[74].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   80,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

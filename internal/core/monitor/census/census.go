@@ -88,6 +88,16 @@ func (c *Census) Hears(id string) bool {
 	return e.Linked && e.Status != nil && c.ticks-e.heardAt < heardTicks
 }
 
+// maxOpeningSeconds is how long an executor is believed to be opening its store, and not to hang in it.
+const maxOpeningSeconds = 300
+
+// Opening reports whether an executor says that it is opening its store, which a restart would only begin again.
+// A liar can say so for ever, so this may spare its process, but must never keep a challenger from its seat.
+func (c *Census) Opening(id string) bool {
+	opening := c.Of(id).Status.GetOpening()
+	return c.Hears(id) && opening != nil && opening.Seconds < maxOpeningSeconds
+}
+
 // Silence is the time since an executor's last status.
 func (c *Census) Silence(id string) node.Ticks { return c.ticks - c.Of(id).heardAt }
 
