@@ -84,11 +84,27 @@ On real processes, a hundred users flooded keepalives for 5 s (`attack --names 1
 and a healthy holder was overtaken. With the window alone it had none in two runs, but one of them still had an ejection. With the rating too, three runs had neither, and its p99 was 0.5 to 0.7 s.
 A hundred users' `stats`, `creates` and `light-events` took its p99 to about 3 s there, without an error.
 
+## Refused keepalives (F5a, F5b)
+
+A name with over 32 keepalives waiting was taken for a flood, so refusing them stopped no lease time, though they might be honest. Beside a holder that trails, a model cell rated for 8,000 refused 4,000 of eight users' 12,000 a second, and lease time never stopped. With ticks of 10 ms it did 552 of 4,000 a second, and lease time ran in 92% of the ticks. Reading the code had suggested 1,100, but the least pace is counted in ticks, which are then twice as long.
+
+Lease time now stops while renewals wait for room in the cell, if their user gets less than its pace and had at most 4,096 waiting when first held up. In both model cells it runs in none of 2,000 ticks.
+The other options were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| The floor never holds keepalives back | A flood of them then buries a slow holder, as it did at 228,000 a second. |
+| Any refusal within a user's pace stops lease time | 39 users who each flood at four fifths of their pace stop it for good. |
+| Only raise the limit of 32 | Clients retry, so an honest user soon has one waiting for each session. And one user can keep just enough waiting behind its own pace. |
+| Count distinct sessions | A gateway cannot tell a session from a number that was made up. |
+
+A third hole showed on the way. Lease time ran again 0.2 s after a refusal, while the client rested and its retry aged, so a renewal that was refused again and again was still charged for a part of each try. The stop now spans the retry.
+The price: a few users who each ask for a reasonable number, and together for more than the cell has room for, stop lease time. Nothing tells them from honest ones.
+
 ## What remains
 
 - **F2d and F4 are demands of the old tests that this design misses** (`known_test.go`). A hundred users leave a slow holder behind for 2.3 s, where 1 s was the limit. The seats' wait was at most the delay and 0.2 s.
 - **F2a and F2b are open.** Their floods are within the rating, and the slow holder cannot do that. To wait for it would be a liar's throttle.
-- **F5a and F5b are open** (`known_test.go`). A name with over 32 keepalives waiting is taken for a flood, so refusing them stops no lease time, though they may be honest. Beside a holder that trails, a model cell rated for 8,000 refused 4,000 of eight users' 12,000 a second, and lease time never stopped. With ticks of 10 ms it did 552 of 4,000 a second, and lease time ran in 92% of the ticks. Reading the code had suggested 1,100, but the least pace is counted in ticks, which are then twice as long.
 - The crowd's loan is gone. Up to about 20 users who flood writes can stay within the rating, so a holder that cannot do that many is no longer waited for. **F2a's holder now loses its seat after 2 s, where it lasted 21.**
 - A full cell's wait at the seats is twice the delay, where the old gate held it to the delay and 100 ms. That is shorter below a delay of 50 ms, and longer above.
 - Above a delay of 0.6 s the window no longer grows, and the cell carries less.

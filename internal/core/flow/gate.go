@@ -69,8 +69,10 @@ type Gate struct {
 	slowestDone, slowestPace float64
 	// pressedAt is when each gateway last had calls waiting for its part of the budget.
 	pressedAt map[string]node.Ticks
-	// These are when anything was last refused or came close to it, and when a renewal last was.
-	hurtAt, renewalRefusedAt node.Ticks
+	// hurtAt is when anything was last refused, or came close to it.
+	hurtAt node.Ticks
+	// owedUntil is when lease time may run again, after a renewal was refused.
+	owedUntil node.Ticks
 }
 
 // bundles is a queue, oldest first, with the sum of its weights.
@@ -101,10 +103,7 @@ func (q *bundles) aheadOf(other *bundles) float64 {
 
 // NewGate returns the gate of a new leader, whose cell is rated for so many operations a second.
 func NewGate(ratedLoad int) *Gate {
-	return &Gate{
-		floor: newFloor(ratedLoad), pressedAt: map[string]node.Ticks{},
-		hurtAt: -newsTicks, renewalRefusedAt: -newsTicks,
-	}
+	return &Gate{floor: newFloor(ratedLoad), pressedAt: map[string]node.Ticks{}, hurtAt: -newsTicks}
 }
 
 // Admit reports whether a bundle may wait to be ordered, and if so keeps it.
@@ -265,7 +264,7 @@ func (g *Gate) Hear(gateway string, demand *wire.Demand) {
 		g.hurtAt = g.now
 	}
 	if demand.RefusesRenewals {
-		g.renewalRefusedAt = g.now
+		g.owedUntil = max(g.owedUntil, g.now+newsTicks)
 	}
 	// Or each election would lend a liar another ten seconds.
 	g.floor.borrowed = max(g.floor.borrowed, float64(demand.BorrowedTicks))
@@ -286,7 +285,7 @@ func (g *Gate) Tick(seats Backlogs, progress Progress) (refused []*wire.Bundle) 
 		for !q.empty() && g.now-q.first().at > MaxWait {
 			refused = append(refused, q.take())
 			if q == &g.urgent {
-				g.renewalRefusedAt = g.now
+				g.owedUntil = g.now + patienceTicks + newsTicks // as after a refusal at a gateway
 			}
 		}
 		if !q.empty() && g.now-q.first().at > hurtTicks {
@@ -316,7 +315,7 @@ func (g *Gate) WantsRound() bool { return g.window.stage == awaitingRound }
 // AdmitsRenewals reports whether renewals and keepalives are getting through, here and at every gateway.
 func (g *Gate) AdmitsRenewals() bool {
 	delayed := !g.urgent.empty() && g.now-g.urgent.first().at > hurtTicks
-	return !delayed && g.now-g.renewalRefusedAt >= newsTicks
+	return !delayed && g.now >= g.owedUntil
 }
 
 // Waits reports whether the cell is full, and so waits for an executor that trails.

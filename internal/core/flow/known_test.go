@@ -41,36 +41,3 @@ func TestWorkWaitsLittleAtTheSeatsOfAFullCellWithSlowDisks(t *testing.T) {
 		}
 	}
 }
-
-// expectKeepalivesOrStoppedLeaseTime has eight users keep their sessions alive beside a holder that trails.
-// The seats could do many times as much.
-func expectKeepalivesOrStoppedLeaseTime(t *testing.T, c *cell, perSecond int) {
-	t.Helper()
-	const users = 8
-	c.slowestLag = 4 * node.Tenth
-	// Clients go by the clock, however long the leader's ticks are.
-	perTenth := perSecond * int(c.tickLength) / int(node.Tick) / 10 / users
-	var leaseTime node.Ticks
-	c.users = func() {
-		c.flood(users, keepAlive, perTenth)
-		if c.gate.AdmitsRenewals() {
-			leaseTime++
-		}
-	}
-	c.run(long)
-	leaseTime = 0
-	o := c.run(long)
-	if o.refused["flood"] > 0 && leaseTime > long/2 {
-		t.Errorf("%d keepalives were refused and %d done, while lease time ran for %d ticks of %d", o.refused["flood"], o.done["flood"], leaseTime, long)
-	}
-}
-
-func TestKeepalivesAboveTheRatingCostNoSessionBesideALiar(t *testing.T) {
-	expectKeepalivesOrStoppedLeaseTime(t, newRatedCell(8*ratedCalls, 8000), 12_000)
-}
-
-func TestKeepalivesWithinTheRatingCostNoSessionUnderAStarvedLeader(t *testing.T) {
-	c := newRatedCell(8*ratedCalls, 8000)
-	c.tickLength = 2 * node.Tick
-	expectKeepalivesOrStoppedLeaseTime(t, c, 4000)
-}

@@ -80,6 +80,8 @@ type Queue[Call any] struct {
 	front float64
 	// urgent counts the renewals and keepalives that wait, and urgentTurn says whose go first.
 	urgent, urgentTurn int
+	// crowded says that they wait for room in the cell, and not only for their users' paces.
+	crowded bool
 	// demand is what the leader has yet to be told, if anything.
 	demand *wire.Demand
 	// pressed says that calls have waited for the part since the last view.
@@ -135,6 +137,8 @@ type Name[Call any] struct {
 	listed, held, backlogged bool
 	// busyAt is the last tick at which it had a call waiting, or the part was in use.
 	shedsUntil, busyAt node.Ticks
+	// Lease time stands still for its renewals until owedUntil, or until they have all been sent.
+	owedUntil node.Ticks
 }
 
 type waiting[Call any] struct {
@@ -310,6 +314,7 @@ func (q *Queue[Call]) releaseUrgent() {
 			passedOver = 0
 		}
 	}
+	q.crowded = !q.hasUrgentRoom()
 }
 
 // next is for a name that has a call waiting.
@@ -327,6 +332,9 @@ func (q *Queue[Call]) pass(n *Name[Call], calls *fifo[waiting[Call]]) (price flo
 		n.credit -= price
 	}
 	n.served += price
+	if w.Urgent && calls.empty() {
+		n.owedUntil = 0
+	}
 	q.outlet.Pass(w.call)
 	return price
 }
@@ -351,6 +359,7 @@ func (q *Queue[Call]) Tick() *wire.Submission {
 	}
 	q.backlogged = slices.DeleteFunc(q.backlogged, func(n *Name[Call]) bool {
 		n.served -= n.served / float64(calmTicks)
+		q.followRenewals(n)
 		for class := range n.calls {
 			q.expire(n, &n.calls[class])
 		}
@@ -359,7 +368,7 @@ func (q *Queue[Call]) Tick() *wire.Submission {
 		} else if q.now-n.busyAt >= drainedTicks {
 			n.shedsUntil = 0
 		}
-		n.backlogged = n.queued > 0 || n.listed || q.now < n.shedsUntil
+		n.backlogged = n.queued > 0 || n.listed || q.now < max(n.shedsUntil, n.owedUntil)
 		return !n.backlogged
 	})
 	if q.now%tellTicks != 0 {
@@ -382,10 +391,6 @@ func (q *Queue[Call]) expire(n *Name[Call], calls *fifo[waiting[Call]]) {
 	if !n.held {
 		reply = CellFull
 		q.news().Hurt = true
-		// A user who floods renewals must not stop everybody's lease time.
-		if calls.first().Urgent && (n.admin || len(*calls) <= leastQueue) {
-			q.news().RefusesRenewals = true
-		}
 	}
 	for !calls.empty() && q.now-calls.first().since > patienceTicks {
 		w := q.take(n, calls)
