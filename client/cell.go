@@ -78,6 +78,7 @@ type call struct {
 	// session, if not nil, lent the call its slot, unless that is noSlot.
 	session *cellSession
 	slot    int
+	locks   lockChange
 	// repeatable says that running the request twice is as good as running it once.
 	repeatable bool
 	// concurrent says that this holds even while an earlier attempt is still being served.
@@ -167,6 +168,7 @@ func (c *cell) add(router router, session *cellSession, r *meta.Request, done fu
 	c.calls[k.tag] = k
 	ready := true
 	if session != nil {
+		k.locks = lockChangeOf(r)
 		r.ID = 0
 		if r.Op.NeedsID() {
 			r.ID, ready = session.slots.take(k)
@@ -188,6 +190,9 @@ func (c *cell) end(k *call, reply string, err error) {
 	c.callBytes -= len(k.request)
 	if k.link != nil {
 		k.link.inFlight--
+	}
+	if k.locks != (lockChange{}) {
+		k.session.noteLocks(k, reply, err)
 	}
 	if k.slot != noSlot {
 		k.session.passOn(k.slot)

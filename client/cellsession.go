@@ -20,6 +20,14 @@ type cellSession struct {
 	ttl     time.Duration
 	// root is the handle for markers (underlocks.go), or 0.
 	root atomic.Uint64
+	// live ends when it is lost, and its leases end with it, in the same step.
+	live context.Context
+	end  context.CancelCauseFunc
+
+	// locks are those that end with it, and have not been released. isReplacement
+	// says that the session had lost another in this cell. The session's lock guards both.
+	locks         map[uint64]bool
+	isReplacement bool
 
 	// The cell's lock guards the rest.
 	slots slots
@@ -38,7 +46,8 @@ func (c *cell) openCellSession(ctx context.Context, session *Session) (*cellSess
 	if err != nil {
 		return nil, err
 	}
-	s := &cellSession{session: session, cell: c, id: reply.Session, ttl: ttl, vouchedUntil: sentAt + ttl}
+	s := &cellSession{session: session, cell: c, id: reply.Session, ttl: ttl, vouchedUntil: sentAt + ttl, locks: map[uint64]bool{}}
+	s.live, s.end = context.WithCancelCause(session.live)
 	s.cell.mu.Lock()
 	defer s.cell.mu.Unlock()
 	s.cell.cellSessions[s] = struct{}{}
@@ -74,14 +83,14 @@ func (s *cellSession) stopKeeping() {
 func (s *cellSession) lose() {
 	s.stopKeeping()
 	s.ended = true
-	s.session.lose()
+	s.session.loseIn(s)
 }
 
 // keepAlive sends a keepalive. The next is due whether or not this one is answered.
 func (s *cellSession) keepAlive() {
 	sentAt := leaseClock()
 	s.cell.mu.Lock()
-	if s.session.isLost() || s.session.abandoned.Load() {
+	if s.isLost() || s.session.abandoned.Load() {
 		s.stopKeeping()
 		s.cell.mu.Unlock()
 		return

@@ -26,7 +26,6 @@ var (
 // same promise about the session runs out first.
 type Lease struct {
 	meta.Lease
-	session     *Session
 	cellSession *cellSession
 	ttl         time.Duration
 	held        context.Context
@@ -44,12 +43,12 @@ func (s *Session) acquire(ctx context.Context, request meta.Request, ttl time.Du
 	request.Op = meta.OpAcquire
 	request.TTL = millis(ttl)
 	sentAt := leaseClock()
-	reply, err := s.Do(ctx, &request)
+	reply, in, err := s.do(ctx, &request)
 	if err != nil {
 		return nil, err
 	}
-	l := &Lease{Lease: reply.Lease, session: s, cellSession: s.sessionIn(s.client.cells()[meta.CellOf(reply.Lease.ID)]), ttl: ttl}
-	l.held, l.end = context.WithCancelCause(s.live)
+	l := &Lease{Lease: reply.Lease, cellSession: in, ttl: ttl}
+	l.held, l.end = context.WithCancelCause(in.live)
 	l.renewedAt.Store(int64(sentAt))
 	go l.keep()
 	return l, nil
@@ -78,7 +77,7 @@ func (l *Lease) Remaining() time.Duration {
 // Release gives the lease up. If that fails, it expires.
 func (l *Lease) Release(ctx context.Context) error {
 	l.end(errReleased)
-	return errorOf(l.session.Do(ctx, &meta.Request{Op: meta.OpRelease, Lease: l.ID}))
+	return errorOf(l.cellSession.cell.do(ctx, l.cellSession, &meta.Request{Op: meta.OpRelease, Lease: l.ID}))
 }
 
 func (l *Lease) remaining() time.Duration {
@@ -110,7 +109,7 @@ func (l *Lease) keep() {
 
 func (l *Lease) renew() {
 	sentAt := int64(leaseClock())
-	l.session.Go(&meta.Request{Op: meta.OpRenew, Lease: l.ID, TTL: millis(l.ttl)}, func(_ *meta.Reply, err error) {
+	l.cellSession.cell.start(l.cellSession, &meta.Request{Op: meta.OpRenew, Lease: l.ID, TTL: millis(l.ttl)}, func(_ *meta.Reply, err error) {
 		if err == nil {
 			l.renewedAt.Store(max(sentAt, l.renewedAt.Load()))
 		} else if errors.Is(err, meta.LeaseLost) {
@@ -126,7 +125,15 @@ type Handle struct {
 	// Attr is the file as it was opened.
 	Attr    meta.Attr
 	session *Session
+	lost    <-chan struct{}
 }
+
+func (s *Session) handleIn(reply *meta.Reply) *Handle {
+	return &Handle{ID: reply.Handle, Attr: reply.Attr, session: s, lost: s.HandleLost(reply.Handle)}
+}
+
+// Lost is closed once the session has ended in the file's cell, and the handle with it.
+func (h *Handle) Lost() <-chan struct{} { return h.lost }
 
 // Open opens a path for reading, writing or both.
 func (s *Session) Open(ctx context.Context, path string, access meta.Access) (*Handle, error) {
@@ -134,7 +141,7 @@ func (s *Session) Open(ctx context.Context, path string, access meta.Access) (*H
 	if err != nil {
 		return nil, err
 	}
-	return &Handle{ID: reply.Handle, Attr: reply.Attr, session: s}, nil
+	return s.handleIn(reply), nil
 }
 
 // CreateOpen makes an empty file, which must not exist, and opens it in the same write.
@@ -143,7 +150,7 @@ func (s *Session) CreateOpen(ctx context.Context, path string, mode uint32, acce
 	if err != nil {
 		return nil, err
 	}
-	return &Handle{ID: reply.Handle, Attr: reply.Attr, session: s}, nil
+	return s.handleIn(reply), nil
 }
 
 // CloseWithContent points the file at new contents, and closes the handle in the
@@ -162,7 +169,7 @@ func (h *Handle) Stat(ctx context.Context) (*meta.Attr, error) {
 
 // Lock takes a lock, which is a lease that conflicts only with other sessions'
 // locks in the same space. It outlives the handle. Only meta.Fcntl takes a range.
-// The longest TTL, meta.MaxTTLMillis, asks for a lock that ends with its session.
+// The longest TTL, meta.MaxTTLMillis, asks for a lock that ends with its session. Release it even if it is lost (see Session.Lost).
 func (h *Handle) Lock(ctx context.Context, space meta.LockSpace, bytes meta.Range, mode meta.LeaseMode, ttl time.Duration) (*Lease, error) {
 	request := meta.Request{Handle: h.ID, Space: space, Start: bytes.Start, Length: bytes.Length, LeaseMode: mode}
 	return h.session.acquire(ctx, request, ttl)

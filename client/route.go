@@ -149,13 +149,13 @@ func belongsIn(index int, s *Session, r *meta.Request) error {
 func (c *Client) route(s *Session, request *meta.Request, done func(*meta.Reply, error)) {
 	t := newTrip(c, s, request)
 	cell := c.guess(s, &t.Request)
-	cellSession := s.sessionIn(cell)
+	cellSession := s.sessionFor(cell, &t.Request)
 	if cell == nil || s != nil && cellSession == nil {
 		t.detach(done, nil, t.travel)
 		return
 	}
 	cell.start(cellSession, &t.Request, func(reply *meta.Reply, err error) {
-		if s.noteHandle(&t.Request, cell, reply, err); !mayBeAstray(err) && !mayBeDown(err) {
+		if s.noteHandle(&t.Request, cellSession, reply, err); !mayBeAstray(err) && !mayBeDown(err) {
 			done(reply, err)
 			return
 		}

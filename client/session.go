@@ -14,14 +14,17 @@ import (
 // leases. It keeps itself alive until it is closed or abandoned. Any number of
 // goroutines may use it.
 //
-// Among several cells, it is opened in each as it first needs it, and is lost
-// as a whole if it ends in any.
+// Among several cells, it is opened in each as it first needs it. If it ends in one,
+// only that cell's leases, locks and handles are lost.
 type Session struct {
 	client *Client
 	ttl    time.Duration
 	// live ends when the session is lost, and its leases end with it, in the same step.
 	live context.Context
 	end  context.CancelCauseFunc
+	// whole ends when it is first lost in any cell.
+	whole    context.Context
+	endWhole context.CancelFunc
 	// forget undoes the watch on the client's closing, which a session that is open in no cell needs.
 	forget func() bool
 	// first is the cell session that was opened first. With one cell it is the only one.
@@ -32,9 +35,9 @@ type Session struct {
 	// cellSessions and opening are by cell. A channel of opening is closed when an attempt ends.
 	cellSessions map[*cell]*cellSession
 	opening      map[*cell]chan struct{}
-	// handles has the cell of each open handle, unless that is the first cell.
+	// handles has the cell session of each open handle, unless it was opened while the client knew of one cell.
 	// Handles are random throughout, so they have no bits to spare for it.
-	handles map[uint64]int
+	handles map[uint64]*cellSession
 }
 
 // OpenSession opens a session that a cell ends once it has not heard from it for ttl.
@@ -42,9 +45,10 @@ type Session struct {
 func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, error) {
 	s := &Session{client: c, ttl: ttl, cellSessions: map[*cell]*cellSession{}}
 	s.live, s.end = context.WithCancelCause(context.Background())
+	s.whole, s.endWhole = context.WithCancel(s.live)
 	err := (&meta.Request{Op: meta.OpOpenSession, TTL: millis(ttl)}).Check()
 	if cells := c.cells(); len(cells) == 1 {
-		_, err = s.enter(ctx, cells[0])
+		_, err = s.enter(ctx, cells[0], new(meta.Request))
 	}
 	if err != nil {
 		return nil, err
@@ -53,7 +57,7 @@ func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, 
 	return s, nil
 }
 
-// sessionIn returns the session's part in a cell, or nil. The session may be nil.
+// sessionIn returns the latest cell session in a cell, or nil. The session may be nil.
 func (s *Session) sessionIn(c *cell) *cellSession {
 	if s == nil {
 		return nil
@@ -63,13 +67,34 @@ func (s *Session) sessionIn(c *cell) *cellSession {
 	return s.cellSessions[c]
 }
 
-// enter is sessionIn, but opens the cell session if need be.
-func (s *Session) enter(ctx context.Context, c *cell) (*cellSession, error) {
+// sessionFor returns the cell session that takes a request, or nil if one must be opened. The session may be nil.
+func (s *Session) sessionFor(c *cell, r *meta.Request) *cellSession {
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.choose(c, r)
+}
+
+// choose is sessionFor with the lock. A handle stays with the cell session that opened it, which tells of its loss.
+func (s *Session) choose(c *cell, r *meta.Request) *cellSession {
+	if owner := s.handles[r.Handle]; owner != nil && owner.cell == c && usesHandle(r) {
+		return owner
+	}
+	if latest := s.cellSessions[c]; latest != nil && !latest.mayBeReplaced() {
+		return latest
+	}
+	return nil
+}
+
+// enter is sessionFor, but opens the cell session if need be.
+func (s *Session) enter(ctx context.Context, c *cell, r *meta.Request) (*cellSession, error) {
 	if s == nil {
 		return nil, nil
 	}
 	s.mu.Lock()
-	cellSession, awaited := s.cellSessions[c], s.opening[c]
+	cellSession, awaited := s.choose(c, r), s.opening[c]
 	if cellSession == nil && awaited == nil {
 		return s.open(ctx, c)
 	}
@@ -82,7 +107,7 @@ func (s *Session) enter(ctx context.Context, c *cell) (*cellSession, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if cellSession = s.sessionIn(c); cellSession == nil {
+	if cellSession = s.sessionFor(c, r); cellSession == nil {
 		return nil, errSilence
 	}
 	return cellSession, nil
@@ -106,6 +131,7 @@ func (s *Session) open(ctx context.Context, c *cell) (*cellSession, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if delete(s.opening, c); err == nil {
+		cellSession.isReplacement = s.cellSessions[c] != nil
 		s.cellSessions[c] = cellSession
 		s.first.CompareAndSwap(nil, cellSession)
 	}
@@ -113,10 +139,10 @@ func (s *Session) open(ctx context.Context, c *cell) (*cellSession, error) {
 }
 
 // ID returns the session's number in the first cell that it used. Among several
-// cells, that is 0 until its first write.
+// cells, that is 0 until its first write, and changes if it is opened there again.
 func (s *Session) ID() uint64 {
 	if first := s.first.Load(); first != nil {
-		return first.id
+		return s.sessionIn(first.cell).id
 	}
 	return 0
 }
@@ -124,13 +150,21 @@ func (s *Session) ID() uint64 {
 // Do is Client.Do with the session and a request ID filled in. A write waits
 // its turn while meta.RetrySlots others are outstanding.
 func (s *Session) Do(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
+	reply, _, err := s.do(ctx, request)
+	return reply, err
+}
+
+// do also returns the cell session in which a write succeeded.
+func (s *Session) do(ctx context.Context, request *meta.Request) (*meta.Reply, *cellSession, error) {
 	if cells := s.client.cells(); len(cells) == 1 {
 		reply, err := cells[0].doUnrouted(ctx, s.first.Load(), request)
 		if err != errAgain {
-			return reply, err
+			return reply, s.first.Load(), err
 		}
 	}
-	return newTrip(s.client, s.unlessNeedless(request), request).run(ctx)
+	t := newTrip(s.client, s.unlessNeedless(request), request)
+	reply, err := t.run(ctx)
+	return reply, t.sentIn, err
 }
 
 // Go is Client.Go with the session and a request ID filled in.
@@ -150,11 +184,6 @@ func (s *Session) unlessNeedless(r *meta.Request) *Session {
 	return s
 }
 
-// Lost is closed once a cell has said that the session has ended, or it or its
-// client was closed. A cell that cannot be reached says nothing, so a holder of
-// a lease must watch Lease.Lost instead.
-func (s *Session) Lost() <-chan struct{} { return s.live.Done() }
-
 // KeptAlive reports whether the cell of an index, as from meta.CellOf, cannot yet have let
 // the session expire: it answered a keepalive that was sent less than the TTL ago.
 func (s *Session) KeptAlive(index int) bool {
@@ -164,7 +193,7 @@ func (s *Session) KeptAlive(index int) bool {
 	}
 	cellSession.cell.mu.Lock()
 	defer cellSession.cell.mu.Unlock()
-	return !s.isLost() && leaseClock() < cellSession.vouchedUntil
+	return !cellSession.isLost() && leaseClock() < cellSession.vouchedUntil
 }
 
 // KeepAliveNow sends the cell of an index its next keepalive at once, if the session is open there. It waits for no answer.
@@ -219,14 +248,10 @@ func (s *Session) allCellSessions() (cellSessions []*cellSession) {
 	return cellSessions
 }
 
-func (s *Session) lose() { s.end(errSessionLost) }
-
-func (s *Session) isLost() bool { return s.live.Err() != nil }
-
-// noteHandle learns from an answer which cell a handle is in. The session may be nil.
-func (s *Session) noteHandle(r *meta.Request, in *cell, reply *meta.Reply, err error) {
+// noteHandle learns from an answer which cell session a handle is in. The session may be nil.
+func (s *Session) noteHandle(r *meta.Request, in *cellSession, reply *meta.Reply, err error) {
 	opens := r.Op == meta.OpOpen || r.Op == meta.OpCreate && r.Flags&meta.AndOpen != 0
-	if s == nil || in.index == 0 || !opens && r.Op != meta.OpClose {
+	if s == nil || !opens && r.Op != meta.OpClose {
 		return
 	}
 	s.mu.Lock()
@@ -234,16 +259,23 @@ func (s *Session) noteHandle(r *meta.Request, in *cell, reply *meta.Reply, err e
 	switch {
 	case opens && err == nil:
 		if s.handles == nil {
-			s.handles = map[uint64]int{}
+			s.handles = map[uint64]*cellSession{}
 		}
-		s.handles[reply.Handle] = in.index
-	case r.Op == meta.OpClose && (err == nil || err == meta.BadHandle):
+		s.handles[reply.Handle] = in
+	case r.Op == meta.OpClose && (err == nil || err == meta.BadHandle || in.isLost()):
 		delete(s.handles, r.Handle)
 	}
 }
 
-func (s *Session) cellOfHandle(handle uint64) int {
+func (s *Session) ownerOf(handle uint64) *cellSession {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.handles[handle]
+}
+
+func (s *Session) cellOfHandle(handle uint64) int {
+	if owner := s.ownerOf(handle); owner != nil {
+		return owner.cell.index
+	}
+	return 0
 }

@@ -28,6 +28,8 @@ type trip struct {
 	meta.Request
 	client  *Client
 	session *Session // or nil
+	// sentIn is the cell session of the latest attempt, or nil.
+	sentIn *cellSession
 	// began is when the caller made the request. It is zero in a side trip, whose time is its context's.
 	began time.Time
 	// guessed is the cell to which the latest attempt went by what the client remembers, or nil.
@@ -164,12 +166,13 @@ func (t *trip) send(ctx context.Context, to *cell, r meta.Request) (*meta.Reply,
 		t.foreign = true
 		return nil, err
 	}
-	cellSession, err := t.session.enter(ctx, to)
+	cellSession, err := t.session.enter(ctx, to, &r)
 	if err != nil {
 		return nil, preliminary(err)
 	}
+	t.sentIn = cellSession
 	reply, err := to.do(ctx, cellSession, &r)
-	t.session.noteHandle(&r, to, reply, err)
+	t.session.noteHandle(&r, cellSession, reply, err)
 	return reply, err
 }
 

@@ -45,7 +45,7 @@ func (c *cell) doUnder(ctx context.Context, locks *heldLocks, s *cellSession, re
 	ctx = context.WithValue(ctx, locksKey{}, nil)
 	isOwn := func(l HeldLock) bool { return meta.CellOf(l.ID) == c.index }
 	for _, l := range locks.held {
-		if isOwn(l) || l.Session.isLost() {
+		if isOwn(l) || l.isLost() {
 			continue
 		}
 		err := c.awaitFormerHolders(ctx, l)
@@ -53,8 +53,15 @@ func (c *cell) doUnder(ctx context.Context, locks *heldLocks, s *cellSession, re
 			return nil, unsent(err)
 		}
 	}
+	if s == nil || request.Op.IsRead() {
+		return c.do(ctx, s, request)
+	}
+	// The cell session was chosen before this, so it is no later than that of a lock which is still held.
+	if slices.ContainsFunc(locks.guarding, HeldLock.isLost) {
+		return nil, meta.SessionEnded
+	}
 	guarding := slices.DeleteFunc(slices.Clone(locks.guarding), isOwn)
-	if len(guarding) == 0 || s == nil || request.Op.IsRead() {
+	if len(guarding) == 0 {
 		return c.do(ctx, s, request)
 	}
 	return s.doGuarded(ctx, guarding, *request)
@@ -64,7 +71,10 @@ func (s *cellSession) doGuarded(ctx context.Context, guarding []HeldLock, reques
 	homes := map[*cellSession]bool{}
 	var indexes []int
 	for _, l := range guarding {
-		home := l.Session.sessionAt(meta.CellOf(l.ID))
+		home, lost := l.holder()
+		if lost {
+			return nil, meta.SessionEnded
+		}
 		if home == nil || request.Lease != 0 {
 			return nil, fmt.Errorf("%w: a write under another cell's lock needs that lock's session, and can name no lease", meta.Invalid)
 		}
@@ -92,7 +102,7 @@ func (s *cellSession) doGuarded(ctx context.Context, guarding []HeldLock, reques
 
 // awaitFormerHolders waits for the markers that were taken before a lock was granted.
 func (c *cell) awaitFormerHolders(ctx context.Context, l HeldLock) error {
-	s, err := l.Session.enter(ctx, c)
+	s, err := l.Session.enter(ctx, c, new(meta.Request))
 	if err != nil {
 		return err
 	}

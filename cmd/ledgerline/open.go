@@ -38,7 +38,7 @@ func keepOpen(in *invocation, access meta.Access) error {
 		return err
 	}
 	select {
-	case <-in.session.Lost():
+	case <-handle.Lost():
 		return meta.SessionEnded
 	case <-in.ctx.Done():
 	}

@@ -49,8 +49,13 @@ func (c clientConn) OpenSession(ctx context.Context, ttl time.Duration) (Session
 	if err != nil {
 		return nil, err
 	}
-	return s, nil
+	return wholeSession{s}, nil
 }
+
+// wholeSession counts as lost once any cell has ended it, since the load does not keep its leases by cell.
+type wholeSession struct{ *client.Session }
+
+func (s wholeSession) Lost() <-chan struct{} { return s.LostAnywhere() }
 
 // MakingVolumesIn changes connections from Dial so that a fill through them puts
 // all of its volumes in the named cell.

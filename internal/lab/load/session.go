@@ -161,6 +161,7 @@ func (c *crowd) dropLost() (places []int) {
 	defer c.mu.Unlock()
 	for place, s := range c.places {
 		if s != nil && s.gone() && !s.dropped.Swap(true) {
+			s.Abandon() // it may be alive in other cells
 			places = append(places, place)
 		}
 	}

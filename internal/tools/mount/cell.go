@@ -27,13 +27,15 @@ const (
 type cell struct {
 	client *client.Client
 	log    *slog.Logger
-	// afterLoss is called whenever a session has been lost. It must return once closed is set.
+	// afterLoss is called whenever a session has been lost in a cell where it had a handle. It must return once closed is set.
 	afterLoss func()
 	closed    atomic.Bool
 	leases    leases
 
 	mu      sync.Mutex
 	session *client.Session
+	// watched has each channel of watch until it is closed.
+	watched sync.Map
 }
 
 // do sends a request, in the session unless it is a read that names no handle.
@@ -107,40 +109,48 @@ func (c *cell) liveSession() (*client.Session, error) {
 	session := c.adopt(fresh)
 	if session != fresh {
 		fresh.Abandon()
-		return session, nil
 	}
+	return session, nil
+}
+
+// watch returns a channel that is closed once a new handle has ended with its session, which may go on in other cells.
+func (c *cell) watch(session *client.Session, opened *meta.Reply) <-chan struct{} {
+	lost := session.HandleLost(opened.Handle)
+	_, known := c.watched.LoadOrStore(lost, nil)
+	if known {
+		return lost
+	}
+	name := c.client.CellOf(opened.Attr.Inode)
 	go func() {
-		<-fresh.Lost()
+		<-lost
+		c.watched.Delete(lost)
+		if !c.closed.Load() {
+			c.log.Warn("the session was lost; its locks have ended, and open files that have no name are gone", "cell", name)
+		}
 		c.afterLoss()
 	}()
-	return session, nil
+	return lost
 }
 
 // adopt returns the mount's session, which is fresh unless it has a live one.
 func (c *cell) adopt(fresh *client.Session) *client.Session {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.session != nil {
-		select {
-		case <-c.session.Lost():
-			c.log.Warn("the session was lost; its locks have ended, and open files that have no name are gone")
-		default:
-			return c.session
-		}
+	if c.session != nil && !isClosed(c.session.Lost()) {
+		return c.session
 	}
 	c.session = fresh
 	return fresh
 }
 
-// giveUp ends a session in which a lock could not be taken, renewed or released for certain.
+// giveUp ends a session in a cell where a lock could not be taken, renewed or released for certain.
 // Nothing else would free a lock that the cell may hold and the mount does not.
-func (c *cell) giveUp(session *client.Session, why error) {
-	if isClosed(session.Lost()) {
+func (c *cell) giveUp(l *lease, why error) {
+	if l.isLost() {
 		return
 	}
 	c.log.Error("the mount gives up its session, since it cannot tell whether it holds a lock", "error", why)
-	go session.Close(context.Background()) // it expires otherwise
-	<-session.Lost()
+	l.session.EndIn(l.cell)
 }
 
 func isClosed(c <-chan struct{}) bool {

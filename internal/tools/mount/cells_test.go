@@ -130,3 +130,27 @@ func TestAHolderOfALockReachesACellWhoseRootSheCannotRead(t *testing.T) {
 	r.holds(m.path("f"), "text")
 	r.expectAHolderServed(m)
 }
+
+func TestAMountKeepsItsLocksAndOpenFilesInTheOtherCells(t *testing.T) {
+	r := newRig(t)
+	r.addVolume()
+	here, there := r.mount(), r.mount()
+	lost, kept, nameless := r.open(here.path("lock")), r.open(here.path("v/lock")), r.open(here.path("v/scratch"))
+	r.ok(os.Remove(nameless.Name()))
+	r.ok(flock(lost, unix.LOCK_EX))
+	r.ok(flock(kept, unix.LOCK_EX))
+
+	l := here.leases(lost)[0]
+	r.endSession(here)
+	l.session.KeepAliveNow(0)
+	<-l.lost
+	r.want(here.write("f", "unguarded"), unix.EIO)
+	r.want(flock(lost, unix.LOCK_UN), unix.EIO)
+
+	r.ok(flock(lost, unix.LOCK_EX))
+	r.ok(here.write("f", "guarded"))
+	r.want(flock(r.open(there.path("v/lock")), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+	must(nameless.WriteString("text"))
+	r.ok(nameless.Sync())
+	r.ok(flock(kept, unix.LOCK_UN))
+}

@@ -148,7 +148,7 @@ func (fs *filesystem) closeFailedDeposit(h *handle) {
 	go func() {
 		for done := false; !done; done = fs.closeThroughLastSession(h) {
 			select {
-			case <-h.session.Lost():
+			case <-h.lost:
 				return
 			case <-time.After(handOverRest):
 			}

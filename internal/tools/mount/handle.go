@@ -45,6 +45,8 @@ type handle struct {
 	// while the cell had no handle for it. Both are changed under the node's work lock and its mu.
 	session *client.Session
 	id      uint64
+	// lost is closed once id has ended with the session in its cell. The work lock guards it.
+	lost <-chan struct{}
 	// closesEarly says that a save at a close may close the cell's handle too, and pause
 	// is there from then until the file is released or opened again. The work lock guards both.
 	closesEarly bool
@@ -143,6 +145,7 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	h.node = h.view.node
 	h.node.clock.check(sent, reply.Attr.Ctime)
 	h.id = reply.Handle
+	h.lost = fs.cell.watch(h.session, reply)
 	h.made = true
 	h.owner = reply.Attr.UID
 	inVault := reply.Vault.Inode != 0
@@ -278,6 +281,7 @@ func (fs *filesystem) openIn(h *handle, session *client.Session, request meta.Re
 		return nil, meta.NoMajority // at worst the session holds a handle that nobody uses
 	} else if err == nil {
 		h.setID(session, reply.Handle)
+		h.lost = fs.cell.watch(session, reply)
 		h.node.observe(&reply.Attr)
 	}
 	return reply, err
@@ -285,7 +289,8 @@ func (fs *filesystem) openIn(h *handle, session *client.Session, request meta.Re
 
 // ensureOpen opens a file again if the cell has no handle for it in the session.
 func (fs *filesystem) ensureOpen(h *handle, session *client.Session) error {
-	if h.session == session && h.id != 0 {
+	former, formerID := h.session, h.id
+	if former == session && formerID != 0 && !isClosed(h.lost) {
 		return nil
 	}
 	request := meta.Request{Access: h.access, Flags: meta.Created, As: h.user}
@@ -293,6 +298,9 @@ func (fs *filesystem) ensureOpen(h *handle, session *client.Session) error {
 		request.As = fs.vetted() // it was closed early, and the kernel's handle has been open throughout
 	}
 	_, err := fs.openIn(h, session, request)
+	if err == nil && former == session {
+		go closeHandle(session, h.node.inode, formerID) // the session remembers a lost handle until then
+	}
 	return err
 }
 

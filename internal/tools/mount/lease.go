@@ -25,6 +25,9 @@ var errLockLost = errors.New("a lock has ended with the mount's session, and ano
 type lease struct {
 	id      uint64
 	session *client.Session
+	// cell is the index of its cell, and lost is closed once the session has ended there.
+	cell int
+	lost <-chan struct{}
 	// holders are the user who took the lock and the one who opened its file.
 	holders  []*meta.User
 	released chan struct{}
@@ -32,12 +35,12 @@ type lease struct {
 	renewedAt atomic.Int64
 }
 
-func (l *lease) isLost() bool     { return isClosed(l.session.Lost()) }
+func (l *lease) isLost() bool     { return isClosed(l.lost) }
 func (l *lease) isReleased() bool { return isClosed(l.released) }
 
 // mayHaveEnded goes by this machine's clock. Lease time stands still in an outage, so the doubt may pass.
 func (l *lease) mayHaveEnded() bool {
-	return !l.session.KeptAlive(meta.CellOf(l.id)) || uptime.Now() >= time.Duration(l.renewedAt.Load())+lockTTL
+	return !l.session.KeptAlive(l.cell) || uptime.Now() >= time.Duration(l.renewedAt.Load())+lockTTL
 }
 
 // lockRequest asks the cell to take a lock, or to look for one in its way.
@@ -59,13 +62,17 @@ func (fs *filesystem) acquire(l lock) (*lease, error) {
 	}
 	sentAt := uptime.Now()
 	reply, err := fs.through(l.handle, lockRequest(meta.OpAcquire, l))
+	taken := &lease{
+		session: l.handle.session, cell: meta.CellOf(l.handle.node.inode), lost: l.handle.lost,
+		holders: []*meta.User{l.user, l.handle.user}, released: make(chan struct{}),
+	}
 	if errors.Is(err, meta.OutcomeUnknown) {
-		fs.cell.giveUp(l.handle.session, err)
+		fs.cell.giveUp(taken, err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	taken := &lease{id: reply.Lease.ID, session: l.handle.session, holders: []*meta.User{l.user, l.handle.user}, released: make(chan struct{})}
+	taken.id = reply.Lease.ID
 	taken.renewedAt.Store(int64(sentAt))
 	fs.cell.leases.add(taken)
 	go fs.keep(taken)
@@ -78,7 +85,8 @@ func (fs *filesystem) keep(l *lease) {
 		select {
 		case <-l.released:
 			return
-		case <-l.session.Lost():
+		case <-l.lost:
+			l.acknowledgeLoss()
 			return
 		case <-time.After(rest):
 		}
@@ -89,9 +97,14 @@ func (fs *filesystem) keep(l *lease) {
 			l.renewedAt.Store(int64(sentAt))
 			rest = renewEvery
 		} else if errors.Is(err, meta.LeaseLost) && !l.isReleased() {
-			fs.cell.giveUp(l.session, err)
+			fs.cell.giveUp(l, err)
 		}
 	}
+}
+
+// acknowledgeLoss lets the session go on in the lease's cell, for other users. Its holders are stopped by leases.permit.
+func (l *lease) acknowledgeLoss() {
+	l.session.Go(&meta.Request{Op: meta.OpRelease, Lease: l.id}, func(*meta.Reply, error) {})
 }
 
 func (l *lease) send(op meta.Op) error {
@@ -118,7 +131,8 @@ func (fs *filesystem) releaseUnused(candidates, inUse locks) (lost bool) {
 		close(l.released)
 		err := l.send(meta.OpRelease)
 		if err != nil {
-			fs.cell.giveUp(l.session, err)
+			fs.cell.giveUp(l, err)
+			l.acknowledgeLoss()
 			lost = true
 			continue
 		}
