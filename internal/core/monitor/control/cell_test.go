@@ -52,6 +52,8 @@ type cell struct {
 	rules meta.Rules
 	// writes are in every round.
 	writes []*wire.Bundle
+	// costs[i] is that of the writes in round i+1.
+	costs []uint32
 	// onCommit sees each control entry once it has been applied, with the seats before it.
 	onCommit func(c *wire.Control, before []*wire.Seat)
 }
@@ -67,6 +69,8 @@ type puppet struct {
 	habit string
 	// turns is the habit that replaces it while it holds a seat.
 	turns string
+	// speed is the cost that one that is paced can do in the time of a round, and effort what it has put into its next.
+	speed, effort uint32
 	// A puppet that flaps breaks its link after every round. One that feigns says that it is rebuilding.
 	flaps, feigns bool
 	// The copy of one that is flushing is not durable, and that of one that is forked is from another log.
@@ -181,6 +185,7 @@ func (c *cell) round() {
 	c.inFlight = nil
 	c.state.Apply(r, nil)
 	c.control.Committed(r)
+	c.costs = append(c.costs, costOf(r))
 	if !slices.Equal(before[:wire.SeatCount], c.state.Seats[:wire.SeatCount]) {
 		c.tally.Reseat()
 	}
@@ -265,6 +270,8 @@ func (c *cell) work(p *puppet, habit string) {
 		}
 		c.vote(p, rounds, false)
 		c.attest(p, false)
+	case "paced":
+		c.workAtItsSpeed(p)
 	case "slow":
 		if c.now%(5*roundTicks) == 0 {
 			c.vote(p, 1, false)

@@ -61,17 +61,6 @@ func (j *Judge) Shorthanded() bool {
 	return slices.ContainsFunc(j.holders(), func(t *tenure) bool { return t == nil || j.census.Silence(t.Executor) >= BehindTicks/2 })
 }
 
-// TwoLag reports whether a holder is late with votes that still come, and a challenger of another variant cannot keep the pace either.
-func (j *Judge) TwoLag() bool {
-	return slices.ContainsFunc(j.tenures[wire.SeatCount:], func(challenger *tenure) bool {
-		if challenger == nil || !challenger.Lags {
-			return false
-		}
-		holder := j.tenures[challenger.Challenges]
-		return holder != nil && holder.Variant != challenger.Variant && holder.Late() && holder.Slow()
-	})
-}
-
 // Stalled is how long rounds have waited with no two holders agreeing on any.
 func (j *Judge) Stalled() node.Ticks { return j.votes.stall(j.votes.served, j.now) }
 

@@ -82,6 +82,7 @@ func (j *Judge) Tick(owed Obligations, strain Strain) {
 			j.charge(t)
 		}
 	}
+	j.noteTwoLag()
 }
 
 // Now is the number of ticks so far.

@@ -1,9 +1,11 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 )
 
 // A challenger starts from a fresh checkpoint, and so is level once however slow it is. One that keeps the pace
@@ -14,9 +16,14 @@ const (
 	trialTenths = 15
 	// It keeps the pace if its least lag in the last recentTenths of those is within marginTicks of its least in all.
 	recentTenths = 3
-	// A holder gains if its backlog has become marginTicks younger in gainTenths.
-	gainTenths  = 5
-	marginTicks = node.Tenth / 2
+	marginTicks  = node.Tenth / 2
+	// It lags once it has failed that for slipTicks, which one short stall does not bring about, and until it has passed for steadyTicks.
+	// By then a holder that is its equal has shown that it gains.
+	slipTicks   = 3 * node.Tenth
+	steadyTicks = gainTenths * node.Tenth
+	// A holder gains if in gainTenths its backlog has become marginTicks younger, or lighter by the work that arrives in marginTicks.
+	// Age alone would not do: after the load falls, it goes on rising until the heavy rounds are done.
+	gainTenths = 5
 )
 
 // pace is how an executor's votes have moved beside the others' in each of the last tenths of a second, oldest first.
@@ -24,10 +31,14 @@ type pace struct {
 	// lags are the least for which a vote has been due, and backlogs the least age of its backlog.
 	lags     [trialTenths]node.Ticks
 	backlogs [gainTenths + 1]node.Ticks
+	// costs are the least cost of its backlog, and ordered is the cost of all rounds when the tenth began.
+	costs, ordered [gainTenths + 1]uint64
+	// levelAt is when it was last back at its least lag.
+	levelAt node.Ticks
 }
 
 // noteLeast keeps the least value of each tenth.
-func noteLeast(tenths []node.Ticks, value, now node.Ticks) {
+func noteLeast[T cmp.Ordered](tenths []T, value T, now node.Ticks) {
 	last := len(tenths) - 1
 	if now%node.Tenth == 0 {
 		copy(tenths, tenths[1:])
@@ -38,15 +49,53 @@ func noteLeast(tenths []node.Ticks, value, now node.Ticks) {
 
 // followPace takes for how long a vote has been due.
 func (j *Judge) followPace(t *tenure, lag node.Ticks) {
-	lags, backlogs := t.pace.lags[:], t.pace.backlogs[:]
-	noteLeast(lags, lag, j.now)
-	noteLeast(backlogs, j.votes.backlogAfter(t.voted, j.now).Age, j.now)
+	p := &t.pace
+	backlog := j.votes.backlogAfter(t.voted, j.now)
+	noteLeast(p.lags[:], lag, j.now)
+	noteLeast(p.backlogs[:], backlog.Age, j.now)
+	noteLeast(p.costs[:], backlog.Cost, j.now)
+	noteLeast(p.ordered[:], j.votes.cost, j.now)
+
+	level := !t.Behind && slices.Min(p.lags[trialTenths-recentTenths:]) <= slices.Min(p.lags[:])+marginTicks
+	if level {
+		p.levelAt = j.now
+	}
 	tried := t.Proved && j.now-t.ProvedAt >= trialTenths*node.Tenth
-	t.KeepsPace = tried && !t.Behind && slices.Min(lags[trialTenths-recentTenths:]) <= slices.Min(lags)+marginTicks
-	t.Lags = tried && !t.KeepsPace
-	if t.Lags {
+	if tried && j.now-p.levelAt >= slipTicks {
 		t.LaggedAt = j.now
 	}
-	// The last tenth may have only just begun.
-	t.Gains = t.Slow() && slices.Min(backlogs[gainTenths-1:])+marginTicks <= backlogs[0]
+	t.Lags = j.Within(steadyTicks, t.LaggedAt)
+	t.KeepsPace = tried && level && !t.Lags
+	t.Gains = t.Slow() && p.gains()
+	if t.Gains {
+		t.GainedAt = j.now
+	}
+}
+
+// gains looks at the last two tenths, since the last may have only just begun.
+func (p *pace) gains() bool {
+	younger := slices.Min(p.backlogs[gainTenths-1:])+marginTicks <= p.backlogs[0]
+	margin := (p.ordered[gainTenths] - p.ordered[0]) / uint64(gainTenths*node.Tenth/marginTicks)
+	return younger || slices.Min(p.costs[gainTenths-1:])+margin < p.costs[0]
+}
+
+// Within reports whether one of a Standing's times, which is 0 for never, was less than so long ago.
+func (j *Judge) Within(span, at node.Ticks) bool { return at != 0 && j.now-at < span }
+
+// noteTwoLag marks each holder that is behind with votes that still come, while its challenger of another variant lags too.
+func (j *Judge) noteTwoLag() {
+	for _, challenger := range j.tenures[wire.SeatCount:] {
+		if challenger == nil || !challenger.Lags {
+			continue
+		}
+		holder := j.tenures[challenger.Challenges]
+		if holder != nil && holder.Variant != challenger.Variant && holder.Slow() {
+			holder.TwoLaggedAt = j.now
+		}
+	}
+}
+
+// TwoLag reports whether a holder and its challenger of another variant both lag. One of them is honest, so the load is too high.
+func (j *Judge) TwoLag() bool {
+	return slices.ContainsFunc(j.holders(), func(t *tenure) bool { return t != nil && j.Within(1, t.TwoLaggedAt) })
 }

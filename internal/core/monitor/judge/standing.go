@@ -62,10 +62,10 @@ type Standing struct {
 	Silence node.Ticks
 	// Drag is how old its oldest omission has lately been, on average, while a cell that was not starved waited.
 	Drag time.Duration
-	// Once it has had its trial, it either KeepsPace or Lags. Gains says that it is behind, but catching up. See pace.go.
+	// Once it has had its trial, it KeepsPace, or Lags, or for a moment does neither. Gains says that it is behind, but catching up. See pace.go.
 	KeepsPace, Lags, Gains bool
-	// LaggedAt is when it last lagged, or 0.
-	LaggedAt node.Ticks
+	// These are when it last lagged, last gained, and as a holder last lagged together with another variant, or 0.
+	LaggedAt, GainedAt, TwoLaggedAt node.Ticks
 	// grace lets a holder that still votes use the room that is being made for it, before a challenger takes a share of its machine.
 	grace node.Ticks
 }
@@ -246,8 +246,8 @@ func (j *Judge) followPlaces() {
 				Seat: seat, Standing: Standing{Since: j.now},
 				voted: seat.AfterRound, provesAt: max(j.votes.settled.number, j.votes.afterLeap), behindAt: j.now - BehindTicks,
 			}
-			// A challenger sheds no overdue ticks by having its base lowered.
-			if i < len(j.tenures) && j.tenures[i] != nil && j.tenures[i].Executor == seat.Executor && !j.tenures[i].Started {
+			// A challenger sheds no overdue ticks by beginning again.
+			if i < len(j.tenures) && j.tenures[i] != nil && j.tenures[i].Executor == seat.Executor {
 				tenures[i].OverdueTicks = j.tenures[i].OverdueTicks
 			}
 		}

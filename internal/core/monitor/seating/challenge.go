@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"ledgerline/internal/core/monitor/judge"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -57,9 +58,7 @@ func (d *draft) reviewChallengers() {
 			d.put(place, new(wire.Seat))
 			continue
 		}
-		// A seat that has just fallen vacant need not wait for one that lags to work off its backlog.
-		vacated := d.places[seat].Empty() && !d.state.Seats[seat].Empty()
-		if vacated && standing.Started && standing.Behind && d.othersSettle(seat) && len(d.entry.Promotions) == 0 {
+		if d.places[seat].Empty() && d.gainsByBeginningAgain(place, standing) && d.othersSettle(seat) && len(d.entry.Promotions) == 0 {
 			if afresh := d.candidate(named.Executor, seat); afresh != nil {
 				d.begin(place, afresh)
 			}
@@ -79,6 +78,14 @@ func (d *draft) reviewChallengers() {
 			d.contests[seat] = contest{}
 		}
 	}
+}
+
+// gainsByBeginningAgain reports whether a vacant seat is better filled from a fresh checkpoint than by waiting for a challenger
+// to work off its backlog. One that was named for the vacancy must have lost ground since it started, or it might never get further.
+func (d *draft) gainsByBeginningAgain(place int, standing judge.Standing) bool {
+	namedEarlier := standing.Since < d.contests[d.places[place].Challenges].heldAt
+	lostGround := standing.Proved && d.judge.Behind(place) >= standing.ProvedAt-standing.Since+judge.BehindTicks
+	return standing.Started && standing.Behind && (namedEarlier || lostGround)
 }
 
 // challenge names a challenger for a seat that wants one and has none, or a rival for one that is not ready in time.

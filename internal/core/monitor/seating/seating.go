@@ -32,9 +32,11 @@ const (
 	// trustedTicks is how long a proved challenger waits for the copy that the operator has trusted.
 	trustedTicks = 5 * node.Second
 	// A late holder that is catching up is spared until it has been owing for reprieveTicks, and no longer, since
-	// a liar can catch up slowly too. If its challenger has lagged as well, it has recoveryTicks from the end of that.
+	// a liar can catch up slowly too. If its challenger or another variant has lagged as well, it has recoveryTicks
+	// from the end of that, and may stop gaining for up to falterTicks at a time.
 	reprieveTicks = 4 * node.Second
-	recoveryTicks = 20 * node.Second
+	recoveryTicks = 10 * node.Second
+	falterTicks   = node.Second
 	// lingerTicks is how long challengers stay once their seat is in order, in case it lapses again.
 	lingerTicks = 10 * node.Second
 )
@@ -55,6 +57,8 @@ type Seating struct {
 type contest struct {
 	// endsAt is lingerTicks after the seat was last in trouble.
 	endsAt node.Ticks
+	// heldAt is when the seat last had a holder.
+	heldAt node.Ticks
 	// tried are the executors that have been named, and rivalAt is when another may be.
 	tried   []string
 	rivalAt node.Ticks
@@ -95,6 +99,9 @@ func (s *Seating) Decide(entry *wire.Control) {
 	for seat := range wire.SeatCount {
 		if d.inTrouble(seat) {
 			d.contests[seat].endsAt = d.now + lingerTicks
+		}
+		if !d.state.Seats[seat].Empty() {
+			d.contests[seat].heldAt = d.now
 		}
 		d.changeHolder(seat)
 	}
@@ -142,9 +149,10 @@ func (d *draft) outdoes(challenger *wire.Seat, holder judge.Standing) bool {
 		// One that has only just been proved has not had the time to fall behind with anything.
 		return d.now-standing.ProvedAt >= judge.BehindTicks
 	}
-	excused := standing.LaggedAt != 0 && d.now-standing.LaggedAt < recoveryTicks
-	spared := holder.Gains && (d.now-holder.OwingSince < reprieveTicks || excused)
-	return standing.KeepsPace && !spared
+	reprieved := holder.Gains && d.now-holder.OwingSince < reprieveTicks
+	// The load is lowered when two variants lag, so a rival that keeps the pace afterwards has shown little.
+	recovers := d.judge.Within(recoveryTicks, max(standing.LaggedAt, holder.TwoLaggedAt)) && d.judge.Within(falterTicks, holder.GainedAt)
+	return standing.KeepsPace && !reprieved && !recovers
 }
 
 // isNoBetter reports whether a challenger has failed its trial against a late holder that still votes.
