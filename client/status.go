@@ -110,6 +110,7 @@ type Ejection struct {
 	// Rebuilt says that the executor's key was retired, and its data set aside.
 	Rebuilt bool `json:"rebuilt"`
 	// RestoredMS is the time from its first omission, or else from the ejection, to three-way voting, and nil until then.
+	// It is nil again if a seat then lags for longer than three had voted.
 	RestoredMS *uint32    `json:"restored_ms,omitempty"`
 	Evidence   []Evidence `json:"evidence,omitempty"`
 }

@@ -1,12 +1,14 @@
 package cell
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"ledgerline/client"
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/fault"
 )
 
@@ -43,7 +45,7 @@ type Incident struct {
 type Ejection struct {
 	client.Ejection
 	// Seen is when the status first listed it, and Restored when the status
-	// next showed three seats voting.
+	// next showed three seats voting, and that lasted.
 	Seen, Restored time.Time
 	// False says that the node had no fault, or only a pause of up to 300 ms.
 	False bool
@@ -229,7 +231,7 @@ func (b *book) timeToOust(in *Incident, now time.Time) time.Duration {
 	}
 	for _, s := range b.seatings[after:] {
 		if s.threeWay && !slices.Contains(s.variants, in.Variant) {
-			return s.from.Sub(in.Effect)
+			return span(in.Effect, b.lasting(in.Effect, s.from, now), now)
 		}
 	}
 	return span(in.Effect, time.Time{}, now)
@@ -329,6 +331,38 @@ func (b *book) observeVoting(now time.Time, threeWay bool) {
 	}
 }
 
+// lasting takes a time at which three seats voted again after some trouble was noticed. It returns the first from then on
+// after which that lasted, or zero. An outage that follows a further fault is that fault's.
+func (b *book) lasting(noticed, restored, now time.Time) time.Time {
+	var lapsed time.Duration
+	for _, o := range b.outages {
+		if restored.IsZero() || o.from.Before(restored) {
+			continue
+		}
+		if b.faultBetween(noticed, o.from) || b.findingBetween(restored, o.from.Add(firstOmission)) { // an ejection may be listed a moment later
+			break
+		}
+		held := o.from.Sub(restored) - lapsed
+		lapsed += cmp.Or(o.to, now).Sub(o.from)
+		if !wire.Lasted(held, lapsed) {
+			restored = o.to
+			lapsed = 0
+		}
+	}
+	return restored
+}
+
+func (b *book) faultBetween(from, to time.Time) bool {
+	return slices.ContainsFunc(b.incidents, func(in *Incident) bool { return between(from, in.Began, to) || between(from, in.Effect, to) })
+}
+
+// findingBetween reports whether a seat was lost to a death or a lie, which one lasting fault can cause again and again.
+func (b *book) findingBetween(from, to time.Time) bool {
+	return slices.ContainsFunc(b.ejections, func(e Ejection) bool { return e.WasSeated && e.Reason != "late" && between(from, e.Seen, to) })
+}
+
+func between(from, t, to time.Time) bool { return t.After(from) && !t.After(to) }
+
 // explains reports whether in was done to e's node, not long before.
 func (in *Incident) explains(e *Ejection) bool {
 	victim := in.strikes(e.Node) || in.Node == "" && (in.Target == EveryMachine || in.Variant == e.Variant)
@@ -349,6 +383,7 @@ func (b *book) account(now time.Time) Account {
 	}
 	for i := range a.Ejections {
 		e := &a.Ejections[i]
+		e.Restored = b.lasting(e.Seen, e.Restored, now)
 		if !b.excused && e.Reason != "operator" {
 			a.judge(e)
 		}
@@ -364,7 +399,7 @@ func (b *book) account(now time.Time) Account {
 			a.LongOutages = append(a.LongOutages, a.explain(o, now))
 		}
 		if in := a.lastBefore(o.from, func(in *Incident) bool { return in.Ended.IsZero() || o.from.Sub(in.Ended) <= aftermath }); in != nil && in.Restore == 0 {
-			in.Restore = span(in.onset(o.from), o.to, now)
+			in.Restore = span(in.onset(o.from), b.lasting(o.from, o.to, now), now)
 		}
 	}
 	for i := range a.Incidents {

@@ -114,6 +114,35 @@ func TestAccount(t *testing.T) {
 	}
 }
 
+func TestThreeVotesAreRestoredOnlyIfTheyLast(t *testing.T) {
+	for name, c := range map[string]struct {
+		afterwards func(*script)
+		restore    time.Duration
+	}{
+		"the successor is level only once": {func(s *script) { s.voting(1400, 2); s.voting(1600, 3) }, 1500 * time.Millisecond},
+		"it falls behind slowly":           {func(s *script) { s.voting(3500, 2); s.voting(10_000, 3) }, 9900 * time.Millisecond},
+		"it never catches up":              {func(s *script) { s.voting(3500, 2) }, Never},
+		"a short stall":                    {func(s *script) { s.voting(3500, 2); s.voting(4500, 3) }, 400 * time.Millisecond},
+		"trouble long after":               {func(s *script) { s.voting(11_000, 2) }, 400 * time.Millisecond},
+		"the successor dies too":           {func(s *script) { s.eject(900, "e2", "dead"); s.voting(1200, 3) }, 400 * time.Millisecond},
+		"a further fault": {func(s *script) {
+			s.fault(600, On(Pause, "e2").Lasting(time.Second))
+			s.voting(1100, 2)
+			s.voting(1700, 3)
+		}, 400 * time.Millisecond},
+	} {
+		s := newScript()
+		s.fault(100, On(Kill, "e1"))
+		s.eject(200, "e1", "dead")
+		s.voting(500, 3)
+		c.afterwards(s)
+		got := s.account(at(30_000)).Incidents[0].Restore
+		if got != c.restore {
+			t.Errorf("%s: restored in %v, want %v", name, got, c.restore)
+		}
+	}
+}
+
 func TestAFaultFindsAVariantThatHasNoSeat(t *testing.T) {
 	s := Status{Nodes: []Node{
 		{ID: "e1", Role: "active", Variant: "a"}, {ID: "e2", Role: "active", Variant: "b"}, {ID: "e3", Role: "active", Variant: "c"},

@@ -473,7 +473,9 @@ func (c *cell) describe(control *wire.Control, before []*wire.Seat) (lines []str
 	add(control.Quarantined != nil, "quarantine %q", control.GetQuarantined())
 	add(control.Trusted != nil, "trust %q", control.GetTrusted())
 	if len(control.Restorations) > 0 {
-		add(true, "three-way voting is back after %d ms", control.Restorations[0].RestoredMs)
+		withdrawn := control.Restorations[0].Withdraws()
+		add(withdrawn, "three-way voting has not lasted")
+		add(!withdrawn, "three-way voting is back after %d ms", control.Restorations[0].RestoredMs)
 	}
 	return lines
 }

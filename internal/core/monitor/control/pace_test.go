@@ -161,3 +161,18 @@ func TestAChallengerThatLosesGroundForAVacantSeatBeginsAgain(t *testing.T) {
 		t.Errorf("the seat is filled after %v: %s", took.Duration(), c.status())
 	}
 }
+
+func TestSeatsThatLagTogetherStillVote(t *testing.T) {
+	c := loadedCell("a1", "b1", "c1")
+	c.setSpeed(750, "*")
+	for range 8 * node.Second {
+		c.runAt(fullLoad, 1)
+		if c.control.View().Voting != wire.SeatCount {
+			t.Fatalf("with a backlog of %v: %s", c.judge.Unsettled().Age.Duration(), c.status())
+		}
+	}
+	c.obey(t, "*: become mute", "run 600ms")
+	if c.control.View().Voting != 0 {
+		t.Errorf("no vote arrives: %s", c.status())
+	}
+}

@@ -93,6 +93,7 @@ type tenure struct {
 	Standing
 	// voted is the last round that it has voted on, and matched the last on which another variant agreed.
 	voted, matched uint64
+	matchedAt      node.Ticks
 	// provesAt is the first round that proves it: an older one shows only that it has begun to replay.
 	provesAt  uint64
 	omissions [len(obligationNames)]omission
@@ -227,9 +228,15 @@ func (j *Judge) Seated() (n int) {
 }
 
 // Voting counts the holders that are not behind, and whose votes on fresh rounds are arriving and matching.
+// Fresh rounds are those that the cell is answering, however long these have queued.
 func (j *Judge) Voting() (n uint32) {
 	for _, t := range j.holders() {
-		if t != nil && t.Ready() && j.votes.backlogAfter(t.matched, j.now).Age <= BehindTicks {
+		if t == nil || !t.Ready() {
+			continue
+		}
+		arriving := j.votes.stall(mark{t.matched, t.matchedAt}, j.now) <= BehindTicks
+		fresh := j.votes.backlogAfter(t.matched, j.now).Age <= j.Unsettled().Age+BehindTicks
+		if arriving && fresh {
 			n++
 		}
 	}

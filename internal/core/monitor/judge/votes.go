@@ -157,7 +157,10 @@ func (j *Judge) count(number uint64, r *round) {
 				claim.Evidence.statement, first.Evidence.statement, second.Evidence.statement)
 			continue
 		}
-		t.matched = max(t.matched, number)
+		if number > t.matched {
+			t.matched = number
+			t.matchedAt = j.now
+		}
 		if !t.Proved && number >= t.provesAt {
 			t.Proved = true
 			t.ProvedAt = j.now

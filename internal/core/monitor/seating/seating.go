@@ -14,7 +14,6 @@ package seating
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"ledgerline/internal/core/monitor/census"
 	"ledgerline/internal/core/monitor/judge"
@@ -49,8 +48,9 @@ type Seating struct {
 	judge  *judge.Judge
 	draw   func() uint64
 
-	contests [wire.SeatCount]contest
-	orders   orders
+	contests     [wire.SeatCount]contest
+	orders       orders
+	restorations []restoration
 }
 
 // contest is the search for one seat's next holder.
@@ -294,23 +294,6 @@ func (d *draft) considerQuarantine(e *wire.Ejection) {
 		if !holds && earlier.Variant == e.Variant && earlier.WasSeated && earlier.IsForALie() && earlier.Rebuild && earlier.Serial > d.state.Pardoned {
 			d.entry.Quarantined = new(e.Variant)
 		}
-	}
-}
-
-// noteRestored records how long three-way voting took to return.
-func (d *draft) noteRestored() {
-	if len(d.entry.Ejections) > 0 || d.judge.Voting() < wire.SeatCount {
-		return
-	}
-	for _, e := range d.state.Ejections {
-		if e.WasSeated && e.RestoredMs == nil {
-			took := time.Duration(d.state.WallTime-e.WallTime) + node.Tick
-			restoration := &wire.Restoration{Serial: e.Serial, RestoredMs: e.OwedMs + uint32(took.Milliseconds())}
-			d.entry.Restorations = append(d.entry.Restorations, restoration)
-		}
-	}
-	if d.state.Trusted != "" {
-		d.entry.Trusted = new("")
 	}
 }
 

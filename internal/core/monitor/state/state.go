@@ -297,6 +297,9 @@ func (s *State) restore(r *wire.Restoration) {
 		if ejection.Serial == r.Serial {
 			s.Ejections[i] = proto.CloneOf(ejection)
 			s.Ejections[i].RestoredMs = new(r.RestoredMs)
+			if r.Withdraws() {
+				s.Ejections[i].RestoredMs = nil
+			}
 		}
 	}
 }
