@@ -60,7 +60,9 @@ type CellStatus struct {
 	// this, in the cell's own numbers. This release gives the highest number, since no lower bound is sure.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
 	// How much of the cell's capacity is in use: of its pace when it was last full, or else of its rated load.
-	LoadPercent   uint32 `protobuf:"varint,840,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
+	LoadPercent uint32 `protobuf:"varint,840,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
+	// About how much the median executor's disk has free beyond its reserve. Absent if that is not known.
+	RoomBytes     *uint64 `protobuf:"varint,1390,opt,name=room_bytes,json=roomBytes,proto3,oneof" json:"room_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +247,13 @@ func (x *CellStatus) GetLostBelow() uint64 {
 func (x *CellStatus) GetLoadPercent() uint32 {
 	if x != nil {
 		return x.LoadPercent
+	}
+	return 0
+}
+
+func (x *CellStatus) GetRoomBytes() uint64 {
+	if x != nil && x.RoomBytes != nil {
+		return *x.RoomBytes
 	}
 	return 0
 }
@@ -1280,7 +1289,7 @@ var File_api_status_proto protoreflect.FileDescriptor
 
 const file_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x82\x06\n" +
+	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb6\x06\n" +
 	"\n" +
 	"CellStatus\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
@@ -1308,7 +1317,11 @@ const file_api_status_proto_rawDesc = "" +
 	"\rnot_answering\x18\xaa\x01 \x01(\bR\fnotAnswering\x12\x1e\n" +
 	"\n" +
 	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\"\n" +
-	"\fload_percent\x18\xc8\x06 \x01(\rR\vloadPercent\"\xdd\x01\n" +
+	"\fload_percent\x18\xc8\x06 \x01(\rR\vloadPercent\x12#\n" +
+	"\n" +
+	"room_bytes\x18\xee\n" +
+	" \x01(\x04H\x00R\troomBytes\x88\x01\x01B\r\n" +
+	"\v_room_bytes\"\xdd\x01\n" +
 	"\aTraffic\x122\n" +
 	"\n" +
 	"read_waits\x18\x01 \x03(\v2\x13.ledgerline.v1.WaitR\treadWaits\x124\n" +
@@ -1464,6 +1477,7 @@ func file_api_status_proto_init() {
 	if File_api_status_proto != nil {
 		return
 	}
+	file_api_status_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_status_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -52,9 +52,11 @@ func reach(ctx context.Context, c *client.Client, id, where string) (s *Store, e
 	return s, nil
 }
 
-// presentAssignment returns the first cell's, which speaks for the cluster.
+// presentAssignment returns the first cell's, which speaks for the cluster. While that is down, any other's will do.
+// They differ only during an Assign, and each save asks its own cell again.
 func presentAssignment(ctx context.Context, c *client.Client) (assignment, error) {
-	a, err := readAssignment(ctx, c, 0)
+	value, err := c.RootXattr(ctx, meta.StoreXattr)
+	a, err := parseAssignment(c, value, err)
 	if err == nil && a.ID == "" {
 		err = ErrNoStore // the first Assign did not finish
 	}

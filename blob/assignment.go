@@ -57,6 +57,14 @@ func rootOf(cell int) uint64 { return uint64(cell)*(meta.MaxNumber+1) | meta.Roo
 // readAssignment fails with ErrNoStore if a cell has none that this cluster made.
 func readAssignment(ctx context.Context, c *client.Client, cell int) (assignment, error) {
 	reply, err := c.Do(ctx, &meta.Request{Op: meta.OpGetXattr, At: rootOf(cell), Name: meta.StoreXattr})
+	if err != nil {
+		return parseAssignment(c, "", err)
+	}
+	return parseAssignment(c, reply.Value, nil)
+}
+
+// parseAssignment takes the answer to a read of meta.StoreXattr.
+func parseAssignment(c *client.Client, value string, err error) (assignment, error) {
 	if errors.Is(err, meta.NoAttribute) {
 		return assignment{}, ErrNoStore
 	}
@@ -64,7 +72,7 @@ func readAssignment(ctx context.Context, c *client.Client, cell int) (assignment
 		return assignment{}, fmt.Errorf("asking the root for the cluster's store: %w", err)
 	}
 	var a assignment
-	err = json.Unmarshal([]byte(reply.Value), &a)
+	err = json.Unmarshal([]byte(value), &a)
 	public := withoutSecrets(a.Where)
 	a.Where, a.showsSecret = public, public != a.Where
 	switch {

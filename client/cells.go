@@ -140,7 +140,7 @@ func (c *Client) hedge(ctx context.Context, first func(context.Context) answer, 
 		case other, more := <-others:
 			if !more {
 				others = nil
-			} else if other.err == nil && suffices(other) {
+			} else if suffices(other) {
 				return other
 			}
 		}

@@ -78,6 +78,8 @@ type Client struct {
 	homes  homes
 	trips  atomic.Int64
 	making chan struct{} // holds a value while a volume is being made
+	// offerTime is usualOfferTime, except in tests.
+	offerTime time.Duration
 }
 
 // Dial connects to a gateway of any cell, and gives up when ctx or the patience
@@ -90,7 +92,7 @@ func Dial(ctx context.Context, config *Config, options Options) (*Client, error)
 	caller, _ := pki.CallerOf(identity.Certificate) // a gateway has the better error
 	c := &Client{
 		identity: identity, uid: caller.UID, admin: caller.Admin, preferred: options.Gateway, patience: cmp.Or(options.Patience, defaultPatience),
-		linked: make(chan struct{}, 1), making: make(chan struct{}, 1),
+		linked: make(chan struct{}, 1), making: make(chan struct{}, 1), offerTime: usualOfferTime,
 	}
 	c.known.Store(new([]*cell))
 	c.learn(config.Cells)

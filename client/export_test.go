@@ -45,3 +45,6 @@ func HasCall(c *Client, op meta.Op) bool {
 	}
 	return false
 }
+
+// AwaitEveryOffer has a client place volumes as if no cell were ever slow.
+func AwaitEveryOffer(c *Client) { c.offerTime = c.patience }

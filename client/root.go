@@ -34,11 +34,7 @@ func (t *trip) atTop(ctx context.Context, p place) (*meta.Reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	reply, err := t.sendGuarded(ctx, cell, r)
-	if err == nil && r.Op == meta.OpSetAttr && r.Set&(meta.SetMode|meta.SetUID) != 0 {
-		t.client.vouch(ctx, name, &reply.Attr)
-	}
-	return reply, err
+	return t.sendGuarded(ctx, cell, r)
 }
 
 // errNoEntry is the meta.NotFound that needs no explaining.
@@ -182,17 +178,11 @@ func (t *trip) byHandle(ctx context.Context, in *cell) (*meta.Reply, error) {
 
 // atRoot routes a request for the root itself, of which every cell has one. A write goes first to the given cell.
 func (t *trip) atRoot(ctx context.Context, first *cell) (*meta.Reply, error) {
-	cells := t.client.cells()
 	switch t.Op {
 	case meta.OpList:
 		return t.listRoot(ctx)
 	case meta.OpStat:
-		read := &meta.Request{Op: meta.OpStat, As: t.As}
-		a := t.client.hedge(ctx, func(ctx context.Context) (a answer) {
-			a.reply, a.err = cells[0].do(ctx, nil, read)
-			return a
-		}, read, func(answer) bool { return true })
-		return a.reply, a.err
+		return t.client.askAnyRoot(ctx, &meta.Request{Op: meta.OpStat, As: t.As})
 	case meta.OpWatch, meta.OpChanges:
 		return nil, fmt.Errorf("%w: each cell has its own feed, so watch the volumes", meta.CrossVolume)
 	}
@@ -229,6 +219,26 @@ func (t *trip) atRoot(ctx context.Context, first *cell) (*meta.Reply, error) {
 		}
 	}
 	return reply, err
+}
+
+// askAnyRoot reads the first cell's root, or another's if that is slow or down.
+func (c *Client) askAnyRoot(ctx context.Context, read *meta.Request) (*meta.Reply, error) {
+	a := c.hedge(ctx, func(ctx context.Context) (a answer) {
+		a.reply, a.err = c.cells()[0].do(ctx, nil, read)
+		return a
+	}, read, func(a answer) bool {
+		return a.err == nil || a.err == meta.NotPermitted // which is about the certificate, and so alike everywhere
+	})
+	return a.reply, a.err
+}
+
+// RootXattr returns an extended attribute that the root has in every cell, such as
+// meta.StoreXattr. It is the first cell's, or another's if that is slow or down.
+func (c *Client) RootXattr(ctx context.Context, name string) (string, error) {
+	if len(c.cells()) == 1 {
+		return c.GetXattr(ctx, "/", name)
+	}
+	return valueOf(c.askAnyRoot(ctx, &meta.Request{Op: meta.OpGetXattr, Name: name}))
 }
 
 // listRoot merges a page of every cell's root, and leaves out the forwards.

@@ -111,3 +111,19 @@ func TestAHiddenDigestCannotBeSet(t *testing.T) {
 	u := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample)
 	expect(t, errorOf(u.Create(t.Context(), "/copy", 0o644, client.Content{Size: 1, Digest: meta.HiddenDigest})), meta.Invalid)
 }
+
+func TestANewClientFindsAnotherUsersVolumeWithoutTheFirstCell(t *testing.T) {
+	cells, _ := threeCells(t)
+	owner := join(t, cells[0], gatewaytest.User, ample)
+	must(owner.MakeVolume(t.Context(), "/films", 0o755, "cell-1"))
+	must(owner.Mkdir(t.Context(), "/films/silent", 0o755))
+	must(0, owner.Rename(t.Context(), "/films/silent", "/silent", 0))
+	cells[0].Gateways[0].Kill()
+	newcomer := join(t, cells[0], gatewaytest.Admin, 2*time.Second)
+	for _, path := range []string{"/films", "/silent"} {
+		_, err := newcomer.client.Stat(t.Context(), path)
+		if err != nil {
+			t.Errorf("%s, in a cell that serves, cannot be found: %v", path, err)
+		}
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	forwards "ledgerline/internal/core/forward"
 	"ledgerline/meta"
@@ -60,7 +59,7 @@ type home struct {
 func (t *trip) find(ctx context.Context, name string) (home, error) {
 	c, read := t.client, &meta.Request{Op: meta.OpStat, Path: name, As: t.As}
 	found := c.hedge(ctx, func(ctx context.Context) answer { return c.followForwards(ctx, read) }, read, func(a answer) bool {
-		return a.cell.showsHome(ctx, name, &a.reply.Attr)
+		return a.err == nil && a.cell.showsHome(ctx, name, &a.reply.Attr)
 	})
 	if found.err != nil && found.err != meta.NotFound {
 		return home{}, found.err
@@ -79,21 +78,15 @@ func (t *trip) find(ctx context.Context, name string) (home, error) {
 
 // followForwards returns the first answer that is not a forward which counts.
 func (c *Client) followForwards(ctx context.Context, read *meta.Request) (a answer) {
-	next := forward{cell: c.homes.recall(read.Path).cell}
-	// Only a name that keeps moving, or a forgery, leads through a cell twice.
-	for range meta.MaxSymlinks + len(c.cells()) {
-		if a.cell, a.err = c.cell(next.cell); a.err == nil {
+	_, err := forwards.Follow(read.Path, c.homes.recall(read.Path).cell, len(c.cells()), func(index int) (*meta.Attr, error) {
+		a.cell, a.err = c.cell(index)
+		if a.err == nil {
 			a.reply, a.err = a.cell.do(ctx, nil, read)
 		}
-		if a.err != nil || a.reply.Attr.Inode == next.obsoletes {
-			return a
-		}
-		var ok bool
-		if next, ok = forwardIn(&a.reply.Attr); !ok {
-			return a
-		}
-	}
-	return answer{err: fmt.Errorf("%w: the forwards of /%s lead nowhere", meta.Loop, read.Path)}
+		return attrOf(a.reply, a.err)
+	})
+	a.err = err
+	return a
 }
 
 // vacancy returns the home of a name that is free, ready for it to be made there.
@@ -195,7 +188,7 @@ func (t *trip) isOperator() bool {
 // is made in the home that its name has.
 const maxRaces = 8
 
-// makeVolume makes a top-level directory, in the cell that is wanted or else the emptiest.
+// makeVolume makes a top-level directory, in the cell that is wanted or else one with the most room.
 func (t *trip) makeVolume(ctx context.Context, name string) (*meta.Reply, error) {
 	if t.IfVersion != 0 {
 		return nil, fmt.Errorf("%w: the root has a version in each cell", meta.CrossVolume)
@@ -220,7 +213,7 @@ func (t *trip) makeVolume(ctx context.Context, name string) (*meta.Reply, error)
 		to = from
 	default:
 		t.races++
-		to, r.IfVersion = t.emptiest(ctx, from)
+		to, r.IfVersion = t.roomiest(ctx, from)
 	}
 	if err == nil {
 		err = t.move(ctx, name, from, to)
@@ -232,33 +225,13 @@ func (t *trip) makeVolume(ctx context.Context, name string) (*meta.Reply, error)
 		return nil, err
 	}
 	reply, err := t.send(ctx, to, r)
-	if err == nil {
-		t.client.vouch(ctx, name, &reply.Attr)
-	}
 	if err == meta.Exists || err == meta.VersionMismatch && r.IfInode <= meta.Root {
-		err = errAgain // it may have met a forward, or the cell is no longer the emptiest
+		err = errAgain // it may have met a forward, or the cell is no longer the best
 	}
 	return reply, err
 }
 
-// emptiest returns the cell with the fewest volumes, among those that answer
-// promptly, and the version of its root. A tie goes to the name's present home.
-func (t *trip) emptiest(ctx context.Context, present *cell) (best *cell, version uint64) {
-	ctx, cancel := context.WithTimeout(ctx, 2*hedgeAfter)
-	defer cancel()
-	best, fewest := present, uint64(math.MaxUint64)
-	for a := range t.client.askAll(ctx, &meta.Request{Op: meta.OpStat, As: t.As}) {
-		if a.err != nil {
-			continue
-		}
-		if root := &a.reply.Attr; root.Nlink < fewest || root.Nlink == fewest && a.cell == present {
-			best, fewest, version = a.cell, root.Nlink, root.Version
-		}
-	}
-	return best, version
-}
-
-// MakeVolume makes a top-level directory in the named cell. Mkdir chooses the emptiest.
+// MakeVolume makes a top-level directory in the named cell. Mkdir chooses one with the most room.
 func (s *Session) MakeVolume(ctx context.Context, path string, mode uint32, cell string) (_ *meta.Attr, err error) {
 	t := newTrip(s.client, s, &meta.Request{Op: meta.OpMkdir, Path: path, Mode: mode})
 	if !(place{at: &t.At, path: &t.Path}).topLevel() {

@@ -45,6 +45,8 @@ One race could not be closed. A `Rename` cannot guard its target, which may have
 would replace it. So only a directory, which fails on a symlink, may replace a top-level entry.
 
 "Emptiest" counts volumes, which is each root's link count. No read tells how many files a cell holds.
+That sent volumes to cells whose disks were full. Wardens now report their disks' room, and the count decides only among the cells within a quarter of the most.
+The most room alone would send a whole run of new volumes to one cell, since each takes its room only later, and would choose by noise among cells that share a disk.
 
 ## What it costs
 

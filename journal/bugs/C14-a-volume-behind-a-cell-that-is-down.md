@@ -24,3 +24,8 @@ A path beneath a top-level name that does not exist takes more reads. If a volum
 ## Attacked
 
 A second reader ran the original reproduction, which passes, and found no other way to the same harm by reading.
+
+## C14a: no mount could start
+
+A mount asked the first cell for the store of contents. Every cell's root has that assignment, and each save already checks its own cell's. So `blob.Open` now takes any cell's if the first is slow or down.
+`mount.TestAMountStartsWithoutTheFirstCell` replaces the script that showed it.

@@ -49,3 +49,19 @@ A third reader attacked the vouching, on pretend cells. A user renamed her vouch
 No client then believed her stale record, since the forward stays. Nor did her own write of the attribute do harm. With 300 records the first and the last volume were found, and `/` lists no such attribute, since the first cell has none.
 **A root that is held takes no record.** The `mkdir` or `chmod` succeeds, and the volume is as in C4a. By reading, a user of a shared mount can push the others' records out by making 4,096 volumes,
 and one can write her own record if an administrator takes the sticky bit from the root, which is believed once that is put back.
+
+## C4a: gateways vouch
+
+A user's word is what a forger has, but a gateway is trusted and can read the first cell. So the vouching has moved from administrators' clients to the gateways of the volume's cell, and the clients' code is deleted.
+A gateway follows the name's forwards by voted reads through the other cells' gateways, and writes the same digest as before, which the last release's clients believe too.
+It holds back the answer to the write for up to 2 s meanwhile. A sweep each minute covers older volumes, those made through gRPC, and failures. It also drops the vouchers of volumes that are gone, so none is pushed out any more.
+Rules 6 let an operator write that attribute in a root that is held.
+
+| Rejected by argument | Why |
+|---|---|
+| A voted rule against top-level names that a gateway has not checked | It needs a flag on every write and a change in each variant, and older strays would still need a sweep. |
+| A signed statement of the first cell, in an attribute of the volume | Users would see and copy it, a locked volume takes none, and it would end with a rotation of keys. |
+| Gateways keep the first cell's forwards in memory | A gateway that restarts during the outage has none. |
+| Only the sweep | A volume would be out of reach if the first cell failed within a minute of its making. |
+
+A cell records at most 4,096 vouchers, and later volumes wait for the first cell as before. No new top-level name can be made while the first cell is down, since only that cell knows whether it has the name.

@@ -1,6 +1,9 @@
 package wire
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // ShortOfSpace returns the nodes whose disks are down to their reserve, if the cell must stop growing for them.
 func (v *View) ShortOfSpace() []string { return v.lacking((*Process).GetShortOfSpace) }
@@ -25,4 +28,19 @@ func (v *View) lacking(lacks func(*Process) bool) (short []string) {
 		return nil
 	}
 	return short
+}
+
+// RoomBytes returns how much the median executor's disk has free beyond its reserve, so that no one variant or machine decides.
+func (v *View) RoomBytes() (bytes uint64, known bool) {
+	var rooms []uint64
+	for _, m := range v.GetMembers() {
+		if m.Variant != "" && m.Process != nil && m.Process.RoomBytes != nil {
+			rooms = append(rooms, *m.Process.RoomBytes)
+		}
+	}
+	if len(rooms) == 0 {
+		return 0, false
+	}
+	slices.Sort(rooms)
+	return rooms[(len(rooms)-1)/2], true
 }

@@ -6969,6 +6969,8 @@ type Process struct {
 	// An executor's or a monitor's disk has no more than its reserve left, or no more than half of that.
 	ShortOfSpace bool `protobuf:"varint,623,opt,name=short_of_space,json=shortOfSpace,proto3" json:"short_of_space,omitempty"`
 	NearlyFull   bool `protobuf:"varint,624,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	// About how much that disk has free beyond its reserve.
+	RoomBytes *uint64 `protobuf:"varint,1390,opt,name=room_bytes,json=roomBytes,proto3,oneof" json:"room_bytes,omitempty"`
 	// How much of its disk an executor may fill with checkpoints for others. The last release's warden does not say.
 	KeepBytes     *uint64 `protobuf:"varint,930,opt,name=keep_bytes,json=keepBytes,proto3,oneof" json:"keep_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -7157,6 +7159,13 @@ func (x *Process) GetNearlyFull() bool {
 		return x.NearlyFull
 	}
 	return false
+}
+
+func (x *Process) GetRoomBytes() uint64 {
+	if x != nil && x.RoomBytes != nil {
+		return *x.RoomBytes
+	}
+	return 0
 }
 
 func (x *Process) GetKeepBytes() uint64 {
@@ -8698,7 +8707,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05reach\x18\xd2\x01 \x01(\v2\x16.ledgerline.wire.ReachR\x05reach\"H\n" +
 	"\x05Reach\x12\x1c\n" +
 	"\tcertified\x18\x01 \x01(\x04R\tcertified\x12!\n" +
-	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xa1\x05\n" +
+	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xd5\x05\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -8728,7 +8737,11 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vnearly_full\x18\xf0\x04 \x01(\bR\n" +
 	"nearlyFull\x12#\n" +
 	"\n" +
-	"keep_bytes\x18\xa2\a \x01(\x04H\x00R\tkeepBytes\x88\x01\x01B\r\n" +
+	"room_bytes\x18\xee\n" +
+	" \x01(\x04H\x00R\troomBytes\x88\x01\x01\x12#\n" +
+	"\n" +
+	"keep_bytes\x18\xa2\a \x01(\x04H\x01R\tkeepBytes\x88\x01\x01B\r\n" +
+	"\v_room_bytesB\r\n" +
 	"\v_keep_bytes\"\x97\a\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +

@@ -43,7 +43,7 @@ func (d *acceptor) hear(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	}
 	h.answer()
 	err = d.addressThrottle.await(address)
-	if slices.Equal(hello.SupportedProtos, d.sisters.NextProtos) {
+	if len(hello.SupportedProtos) == 1 && slices.Contains(d.sisters.NextProtos, hello.SupportedProtos[0]) {
 		return d.sisters, err
 	}
 	return nil, err
@@ -63,8 +63,12 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		return nil, nil, err
 	}
 	secured := info.(credentials.TLSInfo)
-	if secured.State.NegotiatedProtocol == listProtocol {
+	switch secured.State.NegotiatedProtocol {
+	case listProtocol:
 		go d.gateway.serveList(conn)
+		return nil, nil, credentials.ErrConnDispatched
+	case rootProtocol:
+		go d.gateway.serveRoot(conn)
 		return nil, nil, credentials.ErrConnDispatched
 	}
 	caller, err := pki.CallerOf(secured.State.PeerCertificates[0])

@@ -20,10 +20,12 @@ type batch struct {
 }
 
 type batched struct {
-	tag        uint64
-	op         meta.Op
-	weight     meta.Weight
-	start, end int // in calls
+	tag uint64
+	op  meta.Op
+	// mayNeedVoucher is for withVoucher.
+	mayNeedVoucher bool
+	weight         meta.Weight
+	start, end     int // in calls
 }
 
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
@@ -50,6 +52,7 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 		return code
 	}
 	op, weight := decoded.Op, decoded.Weight()
+	mayNeedVoucher := b.pipeline.gateway.cellIndex > 0 && topNameOf(&decoded.Request) != ""
 	prefix := decoded.Prefix
 	if !who.admin {
 		// A short backlink has whoever names the file by its number list all names with
@@ -67,7 +70,7 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 		return meta.Overloaded
 	}
 	b.calls = calls
-	b.requests = append(b.requests, batched{tag, op, weight, start, len(calls)})
+	b.requests = append(b.requests, batched{tag, op, mayNeedVoucher, weight, start, len(calls)})
 	return meta.OK
 }
 
@@ -81,9 +84,9 @@ func check(call []byte) (meta.Op, meta.Weight, error) {
 // checkInto is check for a caller who wants the decoded call, which shares the call's memory.
 func checkInto(decoded *meta.Call, call []byte) error {
 	err := decoded.Decode(unsafe.String(unsafe.SliceData(call), len(call)))
-	if err == nil && decoded.Name == meta.StoreXattr && !decoded.Op.IsRead() && !decoded.Caller.Admin {
+	if err == nil && (decoded.Name == meta.StoreXattr || decoded.Name == meta.HomesXattr) && !decoded.Op.IsRead() && !decoded.Caller.Admin {
 		// The root's mode would protect it only for as long as nobody changed that.
-		err = fmt.Errorf("%w: only an administrator can name the store", meta.NotPermitted)
+		err = fmt.Errorf("%w: only an administrator can change %s", meta.NotPermitted, decoded.Name)
 	}
 	return err
 }
@@ -95,7 +98,11 @@ func (b *batch) submit() {
 		b.calls = nil
 	}
 	for i, r := range b.requests {
-		g.submit(who, voter.Request{Op: r.op, Weight: r.weight, Call: calls[r.start:r.end], To: b, Tag: uint64(i)})
+		request := voter.Request{Op: r.op, Weight: r.weight, Call: calls[r.start:r.end], To: b, Tag: uint64(i)}
+		if r.mayNeedVoucher {
+			request.To = g.withVoucher(who, request)
+		}
+		g.submit(who, request)
 	}
 }
 

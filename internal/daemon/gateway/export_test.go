@@ -1,6 +1,11 @@
 package gateway
 
-import "ledgerline/internal/core/node"
+import (
+	"context"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/meta"
+)
 
 // CheckSilences does what the lanes do every probeTime.
 func CheckSilences(actor node.Actor) {
@@ -31,3 +36,11 @@ func Indebt(actor node.Actor) {
 
 // SlowHandshakes cuts the ration to ten a second.
 func SlowHandshakes(actor node.Actor) { actor.(*gateway).handshakeLimiter.turns.SetLimit(10) }
+
+// Sweep does what a gateway does every sweepEvery.
+func Sweep(ctx context.Context, actor node.Actor) error { return actor.(*gateway).sweep(ctx) }
+
+// DoOwn sends a request as the gateway itself.
+func DoOwn(ctx context.Context, actor node.Actor, r meta.Request) (*meta.Reply, error) {
+	return actor.(*gateway).doOwn(ctx, r)
+}

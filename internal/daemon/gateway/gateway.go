@@ -60,7 +60,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, openConns, lanes, watchers, handshakeLimiter and the constant id, cells and cellIndex.
+// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, openConns, lanes, watchers, handshakeLimiter and the constant id, cells, cellIndex, credentials and vouchJobs.
 type gateway struct {
 	*voter.Voter
 	id     string
@@ -70,7 +70,9 @@ type gateway struct {
 	health *health.Server
 	cutOff atomic.Bool
 	// cellIndex is its own cell's among cells.
-	cellIndex int
+	cellIndex   int
+	credentials *pki.Credentials
+	vouchJobs   chan vouchJob
 	// cursorsHaveSlots says that the cell has been seen to follow rules 6.
 	cursorsHaveSlots atomic.Bool
 	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations.
@@ -121,6 +123,8 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: setting.Cells, post: post, now: env.Now, health: health.NewServer(), openConns: newOpenConns(), lanes: lanes}
 	g.queue = flow.NewQueue(g, env.Now)
 	g.cellIndex = setting.cellIndex()
+	g.credentials = setting.Credentials
+	g.vouchJobs = make(chan vouchJob, maxVouchJobs)
 	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
 	g.Cells = uint32(len(g.cells))
 	g.showHealth()
@@ -132,7 +136,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 		gateway: g, accounts: map[string]*account{}, addressThrottle: newAddressThrottle(), handshakes: handshakes{turn: make(chan struct{}, 1)},
 		pass: setting.Credentials.Trust.Pass(), sisters: g.openConns.guard(setting.Credentials.SisterConfig()),
 	}
-	d.sisters.NextProtos = []string{listProtocol}
+	d.sisters.NextProtos = []string{listProtocol, rootProtocol}
 	config.GetConfigForClient = d.hear
 	d.TransportCredentials = credentials.NewTLS(config)
 	server := grpc.NewServer(
@@ -151,6 +155,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	reflection.Register(server)
 	serving, stop := context.WithCancel(context.Background())
 	go g.followFirstCell(serving, setting)
+	go g.keepVouching(serving)
 	go func() {
 		err := server.Serve(listener)
 		stop()

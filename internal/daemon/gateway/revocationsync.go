@@ -3,7 +3,6 @@ package gateway
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -73,8 +72,7 @@ func (g *gateway) followFirstCell(ctx context.Context, setting *Setting) {
 	if first[0] == setting.Cell {
 		return
 	}
-	dialer := &tls.Dialer{NetDialer: &net.Dialer{Timeout: listPatience}, Config: setting.Credentials.ClientConfig(first[0])}
-	dialer.Config.NextProtos = []string{listProtocol}
+	dialer := g.sisterDialer(first[0], listProtocol)
 	addresses := first[1:]
 	for turn := 0; ; turn++ {
 		conn, err := dialer.DialContext(ctx, "tcp", addresses[turn%len(addresses)])

@@ -68,6 +68,9 @@ func (p picture) describe(s *api.CellStatus, admin bool) {
 	s.WallTime, s.LeaseTimeMs, s.Counters = timestamp(v.WallTime), v.LeaseTime, countersOf(v.Counters)
 	s.LostBelow = v.LostBelow
 	s.LoadPercent = v.Budget.GetUsedPercent()
+	if room, known := v.RoomBytes(); known {
+		s.RoomBytes = &room
+	}
 	s.Rules = v.Rules
 	s.AttestedRules = v.AttestedRules
 	for _, member := range v.Members {

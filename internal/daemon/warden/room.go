@@ -19,6 +19,8 @@ const (
 	storeParts = 10
 	// hogFactor is how much larger than all other variants' folders together one variant's can honestly be.
 	hogFactor = 4
+	// The monitors hear of a disk's room when that has changed by one part in roomParts.
+	roomParts = 64
 	// remeasureEvery spaces the walks of the folders while the answer stays the same.
 	remeasureEvery = 5 * time.Second
 )
@@ -44,10 +46,18 @@ func (sv *supervisor) gauge(ctx context.Context) {
 		}
 		short = short && taken.isShort(free, total)
 		nearlyFull := short && free+taken.hogged < taken.reserve(total)/2
+		sv.reportRoom(free + taken.hogged - min(free+taken.hogged, taken.reserve(total)))
 		if short != was || nearlyFull != sv.read().nearlyFull {
 			sv.log.Warn("the room on the disk has changed", "short", short, "free", free)
 			sv.update(func(s *state) { s.shortOfSpace, s.nearlyFull = short, nearlyFull })
 		}
+	}
+}
+
+func (sv *supervisor) reportRoom(bytes uint64) {
+	told := sv.read().roomBytes
+	if told == nil || max(bytes, *told)-min(bytes, *told) > bytes/roomParts {
+		sv.update(func(s *state) { s.roomBytes = &bytes })
 	}
 }
 

@@ -68,6 +68,7 @@ type supervisor struct {
 type state struct {
 	pid                           int
 	instance, exited, incarnation uint64
+	roomBytes                     *uint64 // nil until it has been gauged
 	shortOfSpace, nearlyFull      bool
 	damaged                       bool
 	decommissioned, terminated    uint64
@@ -134,7 +135,7 @@ func (sv *supervisor) describe() *wire.Process {
 		Id: sv.node.ID, Machine: sv.node.Machine, Dir: string(sv.folder), MetricsAddress: sv.node.Metrics,
 		Pid: uint32(s.pid), Instance: s.instance, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
 		Site: sv.group.config.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated, Unconfined: s.unconfined,
-		SetAside: s.setAside, Waiting: s.waiting, ShortOfSpace: s.shortOfSpace, NearlyFull: s.nearlyFull,
+		SetAside: s.setAside, Waiting: s.waiting, ShortOfSpace: s.shortOfSpace, NearlyFull: s.nearlyFull, RoomBytes: s.roomBytes,
 		KeySeries: series.Newest, OldestSeries: series.Oldest,
 		Release: s.build.program.stamp.Name, NewestRules: uint32(s.attestedRules()), Unfit: s.versions.unfit(),
 	}

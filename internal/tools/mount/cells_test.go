@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"ledgerline/blob"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -153,4 +154,20 @@ func TestAMountKeepsItsLocksAndOpenFilesInTheOtherCells(t *testing.T) {
 	must(nameless.WriteString("text"))
 	r.ok(nameless.Sync())
 	r.ok(flock(kept, unix.LOCK_UN))
+}
+
+func TestAMountStartsWithoutTheFirstCell(t *testing.T) {
+	r := newRig(t)
+	r.addVolume()
+	r.ok(blob.Resume(t.Context(), r.client))
+	must(must(r.client.OpenSession(t.Context(), time.Minute)).Chmod(t.Context(), "/v", 0o777))
+	r.cell.Gateways[0].Kill()
+	for _, caller := range []meta.Caller{gatewaytest.Admin, gatewaytest.User} {
+		c := r.dial(caller)
+		r.store = must(blob.Open(t.Context(), c, ""))
+		m := r.mountWith(c, 0)
+		r.ok(flock(r.open(m.path("v/lock of "+caller.Name)), unix.LOCK_EX))
+		r.ok(m.write("v/"+caller.Name, "text"))
+		r.holds(m.path("v/root"), "text")
+	}
 }

@@ -69,6 +69,8 @@ type Cell struct {
 	commands []*wire.Command
 	// process is that of its monitor.
 	process *wire.Process
+	// seatProcess is that of each seat, or nil.
+	seatProcess *wire.Process
 	// eras is replaced and never changed.
 	eras []*wire.Era
 }
@@ -155,6 +157,17 @@ func (c *Cell) RunIn(machine, dir string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.process = &wire.Process{Pid: 11, Machine: machine, Dir: filepath.Join(dir, "data", c.name, "m1")}
+}
+
+// SetRoom says how much room the executors' disks have, and restarts every gateway, which then knows.
+func (c *Cell) SetRoom(bytes uint64) {
+	c.mu.Lock()
+	c.seatProcess = &wire.Process{RoomBytes: &bytes}
+	c.mu.Unlock()
+	for _, g := range c.Gateways {
+		g.Kill()
+		g.Start()
+	}
 }
 
 // Must panics on an error in setting a test up.
@@ -318,7 +331,7 @@ func (c *Cell) view() (*wire.View, *wire.History) {
 		}},
 	}
 	for _, seat := range seats {
-		members = append(members, &wire.Member{Id: seat.Executor, Role: wire.Member_ACTIVE, Variant: seat.Variant, LagMs: 2})
+		members = append(members, &wire.Member{Id: seat.Executor, Role: wire.Member_ACTIVE, Variant: seat.Variant, LagMs: 2, Process: c.seatProcess})
 	}
 	view := &wire.View{Term: c.term, Leader: "m1", Round: c.round, Epoch: 4, Seats: seats, Voting: 3, Members: members}
 	view.Era = c.eras[len(c.eras)-1].Id

@@ -1,0 +1,166 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"ledgerline/internal/core/voter"
+	"ledgerline/meta"
+)
+
+const (
+	// rootProtocol is spoken on the clients' port. Another cell's gateway sends top-level
+	// names, and gets the voted reply to a Stat of each. Both are quoted, one to a line.
+	rootProtocol = "ledgerline-root"
+	// rootPatience is how long it waits before it tries another gateway, and rootIdleTime how long it may be silent.
+	rootPatience = time.Second
+	rootIdleTime = time.Minute
+)
+
+// askOwn submits a request as the gateway itself, and waits for the answer. It is not for the actor.
+func (g *gateway) askOwn(ctx context.Context, r meta.Request) (string, error) {
+	call := r.Append(slices.Clone(operator))
+	_, weight, err := check(call)
+	if err != nil {
+		return "", err
+	}
+	return await(ctx, g, func(answer func(string)) {
+		g.Submit(voter.Request{Op: r.Op, Weight: weight, Call: call, To: recipient(func(reply []byte) { answer(string(reply)) })})
+	})
+}
+
+// doOwn is askOwn with the answer decoded, and any code but OK as the error.
+func (g *gateway) doOwn(ctx context.Context, r meta.Request) (*meta.Reply, error) {
+	reply, err := decodeAnswer(g.askOwn(ctx, r))
+	if err != meta.NeedsHeavy {
+		return reply, err
+	}
+	r.Flags |= meta.Heavy
+	return decodeAnswer(g.askOwn(ctx, r))
+}
+
+func decodeAnswer(answer string, err error) (*meta.Reply, error) {
+	if err != nil {
+		return nil, err
+	}
+	if code := codeOf([]byte(answer)); code != meta.OK {
+		return nil, code
+	}
+	reply := new(meta.Reply)
+	return reply, reply.Decode(answer)
+}
+
+// serveRoot answers another cell's gateway.
+func (g *gateway) serveRoot(conn net.Conn) {
+	defer conn.Close()
+	for lines := bufio.NewReader(conn); conn.SetDeadline(time.Now().Add(rootIdleTime)) == nil; {
+		var name string
+		_, err := fmt.Fscanf(lines, "%q\n", &name)
+		if err != nil {
+			return
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), rootIdleTime)
+		answer, err := g.askOwn(ctx, meta.Request{Op: meta.OpStat, Path: name})
+		cancel()
+		if err != nil {
+			return
+		}
+		_, _ = fmt.Fprintf(conn, "%q\n", answer) // the next read meets the same error
+	}
+}
+
+// otherRoots reads names in the roots of other cells, over one connection to each.
+type otherRoots struct {
+	gateway *gateway
+	byCell  map[int]*otherRoot
+}
+
+// otherRoot tries each of a cell's gateways once, so that a cell which is down costs only the first name its wait.
+type otherRoot struct {
+	cell    string
+	untried []string
+	conn    net.Conn
+	lines   *bufio.Reader
+}
+
+func (o *otherRoots) look(ctx context.Context, cell int, name string) (*meta.Attr, error) {
+	if cell >= len(o.gateway.cells) {
+		return nil, meta.NotFound // any user can make a forward to nowhere
+	}
+	root := o.byCell[cell]
+	if root == nil {
+		listed := strings.Fields(o.gateway.cells[cell])
+		root = &otherRoot{cell: listed[0], untried: listed[1:]}
+		o.byCell[cell] = root
+	}
+	for root.conn != nil || root.connect(ctx, o.gateway.sisterDialer(root.cell, rootProtocol)) {
+		reply, err := decodeAnswer(root.ask(name))
+		if err == nil {
+			return &reply.Attr, nil
+		} else if err == meta.NotFound {
+			return nil, err
+		}
+		root.hangUp()
+	}
+	return nil, fmt.Errorf("no gateway of %s answers", root.cell)
+}
+
+func (o *otherRoots) close() {
+	for _, root := range o.byCell {
+		root.hangUp()
+	}
+}
+
+func (r *otherRoot) connect(ctx context.Context, dialer *tls.Dialer) bool {
+	for len(r.untried) > 0 {
+		i := rand.N(len(r.untried))
+		address := r.untried[i]
+		r.untried = slices.Delete(r.untried, i, i+1)
+		ctx, cancel := context.WithTimeout(ctx, r.patience())
+		conn, err := dialer.DialContext(ctx, "tcp", address)
+		cancel()
+		if err == nil {
+			r.conn, r.lines = conn, bufio.NewReader(conn)
+			return true
+		}
+	}
+	return false
+}
+
+func (r *otherRoot) ask(name string) (answer string, err error) {
+	_ = r.conn.SetDeadline(time.Now().Add(r.patience())) // the write meets the same error
+	_, err = fmt.Fprintf(r.conn, "%q\n", name)
+	if err == nil {
+		_, err = fmt.Fscanf(r.lines, "%q\n", &answer)
+	}
+	return answer, err
+}
+
+// patience is longer for the last gateway, since no other could do better.
+func (r *otherRoot) patience() time.Duration {
+	if len(r.untried) == 0 {
+		return listPatience
+	}
+	return rootPatience
+}
+
+func (r *otherRoot) hangUp() {
+	if r.conn != nil {
+		_ = r.conn.Close()
+		r.conn = nil
+	}
+}
+
+// sisterDialer connects to the gateways of another cell.
+func (g *gateway) sisterDialer(cell, protocol string) *tls.Dialer {
+	dialer := &tls.Dialer{NetDialer: &net.Dialer{Timeout: listPatience}, Config: g.credentials.ClientConfig(cell)}
+	dialer.Config.NextProtos = []string{protocol}
+	return dialer
+}

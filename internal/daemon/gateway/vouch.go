@@ -1,0 +1,234 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"ledgerline/internal/core/forward"
+	"ledgerline/internal/core/voter"
+	"ledgerline/meta"
+)
+
+// Only the first cell's forwards tell a user's volume from a stray. So the gateways of the other cells
+// follow those while they can, and record what they found, for clients that cannot reach the first cell.
+const (
+	// vouchPatience is the longest that the answer to a write waits for its volume's voucher.
+	vouchPatience = 2 * time.Second
+	// maxVouchJobs bounds those answers. A sweep finds the volumes of any others.
+	maxVouchJobs = 256
+	// Sweeps are sweepEvery apart, and further if they would take over one part in sweepParts of the time.
+	sweepEvery = time.Minute
+	sweepParts = 100
+	// guardedVouches is how often a write of vouchers gives way to another change of the root. Any
+	// user may make those without end, so the last try is not guarded. A sweep mends what that overwrites.
+	guardedVouches = 8
+)
+
+var errNoRoomForVouchers = errors.New("the cell has as many vouchers as it can record")
+
+// vouchJob is a top-level name that a write has just made or changed.
+type vouchJob struct {
+	name string
+	done func()
+}
+
+// topNameOf returns the top-level name that a request may give to a volume which needs a voucher, or "".
+// It knows the forms that the Go client sends, and leaves others to a sweep.
+func topNameOf(r *meta.Request) string {
+	at, path := r.At, r.Path
+	switch {
+	case r.Op == meta.OpMkdir:
+	case r.Op == meta.OpRename:
+		at, path = r.ToAt, r.ToPath
+	case r.Op != meta.OpSetAttr || r.Set&(meta.SetMode|meta.SetUID) == 0:
+		return ""
+	case path == "":
+		at, path = r.HintAt, r.HintName
+	}
+	path = strings.Trim(path, "/")
+	if at > meta.Root || strings.Contains(path, "/") {
+		return ""
+	}
+	return path
+}
+
+// withVoucher returns a recipient that holds back the answer to such a request until the volume has its voucher.
+func (g *gateway) withVoucher(who *identity, r voter.Request) voter.Recipient {
+	name := topNameOf(requestIn(who, r))
+	return recipient(func(answer []byte) {
+		var reply meta.Reply
+		err := reply.Decode(string(answer))
+		if err != nil || reply.Code != meta.OK || r.Op != meta.OpRename && !forward.NeedsVoucher(&reply.Attr) {
+			r.To.Deliver(r.Tag, answer)
+			return
+		}
+		done := sync.OnceFunc(func() { g.post(func() { r.To.Deliver(r.Tag, answer) }) })
+		select {
+		case g.vouchJobs <- vouchJob{name, done}:
+			time.AfterFunc(vouchPatience, done)
+		default:
+			r.To.Deliver(r.Tag, answer)
+		}
+	})
+}
+
+// keepVouching returns when ctx ends, or at once in the first cell.
+func (g *gateway) keepVouching(ctx context.Context) {
+	if g.cellIndex == 0 {
+		return
+	}
+	go g.keepSweeping(ctx)
+	for {
+		select {
+		case job := <-g.vouchJobs:
+			entry, err := g.doOwn(ctx, meta.Request{Op: meta.OpStat, Path: job.name})
+			if err == nil {
+				_ = g.vouch(ctx, meta.Entry{Name: job.name, Attr: entry.Attr}) // a sweep tries again, and reports
+			}
+			job.done()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (g *gateway) keepSweeping(ctx context.Context) {
+	for rest := sweepEvery; ; {
+		select {
+		case <-time.After(rest):
+		case <-ctx.Done():
+			return
+		}
+		began := time.Now()
+		err := g.sweep(ctx)
+		rest = max(sweepEvery, sweepParts*time.Since(began))
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("some volumes may not be found while the first cell is down", "error", err)
+		}
+	}
+}
+
+// sweep vouches for every volume that needs it, and drops the vouchers of those that are gone.
+func (g *gateway) sweep(ctx context.Context) error {
+	version, vouchers, err := g.readVouchers(ctx)
+	if err != nil {
+		return err
+	}
+	unused := map[string]bool{}
+	for _, voucher := range vouchers {
+		unused[voucher] = true
+	}
+	var unvouched error
+	for after, more := "", true; more; {
+		reply, err := g.doOwn(ctx, meta.Request{Op: meta.OpList, Name: after})
+		if err != nil {
+			return err
+		}
+		var entries []meta.Entry
+		for name, attr := range reply.Page.All() {
+			entry := meta.Entry{Name: name, Attr: *attr}
+			entries = append(entries, entry)
+			delete(unused, g.voucherOf(entry))
+		}
+		unvouched = cmp.Or(unvouched, g.vouch(ctx, entries...))
+		after, more = reply.Page.Last, reply.More
+	}
+	if len(unused) == 0 {
+		return unvouched
+	}
+	err = g.writeVouchers(ctx, version, slices.DeleteFunc(vouchers, func(voucher string) bool { return unused[voucher] }))
+	if err == meta.VersionMismatch {
+		return unvouched // the listing is outdated, so they are left to the next sweep
+	}
+	return errors.Join(unvouched, err)
+}
+
+// vouch records a voucher for each of some entries of the root that needs one, and whose forwards lead here.
+func (g *gateway) vouch(ctx context.Context, entries ...meta.Entry) error {
+	entries = slices.DeleteFunc(entries, func(e meta.Entry) bool { return !forward.NeedsVoucher(&e.Attr) })
+	if len(entries) == 0 {
+		return nil
+	}
+	_, recorded, err := g.readVouchers(ctx)
+	if err != nil {
+		return err
+	}
+	roots := &otherRoots{gateway: g, byCell: map[int]*otherRoot{}}
+	defer roots.close()
+	var genuine []string
+	var unreached error
+	for _, entry := range entries {
+		if slices.Contains(recorded, g.voucherOf(entry)) {
+			continue
+		}
+		home, err := forward.Follow(entry.Name, 0, len(g.cells), func(cell int) (*meta.Attr, error) {
+			if cell == g.cellIndex {
+				return &entry.Attr, nil
+			}
+			return roots.look(ctx, cell, entry.Name)
+		})
+		if err == nil && home == g.cellIndex {
+			genuine = append(genuine, g.voucherOf(entry))
+		} else if err != meta.NotFound {
+			unreached = cmp.Or(unreached, err)
+		}
+	}
+	if len(genuine) == 0 {
+		return unreached
+	}
+	return errors.Join(unreached, g.addVouchers(ctx, genuine))
+}
+
+// addVouchers drops none to make room, so that no user can push out the others'.
+func (g *gateway) addVouchers(ctx context.Context, more []string) error {
+	for try := 0; ; try++ {
+		version, vouchers, err := g.readVouchers(ctx)
+		if err != nil {
+			return err
+		}
+		missing := slices.DeleteFunc(slices.Clone(more), func(voucher string) bool { return slices.Contains(vouchers, voucher) })
+		room := forward.MaxVouchers - len(vouchers)
+		switch {
+		case len(missing) == 0:
+			return nil
+		case room == 0:
+			return errNoRoomForVouchers
+		case try == guardedVouches:
+			version = 0
+		}
+		err = g.writeVouchers(ctx, version, append(vouchers, missing[:min(room, len(missing))]...))
+		if err != meta.VersionMismatch {
+			return err
+		}
+	}
+}
+
+func (g *gateway) voucherOf(entry meta.Entry) string {
+	return forward.Voucher(entry.Name, meta.InCell(g.cellIndex, entry.Attr.Inode))
+}
+
+// readVouchers returns the root's version, and then its vouchers, which are no older.
+func (g *gateway) readVouchers(ctx context.Context) (version uint64, vouchers []string, err error) {
+	root, err := g.doOwn(ctx, meta.Request{Op: meta.OpStat})
+	if err != nil {
+		return 0, nil, err
+	}
+	list, err := g.doOwn(ctx, meta.Request{Op: meta.OpGetXattr, Name: meta.HomesXattr})
+	if err == meta.NoAttribute {
+		return root.Attr.Version, nil, nil
+	} else if err != nil {
+		return 0, nil, err
+	}
+	return root.Attr.Version, forward.Vouchers(list.Value), nil
+}
+
+func (g *gateway) writeVouchers(ctx context.Context, ifVersion uint64, vouchers []string) error {
+	_, err := g.doOwn(ctx, meta.Request{Op: meta.OpSetXattr, Name: meta.HomesXattr, Value: strings.Join(vouchers, ""), IfVersion: ifVersion})
+	return err
+}
