@@ -134,6 +134,23 @@ func TestAnHonestServiceWithManyLinksPasses(t *testing.T) {
 	wantClean(t, offer(t, s, filled(t, s, w), w, defect{}))
 }
 
+func TestAPageMayEndEarlyOnlyAfterManyLinkedFiles(t *testing.T) {
+	w, s := manyLinks(), startService(t)
+	w.Namespace.FilesPerDir = workload.FilesPerDir{Median: 150, Max: 200}
+	ns := filled(t, s, w)
+	w.Mix = workload.Mix{workload.Link: 1}
+	wantClean(t, offer(t, s, ns, w, defect{}))
+	w.Mix, w.Rate[0].OpsPerS = workload.Mix{workload.List: 1}, 100
+	wantClean(t, offer(t, s, ns, w, defect{}))
+
+	s = startService(t)
+	shortening := rewriting(meta.OpList, func(e *exchange) { e.call.Limit = meta.MaxStubs })
+	r := offer(t, s, filled(t, s, w), w, shortening)
+	if !strings.Contains(strings.Join(r.Violations, "\n"), "stops after 64 entries") {
+		t.Errorf("with no links, the violations are %q", r.Violations)
+	}
+}
+
 func TestAWrongParentOfAFileWithSeveralLinksIsFound(t *testing.T) {
 	w, s := manyLinks(), startService(t)
 	misplacing := altering(meta.OpStat, func(reply *meta.Reply) {

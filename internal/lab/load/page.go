@@ -62,6 +62,23 @@ func (ns *Namespace) checkPage(id dirID, request *meta.Request, reply *meta.Repl
 	return found, nil
 }
 
+// countLinked counts the entries of a checked page whose files may have had a
+// second name. Those are stubs, and a page ends early once it has meta.MaxStubs.
+func (ns *Namespace) countLinked(reply *meta.Reply) (count int) {
+	for text := range reply.Page.All() {
+		n, _ := ns.parseName(text)
+		if n.kind() == dirName {
+			continue
+		}
+		id := fileID(n.owner())
+		if ns.peek(ns.lock(id)).linked > 0 {
+			count++
+		}
+		ns.unlock(id)
+	}
+	return count
+}
+
 // wasGiven reports whether a name's owner is one that the generator has tried to make.
 func (ns *Namespace) wasGiven(n name) bool {
 	if n.kind() == dirName {

@@ -73,7 +73,7 @@ func (c *call) checkListing(reply *meta.Reply) error {
 	if err != nil {
 		return err
 	}
-	if reply.More && reply.Page.Len < pageLimit {
+	if reply.More && reply.Page.Len < pageLimit && c.ns.countLinked(reply) < meta.MaxStubs {
 		return fmt.Errorf("stops after %d entries", reply.Page.Len)
 	}
 	if c.request.Name == "" {
