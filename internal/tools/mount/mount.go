@@ -42,6 +42,8 @@ type Options struct {
 	// Cache is how long the kernel may reuse names and attributes. Only with 0 is none ever stale.
 	Cache time.Duration
 	Log   *slog.Logger
+	// intercept lets a test stand between the kernel and the mount.
+	intercept func(fuse.RawFileSystem) fuse.RawFileSystem
 }
 
 // Mount is a mounted namespace.
@@ -67,6 +69,8 @@ type filesystem struct {
 	moving chan struct{}
 	// walker is the process that does so, or 0.
 	walker atomic.Uint32
+	// barrier is the highest number of a request by one of the mount's own threads that a parentGuard has seen.
+	barrier atomic.Uint64
 	// device is the number that the kernel gave this mount. It is known only once requests are being served.
 	device atomic.Uint64
 
@@ -140,6 +144,9 @@ func (fs *filesystem) connect() (server, error) {
 	var served fuse.RawFileSystem = fs
 	if !fs.shared {
 		served = newParentGuard(fs)
+	}
+	if fs.intercept != nil {
+		served = fs.intercept(served)
 	}
 	block, err := newBlockServer(fs, served, fs.mountOptions())
 	if err == nil {

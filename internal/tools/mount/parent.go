@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"ledgerline/meta"
 )
 
@@ -68,13 +70,23 @@ func (fs *filesystem) showPlace(directory uint64, isNeeded func() bool) {
 	go func() { ended <- walker.Wait() }()
 	select {
 	case err = <-ended:
-		if err != nil {
-			return
-		}
-		for entered, parent := range parents {
-			fs.tree.confirm(entered, parent)
+		if err == nil {
+			fs.confirmWalk(parents)
 		}
 	case <-ctx.Done():
+	}
+}
+
+// confirmWalk ends the doubt about the directories that the kernel has been shown, for all calls but the stragglers.
+func (fs *filesystem) confirmWalk(parents map[uint64]uint64) {
+	if fs.shared { // its callers wait before they take ".."
+		fs.tree.confirm(parents, nil, 0)
+		return
+	}
+	threads := surveyThreads()
+	onThreadApart(func() { _ = unix.Access(fs.dir, unix.F_OK) }) // only the request's number matters
+	if fs.isOnItsDirectory() {
+		fs.tree.confirm(parents, threads, fs.barrier.Load())
 	}
 }
 

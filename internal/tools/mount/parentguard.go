@@ -32,9 +32,9 @@ const (
 type parentGuard struct {
 	*filesystem
 	moves moveReader
-	// refused has a *place for each thread whose latest request was a lookup that met a move.
+	// refused has a place for each thread whose latest request was a lookup that met a move.
 	// Callers outside the mount's PID namespace all have the number 0, so their key is the place itself.
-	refused sync.Map
+	refused notes[any, place]
 	// renaming is shared by the mount's own renames, during which the tree lags behind the cell.
 	renaming sync.RWMutex
 }
@@ -54,32 +54,45 @@ type move struct {
 // The check runs meanwhile, so that its read can travel with the request's own.
 func (g *parentGuard) beginCheck(header *fuse.InHeader) (wait func() error) {
 	n, thread := g.nodes.get(header.NodeId), header.Pid
-	g.refused.Delete(thread)
+	g.refused.take(thread)
+	if isApart(thread) {
+		g.raiseBarrier(header.Unique)
+	}
 	if n.stored().Type != meta.TypeDirectory || thread != 0 && thread == g.walker.Load() || isApart(thread) {
 		return func() error { return nil }
 	}
-	i := g.tree.beginInquiry(n.inode)
+	request := header.Unique
 	var check errgroup.Group
 	check.Go(func() error {
-		defer g.tree.endInquiry(i)
-		return g.check(i)
+		err := g.check(n.inode)
+		// This comes last, since the check misses a move that is followed meanwhile.
+		if g.tree.stragglers.includes(thread, n.inode, request) {
+			return syscall.ESTALE
+		}
+		return err
 	})
 	return check.Wait
 }
 
-func (g *parentGuard) check(i *inquiry) error {
+func (g *parentGuard) raiseBarrier(request uint64) {
+	for seen := g.barrier.Load(); seen < request; seen = g.barrier.Load() {
+		g.barrier.CompareAndSwap(seen, request)
+	}
+}
+
+func (g *parentGuard) check(directory uint64) error {
 	var reads errgroup.Group
-	for _, cell := range g.tree.cellsBeneath(i.directory) {
+	for _, cell := range g.tree.cellsBeneath(directory) {
 		reads.Go(func() error { return g.moves.catchUp(cell) })
 	}
 	err := reads.Wait()
 	if err != nil {
 		return err
 	}
-	moves, err := g.findMoves(i)
+	moves, err := g.findMoves(directory)
 	if len(moves) > 0 && err == nil {
 		g.renaming.Lock()
-		moves, err = g.findMoves(i)
+		moves, err = g.findMoves(directory)
 		g.renaming.Unlock()
 	}
 	if err != nil {
@@ -88,14 +101,14 @@ func (g *parentGuard) check(i *inquiry) error {
 	return g.showAll(moves)
 }
 
-// findMoves checks the suspects beneath an inquiry's directory, and clears those that are where the kernel has them.
-func (g *parentGuard) findMoves(i *inquiry) (moves []move, err error) {
+// findMoves checks the suspects beneath a directory, and clears those that are where the kernel has them.
+func (g *parentGuard) findMoves(directory uint64) (moves []move, err error) {
 	var mu sync.Mutex
 	var checks errgroup.Group
 	checks.SetLimit(maxClimbChecks)
-	for _, c := range g.tree.climbs(i) {
+	for _, c := range g.tree.climbsTo(directory) {
 		checks.Go(func() error {
-			m, err := g.checkClimb(i, c)
+			m, err := g.checkClimb(directory, c)
 			if isRefusal(err) {
 				return err
 			}
@@ -112,7 +125,7 @@ func (g *parentGuard) findMoves(i *inquiry) (moves []move, err error) {
 }
 
 // checkClimb returns nil if there is nothing to show or to refuse.
-func (g *parentGuard) checkClimb(i *inquiry, c climb) (*move, error) {
+func (g *parentGuard) checkClimb(directory uint64, c climb) (*move, error) {
 	reply, err := g.cell.do(&meta.Request{Op: meta.OpStat, At: c.from})
 	if errors.Is(err, meta.NotFound) || err == nil && reply.Attr.Nlink == 0 {
 		g.tree.clear(c)
@@ -122,7 +135,7 @@ func (g *parentGuard) checkClimb(i *inquiry, c climb) (*move, error) {
 		return nil, err
 	}
 	parent := reply.Attr.Parent
-	if !g.tree.mayDiffer(c.from, parent) && !g.tree.hasVanished(i, c) {
+	if !g.tree.mayDiffer(c.from, parent) {
 		g.tree.clear(c)
 		return nil, nil
 	}
@@ -130,7 +143,7 @@ func (g *parentGuard) checkClimb(i *inquiry, c climb) (*move, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &move{c.from, parent, reply.Attr.Inode != i.directory}, nil
+	return &move{c.from, parent, reply.Attr.Inode != directory}, nil
 }
 
 // showAll also shows the moves that do not mislead this request. They would be checked at every other, and refuse the next in the old parent.
@@ -178,21 +191,20 @@ func (g *parentGuard) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 // Lookup refuses twice. If the kernel was only confirming a name, it takes a refusal
 // to mean that the name has changed, and looks it up in the same directory.
 func (g *parentGuard) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	sought := &place{header.NodeId, name}
+	sought := place{header.NodeId, name}
 	var caller any = header.Pid
 	if header.Pid == 0 {
-		caller = *sought
+		caller = sought
 	}
-	last, wasRefused := g.refused.LoadAndDelete(caller)
-	if wasRefused && *last.(*place) == *sought {
+	last, wasRefused := g.refused.take(caller)
+	if wasRefused && last == sought {
 		return g.status(syscall.ESTALE)
 	}
 	wait := g.beginCheck(header)
 	return g.lookUp(header, name, out, func() error {
 		err := wait()
 		if err == syscall.ESTALE {
-			g.refused.Store(caller, sought)
-			time.AfterFunc(moveTime, func() { g.refused.CompareAndDelete(caller, sought) }) // the thread may ask nothing more
+			g.refused.put(caller, sought)
 		}
 		return err
 	})

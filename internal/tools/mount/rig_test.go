@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"ledgerline/blob"
 	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
@@ -27,6 +29,8 @@ type rig struct {
 	store    *blob.Store
 	client   *client.Client
 	session  *client.Session
+	// intercept is for the mounts that are started after it is set.
+	intercept func(fuse.RawFileSystem) fuse.RawFileSystem
 }
 
 func must[T any](value T, err error) T { return gatewaytest.Must(value, err) }
@@ -55,7 +59,7 @@ func (r *rig) mountAs(caller meta.Caller, cache time.Duration) *Mount {
 }
 
 func (r *rig) mountWith(c *client.Client, cache time.Duration) *Mount {
-	m := must(Start(r.Context(), mounttest.Dir(r.T), c, r.store, Options{Cache: cache, Log: slog.New(slog.NewTextHandler(r.Output(), nil))}))
+	m := must(Start(r.Context(), mounttest.Dir(r.T), c, r.store, Options{Cache: cache, intercept: r.intercept, Log: slog.New(slog.NewTextHandler(r.Output(), nil))}))
 	ctx, stop := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- m.Run(ctx) }()

@@ -1,7 +1,7 @@
 package mount
 
 import (
-	"maps"
+	"iter"
 	"slices"
 
 	"ledgerline/meta"
@@ -16,13 +16,6 @@ type climb struct {
 	steps int
 	// suspicion is the number under which from was a suspect.
 	suspicion uint64
-}
-
-// inquiry is a check of the ways up to one directory.
-type inquiry struct {
-	directory uint64
-	// vanished has the climbs that were mended during the inquiry. Its caller may have taken one before that.
-	vanished map[climb]bool
 }
 
 func (t *kernelTree) suspectLocked(directory uint64) {
@@ -60,54 +53,34 @@ func (t *kernelTree) clear(c climb) {
 	}
 }
 
-func (t *kernelTree) beginInquiry(directory uint64) *inquiry {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	i := &inquiry{directory, map[climb]bool{}}
-	t.inquiries[i] = true
-	return i
-}
-
-func (t *kernelTree) endInquiry(i *inquiry) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	delete(t.inquiries, i)
-}
-
-// climbs returns the ways up from the suspects, those that have vanished included.
-func (t *kernelTree) climbs(i *inquiry) []climb {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slices.AppendSeq(t.climbsTo(i.directory), maps.Keys(i.vanished))
-}
-
-// hasVanished reports whether a way up from the same directory was mended during an inquiry.
-func (t *kernelTree) hasVanished(i *inquiry, c climb) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for other := range i.vanished {
-		if other.from == c.from {
-			return true
-		}
-	}
-	return false
-}
-
-// climbsTo needs mu.
+// climbsTo returns the ways up from the suspects to a directory.
 func (t *kernelTree) climbsTo(directory uint64) (climbs []climb) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	for from, suspicion := range t.suspects {
-		level := []uint64{from}
-		for steps := 1; steps <= meta.MaxSteps && len(level) > 0; steps++ {
-			var above []uint64
-			for _, child := range level {
-				above = append(above, t.parentsOf(child)...)
-			}
-			slices.Sort(above)
-			level = slices.Compact(above)
+		for steps, level := range t.levelsAbove(from) {
 			if slices.Contains(level, directory) {
 				climbs = append(climbs, climb{from, steps, suspicion})
 			}
 		}
 	}
 	return climbs
+}
+
+// levelsAbove yields the directories to which each number of steps up may lead the kernel. It needs mu.
+func (t *kernelTree) levelsAbove(from uint64) iter.Seq2[int, []uint64] {
+	return func(yield func(int, []uint64) bool) {
+		level := []uint64{from}
+		for steps := 1; steps <= meta.MaxSteps; steps++ {
+			var above []uint64
+			for _, child := range level {
+				above = append(above, t.parentsOf(child)...)
+			}
+			slices.Sort(above)
+			level = slices.Compact(above)
+			if len(level) == 0 || !yield(steps, level) {
+				return
+			}
+		}
+	}
 }

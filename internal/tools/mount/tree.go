@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -25,13 +26,14 @@ type kernelTree struct {
 	// Each has the number of the latest suspicion, so that a check clears only one that is older than itself.
 	suspects   map[uint64]uint64
 	suspicions uint64
-	inquiries  map[*inquiry]bool
+
+	stragglers *stragglers
 }
 
 func newKernelTree() *kernelTree {
 	return &kernelTree{
 		places: map[uint64]place{}, latest: map[place]uint64{}, former: map[uint64][]uint64{},
-		children: map[uint64]int{}, cells: map[int]int{}, suspects: map[uint64]uint64{}, inquiries: map[*inquiry]bool{},
+		children: map[uint64]int{}, cells: map[int]int{}, suspects: map[uint64]uint64{}, stragglers: newStragglers(),
 	}
 }
 
@@ -39,33 +41,48 @@ func newKernelTree() *kernelTree {
 func (t *kernelTree) put(directory uint64, p place) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	former := slices.DeleteFunc(t.parentsOf(directory), func(parent uint64) bool { return parent == p.directory })
-	t.putLocked(directory, p, former...)
+	t.putLocked(directory, p, t.parentsOf(directory))
 }
 
-// confirm takes note that a process has entered a directory from a parent.
-func (t *kernelTree) confirm(directory, parent uint64) {
+// confirm takes note that a process has entered each of some directories from a parent, all the way from the root.
+// The other arguments are for stragglers.expect.
+func (t *kernelTree) confirm(parents map[uint64]uint64, threads map[uint32]bool, barrier uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.places[directory].directory != parent || len(t.former[directory]) == 0 {
-		return
+	var moved, mistaken []uint64
+	for directory, parent := range parents {
+		if t.places[directory].directory == parent && len(t.former[directory]) > 0 {
+			moved = append(moved, directory)
+			mistaken = append(mistaken, t.mistakenAbove(directory, parents)...)
+		}
 	}
-	for i := range t.inquiries {
-		for _, c := range t.climbsTo(i.directory) {
-			if len(t.former[c.from]) > 0 {
-				i.vanished[c] = true
+	t.stragglers.expect(mistaken, threads, barrier)
+	for _, directory := range moved {
+		t.count(directory, -1)
+		delete(t.former, directory)
+		t.count(directory, +1)
+	}
+}
+
+// mistakenAbove returns the directories to which a way up may lead the kernel, where some parents lead to another. It needs mu.
+func (t *kernelTree) mistakenAbove(from uint64, parents map[uint64]uint64) (mistaken []uint64) {
+	right := from
+	for _, level := range t.levelsAbove(from) {
+		right = cmp.Or(parents[right], meta.Root)
+		for _, directory := range level {
+			if directory != right {
+				mistaken = append(mistaken, directory)
 			}
 		}
 	}
-	t.count(directory, -1)
-	delete(t.former, directory)
-	t.count(directory, +1)
+	return mistaken
 }
 
-func (t *kernelTree) putLocked(directory uint64, p place, former ...uint64) {
+func (t *kernelTree) putLocked(directory uint64, p place, former []uint64) {
 	if directory == 0 {
 		return
 	}
+	former = slices.DeleteFunc(slices.Clone(former), func(parent uint64) bool { return parent == p.directory })
 	if t.places[directory].directory != p.directory {
 		t.suspectLocked(directory) // the reply may be older than a move that has been read already
 	}
@@ -97,6 +114,7 @@ func (t *kernelTree) forget(directory uint64) {
 	defer t.mu.Unlock()
 	t.removeLocked(directory)
 	delete(t.suspects, directory)
+	t.stragglers.forget(directory)
 }
 
 func (t *kernelTree) removeLocked(directory uint64) {
@@ -108,14 +126,14 @@ func (t *kernelTree) removeLocked(directory uint64) {
 	delete(t.former, directory)
 }
 
-// rename follows one that this mount has made.
+// rename follows one that this mount has made. What another client's move has left in doubt stays so until confirm.
 func (t *kernelTree) rename(from, to place, exchange bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	moved, other := t.latest[from], t.latest[to]
-	t.putLocked(moved, to)
+	t.putLocked(moved, to, t.former[moved])
 	if exchange {
-		t.putLocked(other, from)
+		t.putLocked(other, from, t.former[other])
 	}
 }
 

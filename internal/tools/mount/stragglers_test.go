@@ -1,0 +1,102 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+)
+
+// heldLookup keeps the first lookup of a name from the mount until it is released.
+type heldLookup struct {
+	fuse.RawFileSystem
+	name     string
+	arrived  atomic.Bool
+	released chan struct{}
+}
+
+func (h *heldLookup) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if name == h.name && !h.arrived.Swap(true) {
+		<-h.released
+	}
+	return h.RawFileSystem.Lookup(cancel, header, name, out)
+}
+
+func TestACallThatStandsStillWhileAMoveIsFollowedMissesTheOldParent(t *testing.T) {
+	for where, name := range map[string]string{"on its way to the mount": "f", "in the kernel": "locker"} {
+		t.Run(where, func(t *testing.T) {
+			r := newRig(t)
+			there := r.mount()
+			held := &heldLookup{name: name, released: make(chan struct{})}
+			r.intercept = func(served fuse.RawFileSystem) fuse.RawFileSystem {
+				held.RawFileSystem = served
+				return held
+			}
+			here := r.mountAs(gatewaytest.User, 0)
+			r.shell(there, 0, "mkdir -p old/in/work new/in; echo old > old/f; echo new | tee new/f > new/in/g", "")
+			work := fmt.Sprint("/proc/self/fd/", r.openWith(here.path("old/in/work"), unix.O_PATH).Fd())
+			r.ok(r.session.Rename(t.Context(), "/old/in/work", "/new/in/work", 0))
+
+			var calls sync.WaitGroup
+			defer calls.Wait()
+			defer close(held.released)
+			waitingState := byte('S')
+			if name == "locker" {
+				// Linux locks the directory for this call, whatever its result, and sends no other lookup there meanwhile.
+				calls.Go(func() { _ = unix.Mkdir(work+"/../../locker", 0o755) })
+				gatewaytest.Eventually(t, "the directory is locked", held.arrived.Load)
+				waitingState = 'D'
+			}
+			threads := make(chan int)
+			calls.Go(func() {
+				runtime.LockOSThread()
+				defer runtime.UnlockOSThread()
+				threads <- unix.Gettid()
+				text, err := os.ReadFile(work + "/../../f")
+				if err != nil || string(text) != "new\n" {
+					t.Errorf("the call that stood still read %q, %v", text, err)
+				}
+			})
+			thread := fmt.Sprint("/proc/self/task/", <-threads)
+			gatewaytest.Eventually(t, "the call stands still", func() bool { return held.arrived.Load() && threadState(thread) == waitingState })
+			r.holds(work+"/../g", "new\n")
+		})
+	}
+}
+
+func TestOnlyAStragglerIsRefusedInTheOldParentAndOnlyOnce(t *testing.T) {
+	const old, other, barrier, hidden = 2, 3, 100, 1 << 30
+	shown := uint32(os.Getpid())
+	for name, c := range map[string]struct {
+		thread             uint32
+		busy               bool
+		directory, request uint64
+		want               bool
+	}{
+		"an earlier request":            {shown, false, old, barrier - 1, true},
+		"an earlier request elsewhere":  {shown, false, other, barrier - 1, false},
+		"an earlier one with no thread": {0, false, old, barrier - 1, true},
+		"a later one with no thread":    {0, false, old, barrier + 1, false},
+		"a busy thread":                 {shown, true, old, barrier + 1, true},
+		"a busy thread elsewhere":       {shown, true, other, barrier + 1, false},
+		"a thread that slept":           {shown, false, old, barrier + 1, false},
+		"a hidden thread":               {hidden, false, old, barrier + 1, true},
+	} {
+		s := newStragglers()
+		s.expect([]uint64{old}, map[uint32]bool{shown: c.busy}, barrier)
+		s.expect(nil, map[uint32]bool{shown: false}, barrier+2) // a later move clears nobody
+		if got := s.includes(c.thread, c.directory, c.request); got != c.want {
+			t.Errorf("%s: refused is %v", name, got)
+		}
+		if s.includes(c.thread, old, barrier+3) {
+			t.Errorf("%s: the next request was refused", name)
+		}
+	}
+}
