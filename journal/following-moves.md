@@ -49,4 +49,36 @@ A request about the root may have come up from any cell, so it needs an answer f
 To go on without that answer could give the wrong directory. Having Linux forget that cell's unused directories would help until one is in use. That was not built.
 
 A call that never used `..` can get `ESTALE` once after another client's move, since the guard cannot tell it from one that did.
-And a caller can still reach the old parent if the whole walk that mends Linux's tree fits between its `..` and the arrival of its request. That is by reading, and no test shows it.
+
+## A call that stands still after `..`
+
+A call reached the old parent if the whole walk that mends Linux's tree fitted between its `..` and the check of its request. That is a wrong answer, although no path walk is atomic:
+the move had ended before the call began, so at no time during the call was that the parent. `TestACallThatStandsStillWhileAMoveIsFollowedMissesTheOldParent` holds one call on its way to the mount,
+and another in the kernel, behind a directory's lock. Both read the old file.
+
+| Considered | Result |
+|---|---|
+| Give the old parent a new node ID, and refuse the former | It would break every working directory and descriptor on the old parent and its ancestors, and the root's ID cannot change. |
+| Go on refusing for some time | A thread can stand still for longer. The second refusal of a lookup had such a limit, of 5 s, which is gone. |
+| Refuse every thread once | Exact, but every process that ever starts would be refused in a directory that once lost a child. It is done only for threads that `/proc` hides. |
+| Look for `..` in the caller's system call | It needs the right to trace, and a symlink can hold the `..`. |
+| Refuse once those that can be between `..` and a check | Chosen (`stragglers.go`). It replaces the record of the climbs that vanished during a check. |
+
+Such a thread runs, waits uninterruptibly, or has queued its request. So after the walk the mount reads each thread's state, and then sends itself a request to learn how far Linux's numbers have come.
+Only directories to which `..` led wrongly refuse anybody. A move that is followed costs a read in `/proc` for each thread of the machine, which was not timed.
+
+`open("..", O_PATH)` sends no request at all, and its descriptor can be used at any later time (M25d). Opened before the move it must give the old parent, and after it the new one, and the mount sees the same requests.
+Callers outside the mount's PID namespace all have the number 0. Any number of them may stand still, so a retry cannot be told from the next of them, and only their queued requests are caught.
+
+## A directory with no new place
+
+Reading the guard afresh showed two wrong answers that need no race. It passed over a directory that the cell no longer has, or denies to the user. If that had been moved first, `../f` was the old parent's file.
+
+| Considered | Result |
+|---|---|
+| Refuse calls above it while Linux remembers it | One idle shell would stop the whole mount. |
+| Treat every removed or denied suspect so, once | A plain `rmdir` by another client would fail the next `mkdir` beside it. So the list must have named it, or have been missed, and rules 5 keep the bug. |
+| Answer a lookup of the mount's own with the directory's node ID and another type | Chosen (`lost.go`). Linux marks the inode as bad, and refuses each step from it with `EIO`. |
+
+By reading, and with no test: the mount also stops checking a directory that Linux forgets. A call could still reach its old parent if, while it stands still after `..`, another thread
+closes the descriptor or changes the working directory that it began at, and Linux then evicts that directory.

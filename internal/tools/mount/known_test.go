@@ -106,3 +106,15 @@ func TestACellThatIsDownStopsNoCallInAnotherOnAMountThatIsNotShared(t *testing.T
 		t.Errorf("the healthy cell was out of reach: %v", err)
 	}
 }
+
+// TestAParentThatIsOpenedAsAPathFollowsAMove is explained in journal/following-moves.md.
+func TestAParentThatIsOpenedAsAPathFollowsAMove(t *testing.T) {
+	r := newRig(t)
+	_, work := r.movedFromOld("755")
+	parent := must(unix.Openat(work, "..", unix.O_PATH|unix.O_CLOEXEC, 0))
+	defer unix.Close(parent)
+	r.ok(unix.Fstatat(work, "..", new(unix.Stat_t), 0))
+	if unix.Fstatat(parent, "f", new(unix.Stat_t), 0) == nil {
+		t.Error("the call reached the old parent")
+	}
+}

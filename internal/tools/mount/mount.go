@@ -143,7 +143,9 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 func (fs *filesystem) connect() (server, error) {
 	var served fuse.RawFileSystem = fs
 	if !fs.shared {
-		served = newParentGuard(fs)
+		guard := newParentGuard(fs)
+		_ = guard.moves.catchUp(meta.CellOf(meta.Root)) // if this fails, the first check takes the earlier moves for missed
+		served = guard
 	}
 	if fs.intercept != nil {
 		served = fs.intercept(served)

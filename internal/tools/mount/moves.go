@@ -28,7 +28,7 @@ func (m *moveReader) catchUp(cell int) error {
 		request.Cursor = at.sequence
 		reply, err := m.cell.do(&request)
 		if errors.Is(err, meta.Invalid) { // before Rules6 there is no list
-			m.tree.suspectAll(cell)
+			m.tree.suspectAll(cell, false)
 			return nil
 		}
 		if err != nil {
@@ -37,7 +37,7 @@ func (m *moveReader) catchUp(cell int) error {
 		moves := reply.Moves
 		listed := uint64(len(moves.Directories))
 		if !isKnown || moves.Leap != at.leap || listed == 0 && moves.Count != at.sequence {
-			m.tree.suspectAll(cell)
+			m.tree.suspectAll(cell, isKnown || moves.Count > 0)
 			at = movePosition{moves.Leap, moves.Count}
 		} else {
 			m.tree.suspect(moves.Directories)

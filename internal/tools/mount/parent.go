@@ -83,10 +83,15 @@ func (fs *filesystem) confirmWalk(parents map[uint64]uint64) {
 		fs.tree.confirm(parents, nil, 0)
 		return
 	}
+	fs.afterBarrier(func(threads map[uint32]bool, barrier uint64) { fs.tree.confirm(parents, threads, barrier) })
+}
+
+// afterBarrier passes on what stragglers.expect needs, unless the mount cannot be reached. It needs fs.moving.
+func (fs *filesystem) afterBarrier(expect func(threads map[uint32]bool, barrier uint64)) {
 	threads := surveyThreads()
 	onThreadApart(func() { _ = unix.Access(fs.dir, unix.F_OK) }) // only the request's number matters
 	if fs.isOnItsDirectory() {
-		fs.tree.confirm(parents, threads, fs.barrier.Load())
+		expect(threads, fs.barrier.Load())
 	}
 }
 

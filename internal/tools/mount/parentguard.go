@@ -37,6 +37,8 @@ type parentGuard struct {
 	refused notes[any, place]
 	// renaming is shared by the mount's own renames, during which the tree lags behind the cell.
 	renaming sync.RWMutex
+	// givingUp has a channel for each directory that giveUp is working on, and spoiling the directory for each thread in spoil.
+	givingUp, spoiling sync.Map
 }
 
 func newParentGuard(fs *filesystem) *parentGuard {
@@ -45,7 +47,9 @@ func newParentGuard(fs *filesystem) *parentGuard {
 
 // move is a directory that the kernel may have elsewhere than under its parent.
 type move struct {
-	directory, parent uint64
+	climb
+	// parent is 0 for a lost directory.
+	parent uint64
 	// misleads says that the way up from it leads the kernel to the request's directory, and the cell to another.
 	misleads bool
 }
@@ -109,15 +113,12 @@ func (g *parentGuard) findMoves(directory uint64) (moves []move, err error) {
 	for _, c := range g.tree.climbsTo(directory) {
 		checks.Go(func() error {
 			m, err := g.checkClimb(directory, c)
-			if isRefusal(err) {
-				return err
-			}
 			if m != nil {
 				mu.Lock()
 				defer mu.Unlock()
 				moves = append(moves, *m)
 			}
-			return nil // one that is gone or shut away has no new place to show
+			return err
 		})
 	}
 	err = checks.Wait()
@@ -127,12 +128,11 @@ func (g *parentGuard) findMoves(directory uint64) (moves []move, err error) {
 // checkClimb returns nil if there is nothing to show or to refuse.
 func (g *parentGuard) checkClimb(directory uint64, c climb) (*move, error) {
 	reply, err := g.cell.do(&meta.Request{Op: meta.OpStat, At: c.from})
-	if errors.Is(err, meta.NotFound) || err == nil && reply.Attr.Nlink == 0 {
-		g.tree.clear(c)
-		return nil, nil
+	if err == nil && reply.Attr.Nlink == 0 {
+		err = meta.NotFound
 	}
 	if err != nil {
-		return nil, err
+		return g.checkFailedClimb(c, err)
 	}
 	parent := reply.Attr.Parent
 	if !g.tree.mayDiffer(c.from, parent) {
@@ -141,9 +141,23 @@ func (g *parentGuard) checkClimb(directory uint64, c climb) (*move, error) {
 	}
 	reply, err = g.cell.do(&meta.Request{Op: meta.OpStat, At: c.from, Path: strings.Repeat("/..", c.steps)[1:]})
 	if err != nil {
-		return nil, err
+		return g.checkFailedClimb(c, err)
 	}
-	return &move{c.from, parent, reply.Attr.Inode != directory}, nil
+	return &move{c, parent, reply.Attr.Inode != directory}, nil
+}
+
+// checkFailedClimb is checkClimb for a way up that the cell did not follow.
+func (g *parentGuard) checkFailedClimb(c climb, err error) (*move, error) {
+	var code meta.Code
+	switch {
+	case !errors.As(err, &code) || errnos[code] == 0: // it says nothing of the directory
+		return nil, err
+	case g.tree.isListed(c.from):
+		return &move{climb: c, misleads: true}, nil
+	case code == meta.NotFound:
+		g.tree.clear(c)
+	}
+	return nil, nil
 }
 
 // showAll also shows the moves that do not mislead this request. They would be checked at every other, and refuse the next in the old parent.
@@ -174,11 +188,15 @@ func (g *parentGuard) showAll(moves []move) error {
 
 // show has the kernel find a directory's new place.
 func (g *parentGuard) show(m move) {
-	isNeeded := func() bool { return g.tree.mayDiffer(m.directory, m.parent) }
-	g.showPlace(m.directory, isNeeded)
+	if m.parent == 0 {
+		g.giveUp(m.climb)
+		return
+	}
+	isNeeded := func() bool { return g.tree.mayDiffer(m.from, m.parent) }
+	g.showPlace(m.from, isNeeded)
 	if isNeeded() {
 		// A call that changes the old parent has it locked, and until it ends the kernel can move nothing out.
-		time.AfterFunc(retryTime, func() { g.showPlace(m.directory, isNeeded) })
+		time.AfterFunc(retryTime, func() { g.showPlace(m.from, isNeeded) })
 	}
 }
 
@@ -191,6 +209,9 @@ func (g *parentGuard) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 // Lookup refuses twice. If the kernel was only confirming a name, it takes a refusal
 // to mean that the name has changed, and looks it up in the same directory.
 func (g *parentGuard) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if g.enterSpoiler(header, out) {
+		return fuse.OK
+	}
 	sought := place{header.NodeId, name}
 	var caller any = header.Pid
 	if header.Pid == 0 {

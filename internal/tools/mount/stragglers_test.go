@@ -29,17 +29,48 @@ func (h *heldLookup) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name 
 	return h.RawFileSystem.Lookup(cancel, header, name, out)
 }
 
+func (r *rig) mountHolding(name string) (*Mount, *heldLookup) {
+	held := &heldLookup{name: name, released: make(chan struct{})}
+	r.intercept = func(served fuse.RawFileSystem) fuse.RawFileSystem {
+		held.RawFileSystem = served
+		return held
+	}
+	defer func() { r.intercept = nil }()
+	return r.mountAs(gatewaytest.User, 0), held
+}
+
+func TestACallThatStandsStillWhileItsStartIsForgottenMissesTheOldParent(t *testing.T) {
+	r := newRig(t)
+	here, held := r.mountHolding("f")
+	r.shell(r.mount(), 0, "mkdir old old/work new; echo old > old/f", "")
+	work := r.openWith(here.path("old/work"), unix.O_PATH)
+	inode := here.fs.inodeAt(here.path("old/work"))
+	elsewhere := r.openWith(t.TempDir(), unix.O_PATH)
+	r.ok(r.session.Rename(t.Context(), "/old/work", "/new/work", 0))
+
+	var call sync.WaitGroup
+	defer call.Wait()
+	defer close(held.released)
+	start := int(work.Fd())
+	call.Go(func() {
+		if unix.Fstatat(start, "../f", new(unix.Stat_t), 0) == nil {
+			t.Error("the call reached the old parent")
+		}
+	})
+	gatewaytest.Eventually(t, "the call stands still", held.arrived.Load)
+	r.ok(unix.Dup3(int(elsewhere.Fd()), start, unix.O_CLOEXEC))
+	gatewaytest.Eventually(t, "Linux forgets the directory", func() bool {
+		r.ok(unix.Mount("", here.dir, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV, "")) // this evicts what is unused
+		return here.fs.nodes.get(inode) == nil
+	})
+}
+
 func TestACallThatStandsStillWhileAMoveIsFollowedMissesTheOldParent(t *testing.T) {
 	for where, name := range map[string]string{"on its way to the mount": "f", "in the kernel": "locker"} {
 		t.Run(where, func(t *testing.T) {
 			r := newRig(t)
 			there := r.mount()
-			held := &heldLookup{name: name, released: make(chan struct{})}
-			r.intercept = func(served fuse.RawFileSystem) fuse.RawFileSystem {
-				held.RawFileSystem = served
-				return held
-			}
-			here := r.mountAs(gatewaytest.User, 0)
+			here, held := r.mountHolding(name)
 			r.shell(there, 0, "mkdir -p old/in/work new/in; echo old > old/f; echo new | tee new/f > new/in/g", "")
 			work := fmt.Sprint("/proc/self/fd/", r.openWith(here.path("old/in/work"), unix.O_PATH).Fd())
 			r.ok(r.session.Rename(t.Context(), "/old/in/work", "/new/in/work", 0))

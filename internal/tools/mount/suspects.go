@@ -23,34 +23,62 @@ func (t *kernelTree) suspectLocked(directory uint64) {
 	t.suspects[directory] = t.suspicions
 }
 
-// suspect ignores the directories that the kernel does not know.
+// suspect takes a part of the list of moves.
 func (t *kernelTree) suspect(directories []uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, directory := range directories {
 		if _, known := t.places[directory]; known {
 			t.suspectLocked(directory)
+			t.listed[directory] = true
+		} else {
+			t.listedUnknown.put(directory, true)
 		}
 	}
 }
 
-func (t *kernelTree) suspectAll(cell int) {
+// suspectAll is for a cell that has no list of moves, or some of whose moves were missed.
+func (t *kernelTree) suspectAll(cell int, missed bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for directory := range t.places {
 		if meta.CellOf(directory) == cell {
 			t.suspectLocked(directory)
+			t.listed[directory] = t.listed[directory] || missed
 		}
 	}
+}
+
+func (t *kernelTree) isListed(directory uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.listed[directory]
 }
 
 // clear ends the suspicion with which a climb was found, unless there has been another since.
 func (t *kernelTree) clear(c climb) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.clearLocked(c)
+}
+
+func (t *kernelTree) clearLocked(c climb) {
 	if t.suspects[c.from] == c.suspicion {
 		delete(t.suspects, c.from)
+		delete(t.listed, c.from)
 	}
+}
+
+// giveUp takes note that the kernel takes no more steps from where a climb begins. The other arguments are for stragglers.expect.
+func (t *kernelTree) giveUp(c climb, threads map[uint32]bool, barrier uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var above []uint64
+	for _, level := range t.levelsAbove(c.from) {
+		above = append(above, level...)
+	}
+	t.stragglers.expect(above, threads, barrier)
+	t.clearLocked(c)
 }
 
 // climbsTo returns the ways up from the suspects to a directory.

@@ -26,6 +26,10 @@ type kernelTree struct {
 	// Each has the number of the latest suspicion, so that a check clears only one that is older than itself.
 	suspects   map[uint64]uint64
 	suspicions uint64
+	// listed are the suspects that the cell's list of moves has named, or may have in a part that was missed.
+	listed map[uint64]bool
+	// listedUnknown are those that it named while the kernel did not know them.
+	listedUnknown notes[uint64, bool]
 
 	stragglers *stragglers
 }
@@ -33,7 +37,8 @@ type kernelTree struct {
 func newKernelTree() *kernelTree {
 	return &kernelTree{
 		places: map[uint64]place{}, latest: map[place]uint64{}, former: map[uint64][]uint64{},
-		children: map[uint64]int{}, cells: map[int]int{}, suspects: map[uint64]uint64{}, stragglers: newStragglers(),
+		children: map[uint64]int{}, cells: map[int]int{}, suspects: map[uint64]uint64{},
+		listed: map[uint64]bool{}, stragglers: newStragglers(),
 	}
 }
 
@@ -86,6 +91,9 @@ func (t *kernelTree) putLocked(directory uint64, p place, former []uint64) {
 	if t.places[directory].directory != p.directory {
 		t.suspectLocked(directory) // the reply may be older than a move that has been read already
 	}
+	if _, wasListed := t.listedUnknown.take(directory); wasListed {
+		t.listed[directory] = true
+	}
 	t.removeLocked(directory)
 	t.places[directory] = p
 	t.latest[p] = directory
@@ -114,6 +122,7 @@ func (t *kernelTree) forget(directory uint64) {
 	defer t.mu.Unlock()
 	t.removeLocked(directory)
 	delete(t.suspects, directory)
+	delete(t.listed, directory)
 	t.stragglers.forget(directory)
 }
 

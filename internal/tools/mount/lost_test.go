@@ -1,0 +1,56 @@
+package mount
+
+import (
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+)
+
+// movedFromOld returns a user's mount, and a descriptor of a directory that it has found in /old, and another client has moved to /new.
+func (r *rig) movedFromOld(modeOfNew string) (*Mount, int) {
+	here := r.mountAs(gatewaytest.User, 0)
+	r.shell(r.mount(), 0, "mkdir old old/work; mkdir -m "+modeOfNew+" new; echo old > old/f", "")
+	work := r.openWith(here.path("old/work"), unix.O_PATH)
+	r.ok(r.session.Rename(r.Context(), "/old/work", "/new/work", 0))
+	return here, int(work.Fd())
+}
+
+func (r *rig) expectNoWayUp(here *Mount, work int) {
+	r.Helper()
+	err := unix.Fstatat(work, "../f", new(unix.Stat_t), 0)
+	if err != unix.ESTALE {
+		r.want(err, unix.EIO)
+	}
+	r.want(unix.Fstatat(work, "../f", new(unix.Stat_t), 0), unix.EIO)
+	r.holds(here.path("old/f"), "old\n")
+}
+
+func TestADirectoryThatIsMovedOutOfReachHasNoParent(t *testing.T) {
+	r := newRig(t)
+	here, work := r.movedFromOld("700")
+	r.expectNoWayUp(here, work)
+	r.shell(r.mount(), 0, "chmod 755 new; echo new > new/f", "")
+	r.holds(here.dir+"/new/work/../f", "new\n")
+}
+
+func TestADirectoryThatIsMovedAndRemovedHasNoParent(t *testing.T) {
+	r := newRig(t)
+	here, work := r.movedFromOld("755")
+	r.ok(os.Remove(r.mount().path("new/work")))
+	r.expectNoWayUp(here, work)
+}
+
+func TestADirectoryThatIsOnlyRemovedKeepsItsParent(t *testing.T) {
+	r := newRig(t)
+	r.swapElsewhere(1)
+	here := r.mountAs(gatewaytest.User, 0)
+	r.ok(os.Mkdir(here.path("work"), 0o755))
+	r.ok(os.Remove(r.mount().path("work")))
+	r.ok(os.Mkdir(here.path("next"), 0o755))
+	next := r.openWith(here.path("next"), unix.O_PATH)
+	r.ok(os.Remove(r.mount().path("next")))
+	r.ok(unix.Mkdirat(int(next.Fd()), "../last", 0o755))
+}
