@@ -80,5 +80,10 @@ Reading the guard afresh showed two wrong answers that need no race. It passed o
 | Treat every removed or denied suspect so, once | A plain `rmdir` by another client would fail the next `mkdir` beside it. So the list must have named it, or have been missed, and rules 5 keep the bug. |
 | Answer a lookup of the mount's own with the directory's node ID and another type | Chosen (`lost.go`). Linux marks the inode as bad, and refuses each step from it with `EIO`. |
 
-By reading, and with no test: the mount also stops checking a directory that Linux forgets. A call could still reach its old parent if, while it stands still after `..`, another thread
-closes the descriptor or changes the working directory that it began at, and Linux then evicts that directory.
+The test of one that is out of reach first failed in 2 of 13 runs under load: its last read ran on a thread that had been busy, and got that thread's one `ESTALE`. The kernel's retry does not hide the refusal
+if the path begins in that directory with a name that Linux does not hold. The test now keeps to one thread.
+
+## A directory that Linux forgets
+
+The guard stopped checking a directory once Linux had forgotten it. But a call that began there may still be on its way, if another thread has closed the descriptor (`TestACallThatStandsStillWhileItsStartIsForgottenMissesTheOldParent`).
+So the tree keeps it until the list of moves has been read once more, and checks it as before if that names it. M25c therefore lasts even if Linux forgets a cell's directories while that cell is down.

@@ -42,7 +42,7 @@ func (g *parentGuard) spoil(directory uint64) (done bool) {
 		defer g.spoiling.Delete(thread)
 		done = g.inodeAt(filepath.Join(g.dir, viewName)) == directory
 	})
-	return done
+	return done || g.nodes.get(directory) == nil
 }
 
 // enterSpoiler answers the lookup of spoil, and reports whether this was one.

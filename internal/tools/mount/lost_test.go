@@ -2,6 +2,7 @@ package mount
 
 import (
 	"os"
+	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,8 @@ func (r *rig) movedFromOld(modeOfNew string) (*Mount, int) {
 
 func (r *rig) expectNoWayUp(here *Mount, work int) {
 	r.Helper()
+	runtime.LockOSThread() // any other thread of this process may be busy, and so have its one refusal to come
+	r.Cleanup(runtime.UnlockOSThread)
 	err := unix.Fstatat(work, "../f", new(unix.Stat_t), 0)
 	if err != unix.ESTALE {
 		r.want(err, unix.EIO)

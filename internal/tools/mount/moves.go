@@ -21,6 +21,15 @@ type movePosition struct{ leap, sequence uint64 }
 
 // catchUp makes a suspect of each known directory that a cell has moved before this call.
 func (m *moveReader) catchUp(cell int) error {
+	forgettings := m.tree.forgettings.Load()
+	err := m.read(cell)
+	if err == nil {
+		m.tree.dropForgotten(cell, forgettings)
+	}
+	return err
+}
+
+func (m *moveReader) read(cell int) error {
 	stored, isKnown := m.positions.Load(cell)
 	at, _ := stored.(movePosition)
 	request := meta.Request{Op: meta.OpMoves, At: meta.InCell(cell, meta.MaxNumber), Limit: fewMoves}

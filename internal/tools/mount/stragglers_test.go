@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
 )
 
 // heldLookup keeps the first lookup of a name from the mount until it is released.
@@ -99,6 +100,20 @@ func TestACallThatStandsStillWhileAMoveIsFollowedMissesTheOldParent(t *testing.T
 			gatewaytest.Eventually(t, "the call stands still", func() bool { return held.arrived.Load() && threadState(thread) == waitingState })
 			r.holds(work+"/../g", "new\n")
 		})
+	}
+}
+
+func TestAForgottenParentAndItsChildLeaveTheTree(t *testing.T) {
+	tree := newKernelTree()
+	tree.put(2, place{meta.Root, "parent"})
+	tree.put(3, place{2, "child"})
+	tree.forget(3, true)
+	tree.forget(2, true)
+	for _, step := range []struct{ forgettings, want int }{{0, 2}, {2, 0}} {
+		tree.dropForgotten(meta.CellOf(meta.Root), uint64(step.forgettings))
+		if len(tree.places) != step.want {
+			t.Errorf("after a reading that began at %d, the tree has %v", step.forgettings, tree.places)
+		}
 	}
 }
 

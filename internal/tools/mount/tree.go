@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ledgerline/meta"
 )
@@ -30,6 +31,10 @@ type kernelTree struct {
 	listed map[uint64]bool
 	// listedUnknown are those that it named while the kernel did not know them.
 	listedUnknown notes[uint64, bool]
+	// forgotten has the directories that are kept only because a call may have come up from one before the kernel forgot it.
+	// Each has the count of forgettings at that time.
+	forgotten   map[uint64]uint64
+	forgettings atomic.Uint64
 
 	stragglers *stragglers
 }
@@ -38,7 +43,7 @@ func newKernelTree() *kernelTree {
 	return &kernelTree{
 		places: map[uint64]place{}, latest: map[place]uint64{}, former: map[uint64][]uint64{},
 		children: map[uint64]int{}, cells: map[int]int{}, suspects: map[uint64]uint64{},
-		listed: map[uint64]bool{}, stragglers: newStragglers(),
+		listed: map[uint64]bool{}, forgotten: map[uint64]uint64{}, stragglers: newStragglers(),
 	}
 }
 
@@ -95,6 +100,7 @@ func (t *kernelTree) putLocked(directory uint64, p place, former []uint64) {
 		t.listed[directory] = true
 	}
 	t.removeLocked(directory)
+	delete(t.forgotten, directory)
 	t.places[directory] = p
 	t.latest[p] = directory
 	if len(former) > 0 {
@@ -117,10 +123,38 @@ func addTo[K comparable](counts map[K]int, key K, change int) {
 	}
 }
 
-func (t *kernelTree) forget(directory uint64) {
+// forget leaves a guarded mount's directory to dropForgotten.
+func (t *kernelTree) forget(directory uint64, isGuarded bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if _, known := t.places[directory]; known && isGuarded {
+		t.forgotten[directory] = t.forgettings.Add(1)
+		t.vacate(directory)
+	} else {
+		t.dropLocked(directory)
+	}
+}
+
+// dropForgotten follows a reading of a cell's moves that began at some count of forgettings.
+func (t *kernelTree) dropForgotten(cell int, forgettings uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	isDue := func(directory uint64) bool {
+		count, isForgotten := t.forgotten[directory]
+		return isForgotten && count <= forgettings && meta.CellOf(directory) == cell && !t.listed[directory] && t.children[directory] == 0
+	}
+	for directory := range t.forgotten {
+		for isDue(directory) {
+			parent := t.places[directory].directory
+			t.dropLocked(directory)
+			directory = parent
+		}
+	}
+}
+
+func (t *kernelTree) dropLocked(directory uint64) {
 	t.removeLocked(directory)
+	delete(t.forgotten, directory)
 	delete(t.suspects, directory)
 	delete(t.listed, directory)
 	t.stragglers.forget(directory)
@@ -128,11 +162,16 @@ func (t *kernelTree) forget(directory uint64) {
 
 func (t *kernelTree) removeLocked(directory uint64) {
 	t.count(directory, -1)
+	t.vacate(directory)
+	delete(t.places, directory)
+	delete(t.former, directory)
+}
+
+// vacate keeps a rename at a directory's place from being taken for its own. It needs mu.
+func (t *kernelTree) vacate(directory uint64) {
 	if p := t.places[directory]; t.latest[p] == directory {
 		delete(t.latest, p)
 	}
-	delete(t.places, directory)
-	delete(t.former, directory)
 }
 
 // rename follows one that this mount has made. What another client's move has left in doubt stays so until confirm.
