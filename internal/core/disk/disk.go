@@ -21,6 +21,8 @@ type FS interface {
 	Remove(name string) error
 	// SegmentBytes is how much of a log is best kept in one file.
 	SegmentBytes() int64
+	// HoldsRoom says whether a log should take room in advance, to outlast a disk that another program fills.
+	HoldsRoom() bool
 	// Salt returns a new number that nobody can foresee, for the checksums of such a file.
 	Salt() uint64
 }
@@ -32,6 +34,8 @@ type File interface {
 	io.Closer
 	Size() (int64, error)
 	Truncate(size int64) error
+	// Allocate gives the file the blocks to grow to a size, and changes neither its size nor its contents.
+	Allocate(size int64) error
 	Sync() error
 	// CheckName fails if the file has been deleted, so that no restart would find it.
 	CheckName() error

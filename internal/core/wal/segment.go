@@ -67,6 +67,8 @@ type segment struct {
 	filled int64
 	// empty says that the file was found too short to hold any record.
 	empty bool
+	// held says that the file has the blocks for a whole segment.
+	held bool
 }
 
 func (h header) append(dst []byte) []byte {

@@ -60,6 +60,7 @@ type Log struct {
 	trimmed bool
 	// checked is the index of the segment that checkNames last looked at.
 	checked int
+	syncs   int
 	// failure is that of a write or a sync. No later sync would make up for it.
 	failure error
 }
@@ -69,6 +70,9 @@ type Log struct {
 func Open(fs disk.FS, dir string, visit func(Location, []byte) error) (*Log, error) {
 	l := &Log{fs: fs, dir: dir}
 	tail, err := l.load(visit)
+	if err == nil {
+		err = l.releaseTail()
+	}
 	// What has been read counts as durable from now on. It may be only in the page
 	// cache, where a failed sync leaves pages that no sync writes unless they are written
 	// again. Earlier segments were synced before the last one began. Nothing is ever
@@ -96,7 +100,7 @@ func (l *Log) FirstSegment() uint64 { return l.segments[0].number }
 
 // Append adds a record made of the parts. It is durable after Sync.
 func (l *Log) Append(parts ...[]byte) (Location, error) {
-	if l.last().size >= l.fs.SegmentBytes() {
+	if l.last().size >= l.fs.SegmentBytes() || l.outgrowsRoom(parts) {
 		if err := l.startSegment(); err != nil {
 			return Location{}, err
 		}
@@ -145,6 +149,10 @@ func (l *Log) Sync() error {
 		return err
 	}
 	l.failure = cmp.Or(l.last().file.Sync(), l.checkNames())
+	l.syncs++
+	if l.syncs%syncsPerHold == 0 {
+		l.hold()
+	}
 	return l.failure
 }
 
@@ -222,6 +230,7 @@ func (l *Log) Shrink() error {
 		return err
 	}
 	if size -= l.fs.SegmentBytes() / stepsPerRemoval; size > 0 {
+		l.spares[0].held = false
 		return l.spares[0].file.Truncate(size)
 	}
 	return l.removeSpare()
@@ -264,6 +273,7 @@ func (l *Log) startSegment() error {
 	s.header, s.size = next.keyed(), headerBytes
 	l.segments = append(l.segments, s)
 	l.buffer = s.header.append(l.buffer)
+	l.hold()
 	return nil
 }
 
@@ -273,6 +283,10 @@ func (l *Log) takeFile() (*segment, error) {
 		l.spares = slices.Delete(l.spares, i, i+1)
 		return s, nil
 	}
+	return l.newFile()
+}
+
+func (l *Log) newFile() (*segment, error) {
 	for slot := 0; ; slot++ {
 		name := path.Join(l.dir, fmt.Sprintf("%04d.log", slot))
 		if !slices.ContainsFunc(slices.Concat(l.spares, l.segments), func(s *segment) bool { return s.name == name }) {
@@ -284,7 +298,9 @@ func (l *Log) takeFile() (*segment, error) {
 
 // reusable returns the index of the spare to use next, or -1.
 func (l *Log) reusable() int {
-	switch {
+	switch held := l.heldSpare(); {
+	case held >= 0:
+		return held
 	case !l.trimmed:
 		return slices.IndexFunc(l.spares, func(s *segment) bool { return s.empty })
 	case l.Surplus() > 0:

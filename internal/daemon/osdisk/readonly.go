@@ -86,6 +86,7 @@ func (r *readOnly) List(dir string) ([]string, error) {
 func (*readOnly) Rename(_, _ string) error { return errReadOnly }
 func (*readOnly) Remove(string) error      { return errReadOnly }
 func (*readOnly) SegmentBytes() int64      { return 0 }
+func (*readOnly) HoldsRoom() bool          { return false }
 func (*readOnly) Salt() uint64             { return 0 }
 
 // readOnlyFile has no file if it stands for one that is missing.
@@ -111,5 +112,6 @@ func (f readOnlyFile) Close() error {
 func (f readOnlyFile) Size() (int64, error)             { return f.size, nil }
 func (readOnlyFile) WriteAt([]byte, int64) (int, error) { return 0, errReadOnly }
 func (readOnlyFile) Truncate(int64) error               { return errReadOnly }
+func (readOnlyFile) Allocate(int64) error               { return errReadOnly }
 func (readOnlyFile) Sync() error                        { return errReadOnly }
 func (readOnlyFile) CheckName() error                   { return nil }

@@ -160,7 +160,7 @@ func run(kit *Kit, build Build) error {
 	loop.slack = self.Kind != node.Executor && slowMonitorThread()
 	kit.Config, kit.Post, kit.Mux = config, loop.post, newMux(loop)
 	kit.Loop = loop
-	kit.Env = newEnv(loop, config.Instance, config.Credentials.Key, osdisk.Dir(config.Dir))
+	kit.Env = newEnv(loop, config.Instance, config.Credentials.Key, folderOf(config, self))
 	go func() { loop.fail(serveHTTP(metrics, kit.Mux)) }()
 	go followLayout(orders, func(nodes []link.Address) { loop.post(func() { mesh.Update(nodes) }) })
 

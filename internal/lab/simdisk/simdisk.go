@@ -104,6 +104,9 @@ func (d *Disk) Remove(name string) error {
 // SegmentBytes implements disk.FS.
 func (d *Disk) SegmentBytes() int64 { return d.segmentBytes }
 
+// HoldsRoom implements disk.FS. A simulated disk has no blocks.
+func (d *Disk) HoldsRoom() bool { return false }
+
 // Salt implements disk.FS.
 func (d *Disk) Salt() uint64 { return d.salts.Uint64() }
 
@@ -243,3 +246,5 @@ func (f *file) Close() error { return nil }
 
 // CheckName has nothing to find, since nobody but its node removes a simulated file.
 func (f *file) CheckName() error { return nil }
+
+func (f *file) Allocate(int64) error { return nil }
