@@ -16,6 +16,9 @@ const (
 	spotBytes  = 128 << 10
 )
 
+// staleAudit is after how many checkpoints no monitor waits for a standby's audit, which would only slow its catching up.
+const staleAudit = 512
+
 // keptAudits is how many statements a new link or leader is sent again: those of about 16 s.
 const keptAudits = 32
 

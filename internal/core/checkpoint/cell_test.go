@@ -41,9 +41,9 @@ type cell struct {
 	random    *rand.Rand
 	executors []*executor
 	// certificates and states have an entry for each checkpoint, from 0.
-	certificates []*wire.Certificate
-	states       []record.Batch
-	forgotten    uint64
+	certificates       []*wire.Certificate
+	states             []record.Batch
+	forgotten, trimmed uint64
 	// rangeBytes is for the executors that start from now on. If 0, it is the constant.
 	rangeBytes int
 	// afterJob, unless nil, is called each time that a worker has finished a job.
@@ -60,6 +60,7 @@ type executor struct {
 	active, away, lies bool
 	decommissioned     uint64
 	heldAt             *uint64
+	process            *wire.Process
 	// audits are the digests that it has sent the leader.
 	audits [][]byte
 	// swept is where its last audit says that the sweep goes on.
@@ -185,10 +186,10 @@ func (c *cell) run(ticks node.Ticks) {
 
 // announce sends the view, and the certificates that each executor wants.
 func (c *cell) announce() {
-	view := &wire.View{Leader: leader.ID, Certified: c.certified(), Forgotten: c.forgotten}
+	view := &wire.View{Leader: leader.ID, Certified: c.certified(), Forgotten: c.forgotten, Trimmed: c.trimmed}
 	for _, e := range c.executors {
 		self := e.env.Self()
-		member := &wire.Member{Id: self.ID, Variant: self.Variant, Decommissioned: e.decommissioned, HeldAt: e.heldAt}
+		member := &wire.Member{Id: self.ID, Variant: self.Variant, Decommissioned: e.decommissioned, HeldAt: e.heldAt, Process: e.process}
 		if !e.away {
 			member.Status = e.status()
 		}

@@ -84,7 +84,7 @@ func FuzzCheckpointLog(f *testing.F) {
 		mgr, found := newHermit(store), recovered{oldest: uint64(mark)}
 		unreadable := Read(folder, func(uint64, *wire.Certificate, record.Batch) error { return nil })
 		var err error
-		if mgr.checkpointLog, found.certificates, err = openCheckpointLog(folder); err != nil || unreadable != nil {
+		if mgr.checkpointLog, err = openCheckpointLog(folder); err != nil || unreadable != nil {
 			if !waltest.Excused(err, records, kindChanges, kindCertificate) || !waltest.Excused(unreadable, records, kindChanges, kindCertificate) {
 				t.Fatalf("opening: %v; reading: %v", err, unreadable)
 			}

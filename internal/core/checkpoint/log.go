@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -29,23 +30,77 @@ const (
 type checkpointLog struct {
 	log     *wal.Log
 	changes map[uint64]wal.Location
+	// unclaimed are the certificates that have been read, but for those that claimThrough has returned.
+	unclaimed map[uint64]*wire.Certificate
+	// lowestRead is the number of the oldest of all that have been read.
+	lowestRead uint64
 }
 
-// openCheckpointLog also returns the certificates that it holds.
-func openCheckpointLog(fs disk.FS) (*checkpointLog, map[uint64]*wire.Certificate, error) {
-	s := &checkpointLog{changes: map[uint64]wal.Location{}}
-	certificates := map[uint64]*wire.Certificate{}
-	var err error
-	s.log, err = wal.Open(fs, logDir, func(at wal.Location, r []byte) error {
+const (
+	// recentSegments are read at the start. A log that keeps nothing for an absent peer seldom has more.
+	recentSegments = 8
+	// disorder is by how many checkpoints a seat may write changes ahead of the certificates, with room to spare.
+	disorder = 128
+)
+
+// openCheckpointLog reads the end of the log, back to its newest certificate at least.
+func openCheckpointLog(fs disk.FS) (s *checkpointLog, err error) {
+	s = &checkpointLog{changes: map[uint64]wal.Location{}, unclaimed: map[uint64]*wire.Certificate{}, lowestRead: math.MaxUint64}
+	err = s.index(func(visit func(wal.Location, []byte) error) (err error) {
+		s.log, err = wal.OpenRecent(fs, logDir, recentSegments, visit)
+		return err
+	})
+	for err == nil && len(s.unclaimed) == 0 && s.log.Unread() > 0 {
+		err = s.readOlder()
+	}
+	return s, err
+}
+
+// index notes records that are older than all that it knows. Of two for one checkpoint, the later counts.
+func (s *checkpointLog) index(read func(visit func(wal.Location, []byte) error) error) error {
+	changes, certificates := map[uint64]wal.Location{}, map[uint64]*wire.Certificate{}
+	err := read(func(at wal.Location, r []byte) error {
 		number, certificate, _, err := parseLogged(r)
-		if certificate != nil {
+		_, known := s.changes[number]
+		switch {
+		case certificate != nil && s.unclaimed[number] == nil:
 			certificates[number] = certificate
-		} else {
-			s.changes[number] = at
+			s.lowestRead = min(s.lowestRead, number)
+		case certificate == nil && !known:
+			changes[number] = at
 		}
 		return err
 	})
-	return s, certificates, err
+	maps.Copy(s.changes, changes)
+	maps.Copy(s.unclaimed, certificates)
+	return err
+}
+
+func (s *checkpointLog) readOlder() error { return s.index(s.log.ReadOlder) }
+
+// isReadBackTo reports whether the unread segments are too old to hold anything of a checkpoint.
+func (s *checkpointLog) isReadBackTo(number uint64) bool {
+	return s.log.Unread() == 0 || s.lowestRead < number-min(number, disorder)
+}
+
+// keptCheckpoint is one whose changes are checked against its certificate only when they are served.
+type keptCheckpoint struct {
+	*wire.Certificate
+	held *held
+}
+
+// claimThrough returns the unbroken run of checkpoints that have been read, from the given one back.
+func (s *checkpointLog) claimThrough(number uint64) (run []keptCheckpoint) {
+	for ; number > 0; number-- {
+		at, ok := s.changes[number]
+		c := s.unclaimed[number]
+		if !ok || len(c.GetDigest()) != sha256.Size {
+			break
+		}
+		delete(s.unclaimed, number)
+		run = append(run, keptCheckpoint{c, &held{digest: wire.Digest(c.Digest), size: at.Size() - logHeader, inLog: true}})
+	}
+	return run
 }
 
 // Read visits the certificates and changes kept in an executor's folder, in
@@ -110,6 +165,7 @@ func (s *checkpointLog) get(number uint64) (record.Batch, bool) {
 
 func (s *checkpointLog) forget(through uint64) error {
 	maps.DeleteFunc(s.changes, func(number uint64, _ wal.Location) bool { return number <= through })
+	clear(s.unclaimed)
 	keepFrom := uint64(math.MaxUint64)
 	for _, at := range s.changes {
 		keepFrom = min(keepFrom, at.Segment)

@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"ledgerline/internal/core/disk"
@@ -65,6 +64,10 @@ type Manager struct {
 	keptAfter               uint64
 	logged, queued, applied uint64
 	kept                    keptSum
+	// hasUnread is set while the checkpoint log may hold earlier ones, in segments that have not been read since the start.
+	hasUnread, readingOlder bool
+	// surplus counts the spare files that the checkpoint log has to remove. It is zero while a job is doing so.
+	surplus int
 
 	// foundInLog is the newest certificate that the checkpoint log held at the start, or nil. It is known once logRead is set.
 	foundInLog *wire.Certificate
@@ -97,11 +100,6 @@ type Manager struct {
 }
 
 type machineNumber uint64
-
-// keptSum is the size of the checkpoints after one and through another.
-type keptSum struct {
-	after, through, bytes uint64
-}
 
 // held is one checkpoint's changes.
 type held struct {
@@ -154,7 +152,7 @@ func (mgr *Manager) whole() bool {
 
 // Describe fills in the store manager's part of a status.
 func (mgr *Manager) Describe(s *wire.Status) {
-	s.Applied, s.KeptAfter = mgr.applied, mgr.keptAfter
+	s.Applied, s.KeptAfter = mgr.applied, mgr.claimedAfter()
 	s.Stranded = mgr.stranded
 	s.OffChain = mgr.offChain
 	s.WantedCertificate = mgr.logged
@@ -172,19 +170,6 @@ func (mgr *Manager) Describe(s *wire.Status) {
 		s.Phase, s.Progress = wire.Status_REBUILDING, mgr.resync.progress(mgr.ticks)
 		s.AwaitsFellow = slices.ContainsFunc(mgr.resync.lanes, func(l *lane) bool { return l.doubt != nil && l.doubt.awaitsFellow })
 	}
-}
-
-// keptBytes goes on from its last sum, since there are many checkpoints while none can be forgotten.
-func (mgr *Manager) keptBytes() uint64 {
-	after := max(mgr.keptAfter, mgr.view.GetForgotten())
-	if mgr.kept.after != after {
-		mgr.kept = keptSum{after: after, through: after}
-	}
-	for mgr.kept.through < mgr.applied {
-		mgr.kept.through++
-		mgr.kept.bytes += uint64(mgr.held[mgr.kept.through].size)
-	}
-	return mgr.kept.bytes
 }
 
 // See takes the leader's latest view.
@@ -316,7 +301,12 @@ func (mgr *Manager) Tick() {
 	mgr.server.tick()
 	mgr.tickParts()
 	mgr.refuseRangesIfHeld()
-	if mgr.ready && mgr.view != nil && mgr.ticks%node.Tenth == 0 {
+	mgr.shrinkLog()
+	if !mgr.ready || mgr.view == nil {
+		return
+	}
+	mgr.readOlder()
+	if mgr.ticks%node.Tenth == 0 {
 		mgr.forget()
 		mgr.considerResync()
 	}
@@ -368,7 +358,7 @@ func (mgr *Manager) logNext() bool {
 func (mgr *Manager) apply(c *wire.Certificate, changes record.Batch) {
 	mgr.queued = c.Number
 	missing := mgr.resync.missing()
-	audit := c.Audit != nil && mgr.whole() && c.Number > mgr.auditAfter
+	audit := c.Audit != nil && mgr.whole() && c.Number > mgr.auditAfter && (mgr.executing || c.Number+staleAudit > mgr.view.GetCertified())
 	var oldest uint64
 	var digest *wire.Statement
 	mgr.onStore(func() (err error) {
@@ -395,15 +385,3 @@ func (mgr *Manager) apply(c *wire.Certificate, changes record.Batch) {
 }
 
 func (mgr *Manager) tellLeader(m *wire.Message) { mgr.env.Send(mgr.view.GetLeader(), m) }
-
-// forget drops the checkpoints that neither a peer nor this store's own recovery can need.
-func (mgr *Manager) forget() {
-	through := min(mgr.view.GetForgotten(), mgr.oldest, mgr.applied)
-	if through <= mgr.keptAfter {
-		return
-	}
-	mgr.keptAfter = through
-	maps.DeleteFunc(mgr.held, func(number uint64, _ *held) bool { return number <= through })
-	maps.DeleteFunc(mgr.certificates, func(number uint64, _ *wire.Certificate) bool { return number < through })
-	mgr.logging.Do(func() error { return mgr.checkpointLog.forget(through) }, nil)
-}

@@ -17,6 +17,7 @@ type recovered struct {
 	missing        []span
 	oldest, newest uint64
 	keptAfter      uint64
+	hasUnread      bool
 	applied        uint64
 	offChain       []byte
 }
@@ -32,15 +33,15 @@ func (mgr *Manager) recover(imported bool) {
 	// The checkpoint log is a job of its own, since a large store takes longer to open than a leader waits to be refuted.
 	var newest *wire.Certificate
 	mgr.onStore(func() (err error) {
-		mgr.checkpointLog, found.certificates, err = openCheckpointLog(mgr.env.Disk())
-		newest = newestOf(found.certificates)
+		mgr.checkpointLog, err = openCheckpointLog(mgr.env.Disk())
+		newest = newestOf(mgr.checkpointLog.unclaimed)
 		return err
 	}, func() {
 		mgr.foundInLog = newest
 		mgr.logRead = true
 	})
 	mgr.onStore(func() (err error) {
-		if err := checkRules(found.certificates); err != nil {
+		if err := checkRules(mgr.checkpointLog.unclaimed); err != nil {
 			return err
 		}
 		if found.missing, err = readMissing(mgr.env.Disk()); err != nil {
@@ -54,8 +55,14 @@ func (mgr *Manager) recover(imported bool) {
 			return err
 		}
 		found.oldest, found.newest = mgr.store.Marks()
+		for !mgr.checkpointLog.isReadBackTo(found.oldest) {
+			if err := mgr.checkpointLog.readOlder(); err != nil {
+				return err
+			}
+		}
 		return mgr.reapply(&found)
 	}, func() {
+		mgr.hasUnread = found.hasUnread
 		mgr.certificates, mgr.held, mgr.keptAfter = found.certificates, found.held, found.keptAfter
 		mgr.oldest, mgr.tornUntil, mgr.auditAfter = found.oldest, found.newest, mgr.view.GetCertified()
 		mgr.logged, mgr.queued, mgr.applied, mgr.ready = found.applied, found.applied, found.applied, true
@@ -78,6 +85,7 @@ func newestOf(certificates map[uint64]*wire.Certificate) (newest *wire.Certifica
 }
 
 func (mgr *Manager) reapply(found *recovered) error {
+	found.certificates = maps.Clone(mgr.checkpointLog.unclaimed)
 	found.held = map[uint64]*held{}
 	found.applied = found.oldest
 	for number := found.oldest + 1; ; number++ {
@@ -96,16 +104,13 @@ func (mgr *Manager) reapply(found *recovered) error {
 		}
 		found.applied = number
 	}
-	// Older checkpoints are checked against their certificates when they are served.
-	for found.keptAfter = found.oldest; found.keptAfter > 0; found.keptAfter-- {
-		at, ok := mgr.checkpointLog.changes[found.keptAfter]
-		c := found.certificates[found.keptAfter]
-		if !ok || len(c.GetDigest()) != sha256.Size {
-			break
-		}
-		found.held[found.keptAfter] = &held{digest: wire.Digest(c.Digest), size: at.Size() - logHeader, inLog: true}
+	found.keptAfter = found.oldest
+	for _, c := range mgr.checkpointLog.claimThrough(found.oldest) {
+		found.held[c.Number] = c.held
+		found.keptAfter--
 	}
+	found.hasUnread = !mgr.checkpointLog.isReadBackTo(found.keptAfter)
 	maps.DeleteFunc(found.certificates, func(number uint64, _ *wire.Certificate) bool { return number < found.keptAfter })
-	maps.DeleteFunc(mgr.checkpointLog.changes, func(number uint64, _ wal.Location) bool { return found.held[number] == nil })
+	maps.DeleteFunc(mgr.checkpointLog.changes, func(number uint64, _ wal.Location) bool { return number > found.keptAfter && found.held[number] == nil })
 	return nil
 }

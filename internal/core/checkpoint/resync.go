@@ -128,7 +128,7 @@ func (mgr *Manager) cannotCatchUp() bool {
 func (mgr *Manager) startResync() {
 	mgr.env.Log().Warn("rebuilding the store", "had", mgr.applied, "from", mgr.certified)
 	from, everything := mgr.certified, wholeSpans()
-	mgr.ready, mgr.server.ranges = false, nil
+	mgr.ready, mgr.server.ranges, mgr.hasUnread = false, nil, false
 	mgr.fetcher.abandon("")
 	mgr.onStore(func() (err error) {
 		if err = errors.Join(writeMissing(mgr.env.Disk(), everything), mgr.store.Close()); err == nil {

@@ -25,7 +25,7 @@ func TestTheWorkOfALaterReleaseIsForeignAndNotDamaged(t *testing.T) {
 		"a certificate":      checkRules(map[uint64]*wire.Certificate{1: {Number: 1, Rules: uint32(meta.NewestRules)}, 2: {Number: 2, Rules: uint32(meta.NewestRules + 1)}}),
 		"an old certificate": checkRules(map[uint64]*wire.Certificate{1: {Number: 1, Rules: uint32(meta.Rules4 - 1)}}),
 	}
-	_, _, failures["a logged record"] = openCheckpointLog(waltest.Write(t, logDir, waltest.Pack([]byte("?"))))
+	_, failures["a logged record"] = openCheckpointLog(waltest.Write(t, logDir, waltest.Pack([]byte("?"))))
 
 	folder := simdisk.New(0)
 	list := []byte(laterFormat + "\x02")

@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/variant"
 )
@@ -18,12 +19,6 @@ import (
 const (
 	// statusTicks is the longest time between two statuses.
 	statusTicks = node.Tenth / 2
-	// shrinkTicks is the time between the steps in which the journal's surplus files go. Trims alone are too far apart.
-	shrinkTicks = node.Tenth
-	// Every hurryFiles surplus files add that pace once more, since a long wait for a trim leaves any number of
-	// them. Steps are still leastShrinkTicks apart, so that freeing takes no more than a tenth of the disk's time.
-	hurryFiles       = 8
-	leastShrinkTicks = shrinkTicks / 10
 	// leaderlessTicks is how long a leader may be silent before the rounds that it
 	// has sent, but that have not arrived, are refused.
 	leaderlessTicks = 8 * node.Tenth
@@ -193,8 +188,7 @@ func (h *Host) Tick() {
 	if h.silence++; h.silence == leaderlessTicks {
 		h.resubscribe()
 	}
-	pause := max(leastShrinkTicks, shrinkTicks/node.Ticks(1+h.surplus/hurryFiles))
-	if h.surplus > 0 && h.ticks%pause == 0 {
+	if h.surplus > 0 && h.ticks%wal.ShrinkPause(h.surplus) == 0 {
 		h.tidyJournal(h.journal.log.Shrink)
 	}
 	h.manager.Tick()

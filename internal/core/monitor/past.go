@@ -12,6 +12,9 @@ import (
 // snapshotEvery is the number of checkpoints between places where the log can be trimmed.
 const snapshotEvery = 8
 
+// Each bulkyCertificates add a megabyte to a snapshot, and that distance once more.
+const bulkyCertificates = 4096
+
 // maxCuts bounds those places.
 const maxCuts = 16
 
@@ -47,7 +50,7 @@ type cut struct {
 func (p *past) add(d *wire.Delivery, s *state.State) error {
 	p.rounds = append(p.rounds, pastRound{Delivery: d, bytesBefore: p.bytes, readBytesBefore: p.readBytes})
 	p.bytes += uint64(len(d.Round))
-	if d.Cuts == 0 || d.Cuts%snapshotEvery != 0 {
+	if d.Cuts == 0 || d.Cuts%uint64(snapshotEvery*(1+len(s.Checkpoints)/bulkyCertificates)) != 0 {
 		return nil
 	}
 	encoded, err := proto.Marshal(s.State)

@@ -169,8 +169,8 @@ func (s *segment) scan(limit int64, visit func(Location, []byte) error) ([]byte,
 func (s *segment) changed() error { return fmt.Errorf("%s changed while it was read", s.name) }
 
 // load finds the longest unbroken run of segments that ends with the newest,
-// and visits their records. All other files become spares. It returns the bytes of the newest.
-func (l *Log) load(visit func(Location, []byte) error) (tail []byte, err error) {
+// and visits the records of the last few, up to most. All other files become spares. It returns the bytes of the newest.
+func (l *Log) load(most int, visit func(Location, []byte) error) (tail []byte, err error) {
 	if err := l.openFiles(); err != nil {
 		return nil, err
 	}
@@ -180,16 +180,17 @@ func (l *Log) load(visit func(Location, []byte) error) (tail []byte, err error) 
 		if s.number == 0 || !newest && s.number+1 != l.segments[0].number {
 			break
 		}
-		if _, err := s.scan(limit, func(Location, []byte) error { return nil }); err != nil {
+		if len(l.segments) >= most {
+			l.unread++
+		} else if _, err := s.scan(limit, func(Location, []byte) error { return nil }); err != nil {
 			return nil, err
-		}
-		if !newest && s.size != limit {
+		} else if !newest && s.size != limit {
 			break
 		}
 		l.spares, l.segments = l.spares[:len(l.spares)-1], slices.Insert(l.segments, 0, s)
 		limit = s.previousSize
 	}
-	for _, s := range l.segments {
+	for _, s := range l.segments[l.unread:] {
 		if tail, err = s.scan(s.size, visit); err != nil {
 			return nil, err
 		}

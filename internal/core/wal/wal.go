@@ -20,18 +20,29 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 
 	"ledgerline/internal/core/disk"
+	"ledgerline/internal/core/node"
 )
 
 // Spare files beyond maxSpares are removed, but a step at each trim. A disk that
 // is told of freed blocks keeps every sync waiting, a millisecond for each megabyte.
 const (
-	maxSpares       = 8
-	stepsPerRemoval = 16
+	maxSpares        = 8
+	stepsPerRemoval  = 16
+	maxRemovedAtOnce = 64
 )
+
+// ShrinkPause is the time to leave between two calls of Shrink. Trims alone are too far apart.
+func ShrinkPause(surplus int) node.Ticks {
+	// Every hurryFiles surplus files add the usual pace once more, since a long wait for a trim leaves any number of
+	// them. Steps are still leastTicks apart, so that freeing takes no more than a tenth of the disk's time.
+	const usualTicks, leastTicks, hurryFiles = node.Tenth, node.Tenth / 10, 8
+	return max(leastTicks, usualTicks/node.Ticks(1+surplus/hurryFiles))
+}
 
 // stepsPerFilling is in how many steps a new file is filled with zeros, ahead of its records.
 const stepsPerFilling = 32
@@ -53,6 +64,8 @@ type Log struct {
 	// segments are the live ones and spares the trimmed, both oldest first.
 	segments []*segment
 	spares   []*segment
+	// unread counts the oldest segments, of which only the headers have been read.
+	unread int
 	// buffer holds the last segment's bytes that are not yet written.
 	buffer []byte
 	// trimmed is set by the first Trim. Until then a spare may hold records that
@@ -68,8 +81,14 @@ type Log struct {
 // Open reads the log in dir, calls visit for each record, and readies the log
 // for appending. The record is valid only during the call.
 func Open(fs disk.FS, dir string, visit func(Location, []byte) error) (*Log, error) {
+	return OpenRecent(fs, dir, math.MaxInt, visit)
+}
+
+// OpenRecent is Open for a log that may be too long to read at once. It visits
+// only the records of so many of the newest segments, and leaves the rest to ReadOlder.
+func OpenRecent(fs disk.FS, dir string, segments int, visit func(Location, []byte) error) (*Log, error) {
 	l := &Log{fs: fs, dir: dir}
-	tail, err := l.load(visit)
+	tail, err := l.load(segments, visit)
 	if err == nil {
 		err = l.releaseTail()
 	}
@@ -91,7 +110,7 @@ func Open(fs disk.FS, dir string, visit func(Location, []byte) error) (*Log, err
 // Read calls visit for each record of the log in dir, and changes nothing.
 func Read(fs disk.FS, dir string, visit func(Location, []byte) error) error {
 	l := &Log{fs: fs, dir: dir}
-	_, err := l.load(visit)
+	_, err := l.load(math.MaxInt, visit)
 	return errors.Join(err, l.Close())
 }
 
@@ -199,12 +218,14 @@ func (l *Log) Trim(before uint64) error {
 	for len(l.segments) > 1 && l.segments[0].number < before {
 		l.spares = append(l.spares, l.segments[0])
 		l.segments = l.segments[1:]
+		l.unread = max(l.unread-1, 0)
 	}
 	if l.trimmed {
 		return l.Shrink()
 	}
 	// Each Open adds a file, so even a log that is never open for long must not keep them.
-	for l.trimmed = true; len(l.spares) > maxSpares; {
+	l.trimmed = true
+	for range min(l.Surplus(), maxRemovedAtOnce) {
 		if err := l.removeSpare(); err != nil {
 			return err
 		}
@@ -287,9 +308,13 @@ func (l *Log) takeFile() (*segment, error) {
 }
 
 func (l *Log) newFile() (*segment, error) {
+	taken := map[string]bool{}
+	for _, s := range slices.Concat(l.spares, l.segments) {
+		taken[s.name] = true
+	}
 	for slot := 0; ; slot++ {
 		name := path.Join(l.dir, fmt.Sprintf("%04d.log", slot))
-		if !slices.ContainsFunc(slices.Concat(l.spares, l.segments), func(s *segment) bool { return s.name == name }) {
+		if !taken[name] {
 			file, err := l.fs.Open(name)
 			return &segment{name: name, file: file}, err
 		}

@@ -44,3 +44,10 @@ func (v *View) RoomBytes() (bytes uint64, known bool) {
 	slices.Sort(rooms)
 	return rooms[(len(rooms)-1)/2], true
 }
+
+// Checkpoints are kept for a copy that lags: at least MinKept, and then as many as the disks have room for. Their
+// certificates are in the monitors' snapshot, which must fit in one message, so there are no more than MaxKept.
+const (
+	MinKept = 40
+	MaxKept = 32768
+)

@@ -70,10 +70,12 @@ type state struct {
 	instance, exited, incarnation uint64
 	roomBytes                     *uint64 // nil until it has been gauged
 	shortOfSpace, nearlyFull      bool
-	damaged                       bool
-	decommissioned, terminated    uint64
-	unconfined                    []string
-	setAside, waiting             string
+	// keepBytes is nil until the disk has been measured. Nothing is to be given up before that.
+	keepBytes                  *uint64
+	damaged                    bool
+	decommissioned, terminated uint64
+	unconfined                 []string
+	setAside, waiting          string
 
 	// build and cells are what the instance began with. renewed is the last instance whose turn came.
 	build    build
@@ -136,6 +138,7 @@ func (sv *supervisor) describe() *wire.Process {
 		Pid: uint32(s.pid), Instance: s.instance, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
 		Site: sv.group.config.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated, Unconfined: s.unconfined,
 		SetAside: s.setAside, Waiting: s.waiting, ShortOfSpace: s.shortOfSpace, NearlyFull: s.nearlyFull, RoomBytes: s.roomBytes,
+		KeepBytes: cmp.Or(s.keepBytes, new(uint64(maxKeepBytes))),
 		KeySeries: series.Newest, OldestSeries: series.Oldest,
 		Release: s.build.program.stamp.Name, NewestRules: uint32(s.attestedRules()), Unfit: s.versions.unfit(),
 	}
@@ -156,6 +159,7 @@ func (sv *supervisor) begin(ctx context.Context) {
 	running.Go(func() { sv.run(ctx) })
 	if sv.node.Kind == node.Executor {
 		running.Go(func() { sv.dispose(ctx) })
+		running.Go(func() { sv.allot(ctx) })
 	}
 	if sv.node.Kind != node.Gateway {
 		running.Go(func() { sv.gauge(ctx) })

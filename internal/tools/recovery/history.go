@@ -10,9 +10,6 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
-// maxCertificates is as many as a running cell keeps for a straggler.
-const maxCertificates = 2400
-
 // history is the end of the cell's past, as far as the folders prove it.
 type history struct {
 	// certificates are consecutive, and end with the base. There is at least one. A store that is
@@ -139,7 +136,7 @@ func newHistory(first *wire.Certificate, proven []held[*wire.Certificate]) *hist
 			run = []*wire.Certificate{c.item}
 		}
 	}
-	return &history{certificates: run[max(len(run)-maxCertificates, 0):]}
+	return &history{certificates: run[max(len(run)-wire.MaxKept, 0):]}
 }
 
 // byNumber has the rounds of some folders, each number's in the order of those.

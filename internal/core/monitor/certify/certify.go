@@ -132,7 +132,7 @@ func (c *Certifier) certificate() *wire.Certificate {
 	if agreed == nil {
 		return nil
 	}
-	maps.DeleteFunc(c.polls, func(number uint64, _ *judge.Statements) bool { return number+minKept < c.state.Certified })
+	maps.DeleteFunc(c.polls, func(number uint64, _ *judge.Statements) bool { return number+wire.MinKept < c.state.Certified })
 	certificate := proto.CloneOf(c.state.Checkpoint(agreed[0].Number))
 	certificate.Chain = agreed[0].Digests[:sha256.Size]
 	certificate.Digest = agreed[0].Digests[sha256.Size:]

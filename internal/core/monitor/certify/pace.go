@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 )
 
 const (
@@ -16,10 +17,11 @@ const (
 	maxUncertified = 4
 
 	// Every node keeps each checkpoint that cannot be trimmed, and a snapshot of them all must fit in one
-	// message. So past maxKept of them they are cut stuckCutTicks apart, which an export can still wait for,
+	// message. So past manyUntrimmed of them they are cut stuckCutTicks apart, which an export can still wait for,
 	// and past maxUntrimmed the cell refuses requests.
 	stuckCutTicks = node.Second
-	maxUntrimmed  = 32768
+	manyUntrimmed = 2400
+	maxUntrimmed  = wire.MaxKept
 	// It then cuts only for an executor that is catching up. That may be a liar's pretence,
 	// so the time between cuts doubles with every cutsPerDoubling.
 	cutsPerDoubling = 1024
@@ -39,7 +41,7 @@ func (c *Certifier) cutIsDue() bool {
 		return false
 	case waited < slowCutTicks && c.judge.AwaitsStore():
 		return false
-	case c.untrimmed() <= min(maxKept, c.bound()/2) || min(c.survivingCheckpoint(), c.replayableFrom()) > c.state.Trimmed:
+	case c.untrimmed() <= min(manyUntrimmed, c.bound()/2) || min(c.survivingCheckpoint(), c.replayableFrom()) > c.state.Trimmed:
 		return true
 	case !c.Full():
 		return waited >= stuckCutTicks || c.anyPresentIsNot(c.judge.Current)

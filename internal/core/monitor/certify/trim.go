@@ -2,6 +2,7 @@ package certify
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"ledgerline/internal/core/monitor/judge"
@@ -14,11 +15,8 @@ const (
 	// A full log stops the cell, and a dawdler must not be able to fill it.
 	maxSeatLag      = 240
 	maxSeatLagBytes = 512 << 20
-	// Checkpoints are kept for a straggler up to both bounds, and for anyone at
-	// least minKept.
-	minKept      = 40
-	maxKept      = 2400
-	maxKeptBytes = 512 << 20
+	// untoldRoom is taken for an executor's room during an upgrade, since the last release's warden does not measure it.
+	untoldRoom = 512 << 20
 	// stragglerTicks is how long the alarm for a straggler stays on show.
 	stragglerTicks = 60 * node.Second
 )
@@ -42,10 +40,10 @@ func (c *Certifier) trim(entry *wire.Control) {
 	}
 	entry.Trim = max(trim, c.state.Trimmed)
 
-	limit := min(entry.Trim, behind(minKept))
+	limit := min(entry.Trim, behind(wire.MinKept))
 	needed, straggler := c.oldestNeeded(c.state.Forgotten())
 	entry.Forget = min(needed, limit)
-	if needed < limit && (needed < behind(maxKept) || c.keptBytes() > maxKeptBytes) {
+	if needed < limit && (needed < behind(wire.MaxKept) || c.keptBytes() > c.room()) {
 		// It gets no use from the checkpoints between those that it loses and those that another needs.
 		next, _ := c.oldestNeeded(max(needed+1, c.state.Forgotten()+c.excess()))
 		entry.Forget = min(next, limit)
@@ -104,8 +102,32 @@ func (c *Certifier) oldestNeeded(from uint64) (oldest uint64, by string) {
 
 // excess guesses how many checkpoints are kept beyond the bound in bytes, taking them to be of one size.
 func (c *Certifier) excess() uint64 {
-	kept := max(c.keptBytes(), maxKeptBytes)
-	return (c.state.Certified - c.state.Forgotten()) * (kept - maxKeptBytes) / kept
+	kept, room := c.keptBytes(), c.room()
+	if kept <= room {
+		return 0
+	}
+	return (c.state.Certified - c.state.Forgotten()) * (kept - room) / kept
+}
+
+// room is how many bytes of checkpoints some executor of each of two variants can keep, by their wardens' word.
+// One of those is honest, and will serve them. Any that has far less room lets its own go sooner.
+func (c *Certifier) room() uint64 {
+	most := map[string]uint64{}
+	for _, member := range c.cell.Executors {
+		if !c.judge.Present(member.ID) {
+			continue
+		}
+		room := uint64(untoldRoom)
+		if told := c.census.Of(member.ID).Process.KeepBytes; told != nil {
+			room = *told
+		}
+		most[member.Variant] = max(most[member.Variant], room)
+	}
+	rooms := slices.Sorted(maps.Values(most))
+	if len(rooms) < 2 {
+		return math.MaxUint64 // too few are heard to give anything up on their word
+	}
+	return rooms[len(rooms)-2]
 }
 
 // keptBytes is the second-highest of the seats' figures, which a liar cannot inflate.

@@ -1,11 +1,14 @@
 package control
 
 import (
+	"math"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 )
 
 // cellLongWithoutAnExecutor has no standbys, and has cut some checkpoints since c1 went down, none of which it could trim.
@@ -103,5 +106,51 @@ func TestStragglersThatKeepJustAheadOfWhatIsForgottenCannotHoldTheRest(t *testin
 	}
 	if kept := c.state.Certified - c.state.Forgotten(); kept > 65 {
 		t.Errorf("at twice the bound in bytes, %d checkpoints of 120 are still kept", kept)
+	}
+}
+
+func TestCheckpointsAreKeptWhileTwoVariantsHaveRoomForThem(t *testing.T) {
+	const kept = 40 << 30
+	c := runningCell(t, "c3: crash", "run 30s")
+	for _, p := range c.puppets {
+		p.keptBytes, p.room = kept, new(uint64(kept/2))
+	}
+	for _, id := range []string{"a1", "a2", "b3", "c3"} {
+		c.puppet(id).room = new(uint64(kept))
+	}
+	c.puppet("c1").keptBytes = 1 << 60
+	if c.run(node.Second); c.state.Forgotten() > c.puppet("c3").claims {
+		t.Fatalf("though two variants have room: %s", c.status())
+	}
+	c.puppet("b3").room = new(uint64(kept - 1))
+	if c.run(node.Second); c.state.Certified-c.state.Forgotten() > 45 || !strings.Contains(c.status(), "c3 fell behind the kept checkpoints") {
+		t.Errorf("though only one variant has room: %s", c.status())
+	}
+}
+
+func TestTheCertificatesThatAreKeptFitASnapshot(t *testing.T) {
+	c := runningCell(t, "c3: crash", "run 5s")
+	for c.state.LastCut() != c.state.Certified {
+		c.run(1)
+	}
+	const most = math.MaxInt64
+	for c.state.Certified < wire.MaxKept-20 {
+		next := proto.CloneOf(c.state.Checkpoint(c.state.Certified))
+		next.Number++
+		next.Size, next.WallTime, next.LeaseTime, next.Signature = most, most, most, make([]byte, 80)
+		next.Audit = &wire.Audit{Start: make([]byte, 300), Seed: most}
+		c.state.Checkpoints = append(c.state.Checkpoints, next)
+		c.state.Certified++
+	}
+	c.state.Agreed = c.state.Certified
+	for _, p := range c.puppets[:len(c.puppets)-1] {
+		p.attested, p.holds, p.claims = c.state.Certified, c.state.Certified, c.state.Certified
+	}
+	c.run(2 * node.Second)
+	if size := proto.Size(c.state.State); len(c.state.Checkpoints) < wire.MaxKept-20 || size > wire.MaxMessageBytes*2/3 {
+		t.Errorf("%d certificates take %d bytes", len(c.state.Checkpoints), size)
+	}
+	if c.run(10 * node.Second); len(c.state.Checkpoints) > 45 || !strings.Contains(c.status(), "c3 fell behind the kept checkpoints") {
+		t.Errorf("past the bound: %s", c.status())
 	}
 }

@@ -81,6 +81,7 @@ type puppet struct {
 	// holds is the checkpoint on its disk, and claims the one that it says is.
 	holds, claims uint64
 	keptBytes     uint64
+	room          *uint64
 	replayed      *wire.Replayed
 
 	// The rest is its work in the seat that it took in this epoch.
@@ -131,6 +132,7 @@ func (p *puppet) peer() *node.Peer {
 func (c *cell) announce(p *puppet) {
 	process := &wire.Process{Id: p.id, Instance: p.instance, Exited: p.instance - 1, Incarnation: p.incarnation, Damaged: p.damaged, SetAside: p.setAside, Waiting: p.waiting}
 	process.Machine, process.Site, process.Outdated = p.machine, strings.TrimRight(p.machine, "0123456789"), p.outdated
+	process.KeepBytes = p.room
 	if p.down {
 		process.Exited = p.instance
 	}

@@ -1,0 +1,64 @@
+package warden
+
+import (
+	"context"
+	"syscall"
+	"time"
+
+	"ledgerline/internal/core/node"
+)
+
+const (
+	// maxKeepBytes is in files of the checkpoint log, each of which is open, half of an executor's descriptors.
+	maxKeepBytes = 128 << 30
+	// On any disk the executors may keep one part in keepParts of the least reserve, so that a restart costs no resync.
+	keepParts = 8
+
+	allotEvery = time.Second
+	// reallotWalkEvery spaces the walks of the folders, since a store grows slowly.
+	reallotWalkEvery = time.Minute
+)
+
+// allot tells the monitors how much an executor may keep of the checkpoints that an absent copy will need, until ctx ends.
+func (sv *supervisor) allot(ctx context.Context) {
+	var measured usage
+	var measuredAt time.Time
+	for awaitNext(ctx, allotEvery) {
+		var space syscall.Statfs_t
+		if syscall.Statfs(string(sv.folder), &space) != nil {
+			continue
+		}
+		free := space.Bavail * uint64(space.Bsize)
+		total := space.Blocks * uint64(space.Bsize)
+		// No store is larger than its disk, so most disks need no walk.
+		taken := usage{own: total - min(free, total)}
+		if taken.reserve(total) > free/4 {
+			if time.Since(measuredAt) > reallotWalkEvery {
+				measured, measuredAt = sv.measure(ctx), time.Now()
+			}
+			taken = measured
+		}
+		keep := taken.keepBytes(free, total, sv.executorsOnDisk())
+		// Each update costs a report.
+		if told := sv.read().keepBytes; told == nil || max(keep, *told)-min(keep, *told) > keep/roomParts {
+			sv.update(func(s *state) { s.keepBytes = &keep })
+		}
+	}
+}
+
+// keepBytes lets a disk's executors together keep as much as is still free above the reserve. So they
+// take half of the room at most, and their part falls to nearly nothing before the disk is short of space.
+func (u usage) keepBytes(free, total, executors uint64) uint64 {
+	room := max(free-min(u.reserve(total), free), usage{}.reserve(total)/keepParts)
+	return min(room/executors, maxKeepBytes)
+}
+
+func (sv *supervisor) executorsOnDisk() uint64 {
+	var count uint64
+	for _, n := range sv.group.config.Load().cell.Nodes {
+		if n.Kind == node.Executor && n.Machine == sv.node.Machine && onOneDisk(DataDir(sv.warden.dir, sv.group.name, n.ID), string(sv.folder)) {
+			count++
+		}
+	}
+	return max(count, 1)
+}
