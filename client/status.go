@@ -83,10 +83,22 @@ type Node struct {
 	// Checkpoint is the last that an executor applied.
 	Checkpoint uint64  `json:"checkpoint,omitempty"`
 	Resync     *Resync `json:"resync,omitempty"`
+	// Store is what an executor's store is doing: opening, lagging, stranded, rebuilding, flushing or current.
+	// Only one that is stranded or rebuilding is copied anew, though a standby's Role is rebuilding until it is current.
+	Store   string   `json:"store,omitempty"`
+	Opening *Opening `json:"opening,omitempty"`
 	// Flushing says that an executor's copy is whole, but would not yet survive a power cut.
 	Flushing bool `json:"flushing,omitempty"`
 	// SetAside is the folder of an earlier incarnation that may not be deleted yet.
 	SetAside string `json:"set_aside,omitempty"`
+}
+
+// Opening is how far an executor has come in opening its store.
+type Opening struct {
+	Seconds uint32 `json:"seconds"`
+	// It has applied Replayed of ToReplay checkpoints again. Both are 0 until the store's own files have been read.
+	Replayed uint32 `json:"replayed"`
+	ToReplay uint32 `json:"to_replay"`
 }
 
 // Resync is how far a rebuilding executor has come.
@@ -173,10 +185,13 @@ func nodeOf(n *api.Node) Node {
 		ID: n.Id, Kind: n.Kind, Role: n.Role, Variant: n.Variant, Machine: n.Machine, PID: int(n.Pid), Dir: n.Dir,
 		Incarnation: n.Incarnation, MetricsAddress: n.MetricsAddress, Unconfined: n.Unconfined,
 		Outdated: n.Outdated, LagMS: n.LagMs, Checkpoint: n.Checkpoint,
-		Flushing: n.Flushing, SetAside: n.SetAside,
+		Store: n.Store, Flushing: n.Flushing, SetAside: n.SetAside,
 		Owes: n.Owes, Challenges: n.Challenges,
 		KeySeries: n.KeySeries, OldestSeries: n.OldestSeries,
 		Release: n.Release, NewestRules: meta.Rules(n.NewestRules),
+	}
+	if o := n.Opening; o != nil {
+		node.Opening = &Opening{Seconds: o.Seconds, Replayed: o.Replayed, ToReplay: o.ToReplay}
 	}
 	if r := n.Resync; r != nil {
 		node.Resync = &Resync{Share: r.Share, Bytes: r.Bytes, Records: r.Records, SecondsLeft: r.SecondsLeft}

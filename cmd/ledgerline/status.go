@@ -146,12 +146,26 @@ func describeNodes(w io.Writer, cell client.CellStatus) {
 		if n.PID != 0 {
 			pid = fmt.Sprint(n.PID)
 		}
-		fmt.Fprintf(table, "  %s\t%s\t%s\t%s\t%s\t%s\n", n.ID, n.Kind, n.Role, n.Variant, pid, progressOf(n, cell.Checkpoint))
+		fmt.Fprintf(table, "  %s\t%s\t%s\t%s\t%s\t%s\n", n.ID, n.Kind, roleOf(n), n.Variant, pid, progressOf(n, cell.Checkpoint))
 	}
+}
+
+// roleOf does not say "rebuilding" of a store that has lost nothing.
+func roleOf(n client.Node) string {
+	if n.Role == "rebuilding" {
+		return cmp.Or(n.Store, n.Role)
+	}
+	return n.Role
 }
 
 func progressOf(n client.Node, certified uint64) string {
 	switch r := n.Resync; {
+	case n.Opening != nil && n.Opening.ToReplay > 0:
+		return fmt.Sprintf("opening for %d s, %d of %d checkpoints replayed", n.Opening.Seconds, n.Opening.Replayed, n.Opening.ToReplay)
+	case n.Opening != nil:
+		return fmt.Sprintf("opening for %d s", n.Opening.Seconds)
+	case r != nil && r.SecondsLeft == 0:
+		return fmt.Sprintf("%.0f%% (%s)", 100*r.Share, humanize.Bytes(r.Bytes))
 	case r != nil:
 		return fmt.Sprintf("%.0f%% (%s), %s left", 100*r.Share, humanize.Bytes(r.Bytes), time.Duration(r.SecondsLeft)*time.Second)
 	case n.Owes != "":
@@ -162,7 +176,7 @@ func progressOf(n client.Node, certified uint64) string {
 		return "not yet durable"
 	case n.Role == "active":
 		return fmt.Sprintf("lag %d ms", n.LagMS)
-	case n.Role == "standby" && n.Checkpoint+1 < certified:
+	case (n.Role == "standby" || n.Store == "lagging") && n.Checkpoint+1 < certified:
 		return fmt.Sprintf("%d checkpoints behind", certified-n.Checkpoint)
 	}
 	return ""

@@ -125,7 +125,7 @@ func FuzzProgress(f *testing.F) {
 				t.Fatal(err)
 			}
 			r := newResync(spans, 0, true)
-			r.meter.add(tally{base: 100})
+			r.meter.add(tally{All: amount{1, 10}, Files: 100})
 			if share := r.progress(node.Second).Share; !(share >= 0 && share < 1) {
 				t.Errorf("%q leave a share of %g", spans, share)
 			}

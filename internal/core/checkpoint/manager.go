@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
@@ -74,6 +73,8 @@ type Manager struct {
 	logRead    bool
 	// ready is false while the store is being opened or discarded.
 	ready bool
+	// opening is nil once it has been opened.
+	opening *opening
 	// The store's files are at checkpoints from oldest on. It is torn until it
 	// has passed the newest that any was at when it was opened.
 	oldest, tornUntil uint64
@@ -163,12 +164,13 @@ func (mgr *Manager) Describe(s *wire.Status) {
 	switch {
 	case !mgr.ready:
 		s.WantedCertificate = mgr.view.GetCertified() + 1
+		s.Opening = mgr.opening.describe(mgr.ticks)
 	case mgr.whole():
 		s.Phase = wire.Status_WHOLE
 		s.Durability = mgr.stateDurability()
 	case mgr.resync != nil:
 		s.Phase, s.Progress = wire.Status_REBUILDING, mgr.resync.progress(mgr.ticks)
-		s.AwaitsFellow = slices.ContainsFunc(mgr.resync.lanes, func(l *lane) bool { return l.doubt != nil && l.doubt.awaitsFellow })
+		s.AwaitsFellow = mgr.resync.awaitsFellow(mgr.ticks)
 	}
 }
 

@@ -2,13 +2,11 @@ package checkpoint
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
 )
 
@@ -76,66 +74,4 @@ func ascend(bounds [][]byte) bool {
 		bounds = bounds[:n-1]
 	}
 	return slices.IsSortedFunc(bounds, bytes.Compare)
-}
-
-// tally counts what has been copied.
-type tally struct {
-	bytes, records uint64
-	// base is the state's, once the globals record has been seen.
-	base uint64
-}
-
-func count(records record.Batch) (t tally) {
-	t.bytes = uint64(len(records))
-	for c := range records.All() {
-		t.records++
-		if c.Key[0] == globalsTable {
-			t.base, _ = binary.Uvarint(c.Value)
-		}
-	}
-	return t
-}
-
-type meter struct {
-	tally
-	startedAt node.Ticks
-}
-
-func (m *meter) add(t tally) {
-	m.bytes += t.bytes
-	m.records += t.records
-	m.base = max(m.base, t.base)
-}
-
-// progress estimates the share done. Nobody knows the state's size, so it goes by
-// the numbers still missing among the entries and the backlinks, which are most of it.
-func (r *resync) progress(now node.Ticks) *wire.Progress {
-	const entriesShare = 0.8
-	m := &r.meter
-	p := &wire.Progress{Bytes: m.bytes, Records: m.records}
-	if m.base == 0 {
-		return p
-	}
-	p.Share = min(entriesShare*r.copiedOf(entryTable)+(1-entriesShare)*r.copiedOf(backlinkTable), 0.99)
-	if p.Share > 0 {
-		p.SecondsLeft = uint32((now - m.startedAt).Duration().Seconds() * (1 - p.Share) / p.Share)
-	}
-	return p
-}
-
-// copiedOf returns the share of a table's numbers that lie in no lane.
-func (r *resync) copiedOf(table byte) float64 {
-	base := r.meter.base
-	var left uint64
-	for _, l := range r.lanes {
-		if len(l.start) == 0 || l.start[0] != table {
-			continue
-		}
-		end := base
-		if len(l.end) > 0 && l.end[0] == table {
-			end = min(end, keyNumber(l.end))
-		}
-		left += end - min(keyNumber(l.start), end)
-	}
-	return 1 - float64(left)/float64(base)
 }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"maps"
+	"sync/atomic"
 
 	"ledgerline/internal/core/disk"
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
 )
@@ -20,6 +22,18 @@ type recovered struct {
 	hasUnread      bool
 	applied        uint64
 	offChain       []byte
+	copied         tally
+	opening        opening
+}
+
+// opening counts the checkpoints that the storing worker applies again, for the actor to read meanwhile.
+type opening struct{ replayed, toReplay atomic.Uint32 }
+
+func (o *opening) describe(since node.Ticks) *wire.Opening {
+	if o == nil {
+		return nil
+	}
+	return &wire.Opening{Seconds: uint32(since / node.Second), Replayed: o.replayed.Load(), ToReplay: o.toReplay.Load()}
 }
 
 // recover opens the store and mends it. Its files may each be at a different
@@ -27,6 +41,7 @@ type recovered struct {
 // runs out too soon, the rest is fetched like any other.
 func (mgr *Manager) recover(imported bool) {
 	var found recovered
+	mgr.opening = &found.opening
 	if imported {
 		mgr.onStore(mgr.plantSeed, nil)
 	}
@@ -47,6 +62,11 @@ func (mgr *Manager) recover(imported bool) {
 		if found.missing, err = readMissing(mgr.env.Disk()); err != nil {
 			return err
 		}
+		if len(found.missing) > 0 {
+			if found.copied, err = readTally(mgr.env.Disk()); err != nil {
+				return err
+			}
+		}
 		found.offChain, err = disk.ReadFile(mgr.env.Disk(), offChainFile)
 		if err != nil {
 			return err
@@ -62,15 +82,16 @@ func (mgr *Manager) recover(imported bool) {
 		}
 		return mgr.reapply(&found)
 	}, func() {
-		mgr.hasUnread = found.hasUnread
+		mgr.hasUnread, mgr.opening = found.hasUnread, nil
 		mgr.certificates, mgr.held, mgr.keptAfter = found.certificates, found.held, found.keptAfter
 		mgr.oldest, mgr.tornUntil, mgr.auditAfter = found.oldest, found.newest, mgr.view.GetCertified()
 		mgr.logged, mgr.queued, mgr.applied, mgr.ready = found.applied, found.applied, found.applied, true
 		mgr.offChain = mgr.offChain || len(found.offChain) > 0
 		if len(found.missing) > 0 {
 			mgr.resync = newResync(found.missing, mgr.ticks, true)
+			mgr.resync.meter = newMeter(found.copied, mgr.ticks)
 		}
-		mgr.env.Log().Info("store opened", "from", found.oldest, "through", mgr.applied, "rebuilding", mgr.resync != nil)
+		mgr.env.Log().Info("store opened", "from", found.oldest, "through", mgr.applied, "rebuilding", mgr.resync != nil, "took", mgr.ticks.Duration())
 	})
 }
 
@@ -88,6 +109,7 @@ func (mgr *Manager) reapply(found *recovered) error {
 	found.certificates = maps.Clone(mgr.checkpointLog.unclaimed)
 	found.held = map[uint64]*held{}
 	found.applied = found.oldest
+	found.opening.toReplay.Store(uint32(max(newestOf(found.certificates).GetNumber(), found.oldest) - found.oldest))
 	for number := found.oldest + 1; ; number++ {
 		changes, ok := mgr.checkpointLog.get(number)
 		if !ok {
@@ -103,6 +125,7 @@ func (mgr *Manager) reapply(found *recovered) error {
 			return err
 		}
 		found.applied = number
+		found.opening.replayed.Add(1)
 	}
 	found.keptAfter = found.oldest
 	for _, c := range mgr.checkpointLog.claimThrough(found.oldest) {

@@ -47,7 +47,7 @@ type resync struct {
 	copied bool
 	// flushed is set once the store has been told to make it so at once.
 	flushed    bool
-	watermarks []watermark
+	watermarks []*watermark
 	meter      meter
 }
 
@@ -62,6 +62,8 @@ type lane struct {
 	dropped []*source
 	// doubt is nil unless the range's last sources disagreed, or were too few.
 	doubt *doubt
+	// guessedBytes is the size of its last range, or of that which it was split after.
+	guessedBytes int
 }
 
 // doubt has a range asked of every copy, since two that agree may be a rotten one and a liar.
@@ -80,10 +82,12 @@ type doubt struct {
 type watermark struct {
 	checkpoint uint64
 	missing    []span
+	// copied is all the rest. It is set once that has been loaded.
+	copied tally
 }
 
 func newResync(missing []span, now node.Ticks, resumed bool) *resync {
-	r := &resync{resumed: resumed, meter: meter{startedAt: now}}
+	r := &resync{resumed: resumed, meter: newMeter(tally{}, now)}
 	for _, s := range missing {
 		r.lanes = append(r.lanes, &lane{span: s})
 	}
@@ -98,6 +102,12 @@ func (r *resync) missing() (spans []span) {
 		}
 	}
 	return spans
+}
+
+// awaitsFellow reports whether it has stopped for want of a copy of this executor's own variant.
+func (r *resync) awaitsFellow(now node.Ticks) bool {
+	stopped := now-r.meter.advancedAt > 2*node.Second
+	return stopped && slices.ContainsFunc(r.lanes, func(l *lane) bool { return l.doubt != nil && l.doubt.awaitsFellow })
 }
 
 // holdsAt reports whether the store must stay at a checkpoint for a range to be loaded.
@@ -131,7 +141,7 @@ func (mgr *Manager) startResync() {
 	mgr.ready, mgr.server.ranges, mgr.hasUnread = false, nil, false
 	mgr.fetcher.abandon("")
 	mgr.onStore(func() (err error) {
-		if err = errors.Join(writeMissing(mgr.env.Disk(), everything), mgr.store.Close()); err == nil {
+		if err = errors.Join(writeMissing(mgr.env.Disk(), everything), mgr.env.Disk().Remove(tallyFile), mgr.store.Close()); err == nil {
 			err = mgr.env.Disk().Remove(storeDir)
 		}
 		if err == nil {
@@ -260,7 +270,8 @@ func (mgr *Manager) load(l *lane) {
 	if n := len(r.watermarks); n > 0 && r.watermarks[n-1].checkpoint == mgr.queued {
 		r.watermarks = r.watermarks[:n-1]
 	}
-	r.watermarks = append(r.watermarks, watermark{mgr.queued, r.missing()})
+	mark := &watermark{checkpoint: mgr.queued, missing: r.missing()}
+	r.watermarks = append(r.watermarks, mark)
 	r.loading++
 	var counted tally
 	mgr.onStore(func() (err error) {
@@ -274,10 +285,11 @@ func (mgr *Manager) load(l *lane) {
 		}
 		return mgr.store.Load(records)
 	}, func() {
-		r.meter.add(counted)
+		r.meter.advance(counted, mgr.ticks)
+		mark.copied = r.meter.tally
 		if r.loading--; r.loading == 0 && len(r.lanes) == 0 {
 			r.copied, mgr.auditAfter = true, mgr.certified
-			mgr.env.Log().Info("store rebuilt", "records", r.meter.records, "took", (mgr.ticks - r.meter.startedAt).Duration())
+			mgr.env.Log().Info("store rebuilt", "records", r.meter.All.Records, "bytes", r.meter.All.Bytes, "took", (mgr.ticks - r.meter.startedAt).Duration())
 		}
 	})
 }
@@ -303,12 +315,12 @@ func (r *resync) advance(l *lane, records record.Batch, next []byte) {
 		r.lanes = slices.Delete(r.lanes, i, i+1)
 		return
 	}
-	l.start = next
+	l.start, l.guessedBytes = next, len(records)
 	for _, split := range splitsAfter(records, next) {
 		if len(r.lanes) >= maxLanes || bytes.Compare(split, l.start) <= 0 || !l.endsAfter(split) {
 			return
 		}
-		far := &lane{span: span{split, l.end}}
+		far := &lane{span: span{split, l.end}, guessedBytes: len(records)}
 		l.end = split
 		l = far
 		i++
@@ -353,9 +365,11 @@ func (mgr *Manager) saveWatermark() {
 	if durable < 0 {
 		return
 	}
-	missing := r.watermarks[durable].missing
+	missing, copied := r.watermarks[durable].missing, r.watermarks[durable].copied
 	r.watermarks = r.watermarks[durable+1:]
-	mgr.onStore(func() error { return writeMissing(mgr.env.Disk(), missing) }, func() {
+	mgr.onStore(func() error {
+		return errors.Join(writeMissing(mgr.env.Disk(), missing), writeTally(mgr.env.Disk(), copied))
+	}, func() {
 		if len(missing) == 0 && mgr.resync == r {
 			mgr.resync = nil
 		}

@@ -10,8 +10,9 @@ import (
 )
 
 // The host knows this much of the keys in spec/SPEC.md: a table's letter, then
-// mostly a number below the state's base. It uses that only to spread work.
+// mostly a number below the state's base. It uses that only to spread work, and to tell how much is left.
 const (
+	accountTable    = 'a'
 	eventTable      = 'c'
 	directoryTable  = 'd'
 	entryTable      = 'e'

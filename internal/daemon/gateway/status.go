@@ -107,7 +107,10 @@ func nodeOf(m *wire.Member, admin bool) *api.Node {
 		Incarnation: m.Process.GetIncarnation(), Outdated: m.Process.GetOutdated(), LagMs: m.LagMs, Checkpoint: m.Status.GetApplied(),
 		KeySeries: m.Process.GetKeySeries(), OldestSeries: m.Process.GetOldestSeries(),
 		Release: m.Process.GetRelease(), NewestRules: m.Process.GetNewestRules(),
-		Owes: m.Owes, Challenges: m.Challenges,
+		Owes: m.Owes, Challenges: m.Challenges, Store: m.Store(),
+	}
+	if o := m.Status.GetOpening(); o != nil {
+		n.Opening = &api.Opening{Seconds: o.Seconds, Replayed: o.Replayed, ToReplay: o.ToReplay}
 	}
 	if p := m.Process; p != nil && admin {
 		n.Machine, n.Pid, n.Dir, n.MetricsAddress, n.Unconfined = p.Machine, p.Pid, p.Dir, p.MetricsAddress, p.Unconfined

@@ -83,6 +83,8 @@ type puppet struct {
 	keptBytes     uint64
 	room          *uint64
 	replayed      *wire.Replayed
+	// opening is what one that is hung says all the same.
+	opening *wire.Opening
 
 	// The rest is its work in the seat that it took in this epoch.
 	epoch, voted, attested uint64
@@ -139,6 +141,9 @@ func (c *cell) announce(p *puppet) {
 	c.census.Watch(&wire.Processes{Processes: []*wire.Process{process}})
 	peer := p.peer()
 	c.census.Link(peer, !p.down)
+	if p.opening != nil {
+		c.census.Hear(peer, &wire.Status{Instance: p.instance, Opening: p.opening})
+	}
 	if !p.down && p.habit != "hung" {
 		status := &wire.Status{Phase: wire.Status_WHOLE, Applied: p.claims, Instance: p.instance, Stranded: p.stranded, KeptBytes: p.keptBytes, Replayed: p.replayed}
 		if held := c.state.Checkpoint(p.claims); held != nil && !p.flushing {
@@ -228,6 +233,9 @@ func (c *cell) tick() {
 
 // work has a puppet do all that is due, except as its habit says.
 func (c *cell) work(p *puppet, habit string) {
+	if p.opening != nil {
+		c.announce(p)
+	}
 	if p.down || habit == "hung" {
 		return
 	}

@@ -128,7 +128,7 @@ func (d *draft) changeHolder(seat int) {
 		d.promote(seat, replacement)
 	case standing.Late() && replacement != nil && d.outdoes(replacement, standing):
 		late := d.judge.Ejection(holder.Executor, wire.Ejection_LATE, fmt.Sprintf("owed %s, and %s overtook it", standing.Owes, replacement.Executor))
-		if standing.Slow() && d.census.Hears(holder.Executor) {
+		if standing.Slow() && d.census.Hears(holder.Executor) || d.census.Opening(holder.Executor) {
 			late.Instance = 0 // a restart would mend nothing, and cost a starved cell a standby
 		}
 		d.eject(late)
@@ -136,7 +136,7 @@ func (d *draft) changeHolder(seat int) {
 	case replacement != nil && d.entry.Retire == "" && d.succeeds(seat, replacement):
 		d.retire(holder)
 		d.promote(seat, replacement)
-	case standing.Silence >= silentTicks && len(d.heardChallengers(seat)) == 0 && d.othersSettle(seat):
+	case standing.Silence >= silentTicks && len(d.heardChallengers(seat)) == 0 && d.othersSettle(seat) && !d.census.Opening(holder.Executor):
 		d.eject(d.judge.Ejection(holder.Executor, wire.Ejection_SILENT,
 			fmt.Sprintf("delivered nothing for %v while the other two settled rounds", silentTicks.Duration())))
 	}

@@ -78,14 +78,17 @@ const members = (nodes, cell) => (nodes.length > 0 ? nodes.map((n) => member(n, 
 
 function member(n, cell) {
   const behind = cell.checkpoint - (n.checkpoint ?? 0);
+  const role = n.role === "rebuilding" ? n.store ?? n.role : n.role;
   let note = "", bar = null;
   if (n.resync) {
     note = `${Math.floor(100 * n.resync.share)}%, ${brief(n.resync.records)} records, ${whole(n.resync.seconds_left)} s left`;
     bar = Object.assign(html("progress"), { value: n.resync.share });
-  } else if (n.role === "standby") {
+  } else if (n.opening) {
+    note = `for ${whole(n.opening.seconds)} s`;
+  } else if (n.role === "standby" || n.store === "lagging") {
     note = behind > 1 ? `${whole(behind)} checkpoints behind` : "current";
   }
-  return html("div.member", html("div.row", html("b", n.id), html(`span.tag.${tones[n.role] ?? "good"}`, n.role), html("span.quiet.push", note)), bar);
+  return html("div.member", html("div.row", html("b", n.id), html(`span.tag.${tones[n.role] ?? "good"}`, role), html("span.quiet.push", note)), bar);
 }
 
 function trusted(cell) {

@@ -1,0 +1,35 @@
+package control
+
+import (
+	"testing"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+func cellWithAnOpeningHolder(ids ...string) (*cell, *puppet) {
+	c := newCell(ids)
+	c.run(node.Second)
+	p := c.puppet("c1")
+	p.habit, p.opening = "hung", &wire.Opening{Seconds: 1}
+	c.run(40 * node.Second)
+	return c, p
+}
+
+func TestAHolderThatIsOpeningItsStoreIsNotTakenForSilentUntilThatLastsTooLong(t *testing.T) {
+	c, p := cellWithAnOpeningHolder("a1", "b1", "c1")
+	if len(c.state.Ejections) > 0 {
+		t.Fatal(c.state.Ejections)
+	}
+	p.opening = &wire.Opening{Seconds: 600}
+	if c.run(node.Second); c.state.DirectiveOf("c1").GetTerminated() == 0 {
+		t.Errorf("after ten minutes it has not been restarted: %s", c.status())
+	}
+}
+
+func TestAHolderThatIsOpeningItsStoreLosesItsSeatButNotItsProcess(t *testing.T) {
+	c, _ := cellWithAnOpeningHolder("a1", "b1", "c1", "c2")
+	if !c.state.Holds("c2") || c.state.DirectiveOf("c1").GetTerminated() != 0 {
+		t.Errorf("%s, after %v", c.status(), c.state.Ejections)
+	}
+}
