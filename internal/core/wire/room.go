@@ -35,7 +35,7 @@ func (v *View) RoomBytes() (bytes uint64, known bool) {
 	var rooms []uint64
 	for _, m := range v.GetMembers() {
 		if m.Variant != "" && m.Process != nil && m.Process.RoomBytes != nil {
-			rooms = append(rooms, *m.Process.RoomBytes)
+			rooms = append(rooms, *m.Process.RoomBytes+v.keptOn(m.Process.Machine))
 		}
 	}
 	if len(rooms) == 0 {
@@ -43,6 +43,16 @@ func (v *View) RoomBytes() (bytes uint64, known bool) {
 	}
 	slices.Sort(rooms)
 	return rooms[(len(rooms)-1)/2], true
+}
+
+// keptOn is the size of a machine's kept checkpoints, which give way to users. No executor is believed beyond what it may keep.
+func (v *View) keptOn(machine string) (bytes uint64) {
+	for _, m := range v.Members {
+		if m.Process.GetMachine() == machine {
+			bytes += min(m.Status.GetKeptBytes(), m.Process.GetKeepBytes())
+		}
+	}
+	return bytes
 }
 
 // Checkpoints are kept for a copy that lags: at least MinKept, and then as many as the disks have room for. Their

@@ -33,3 +33,14 @@ func TestTwoMonitorsMakeACellShortOfSpace(t *testing.T) {
 		}
 	}
 }
+
+func TestKeptCheckpointsCountAsRoom(t *testing.T) {
+	process := &Process{Machine: "a", RoomBytes: new(uint64(100)), KeepBytes: new(uint64(50))}
+	view := &View{Members: []*Member{
+		{Variant: "honest", Process: process, Status: &Status{KeptBytes: 20}},
+		{Variant: "lying", Process: process, Status: &Status{KeptBytes: 1 << 60}},
+	}}
+	if room, _ := view.RoomBytes(); room != 170 {
+		t.Errorf("the room is %d", room)
+	}
+}

@@ -22,7 +22,8 @@ const (
 // allot tells the monitors how much an executor may keep of the checkpoints that an absent copy will need, until ctx ends.
 func (sv *supervisor) allot(ctx context.Context) {
 	var measured usage
-	var measuredAt time.Time
+	var executors uint64
+	var measuredAt, countedAt time.Time
 	for awaitNext(ctx, allotEvery) {
 		var space syscall.Statfs_t
 		if syscall.Statfs(string(sv.folder), &space) != nil {
@@ -38,7 +39,10 @@ func (sv *supervisor) allot(ctx context.Context) {
 			}
 			taken = measured
 		}
-		keep := taken.keepBytes(free, total, sv.executorsOnDisk())
+		if time.Since(countedAt) > reallotWalkEvery {
+			executors, countedAt = sv.executorsOnDisk(), time.Now()
+		}
+		keep := taken.keepBytes(free, total, executors)
 		// Each update costs a report.
 		if told := sv.read().keepBytes; told == nil || max(keep, *told)-min(keep, *told) > keep/roomParts {
 			sv.update(func(s *state) { s.keepBytes = &keep })
@@ -53,11 +57,14 @@ func (u usage) keepBytes(free, total, executors uint64) uint64 {
 	return min(room/executors, maxKeepBytes)
 }
 
+// executorsOnDisk counts those of every cell.
 func (sv *supervisor) executorsOnDisk() uint64 {
 	var count uint64
-	for _, n := range sv.group.config.Load().cell.Nodes {
-		if n.Kind == node.Executor && n.Machine == sv.node.Machine && onOneDisk(DataDir(sv.warden.dir, sv.group.name, n.ID), string(sv.folder)) {
-			count++
+	for _, cell := range sv.group.config.Load().layout.Cells {
+		for _, n := range cell.Nodes {
+			if n.Kind == node.Executor && n.Machine == sv.node.Machine && onOneDisk(DataDir(sv.warden.dir, cell.Name, n.ID), string(sv.folder)) {
+				count++
+			}
 		}
 	}
 	return max(count, 1)
