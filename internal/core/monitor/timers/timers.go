@@ -6,9 +6,10 @@
 package timers
 
 import (
-	"cmp"
-	"container/heap"
+	"hash/maphash"
+	"iter"
 	"math/bits"
+	"slices"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -26,6 +27,8 @@ const (
 	maxLone       = 400_000
 
 	generationTicks = 3 * node.Second
+	// batchTimers are looked up together.
+	batchTimers = 32
 )
 
 type timer struct{ id, deadline uint64 }
@@ -39,24 +42,40 @@ func (s seats) first() int { return bits.TrailingZeros8(uint8(s)) }
 // generation holds who has reported each timer. A timer that nobody mentions
 // for two generations was renewed in time, and is forgotten.
 type generation struct {
-	reported map[timer]seats
-	lone     [wire.SeatCount]int
+	table
+	lone [wire.SeatCount]int
+	// latest is the latest deadline that it has held. New timers are past the old generation's, and need no look there.
+	latest uint64
 }
 
-func (g *generation) put(t timer, by seats) {
-	g.reported[t] = by
+func (g *generation) countLone(by seats, change int) {
 	if by.count() == 1 {
-		g.lone[by.first()]++
+		g.lone[by.first()] += change
 	}
 }
 
-func (g *generation) take(t timer) seats {
-	by := g.reported[t]
+// put takes the index that find has just returned.
+func (g *generation) put(i int, k key, by seats) {
+	before := g.slots[i].by
+	g.countLone(before, -1)
+	g.countLone(by, 1)
+	if before != 0 {
+		g.slots[i].by = by
+		return
+	}
+	g.insert(i, k, by)
+	g.latest = max(g.latest, k.deadline)
+}
+
+func (g *generation) take(k key) seats {
+	if k.deadline > g.latest {
+		return 0
+	}
+	i := g.find(k)
+	by := g.slots[i].by
 	if by != 0 {
-		delete(g.reported, t)
-	}
-	if by.count() == 1 {
-		g.lone[by.first()]--
+		g.remove(i)
+		g.countLone(by, -1)
 	}
 	return by
 }
@@ -65,7 +84,9 @@ func (g *generation) take(t timer) seats {
 type Tally struct {
 	ticks      node.Ticks
 	young, old generation
-	seconded   byDeadline
+	seconded   queue
+	// seed decides only where a timer is kept, as a map's does, so no result depends on it.
+	seed maphash.Seed
 	// budgets are what each seat may still report.
 	budgets [wire.SeatCount]int
 	// dropped says whether the last Report left any out.
@@ -74,7 +95,8 @@ type Tally struct {
 
 // New returns an empty tally.
 func New() *Tally {
-	t := &Tally{young: generation{reported: map[timer]seats{}}}
+	t := &Tally{seconded: queue{byDeadline: map[uint64]*group{}}, seed: maphash.MakeSeed()}
+	t.Reseat()
 	for seat := range t.budgets {
 		t.budgets[seat] = maxBudget
 	}
@@ -84,8 +106,8 @@ func New() *Tally {
 // Reseat says that a seat has changed hands. The reports so far are forgotten, and
 // will come again, since a variant that moved to another seat could second its own.
 func (t *Tally) Reseat() {
-	t.young = generation{reported: map[timer]seats{}}
-	t.old = generation{}
+	t.young = generation{table: newTable()}
+	t.old = generation{table: newTable()}
 }
 
 // Tick refills the budgets and ages the reports.
@@ -93,8 +115,29 @@ func (t *Tally) Tick() {
 	for seat := range t.budgets {
 		t.budgets[seat] = min(t.budgets[seat]+budgetPerTick, maxBudget)
 	}
-	if t.ticks++; t.ticks%generationTicks == 0 {
-		t.old, t.young = t.young, generation{reported: map[timer]seats{}}
+	t.ticks++
+	if t.ticks%generationTicks == 0 {
+		next := generation{table: t.old.emptied(t.young.used)}
+		t.old, t.young = t.young, next
+	}
+}
+
+// keys yields the timers of some pairs, a batch of which it has fetched from the young generation.
+func (t *Tally) keys(pairs []uint64) iter.Seq[key] {
+	return func(yield func(key) bool) {
+		var room [batchTimers]key
+		for batch := range slices.Chunk(pairs, 2*batchTimers) {
+			keys := room[:len(batch)/2]
+			for i := range keys {
+				keys[i] = keyOf(t.seed, timer{batch[2*i], batch[2*i+1]})
+			}
+			t.young.fetch(keys)
+			for _, k := range keys {
+				if !yield(k) {
+					return
+				}
+			}
+		}
 	}
 }
 
@@ -102,8 +145,7 @@ func (t *Tally) Tick() {
 // It returns a deadline that is provably early, or 0.
 func (t *Tally) Report(seat int, pairs []uint64, leaseTime uint64) (early uint64) {
 	t.dropped = false
-	for ; len(pairs) >= 2; pairs = pairs[2:] {
-		fired := timer{pairs[0], pairs[1]}
+	for fired := range t.keys(pairs) {
 		if fired.deadline > leaseTime+EarlyMillis {
 			return fired.deadline
 		}
@@ -112,20 +154,19 @@ func (t *Tally) Report(seat int, pairs []uint64, leaseTime uint64) (early uint64
 			break
 		}
 		t.budgets[seat]--
-		before := t.young.reported[fired]
+		i := t.young.find(fired)
+		before := t.young.slots[i].by
 		if before == 0 {
 			before = t.old.take(fired)
-		} else if before.count() == 1 {
-			t.young.lone[before.first()]--
 		}
 		if before == 0 && t.young.lone[seat] >= maxLone {
 			t.dropped = true
 			continue
 		}
 		after := before | 1<<seat
-		t.young.put(fired, after)
+		t.young.put(i, fired, after)
 		if before.count() == 1 && after.count() == 2 {
-			heap.Push(&t.seconded, fired)
+			t.seconded.push(fired.timer)
 		}
 	}
 	return 0
@@ -136,16 +177,19 @@ func (t *Tally) Dropped() bool { return t.dropped }
 
 // Due reports whether Decide would return anything.
 func (t *Tally) Due(leaseTime uint64) bool {
-	return len(t.seconded) > 0 && t.seconded[0].deadline <= leaseTime
+	return !t.seconded.empty() && t.seconded.earliest() <= leaseTime
 }
 
 // Decide returns at most limit decisions for a round, as pairs, ascending by
 // deadline and then by number. None is returned again until it is given to Executed.
 func (t *Tally) Decide(leaseTime uint64, limit int) (pairs []uint64) {
-	for ; limit > 0 && t.Due(leaseTime); limit-- {
-		due := t.seconded[0]
-		heap.Pop(&t.seconded)
-		pairs = append(pairs, due.id, due.deadline)
+	for limit > 0 && t.Due(leaseTime) {
+		deadline, ids := t.seconded.pop(limit)
+		limit -= len(ids)
+		pairs = slices.Grow(pairs, 2*len(ids))
+		for _, id := range ids {
+			pairs = append(pairs, id, deadline)
+		}
 	}
 	return pairs
 }
@@ -153,8 +197,7 @@ func (t *Tally) Decide(leaseTime uint64, limit int) (pairs []uint64) {
 // Executed forgets decisions that two seats have carried out. Until then those timers go on
 // firing, and to decide them again would lengthen the very queue in which they wait.
 func (t *Tally) Executed(pairs []uint64) {
-	for ; len(pairs) >= 2; pairs = pairs[2:] {
-		decided := timer{pairs[0], pairs[1]}
+	for decided := range t.keys(pairs) {
 		t.young.take(decided)
 		t.old.take(decided)
 	}
@@ -163,27 +206,10 @@ func (t *Tally) Executed(pairs []uint64) {
 // Reporters returns the seats that have reported a timer which Decide has just returned.
 // If the tally has forgotten who they were, it names all.
 func (t *Tally) Reporters(id, deadline uint64) (reported [wire.SeatCount]bool) {
-	decided := timer{id, deadline}
-	by := t.young.reported[decided] | t.old.reported[decided]
+	decided := keyOf(t.seed, timer{id, deadline})
+	by := t.young.slots[t.young.find(decided)].by | t.old.slots[t.old.find(decided)].by
 	for seat := range reported {
 		reported[seat] = by&(1<<seat) != 0 || by.count() < 2
 	}
 	return reported
-}
-
-// byDeadline is a heap of the timers that two seats have reported.
-type byDeadline []timer
-
-func (h byDeadline) Len() int      { return len(h) }
-func (h byDeadline) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *byDeadline) Push(x any)   { *h = append(*h, x.(timer)) }
-
-func (h byDeadline) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(h[i].deadline, h[j].deadline), cmp.Compare(h[i].id, h[j].id)) < 0
-}
-
-// Pop returns nothing, to save an allocation: Decide has read the top already.
-func (h *byDeadline) Pop() any {
-	*h = (*h)[:len(*h)-1]
-	return nil
 }

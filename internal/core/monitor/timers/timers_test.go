@@ -45,7 +45,7 @@ func TestATimerIsNotDecidedAgainBeforeItsDecisionIsExecuted(t *testing.T) {
 		t.Fatalf("it decided %v, and then %v", first, again)
 	}
 	tally.Executed(first)
-	if len(tally.young.reported) > 0 {
-		t.Errorf("it still holds %v", tally.young.reported)
+	if tally.young.used > 0 {
+		t.Errorf("it still holds %d timers", tally.young.used)
 	}
 }
