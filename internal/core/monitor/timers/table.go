@@ -5,7 +5,7 @@ import (
 	"math/bits"
 )
 
-const leastSlots = 1 << 8
+const leastSlots = 8
 
 // key is a timer with its hash, which is keyed since executors choose what they report.
 type key struct {
@@ -23,14 +23,12 @@ type slot struct {
 }
 
 // table maps timers to the seats that have reported them. Unlike Go's map, it reads and changes an entry with
-// one hash and one cache miss, and lets the misses of a batch overlap (journal/tallying-timers.md).
+// one hash and one cache miss (journal/tallying-timers.md).
 //
 // It probes linearly. The slots are a power of two, and at most half are used.
 type table struct {
 	slots []slot
 	used  int
-	// fetched keeps the compiler from dropping the reads of fetch.
-	fetched seats
 }
 
 func newTable() table { return table{slots: make([]slot, leastSlots)} }
@@ -41,15 +39,6 @@ func (t *table) home(hash uint32) int {
 }
 
 func (t *table) wrap(i int) int { return i & (len(t.slots) - 1) }
-
-// fetch brings the keys' slots into the processor's cache.
-func (t *table) fetch(keys []key) {
-	var fetched seats
-	for i := range keys {
-		fetched |= t.slots[t.home(keys[i].hash)].by
-	}
-	t.fetched = fetched
-}
 
 // find returns the index of a key's slot, or of the free one where it belongs.
 func (t *table) find(k key) int {

@@ -7,7 +7,6 @@ package timers
 
 import (
 	"hash/maphash"
-	"iter"
 	"math/bits"
 	"slices"
 
@@ -27,8 +26,6 @@ const (
 	maxLone       = 400_000
 
 	generationTicks = 3 * node.Second
-	// batchTimers are looked up together.
-	batchTimers = 32
 )
 
 type timer struct{ id, deadline uint64 }
@@ -39,51 +36,10 @@ type seats uint8
 func (s seats) count() int { return bits.OnesCount8(uint8(s)) }
 func (s seats) first() int { return bits.TrailingZeros8(uint8(s)) }
 
-// generation holds who has reported each timer. A timer that nobody mentions
-// for two generations was renewed in time, and is forgotten.
-type generation struct {
-	table
-	lone [wire.SeatCount]int
-	// latest is the latest deadline that it has held. New timers are past the old generation's, and need no look there.
-	latest uint64
-}
-
-func (g *generation) countLone(by seats, change int) {
-	if by.count() == 1 {
-		g.lone[by.first()] += change
-	}
-}
-
-// put takes the index that find has just returned.
-func (g *generation) put(i int, k key, by seats) {
-	before := g.slots[i].by
-	g.countLone(before, -1)
-	g.countLone(by, 1)
-	if before != 0 {
-		g.slots[i].by = by
-		return
-	}
-	g.insert(i, k, by)
-	g.latest = max(g.latest, k.deadline)
-}
-
-func (g *generation) take(k key) seats {
-	if k.deadline > g.latest {
-		return 0
-	}
-	i := g.find(k)
-	by := g.slots[i].by
-	if by != 0 {
-		g.remove(i)
-		g.countLone(by, -1)
-	}
-	return by
-}
-
 // Tally is one leader's count of reports. It is a state machine without I/O.
 type Tally struct {
 	ticks      node.Ticks
-	young, old generation
+	young, old *generation
 	seconded   queue
 	// seed decides only where a timer is kept, as a map's does, so no result depends on it.
 	seed maphash.Seed
@@ -106,8 +62,8 @@ func New() *Tally {
 // Reseat says that a seat has changed hands. The reports so far are forgotten, and
 // will come again, since a variant that moved to another seat could second its own.
 func (t *Tally) Reseat() {
-	t.young = generation{table: newTable()}
-	t.old = generation{table: newTable()}
+	t.young = newGeneration()
+	t.old = newGeneration()
 }
 
 // Tick refills the budgets and ages the reports.
@@ -117,27 +73,8 @@ func (t *Tally) Tick() {
 	}
 	t.ticks++
 	if t.ticks%generationTicks == 0 {
-		next := generation{table: t.old.emptied(t.young.used)}
-		t.old, t.young = t.young, next
-	}
-}
-
-// keys yields the timers of some pairs, a batch of which it has fetched from the young generation.
-func (t *Tally) keys(pairs []uint64) iter.Seq[key] {
-	return func(yield func(key) bool) {
-		var room [batchTimers]key
-		for batch := range slices.Chunk(pairs, 2*batchTimers) {
-			keys := room[:len(batch)/2]
-			for i := range keys {
-				keys[i] = keyOf(t.seed, timer{batch[2*i], batch[2*i+1]})
-			}
-			t.young.fetch(keys)
-			for _, k := range keys {
-				if !yield(k) {
-					return
-				}
-			}
-		}
+		t.old.empty(t.young.size())
+		t.old, t.young = t.young, t.old
 	}
 }
 
@@ -145,7 +82,8 @@ func (t *Tally) keys(pairs []uint64) iter.Seq[key] {
 // It returns a deadline that is provably early, or 0.
 func (t *Tally) Report(seat int, pairs []uint64, leaseTime uint64) (early uint64) {
 	t.dropped = false
-	for fired := range t.keys(pairs) {
+	for ; len(pairs) >= 2; pairs = pairs[2:] {
+		fired := keyOf(t.seed, timer{pairs[0], pairs[1]})
 		if fired.deadline > leaseTime+EarlyMillis {
 			return fired.deadline
 		}
@@ -154,8 +92,7 @@ func (t *Tally) Report(seat int, pairs []uint64, leaseTime uint64) (early uint64
 			break
 		}
 		t.budgets[seat]--
-		i := t.young.find(fired)
-		before := t.young.slots[i].by
+		before := t.young.get(fired)
 		if before == 0 {
 			before = t.old.take(fired)
 		}
@@ -164,7 +101,7 @@ func (t *Tally) Report(seat int, pairs []uint64, leaseTime uint64) (early uint64
 			continue
 		}
 		after := before | 1<<seat
-		t.young.put(i, fired, after)
+		t.young.put(fired, after)
 		if before.count() == 1 && after.count() == 2 {
 			t.seconded.push(fired.timer)
 		}
@@ -197,7 +134,8 @@ func (t *Tally) Decide(leaseTime uint64, limit int) (pairs []uint64) {
 // Executed forgets decisions that two seats have carried out. Until then those timers go on
 // firing, and to decide them again would lengthen the very queue in which they wait.
 func (t *Tally) Executed(pairs []uint64) {
-	for decided := range t.keys(pairs) {
+	for ; len(pairs) >= 2; pairs = pairs[2:] {
+		decided := keyOf(t.seed, timer{pairs[0], pairs[1]})
 		t.young.take(decided)
 		t.old.take(decided)
 	}
@@ -207,7 +145,7 @@ func (t *Tally) Executed(pairs []uint64) {
 // If the tally has forgotten who they were, it names all.
 func (t *Tally) Reporters(id, deadline uint64) (reported [wire.SeatCount]bool) {
 	decided := keyOf(t.seed, timer{id, deadline})
-	by := t.young.slots[t.young.find(decided)].by | t.old.slots[t.old.find(decided)].by
+	by := t.young.get(decided) | t.old.get(decided)
 	for seat := range reported {
 		reported[seat] = by&(1<<seat) != 0 || by.count() < 2
 	}

@@ -45,7 +45,7 @@ func TestATimerIsNotDecidedAgainBeforeItsDecisionIsExecuted(t *testing.T) {
 		t.Fatalf("it decided %v, and then %v", first, again)
 	}
 	tally.Executed(first)
-	if tally.young.used > 0 {
-		t.Errorf("it still holds %d timers", tally.young.used)
+	if tally.young.size() > 0 {
+		t.Errorf("it still holds %d timers", tally.young.size())
 	}
 }
