@@ -23,7 +23,7 @@ func newGeneration() *generation {
 }
 
 func (g *generation) find(k key) (*table, int) {
-	t := &g.tables[(k.deadline/16+uint64(k.hash%32))%tableCount]
+	t := &g.tables[k.hash%tableCount]
 	return t, t.find(k)
 }
 
