@@ -17,7 +17,7 @@ These are ns a timer, and in brackets the longest tick in ms. Each is the range 
 | **256 tables, chosen by hash** | 214–222 (0.8) | 530–622 (2.2) | 285–398 (2.0) | 687–858 (4.1) | 699–830 (4.6) |
 
 One flat table is fastest on average, but the leader stands still while it grows, which clients would see. Choosing by deadline keeps the busy tables in the cache, but a cliff makes them all grow at once.
-They are the commits "timers: tally in one flat table, and queue by deadline" and "timers: split the table by deadline, since one took 30 ms to grow". We chose by hash, since the worst wait matters most.
+They are the commits "timers: tally in one flat table, and queue by deadline" (129c359e) and "timers: split the table by deadline, since one took 30 ms to grow" (7e2e9f99). We chose by hash, since the worst wait matters most.
 
 The tally stays on the loop. In this benchmark it takes 1 to 3% of a core at the rated load, and up to 15% at the expiries of 400,000 operations a second. A worker would add two hand-overs to each report.
 But the large run spent about 6,500 ns on a timer, over four times what the benchmark shows for that code. We do not know why, and that run has not been repeated.

@@ -48,3 +48,7 @@ A new leader takes nothing back, and nor does one under rules 5.
 
 A seat voted only if it had matched a round that was committed in the last 0.5 s. In a cell with a longer queue none did, so `status` said `NO MAJORITY`, and the gateways failed their health checks
 while they answered. A seat now votes if it has been matched in the last 0.5 s, on a round within 0.5 s of those that the cell is answering.
+
+## On real processes
+
+`leases` ran once on four cores at 8,000 operations a second, with ten kills and two lies. Three votes were back within 260 ms and lasted, and nobody else was ejected. The rated load has not been tried.
