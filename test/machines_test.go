@@ -36,20 +36,31 @@ type fleet struct {
 
 // startFleet starts a machine for each name.
 func startFleet(t *testing.T, settings string, names ...string) *fleet {
-	t.Parallel()
-	takeTurn(t)
-	f := &fleet{
-		rig: &rig{T: t}, dir: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250)),
-		settings: settings, machines: map[string]string{}, wardens: map[string]*exec.Cmd{},
-	}
-	f.install()
+	f := prepareFleet(t, settings)
 	for _, name := range names {
 		f.list(name, "")
 	}
+	f.start()
+	return f
+}
+
+func prepareFleet(t *testing.T, settings string) *fleet {
+	t.Parallel()
+	takeTurn(t)
+	return &fleet{
+		rig: &rig{T: t}, dir: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250)),
+		settings: settings, machines: map[string]string{}, wardens: map[string]*exec.Cmd{},
+	}
+}
+
+// start deploys the machines that are listed.
+func (f *fleet) start() {
+	t := f.T
+	f.install()
 	f.deploy()
 	t.Cleanup(func() { celltest.KeepLogs(t, f.dir) })
 	t.Cleanup(f.stop)
-	for _, name := range names {
+	for name := range f.machines {
 		f.boot(name)
 	}
 	var err error
@@ -62,7 +73,6 @@ func startFleet(t *testing.T, settings string, names ...string) *fleet {
 	f.must(err)
 	f.ExcuseEjections()
 	f.awaitSeatsApart()
-	return f
 }
 
 func (f *fleet) path(names ...string) string { return filepath.Join(f.dir, filepath.Join(names...)) }

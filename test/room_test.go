@@ -20,11 +20,15 @@ const smallDiskBytes = 640 << 20
 
 func startCellOnASmallDisk(t *testing.T) (c *cellOfUsers, disk string) {
 	disk = t.TempDir()
+	mountSmallDisk(t, disk)
+	return startCellOfUsersWith(t, cell.Options{Dir: disk, Args: smallCell}), disk
+}
+
+func mountSmallDisk(t *testing.T, disk string) {
 	if err := syscall.Mount("small", disk, "tmpfs", 0, fmt.Sprint("mode=755,size=", smallDiskBytes)); err != nil {
 		t.Skip("this test needs the right to mount: ", err)
 	}
 	t.Cleanup(func() { syscall.Unmount(disk, syscall.MNT_DETACH) })
-	return startCellOfUsersWith(t, cell.Options{Dir: disk, Args: smallCell}), disk
 }
 
 func freeBytesOf(t *testing.T, disk string) int64 {
