@@ -17,7 +17,8 @@ import (
 // client sends only KindItems. If it closes its side, it still gets its replies.
 const BareProtocol = "ledgerline/1"
 
-// ExplainingProtocol is BareProtocol, but that a gateway's own OVERLOADED goes on with its cause and a wait (meta.Refusal).
+// ExplainingProtocol is BareProtocol, but that a gateway's own OVERLOADED goes on with its cause and a wait (meta.Refusal),
+// and that KindCells comes again whenever a gateway is moved, added or removed.
 const ExplainingProtocol = "ledgerline/2"
 
 // BareHeaderBytes is the length of a bare frame's header.
@@ -35,7 +36,7 @@ const (
 	KindItems Kind = iota
 	// KindCutOff is KindItems from a gateway that sets Frame.CutOff.
 	KindCutOff
-	// KindCells comes first and once. It holds the values of CellsHeader, each ended by a newline.
+	// KindCells comes first, and in BareProtocol only once. It holds the values of CellsHeader, each ended by a newline.
 	KindCells
 	// KindProbe asks a client that has been silent to send something, or be hung up on.
 	KindProbe

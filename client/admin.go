@@ -53,8 +53,8 @@ func (c *cell) survey(ctx context.Context) (best *api.CellStatus, gateway int, e
 		first = l.gateway
 	}
 	var alarms []string
-	for i := range g.addresses {
-		index := (first + i) % len(g.addresses)
+	for i := range g.all() {
+		index := (first + i) % len(g.all())
 		var s *api.CellStatus
 		err = c.ask(index, func(to api.CellClient) (err error) {
 			ctx, cancel := context.WithTimeout(ctx, statusTime)
@@ -193,7 +193,7 @@ func (a Admin) Admit(ctx context.Context) error {
 		return err
 	}
 	// The monitors that wait may be heard only by another gateway.
-	for gateway := range a.cell.gateways.addresses {
+	for gateway := range a.cell.gateways.all() {
 		if err == nil || gateway == first {
 			continue
 		}

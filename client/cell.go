@@ -45,8 +45,10 @@ type cell struct {
 	mu     sync.Mutex
 	closed bool
 	// links and dialling are by gateway. link takes new attempts, and is nil only if all are.
-	links     []*link
-	dialling  []bool
+	links    []*link
+	dialling []bool
+	// listed are the addresses that a gateway last gave for the cell.
+	listed    []string
 	link      *link
 	dialError error // why there is no link
 	// dialTime is how long the first link took to make.
@@ -114,7 +116,7 @@ func newCell(client *Client, index int, to gateways) *cell {
 	c := &cell{
 		client: client, index: index, gateways: to, patience: client.patience, credit: maxCredit,
 		calls: map[uint64]*call{}, cellSessions: map[*cellSession]struct{}{},
-		dial: to.dial, lacking: make(chan struct{}, 1), links: make([]*link, len(to.addresses)), dialling: make([]bool, len(to.addresses)),
+		dial: to.dial, lacking: make(chan struct{}, 1), links: make([]*link, len(to.all())), dialling: make([]bool, len(to.all())),
 		choice: choice{hedgeCredit: hedgeGift},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

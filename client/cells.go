@@ -49,25 +49,6 @@ func (c *Client) learn(listed []CellConfig) {
 	}
 }
 
-// followMoves learns from one gateway's list which gateways have moved since the
-// last list. An address that no list has had is the configuration's own, and remains.
-func (c *Client) followMoves(listed []CellConfig) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	cells := c.cells()
-	for i := range min(len(listed), len(c.listed), len(cells)) {
-		g, old, now := cells[i].gateways, c.listed[i].Gateways, listed[i].Gateways
-		for index := range g.addresses {
-			if at := slices.Index(old, g.address(index)); at >= 0 && len(old) == len(now) {
-				g.addresses[index].Store(&now[at])
-			}
-		}
-	}
-	if len(listed) >= len(c.listed) {
-		c.listed = listed
-	}
-}
-
 // cellsIn reads the list that a gateway sends as api.KindCells.
 func cellsIn(list string) (cells []CellConfig) {
 	for line := range strings.Lines(list) {

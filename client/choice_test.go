@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,7 +60,7 @@ func onNewBench(t *testing.T, gatewayCount int, test func(*bench)) {
 			b.manners = append(b.manners, well)
 		}
 		c := &Client{patience: defaultPatience, linked: make(chan struct{}, 1)}
-		b.cell = newCell(c, 0, gateways{addresses: make([]atomic.Pointer[string], gatewayCount)})
+		b.cell = newCell(c, 0, gatewaysAt(make([]string, gatewayCount)))
 		b.cell.dial = b.dial
 		c.known.Store(&[]*cell{b.cell})
 		go b.cell.run()

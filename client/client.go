@@ -71,8 +71,6 @@ type Client struct {
 	mu     sync.Mutex
 	closed bool
 	known  atomic.Pointer[[]*cell]
-	// listed is what a gateway last said of the cluster.
-	listed []CellConfig
 
 	// These are used only among several cells.
 	homes  homes

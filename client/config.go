@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"sync/atomic"
+	"slices"
 
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/input/settings"
@@ -64,9 +64,9 @@ func (c *Config) credentials() (*pki.Credentials, error) {
 
 // gateways returns the way to the cell, beginning with the preferred gateway.
 func (c CellConfig) gateways(identity *pki.Credentials, preferred int) gateways {
-	g := gateways{cell: c.Name, addresses: make([]atomic.Pointer[string], len(c.Gateways)), tls: identity.ClientConfig(c.Name)}
-	for i := range g.addresses {
-		g.addresses[i].Store(new(c.Gateways[(uint(preferred)%uint(len(c.Gateways))+uint(i))%uint(len(c.Gateways))]))
-	}
+	first := uint(preferred) % uint(len(c.Gateways))
+	g := gatewaysAt(slices.Concat(c.Gateways[first:], c.Gateways[:first]))
+	g.cell = c.Name
+	g.tls = identity.ClientConfig(c.Name)
 	return g
 }

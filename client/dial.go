@@ -32,12 +32,21 @@ var handshakes sync.Map
 
 // gateways is the way to one cell. The first address is the preferred one.
 type gateways struct {
-	cell      string
-	addresses []atomic.Pointer[string]
+	cell string
+	// addresses is replaced and never changed. It never gets shorter.
+	addresses *atomic.Pointer[[]string]
 	tls       *tls.Config
 }
 
-func (g gateways) address(index int) string { return *g.addresses[index].Load() }
+func gatewaysAt(addresses []string) gateways {
+	g := gateways{addresses: new(atomic.Pointer[[]string])}
+	g.addresses.Store(&addresses)
+	return g
+}
+
+func (g gateways) all() []string { return *g.addresses.Load() }
+
+func (g gateways) address(index int) string { return g.all()[index] }
 
 // open returns a gRPC connection, for the calls that are not pipelined. It is made at its first use.
 func (g gateways) open(index int) (*grpc.ClientConn, error) {

@@ -22,7 +22,8 @@ func Learn(c *Client, cells []CellConfig) { c.learn(cells) }
 
 // Readdress changes the address of a cell's first gateway.
 func Readdress(c *Client, cell int, address string) {
-	c.cells()[cell].gateways.addresses[0].Store(&address)
+	g := c.cells()[cell].gateways
+	g.addresses.Store(new(append([]string{address}, g.all()[1:]...)))
 }
 
 // AllSent reports whether no call awaits its sending to the first cell.

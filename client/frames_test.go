@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,7 +20,7 @@ func FuzzGatewayFrames(f *testing.F) {
 	f.Add(api.AppendBare(nil, api.KindCutOff, api.AppendItem(replies, 1, nil)))
 	f.Add(api.AppendBare(nil, api.KindCells, []byte("cell-0 a:1 b:2\n")))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		c := newCell(&Client{patience: time.Hour}, 0, gateways{addresses: make([]atomic.Pointer[string], 1)})
+		c := newCell(&Client{patience: time.Hour}, 0, gatewaysAt(make([]string, 1)))
 		c.client.known.Store(&[]*cell{c})
 		// It seems to have a sender already, and is not the cell's link, so no goroutine starts.
 		l := &link{frames: api.BareReader{From: bytes.NewReader(stream), MaxBodyBytes: 1 << 10}, sending: true}

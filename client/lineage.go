@@ -36,9 +36,9 @@ func (c *Client) Lineage(ctx context.Context, index int, past bool) (Lineage, er
 	if l := cell.presentLink(); l != nil {
 		first = l.gateway
 	}
-	for i := range cell.gateways.addresses {
+	for i := range cell.gateways.all() {
 		var reply *api.LineageReply
-		err = cell.ask((first+i)%len(cell.gateways.addresses), func(to api.CellClient) (err error) {
+		err = cell.ask((first+i)%len(cell.gateways.all()), func(to api.CellClient) (err error) {
 			ctx, cancel := context.WithTimeout(ctx, statusTime)
 			defer cancel()
 			reply, err = to.Lineage(ctx, &api.LineageRequest{Past: past})

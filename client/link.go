@@ -88,6 +88,10 @@ func (c *cell) receive(l *link) {
 		if err != nil {
 			break
 		}
+		if kind == api.KindCells {
+			c.client.follow(cellsIn(string(body)), false)
+			continue
+		}
 		c.report(func() { c.take(l, kind, body) })
 	}
 	l.cancel()

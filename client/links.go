@@ -44,7 +44,7 @@ func (c *cell) run() {
 	for {
 		select {
 		case <-c.lacking:
-			c.search(rand.N(len(c.links)))
+			c.search(rand.N(len(c.gateways.all())))
 		case <-upkeep.C:
 			c.upkeep()
 			upkeep.Reset(upkeepEvery/2 + rand.N(upkeepEvery))
@@ -75,10 +75,10 @@ func (c *cell) lacksLink() bool {
 func (c *cell) search(first int) {
 	wanted, cancel := context.WithCancel(c.ctx)
 	defer cancel()
-	count := len(c.links)
 	ended := make(chan struct{}, 1)
 	for turn, pause := 1, firstPause; ; turn++ {
 		c.mu.Lock()
+		count := len(c.links)
 		lacks := c.lacksLink()
 		began := lacks && c.beginDial(wanted, (first+turn-1)%count, ended)
 		c.mu.Unlock()
@@ -132,8 +132,7 @@ func (c *cell) beginDial(wanted context.Context, gateway int, ended chan<- struc
 		l, err := c.dial(c.ctx, wanted, gateway)
 		took := now() - began
 		if err == nil {
-			c.client.learn(l.listed)
-			c.client.followMoves(l.listed)
+			c.client.follow(l.listed, l.cutOff)
 			if old != nil {
 				sleep(old.ctx, pingAfter) // the gateway has woken, so the old link will speak unless that is broken
 			}

@@ -39,7 +39,7 @@ func (c *Client) Cells() (names []string) {
 // Source returns the way to copy the cell. It must be closed.
 func (a Admin) Source() (*Source, error) {
 	s := &Source{cell: a.cell}
-	for i := range a.cell.gateways.addresses {
+	for i := range a.cell.gateways.all() {
 		conn, err := a.cell.gateways.open(i)
 		if err != nil {
 			s.Close()

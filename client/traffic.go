@@ -27,7 +27,7 @@ func (c *Client) Traffic(ctx context.Context) (all []Traffic) {
 	var mu sync.Mutex
 	var asked sync.WaitGroup
 	for _, cell := range c.cells() {
-		for gateway := range cell.gateways.addresses {
+		for gateway := range cell.gateways.all() {
 			asked.Go(func() {
 				if traffic, err := cell.traffic(ctx, gateway); err == nil {
 					mu.Lock()

@@ -16,6 +16,7 @@ import (
 	"ledgerline/client"
 	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/internal/lab/celltest"
 	"ledgerline/internal/lab/drill"
@@ -32,6 +33,10 @@ type fleet struct {
 	settings string
 	machines map[string]string
 	wardens  map[string]*exec.Cmd
+	// from is the folder of the programs to install.
+	from string
+	// copiesFolders gives each warden a copy of its folder at its first start, and none after that.
+	copiesFolders bool
 }
 
 // startFleet starts a machine for each name.
@@ -49,7 +54,7 @@ func prepareFleet(t *testing.T, settings string) *fleet {
 	takeTurn(t)
 	return &fleet{
 		rig: &rig{T: t}, dir: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250)),
-		settings: settings, machines: map[string]string{}, wardens: map[string]*exec.Cmd{},
+		settings: settings, machines: map[string]string{}, wardens: map[string]*exec.Cmd{}, from: programs,
 	}
 }
 
@@ -90,7 +95,7 @@ func (f *fleet) load() {
 // install puts new copies of the programs in place of the old, as a package manager would.
 func (f *fleet) install() {
 	f.must(os.MkdirAll(f.path("bin"), 0o755))
-	built, err := filepath.Glob(filepath.Join(programs, "ledgerline*"))
+	built, err := filepath.Glob(filepath.Join(f.from, "ledgerline*"))
 	f.must(err)
 	for _, program := range built {
 		// Another process copies, so that no fork of this one holds the file open for writing.
@@ -123,19 +128,32 @@ func (f *fleet) deploy() (moves bool) {
 	}
 }
 
-func (f *fleet) tryDeploy() (string, error) {
+// clusterFile writes the cluster file in one step, since a `deploy` may be reading it, and returns its path.
+func (f *fleet) clusterFile() string {
 	text := f.settings + "\n"
 	for name := 'a'; name <= 'z'; name++ {
 		text += f.machines[string(name)]
 	}
-	f.must(os.WriteFile(f.path("cluster.toml"), []byte(text), 0o600))
-	args := []string{"deploy", f.path("cluster.toml"), "--dir", f.path("deployment")}
+	f.must(pki.WritePrivate(f.path("cluster.toml"), []byte(text)))
+	return f.path("cluster.toml")
+}
+
+func (f *fleet) tryDeploy() (string, error) {
+	args := []string{"deploy", f.clusterFile(), "--dir", f.path("deployment")}
 	printed, err := exec.Command(f.path("bin", "ledgerline"), args...).CombinedOutput()
 	return string(printed), err
 }
 
 func (f *fleet) boot(name string) {
-	warden := exec.Command(f.path("bin", "ledgerline"), "warden", "--machine", f.path("deployment", "machines", name), "--data", f.path("data", name))
+	folder := f.path("deployment", "machines", name)
+	if f.copiesFolders {
+		_, err := os.Stat(f.path("etc", name))
+		if err != nil {
+			f.must(os.CopyFS(f.path("etc", name), os.DirFS(folder)))
+		}
+		folder = f.path("etc", name)
+	}
+	warden := exec.Command(f.path("bin", "ledgerline"), "warden", "--machine", folder, "--data", f.path("data", name))
 	warden.Stderr, warden.SysProcAttr = f.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	f.must(warden.Start())
 	f.wardens[name] = warden

@@ -24,8 +24,9 @@ import (
 )
 
 type deployOptions struct {
-	dir    string
-	dryRun bool
+	dir                  string
+	dryRun, apply, watch bool
+	replaceAfter         *time.Duration
 }
 
 func init() {
@@ -37,18 +38,33 @@ func init() {
 and DIR/client.toml for an administrator. Copy each machine its folder, and run
 "ledgerline warden" there. DIR holds the cluster's authority: keep it safe.
 
-The same DIR again changes a running cluster, by as many moves as its cells can
-afford at once. Copy the folders again, and repeat until no node moves.`,
+To change a running cluster, edit the file and add --apply. That plans the whole
+change, sends the wardens their folders, and returns when every node has arrived.
+If it is interrupted, run it again. Without --apply, each run writes as many moves
+as the cells can afford at once, and you copy the folders.
+
+--watch stays in the foreground, and moves the nodes of each machine that is lost.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error { return o.run(command, args[0]) },
 	}
 	command.Flags().StringVar(&o.dir, "dir", "", "the deployment's folder")
 	command.Flags().BoolVarP(&o.dryRun, "dry-run", "n", false, "check and print, but write nothing")
+	command.Flags().BoolVar(&o.apply, "apply", false, "carry the whole change out on the running cluster")
+	command.Flags().BoolVar(&o.watch, "watch", false, "replace lost machines, until interrupted")
+	o.replaceAfter = durationFlag(command, "replace-after", 10*time.Minute, "how long --watch lets a machine be silent")
 	command.MarkFlagRequired("dir")
+	command.MarkFlagsMutuallyExclusive("watch", "apply")
+	command.MarkFlagsMutuallyExclusive("watch", "dry-run")
 	root.AddCommand(command)
 }
 
 func (o *deployOptions) run(command *cobra.Command, path string) error {
+	switch {
+	case command.Flags().Changed("replace-after") && !o.watch:
+		return errors.New("--replace-after needs --watch")
+	case o.watch && *o.replaceAfter < time.Second:
+		return errors.New("--replace-after must be at least 1s")
+	}
 	plan, err := cluster.ReadPlan(path)
 	if err != nil {
 		return err
@@ -62,10 +78,28 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
-	layout, moves, err := plan.Place(running)
-	if err != nil {
-		return err
+	if running == nil && o.watch {
+		return fmt.Errorf("%s holds no cluster to watch: run this without --watch first", o.dir)
 	}
+	if running == nil || !o.apply && !o.watch {
+		return o.place(command, plan, running)
+	}
+	if o.watch {
+		fmt.Fprintf(command.OutOrStdout(), "watching %d machines: one that is silent for %v is replaced\n", len(running.Machines), *o.replaceAfter)
+		return folder.Watch(command.Context(), path, *o.replaceAfter, command.OutOrStdout())
+	}
+	layout, moves, err := deploy.Foresee(plan, running)
+	if err == nil && !o.dryRun {
+		moves = nil // each is printed when it is made
+		layout, err = folder.Apply(command.Context(), plan, command.OutOrStdout())
+	}
+	if err == nil {
+		describeLayout(command, running, layout, moves)
+	}
+	return err
+}
+
+func describeLayout(command *cobra.Command, running, layout *cluster.Layout, moves []cluster.Move) {
 	printLayout(command.OutOrStdout(), layout, moves)
 	for _, warning := range layout.Warnings() {
 		fmt.Fprintln(command.ErrOrStderr(), "warning:", warning)
@@ -76,23 +110,70 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 			fmt.Fprintln(command.ErrOrStderr(), "advice:", cell.Advice())
 		}
 	}
+}
+
+// place writes the folders of a new cluster, or those of a running one's next step.
+func (o *deployOptions) place(command *cobra.Command, plan *cluster.Plan, running *cluster.Layout) error {
+	layout, moves, err := plan.Place(running)
+	if err != nil {
+		return err
+	}
+	if running != nil && !o.dryRun {
+		return o.step(command, plan)
+	}
+	describeLayout(command, running, layout, moves)
 	if o.dryRun {
 		return nil
 	}
-	if running != nil {
-		err = o.checkMajorities(command.Context(), running, layout)
-	}
-	if err == nil && len(moves) > 0 {
-		err = o.checkAffordable(command.Context(), running, moves)
-	}
-	switch {
-	case err == nil:
-		return folder.Write(layout)
-	case len(moves) == 0:
+	return deploy.Folder(o.dir).Write(layout)
+}
+
+func (o *deployOptions) step(command *cobra.Command, plan *cluster.Plan) error {
+	folder := deploy.Folder(o.dir)
+	unlock, err := folder.Lock()
+	if err != nil {
 		return err
 	}
-	return o.writeWithoutMoves(command, plan, running, err)
+	defer unlock()
+	running, err := folder.Layout() // a --watch may have changed it just before the lock was taken
+	if err != nil {
+		return err
+	}
+	layout, moves, err := plan.Place(running)
+	if err != nil {
+		return err
+	}
+	var state *clusterState
+	var obstacle error
+	if !slices.EqualFunc(layout.Cells[:len(running.Cells)], running.Cells, sameNodes) {
+		state, obstacle = stateOf(command.Context(), folder, running, len(moves) > 0)
+	}
+	if errors.Is(obstacle, errOvertaken) {
+		return obstacle
+	}
+	if len(moves) > 0 && obstacle == nil {
+		layout, moves, err = plan.Avoiding(state.isOff).Place(running)
+		if err != nil || len(moves) == 0 {
+			// A machine whose nodes are down may only be starting, so its moves are refused and not left out.
+			layout, moves, err = plan.Avoiding(state.isSpent).Place(running)
+		}
+		if err != nil {
+			return err
+		}
+		obstacle = state.checkAffordable(moves)
+	}
+	describeLayout(command, running, layout, moves)
+	obstacle = cmp.Or(o.checkMajorities(command.Context(), running, layout), obstacle)
+	switch {
+	case obstacle == nil:
+		return folder.Write(layout)
+	case len(moves) == 0:
+		return obstacle
+	}
+	return o.writeWithoutMoves(command, plan, running, obstacle)
 }
+
+func sameNodes(a, b cluster.Cell) bool { return slices.Equal(a.Nodes, b.Nodes) }
 
 // writeWithoutMoves writes what a node that is not ready may be waiting for: a corrected host,
 // or the folders that the last run did not get to. With nothing of the kind, the obstacle stands.
@@ -102,7 +183,6 @@ func (o *deployOptions) writeWithoutMoves(command *cobra.Command, plan *cluster.
 	if err == nil {
 		err = o.checkMajorities(command.Context(), running, layout)
 	}
-	sameNodes := func(a, b cluster.Cell) bool { return slices.Equal(a.Nodes, b.Nodes) }
 	if err != nil || slices.EqualFunc(layout.Cells, running.Cells, sameNodes) {
 		if folder.IsWritten(running) {
 			return obstacle
@@ -162,54 +242,6 @@ func listens(address string) bool {
 
 // recoveredPath is where `ledgerline recover` leaves a cell's new log.
 func recoveredPath(dir, cell string) string { return filepath.Join(dir, cell+".recovered") }
-
-// checkAffordable refuses to move a cell's nodes while it lacks any of the others.
-func (o *deployOptions) checkAffordable(ctx context.Context, running *cluster.Layout, moves []cluster.Move) error {
-	status, err := statusOfFolder(ctx, deploy.Folder(o.dir))
-	if err != nil {
-		return fmt.Errorf("nothing was written, because nodes move only while a gateway says that the others are ready. Keep %s, and start the wardens. "+
-			"If every gateway's machine is lost, keep one's name in the cluster file and give it a new machine's host (docs/DEPLOYMENT.md). The status failed: %w", o.dir, err)
-	}
-	for i, cell := range status.Cells[:min(len(status.Cells), len(running.Cells))] {
-		nodes := running.Cells[i].Nodes
-		switch {
-		case !slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == cell.Name }):
-		case cell.Stale:
-			return fmt.Errorf("nothing was written, because %s has no leader: `ledgerline status` says what to do", cell.Name)
-		default:
-			if err := checkReady(cell, nodes, moves); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// checkReady lets the copies of one variant be away, which may be lying, unless a
-// good copy moves. That starts empty, and the cell might then lack two variants.
-func checkReady(cell client.CellStatus, nodes []cluster.Node, moves []cluster.Move) error {
-	var away []cluster.Node
-	givesUpACopy := false
-	for _, n := range nodes {
-		moving := slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == cell.Name && m.Node == n.ID })
-		// The incarnation shows that the node's last move has happened.
-		ready := slices.ContainsFunc(cell.Nodes, func(seen client.Node) bool {
-			return seen.ID == n.ID && seen.Role != "down" && seen.Role != "rebuilding" && !seen.Flushing && seen.Incarnation >= n.Identity(cell.Name).Incarnation
-		})
-		switch {
-		case !moving && !ready:
-			away = append(away, n)
-		case moving && ready && n.Variant != "":
-			givesUpACopy = true
-		}
-	}
-	for _, n := range away {
-		if givesUpACopy || n.Variant == "" || n.Variant != away[0].Variant {
-			return fmt.Errorf("nothing was written, since %s of %s is not ready on %s: try again when it is", n.ID, cell.Name, n.Machine)
-		}
-	}
-	return nil
-}
 
 // statusOfFolder asks a folder's cluster, as its own administrator or as the one that --config names.
 // The environment is not heeded, since it may well name an ordinary user, or another cluster.
@@ -286,6 +318,6 @@ func printLayout(to io.Writer, layout *cluster.Layout, moves []cluster.Move) {
 	}
 	table.Flush()
 	for _, m := range moves {
-		fmt.Fprintf(to, "%s of %s moves from %s to %s\n", m.Node, m.Cell, m.From, m.To)
+		fmt.Fprintln(to, m)
 	}
 }

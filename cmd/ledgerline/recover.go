@@ -226,7 +226,7 @@ func (o *machineOptions) withCell(name string, use func(recovery.Machine) error)
 		return err
 	}
 	return withStoppedWarden(o.data, func(dir string) error {
-		return use(recovery.Machine{Name: given.Machine.Name, Dir: dir, Orders: o.machine, Cell: cell, Trust: given.Deputy.Trust()})
+		return use(recovery.Machine{Name: given.Machine.Name, Dir: dir, Orders: o.machine, Cell: cell, Layout: given.Layout.Of(cell), Trust: given.Deputy.Trust()})
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/gateway"
+	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/process"
 )
 
@@ -21,10 +22,11 @@ func runNode(kind string) error {
 }
 
 func buildMonitor(kit *process.Kit) (node.Actor, error) {
+	kit.Config.Cell.Authority = pki.AuthorityKey(kit.Config.Credentials.Trust)
 	return monitor.New(kit.Env, &kit.Config.Cell, kit.Note)
 }
 
 func buildGateway(kit *process.Kit) (node.Actor, error) {
 	c := kit.Config
-	return gateway.New(kit.Env, kit.Post, kit.Clients, &gateway.Setting{Credentials: c.Credentials, Cell: c.Cell.Name, Cells: c.Cells, Added: c.Cell.Added, Loop: kit.Loop})
+	return gateway.New(kit.Env, kit.Post, kit.Clients, &gateway.Setting{Credentials: c.Credentials, Cell: c.Cell.Name, Cells: c.Cells, Directories: kit.Directories, Added: c.Cell.Added, Loop: kit.Loop})
 }

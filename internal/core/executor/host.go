@@ -30,6 +30,8 @@ type Host struct {
 	cell  *node.Cell
 	ticks node.Ticks
 	view  *wire.View
+	// gateways are the cell's, with those that have been added since this node started.
+	gateways []string
 	// silence is how long the leader has been silent.
 	silence node.Ticks
 
@@ -59,7 +61,7 @@ type Host struct {
 // New returns a host that is opening its store and journal in the background.
 func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) (node.Actor, error) {
 	h := &Host{
-		env: env, cell: cell, manager: checkpoint.New(env, cell, open),
+		env: env, cell: cell, gateways: slices.Clone(cell.Gateways), manager: checkpoint.New(env, cell, open),
 		executing: env.NewWorker("execute"), journaling: env.NewWorker("journal"),
 	}
 	for i := range h.preparers {
@@ -167,6 +169,9 @@ func (h *Host) tellLeader(m *wire.Message) { h.env.Send(h.view.Leader, m) }
 // Link implements node.Actor.
 func (h *Host) Link(peer *node.Peer, up bool) {
 	h.manager.Link(peer, up)
+	if peer.Kind == node.Gateway && !slices.Contains(h.gateways, peer.ID) {
+		h.gateways = append(h.gateways, peer.ID)
+	}
 	if up && peer.Kind == node.Gateway && h.seat != nil {
 		h.seat.greetGateway(peer.ID)
 	}

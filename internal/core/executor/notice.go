@@ -16,7 +16,7 @@ func (s *seat) notify(step *step) {
 		return
 	}
 	m := &wire.Message{Body: &wire.Message_Notice{Notice: n}}
-	for _, gateway := range s.cell.Gateways {
+	for _, gateway := range s.gateways {
 		s.env.Send(gateway, m)
 	}
 }

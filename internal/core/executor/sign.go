@@ -2,6 +2,7 @@ package executor
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -40,11 +41,17 @@ func (s *seat) signReplies(answers []answer) (messages []signedReplies) {
 // signature, and a statement may cover more than its message, since each question names its gateway.
 func (s *seat) signTogether(messages []signedReplies, answers []answer) []signedReplies {
 	digests := make([]byte, 0, 2*sha256.Size*len(answers))
+	// The bundles name the gateways, which may have been added since this node started.
+	gateways := make([]string, 0, 8)
 	for _, a := range answers {
 		digests = a.reply.AppendDigests(digests, a.to.Gateway)
+		if !slices.Contains(gateways, a.to.Gateway) {
+			gateways = append(gateways, a.to.Gateway)
+		}
 	}
+	slices.Sort(gateways)
 	statement := node.State(s.env, wire.Statement_REPLY, answers[0].reply.Round, nil, digests)
-	for _, gateway := range s.cell.Gateways {
+	for _, gateway := range gateways {
 		for _, toLeader := range []bool{false, true} {
 			replies := repliesFor(answers, gateway, toLeader)
 			if replies != nil {

@@ -16,6 +16,7 @@ const recentCheckpoints = 12
 
 func (m *Monitor) answerWarden(warden string, asked *wire.Processes) {
 	report := &wire.DisposalReport{AskedAt: asked.AskedAt, Directives: m.directives(), Reach: m.reach()}
+	m.describeLayout(report, asked)
 	wantsToDelete := func(p *wire.Process) bool { return p.SetAside != "" || p.Waiting != "" }
 	if slices.ContainsFunc(asked.Processes, wantsToDelete) {
 		report.DurabilityProofs = m.proofs()
@@ -28,7 +29,8 @@ func (m *Monitor) announceDirectives(c *wire.Control) {
 	if len(c.GetEjections()) == 0 && c.GetRetire() == "" {
 		return
 	}
-	message := &wire.Message{Body: &wire.Message_DisposalReport{DisposalReport: &wire.DisposalReport{Directives: m.directives(), Reach: m.reach()}}}
+	report := &wire.DisposalReport{Directives: m.directives(), Reach: m.reach(), KeepsLayouts: true, LayoutSerial: m.state.Layout.GetSerial()}
+	message := &wire.Message{Body: &wire.Message_DisposalReport{DisposalReport: report}}
 	for _, warden := range m.wardens {
 		m.env.Send(warden, message)
 	}

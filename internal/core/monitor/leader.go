@@ -53,6 +53,11 @@ type leader struct {
 	migrated bool
 	// cells is how many a gateway must tell of, as of the next round. It is 0 until a warden has been heard.
 	cells uint32
+	// offer is the layout for the next round, or nil. The last was in round offeredIn.
+	offer     *wire.CellLayout
+	offeredIn uint64
+	// repeatedLayout says that a round has carried the committed layout since a monitor last linked.
+	repeatedLayout bool
 	// pause is a backup's. No other is taken before nextPauseAt.
 	pause       pause
 	nextPauseAt node.Ticks
@@ -172,6 +177,8 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 		l.control.Certifier.Complaint(from.ID, body.Complaint)
 	case *wire.Message_Command:
 		l.command(from.ID, body.Command)
+	case *wire.Message_Processes:
+		l.considerOffers(body.Processes.Offers)
 	}
 }
 
@@ -205,6 +212,7 @@ func (l *leader) answerOrders(committed int) {
 
 func (l *leader) link(peer *node.Peer, up bool) {
 	l.obligations.Link(peer.ID)
+	l.repeatedLayout = l.repeatedLayout && peer.Kind != node.Monitor
 	delete(l.reads.answeredBelow, peer.ID)
 	l.placed.answer(peer.ID, math.MaxUint64) // a gateway sends its reads again on a new link
 	if peer.Kind == node.Executor {

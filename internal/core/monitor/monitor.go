@@ -38,6 +38,8 @@ type Monitor struct {
 	census *census.Census
 	// wardens are those that have linked, in the order they did.
 	wardens []string
+	// layout is the one that cell was last brought up to, or nil.
+	layout *wire.CellLayout
 
 	state *state.State
 	past  past
@@ -339,6 +341,7 @@ func (m *Monitor) Tick() {
 // Flush implements node.Actor. Raft runs twice: what it commits makes room for
 // another round, which must then be sent.
 func (m *Monitor) Flush() {
+	m.followLayout()
 	m.replica.run()
 	m.joiner.answer()
 	m.followRaft()

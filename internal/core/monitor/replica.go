@@ -246,7 +246,7 @@ func (r *replica) startOver() {
 	if r.raft == nil || !r.leads() && r.raft.BasicStatus().RaftState != raft.StateCandidate {
 		return
 	}
-	r.m.env.Log().Info("starting over in a new term, since a monitor may have forgotten its word")
+	r.m.env.Log().Info("starting over in a new term, since a monitor may have forgotten its word, or nodes were added or removed")
 	r.enterTerm(r.term() + 1)
 	r.step(orderToStand(r.anyPeer(), r.m.self(), r.term()))
 	r.silence = silenceTicks

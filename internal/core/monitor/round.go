@@ -99,6 +99,7 @@ func (l *leader) propose(round *wire.Round) error {
 	if seats := uint64(l.judge.Seated()); seats > 0 {
 		round.Voided, l.voids = l.voids/seats, l.voids%seats
 	}
+	round.Layout = l.takeOffer()
 	round.PlacedReads = l.placed.countCalls()
 	return l.submit(round, l.fill(round))
 }

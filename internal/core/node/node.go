@@ -68,6 +68,10 @@ type Cell struct {
 	Founded bool
 	// RecoveredAt tells a monitor of the cell's last recovery, which its own disk may have forgotten. It is 0 if none is known.
 	RecoveredAt uint64
+	// LayoutSerial is that of the layout which all this is from. A monitor keeps its Cell up to date with later ones.
+	LayoutSerial uint64
+	// Authority lets a monitor check the signature of a layout.
+	Authority Key `json:"-"`
 }
 
 // ImportedCheckpoint is the first of a cell that began from a backup. An empty

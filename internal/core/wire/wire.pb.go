@@ -129,7 +129,7 @@ func (x Dissent_Check_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Dissent_Check_Outcome.Descriptor instead.
 func (Dissent_Check_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24, 0, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25, 0, 0}
 }
 
 type Ejection_Reason int32
@@ -193,7 +193,7 @@ func (x Ejection_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ejection_Reason.Descriptor instead.
 func (Ejection_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type Statement_Kind int32
@@ -258,7 +258,7 @@ func (x Statement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Statement_Kind.Descriptor instead.
 func (Statement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type Status_Phase int32
@@ -308,7 +308,7 @@ func (x Status_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Phase.Descriptor instead.
 func (Status_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51, 0}
 }
 
 type Membership_Step int32
@@ -358,7 +358,7 @@ func (x Membership_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_Step.Descriptor instead.
 func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69, 0}
 }
 
 type Member_Role int32
@@ -419,7 +419,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76, 0}
 }
 
 type Command_Kind int32
@@ -497,7 +497,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{78, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -2152,7 +2152,9 @@ type Round struct {
 	// where package numbering puts it for that time. Such a round cuts a checkpoint, and has no requests, timers or purge.
 	LeapAt int64 `protobuf:"varint,330,opt,name=leap_at,json=leapAt,proto3" json:"leap_at,omitempty"`
 	// How many of the cluster's cells a gateway must tell its clients of, to be served. It never falls.
-	Cells         uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
+	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
+	// It replaces State.layout.
+	Layout        *CellLayout `protobuf:"bytes,910,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2292,6 +2294,101 @@ func (x *Round) GetCells() uint32 {
 	return 0
 }
 
+func (x *Round) GetLayout() *CellLayout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+// CellLayout is where one cell's nodes run. The cluster's authority signs it, and the cell commits it.
+type CellLayout struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// It is above its parent's, and at least 1.
+	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The layouts up to this serial came before the chain began, and cannot be named: the last release kept no hashes.
+	Base uint64 `protobuf:"varint,3,opt,name=base,proto3" json:"base,omitempty"`
+	// The hashes of its parent and of some before that, the latest first.
+	Ancestors     [][]byte           `protobuf:"bytes,4,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Nodes         []*CellLayout_Node `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Signature     []byte             `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellLayout) Reset() {
+	*x = CellLayout{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellLayout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellLayout) ProtoMessage() {}
+
+func (x *CellLayout) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellLayout.ProtoReflect.Descriptor instead.
+func (*CellLayout) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CellLayout) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *CellLayout) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *CellLayout) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *CellLayout) GetAncestors() [][]byte {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *CellLayout) GetNodes() []*CellLayout_Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *CellLayout) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Control is what a round does to the monitor's own state, in the order of these fields.
 type Control struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2338,7 +2435,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2447,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[15]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2460,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Control) GetCertify() *Certificate {
@@ -2538,7 +2635,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2647,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[16]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2660,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Promotion) GetSeat() uint32 {
@@ -2592,7 +2689,7 @@ type Seating struct {
 
 func (x *Seating) Reset() {
 	*x = Seating{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2701,7 @@ func (x *Seating) String() string {
 func (*Seating) ProtoMessage() {}
 
 func (x *Seating) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2714,7 @@ func (x *Seating) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seating.ProtoReflect.Descriptor instead.
 func (*Seating) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Seating) GetIndex() uint32 {
@@ -2655,7 +2752,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2764,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2777,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Seat) GetExecutor() string {
@@ -2765,7 +2862,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2874,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2887,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Certificate) GetNumber() uint64 {
@@ -2886,7 +2983,7 @@ type Certificates struct {
 
 func (x *Certificates) Reset() {
 	*x = Certificates{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +2995,7 @@ func (x *Certificates) String() string {
 func (*Certificates) ProtoMessage() {}
 
 func (x *Certificates) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +3008,7 @@ func (x *Certificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificates.ProtoReflect.Descriptor instead.
 func (*Certificates) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Certificates) GetCertificates() []*Certificate {
@@ -2934,7 +3031,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3043,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3056,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Audit) GetStart() []byte {
@@ -2995,7 +3092,7 @@ type Tie struct {
 
 func (x *Tie) Reset() {
 	*x = Tie{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3104,7 @@ func (x *Tie) String() string {
 func (*Tie) ProtoMessage() {}
 
 func (x *Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3117,7 @@ func (x *Tie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tie.ProtoReflect.Descriptor instead.
 func (*Tie) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Tie) GetCheckpoint() uint64 {
@@ -3056,7 +3153,7 @@ type Suspect struct {
 
 func (x *Suspect) Reset() {
 	*x = Suspect{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3165,7 @@ func (x *Suspect) String() string {
 func (*Suspect) ProtoMessage() {}
 
 func (x *Suspect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3178,7 @@ func (x *Suspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
 func (*Suspect) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Suspect) GetExecutor() string {
@@ -3136,7 +3233,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3245,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3258,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Dissent) GetSerial() uint64 {
@@ -3270,7 +3367,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3379,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3392,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Replay) GetSerial() uint64 {
@@ -3348,7 +3445,7 @@ type Replayed struct {
 
 func (x *Replayed) Reset() {
 	*x = Replayed{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3457,7 @@ func (x *Replayed) String() string {
 func (*Replayed) ProtoMessage() {}
 
 func (x *Replayed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3470,7 @@ func (x *Replayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replayed.ProtoReflect.Descriptor instead.
 func (*Replayed) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Replayed) GetSerial() uint64 {
@@ -3420,7 +3517,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3529,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3542,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Order) GetKind() Command_Kind {
@@ -3510,7 +3607,7 @@ type Ejection struct {
 
 func (x *Ejection) Reset() {
 	*x = Ejection{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3619,7 @@ func (x *Ejection) String() string {
 func (*Ejection) ProtoMessage() {}
 
 func (x *Ejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3632,7 @@ func (x *Ejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ejection.ProtoReflect.Descriptor instead.
 func (*Ejection) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Ejection) GetExecutor() string {
@@ -3648,7 +3745,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3757,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3770,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Evidence) GetStatement() *Statement {
@@ -3700,7 +3797,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3712,7 +3809,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3725,7 +3822,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Restoration) GetSerial() uint64 {
@@ -3795,14 +3892,16 @@ type State struct {
 	// No third vote is awaited on any round through this checkpoint.
 	Agreed uint64 `protobuf:"varint,700,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	// Oldest first.
-	Dissents      []*Dissent `protobuf:"bytes,701,rep,name=dissents,proto3" json:"dissents,omitempty"`
+	Dissents []*Dissent `protobuf:"bytes,701,rep,name=dissents,proto3" json:"dissents,omitempty"`
+	// The last that was committed. There is none under `up`, or just after a recovery.
+	Layout        *CellLayout `protobuf:"bytes,910,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +3913,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3926,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *State) GetRound() uint64 {
@@ -4047,6 +4146,13 @@ func (x *State) GetDissents() []*Dissent {
 	return nil
 }
 
+func (x *State) GetLayout() *CellLayout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
 // Era is the rounds that one leader made. A history can part from another only with an
 // election, as after a rollback or in a clone, so two that share an era share all before it.
 type Era struct {
@@ -4063,7 +4169,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4181,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4194,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Era) GetTerm() uint64 {
@@ -4133,7 +4239,7 @@ type StateCopy struct {
 
 func (x *StateCopy) Reset() {
 	*x = StateCopy{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4145,7 +4251,7 @@ func (x *StateCopy) String() string {
 func (*StateCopy) ProtoMessage() {}
 
 func (x *StateCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,7 +4264,7 @@ func (x *StateCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateCopy.ProtoReflect.Descriptor instead.
 func (*StateCopy) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StateCopy) GetState() []byte {
@@ -4187,7 +4293,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4305,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4318,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *KeptState) GetCopy() *StateCopy {
@@ -4256,7 +4362,7 @@ type Directive struct {
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4268,7 +4374,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4281,7 +4387,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Directive) GetId() string {
@@ -4371,7 +4477,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4383,7 +4489,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4396,7 +4502,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -4462,7 +4568,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4474,7 +4580,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4487,7 +4593,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -4559,7 +4665,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4571,7 +4677,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4584,7 +4690,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Preview) GetNumber() uint64 {
@@ -4619,7 +4725,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4737,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +4750,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Placement) GetRound() uint64 {
@@ -4676,7 +4782,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4688,7 +4794,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4701,7 +4807,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -4750,7 +4856,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4762,7 +4868,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4775,7 +4881,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -4808,7 +4914,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4820,7 +4926,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4833,7 +4939,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Reply) GetBundle() uint64 {
@@ -4883,7 +4989,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4895,7 +5001,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4908,7 +5014,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Replies) GetGateway() string {
@@ -4945,7 +5051,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4957,7 +5063,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4970,7 +5076,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Relay) GetExecutor() string {
@@ -5017,7 +5123,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5029,7 +5135,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5042,7 +5148,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Dispute) GetRound() uint64 {
@@ -5097,7 +5203,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5109,7 +5215,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5122,7 +5228,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Statement) GetKind() Statement_Kind {
@@ -5186,7 +5292,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5198,7 +5304,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5211,7 +5317,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Vote) GetStatement() *Statement {
@@ -5244,7 +5350,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5256,7 +5362,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5269,7 +5375,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Reports) GetTimers() []uint64 {
@@ -5314,7 +5420,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5326,7 +5432,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5339,7 +5445,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Complaint) GetStatements() []*Statement {
@@ -5397,7 +5503,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5409,7 +5515,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5422,7 +5528,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Status) GetPhase() Status_Phase {
@@ -5550,7 +5656,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5562,7 +5668,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5575,7 +5681,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Progress) GetShare() float64 {
@@ -5618,7 +5724,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5630,7 +5736,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5643,7 +5749,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Opening) GetSeconds() uint32 {
@@ -5677,7 +5783,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5689,7 +5795,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5702,7 +5808,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -5733,7 +5839,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5745,7 +5851,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5758,7 +5864,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -5811,7 +5917,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5823,7 +5929,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5836,7 +5942,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -5888,7 +5994,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5900,7 +6006,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5913,7 +6019,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -5954,7 +6060,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5966,7 +6072,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5979,7 +6085,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *HeadRequest) GetNonce() uint64 {
@@ -6003,7 +6109,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6015,7 +6121,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6028,7 +6134,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Head) GetNonce() uint64 {
@@ -6071,7 +6177,7 @@ type LeadCheck struct {
 
 func (x *LeadCheck) Reset() {
 	*x = LeadCheck{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6083,7 +6189,7 @@ func (x *LeadCheck) String() string {
 func (*LeadCheck) ProtoMessage() {}
 
 func (x *LeadCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6096,7 +6202,7 @@ func (x *LeadCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadCheck.ProtoReflect.Descriptor instead.
 func (*LeadCheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *LeadCheck) GetTerm() uint64 {
@@ -6126,7 +6232,7 @@ type LeadAnswer struct {
 
 func (x *LeadAnswer) Reset() {
 	*x = LeadAnswer{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6138,7 +6244,7 @@ func (x *LeadAnswer) String() string {
 func (*LeadAnswer) ProtoMessage() {}
 
 func (x *LeadAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6151,7 +6257,7 @@ func (x *LeadAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadAnswer.ProtoReflect.Descriptor instead.
 func (*LeadAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *LeadAnswer) GetTerm() uint64 {
@@ -6192,7 +6298,7 @@ type ClockProbe struct {
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6204,7 +6310,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6217,7 +6323,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -6273,7 +6379,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6285,7 +6391,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6298,7 +6404,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -6363,7 +6469,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6375,7 +6481,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6388,7 +6494,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -6415,7 +6521,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6427,7 +6533,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6440,7 +6546,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -6463,7 +6569,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6475,7 +6581,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6488,7 +6594,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Fitness) GetReaches() []string {
@@ -6520,7 +6626,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6532,7 +6638,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6545,7 +6651,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Inquiry) GetInstance() uint64 {
@@ -6589,7 +6695,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6601,7 +6707,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6614,7 +6720,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Standing) GetInstance() uint64 {
@@ -6695,7 +6801,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6707,7 +6813,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6720,7 +6826,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Membership) GetStep() Membership_Step {
@@ -6756,14 +6862,18 @@ type Processes struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Processes []*Process             `protobuf:"bytes,1,rep,name=processes,proto3" json:"processes,omitempty"`
 	// The warden's own clock, which the answer repeats so that the warden knows its age.
-	AskedAt       int64 `protobuf:"varint,70,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	AskedAt int64 `protobuf:"varint,70,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	// That of the layout which the warden knows to be committed.
+	LayoutSignature []byte `protobuf:"bytes,910,opt,name=layout_signature,json=layoutSignature,proto3" json:"layout_signature,omitempty"`
+	// Later layouts than the monitor's, for the leader to commit.
+	Offers        []*CellLayout `protobuf:"bytes,911,rep,name=offers,proto3" json:"offers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6775,7 +6885,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6788,7 +6898,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -6805,6 +6915,20 @@ func (x *Processes) GetAskedAt() int64 {
 	return 0
 }
 
+func (x *Processes) GetLayoutSignature() []byte {
+	if x != nil {
+		return x.LayoutSignature
+	}
+	return nil
+}
+
+func (x *Processes) GetOffers() []*CellLayout {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
 // DisposalReport is what one monitor tells a warden from its own committed state. It
 // answers each Processes, and also comes unasked when a directive rises.
 type DisposalReport struct {
@@ -6815,13 +6939,19 @@ type DisposalReport struct {
 	// Only a warden that has something to delete is sent them.
 	DurabilityProofs []*Evidence `protobuf:"bytes,3,rep,name=durability_proofs,json=durabilityProofs,proto3" json:"durability_proofs,omitempty"`
 	Reach            *Reach      `protobuf:"bytes,210,opt,name=reach,proto3" json:"reach,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The monitor is not the last release's, and its cell has begun.
+	KeepsLayouts bool `protobuf:"varint,910,opt,name=keeps_layouts,json=keepsLayouts,proto3" json:"keeps_layouts,omitempty"`
+	// That of State.layout; and the layout itself, unless the warden has it.
+	LayoutSerial  uint64      `protobuf:"varint,911,opt,name=layout_serial,json=layoutSerial,proto3" json:"layout_serial,omitempty"`
+	Layout        *CellLayout `protobuf:"bytes,912,opt,name=layout,proto3" json:"layout,omitempty"`
+	Silences      []*Silence  `protobuf:"bytes,913,rep,name=silences,proto3" json:"silences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DisposalReport) Reset() {
 	*x = DisposalReport{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6833,7 +6963,7 @@ func (x *DisposalReport) String() string {
 func (*DisposalReport) ProtoMessage() {}
 
 func (x *DisposalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6846,7 +6976,7 @@ func (x *DisposalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisposalReport.ProtoReflect.Descriptor instead.
 func (*DisposalReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DisposalReport) GetAskedAt() int64 {
@@ -6877,6 +7007,95 @@ func (x *DisposalReport) GetReach() *Reach {
 	return nil
 }
 
+func (x *DisposalReport) GetKeepsLayouts() bool {
+	if x != nil {
+		return x.KeepsLayouts
+	}
+	return false
+}
+
+func (x *DisposalReport) GetLayoutSerial() uint64 {
+	if x != nil {
+		return x.LayoutSerial
+	}
+	return 0
+}
+
+func (x *DisposalReport) GetLayout() *CellLayout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+func (x *DisposalReport) GetSilences() []*Silence {
+	if x != nil {
+		return x.Silences
+	}
+	return nil
+}
+
+// Silence is how long a monitor has not heard the warden of a node, if that is a second or more.
+type Silence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Machine       string                 `protobuf:"bytes,2,opt,name=machine,proto3" json:"machine,omitempty"`
+	Millis        uint64                 `protobuf:"varint,3,opt,name=millis,proto3" json:"millis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Silence) Reset() {
+	*x = Silence{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silence) ProtoMessage() {}
+
+func (x *Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silence.ProtoReflect.Descriptor instead.
+func (*Silence) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
+}
+
+func (x *Silence) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Silence) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *Silence) GetMillis() uint64 {
+	if x != nil {
+		return x.Millis
+	}
+	return 0
+}
+
 // Reach says how far a monitor's log has come, as its State does.
 type Reach struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6888,7 +7107,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6900,7 +7119,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6913,7 +7132,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Reach) GetCertified() uint64 {
@@ -6979,7 +7198,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6991,7 +7210,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7004,7 +7223,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Process) GetId() string {
@@ -7227,7 +7446,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7239,7 +7458,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7252,7 +7471,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -7483,7 +7702,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7495,7 +7714,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7508,7 +7727,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Member) GetId() string {
@@ -7609,7 +7828,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7621,7 +7840,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7634,7 +7853,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -7690,7 +7909,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7702,7 +7921,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7715,7 +7934,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Command) GetId() uint64 {
@@ -7829,7 +8048,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7841,7 +8060,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7854,7 +8073,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{77}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -7897,7 +8116,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7909,7 +8128,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7922,7 +8141,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{78}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -7974,6 +8193,107 @@ func (x *JournalEntry) GetSignature() []byte {
 	return nil
 }
 
+// Node is as in package cluster.
+type CellLayout_Node struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Kind          string                 `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Variant       string                 `protobuf:"bytes,3,opt,name=variant,proto3" json:"variant,omitempty"`
+	Machine       string                 `protobuf:"bytes,4,opt,name=machine,proto3" json:"machine,omitempty"`
+	Moves         uint64                 `protobuf:"varint,5,opt,name=moves,proto3" json:"moves,omitempty"`
+	Links         string                 `protobuf:"bytes,6,opt,name=links,proto3" json:"links,omitempty"`
+	Clients       string                 `protobuf:"bytes,7,opt,name=clients,proto3" json:"clients,omitempty"`
+	Metrics       string                 `protobuf:"bytes,8,opt,name=metrics,proto3" json:"metrics,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellLayout_Node) Reset() {
+	*x = CellLayout_Node{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[81]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellLayout_Node) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellLayout_Node) ProtoMessage() {}
+
+func (x *CellLayout_Node) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[81]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellLayout_Node.ProtoReflect.Descriptor instead.
+func (*CellLayout_Node) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{15, 0}
+}
+
+func (x *CellLayout_Node) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CellLayout_Node) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *CellLayout_Node) GetVariant() string {
+	if x != nil {
+		return x.Variant
+	}
+	return ""
+}
+
+func (x *CellLayout_Node) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *CellLayout_Node) GetMoves() uint64 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
+func (x *CellLayout_Node) GetLinks() string {
+	if x != nil {
+		return x.Links
+	}
+	return ""
+}
+
+func (x *CellLayout_Node) GetClients() string {
+	if x != nil {
+		return x.Clients
+	}
+	return ""
+}
+
+func (x *CellLayout_Node) GetMetrics() string {
+	if x != nil {
+		return x.Metrics
+	}
+	return ""
+}
+
 type Tie_Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Executor      string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
@@ -7985,7 +8305,7 @@ type Tie_Claim struct {
 
 func (x *Tie_Claim) Reset() {
 	*x = Tie_Claim{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7997,7 +8317,7 @@ func (x *Tie_Claim) String() string {
 func (*Tie_Claim) ProtoMessage() {}
 
 func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8010,7 +8330,7 @@ func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tie_Claim.ProtoReflect.Descriptor instead.
 func (*Tie_Claim) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Tie_Claim) GetExecutor() string {
@@ -8046,7 +8366,7 @@ type Dissent_Check struct {
 
 func (x *Dissent_Check) Reset() {
 	*x = Dissent_Check{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8058,7 +8378,7 @@ func (x *Dissent_Check) String() string {
 func (*Dissent_Check) ProtoMessage() {}
 
 func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8071,7 +8391,7 @@ func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent_Check.ProtoReflect.Descriptor instead.
 func (*Dissent_Check) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *Dissent_Check) GetExecutor() string {
@@ -8231,7 +8551,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\xf0\x03\n" +
+	"\vNO_MAJORITY\x10\x02\"\xa6\x04\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -8249,7 +8569,25 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
 	"unprovenMs\x12\x18\n" +
 	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12\x15\n" +
-	"\x05cells\x18\xe0\x03 \x01(\rR\x05cellsJ\x06\b\xcb\x02\x10\xcc\x02J\x06\b\xe7\x01\x10\xe8\x01\"\xf7\x06\n" +
+	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x124\n" +
+	"\x06layout\x18\x8e\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layoutJ\x06\b\xcb\x02\x10\xcc\x02J\x06\b\xe7\x01\x10\xe8\x01\"\x81\x03\n" +
+	"\n" +
+	"CellLayout\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
+	"\x04base\x18\x03 \x01(\x04R\x04base\x12\x1c\n" +
+	"\tancestors\x18\x04 \x03(\fR\tancestors\x126\n" +
+	"\x05nodes\x18\x05 \x03(\v2 .ledgerline.wire.CellLayout.NodeR\x05nodes\x12\x1c\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\x1a\xbe\x01\n" +
+	"\x04Node\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
+	"\avariant\x18\x03 \x01(\tR\avariant\x12\x18\n" +
+	"\amachine\x18\x04 \x01(\tR\amachine\x12\x14\n" +
+	"\x05moves\x18\x05 \x01(\x04R\x05moves\x12\x14\n" +
+	"\x05links\x18\x06 \x01(\tR\x05links\x12\x18\n" +
+	"\aclients\x18\a \x01(\tR\aclients\x12\x18\n" +
+	"\ametrics\x18\b \x01(\tR\ametrics\"\xf7\x06\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -8412,7 +8750,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\x99\t\n" +
+	"restoredMs\"\xcf\t\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -8452,7 +8790,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06orders\x18\xe9\x02 \x03(\v2\x16.ledgerline.wire.OrderR\x06orders\x12)\n" +
 	"\x04eras\x18\x9c\x04 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\x12\x17\n" +
 	"\x06agreed\x18\xbc\x05 \x01(\x04R\x06agreed\x125\n" +
-	"\bdissents\x18\xbd\x05 \x03(\v2\x18.ledgerline.wire.DissentR\bdissentsJ\x06\b\xe7\x01\x10\xe8\x01\"U\n" +
+	"\bdissents\x18\xbd\x05 \x03(\v2\x18.ledgerline.wire.DissentR\bdissents\x124\n" +
+	"\x06layout\x18\x8e\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layoutJ\x06\b\xe7\x01\x10\xe8\x01\"U\n" +
 	"\x03Era\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -8694,17 +9033,27 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tPROMOTION\x10\x00\x12\f\n" +
 	"\bDEMOTION\x10\x01\x12\n" +
 	"\n" +
-	"\x06MARKER\x10\x02\"^\n" +
+	"\x06MARKER\x10\x02\"\xc0\x01\n" +
 	"\tProcesses\x126\n" +
 	"\tprocesses\x18\x01 \x03(\v2\x18.ledgerline.wire.ProcessR\tprocesses\x12\x19\n" +
-	"\basked_at\x18F \x01(\x03R\aaskedAt\"\xde\x01\n" +
+	"\basked_at\x18F \x01(\x03R\aaskedAt\x12*\n" +
+	"\x10layout_signature\x18\x8e\a \x01(\fR\x0flayoutSignature\x124\n" +
+	"\x06offers\x18\x8f\a \x03(\v2\x1b.ledgerline.wire.CellLayoutR\x06offers\"\x97\x03\n" +
 	"\x0eDisposalReport\x12\x19\n" +
 	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12:\n" +
 	"\n" +
 	"directives\x18\x02 \x03(\v2\x1a.ledgerline.wire.DirectiveR\n" +
 	"directives\x12F\n" +
 	"\x11durability_proofs\x18\x03 \x03(\v2\x19.ledgerline.wire.EvidenceR\x10durabilityProofs\x12-\n" +
-	"\x05reach\x18\xd2\x01 \x01(\v2\x16.ledgerline.wire.ReachR\x05reach\"H\n" +
+	"\x05reach\x18\xd2\x01 \x01(\v2\x16.ledgerline.wire.ReachR\x05reach\x12$\n" +
+	"\rkeeps_layouts\x18\x8e\a \x01(\bR\fkeepsLayouts\x12$\n" +
+	"\rlayout_serial\x18\x8f\a \x01(\x04R\flayoutSerial\x124\n" +
+	"\x06layout\x18\x90\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layout\x125\n" +
+	"\bsilences\x18\x91\a \x03(\v2\x18.ledgerline.wire.SilenceR\bsilences\"O\n" +
+	"\aSilence\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
+	"\amachine\x18\x02 \x01(\tR\amachine\x12\x16\n" +
+	"\x06millis\x18\x03 \x01(\x04R\x06millis\"H\n" +
 	"\x05Reach\x12\x1c\n" +
 	"\tcertified\x18\x01 \x01(\x04R\tcertified\x12!\n" +
 	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xd5\x05\n" +
@@ -8874,7 +9223,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),        // 0: ledgerline.wire.Refusal.Reason
 	(Dissent_Check_Outcome)(0), // 1: ledgerline.wire.Dissent.Check.Outcome
@@ -8899,110 +9248,113 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Confirmation)(nil),       // 20: ledgerline.wire.Confirmation
 	(*Refusal)(nil),            // 21: ledgerline.wire.Refusal
 	(*Round)(nil),              // 22: ledgerline.wire.Round
-	(*Control)(nil),            // 23: ledgerline.wire.Control
-	(*Promotion)(nil),          // 24: ledgerline.wire.Promotion
-	(*Seating)(nil),            // 25: ledgerline.wire.Seating
-	(*Seat)(nil),               // 26: ledgerline.wire.Seat
-	(*Certificate)(nil),        // 27: ledgerline.wire.Certificate
-	(*Certificates)(nil),       // 28: ledgerline.wire.Certificates
-	(*Audit)(nil),              // 29: ledgerline.wire.Audit
-	(*Tie)(nil),                // 30: ledgerline.wire.Tie
-	(*Suspect)(nil),            // 31: ledgerline.wire.Suspect
-	(*Dissent)(nil),            // 32: ledgerline.wire.Dissent
-	(*Replay)(nil),             // 33: ledgerline.wire.Replay
-	(*Replayed)(nil),           // 34: ledgerline.wire.Replayed
-	(*Order)(nil),              // 35: ledgerline.wire.Order
-	(*Ejection)(nil),           // 36: ledgerline.wire.Ejection
-	(*Evidence)(nil),           // 37: ledgerline.wire.Evidence
-	(*Restoration)(nil),        // 38: ledgerline.wire.Restoration
-	(*State)(nil),              // 39: ledgerline.wire.State
-	(*Era)(nil),                // 40: ledgerline.wire.Era
-	(*StateCopy)(nil),          // 41: ledgerline.wire.StateCopy
-	(*KeptState)(nil),          // 42: ledgerline.wire.KeptState
-	(*Directive)(nil),          // 43: ledgerline.wire.Directive
-	(*Counters)(nil),           // 44: ledgerline.wire.Counters
-	(*Delivery)(nil),           // 45: ledgerline.wire.Delivery
-	(*Preview)(nil),            // 46: ledgerline.wire.Preview
-	(*Placement)(nil),          // 47: ledgerline.wire.Placement
-	(*Deliveries)(nil),         // 48: ledgerline.wire.Deliveries
-	(*Position)(nil),           // 49: ledgerline.wire.Position
-	(*Reply)(nil),              // 50: ledgerline.wire.Reply
-	(*Replies)(nil),            // 51: ledgerline.wire.Replies
-	(*Relay)(nil),              // 52: ledgerline.wire.Relay
-	(*Dispute)(nil),            // 53: ledgerline.wire.Dispute
-	(*Statement)(nil),          // 54: ledgerline.wire.Statement
-	(*Vote)(nil),               // 55: ledgerline.wire.Vote
-	(*Reports)(nil),            // 56: ledgerline.wire.Reports
-	(*Complaint)(nil),          // 57: ledgerline.wire.Complaint
-	(*Status)(nil),             // 58: ledgerline.wire.Status
-	(*Progress)(nil),           // 59: ledgerline.wire.Progress
-	(*Opening)(nil),            // 60: ledgerline.wire.Opening
-	(*CheckpointRequest)(nil),  // 61: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),     // 62: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),       // 63: ledgerline.wire.RangeRequest
-	(*Range)(nil),              // 64: ledgerline.wire.Range
-	(*HeadRequest)(nil),        // 65: ledgerline.wire.HeadRequest
-	(*Head)(nil),               // 66: ledgerline.wire.Head
-	(*LeadCheck)(nil),          // 67: ledgerline.wire.LeadCheck
-	(*LeadAnswer)(nil),         // 68: ledgerline.wire.LeadAnswer
-	(*ClockProbe)(nil),         // 69: ledgerline.wire.ClockProbe
-	(*Reading)(nil),            // 70: ledgerline.wire.Reading
-	(*Ping)(nil),               // 71: ledgerline.wire.Ping
-	(*Echo)(nil),               // 72: ledgerline.wire.Echo
-	(*Fitness)(nil),            // 73: ledgerline.wire.Fitness
-	(*Inquiry)(nil),            // 74: ledgerline.wire.Inquiry
-	(*Standing)(nil),           // 75: ledgerline.wire.Standing
-	(*Membership)(nil),         // 76: ledgerline.wire.Membership
-	(*Processes)(nil),          // 77: ledgerline.wire.Processes
-	(*DisposalReport)(nil),     // 78: ledgerline.wire.DisposalReport
-	(*Reach)(nil),              // 79: ledgerline.wire.Reach
-	(*Process)(nil),            // 80: ledgerline.wire.Process
-	(*View)(nil),               // 81: ledgerline.wire.View
-	(*Member)(nil),             // 82: ledgerline.wire.Member
-	(*History)(nil),            // 83: ledgerline.wire.History
-	(*Command)(nil),            // 84: ledgerline.wire.Command
-	(*Outcome)(nil),            // 85: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),       // 86: ledgerline.wire.JournalEntry
-	(*Tie_Claim)(nil),          // 87: ledgerline.wire.Tie.Claim
-	(*Dissent_Check)(nil),      // 88: ledgerline.wire.Dissent.Check
+	(*CellLayout)(nil),         // 23: ledgerline.wire.CellLayout
+	(*Control)(nil),            // 24: ledgerline.wire.Control
+	(*Promotion)(nil),          // 25: ledgerline.wire.Promotion
+	(*Seating)(nil),            // 26: ledgerline.wire.Seating
+	(*Seat)(nil),               // 27: ledgerline.wire.Seat
+	(*Certificate)(nil),        // 28: ledgerline.wire.Certificate
+	(*Certificates)(nil),       // 29: ledgerline.wire.Certificates
+	(*Audit)(nil),              // 30: ledgerline.wire.Audit
+	(*Tie)(nil),                // 31: ledgerline.wire.Tie
+	(*Suspect)(nil),            // 32: ledgerline.wire.Suspect
+	(*Dissent)(nil),            // 33: ledgerline.wire.Dissent
+	(*Replay)(nil),             // 34: ledgerline.wire.Replay
+	(*Replayed)(nil),           // 35: ledgerline.wire.Replayed
+	(*Order)(nil),              // 36: ledgerline.wire.Order
+	(*Ejection)(nil),           // 37: ledgerline.wire.Ejection
+	(*Evidence)(nil),           // 38: ledgerline.wire.Evidence
+	(*Restoration)(nil),        // 39: ledgerline.wire.Restoration
+	(*State)(nil),              // 40: ledgerline.wire.State
+	(*Era)(nil),                // 41: ledgerline.wire.Era
+	(*StateCopy)(nil),          // 42: ledgerline.wire.StateCopy
+	(*KeptState)(nil),          // 43: ledgerline.wire.KeptState
+	(*Directive)(nil),          // 44: ledgerline.wire.Directive
+	(*Counters)(nil),           // 45: ledgerline.wire.Counters
+	(*Delivery)(nil),           // 46: ledgerline.wire.Delivery
+	(*Preview)(nil),            // 47: ledgerline.wire.Preview
+	(*Placement)(nil),          // 48: ledgerline.wire.Placement
+	(*Deliveries)(nil),         // 49: ledgerline.wire.Deliveries
+	(*Position)(nil),           // 50: ledgerline.wire.Position
+	(*Reply)(nil),              // 51: ledgerline.wire.Reply
+	(*Replies)(nil),            // 52: ledgerline.wire.Replies
+	(*Relay)(nil),              // 53: ledgerline.wire.Relay
+	(*Dispute)(nil),            // 54: ledgerline.wire.Dispute
+	(*Statement)(nil),          // 55: ledgerline.wire.Statement
+	(*Vote)(nil),               // 56: ledgerline.wire.Vote
+	(*Reports)(nil),            // 57: ledgerline.wire.Reports
+	(*Complaint)(nil),          // 58: ledgerline.wire.Complaint
+	(*Status)(nil),             // 59: ledgerline.wire.Status
+	(*Progress)(nil),           // 60: ledgerline.wire.Progress
+	(*Opening)(nil),            // 61: ledgerline.wire.Opening
+	(*CheckpointRequest)(nil),  // 62: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),     // 63: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),       // 64: ledgerline.wire.RangeRequest
+	(*Range)(nil),              // 65: ledgerline.wire.Range
+	(*HeadRequest)(nil),        // 66: ledgerline.wire.HeadRequest
+	(*Head)(nil),               // 67: ledgerline.wire.Head
+	(*LeadCheck)(nil),          // 68: ledgerline.wire.LeadCheck
+	(*LeadAnswer)(nil),         // 69: ledgerline.wire.LeadAnswer
+	(*ClockProbe)(nil),         // 70: ledgerline.wire.ClockProbe
+	(*Reading)(nil),            // 71: ledgerline.wire.Reading
+	(*Ping)(nil),               // 72: ledgerline.wire.Ping
+	(*Echo)(nil),               // 73: ledgerline.wire.Echo
+	(*Fitness)(nil),            // 74: ledgerline.wire.Fitness
+	(*Inquiry)(nil),            // 75: ledgerline.wire.Inquiry
+	(*Standing)(nil),           // 76: ledgerline.wire.Standing
+	(*Membership)(nil),         // 77: ledgerline.wire.Membership
+	(*Processes)(nil),          // 78: ledgerline.wire.Processes
+	(*DisposalReport)(nil),     // 79: ledgerline.wire.DisposalReport
+	(*Silence)(nil),            // 80: ledgerline.wire.Silence
+	(*Reach)(nil),              // 81: ledgerline.wire.Reach
+	(*Process)(nil),            // 82: ledgerline.wire.Process
+	(*View)(nil),               // 83: ledgerline.wire.View
+	(*Member)(nil),             // 84: ledgerline.wire.Member
+	(*History)(nil),            // 85: ledgerline.wire.History
+	(*Command)(nil),            // 86: ledgerline.wire.Command
+	(*Outcome)(nil),            // 87: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),       // 88: ledgerline.wire.JournalEntry
+	(*CellLayout_Node)(nil),    // 89: ledgerline.wire.CellLayout.Node
+	(*Tie_Claim)(nil),          // 90: ledgerline.wire.Tie.Claim
+	(*Dissent_Check)(nil),      // 91: ledgerline.wire.Dissent.Check
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	69,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	70,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	74,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	75,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
-	67,  // 4: ledgerline.wire.Message.lead_check:type_name -> ledgerline.wire.LeadCheck
-	68,  // 5: ledgerline.wire.Message.lead_answer:type_name -> ledgerline.wire.LeadAnswer
+	70,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	71,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	75,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	76,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	68,  // 4: ledgerline.wire.Message.lead_check:type_name -> ledgerline.wire.LeadCheck
+	69,  // 5: ledgerline.wire.Message.lead_answer:type_name -> ledgerline.wire.LeadAnswer
 	10,  // 6: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	53,  // 7: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	84,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	81,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	83,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	54,  // 7: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	86,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	83,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	85,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
 	21,  // 11: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	52,  // 12: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	85,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	48,  // 14: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
-	28,  // 15: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	41,  // 16: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
+	53,  // 12: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	87,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	49,  // 14: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	29,  // 15: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
+	42,  // 16: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
 	19,  // 17: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
 	20,  // 18: ledgerline.wire.Message.confirmation:type_name -> ledgerline.wire.Confirmation
-	58,  // 19: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	55,  // 20: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	54,  // 21: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	56,  // 22: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	57,  // 23: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	51,  // 24: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	59,  // 19: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	56,  // 20: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	55,  // 21: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	57,  // 22: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	58,  // 23: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	52,  // 24: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
 	18,  // 25: ledgerline.wire.Message.notice:type_name -> ledgerline.wire.Notice
-	61,  // 26: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	62,  // 27: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	63,  // 28: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	64,  // 29: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	77,  // 30: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	78,  // 31: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
-	65,  // 32: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	66,  // 33: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	71,  // 34: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
-	72,  // 35: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	62,  // 26: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	63,  // 27: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	64,  // 28: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	65,  // 29: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	78,  // 30: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	79,  // 31: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
+	66,  // 32: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	67,  // 33: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	72,  // 34: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	73,  // 35: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
 	9,   // 36: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
 	15,  // 37: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
 	14,  // 38: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
@@ -9012,90 +9364,96 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	0,   // 42: ledgerline.wire.Refusal.reason:type_name -> ledgerline.wire.Refusal.Reason
 	9,   // 43: ledgerline.wire.Round.writes:type_name -> ledgerline.wire.Bundle
 	9,   // 44: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
-	23,  // 45: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
-	27,  // 46: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	36,  // 47: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	29,  // 48: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	25,  // 49: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	38,  // 50: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	24,  // 51: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
-	30,  // 52: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
-	35,  // 53: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
-	32,  // 54: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
-	26,  // 55: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	29,  // 56: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	27,  // 57: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	87,  // 58: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	88,  // 59: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
-	7,   // 60: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
-	2,   // 61: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	37,  // 62: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	31,  // 63: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
-	54,  // 64: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	26,  // 65: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	43,  // 66: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
-	27,  // 67: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	36,  // 68: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	44,  // 69: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	76,  // 70: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	30,  // 71: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
-	31,  // 72: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
-	35,  // 73: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
-	40,  // 74: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
-	32,  // 75: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
-	41,  // 76: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	49,  // 77: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	9,   // 78: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
-	45,  // 79: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	46,  // 80: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	17,  // 81: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	47,  // 82: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
-	50,  // 83: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	54,  // 84: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	50,  // 85: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	54,  // 86: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	54,  // 87: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	3,   // 88: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	54,  // 89: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	54,  // 90: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	54,  // 91: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	63,  // 92: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
-	4,   // 93: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	54,  // 94: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
-	60,  // 95: ledgerline.wire.Status.opening:type_name -> ledgerline.wire.Opening
-	59,  // 96: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	34,  // 97: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
-	54,  // 98: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	63,  // 99: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	54,  // 100: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	73,  // 101: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	49,  // 102: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	49,  // 103: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	76,  // 104: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	5,   // 105: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	80,  // 106: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	43,  // 107: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
-	37,  // 108: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
-	79,  // 109: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
-	26,  // 110: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	82,  // 111: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	44,  // 112: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	14,  // 113: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	13,  // 114: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
-	6,   // 115: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	80,  // 116: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	58,  // 117: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	33,  // 118: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
-	36,  // 119: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	40,  // 120: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
-	7,   // 121: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	49,  // 122: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	1,   // 123: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
-	124, // [124:124] is the sub-list for method output_type
-	124, // [124:124] is the sub-list for method input_type
-	124, // [124:124] is the sub-list for extension type_name
-	124, // [124:124] is the sub-list for extension extendee
-	0,   // [0:124] is the sub-list for field type_name
+	24,  // 45: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
+	23,  // 46: ledgerline.wire.Round.layout:type_name -> ledgerline.wire.CellLayout
+	89,  // 47: ledgerline.wire.CellLayout.nodes:type_name -> ledgerline.wire.CellLayout.Node
+	28,  // 48: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	37,  // 49: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	30,  // 50: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	26,  // 51: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	39,  // 52: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	25,  // 53: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
+	31,  // 54: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
+	36,  // 55: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
+	33,  // 56: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
+	27,  // 57: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	30,  // 58: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	28,  // 59: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	90,  // 60: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	91,  // 61: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
+	7,   // 62: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
+	2,   // 63: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	38,  // 64: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	32,  // 65: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
+	55,  // 66: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	27,  // 67: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	44,  // 68: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
+	28,  // 69: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	37,  // 70: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	45,  // 71: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	77,  // 72: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	31,  // 73: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
+	32,  // 74: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
+	36,  // 75: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
+	41,  // 76: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
+	33,  // 77: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
+	23,  // 78: ledgerline.wire.State.layout:type_name -> ledgerline.wire.CellLayout
+	42,  // 79: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	50,  // 80: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	9,   // 81: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
+	46,  // 82: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	47,  // 83: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	17,  // 84: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	48,  // 85: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
+	51,  // 86: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	55,  // 87: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	51,  // 88: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	55,  // 89: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	55,  // 90: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	3,   // 91: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	55,  // 92: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	55,  // 93: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	55,  // 94: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	64,  // 95: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	4,   // 96: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	55,  // 97: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
+	61,  // 98: ledgerline.wire.Status.opening:type_name -> ledgerline.wire.Opening
+	60,  // 99: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	35,  // 100: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
+	55,  // 101: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	64,  // 102: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	55,  // 103: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	74,  // 104: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	50,  // 105: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	50,  // 106: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	77,  // 107: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	5,   // 108: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	82,  // 109: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	23,  // 110: ledgerline.wire.Processes.offers:type_name -> ledgerline.wire.CellLayout
+	44,  // 111: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
+	38,  // 112: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
+	81,  // 113: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
+	23,  // 114: ledgerline.wire.DisposalReport.layout:type_name -> ledgerline.wire.CellLayout
+	80,  // 115: ledgerline.wire.DisposalReport.silences:type_name -> ledgerline.wire.Silence
+	27,  // 116: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	84,  // 117: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	45,  // 118: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	14,  // 119: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	13,  // 120: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
+	6,   // 121: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	82,  // 122: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	59,  // 123: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	34,  // 124: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
+	37,  // 125: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	41,  // 126: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
+	7,   // 127: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	50,  // 128: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	1,   // 129: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
+	130, // [130:130] is the sub-list for method output_type
+	130, // [130:130] is the sub-list for method input_type
+	130, // [130:130] is the sub-list for extension type_name
+	130, // [130:130] is the sub-list for extension extendee
+	0,   // [0:130] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -9143,17 +9501,17 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Ping)(nil),
 		(*Message_Echo)(nil),
 	}
-	file_internal_core_wire_wire_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[28].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[72].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[29].OneofWrappers = []any{}
 	file_internal_core_wire_wire_proto_msgTypes[74].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[76].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   81,
+			NumMessages:   84,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,7 +3,7 @@
 package cluster
 
 import (
-	"bytes"
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -24,7 +24,6 @@ import (
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/release"
 	"ledgerline/internal/input"
-	"ledgerline/internal/input/settings"
 )
 
 // Versions are those of the layout's file that this release reads. It writes the
@@ -49,6 +48,8 @@ type Layout struct {
 	ImportedAt int64     `toml:"imported_at,omitzero"`
 	Machines   []Machine `toml:"machines"`
 	Cells      []Cell    `toml:"cells"`
+	// Signature is the authority's, over all the rest. It is nil under `up`, and in the last release's layouts.
+	Signature []byte `toml:"-"`
 }
 
 // Machine is where one warden runs.
@@ -57,6 +58,10 @@ type Machine struct {
 	Site string `toml:"site,omitempty"`
 	// Warden is its warden's ID in every cell.
 	Warden string `toml:"warden"`
+	// Host is where it is reached while it has no nodes.
+	Host string `toml:"-"`
+	// Awaited says that it joined a running cluster, and that its warden has not been seen yet.
+	Awaited bool `toml:"-"`
 }
 
 // Cell is one cell's settings and nodes. The order of its monitors fixes their Raft IDs.
@@ -70,8 +75,9 @@ type Cell struct {
 	// Imported says that the cell began from a backup. It never changes.
 	Imported bool `toml:"imported,omitempty"`
 	// FirstLeaseMillis is as in node.Cell, and never changes either.
-	FirstLeaseMillis uint64 `toml:"first_lease_time_ms,omitzero"`
-	Nodes            []Node `toml:"nodes"`
+	FirstLeaseMillis uint64  `toml:"first_lease_time_ms,omitzero"`
+	Nodes            []Node  `toml:"nodes"`
+	Lineage          Lineage `toml:"-"`
 }
 
 // Node is a monitor, gateway or executor. Its addresses are "host:port".
@@ -91,8 +97,21 @@ type Node struct {
 
 // Read reads and checks a layout.
 func Read(path string) (*Layout, error) {
+	var l *Layout
+	text, err := input.ReadText(path)
+	if err == nil {
+		l, err = Parse(string(text))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the layout %s: %w", path, err)
+	}
+	return l, nil
+}
+
+// Parse is Read for the text of a file.
+func Parse(text string) (*Layout, error) {
 	l := new(Layout)
-	fields, err := settings.Read(path, l)
+	fields, err := toml.Decode(text, l)
 	// A cluster that the last release deployed must still start.
 	unknown := slices.DeleteFunc(fields.Undecoded(), func(key toml.Key) bool { return key.String() == "cells.admit_after" })
 	switch {
@@ -104,10 +123,10 @@ func Read(path string) (*Layout, error) {
 	case len(unknown) > 0:
 		err = fmt.Errorf("unknown field %s", unknown[0])
 	default:
-		err = l.Check()
+		err = cmp.Or(l.Check(), l.readAppendix(text))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("reading the layout %s: %w", path, err)
+		return nil, err
 	}
 	return l, nil
 }
@@ -117,11 +136,34 @@ func (l *Layout) Write(path string) error {
 	if err := l.Check(); err != nil {
 		return err
 	}
-	var text bytes.Buffer
-	if err := toml.NewEncoder(&text).Encode(l); err != nil {
-		return err
+	return disk.Replace(osdisk.Dir(filepath.Dir(path)), filepath.Base(path), l.Text())
+}
+
+// Text returns what the layout's file holds.
+func (l *Layout) Text() []byte {
+	text, err := toml.Marshal(l)
+	if err != nil {
+		panic(err) // only a field of a type that TOML lacks could cause that
 	}
-	return disk.Replace(osdisk.Dir(filepath.Dir(path)), filepath.Base(path), text.Bytes())
+	return append(text, l.appendix()...)
+}
+
+// Cell returns nil if there is none of that name.
+func (l *Layout) Cell(name string) *Cell {
+	i := slices.IndexFunc(l.Cells, func(c Cell) bool { return c.Name == name })
+	if i < 0 {
+		return nil
+	}
+	return &l.Cells[i]
+}
+
+// Node returns nil if there is none with that ID.
+func (c *Cell) Node(id string) *Node {
+	i := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.ID == id })
+	if i < 0 {
+		return nil
+	}
+	return &c.Nodes[i]
 }
 
 // Describe returns what the cell's nodes are told of it.

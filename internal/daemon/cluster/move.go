@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strconv"
 
@@ -14,8 +13,58 @@ import (
 // A node that moves starts empty, so a running cell can afford only so many
 // moves at once: those of lost machines or of one other, or else one node of each kind.
 
-// Move is one node's change of machine.
-type Move struct{ Cell, Node, From, To string }
+// Move is one node's change of machine or of host. From is empty if it is added, and To if it is removed.
+type Move struct {
+	Cell, Node, From, To string
+	Kind                 node.Kind
+	Variant              string
+	// Host is that of To.
+	Host string
+	// Generation is the node's Moves before this one.
+	Generation uint64
+}
+
+func (n *Node) moveTo(cell string, to *Host) Move {
+	return Move{Cell: cell, Node: n.ID, From: n.Machine, To: to.Name, Kind: n.Kind, Variant: n.Variant, Host: to.Address, Generation: n.Moves}
+}
+
+func (m Move) String() string {
+	switch {
+	case m.From == "":
+		return fmt.Sprintf("%s of %s is added on %s", m.Node, m.Cell, m.To)
+	case m.To == "":
+		return fmt.Sprintf("%s of %s is removed from %s", m.Node, m.Cell, m.From)
+	case m.From == m.To:
+		return fmt.Sprintf("%s of %s moves with %s to %s", m.Node, m.Cell, m.From, m.Host)
+	}
+	return fmt.Sprintf("%s of %s moves from %s to %s", m.Node, m.Cell, m.From, m.To)
+}
+
+var kinds = []node.Kind{node.Monitor, node.Gateway, node.Executor}
+
+// resume is inherit for a single step, which gives machines their new hosts at once and adds no node.
+func (p *placer) resume(running *Layout) error {
+	wanted := slices.Clone(p.layout.Cells)
+	err := p.inherit(running)
+	if err != nil {
+		return err
+	}
+	for i, old := range running.Cells {
+		if !slices.EqualFunc(old.Nodes, wanted[i].Nodes, func(a, b Node) bool { return a.ID == b.ID }) {
+			return errors.New("the gateways and standbys of a running cluster cannot change without --apply")
+		}
+	}
+	for _, h := range p.Hosts {
+		for _, n := range p.layout.nodesOn(h.Name) {
+			// Nothing tells a new address from a new machine, beside which the old one may run again.
+			if n.host() != h.Address {
+				n.Moves++
+			}
+			n.listenAt(h.Address, portOf(n.Links))
+		}
+	}
+	return nil
+}
 
 // inherit gives the nodes and wardens of a running cluster their places.
 func (p *placer) inherit(running *Layout) error {
@@ -33,22 +82,12 @@ func (p *placer) inherit(running *Layout) error {
 		p.layout.Cells[i].Added = i >= len(running.Cells) || running.Cells[i].Added
 	}
 	for i, old := range running.Cells {
-		if !slices.EqualFunc(old.Nodes, p.layout.Cells[i].Nodes, func(a, b Node) bool { return a.ID == b.ID && a.Variant == b.Variant }) {
-			return errors.New("the gateways, standbys and variants of a running cluster cannot change")
+		if slices.ContainsFunc(p.layout.Cells[i].Nodes, func(n Node) bool { return old.Node(n.ID) != nil && old.Node(n.ID).Variant != n.Variant }) {
+			return errors.New("the variants of a running cluster cannot change")
 		}
 		p.layout.Cells[i].Nodes = slices.Clone(old.Nodes)
 		p.layout.Cells[i].Imported = old.Imported
 		p.layout.Cells[i].FirstLeaseMillis = old.FirstLeaseMillis
-	}
-	for _, h := range p.Hosts {
-		for _, n := range p.layout.nodesOn(h.Name) {
-			// Nothing tells a new address from a new machine, beside which the old one may run again.
-			host, _, _ := net.SplitHostPort(n.Links)
-			if host != h.Address {
-				n.Moves++
-			}
-			n.listenAt(h.Address, portOf(n.Links))
-		}
 	}
 	last := 0
 	for _, m := range running.Machines {
@@ -59,7 +98,9 @@ func (p *placer) inherit(running *Layout) error {
 		m := &p.layout.Machines[i]
 		if old, ok := running.Machine(m.Name); ok {
 			m.Warden = old.Warden
+			m.Awaited = old.Awaited && running.IsEmpty(m.Name)
 		} else {
+			m.Awaited = true
 			last++
 			m.Warden = fmt.Sprint("w", last)
 		}
@@ -72,12 +113,13 @@ func (p *placer) inherit(running *Layout) error {
 func (p *Plan) Standstill(running *Layout) (*Layout, error) {
 	pl, err := p.newPlacer(running)
 	if err == nil {
-		err = pl.inherit(running)
+		err = pl.resume(running)
 	}
 	if err != nil {
 		return nil, err
 	}
 	pl.layout.Cells = pl.layout.Cells[:len(running.Cells)]
+	pl.layout.descendFrom(running)
 	return pl.layout, pl.layout.Check()
 }
 
@@ -91,7 +133,7 @@ func (c *Cell) KeepsAMajority(running *Cell) bool {
 	return moved <= minority(len(before))
 }
 
-func (p *placer) host(name string) *Host {
+func (p *Plan) host(name string) *Host {
 	if i := slices.IndexFunc(p.Hosts, func(h Host) bool { return h.Name == name }); i >= 0 {
 		return &p.Hosts[i]
 	}
@@ -105,11 +147,10 @@ func (p *placer) step(c *Cell) error {
 		return err
 	}
 	for _, n := range leaving {
-		to := p.best(c, n)
-		if to == nil {
-			return fmt.Errorf("no machine may take over %s of %s", n.ID, c.Name)
+		err = p.evict(c, n)
+		if err != nil {
+			return err
 		}
-		p.move(c, n, to)
 	}
 	if len(leaving) == 0 {
 		p.improveEachKind(c)
@@ -117,8 +158,18 @@ func (p *placer) step(c *Cell) error {
 	return nil
 }
 
+// evict moves a node that cannot stay where it is.
+func (p *placer) evict(c *Cell, n *Node) error {
+	to := p.best(c, n)
+	if to == nil {
+		return fmt.Errorf("no machine may take over %s of %s", n.ID, c.Name)
+	}
+	p.move(c, n, to)
+	return nil
+}
+
 func (p *placer) improveEachKind(c *Cell) {
-	for _, kind := range []node.Kind{node.Monitor, node.Gateway, node.Executor} {
+	for _, kind := range kinds {
 		p.improve(c, kind)
 	}
 }
@@ -171,6 +222,9 @@ func (p *placer) improve(c *Cell, kind node.Kind) {
 			continue
 		}
 		from, to := p.host(n.Machine), p.best(c, n)
+		if to == nil || from.off {
+			continue
+		}
 		gain := append(p.risk(c, n, from), p.load(n, from))
 		for i, cost := range append(p.risk(c, n, to), p.load(n, to)*(100+worthPercent)/100) {
 			gain[i] -= cost
@@ -192,7 +246,7 @@ func (p *placer) improve(c *Cell, kind node.Kind) {
 const worthPercent = 50
 
 func (p *placer) move(c *Cell, n *Node, to *Host) {
-	p.moves = append(p.moves, Move{Cell: c.Name, Node: n.ID, From: n.Machine, To: to.Name})
+	p.moves = append(p.moves, n.moveTo(c.Name, to))
 	n.Moves++
-	p.settle(n, to)
+	p.layout.settle(n, to)
 }

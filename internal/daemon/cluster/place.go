@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -22,6 +23,8 @@ type placer struct {
 	layout *Layout
 	sites  []string
 	moves  []Move
+	// keepsMonitorsApart holds even if the plan has only one machine for them.
+	keepsMonitorsApart bool
 }
 
 // Place lays the plan out. If a layout is running, it returns the next one on
@@ -29,7 +32,7 @@ type placer struct {
 func (p *Plan) Place(running *Layout) (*Layout, []Move, error) {
 	pl, err := p.newPlacer(running)
 	if err == nil && running != nil {
-		err = pl.inherit(running)
+		err = pl.resume(running)
 	}
 	for i := 0; err == nil && i < p.Cells; i++ {
 		if c := &pl.layout.Cells[i]; running != nil && i < len(running.Cells) {
@@ -37,13 +40,14 @@ func (p *Plan) Place(running *Layout) (*Layout, []Move, error) {
 		} else {
 			err = pl.deal(c)
 		}
-		err = cmp.Or(err, p.checkMonitorsCanPart(&pl.layout.Cells[i]))
+		err = errors.Join(err, p.checkMonitorsCanPart(&pl.layout.Cells[i]))
 	}
 	if err != nil {
 		return nil, nil, err
 	}
 	if running != nil {
 		pl.polish(pl.layout.Cells[len(running.Cells):])
+		pl.layout.descendFrom(running)
 	} else {
 		pl.polish(pl.layout.Cells)
 	}
@@ -67,7 +71,7 @@ func (p *Plan) newPlacer(running *Layout) (*placer, error) {
 	layout.Machines, layout.FirstPort = nil, p.FirstPort
 	cores := 0
 	for i, h := range p.Hosts {
-		layout.Machines = append(layout.Machines, Machine{Name: h.Name, Site: h.Site, Warden: fmt.Sprint("w", i+1)})
+		layout.Machines = append(layout.Machines, Machine{Name: h.Name, Site: h.Site, Host: h.Address, Warden: fmt.Sprint("w", i+1)})
 		if cores += h.Cores * count(!h.Drain); !slices.Contains(pl.sites, h.Site) {
 			pl.sites = append(pl.sites, h.Site)
 		}
@@ -125,15 +129,18 @@ func (p *Plan) checkMonitorsCanPart(c *Cell) error {
 // minority is how many of its monitors a cell can do without.
 func minority(monitors int) int { return (monitors - 1) / 2 }
 
-// deal places a new cell's nodes, each where it is best given those before it.
+// deal places the nodes that have no machine, each where it is best given those before it.
 func (p *placer) deal(c *Cell) error {
 	for i := range c.Nodes {
 		n := &c.Nodes[i]
+		if n.Machine != "" {
+			continue
+		}
 		h := p.best(c, n)
 		if h == nil {
 			return fmt.Errorf("no machine may run %s of %s", n.ID, c.Name)
 		}
-		p.settle(n, h)
+		p.layout.settle(n, h)
 	}
 	return nil
 }
@@ -164,13 +171,24 @@ const maxPolishes = 100
 func (p *placer) best(c *Cell, n *Node) (best *Host) {
 	var least []int
 	for i := range p.Hosts {
-		if h := &p.Hosts[i]; h.takes(c.Name, n) {
+		if h := &p.Hosts[i]; h.takes(c.Name, n) && !h.off && !p.joinsMonitors(c, n, h) {
 			if cost := slices.Concat(p.risk(c, n, h), p.burden(c, n, h)); best == nil || slices.Compare(cost, least) < 0 {
 				best, least = h, cost
 			}
 		}
 	}
 	return best
+}
+
+// joinsMonitors reports whether n on h would be a second monitor there, in a cell that has other machines.
+func (p *placer) joinsMonitors(c *Cell, n *Node, h *Host) bool {
+	isOther := func(other Node) bool {
+		return other.Kind == node.Monitor && other.ID != n.ID && other.Machine == h.Name
+	}
+	if n.Kind != node.Monitor || !slices.ContainsFunc(c.Nodes, isOther) {
+		return false
+	}
+	return p.keepsMonitorsApart || slices.ContainsFunc(p.Hosts, func(other Host) bool { return other.Name != h.Name && other.takes(c.Name, n) })
 }
 
 // risk is what the cell would stand to lose with n on h, the gravest first.
@@ -264,9 +282,9 @@ func count(is bool) int {
 const portsPerNode = 3
 
 // settle puts a node on a machine, at the lowest ports that are free there.
-func (p *placer) settle(n *Node, h *Host) {
-	port := p.FirstPort
-	for slices.ContainsFunc(p.layout.nodesOn(h.Name), func(other *Node) bool { return other != n && portOf(other.Links) == port }) {
+func (l *Layout) settle(n *Node, h *Host) {
+	port := l.FirstPort
+	for port == l.FirstPort+wardenPortOffset || slices.ContainsFunc(l.nodesOn(h.Name), func(other *Node) bool { return other != n && portOf(other.Links) == port }) {
 		port += portsPerNode
 	}
 	n.Machine = h.Name

@@ -39,6 +39,9 @@ type Host struct {
 	Cells []string `toml:"cells"`
 	// Drain asks that its nodes move elsewhere.
 	Drain bool `toml:"drain"`
+
+	// off is set by Avoiding.
+	off bool
 }
 
 // RatedLoadPerCore is in operations a second.

@@ -42,12 +42,12 @@ func (g *gateway) serveBare(secure net.Conn, socket *socket, who *identity) {
 		// As gRPC does, give up on a peer that acknowledges nothing.
 		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(probeTime.Milliseconds()))
 	})
-	var cells []byte
-	for _, cell := range g.cells {
-		cells = append(append(cells, cell...), '\n')
-	}
-	b.write(api.KindCells, cells)
+	told := g.directory.Load()
+	b.tellCells(*told)
 	b.lane.join(b)
+	if g.directory.Load() != told {
+		b.retellCells()
+	}
 	b.wake()
 	// TLS may have read frames with the handshake, and no poller would tell of those.
 	if b.receive() {

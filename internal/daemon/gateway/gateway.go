@@ -60,15 +60,15 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, openConns, lanes, watchers, handshakeLimiter and the constant id, cells, cellIndex, credentials and vouchJobs.
+// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
 type gateway struct {
 	*voter.Voter
-	id     string
-	cells  []string
-	post   func(func())
-	now    func() time.Duration
-	health *health.Server
-	cutOff atomic.Bool
+	id        string
+	directory atomic.Pointer[[]string]
+	post      func(func())
+	now       func() time.Duration
+	health    *health.Server
+	cutOff    atomic.Bool
 	// cellIndex is its own cell's among cells.
 	cellIndex   int
 	credentials *pki.Credentials
@@ -107,6 +107,8 @@ type Setting struct {
 	Cell        string
 	// Cells are the values of api.CellsHeader.
 	Cells []string
+	// Directories, unless nil, yields their later values.
+	Directories <-chan []string
 	// Added says that the cell is younger than the cluster, which may have revoked certificates before.
 	Added bool
 	// Loop, unless nil, lets the lanes run the actor themselves.
@@ -120,13 +122,14 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	if err != nil {
 		return nil, err
 	}
-	g := &gateway{Voter: voter.New(env), id: env.Self().ID, cells: setting.Cells, post: post, now: env.Now, health: health.NewServer(), openConns: newOpenConns(), lanes: lanes}
+	g := &gateway{Voter: voter.New(env), id: env.Self().ID, post: post, now: env.Now, health: health.NewServer(), openConns: newOpenConns(), lanes: lanes}
 	g.queue = flow.NewQueue(g, env.Now)
+	g.directory.Store(&setting.Cells)
 	g.cellIndex = setting.cellIndex()
 	g.credentials = setting.Credentials
 	g.vouchJobs = make(chan vouchJob, maxVouchJobs)
 	g.copier, g.window.places = copier{send: env.Send}, gatewayBulky
-	g.Cells = uint32(len(g.cells))
+	g.Cells = uint32(len(g.cells()))
 	g.showHealth()
 	g.handshakeLimiter = newHandshakeLimiter(runtime.GOMAXPROCS(0))
 	g.awaitsList.Store(setting.Added)
@@ -154,6 +157,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	grpc_health_v1.RegisterHealthServer(server, g.health)
 	reflection.Register(server)
 	serving, stop := context.WithCancel(context.Background())
+	go g.followDirectory(serving, setting.Directories)
 	go g.followFirstCell(serving, setting)
 	go g.keepVouching(serving)
 	go func() {
@@ -254,7 +258,7 @@ func (g *gateway) Tick() {
 // missesCells reports whether the cell may hold forwards that this gateway's clients could not follow. The leader refuses it then.
 func (g *gateway) missesCells() bool {
 	view, _, _ := g.View()
-	return int(view.GetCells()) > max(len(g.cells), 1)
+	return int(view.GetCells()) > max(len(g.cells()), 1)
 }
 
 func (g *gateway) showHealth() {

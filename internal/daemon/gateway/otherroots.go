@@ -91,12 +91,12 @@ type otherRoot struct {
 }
 
 func (o *otherRoots) look(ctx context.Context, cell int, name string) (*meta.Attr, error) {
-	if cell >= len(o.gateway.cells) {
+	if cell >= len(o.gateway.cells()) {
 		return nil, meta.NotFound // any user can make a forward to nowhere
 	}
 	root := o.byCell[cell]
 	if root == nil {
-		listed := strings.Fields(o.gateway.cells[cell])
+		listed := strings.Fields(o.gateway.cells()[cell])
 		root = &otherRoot{cell: listed[0], untried: listed[1:]}
 		o.byCell[cell] = root
 	}

@@ -65,16 +65,16 @@ func (g *gateway) serveList(conn net.Conn) {
 
 // followFirstCell returns when ctx ends, or at once in the first cell itself.
 func (g *gateway) followFirstCell(ctx context.Context, setting *Setting) {
-	if len(g.cells) < 2 {
+	if len(g.cells()) < 2 {
 		return
 	}
-	first := strings.Fields(g.cells[0])
+	first := strings.Fields(g.cells()[0])
 	if first[0] == setting.Cell {
 		return
 	}
 	dialer := g.sisterDialer(first[0], listProtocol)
-	addresses := first[1:]
 	for turn := 0; ; turn++ {
+		addresses := strings.Fields(g.cells()[0])[1:]
 		conn, err := dialer.DialContext(ctx, "tcp", addresses[turn%len(addresses)])
 		if err == nil {
 			g.followList(ctx, conn)

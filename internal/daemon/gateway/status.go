@@ -42,7 +42,7 @@ func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellSta
 	if err != nil {
 		return nil, err
 	}
-	status := &api.CellStatus{Gateway: s.id, Stale: !heard.fresh, CellsAnnounced: uint32(len(s.cells)), Traffic: trafficOf(&heard.traffic)}
+	status := &api.CellStatus{Gateway: s.id, Stale: !heard.fresh, CellsAnnounced: uint32(len(s.cells())), Traffic: trafficOf(&heard.traffic)}
 	status.NotAnswering = !answers
 	if heard.view != nil {
 		heard.describe(status, identityOf(ctx).admin)

@@ -10,7 +10,7 @@ import (
 
 // Pipeline implements api.MetadataServer, with a goroutine for each direction.
 func (s metadataService) Pipeline(stream api.Metadata_PipelineServer) error {
-	if err := stream.SetHeader(metadata.MD{api.CellsHeader: s.cells}); err != nil {
+	if err := stream.SetHeader(metadata.MD{api.CellsHeader: s.cells()}); err != nil {
 		return err
 	}
 	filled := make(chan struct{}, 1)

@@ -167,7 +167,7 @@ func (g *gateway) vouch(ctx context.Context, entries ...meta.Entry) error {
 		if slices.Contains(recorded, g.voucherOf(entry)) {
 			continue
 		}
-		home, err := forward.Follow(entry.Name, 0, len(g.cells), func(cell int) (*meta.Attr, error) {
+		home, err := forward.Follow(entry.Name, 0, len(g.cells()), func(cell int) (*meta.Attr, error) {
 			if cell == g.cellIndex {
 				return &entry.Attr, nil
 			}

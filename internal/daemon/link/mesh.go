@@ -54,6 +54,8 @@ type Mesh struct {
 	running     sync.WaitGroup
 	// strangers is the ration of handshakes for callers without a pass.
 	strangers *rate.Limiter
+	// beginDialing keeps a link to a peer for as long as the mesh runs.
+	beginDialing func(*peer)
 	// deliver is what DeliverBy was given, or nil.
 	deliver atomic.Pointer[func()]
 
@@ -98,9 +100,10 @@ func Start(ctx context.Context, credentials *pki.Credentials, listener net.Liste
 			m.peers[there.ID] = newPeer(there)
 		}
 	}
+	m.beginDialing = func(p *peer) { m.running.Go(func() { m.keepDialing(ctx, p) }) }
 	for _, p := range m.peers {
 		if dials(here, p.address) {
-			m.running.Go(func() { m.keepDialing(ctx, p) })
+			m.beginDialing(p)
 		}
 	}
 	m.running.Go(func() { m.keepPulsing(ctx) })

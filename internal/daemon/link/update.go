@@ -4,8 +4,8 @@ import "errors"
 
 var errMoved = errors.New("the layout has changed")
 
-// Update takes a new list of addresses, in which nodes may have moved, and
-// wardens have come or gone. It belongs to the node's loop.
+// Update takes a new list of addresses, in which nodes and wardens may have
+// moved, come or gone. It belongs to the node's loop.
 func (m *Mesh) Update(nodes []Address) {
 	here := Address{ID: m.self.ID, Kind: m.self.Kind}
 	listed := map[string]Address{}
@@ -15,8 +15,13 @@ func (m *Mesh) Update(nodes []Address) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for id, there := range listed {
-		if m.peers[id] == nil && dials(there, here) {
+		switch {
+		case m.peers[id] != nil:
+		case dials(there, here):
 			m.peers[id] = newPeer(there)
+		case dials(here, there):
+			m.peers[id] = newPeer(there)
+			m.beginDialing(m.peers[id])
 		}
 	}
 	for id, p := range m.peers {

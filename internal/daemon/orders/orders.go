@@ -33,6 +33,17 @@ type Orders struct {
 
 // Read reads a machine's folder, and checks that its files belong together.
 func Read(dir string) (*Orders, error) {
+	o, err := readFiles(dir)
+	if err != nil {
+		o = readInterrupted(dir)
+	}
+	if o == nil {
+		return nil, err
+	}
+	return o, nil
+}
+
+func readFiles(dir string) (*Orders, error) {
 	layout, err := cluster.Read(filepath.Join(dir, LayoutName))
 	if err != nil {
 		return nil, err
@@ -41,6 +52,10 @@ func Read(dir string) (*Orders, error) {
 	if err != nil {
 		return nil, err
 	}
+	return assemble(dir, layout, deputy)
+}
+
+func assemble(dir string, layout *cluster.Layout, deputy *pki.Authority) (*Orders, error) {
 	machine, ok := layout.Machine(deputy.Machine())
 	if !ok {
 		return nil, fmt.Errorf("the layout in %s has no machine %s", dir, deputy.Machine())
@@ -59,11 +74,16 @@ func (o *Orders) Obey(ctx context.Context, w *warden.Warden, programs warden.Pro
 	if err != nil {
 		fmt.Fprintln(announcer.Warnings, "warning:", err)
 	}
+	remote := newServer(w, o)
+	if o.Layout.FirstPort != 0 {
+		go remote.run(ctx, announcer.Warnings)
+	}
 	go o.Watch(ctx, func(next *Orders, err error) {
 		if err != nil {
 			fmt.Fprintln(announcer.Warnings, "keeping the present layout and keys:", err)
 			return
 		}
+		remote.orders.Store(next)
 		w.Follow(ctx, next.Layout, next.Machine, next.Deputy)
 	})
 	announcer.cells = len(o.Layout.Cells)

@@ -34,6 +34,9 @@ func ReadAuthority(path string) (*Authority, error) {
 	return &Authority{own}, nil
 }
 
+// AsAuthority is for the credentials that IssueDeputy made.
+func (c *Credentials) AsAuthority() *Authority { return &Authority{c} }
+
 // Machine is the name of a deputy's machine.
 func (a *Authority) Machine() string { return a.own.Certificate.Subject.CommonName }
 

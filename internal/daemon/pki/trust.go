@@ -47,7 +47,7 @@ func (t Trust) Verify(shown []*x509.Certificate) error {
 		options.Roots.AddCert(authority)
 	}
 	if last := len(shown) - 1; last > 0 && isAuthority(shown[last]) {
-		if slices.ContainsFunc(t.Authorities, func(a *x509.Certificate) bool { return shown[last].CheckSignatureFrom(a) == nil }) {
+		if t.endorses(shown[last]) {
 			options.Roots.AddCert(shown[last])
 		}
 		shown = shown[:last]
@@ -66,6 +66,10 @@ func (t Trust) Verify(shown []*x509.Certificate) error {
 		return err
 	}
 	return t.checkSeries(chains[0])
+}
+
+func (t Trust) endorses(successor *x509.Certificate) bool {
+	return slices.ContainsFunc(t.Authorities, func(a *x509.Certificate) bool { return successor.CheckSignatureFrom(a) == nil })
 }
 
 // checkSeries goes by what the authority itself signed, since an old deputy

@@ -46,6 +46,9 @@ type Config struct {
 	Note bool
 }
 
+// Directory gives a running gateway a new value of Config.Cells, before each new value of Nodes.
+type Directory struct{ Cells []string }
+
 // The descriptors that a node inherits.
 const (
 	_         = 3 + iota // the warden's lock, which an executor is not given
@@ -89,6 +92,8 @@ type Kit struct {
 	}
 	// Clients is a gateway's public side.
 	Clients net.Listener
+	// Directories yields a gateway each later value of Config.Cells.
+	Directories <-chan []string
 }
 
 // Build makes a node's actor.
@@ -162,7 +167,9 @@ func run(kit *Kit, build Build) error {
 	kit.Loop = loop
 	kit.Env = newEnv(loop, config.Instance, config.Credentials.Key, folderOf(config, self))
 	go func() { loop.fail(serveHTTP(metrics, kit.Mux)) }()
-	go followLayout(orders, func(nodes []link.Address) { loop.post(func() { mesh.Update(nodes) }) })
+	directories := make(chan []string, 1)
+	kit.Directories = directories
+	go followLayout(orders, directories, func(nodes []link.Address) { loop.post(func() { mesh.Update(nodes) }) })
 
 	actor, err := assemble(kit, metered(build, loop.overheard))
 	if err != nil {
@@ -174,13 +181,19 @@ func run(kit *Kit, build Build) error {
 	return loop.run(actor)
 }
 
-func followLayout(orders *json.Decoder, update func([]link.Address)) {
+func followLayout(orders *json.Decoder, directories chan<- []string, update func([]link.Address)) {
 	for {
-		var nodes []link.Address
-		if orders.Decode(&nodes) != nil {
+		var order json.RawMessage
+		if orders.Decode(&order) != nil {
 			return
 		}
-		update(nodes)
+		var nodes []link.Address
+		var directory Directory
+		if json.Unmarshal(order, &nodes) == nil {
+			update(nodes)
+		} else if json.Unmarshal(order, &directory) == nil {
+			directories <- directory.Cells
+		}
 	}
 }
 

@@ -82,7 +82,7 @@ func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, instanc
 	}
 	c, err := sv.launch(ctx, command, cfg, instance)
 	if err == nil {
-		go sv.instruct(c, input, first, cfg)
+		go sv.instruct(c, input, first, cfg, p)
 	}
 	return c, err
 }
@@ -139,7 +139,7 @@ func (sv *supervisor) mindLauncher(ctx context.Context, c *child, launched <-cha
 
 // instruct gives a node its configuration, and then the addresses of each later
 // layout. A node that does not read them holds up nothing else.
-func (sv *supervisor) instruct(c *child, input io.Writer, first process.Config, cfg *config) {
+func (sv *supervisor) instruct(c *child, input io.Writer, first process.Config, cfg *config, p program) {
 	orders := json.NewEncoder(input)
 	for err := orders.Encode(first); err == nil; err = orders.Encode(cfg.addressesFor(sv.node.ID)) {
 		select {
@@ -147,6 +147,9 @@ func (sv *supervisor) instruct(c *child, input io.Writer, first process.Config, 
 			cfg = sv.group.config.Load()
 		case <-c.dead:
 			return
+		}
+		if sv.node.Kind == node.Gateway && p.followsDirectory() {
+			_ = orders.Encode(process.Directory{Cells: cfg.directory}) // the next write meets the same error
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/disposal"
+	"ledgerline/internal/core/layout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
@@ -28,6 +29,8 @@ type config struct {
 	disposal  *disposal.Cell
 	linkPorts []uint16
 	directory []string
+	// committed is as in layout.Choice.
+	committed *wire.CellLayout
 	// superseded is closed once the group has a newer config.
 	superseded chan struct{}
 }
@@ -50,30 +53,36 @@ type cellGroup struct {
 	log      *slog.Logger
 	observe  func(*cluster.Cell, *wire.View)
 	config   atomic.Pointer[config]
-	// offers takes a newer config.
-	offers chan *config
+	// newOrders takes those of a changed folder.
+	newOrders chan orders
 	// changed holds a value when the monitors should hear of a process at once.
 	changed chan struct{}
 	// reports is replaced and never changed, since the supervisors read it.
 	reports  atomic.Pointer[disposal.Reports]
 	began    time.Time
 	founding founding
+	// shownView is for `deploy`, and proposed is from it.
+	shownView atomic.Pointer[dated[wire.View]]
+	proposed  atomic.Pointer[dated[wire.CellLayout]]
 
 	// These belong to run.
+	orders      orders
+	choice      layout.Choice
 	supervisors []*supervisor
 	view        *wire.View
 	// silence counts the ticks since a view came.
 	silence int
 }
 
-func (w *Warden) newCellGroup(cfg *config, programs Programs, observe func(*cluster.Cell, *wire.View)) *cellGroup {
+func (w *Warden) newCellGroup(o orders, cell string, programs Programs, observe func(*cluster.Cell, *wire.View)) *cellGroup {
 	g := &cellGroup{
-		warden: w, name: cfg.cell.Name, programs: programs, log: w.log.With("cell", cfg.cell.Name),
-		observe: observe, offers: make(chan *config), changed: make(chan struct{}, 1), began: time.Now(),
+		warden: w, name: cell, programs: programs, log: w.log.With("cell", cell),
+		observe: observe, newOrders: make(chan orders), changed: make(chan struct{}, 1), began: time.Now(),
 	}
 	g.founding.dir, g.founding.cell = w.ordersDir, g.name
 	g.reports.Store(new(disposal.Reports))
-	g.config.Store(cfg)
+	g.choice.Committed = w.notedLayout(cell)
+	g.config.Store(g.takeOrders(o))
 	return g
 }
 
@@ -106,27 +115,51 @@ func (g *cellGroup) attend(ctx context.Context) error {
 	}()
 	ticker := time.NewTicker(reportEvery)
 	defer ticker.Stop()
-	for {
+	for seeking := false; ; {
+		if seeking != g.seeksByFolder() {
+			seeking = !seeking
+			by := g.config.Load().layout
+			if seeking {
+				by = g.orders.layout
+			}
+			mesh.Update(by.Addresses(by.Cell(g.name), first.machine.Warden))
+		}
 		select {
 		case <-mesh.Ready():
 			mesh.Deliver(g)
+			if g.choice.Committed != g.config.Load().committed {
+				g.follow(ctx, mesh, g.configInForce())
+			}
 		case <-ticker.C:
 			g.review()
 			g.report(mesh)
 		case <-g.changed:
 			g.report(mesh)
-		case cfg := <-g.offers:
-			close(g.config.Swap(cfg).superseded)
-			mesh.Update(cfg.addressesFor(cfg.machine.Warden))
-			if err := g.staff(ctx); err != nil {
-				g.log.Error("cannot take a node on", "error", err) // no reason to stop the others
-			}
-			if cfg.authority.Trust().Series != credentials.Trust.Series {
+		case o := <-g.newOrders:
+			g.follow(ctx, mesh, g.takeOrders(o))
+			if o.authority.Trust().Series != credentials.Trust.Series || o.machine.Warden != first.machine.Warden {
 				return nil
 			}
 		case <-ctx.Done():
 			return nil
 		}
+	}
+}
+
+// farewellTime lets a gateway that leaves tell its clients where the others are.
+const farewellTime = 200 * time.Millisecond
+
+func (g *cellGroup) follow(ctx context.Context, mesh *link.Mesh, cfg *config) {
+	close(g.config.Swap(cfg).superseded)
+	mesh.Update(cfg.addressesFor(cfg.machine.Warden))
+	if slices.ContainsFunc(g.supervisors, func(sv *supervisor) bool {
+		return sv.node.Kind == node.Gateway && !slices.Contains(cfg.cell.Nodes, sv.node)
+	}) {
+		time.Sleep(farewellTime)
+	}
+	err := g.staff(ctx)
+	if err != nil {
+		g.log.Error("cannot take a node on", "error", err) // no reason to stop the others
 	}
 }
 
@@ -136,7 +169,7 @@ func (g *cellGroup) staff(ctx context.Context) (err error) {
 	cfg := g.config.Load()
 	g.release(func(sv *supervisor) bool { return !slices.Contains(cfg.cell.Nodes, sv.node) })
 	for _, n := range cfg.cell.Nodes {
-		if n.Machine != cfg.machine.Name || slices.ContainsFunc(g.supervisors, func(sv *supervisor) bool { return sv.node == n }) {
+		if n.Machine != cfg.machine.Name || slices.ContainsFunc(g.supervisors, func(sv *supervisor) bool { return sv.node == n }) || !g.mayStart(cfg, n) {
 			continue
 		}
 		sv, failure := newSupervisor(g.warden, g, n, g.programs)
@@ -170,11 +203,13 @@ func (g *cellGroup) review() {
 }
 
 func (g *cellGroup) report(mesh *link.Mesh) {
-	processes := &wire.Processes{AskedAt: int64(g.now())}
+	var described []*wire.Process
 	for _, sv := range g.supervisors {
-		processes.Processes = append(processes.Processes, sv.describe())
+		described = append(described, sv.describe())
 	}
 	for _, monitor := range g.config.Load().described.Monitors {
+		processes := &wire.Processes{AskedAt: int64(g.now()), Processes: described}
+		g.choice.Tell(processes, (*g.reports.Load())[monitor], g.proposed.Load().within(proposalLasts))
 		mesh.Send(monitor, &wire.Message{Body: &wire.Message_Processes{Processes: processes}})
 	}
 }
@@ -190,10 +225,12 @@ func (g *cellGroup) Link(_ *node.Peer, up bool) {
 func (g *cellGroup) Receive(from *node.Peer, m *wire.Message) {
 	if report := m.GetDisposalReport(); report != nil {
 		g.hear(from.ID, report)
+		g.hearLayout(from.ID, report)
 	}
 	view := m.GetView()
 	if view != nil && view.Supersedes(g.view) {
 		g.view, g.silence = view, 0
+		g.shownView.Store(&dated[wire.View]{view, time.Now()})
 		err := g.founding.note()
 		if err != nil {
 			g.log.Error("cannot note that the cell has begun", "error", err)

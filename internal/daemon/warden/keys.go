@@ -38,6 +38,9 @@ func predates(key *pki.Credentials, n pki.Node) bool {
 
 // rekey replaces a node's key, durably, so that no incarnation has two in one series.
 func (w *Warden) rekey(authority *pki.Authority, n pki.Node, hosts ...string) (*pki.Credentials, error) {
+	if !authority.Covers(n) {
+		return nil, fmt.Errorf("the machine's folder is for a layout in which %s runs elsewhere: run `ledgerline deploy --apply`", n.ID)
+	}
 	credentials, err := authority.IssueNode(n, hosts...)
 	if err != nil {
 		return nil, err

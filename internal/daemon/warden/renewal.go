@@ -2,6 +2,7 @@ package warden
 
 import (
 	"errors"
+	"strconv"
 	"strings"
 	"time"
 
@@ -37,6 +38,9 @@ func (sv *supervisor) build(cfg *config) (e build, err error) {
 		e.memoryBytes = int64(cfg.cell.ExecutorMemory)
 	case node.Gateway:
 		e.directory = strings.Join(cfg.directory, "\n")
+		if e.program.followsDirectory() {
+			e.directory = strconv.Itoa(len(cfg.directory))
+		}
 	}
 	return e, nil
 }

@@ -7,6 +7,7 @@
 //	lock                 held while the warden or any of its monitors and gateways lives
 //	keys/authority.pem   the authority, if this machine is the whole cluster
 //	keys/CELL/NODE.pem   a node's key and certificate
+//	layouts/CELL         the last layout that the cell is known to have committed
 //	lives/CELL/NODE      an executor's latest instance and process
 //	data/CELL/NODE/      a node's data, which may be lost or rolled back
 //	data/CELL/NODE.aside-N/  that of its decommissioned incarnation N, until it may be deleted
@@ -24,6 +25,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,7 +44,9 @@ import (
 type Warden struct {
 	authority atomic.Pointer[pki.Authority]
 	orders    chan orders
-	dir       string
+	// groups has each cell's *cellGroup, by its name.
+	groups sync.Map
+	dir    string
 	// ordersDir is as in NoteFoundingsIn.
 	ordersDir string
 	lock      *os.File
@@ -183,16 +187,14 @@ func (w *Warden) Run(ctx context.Context, layout *cluster.Layout, machine cluste
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		groups := map[string]*cellGroup{}
 		for next := first; ; {
-			for i := range next.layout.Cells {
-				cfg := next.configOf(&next.layout.Cells[i])
-				if g := groups[cfg.cell.Name]; g != nil {
-					send(ctx, g.offers, cfg)
+			for _, cell := range next.layout.Cells {
+				if g, found := w.groups.Load(cell.Name); found {
+					send(ctx, g.(*cellGroup).newOrders, next)
 					continue
 				}
-				g := w.newCellGroup(cfg, programs, observe)
-				groups[g.name] = g
+				g := w.newCellGroup(next, cell.Name, programs, observe)
+				w.groups.Store(g.name, g)
 				group.Go(func() error { return g.run(ctx) })
 			}
 			select {

@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/core/disposal"
 	"ledgerline/internal/core/incarnation"
+	"ledgerline/internal/core/layout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/fault"
@@ -47,6 +48,8 @@ type site struct {
 	faults []fault.Setting
 	// reports are those that a warden has from the monitors.
 	reports disposal.Reports
+	// choice is a warden's, or nil if it has no layouts.
+	choice *layout.Choice
 	stores
 	ward
 	plight
@@ -105,6 +108,10 @@ func (w *world) build() {
 	if w.movesTwo {
 		w.addSuccessor(w.byID[w.cell.Monitors[0]])
 		w.addSuccessor(w.byID[w.cell.Monitors[1]])
+	}
+	if w.hasRivals {
+		w.addSuccessor(w.byID[w.cell.Monitors[0]])
+		w.addSuccessor(w.byID[w.cell.Monitors[0]])
 	}
 	w.startNetwork()
 	for _, m := range w.machines {

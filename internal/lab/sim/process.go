@@ -69,10 +69,10 @@ func (w *world) spawn(s *site) {
 func (p *process) build(env node.Env) (node.Actor, error) {
 	switch p.self.Kind {
 	case node.Monitor:
-		return monitor.New(env, &p.w.cell, &p.site.note)
+		return monitor.New(env, p.w.cellFor(p.site), &p.site.note)
 	case node.Executor:
 		open := p.injector.Variant(p.openStore)
-		return executor.New(env, &p.w.cell, func() (variant.Store, error) { return open(variant.Options{}) })
+		return executor.New(env, p.w.cellFor(p.site), func() (variant.Store, error) { return open(variant.Options{}) })
 	case node.Gateway:
 		p.voter = newGateway(env)
 		return p.voter, nil

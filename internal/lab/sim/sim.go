@@ -36,6 +36,7 @@ const (
 	Once         Rule = "a request takes effect once"
 	Timely       Rule = "no lease ends early, and no clock pushes time ahead"
 	Diverse      Rule = "the seats hold different variants"
+	Single       Rule = "each generation of a node runs on one machine"
 	Kept         Rule = "only durable copies count, and no store is deleted without them"
 	Fair         Rule = "no healthy executor is ejected"
 	Steady       Rule = "no node fails without a cause"
@@ -76,11 +77,15 @@ type world struct {
 	moves bool
 	// movesTwo gives the first two monitors one each instead.
 	movesTwo bool
-	monitors int
-	random   *rand.Rand
-	trace    io.Writer
-	result   Result
-	broken   *Violation
+	// hasRivals gives the first monitor two successors of one generation.
+	hasRivals bool
+	// hasLayouts lets the monitors commit layouts.
+	hasLayouts bool
+	monitors   int
+	random     *rand.Rand
+	trace      io.Writer
+	result     Result
+	broken     *Violation
 
 	cell     node.Cell
 	pace     pace

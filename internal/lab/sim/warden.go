@@ -73,7 +73,7 @@ func (d *warden) startSoon(s *site, backoff time.Duration) {
 }
 
 func (d *warden) start(s *site) {
-	if s.outages > 0 {
+	if s.outages > 0 || !d.places(s) {
 		d.startSoon(s, 0)
 		return
 	}
@@ -91,6 +91,7 @@ func (d *warden) start(s *site) {
 	}
 	s.instance = max(s.instance+1, s.terminated+1, uint64(max(d.w.now+s.machine.clockStep, 0).Milliseconds()))
 	d.w.note(s.ID, "starts instance %d of incarnation %d", s.instance, s.Incarnation)
+	d.w.checkSingle(s)
 	d.w.spawn(s)
 	p := s.running
 	d.after(infancy, func() {
@@ -147,7 +148,7 @@ func (d *warden) report() {
 		processes.Processes = append(processes.Processes, process)
 	}
 	for _, monitor := range d.w.cell.Monitors {
-		d.Send(monitor, &wire.Message{Body: &wire.Message_Processes{Processes: processes}})
+		d.Send(monitor, &wire.Message{Body: &wire.Message_Processes{Processes: d.withLayouts(processes, monitor)}})
 	}
 }
 
@@ -158,6 +159,7 @@ func (d *warden) Receive(from *node.Peer, m *wire.Message) {
 		return
 	}
 	d.site.reports[from.ID] = report
+	d.hearLayout(from.ID)
 	cell := &disposal.Cell{Monitors: d.w.cell.Monitors}
 	for _, s := range d.nodes {
 		decommissioned, terminated := d.site.reports.Directive(cell, s.ID)

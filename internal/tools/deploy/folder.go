@@ -5,6 +5,7 @@
 //	authority.pem        the cluster's authority, which no machine needs
 //	layout.toml          where everything runs
 //	client.toml, admin/  an administrator's configuration and key
+//	change.json          the moves of an Apply that has not ended
 //	recovered/CELL       the time of a cell's last recovery, if it has had one
 //	machines/NAME/       all that one machine needs:
 //	  layout.toml
@@ -53,7 +54,7 @@ func (f Folder) ClientConfig() string { return f.path(ClientConfigName) }
 // Layout reads the layout that was last written.
 func (f Folder) Layout() (*cluster.Layout, error) { return cluster.Read(f.path(layoutName)) }
 
-// Write writes every file for a layout. It keeps the authority and the
+// Write signs a layout, and writes every file for it. It keeps the authority and the
 // administrator's key, and makes an authority only in a folder that has no cluster yet.
 func (f Folder) Write(layout *cluster.Layout) error {
 	err := f.CheckIntact()
@@ -64,18 +65,19 @@ func (f Folder) Write(layout *cluster.Layout) error {
 	if err != nil {
 		return err
 	}
+	layout.Sign(authority)
 	// The layout goes first, so that no machine can hold a later one.
 	if err := layout.Write(f.path(layoutName)); err != nil {
 		return err
 	}
 	for _, m := range layout.Machines {
-		deputy, err := authority.IssueDeputy(m.Name, layout.Identities(m))
+		delivery, err := f.deliveryFor(authority, layout, m)
 		if err != nil {
 			return err
 		}
 		dir := f.Machine(m.Name)
-		if err := errors.Join(deputy.Write(filepath.Join(dir, orders.DeputyName)), layout.Write(filepath.Join(dir, layoutName)),
-			os.WriteFile(filepath.Join(dir, unitName), unit, 0o644)); err != nil {
+		err = errors.Join(delivery.Write(dir), os.WriteFile(filepath.Join(dir, unitName), unit, 0o644))
+		if err != nil {
 			return err
 		}
 	}
@@ -84,6 +86,17 @@ func (f Folder) Write(layout *cluster.Layout) error {
 		return err
 	}
 	return WriteClientConfig(string(f), layout, authority)
+}
+
+func (f Folder) deliveryFor(authority *pki.Authority, layout *cluster.Layout, m cluster.Machine) (*orders.Delivery, error) {
+	deputy, err := authority.IssueDeputy(m.Name, layout.Identities(m))
+	d := &orders.Delivery{Layout: string(layout.Text()), Deputy: deputy, Recoveries: map[string]uint64{}}
+	for _, cell := range layout.Cells {
+		if err == nil {
+			d.Recoveries[cell.Name], err = warden.LastRecovery(string(f), cell.Name)
+		}
+	}
+	return d, err
 }
 
 // NoteRecovery notes a cell's recovery in every machine's folder, so that one which is set up anew knows of it.

@@ -44,6 +44,11 @@ func (f Folder) Retire() error {
 // publish keeps the authority first, so that nobody can hold what it has no record of.
 // An empty secret leaves the layout's as it is.
 func (f Folder) publish(authority *pki.Authority, secret string) error {
+	unlock, err := f.Lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	layout, local, err := f.anyLayout()
 	if err != nil {
 		return err

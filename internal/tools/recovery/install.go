@@ -70,6 +70,13 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 			return steps, fmt.Errorf("noting the recovery: %w; let this user write in %s, or copy that folder from the deployment again", err, m.Orders)
 		}
 	}
+	if m.Layout != nil {
+		// The new log names this layout's monitors, so they must start before it can commit anything.
+		err = warden.NoteLayout(m.Dir, m.Layout)
+		if err != nil {
+			return steps, fmt.Errorf("noting the layout: %w", err)
+		}
+	}
 	aside := fmt.Sprint(asidePrefix, first.RecoveredAt)
 	for _, n := range m.Cell.Nodes {
 		dir := warden.PlaceOf(warden.DataDir(m.Dir, m.Cell.Name, n.ID))

@@ -19,6 +19,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/disk"
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
@@ -39,6 +40,8 @@ type Machine struct {
 	// Orders is the machine's folder, which `deploy` wrote. It is empty for a cluster on one machine, where no monitor can miss a recovery.
 	Orders string
 	Cell   *cluster.Cell
+	// Layout is that of Cell, as the authority signed it. It is nil where Orders is empty.
+	Layout *wire.CellLayout
 	Trust  pki.Trust
 }
 

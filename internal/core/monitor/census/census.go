@@ -32,6 +32,8 @@ type Entry struct {
 	advancedAt node.Ticks
 	// watchedAt is when its warden last reported.
 	watchedAt node.Ticks
+	// expectedAt is when it was last given a new place.
+	expectedAt node.Ticks
 }
 
 // New returns a census that has heard nothing.
@@ -115,3 +117,12 @@ func (c *Census) AttestedRules(id string) meta.Rules {
 
 // HearsWardenOf reports whether a node's warden has lately told of it.
 func (c *Census) HearsWardenOf(id string) bool { return c.ticks-c.Of(id).watchedAt < heardTicks }
+
+// Expect notes that a node has been given a new place, whose warden has not been silent so far.
+func (c *Census) Expect(id string) { c.Of(id).expectedAt = c.ticks }
+
+// Unwatched is how long a node's warden has not told of it.
+func (c *Census) Unwatched(id string) node.Ticks {
+	e := c.Of(id)
+	return c.ticks - max(e.watchedAt, e.expectedAt)
+}

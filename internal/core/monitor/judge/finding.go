@@ -177,10 +177,12 @@ func (j *Judge) doomed(executor string) bool {
 	return j.proposed.GetRetire() == executor || slices.ContainsFunc(j.proposed.GetEjections(), wipes) || slices.ContainsFunc(j.findings, wipes)
 }
 
-// Ended reports whether a warden has seen the process that began a tenure exit, or has replaced it.
+// Ended reports whether a warden has seen the process that began a tenure exit, or has replaced it,
+// or a layout has removed it.
 func (j *Judge) Ended(seat *wire.Seat) bool {
 	process := j.census.Of(seat.Executor).Process
-	return process.GetExited() >= seat.Instance || process.GetIncarnation() > seat.Incarnation
+	removed := j.state.Layout != nil && !seat.Empty() && j.state.Layout.Node(seat.Executor) == nil
+	return removed || process.GetExited() >= seat.Instance || process.GetIncarnation() > seat.Incarnation
 }
 
 // FindDead takes the wardens' word on processes that exited or cannot start, and

@@ -17,6 +17,7 @@ func (s *State) Copy() *wire.State {
 	kept := proto.CloneOf(s.State)
 	s.Checkpoints = checkpoints
 	kept.Eras = nil
+	kept.Layout = nil
 	for _, ejection := range kept.Ejections {
 		ejection.Evidence = nil
 	}
@@ -48,6 +49,7 @@ func Recovered(kept *wire.State, certificates []*wire.Certificate, through, reco
 	for _, directive := range s.Directives {
 		directive.Round = through
 	}
+	s.Layout = nil
 	s.Membership = nil // every monitor is a voter again
 	s.RecoveredAt = recoveredAt
 	s.RecoveredThrough = through

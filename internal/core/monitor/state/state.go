@@ -118,6 +118,7 @@ func (s *State) Apply(round *wire.Round, data []byte) {
 	s.UnprovenMs = round.UnprovenMs
 	s.followRules(round)
 	s.Cells = max(s.Cells, round.Cells)
+	s.followLayout(round.Layout)
 	if round.LeapAt != 0 {
 		// A lost write may point at a blob of any earlier era, and "collect" spares those of eras that the cell does not know.
 		s.Eras = nil

@@ -22,6 +22,8 @@ type Gateway struct {
 	Actor node.Actor
 	// Hung stops its actor, and Deaf keeps the monitor's views from it.
 	Hung, Deaf atomic.Bool
+	// Directories tells its latest instance where the gateways now are.
+	Directories chan []string
 
 	cell  *Cell
 	index int
@@ -53,7 +55,8 @@ func (g *Gateway) Start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &instance{Gateway: g, ctx: ctx, posts: make(chan func(), 4096)}
 	identity := Must(g.cell.authority.IssueNode(pki.Node{Cell: g.cell.name, ID: l.Self().ID, Kind: string(node.Gateway), Incarnation: 1}, "127.0.0.1"))
-	l.actor = Must(gateway.New(l, l.post, listener, &gateway.Setting{Credentials: identity, Cell: g.cell.name, Cells: g.cell.directory}))
+	g.Directories = make(chan []string)
+	l.actor = Must(gateway.New(l, l.post, listener, &gateway.Setting{Credentials: identity, Cell: g.cell.name, Cells: g.cell.directory, Directories: g.Directories}))
 	g.Actor = l.actor
 	g.post = l.post
 	l.hearMonitor()

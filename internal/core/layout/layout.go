@@ -1,0 +1,65 @@
+// Package layout is the rule by which a warden chooses which layout of a cell to run.
+// The simulator's wardens use it too (journal/committed-layouts.md).
+package layout
+
+import (
+	"bytes"
+	"time"
+
+	"ledgerline/internal/core/wire"
+)
+
+// Choice is what one warden knows of one cell's layouts.
+type Choice struct {
+	// Folder is the one in the machine's folder. It has a signature only if that is the authority's.
+	Folder *wire.CellLayout
+	// Committed is the latest that the warden knows the cell to have, or nil.
+	Committed *wire.CellLayout
+}
+
+// InForce returns the layout to run.
+func (c *Choice) InForce() *wire.CellLayout {
+	// `up` and the last release's `deploy` sign nothing, so no cell commits their layouts.
+	if c.Committed == nil || c.Folder.Signature == nil && c.Folder.Serial >= c.Committed.Serial {
+		return c.Folder
+	}
+	return c.Committed
+}
+
+// MayBegin reports whether a node of that layout may be given the first key of its generation. Until
+// the warden has heard from the cell, that may commit a layout which gives it to another machine.
+func (c *Choice) MayBegin(id string) bool {
+	return c.Committed != nil || c.Folder.Signature == nil || c.Folder.Node(id).GetMoves() == 0
+}
+
+// Hear takes the latest report of each of a cell's monitors, just after one has sent a new one.
+// It reports whether Committed has changed.
+func (c *Choice) Hear(reports map[string]*wire.DisposalReport, from string, monitors int) bool {
+	next := reports[from].Layout
+	unable := 0
+	for _, report := range reports {
+		isFresh := time.Duration(reports[from].AskedAt-report.AskedAt).Abs() < time.Second
+		if isFresh && !report.KeepsLayouts {
+			unable++
+		}
+	}
+	if unable > monitors/2 && c.Folder.Signature != nil {
+		next = c.Folder
+	}
+	if next == nil || next.Serial < c.Committed.GetSerial() || bytes.Equal(next.Signature, c.Committed.GetSignature()) {
+		return false
+	}
+	c.Committed = next
+	return true
+}
+
+// Tell adds to a warden's report the layouts that a monitor lacks, by that one's last report. Both that and
+// proposed, which is from `deploy`, may be nil. The committed one is among them, since a recovered log has none.
+func (c *Choice) Tell(p *wire.Processes, last *wire.DisposalReport, proposed *wire.CellLayout) {
+	p.LayoutSignature = c.Committed.GetSignature()
+	for _, l := range []*wire.CellLayout{c.Committed, c.Folder, proposed} {
+		if last.GetKeepsLayouts() && l.GetSignature() != nil && l.Serial > last.LayoutSerial {
+			p.Offers = append(p.Offers, l)
+		}
+	}
+}

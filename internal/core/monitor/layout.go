@@ -1,0 +1,140 @@
+package monitor
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// The log holds the cell's layouts as one chain, and wardens move nodes only by those. So two
+// copies of the administrator's folder cannot start twins of a node (journal/committed-layouts.md).
+
+// lostTicks is how long a machine may be silent before an alarm names it.
+const lostTicks = 3 * node.Second
+
+// considerOffers has the next round carry the first layout that may follow the committed one.
+func (l *leader) considerOffers(offers []*wire.CellLayout) {
+	if l.offer != nil || l.offeredIn > l.state.Round || l.cell.Authority == nil || !l.check.Passed() {
+		return
+	}
+	for _, offer := range offers {
+		// Anything follows a recovered log, which has no layout. A warden that was long away must not be the first.
+		isOutdated := l.state.Layout == nil && offer.Serial < l.cell.LayoutSerial
+		if offer.Cell != l.cell.Name || isOutdated || !offer.Follows(l.state.Layout) {
+			continue
+		}
+		if !l.givesUpEvidence(offer) && l.cell.Authority.Verify(offer.Signed(), offer.Signature) {
+			l.offer = offer
+			l.roundDue = true
+			return
+		}
+	}
+}
+
+// givesUpEvidence reports whether a layout takes away a store that may hold records which the others
+// have lost. One on a lost machine may move, or the machine's other nodes could not.
+func (l *leader) givesUpEvidence(offer *wire.CellLayout) bool {
+	return slices.ContainsFunc(l.cell.Executors, func(e node.Member) bool {
+		next := offer.Node(e.ID)
+		goes := next == nil || l.census.HearsWardenOf(e.ID) && next.Machine != l.machineOf(e.ID)
+		return goes && (l.state.Frozen(e.ID) || l.state.HasTie())
+	})
+}
+
+// takeOffer returns the layout for the round that is being proposed, or nil.
+func (l *leader) takeOffer() *wire.CellLayout {
+	offer := l.offer
+	if offer == nil && !l.repeatedLayout && l.offeredIn <= l.state.Round {
+		// For an upgrade from the last release: a monitor's snapshots lack the layouts that it applied while it ran that.
+		l.repeatedLayout = true
+		return l.state.Layout
+	}
+	if offer != nil {
+		l.env.Log().Info("recording a layout", "serial", offer.Serial)
+		l.offer = nil
+		l.offeredIn = l.nextRound()
+	}
+	return offer
+}
+
+// followLayout takes the cell's gateways, executors and machines from the committed layout.
+func (m *Monitor) followLayout() {
+	layout := m.state.Layout
+	if layout == m.layout || layout == nil || layout.Serial < m.cell.LayoutSerial {
+		return
+	}
+	// An executor that was removed stays a member until the judge has emptied its place.
+	if slices.ContainsFunc(m.state.Seats, func(s *wire.Seat) bool { return !s.Empty() && layout.Node(s.Executor) == nil }) {
+		return
+	}
+	next := *m.cell
+	next.Gateways, next.Executors, next.MonitorMachines = nil, nil, map[string]string{}
+	for _, n := range layout.Nodes {
+		switch node.Kind(n.Kind) {
+		case node.Monitor:
+			next.MonitorMachines[n.Id] = n.Machine
+		case node.Gateway:
+			next.Gateways = append(next.Gateways, n.Id)
+		case node.Executor:
+			next.Executors = append(next.Executors, node.Member{ID: n.Id, Variant: n.Variant, Machine: n.Machine})
+		}
+		if m.layout.Node(n.Id).GetLinks() != n.Links {
+			m.census.Expect(n.Id)
+		}
+	}
+	sameID := func(a, b node.Member) bool { return a.ID == b.ID }
+	if m.leader != nil && !(slices.Equal(next.Gateways, m.cell.Gateways) && slices.EqualFunc(next.Executors, m.cell.Executors, sameID)) {
+		// A leader's soft state is made for one set of nodes.
+		m.replica.startOver()
+		m.stepDown()
+	}
+	m.layout = layout
+	*m.cell = next
+}
+
+// describeLayout tells a warden of the committed layout, and of the nodes whose wardens are silent.
+func (m *Monitor) describeLayout(report *wire.DisposalReport, asked *wire.Processes) {
+	report.KeepsLayouts = m.state.Round > 0 || m.cell.Founded
+	report.LayoutSerial = m.state.Layout.GetSerial()
+	if !bytes.Equal(asked.LayoutSignature, m.state.Layout.GetSignature()) {
+		report.Layout = m.state.Layout
+	}
+	for _, n := range m.layout.GetNodes() {
+		silence := m.census.Unwatched(n.Id)
+		if silence >= node.Second {
+			report.Silences = append(report.Silences, &wire.Silence{Node: n.Id, Machine: n.Machine, Millis: uint64(silence.Duration().Milliseconds())})
+		}
+	}
+}
+
+// lostMachineAlarms names each machine of which neither the warden nor any node is heard.
+func (l *leader) lostMachineAlarms() (alarms []string) {
+	ids := l.nodeIDs()
+	heard := func(id string) bool {
+		return id == l.env.Self().ID || l.census.Of(id).Linked || l.census.Unwatched(id) < lostTicks
+	}
+	silent := map[string][]string{}
+	for _, id := range ids {
+		if !heard(id) {
+			silent[l.machineOf(id)] = append(silent[l.machineOf(id)], id)
+		}
+	}
+	for _, machine := range slices.Sorted(maps.Keys(silent)) {
+		if machine != "" && !slices.ContainsFunc(ids, func(id string) bool { return heard(id) && l.machineOf(id) == machine }) {
+			alarms = append(alarms, fmt.Sprintf("machine %s is lost or cut off, with %s: start its warden, or remove it from the cluster file and run `ledgerline deploy --apply`",
+				machine, strings.Join(silent[machine], ", ")))
+		}
+	}
+	return alarms
+}
+
+// machineOf returns "" if a node's machine is not known.
+func (m *Monitor) machineOf(id string) string {
+	return cmp.Or(m.layout.Node(id).GetMachine(), m.census.Of(id).Process.GetMachine())
+}

@@ -1,0 +1,210 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Place looks one step ahead. This file plans a whole change, in which each node goes straight to where it ends up.
+
+// Avoiding returns the plan with some machines marked as off. They keep their nodes, and get no more.
+func (p *Plan) Avoiding(off func(machine string) bool) *Plan {
+	marked := *p
+	marked.Hosts = slices.Clone(p.Hosts)
+	for i := range marked.Hosts {
+		marked.Hosts[i].off = off(marked.Hosts[i].Name)
+	}
+	return &marked
+}
+
+// Prepare returns a running layout with the plan's settings, new machines and new cells. No node
+// moves, no machine leaves, and the serial stays.
+func (p *Plan) Prepare(running *Layout) (*Layout, error) {
+	pl, err := p.newPlacer(running)
+	if err == nil {
+		err = pl.inherit(running)
+	}
+	if err != nil {
+		return nil, err
+	}
+	l := pl.layout
+	l.Serial = running.Serial
+	for _, m := range running.Machines {
+		if pl.host(m.Name) == nil {
+			m.Host = running.hostOf(m)
+			l.Machines = append(l.Machines, m)
+		}
+	}
+	added := l.Cells[len(running.Cells):]
+	for i := range added {
+		err = errors.Join(err, pl.deal(&added[i]))
+	}
+	if err != nil {
+		return nil, err
+	}
+	pl.polish(added)
+	l.descendFrom(running)
+	return l, l.Check()
+}
+
+// Conclude returns a layout without the empty machines that the plan does not list.
+func (p *Plan) Conclude(running *Layout) *Layout {
+	l := running.Clone()
+	l.Machines = slices.DeleteFunc(l.Machines, func(m Machine) bool { return p.host(m.Name) == nil && l.IsEmpty(m.Name) })
+	return l
+}
+
+// IsEmpty reports whether a machine has no nodes.
+func (l *Layout) IsEmpty(machine string) bool { return len(l.nodesOn(machine)) == 0 }
+
+// GivesUp reports whether the plan no longer has a machine at the host that a layout gives it.
+func (p *Plan) GivesUp(l *Layout, m Machine) bool {
+	h := p.host(m.Name)
+	return h == nil || h.Address != l.hostOf(m)
+}
+
+// Moves returns all that it takes to bring a prepared layout to the plan. No node is in it twice.
+func (p *Plan) Moves(running *Layout) (moves []Move, err error) {
+	pl, err := p.newPlacer(running)
+	if err != nil {
+		return nil, err
+	}
+	goal := pl.layout
+	for i := range goal.Cells {
+		c := &goal.Cells[i]
+		for j := range c.Nodes {
+			old := running.Cells[i].Node(c.Nodes[j].ID)
+			if old != nil && p.host(old.Machine) != nil && p.host(old.Machine).takes(c.Name, old) {
+				c.Nodes[j] = *old
+			}
+		}
+	}
+	for i := range goal.Cells {
+		err = errors.Join(err, p.checkMonitorsCanPart(&goal.Cells[i]))
+		if err == nil {
+			err = pl.deal(&goal.Cells[i])
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	// A cell that lacks nodes cannot afford the moves that are only for the better.
+	if !slices.ContainsFunc(p.Hosts, func(h Host) bool { return h.off && !goal.IsEmpty(h.Name) }) {
+		pl.polish(goal.Cells)
+	}
+	for i := range goal.Cells {
+		moves = append(moves, p.movesBetween(&running.Cells[i], &goal.Cells[i])...)
+	}
+	return moves, goal.Check()
+}
+
+// movesBetween moves as few nodes as it can: those of one kind and variant may take each other's places in the goal.
+func (p *Plan) movesBetween(running, goal *Cell) (moves []Move) {
+	places := slices.Clone(goal.Nodes)
+	take := func(n Node, anywhere bool) (machine string) {
+		i := slices.IndexFunc(places, func(place Node) bool {
+			return place.Kind == n.Kind && place.Variant == n.Variant && (anywhere || place.Machine == n.Machine)
+		})
+		if i < 0 {
+			return ""
+		}
+		machine = places[i].Machine
+		places = slices.Delete(places, i, i+1)
+		return machine
+	}
+	var homeless []Node
+	for _, n := range goal.Nodes {
+		old := running.Node(n.ID)
+		if old == nil {
+			old = &Node{ID: n.ID, Kind: n.Kind, Variant: n.Variant}
+		}
+		home := p.host(take(*old, false))
+		if home == nil {
+			homeless = append(homeless, *old)
+		} else if home.Address != old.host() {
+			moves = append(moves, old.moveTo(goal.Name, home))
+		}
+	}
+	for _, n := range homeless {
+		moves = append(moves, n.moveTo(goal.Name, p.host(take(n, true))))
+	}
+	for _, n := range running.Nodes {
+		if goal.Node(n.ID) == nil {
+			moves = append(moves, n.moveTo(goal.Name, new(Host)))
+		}
+	}
+	return moves
+}
+
+// Replacements finds the nodes of lost machines new places among the layout's machines, and changes nothing else.
+// The error names those for which there is none.
+func (p *Plan) Replacements(running *Layout, lost func(cell, machine string) bool) (moves []Move, err error) {
+	known := *p
+	known.Shape = p.namedAsIn(running)
+	known.Hosts = slices.DeleteFunc(slices.Clone(p.Hosts), func(h Host) bool {
+		m, listed := running.Machine(h.Name)
+		return !listed || running.hostOf(m) != h.Address || slices.ContainsFunc(running.Cells, func(c Cell) bool { return lost(c.Name, h.Name) })
+	})
+	pl := &placer{Plan: &known, layout: running.Clone(), keepsMonitorsApart: true}
+	for i := range pl.layout.Cells {
+		c := &pl.layout.Cells[i]
+		for j := range c.Nodes {
+			if lost(c.Name, c.Nodes[j].Machine) {
+				err = errors.Join(err, pl.evict(c, &c.Nodes[j]))
+			}
+		}
+	}
+	return pl.moves, err
+}
+
+// After returns the layout that follows l by some moves.
+func (l *Layout) After(moves []Move) *Layout {
+	next := l.Clone()
+	next.Serial++
+	for _, m := range moves {
+		c := next.Cell(m.Cell)
+		if m.From == "" {
+			// A node gains at most two generations with each layout, so none that had this ID before has got so far.
+			c.Nodes = append(c.Nodes, Node{ID: m.Node, Kind: m.Kind, Variant: m.Variant, Moves: 2 * l.Of(c).Serial})
+		}
+		if m.To == "" {
+			c.Nodes = slices.DeleteFunc(c.Nodes, func(n Node) bool { return n.ID == m.Node })
+			continue
+		}
+		n := c.Node(m.Node)
+		n.Moves++
+		next.settle(n, &Host{Name: m.To, Address: m.Host})
+		slices.SortFunc(c.Nodes, compareNodes)
+	}
+	next.descendFrom(l)
+	return next
+}
+
+// compareNodes gives the order of a new cell's nodes.
+func compareNodes(a, b Node) int {
+	rank := func(n Node) []int {
+		number := 0
+		_, _ = fmt.Sscan(n.ID[1:], &number) // deploy numbers every node
+		return []int{slices.Index(kinds, n.Kind), number}
+	}
+	return slices.Compare(rank(a), rank(b))
+}
+
+// IsDue reports whether a node is as it was when the move was planned.
+func (m Move) IsDue(l *Layout) bool {
+	n := l.Cell(m.Cell).Node(m.Node)
+	if n == nil {
+		return m.From == ""
+	}
+	return n.Machine == m.From && n.Moves == m.Generation
+}
+
+// IsMade reports whether a node is where the move takes it.
+func (m Move) IsMade(l *Layout) bool {
+	n := l.Cell(m.Cell).Node(m.Node)
+	if n == nil {
+		return m.To == ""
+	}
+	return n.Machine == m.To && n.host() == m.Host
+}

@@ -1,0 +1,97 @@
+package cluster
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/pki"
+)
+
+func TestAnyEditIsOnePlanThatMovesNoNodeTwice(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		machines, sites, cells := 3+random.IntN(8), 3*random.IntN(2), 1+random.IntN(2)
+		running, _ := arrive(t, planOf(machines, sites, cells), nil)
+		added := random.IntN(4)
+		p := planOf(machines+added, sites, cells)
+		p.Hosts = p.Hosts[random.IntN(added+1):]
+		p.Gateways, p.Standbys = 1+random.IntN(5), random.IntN(9)
+		prepared, err := p.Prepare(running)
+		if err != nil {
+			t.Fatal(seed, err)
+		}
+		moves, err := p.Moves(prepared)
+		if err != nil {
+			t.Fatal(seed, err)
+		}
+		layout := prepared
+		for _, i := range random.Perm(len(moves)) {
+			next := layout.After(moves[i : i+1])
+			m := moves[i]
+			if !m.IsDue(layout) || !m.IsMade(next) || !next.Of(next.Cell(m.Cell)).Follows(layout.Of(layout.Cell(m.Cell))) {
+				t.Fatalf("seed %d: this does not follow from the moves before it: %v", seed, m)
+			}
+			layout = next
+		}
+		layout = p.Conclude(layout)
+		_, more, err := p.Place(layout)
+		if err != nil || len(more) > 0 || len(layout.Machines) != len(p.Hosts) {
+			t.Errorf("seed %d: after %v, there are %d machines, and more moves: %v (%v)", seed, moves, len(layout.Machines), more, err)
+		}
+	}
+}
+
+func TestReplacingASiteCopiesOnlyItsStores(t *testing.T) {
+	running, _ := arrive(t, planOf(9, 3, 1), nil)
+	p := planOf(9, 3, 1)
+	for i := 0; i < 9; i += 3 {
+		h := &p.Hosts[i]
+		h.Name, h.Address, h.Site = "new-"+h.Name, "new-"+h.Name, "new"
+	}
+	prepared, err := p.Prepare(running)
+	if err != nil {
+		t.Fatal(err)
+	}
+	moves, err := p.Moves(prepared)
+	if err != nil || len(moves) == 0 || slices.ContainsFunc(moves, func(m Move) bool { return running.siteOf(m.From) != "site0" }) {
+		t.Errorf("the moves are %v (%v)", moves, err)
+	}
+}
+
+func TestALostMachinesMonitorJoinsNoOther(t *testing.T) {
+	for machines, replaced := range map[int]bool{3: false, 5: false, 6: true} {
+		p := planOf(machines, 0, 1)
+		running, _ := arrive(t, p, nil)
+		lost := running.Cells[0].Node("m1").Machine
+		moves, err := p.Replacements(running, func(_, machine string) bool { return machine == lost })
+		left := running.After(moves).nodesOn(lost)
+		if replaced != (err == nil) || len(left) != count(!replaced) || !replaced && left[0].Kind != node.Monitor {
+			t.Errorf("among %d machines, the moves are %v (%v)", machines, moves, err)
+		}
+	}
+}
+
+func TestOnlyTheAuthoritySignsALayout(t *testing.T) {
+	layout, _ := arrive(t, planOf(3, 0, 1), nil)
+	authority, _ := pki.NewAuthority()
+	successor, _ := authority.RotateAuthority()
+	stranger, _ := pki.NewAuthority()
+	deputy, _ := successor.IssueDeputy("host0", layout.Identities(layout.Machines[0]))
+	for signer, accepted := range map[*pki.Authority]bool{authority: true, successor: true, stranger: false, deputy.AsAuthority(): false} {
+		layout.Sign(signer)
+		text := string(layout.Text())
+		read, err := Parse(strings.ReplaceAll(text, "\n", "\r\n"))
+		if err != nil || read.IsSigned(authority.Trust()) != accepted {
+			t.Errorf("a layout of %s should be accepted: %v (%v)", signer.Machine(), accepted, err)
+		}
+		for old, edited := range map[string]string{"host1:7000": "host9:7000", `"Hosts":["host0"`: `"Hosts":["host9"`} {
+			read, err = Parse(strings.Replace(text, old, edited, 1))
+			if err != nil || read.IsSigned(authority.Trust()) {
+				t.Errorf("the signature holds with %s (%v)", edited, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package warden
+
+import (
+	"os"
+	"path/filepath"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/core/disk"
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/osdisk"
+	"ledgerline/internal/daemon/pki"
+)
+
+// A warden takes keys and settings from its folder, but where nodes run from what their cell has committed (package layout).
+
+const (
+	layoutsDir = "layouts"
+	// proposalLasts is short, since `deploy` found a move affordable only as the cell was then.
+	proposalLasts = 2 * time.Second
+	// newsLasts is how long a view or a report is shown to `deploy`.
+	newsLasts = time.Second
+)
+
+// NoteLayout records, in a warden's own folder, the layout that a cell is to start with.
+func NoteLayout(dir string, l *wire.CellLayout) error {
+	encoded, err := proto.Marshal(l)
+	if err != nil {
+		return err
+	}
+	return disk.Replace(osdisk.Dir(dir), layoutsDir+"/"+l.Cell, encoded)
+}
+
+// notedLayout returns nil if there is no sound note. The monitors then tell of the layout again.
+func (w *Warden) notedLayout(cell string) *wire.CellLayout {
+	noted := new(wire.CellLayout)
+	encoded, _ := os.ReadFile(filepath.Join(w.dir, layoutsDir, cell))
+	if proto.Unmarshal(encoded, noted) != nil || !w.isSigned(cell, noted) {
+		return nil
+	}
+	return noted
+}
+
+func (w *Warden) isSigned(cell string, l *wire.CellLayout) bool {
+	return l.Cell == cell && pki.AuthorityKey(w.Authority().Trust().Ever()).Verify(l.Signed(), l.Signature)
+}
+
+// takeOrders makes the config that new orders call for.
+func (g *cellGroup) takeOrders(o orders) *config {
+	g.orders = o
+	g.choice.Folder = o.layout.Of(o.layout.Cell(g.name))
+	if !g.warden.isSigned(g.name, g.choice.Folder) {
+		g.choice.Folder.Signature = nil
+	}
+	return g.configInForce()
+}
+
+func (g *cellGroup) configInForce() *config {
+	inForce := g.choice.InForce()
+	o := g.orders
+	o.layout = o.layout.Clone()
+	cell := o.layout.Cell(g.name)
+	cell.Set(inForce)
+	cfg := o.configOf(cell)
+	cfg.described.LayoutSerial = inForce.Serial
+	cfg.committed = g.choice.Committed
+	return cfg
+}
+
+// hearLayout follows a monitor's report, which g.reports has already.
+func (g *cellGroup) hearLayout(monitor string, report *wire.DisposalReport) {
+	if report.Layout != nil && !g.warden.isSigned(g.name, report.Layout) {
+		return
+	}
+	changed := g.choice.Hear(*g.reports.Load(), monitor, len(g.config.Load().described.Monitors))
+	if !changed {
+		return
+	}
+	g.log.Info("the cell has committed a layout", "serial", g.choice.Committed.Serial, "in_the_folder", g.choice.Folder.Serial)
+	err := NoteLayout(g.warden.dir, g.choice.Committed)
+	if err != nil {
+		g.log.Error("cannot note the layout", "error", err)
+	}
+}
+
+// mayStart reports whether a node has its generation's key, or may be given one.
+func (g *cellGroup) mayStart(cfg *config, n cluster.Node) bool {
+	identity := n.Identity(g.name)
+	key, err := pki.ReadCredentials(g.warden.keyPath(identity))
+	return err == nil && !predates(key, identity) || g.choice.MayBegin(n.ID) && cfg.authority.Covers(identity)
+}
+
+// seeksByFolder has a warden that hears no leader look, half of the time, where its folder says
+// that the monitors are. All of them may have moved while its machine was away.
+func (g *cellGroup) seeksByFolder() bool {
+	return g.choice.Folder.Serial > g.choice.Committed.GetSerial() && g.silence/(3*turnTicks)%2 == 1
+}
+
+// dated is a value that goes stale.
+type dated[T any] struct {
+	value *T
+	at    time.Time
+}
+
+func (d *dated[T]) within(age time.Duration) *T {
+	if d == nil || time.Since(d.at) > age {
+		return nil
+	}
+	return d.value
+}
+
+// CellState is what a warden has lately heard of one cell. Its pointers may be nil.
+type CellState struct {
+	Committed *wire.CellLayout
+	View      *wire.View
+	// Silences has an entry for each monitor that answers.
+	Silences map[string][]*wire.Silence
+}
+
+// States returns that of each cell, by its name.
+func (w *Warden) States() map[string]CellState {
+	states := map[string]CellState{}
+	for _, group := range w.groups.Range {
+		g := group.(*cellGroup)
+		state := CellState{Committed: g.config.Load().committed, View: g.shownView.Load().within(newsLasts), Silences: map[string][]*wire.Silence{}}
+		for monitor, report := range *g.reports.Load() {
+			if g.now()-time.Duration(report.AskedAt) < newsLasts {
+				state.Silences[monitor] = report.Silences
+			}
+		}
+		states[g.name] = state
+	}
+	return states
+}
+
+// Propose offers a layout to its cell's monitors for a while.
+func (w *Warden) Propose(l *wire.CellLayout) {
+	group, found := w.groups.Load(l.GetCell())
+	if found {
+		g := group.(*cellGroup)
+		g.proposed.Store(&dated[wire.CellLayout]{l, time.Now()})
+		signal(g.changed)
+	}
+}

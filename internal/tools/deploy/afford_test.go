@@ -1,0 +1,48 @@
+package deploy
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/cluster"
+)
+
+func TestWhatACellCanAfford(t *testing.T) {
+	for _, test := range []struct {
+		down, moving string
+		accepted     bool
+	}{
+		{"", "b1 m1 g1", true},
+		{"a1 a2", "m1", true},
+		{"a1 a2 b1 m1", "b1 m1", true},
+		{"a1 b1 c1 g1 g2 m1 m2", "c1 g1 m1", true},
+		{"g1 g2 m1 m2", "g1 g2 m1 m2", true},
+		{"a1", "b1", false},
+		{"a1", "a2", false},
+		{"a1 a2 b1 c1", "c1", false},
+		{"a1 a2 b1 b2", "a1 a2 b1 b2", false},
+		{"m2", "m1", false},
+		{"m1 m2 m3", "m1", false},
+		{"g2", "g1", false},
+	} {
+		cell, health := new(cluster.Cell), Health{}
+		for kind, ids := range map[node.Kind]string{node.Monitor: "m1 m2 m3 m4 m5", node.Gateway: "g1 g2", node.Executor: "a1 a2 b1 b2 c1 c2"} {
+			for id := range strings.FieldsSeq(ids) {
+				cell.Nodes = append(cell.Nodes, cluster.Node{ID: id, Kind: kind, Variant: strings.Trim(id[:1], "mg")})
+				if !slices.Contains(strings.Fields(test.down), id) {
+					health[id] = Ready
+				}
+			}
+		}
+		var moves []cluster.Move
+		for id := range strings.FieldsSeq(test.moving) {
+			moves = append(moves, cluster.Move{Node: id})
+		}
+		err := health.CheckAffordable(cell, moves)
+		if (err == nil) != test.accepted {
+			t.Errorf("with %q down and %q moving: %v", test.down, test.moving, err)
+		}
+	}
+}
