@@ -12,6 +12,8 @@ const (
 	trailTicks    = 2 * node.Tenth
 	trailOmission = 2 * node.Tenth
 	trailStoreLag = 6
+	// During a shortfall it is left the room to work off its arrears in catchUpTicks.
+	catchUpTicks = 8 * node.Tenth
 
 	// maxWeightPerCall is the heaviest mix that the rating covers. Paths 28 deep, with a listing in every ten requests, come to 4.4.
 	maxWeightPerCall = 5
@@ -34,10 +36,8 @@ const (
 	loanTicks = float64(10 * node.Second)
 	forgiven  = 0.03
 
-	// A shortfall is believed for a second, and twice as long each time that it is found again, up to mostShortfall.
+	// Each sign of a shortfall is believed for a second more than it has lasted, up to mostShortfall.
 	mostShortfall = 8 * node.Second
-	// In its last restTicks the slowest seat may catch up, since it will fall behind while the next is being found.
-	restTicks = 3 * node.Tenth
 	// Seats that do under 1/stallFactor of what they lately did may only be stalling, and have a second to recover.
 	stallFactor = 1.2
 	// Seats that do nearly the rating may be working off a fault, and their clients would rather wait than be refused.
@@ -73,12 +73,15 @@ type floor struct {
 	short node.Ticks
 	// stalling says that the seats had lately done much more when that began.
 	stalling bool
-	// firstSize is the window then.
-	firstSize float64
-	// shortfall counts down from belief. Seats that are held back show nothing of what they can do, so it must end and be found again.
-	shortfall, belief, sinceShortfall node.Ticks
+	// firstSize is the window then, and firstDone all the weight that was done a delay later.
+	firstSize, firstDone float64
+	// shortfall counts down from its last sign. Seats that are held back show nothing of what they can do, so it must then end and be found again.
+	// lasted runs on through such gaps.
+	shortfall, lasted, sinceShortfall node.Ticks
 	// postponed is how long its end has been put off for a seat that is still working off the start of an overload.
 	postponed node.Ticks
+	// twoLagged is the last tick's TwoLag.
+	twoLagged bool
 	// shortPace is that of the two fastest when they last fell short.
 	shortPace float64
 
@@ -124,12 +127,12 @@ func (f *floor) spend(weight float64, urgent bool) {
 	}
 }
 
-// tick is told whether an executor trails, whether the floor is holding work back for it, and whether waiting is about to cause refusals, or has.
-func (f *floor) tick(w *window, progress Progress, trails, braked, hurt bool) {
+// tick is told the pace at which the slowest executor would catch up, whether it trails, whether the floor is holding work back for it, and whether waiting is about to cause refusals, or has.
+func (f *floor) tick(w *window, progress Progress, bearable float64, trails, braked, hurt bool) {
 	rated := f.rated()
 	f.excess = max(f.excess-rated*f.elapsed(progress), 0)
 	f.followOffers(rated, braked, hurt)
-	f.followShortfall(rated, w, progress, hurt)
+	f.followShortfall(rated, w, progress, braked, hurt)
 
 	owed := min(max(f.offeredWeight, 0)/float64(offerTicks)/rated, 1)
 	if braked {
@@ -145,6 +148,9 @@ func (f *floor) tick(w *window, progress Progress, trails, braked, hurt bool) {
 	case f.shortfall > 0:
 		pace = min(max(share*f.shortPace, leastPace), rated)
 		urgentPace = pace
+		if f.shortPace > 0 { // or else the leader is starved
+			pace = min(max(pace, bearable), rated)
+		}
 	case f.borrowed < loanTicks-float64(node.Tenth) && f.sinceShortfall >= lingerTicks: // a loan would hide the next shortfall
 		pace = share * rated
 	}
@@ -193,7 +199,7 @@ func (f *floor) followOffers(rated float64, braked, hurt bool) {
 	}
 }
 
-func (f *floor) followShortfall(rated float64, w *window, progress Progress, hurt bool) {
+func (f *floor) followShortfall(rated float64, w *window, progress Progress, braked, hurt bool) {
 	length := min(progress.Now-f.tickedAt, longestTick)
 	f.busy = max(f.busy-1, 0)
 	if f.busy == 0 && f.offeredCalls < 1 {
@@ -206,7 +212,8 @@ func (f *floor) followShortfall(rated float64, w *window, progress Progress, hur
 		enough *= nearly
 	}
 	f.short++
-	if w.full.length == 0 || w.pace >= enough || progress.Shorthanded {
+	// Seats that are held back show nothing, or a liar could prolong a shortfall by trailing in fits.
+	if braked || w.full.length == 0 || w.pace >= enough || progress.Shorthanded {
 		f.short = 0
 	}
 	if f.short == 1 {
@@ -217,16 +224,22 @@ func (f *floor) followShortfall(rated float64, w *window, progress Progress, hur
 		f.short = min(f.short, 1)
 		f.firstSize = w.size()
 	}
+	if f.short <= 1+w.delay {
+		f.firstDone = w.done
+	}
+	// The window's pace takes a sample or two to show that seats which were held back can do more.
+	speedsUp := w.done-f.firstDone > min(stallFactor*w.pace, enough)*float64(f.short-1-w.delay)
 	// What is ordered cannot be taken back, so each moment of doubt adds to the arrears of a seat that is far slower than the rest.
 	patience := provenTicks
 	switch {
+	case f.shortfall > 0: // the floor still guards it
 	case f.sinceShortfall < lingerTicks:
 		patience = sampleTicks
 	case f.stalling && f.over == 0:
 		patience = node.Second
 	}
 
-	if f.shortfall == restTicks && progress.OldestOmission > trailOmission && f.postponed < lingerTicks {
+	if f.shortfall == 1 && progress.OldestOmission > trailOmission && f.postponed < lingerTicks {
 		f.postponed++
 	} else {
 		f.shortfall = max(f.shortfall-1, 0)
@@ -239,19 +252,22 @@ func (f *floor) followShortfall(rated float64, w *window, progress Progress, hur
 		if f.shortfall == 0 {
 			f.shortPace = w.lately
 		}
-		f.shortfall = max(f.shortfall, restTicks+node.Tenth)
-	case f.short > max(patience, 3*w.delay) && w.full.gap == 0 && !w.probing():
-		f.shortPace = w.pace
-		if f.shortfall == 0 {
-			f.belief = min(max(2*f.belief, node.Second), mostShortfall)
-			f.shortfall = f.belief
+		// This sign takes seconds to come by, and leaves a holder nearly late each time.
+		if !f.twoLagged {
+			f.shortfall = mostShortfall
 		}
+		f.shortfall = max(f.shortfall, provenTicks)
+	case f.short > max(patience, 3*w.delay) && w.full.gap == 0 && !w.probing() && !speedsUp:
+		f.shortPace = w.pace
+		f.shortfall = max(f.shortfall, min(node.Second+f.lasted, mostShortfall))
 	}
+	f.twoLagged = progress.TwoLag
+	f.lasted++
 	f.sinceShortfall++
 	if f.shortfall > 0 {
 		f.sinceShortfall = 0
 	}
 	if f.sinceShortfall >= lingerTicks {
-		f.belief, f.postponed = 0, 0
+		f.lasted, f.postponed = 0, 0
 	}
 }

@@ -67,6 +67,8 @@ type Gate struct {
 	full, braked, urgentBraked bool
 	// slowestDone is all the weight that the slowest has done, and slowestPace its recent mean in a tick.
 	slowestDone, slowestPace float64
+	// meanOmission is OldestOmission over about the last second.
+	meanOmission float64
 	// pressedAt is when each gateway last had calls waiting for its part of the budget.
 	pressedAt map[string]node.Ticks
 	// hurtAt is when anything was last refused, or came close to it.
@@ -247,10 +249,10 @@ func (g *Gate) trailsUrgent(seats Backlogs) bool {
 }
 
 func (g *Gate) isAnyBehind(seats Backlogs) bool {
-	allowed := max(g.inHand(seats)+g.slowestPace*float64(g.window.delay+trailTicks), g.window.least())
-	if g.floor.shortfall > 0 && g.floor.shortfall < restTicks {
-		allowed = g.window.least()
-	}
+	// The leeway is for hiccups. One that always lags has less, or it would owe for too long, which shows too late to steer by.
+	leeway := max(float64(trailTicks)-2*g.meanOmission, 0)
+	// This must not shrink as the two fastest run dry, or each wait would feed on itself, and end in a burst.
+	allowed := max(g.slowestPace*(float64(g.window.length())+leeway), g.inHand(seats), leastWindow)
 	return float64(seats.Slowest+g.unreleased) > allowed || g.progress.OldestOmission > trailOmission || g.progress.SlowestStore > trailStoreLag
 }
 
@@ -293,7 +295,7 @@ func (g *Gate) Tick(seats Backlogs, progress Progress) (refused []*wire.Bundle) 
 		}
 	}
 	g.floor.followUrgent(progress, g.urgentBraked)
-	g.floor.tick(&g.window, progress, g.trails(seats), g.braked, hurt)
+	g.floor.tick(&g.window, progress, g.bearable(seats), g.trails(seats), g.braked, hurt)
 	g.full, g.braked, g.urgentBraked = false, false, false
 	return refused
 }
@@ -302,6 +304,13 @@ func (g *Gate) followSlowest(seats Backlogs) {
 	done := max(float64(g.ordered-g.unreleased)-float64(seats.Slowest), g.slowestDone)
 	g.slowestPace += (done - g.slowestDone - g.slowestPace) / float64(max(trailOmission, g.window.delay))
 	g.slowestDone = done
+	g.meanOmission += (float64(g.progress.OldestOmission) - g.meanOmission) / float64(node.Second)
+}
+
+// bearable is most of the slowest executor's own pace. The rest lets it catch up, and is more the further it is behind.
+func (g *Gate) bearable(seats Backlogs) float64 {
+	arrears := max(float64(seats.Slowest)-float64(seats.Second), g.slowestPace*float64(max(g.progress.OldestOmission, trailOmission)))
+	return g.slowestPace - arrears/float64(catchUpTicks)
 }
 
 func (g *Gate) queues() [3]*bundles { return [...]*bundles{&g.urgent, &g.writes, &g.reads} }

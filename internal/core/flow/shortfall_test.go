@@ -1,0 +1,50 @@
+package flow
+
+import (
+	"testing"
+
+	"ledgerline/internal/core/node"
+)
+
+// A window that the liar has kept small is full for a moment whenever it lets go, which must not pass for a new sign.
+func TestALiarCannotKeepAShortfallAliveByTrailingInFits(t *testing.T) {
+	for _, latency := range []node.Ticks{0, 3, 10} {
+		for _, on := range []node.Ticks{3, 40} {
+			for _, off := range []node.Ticks{5, 12, 60} {
+				c := newCell(500)
+				c.latency = latency
+				c.run(long, load(900))
+				c.capacity = 1200
+				for began := c.now; c.now-began < long+lingerTicks+node.Tenth; {
+					c.slowestLag = trailing
+					c.run(on, load(900))
+					c.slowestLag = 0
+					c.run(off, load(900))
+				}
+				if c.gate.Starved() {
+					t.Errorf("with a latency of %d, it lasts if the liar trails for %d ticks and then lets go for %d", latency, on, off)
+				}
+			}
+		}
+	}
+}
+
+// Holding work back ends the lag, and with it the sign.
+func TestTwoVariantsThatLagAreBelievedForUnderTenSeconds(t *testing.T) {
+	c := newCell(1500)
+	c.thirdCapacity = 800
+	c.run(3*node.Second, load(900))
+	c.twoLag = true
+	c.run(1, load(900))
+	c.twoLag = false
+	c.run(2*node.Second, load(900))
+	for range 5 {
+		o := c.run(node.Second, load(900))
+		expectAbout(t, "done in a second", int(o.done["a"]), int(c.thirdCapacity)*int(node.Second))
+		if o.longestLag >= trailing {
+			t.Errorf("it was %d ticks behind", o.longestLag)
+		}
+	}
+	c.run(3*node.Second, load(900))
+	expectNoRefusals(t, c.run(long, load(900)))
+}
