@@ -61,6 +61,7 @@ type Gate struct {
 	progress            Progress
 	window              window
 	floor               floor
+	usage               usage
 	// measured is set once the window has had time to grow.
 	measured bool
 	// These say that work has waited for the window, or for an executor that trails, since the last tick.
@@ -296,6 +297,7 @@ func (g *Gate) Tick(seats Backlogs, progress Progress) (refused []*wire.Bundle) 
 	}
 	g.floor.followUrgent(progress, g.urgentBraked)
 	g.floor.tick(&g.window, progress, g.bearable(seats), g.trails(seats), g.braked, hurt)
+	g.followUsage()
 	g.full, g.braked, g.urgentBraked = false, false, false
 	return refused
 }
@@ -337,7 +339,7 @@ func (g *Gate) Starved() bool { return g.floor.sinceShortfall < lingerTicks }
 func (g *Gate) Budget() *wire.Budget {
 	budget := &wire.Budget{
 		Full: g.window.isLimiting(), CommitMs: uint32(g.window.commit * float64(node.Tick/time.Millisecond)),
-		BorrowedTicks: uint32(g.floor.borrowed), UsedPercent: g.window.usedPercent(g.floor.rated()),
+		BorrowedTicks: uint32(g.floor.borrowed), UsedPercent: g.usedPercent(),
 	}
 	for _, at := range g.pressedAt {
 		if g.now-at < newsTicks {

@@ -29,8 +29,8 @@ const (
 	calmProbeTicks = 4 * node.Second
 	// quietTicks follow a probe's round, so that the seats do not take the next in the same batch.
 	quietTicks = 2
-	// capacityTicks is the time over which the work done is averaged for `status`.
-	capacityTicks = node.Second
+	// latelyTicks is the time over which the work done is averaged.
+	latelyTicks = node.Second
 )
 
 // window is how much weight may be ordered and not done: the pace of the two fastest seats, times the delay.
@@ -59,8 +59,8 @@ type window struct {
 	// done is all the weight so far, and never falls. The present sample began at sampleAt, with sampleDone.
 	done, sampleDone float64
 	sampleAt         node.Ticks
-	// lately is the mean weight done in a tick, and capacity what that last was while work waited, or else 0.
-	lately, capacity float64
+	// lately is the mean weight done in a tick.
+	lately float64
 
 	// full counts the ticks since work began to wait for the window, and limited those for the window or the floor.
 	full, limited spell
@@ -181,10 +181,7 @@ func (w *window) timeRounds(progress Progress) {
 func (w *window) measurePace(done float64, idle bool) {
 	step := done - w.done
 	w.done = done
-	w.lately += (step - w.lately) / float64(capacityTicks)
-	if w.limited.length > 2*capacityTicks {
-		w.capacity = w.lately
-	}
+	w.lately += (step - w.lately) / float64(latelyTicks)
 
 	ticks := w.now - w.sampleAt
 	least := max(sampleTicks, w.delay)
@@ -223,16 +220,4 @@ func (w *window) advanceProbe(progress Progress, inHand float64, hurt bool) {
 	case w.stage == keepingQuiet && (progress.Settled >= w.probe || w.now-w.probedAt >= quietTicks):
 		w.stage = noProbe
 	}
-}
-
-// usedPercent goes by the pace at which the cell was last full, and by the rating if it never has been.
-func (w *window) usedPercent(rated float64) uint32 {
-	if w.limited.length > provenTicks {
-		return 100
-	}
-	capacity := rated
-	if w.capacity > 0 {
-		capacity = w.capacity
-	}
-	return uint32(min(100*w.lately/capacity, 100))
 }
