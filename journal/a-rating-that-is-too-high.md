@@ -10,7 +10,7 @@
 | A real cell's answers halved for a second, at intervals that doubled up to 8 s. | Each shortfall ended, however many signs had come since. It ended with 0.3 s in which the seats went in lockstep. | Every sign renews it. That rest is gone. |
 | The load swung about every 2 s between the pace of the two fastest and far below the slowest's. | The slowest's allowance was added to what the fastest had in hand. So it shrank while work was held back, and grew with the burst that followed. | The allowance is by its own pace, and less if it always lags. |
 | Any lag over 0.2 s cut the load to a quarter. | The floor had one level. | It gets three quarters of its own pace, and less the further it is behind, down to that quarter. |
-| Two variants' lag was forgotten 0.4 s after holding work back had ended it. | | It is believed for 8 s from its start. |
+| Two variants' lag was forgotten 0.4 s after holding work back had ended it. | | It is believed for 8 s from its start, on the loan. A review showed that without that charge a liar could wait for each hiccup of its challenger, and never earn the time back. The simulated runs below are the same with it, and the real ones were made before it. |
 | **A liar could keep a shortfall alive** after the cell had recovered, by trailing in fits: 26 of 240 rhythms outlasted 12 s. | A window that it had kept small was full for a moment whenever it let go. | A sign counts only while nothing is held back and the seats are not speeding up: none of 240. |
 
 ## In the simulator

@@ -253,8 +253,11 @@ func (f *floor) followShortfall(rated float64, w *window, progress Progress, bra
 			f.shortPace = w.lately
 		}
 		// This sign takes seconds to come by, and leaves a holder nearly late each time.
+		// But a liar can wait for another's hiccup, so believing it for longer than it lasts is a loan.
 		if !f.twoLagged {
-			f.shortfall = mostShortfall
+			lent := min(mostShortfall-f.shortfall, node.Ticks(loanTicks-f.borrowed))
+			f.shortfall += lent
+			f.borrowed += float64(lent)
 		}
 		f.shortfall = max(f.shortfall, provenTicks)
 	case f.short > max(patience, 3*w.delay) && w.full.gap == 0 && !w.probing() && !speedsUp:

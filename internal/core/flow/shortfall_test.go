@@ -48,3 +48,16 @@ func TestTwoVariantsThatLagAreBelievedForUnderTenSeconds(t *testing.T) {
 	c.run(3*node.Second, load(900))
 	expectNoRefusals(t, c.run(long, load(900)))
 }
+
+// A lying holder need only trail until its cold challenger slips.
+func TestBeliefInAMomentOfTwoVariantsLagMustBeEarnedBack(t *testing.T) {
+	c := newCell(1500)
+	var o outcome
+	for range 4 {
+		c.twoLag = true
+		c.run(1, load(900))
+		c.twoLag, c.storeLag = false, trailStoreLag+1
+		o = c.run(long, load(900))
+	}
+	expectShare(t, "the load", o.done["a"], 900, 0.95, 1.05)
+}

@@ -12,7 +12,7 @@ import (
 // The load is within the rating throughout. Writes grow costlier until two variants cannot do it, and then until none can.
 // The oracle sees to it that nobody is ejected.
 func TestACellThatFallsBelowItsRatingStaysWholeAndSteady(t *testing.T) {
-	const offered, settling, seconds = 4000, 14, 24
+	const offered, settling, seconds = 2500, 12, 18
 	stage(t, func(c cast) {
 		variantOf := func(seats []*site, e *site) bool {
 			return slices.ContainsFunc(seats, func(s *site) bool { return s.Variant == e.Variant })
@@ -23,7 +23,7 @@ func TestACellThatFallsBelowItsRatingStaysWholeAndSteady(t *testing.T) {
 		load := c.offer("load", offered, seconds*time.Second)
 		var shares []int
 		for second := range seconds {
-			slower := time.Duration(450+15*second) * time.Microsecond
+			slower := time.Duration(720+24*second) * time.Microsecond
 			for _, e := range c.sitesOf(node.Executor) {
 				writeTime := slower
 				if variantOf(c.seats[:2], e) {
