@@ -45,8 +45,10 @@ type cell struct {
 	mu     sync.Mutex
 	closed bool
 	// links and dialling are by gateway. link takes new attempts, and is nil only if all are.
-	links     []*link
-	dialling  []bool
+	links    []*link
+	dialling []bool
+	// listed are the addresses that a gateway last gave for the cell.
+	listed    []string
 	link      *link
 	dialError error // why there is no link
 	// dialTime is how long the first link took to make.
@@ -78,6 +80,7 @@ type call struct {
 	// session, if not nil, lent the call its slot, unless that is noSlot.
 	session *cellSession
 	slot    int
+	locks   lockChange
 	// repeatable says that running the request twice is as good as running it once.
 	repeatable bool
 	// concurrent says that this holds even while an earlier attempt is still being served.
@@ -113,7 +116,7 @@ func newCell(client *Client, index int, to gateways) *cell {
 	c := &cell{
 		client: client, index: index, gateways: to, patience: client.patience, credit: maxCredit,
 		calls: map[uint64]*call{}, cellSessions: map[*cellSession]struct{}{},
-		dial: to.dial, lacking: make(chan struct{}, 1), links: make([]*link, len(to.addresses)), dialling: make([]bool, len(to.addresses)),
+		dial: to.dial, lacking: make(chan struct{}, 1), links: make([]*link, len(to.all())), dialling: make([]bool, len(to.all())),
 		choice: choice{hedgeCredit: hedgeGift},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -167,6 +170,7 @@ func (c *cell) add(router router, session *cellSession, r *meta.Request, done fu
 	c.calls[k.tag] = k
 	ready := true
 	if session != nil {
+		k.locks = lockChangeOf(r)
 		r.ID = 0
 		if r.Op.NeedsID() {
 			r.ID, ready = session.slots.take(k)
@@ -188,6 +192,9 @@ func (c *cell) end(k *call, reply string, err error) {
 	c.callBytes -= len(k.request)
 	if k.link != nil {
 		k.link.inFlight--
+	}
+	if k.locks != (lockChange{}) {
+		k.session.noteLocks(k, reply, err)
 	}
 	if k.slot != noSlot {
 		k.session.passOn(k.slot)

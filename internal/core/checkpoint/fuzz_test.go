@@ -84,7 +84,7 @@ func FuzzCheckpointLog(f *testing.F) {
 		mgr, found := newHermit(store), recovered{oldest: uint64(mark)}
 		unreadable := Read(folder, func(uint64, *wire.Certificate, record.Batch) error { return nil })
 		var err error
-		if mgr.checkpointLog, found.certificates, err = openCheckpointLog(folder); err != nil || unreadable != nil {
+		if mgr.checkpointLog, err = openCheckpointLog(folder); err != nil || unreadable != nil {
 			if !waltest.Excused(err, records, kindChanges, kindCertificate) || !waltest.Excused(unreadable, records, kindChanges, kindCertificate) {
 				t.Fatalf("opening: %v; reading: %v", err, unreadable)
 			}
@@ -125,7 +125,7 @@ func FuzzProgress(f *testing.F) {
 				t.Fatal(err)
 			}
 			r := newResync(spans, 0, true)
-			r.meter.add(tally{base: 100})
+			r.meter.add(tally{All: amount{1, 10}, Files: 100})
 			if share := r.progress(node.Second).Share; !(share >= 0 && share < 1) {
 				t.Errorf("%q leave a share of %g", spans, share)
 			}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"maps"
+	"sync/atomic"
 
 	"ledgerline/internal/core/disk"
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
 )
@@ -17,8 +19,21 @@ type recovered struct {
 	missing        []span
 	oldest, newest uint64
 	keptAfter      uint64
+	hasUnread      bool
 	applied        uint64
 	offChain       []byte
+	copied         tally
+	opening        opening
+}
+
+// opening counts the checkpoints that the storing worker applies again, for the actor to read meanwhile.
+type opening struct{ replayed, toReplay atomic.Uint32 }
+
+func (o *opening) describe(since node.Ticks) *wire.Opening {
+	if o == nil {
+		return nil
+	}
+	return &wire.Opening{Seconds: uint32(since / node.Second), Replayed: o.replayed.Load(), ToReplay: o.toReplay.Load()}
 }
 
 // recover opens the store and mends it. Its files may each be at a different
@@ -26,25 +41,31 @@ type recovered struct {
 // runs out too soon, the rest is fetched like any other.
 func (mgr *Manager) recover(imported bool) {
 	var found recovered
+	mgr.opening = &found.opening
 	if imported {
 		mgr.onStore(mgr.plantSeed, nil)
 	}
 	// The checkpoint log is a job of its own, since a large store takes longer to open than a leader waits to be refuted.
 	var newest *wire.Certificate
 	mgr.onStore(func() (err error) {
-		mgr.checkpointLog, found.certificates, err = openCheckpointLog(mgr.env.Disk())
-		newest = newestOf(found.certificates)
+		mgr.checkpointLog, err = openCheckpointLog(mgr.env.Disk())
+		newest = newestOf(mgr.checkpointLog.unclaimed)
 		return err
 	}, func() {
 		mgr.foundInLog = newest
 		mgr.logRead = true
 	})
 	mgr.onStore(func() (err error) {
-		if err := checkRules(found.certificates); err != nil {
+		if err := checkRules(mgr.checkpointLog.unclaimed); err != nil {
 			return err
 		}
 		if found.missing, err = readMissing(mgr.env.Disk()); err != nil {
 			return err
+		}
+		if len(found.missing) > 0 {
+			if found.copied, err = readTally(mgr.env.Disk()); err != nil {
+				return err
+			}
 		}
 		found.offChain, err = disk.ReadFile(mgr.env.Disk(), offChainFile)
 		if err != nil {
@@ -54,16 +75,23 @@ func (mgr *Manager) recover(imported bool) {
 			return err
 		}
 		found.oldest, found.newest = mgr.store.Marks()
+		for !mgr.checkpointLog.isReadBackTo(found.oldest) {
+			if err := mgr.checkpointLog.readOlder(); err != nil {
+				return err
+			}
+		}
 		return mgr.reapply(&found)
 	}, func() {
+		mgr.hasUnread, mgr.opening = found.hasUnread, nil
 		mgr.certificates, mgr.held, mgr.keptAfter = found.certificates, found.held, found.keptAfter
 		mgr.oldest, mgr.tornUntil, mgr.auditAfter = found.oldest, found.newest, mgr.view.GetCertified()
 		mgr.logged, mgr.queued, mgr.applied, mgr.ready = found.applied, found.applied, found.applied, true
 		mgr.offChain = mgr.offChain || len(found.offChain) > 0
 		if len(found.missing) > 0 {
 			mgr.resync = newResync(found.missing, mgr.ticks, true)
+			mgr.resync.meter = newMeter(found.copied, mgr.ticks)
 		}
-		mgr.env.Log().Info("store opened", "from", found.oldest, "through", mgr.applied, "rebuilding", mgr.resync != nil)
+		mgr.env.Log().Info("store opened", "from", found.oldest, "through", mgr.applied, "rebuilding", mgr.resync != nil, "took", mgr.ticks.Duration())
 	})
 }
 
@@ -78,8 +106,10 @@ func newestOf(certificates map[uint64]*wire.Certificate) (newest *wire.Certifica
 }
 
 func (mgr *Manager) reapply(found *recovered) error {
+	found.certificates = maps.Clone(mgr.checkpointLog.unclaimed)
 	found.held = map[uint64]*held{}
 	found.applied = found.oldest
+	found.opening.toReplay.Store(uint32(max(newestOf(found.certificates).GetNumber(), found.oldest) - found.oldest))
 	for number := found.oldest + 1; ; number++ {
 		changes, ok := mgr.checkpointLog.get(number)
 		if !ok {
@@ -95,17 +125,15 @@ func (mgr *Manager) reapply(found *recovered) error {
 			return err
 		}
 		found.applied = number
+		found.opening.replayed.Add(1)
 	}
-	// Older checkpoints are checked against their certificates when they are served.
-	for found.keptAfter = found.oldest; found.keptAfter > 0; found.keptAfter-- {
-		at, ok := mgr.checkpointLog.changes[found.keptAfter]
-		c := found.certificates[found.keptAfter]
-		if !ok || len(c.GetDigest()) != sha256.Size {
-			break
-		}
-		found.held[found.keptAfter] = &held{digest: wire.Digest(c.Digest), size: at.Size() - logHeader, inLog: true}
+	found.keptAfter = found.oldest
+	for _, c := range mgr.checkpointLog.claimThrough(found.oldest) {
+		found.held[c.Number] = c.held
+		found.keptAfter--
 	}
+	found.hasUnread = !mgr.checkpointLog.isReadBackTo(found.keptAfter)
 	maps.DeleteFunc(found.certificates, func(number uint64, _ *wire.Certificate) bool { return number < found.keptAfter })
-	maps.DeleteFunc(mgr.checkpointLog.changes, func(number uint64, _ wal.Location) bool { return found.held[number] == nil })
+	maps.DeleteFunc(mgr.checkpointLog.changes, func(number uint64, _ wal.Location) bool { return number > found.keptAfter && found.held[number] == nil })
 	return nil
 }

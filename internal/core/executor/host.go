@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/variant"
 )
@@ -18,12 +19,6 @@ import (
 const (
 	// statusTicks is the longest time between two statuses.
 	statusTicks = node.Tenth / 2
-	// shrinkTicks is the time between the steps in which the journal's surplus files go. Trims alone are too far apart.
-	shrinkTicks = node.Tenth
-	// Every hurryFiles surplus files add that pace once more, since a long wait for a trim leaves any number of
-	// them. Steps are still leastShrinkTicks apart, so that freeing takes no more than a tenth of the disk's time.
-	hurryFiles       = 8
-	leastShrinkTicks = shrinkTicks / 10
 	// leaderlessTicks is how long a leader may be silent before the rounds that it
 	// has sent, but that have not arrived, are refused.
 	leaderlessTicks = 8 * node.Tenth
@@ -35,6 +30,8 @@ type Host struct {
 	cell  *node.Cell
 	ticks node.Ticks
 	view  *wire.View
+	// gateways are the cell's, with those that have been added since this node started.
+	gateways []string
 	// silence is how long the leader has been silent.
 	silence node.Ticks
 
@@ -64,7 +61,7 @@ type Host struct {
 // New returns a host that is opening its store and journal in the background.
 func New(env node.Env, cell *node.Cell, open func() (variant.Store, error)) (node.Actor, error) {
 	h := &Host{
-		env: env, cell: cell, manager: checkpoint.New(env, cell, open),
+		env: env, cell: cell, gateways: slices.Clone(cell.Gateways), manager: checkpoint.New(env, cell, open),
 		executing: env.NewWorker("execute"), journaling: env.NewWorker("journal"),
 	}
 	for i := range h.preparers {
@@ -172,6 +169,9 @@ func (h *Host) tellLeader(m *wire.Message) { h.env.Send(h.view.Leader, m) }
 // Link implements node.Actor.
 func (h *Host) Link(peer *node.Peer, up bool) {
 	h.manager.Link(peer, up)
+	if peer.Kind == node.Gateway && !slices.Contains(h.gateways, peer.ID) {
+		h.gateways = append(h.gateways, peer.ID)
+	}
 	if up && peer.Kind == node.Gateway && h.seat != nil {
 		h.seat.greetGateway(peer.ID)
 	}
@@ -193,8 +193,7 @@ func (h *Host) Tick() {
 	if h.silence++; h.silence == leaderlessTicks {
 		h.resubscribe()
 	}
-	pause := max(leastShrinkTicks, shrinkTicks/node.Ticks(1+h.surplus/hurryFiles))
-	if h.surplus > 0 && h.ticks%pause == 0 {
+	if h.surplus > 0 && h.ticks%wal.ShrinkPause(h.surplus) == 0 {
 		h.tidyJournal(h.journal.log.Shrink)
 	}
 	h.manager.Tick()

@@ -23,7 +23,7 @@ func (s *seat) notify(step *step) {
 }
 
 func (s *seat) tellGateways(m *wire.Message) {
-	for _, gateway := range s.cell.Gateways {
+	for _, gateway := range s.gateways {
 		s.env.Send(gateway, m)
 	}
 }

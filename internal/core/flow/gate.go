@@ -61,16 +61,21 @@ type Gate struct {
 	progress            Progress
 	window              window
 	floor               floor
+	usage               usage
 	// measured is set once the window has had time to grow.
 	measured bool
 	// These say that work has waited for the window, or for an executor that trails, since the last tick.
 	full, braked, urgentBraked bool
 	// slowestDone is all the weight that the slowest has done, and slowestPace its recent mean in a tick.
 	slowestDone, slowestPace float64
+	// meanOmission is OldestOmission over about the last second.
+	meanOmission float64
 	// pressedAt is when each gateway last had calls waiting for its part of the budget.
 	pressedAt map[string]node.Ticks
-	// These are when anything was last refused or came close to it, and when a renewal last was.
-	hurtAt, renewalRefusedAt node.Ticks
+	// hurtAt is when anything was last refused, or came close to it.
+	hurtAt node.Ticks
+	// owedUntil is when lease time may run again, after a renewal was refused.
+	owedUntil node.Ticks
 }
 
 // bundles is a queue, oldest first, with the sum of its weights.
@@ -101,10 +106,7 @@ func (q *bundles) aheadOf(other *bundles) float64 {
 
 // NewGate returns the gate of a new leader, whose cell is rated for so many operations a second.
 func NewGate(ratedLoad int) *Gate {
-	return &Gate{
-		floor: newFloor(ratedLoad), pressedAt: map[string]node.Ticks{},
-		hurtAt: -newsTicks, renewalRefusedAt: -newsTicks,
-	}
+	return &Gate{floor: newFloor(ratedLoad), pressedAt: map[string]node.Ticks{}, hurtAt: -newsTicks}
 }
 
 // Admit reports whether a bundle may wait to be ordered, and if so keeps it.
@@ -248,10 +250,10 @@ func (g *Gate) trailsUrgent(seats Backlogs) bool {
 }
 
 func (g *Gate) isAnyBehind(seats Backlogs) bool {
-	allowed := max(g.inHand(seats)+g.slowestPace*float64(g.window.delay+trailTicks), g.window.least())
-	if g.floor.shortfall > 0 && g.floor.shortfall < restTicks {
-		allowed = g.window.least()
-	}
+	// The leeway is for hiccups. One that always lags has less, or it would owe for too long, which shows too late to steer by.
+	leeway := max(float64(trailTicks)-2*g.meanOmission, 0)
+	// This must not shrink as the two fastest run dry, or each wait would feed on itself, and end in a burst.
+	allowed := max(g.slowestPace*(float64(g.window.length())+leeway), g.inHand(seats), leastWindow)
 	return float64(seats.Slowest+g.unreleased) > allowed || g.progress.OldestOmission > trailOmission || g.progress.SlowestStore > trailStoreLag
 }
 
@@ -265,7 +267,7 @@ func (g *Gate) Hear(gateway string, demand *wire.Demand) {
 		g.hurtAt = g.now
 	}
 	if demand.RefusesRenewals {
-		g.renewalRefusedAt = g.now
+		g.owedUntil = max(g.owedUntil, g.now+newsTicks)
 	}
 	// Or each election would lend a liar another ten seconds.
 	g.floor.borrowed = max(g.floor.borrowed, float64(demand.BorrowedTicks))
@@ -286,7 +288,7 @@ func (g *Gate) Tick(seats Backlogs, progress Progress) (refused []*wire.Bundle) 
 		for !q.empty() && g.now-q.first().at > MaxWait {
 			refused = append(refused, q.take())
 			if q == &g.urgent {
-				g.renewalRefusedAt = g.now
+				g.owedUntil = g.now + patienceTicks + newsTicks // as after a refusal at a gateway
 			}
 		}
 		if !q.empty() && g.now-q.first().at > hurtTicks {
@@ -294,7 +296,8 @@ func (g *Gate) Tick(seats Backlogs, progress Progress) (refused []*wire.Bundle) 
 		}
 	}
 	g.floor.followUrgent(progress, g.urgentBraked)
-	g.floor.tick(&g.window, progress, g.trails(seats), g.braked, hurt)
+	g.floor.tick(&g.window, progress, g.bearable(seats), g.trails(seats), g.braked, hurt)
+	g.followUsage()
 	g.full, g.braked, g.urgentBraked = false, false, false
 	return refused
 }
@@ -303,6 +306,13 @@ func (g *Gate) followSlowest(seats Backlogs) {
 	done := max(float64(g.ordered-g.unreleased)-float64(seats.Slowest), g.slowestDone)
 	g.slowestPace += (done - g.slowestDone - g.slowestPace) / float64(max(trailOmission, g.window.delay))
 	g.slowestDone = done
+	g.meanOmission += (float64(g.progress.OldestOmission) - g.meanOmission) / float64(node.Second)
+}
+
+// bearable is most of the slowest executor's own pace. The rest lets it catch up, and is more the further it is behind.
+func (g *Gate) bearable(seats Backlogs) float64 {
+	arrears := max(float64(seats.Slowest)-float64(seats.Second), g.slowestPace*float64(max(g.progress.OldestOmission, trailOmission)))
+	return g.slowestPace - arrears/float64(catchUpTicks)
 }
 
 func (g *Gate) queues() [3]*bundles { return [...]*bundles{&g.urgent, &g.writes, &g.reads} }
@@ -316,7 +326,7 @@ func (g *Gate) WantsRound() bool { return g.window.stage == awaitingRound }
 // AdmitsRenewals reports whether renewals and keepalives are getting through, here and at every gateway.
 func (g *Gate) AdmitsRenewals() bool {
 	delayed := !g.urgent.empty() && g.now-g.urgent.first().at > hurtTicks
-	return !delayed && g.now-g.renewalRefusedAt >= newsTicks
+	return !delayed && g.now >= g.owedUntil
 }
 
 // Waits reports whether the cell is full, and so waits for an executor that trails.
@@ -329,7 +339,7 @@ func (g *Gate) Starved() bool { return g.floor.sinceShortfall < lingerTicks }
 func (g *Gate) Budget() *wire.Budget {
 	budget := &wire.Budget{
 		Full: g.window.isLimiting(), CommitMs: uint32(g.window.commit * float64(node.Tick/time.Millisecond)),
-		BorrowedTicks: uint32(g.floor.borrowed), UsedPercent: g.window.usedPercent(g.floor.rated()),
+		BorrowedTicks: uint32(g.floor.borrowed), UsedPercent: g.usedPercent(),
 	}
 	for _, at := range g.pressedAt {
 		if g.now-at < newsTicks {

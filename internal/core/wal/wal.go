@@ -20,18 +20,29 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 
 	"ledgerline/internal/core/disk"
+	"ledgerline/internal/core/node"
 )
 
 // Spare files beyond maxSpares are removed, but a step at each trim. A disk that
 // is told of freed blocks keeps every sync waiting, a millisecond for each megabyte.
 const (
-	maxSpares       = 8
-	stepsPerRemoval = 16
+	maxSpares        = 8
+	stepsPerRemoval  = 16
+	maxRemovedAtOnce = 64
 )
+
+// ShrinkPause is the time to leave between two calls of Shrink. Trims alone are too far apart.
+func ShrinkPause(surplus int) node.Ticks {
+	// Every hurryFiles surplus files add the usual pace once more, since a long wait for a trim leaves any number of
+	// them. Steps are still leastTicks apart, so that freeing takes no more than a tenth of the disk's time.
+	const usualTicks, leastTicks, hurryFiles = node.Tenth, node.Tenth / 10, 8
+	return max(leastTicks, usualTicks/node.Ticks(1+surplus/hurryFiles))
+}
 
 // stepsPerFilling is in how many steps a new file is filled with zeros, ahead of its records.
 const stepsPerFilling = 32
@@ -53,6 +64,8 @@ type Log struct {
 	// segments are the live ones and spares the trimmed, both oldest first.
 	segments []*segment
 	spares   []*segment
+	// unread counts the oldest segments, of which only the headers have been read.
+	unread int
 	// buffer holds the last segment's bytes that are not yet written.
 	buffer []byte
 	// trimmed is set by the first Trim. Until then a spare may hold records that
@@ -60,6 +73,7 @@ type Log struct {
 	trimmed bool
 	// checked is the index of the segment that checkNames last looked at.
 	checked int
+	syncs   int
 	// failure is that of a write or a sync. No later sync would make up for it.
 	failure error
 }
@@ -67,8 +81,17 @@ type Log struct {
 // Open reads the log in dir, calls visit for each record, and readies the log
 // for appending. The record is valid only during the call.
 func Open(fs disk.FS, dir string, visit func(Location, []byte) error) (*Log, error) {
+	return OpenRecent(fs, dir, math.MaxInt, visit)
+}
+
+// OpenRecent is Open for a log that may be too long to read at once. It visits
+// only the records of so many of the newest segments, and leaves the rest to ReadOlder.
+func OpenRecent(fs disk.FS, dir string, segments int, visit func(Location, []byte) error) (*Log, error) {
 	l := &Log{fs: fs, dir: dir}
-	tail, err := l.load(visit)
+	tail, err := l.load(segments, visit)
+	if err == nil {
+		err = l.releaseTail()
+	}
 	// What has been read counts as durable from now on. It may be only in the page
 	// cache, where a failed sync leaves pages that no sync writes unless they are written
 	// again. Earlier segments were synced before the last one began. Nothing is ever
@@ -87,7 +110,7 @@ func Open(fs disk.FS, dir string, visit func(Location, []byte) error) (*Log, err
 // Read calls visit for each record of the log in dir, and changes nothing.
 func Read(fs disk.FS, dir string, visit func(Location, []byte) error) error {
 	l := &Log{fs: fs, dir: dir}
-	_, err := l.load(visit)
+	_, err := l.load(math.MaxInt, visit)
 	return errors.Join(err, l.Close())
 }
 
@@ -96,7 +119,7 @@ func (l *Log) FirstSegment() uint64 { return l.segments[0].number }
 
 // Append adds a record made of the parts. It is durable after Sync.
 func (l *Log) Append(parts ...[]byte) (Location, error) {
-	if l.last().size >= l.fs.SegmentBytes() {
+	if l.last().size >= l.fs.SegmentBytes() || l.outgrowsRoom(parts) {
 		if err := l.startSegment(); err != nil {
 			return Location{}, err
 		}
@@ -145,6 +168,10 @@ func (l *Log) Sync() error {
 		return err
 	}
 	l.failure = cmp.Or(l.last().file.Sync(), l.checkNames())
+	l.syncs++
+	if l.syncs%syncsPerHold == 0 {
+		l.hold()
+	}
 	return l.failure
 }
 
@@ -191,12 +218,14 @@ func (l *Log) Trim(before uint64) error {
 	for len(l.segments) > 1 && l.segments[0].number < before {
 		l.spares = append(l.spares, l.segments[0])
 		l.segments = l.segments[1:]
+		l.unread = max(l.unread-1, 0)
 	}
 	if l.trimmed {
 		return l.Shrink()
 	}
 	// Each Open adds a file, so even a log that is never open for long must not keep them.
-	for l.trimmed = true; len(l.spares) > maxSpares; {
+	l.trimmed = true
+	for range min(l.Surplus(), maxRemovedAtOnce) {
 		if err := l.removeSpare(); err != nil {
 			return err
 		}
@@ -222,6 +251,7 @@ func (l *Log) Shrink() error {
 		return err
 	}
 	if size -= l.fs.SegmentBytes() / stepsPerRemoval; size > 0 {
+		l.spares[0].held = false
 		return l.spares[0].file.Truncate(size)
 	}
 	return l.removeSpare()
@@ -264,6 +294,7 @@ func (l *Log) startSegment() error {
 	s.header, s.size = next.keyed(), headerBytes
 	l.segments = append(l.segments, s)
 	l.buffer = s.header.append(l.buffer)
+	l.hold()
 	return nil
 }
 
@@ -273,9 +304,17 @@ func (l *Log) takeFile() (*segment, error) {
 		l.spares = slices.Delete(l.spares, i, i+1)
 		return s, nil
 	}
+	return l.newFile()
+}
+
+func (l *Log) newFile() (*segment, error) {
+	taken := map[string]bool{}
+	for _, s := range slices.Concat(l.spares, l.segments) {
+		taken[s.name] = true
+	}
 	for slot := 0; ; slot++ {
 		name := path.Join(l.dir, fmt.Sprintf("%04d.log", slot))
-		if !slices.ContainsFunc(slices.Concat(l.spares, l.segments), func(s *segment) bool { return s.name == name }) {
+		if !taken[name] {
 			file, err := l.fs.Open(name)
 			return &segment{name: name, file: file}, err
 		}
@@ -284,7 +323,9 @@ func (l *Log) takeFile() (*segment, error) {
 
 // reusable returns the index of the spare to use next, or -1.
 func (l *Log) reusable() int {
-	switch {
+	switch held := l.heldSpare(); {
+	case held >= 0:
+		return held
 	case !l.trimmed:
 		return slices.IndexFunc(l.spares, func(s *segment) bool { return s.empty })
 	case l.Surplus() > 0:

@@ -1,6 +1,9 @@
 package wire
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // ShortOfSpace returns the nodes whose disks are down to their reserve, if the cell must stop growing for them.
 func (v *View) ShortOfSpace() []string { return v.lacking((*Process).GetShortOfSpace) }
@@ -26,3 +29,35 @@ func (v *View) lacking(lacks func(*Process) bool) (short []string) {
 	}
 	return short
 }
+
+// RoomBytes returns how much the median executor's disk has free beyond its reserve, so that no one variant or machine decides.
+func (v *View) RoomBytes() (bytes uint64, known bool) {
+	var rooms []uint64
+	for _, m := range v.GetMembers() {
+		if m.Variant != "" && m.Process != nil && m.Process.RoomBytes != nil {
+			rooms = append(rooms, *m.Process.RoomBytes+v.keptOn(m.Process.Machine))
+		}
+	}
+	if len(rooms) == 0 {
+		return 0, false
+	}
+	slices.Sort(rooms)
+	return rooms[(len(rooms)-1)/2], true
+}
+
+// keptOn is the size of a machine's kept checkpoints, which give way to users. No executor is believed beyond what it may keep.
+func (v *View) keptOn(machine string) (bytes uint64) {
+	for _, m := range v.Members {
+		if m.Process.GetMachine() == machine {
+			bytes += min(m.Status.GetKeptBytes(), m.Process.GetKeepBytes())
+		}
+	}
+	return bytes
+}
+
+// Checkpoints are kept for a copy that lags: at least MinKept, and then as many as the disks have room for. Their
+// certificates are in the monitors' snapshot, which must fit in one message, so there are no more than MaxKept.
+const (
+	MinKept = 40
+	MaxKept = 32768
+)

@@ -20,11 +20,13 @@ type batch struct {
 }
 
 type batched struct {
-	tag        uint64
-	op         meta.Op
-	weight     meta.Weight
-	start, end int // in calls
-	caching    *cacheUse
+	tag uint64
+	op  meta.Op
+	// mayNeedVoucher is for withVoucher.
+	mayNeedVoucher bool
+	weight         meta.Weight
+	start, end     int // in calls
+	caching        *cacheUse
 }
 
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
@@ -52,6 +54,7 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 	}
 	op, weight := decoded.Op, decoded.Weight()
 	caching := cacheUseOf(&decoded.Request)
+	mayNeedVoucher := b.pipeline.gateway.cellIndex > 0 && topNameOf(&decoded.Request) != ""
 	prefix := decoded.Prefix
 	if !who.admin {
 		// A short backlink has whoever names the file by its number list all names with
@@ -69,7 +72,7 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 		return meta.Overloaded
 	}
 	b.calls = calls
-	b.requests = append(b.requests, batched{tag, op, weight, start, len(calls), caching})
+	b.requests = append(b.requests, batched{tag, op, mayNeedVoucher, weight, start, len(calls), caching})
 	return meta.OK
 }
 
@@ -83,9 +86,9 @@ func check(call []byte) (meta.Op, meta.Weight, error) {
 // checkInto is check for a caller who wants the decoded call, which shares the call's memory.
 func checkInto(decoded *meta.Call, call []byte) error {
 	err := decoded.Decode(unsafe.String(unsafe.SliceData(call), len(call)))
-	if err == nil && decoded.Name == meta.StoreXattr && !decoded.Op.IsRead() && !decoded.Caller.Admin {
+	if err == nil && (decoded.Name == meta.StoreXattr || decoded.Name == meta.HomesXattr) && !decoded.Op.IsRead() && !decoded.Caller.Admin {
 		// The root's mode would protect it only for as long as nobody changed that.
-		err = fmt.Errorf("%w: only an administrator can name the store", meta.NotPermitted)
+		err = fmt.Errorf("%w: only an administrator can change %s", meta.NotPermitted, decoded.Name)
 	}
 	return err
 }
@@ -97,7 +100,11 @@ func (b *batch) submit() {
 		b.calls = nil
 	}
 	for i, r := range b.requests {
-		g.submit(who, voter.Request{Op: r.op, Weight: r.weight, Call: calls[r.start:r.end], To: b, Tag: uint64(i)})
+		request := voter.Request{Op: r.op, Weight: r.weight, Call: calls[r.start:r.end], To: b, Tag: uint64(i)}
+		if r.mayNeedVoucher {
+			request.To = g.withVoucher(who, request)
+		}
+		g.submit(who, request)
 	}
 }
 

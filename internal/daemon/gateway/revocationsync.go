@@ -3,7 +3,6 @@ package gateway
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -66,17 +65,16 @@ func (g *gateway) serveList(conn net.Conn) {
 
 // followFirstCell returns when ctx ends, or at once in the first cell itself.
 func (g *gateway) followFirstCell(ctx context.Context, setting *Setting) {
-	if len(g.cells) < 2 {
+	if len(g.cells()) < 2 {
 		return
 	}
-	first := strings.Fields(g.cells[0])
+	first := strings.Fields(g.cells()[0])
 	if first[0] == setting.Cell {
 		return
 	}
-	dialer := &tls.Dialer{NetDialer: &net.Dialer{Timeout: listPatience}, Config: setting.Credentials.ClientConfig(first[0])}
-	dialer.Config.NextProtos = []string{listProtocol}
-	addresses := first[1:]
+	dialer := g.sisterDialer(first[0], listProtocol)
 	for turn := 0; ; turn++ {
+		addresses := strings.Fields(g.cells()[0])[1:]
 		conn, err := dialer.DialContext(ctx, "tcp", addresses[turn%len(addresses)])
 		if err == nil {
 			g.followList(ctx, conn)

@@ -42,7 +42,7 @@ func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellSta
 	if err != nil {
 		return nil, err
 	}
-	status := &api.CellStatus{Gateway: s.id, Stale: !heard.fresh, CellsAnnounced: uint32(len(s.cells)), Traffic: trafficOf(&heard.traffic)}
+	status := &api.CellStatus{Gateway: s.id, Stale: !heard.fresh, CellsAnnounced: uint32(len(s.cells())), Traffic: trafficOf(&heard.traffic)}
 	status.NotAnswering = !answers
 	if heard.view != nil {
 		heard.describe(status, identityOf(ctx).admin)
@@ -68,6 +68,9 @@ func (p picture) describe(s *api.CellStatus, admin bool) {
 	s.WallTime, s.LeaseTimeMs, s.Counters = timestamp(v.WallTime), v.LeaseTime, countersOf(v.Counters)
 	s.LostBelow = v.LostBelow
 	s.LoadPercent = v.Budget.GetUsedPercent()
+	if room, known := v.RoomBytes(); known {
+		s.RoomBytes = &room
+	}
 	s.Rules = v.Rules
 	s.AttestedRules = v.AttestedRules
 	for _, member := range v.Members {
@@ -104,7 +107,10 @@ func nodeOf(m *wire.Member, admin bool) *api.Node {
 		Incarnation: m.Process.GetIncarnation(), Outdated: m.Process.GetOutdated(), LagMs: m.LagMs, Checkpoint: m.Status.GetApplied(),
 		KeySeries: m.Process.GetKeySeries(), OldestSeries: m.Process.GetOldestSeries(),
 		Release: m.Process.GetRelease(), NewestRules: m.Process.GetNewestRules(),
-		Owes: m.Owes, Challenges: m.Challenges,
+		Owes: m.Owes, Challenges: m.Challenges, Store: m.Store(),
+	}
+	if o := m.Status.GetOpening(); o != nil {
+		n.Opening = &api.Opening{Seconds: o.Seconds, Replayed: o.Replayed, ToReplay: o.ToReplay}
 	}
 	if p := m.Process; p != nil && admin {
 		n.Machine, n.Pid, n.Dir, n.MetricsAddress, n.Unconfined = p.Machine, p.Pid, p.Dir, p.MetricsAddress, p.Unconfined

@@ -68,11 +68,14 @@ type supervisor struct {
 type state struct {
 	pid                           int
 	instance, exited, incarnation uint64
+	roomBytes                     *uint64 // nil until it has been gauged
 	shortOfSpace, nearlyFull      bool
-	damaged                       bool
-	decommissioned, terminated    uint64
-	unconfined                    []string
-	setAside, waiting             string
+	// keepBytes is nil until the disk has been measured. Nothing is to be given up before that.
+	keepBytes                  *uint64
+	damaged                    bool
+	decommissioned, terminated uint64
+	unconfined                 []string
+	setAside, waiting          string
 
 	// build and cells are what the instance began with. renewed is the last instance whose turn came.
 	build    build
@@ -134,7 +137,8 @@ func (sv *supervisor) describe() *wire.Process {
 		Id: sv.node.ID, Machine: sv.node.Machine, Dir: string(sv.folder), MetricsAddress: sv.node.Metrics,
 		Pid: uint32(s.pid), Instance: s.instance, Exited: s.exited, Incarnation: s.incarnation, Damaged: s.damaged,
 		Site: sv.group.config.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated, Unconfined: s.unconfined,
-		SetAside: s.setAside, Waiting: s.waiting, ShortOfSpace: s.shortOfSpace, NearlyFull: s.nearlyFull,
+		SetAside: s.setAside, Waiting: s.waiting, ShortOfSpace: s.shortOfSpace, NearlyFull: s.nearlyFull, RoomBytes: s.roomBytes,
+		KeepBytes: cmp.Or(s.keepBytes, new(uint64(maxKeepBytes))),
 		KeySeries: series.Newest, OldestSeries: series.Oldest,
 		Release: s.build.program.stamp.Name, NewestRules: uint32(s.attestedRules()), Unfit: s.versions.unfit(),
 	}
@@ -155,6 +159,7 @@ func (sv *supervisor) begin(ctx context.Context) {
 	running.Go(func() { sv.run(ctx) })
 	if sv.node.Kind == node.Executor {
 		running.Go(func() { sv.dispose(ctx) })
+		running.Go(func() { sv.allot(ctx) })
 	}
 	if sv.node.Kind != node.Gateway {
 		running.Go(func() { sv.gauge(ctx) })

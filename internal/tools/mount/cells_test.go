@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"ledgerline/blob"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -129,4 +130,44 @@ func TestAHolderOfALockReachesACellWhoseRootSheCannotRead(t *testing.T) {
 	m := r.mountAs(gatewaytest.User, 0)
 	r.holds(m.path("f"), "text")
 	r.expectAHolderServed(m)
+}
+
+func TestAMountKeepsItsLocksAndOpenFilesInTheOtherCells(t *testing.T) {
+	r := newRig(t)
+	r.addVolume()
+	here, there := r.mount(), r.mount()
+	lost, kept, nameless := r.open(here.path("lock")), r.open(here.path("v/lock")), r.open(here.path("v/scratch"))
+	r.ok(os.Remove(nameless.Name()))
+	r.ok(flock(lost, unix.LOCK_EX))
+	r.ok(flock(kept, unix.LOCK_EX))
+
+	l := here.leases(lost)[0]
+	r.endSession(here)
+	l.session.KeepAliveNow(0)
+	<-l.lost
+	r.want(here.write("f", "unguarded"), unix.EIO)
+	r.want(flock(lost, unix.LOCK_UN), unix.EIO)
+
+	r.ok(flock(lost, unix.LOCK_EX))
+	r.ok(here.write("f", "guarded"))
+	r.want(flock(r.open(there.path("v/lock")), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+	must(nameless.WriteString("text"))
+	r.ok(nameless.Sync())
+	r.ok(flock(kept, unix.LOCK_UN))
+}
+
+func TestAMountStartsWithoutTheFirstCell(t *testing.T) {
+	r := newRig(t)
+	r.addVolume()
+	r.ok(blob.Resume(t.Context(), r.client))
+	must(must(r.client.OpenSession(t.Context(), time.Minute)).Chmod(t.Context(), "/v", 0o777))
+	r.cell.Gateways[0].Kill()
+	for _, caller := range []meta.Caller{gatewaytest.Admin, gatewaytest.User} {
+		c := r.dial(caller)
+		r.store = must(blob.Open(t.Context(), c, ""))
+		m := r.mountWith(c, 0)
+		r.ok(flock(r.open(m.path("v/lock of "+caller.Name)), unix.LOCK_EX))
+		r.ok(m.write("v/"+caller.Name, "text"))
+		r.holds(m.path("v/root"), "text")
+	}
 }

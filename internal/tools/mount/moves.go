@@ -21,6 +21,15 @@ type movePosition struct{ leap, sequence uint64 }
 
 // catchUp makes a suspect of each known directory that a cell has moved before this call.
 func (m *moveReader) catchUp(cell int) error {
+	forgettings := m.tree.forgettings.Load()
+	err := m.read(cell)
+	if err == nil {
+		m.tree.dropForgotten(cell, forgettings)
+	}
+	return err
+}
+
+func (m *moveReader) read(cell int) error {
 	stored, isKnown := m.positions.Load(cell)
 	at, _ := stored.(movePosition)
 	request := meta.Request{Op: meta.OpMoves, At: meta.InCell(cell, meta.MaxNumber), Limit: fewMoves}
@@ -28,7 +37,7 @@ func (m *moveReader) catchUp(cell int) error {
 		request.Cursor = at.sequence
 		reply, err := m.cell.do(&request)
 		if errors.Is(err, meta.Invalid) { // before Rules6 there is no list
-			m.tree.suspectAll(cell)
+			m.tree.suspectAll(cell, false)
 			return nil
 		}
 		if err != nil {
@@ -37,7 +46,7 @@ func (m *moveReader) catchUp(cell int) error {
 		moves := reply.Moves
 		listed := uint64(len(moves.Directories))
 		if !isKnown || moves.Leap != at.leap || listed == 0 && moves.Count != at.sequence {
-			m.tree.suspectAll(cell)
+			m.tree.suspectAll(cell, isKnown || moves.Count > 0)
 			at = movePosition{moves.Leap, moves.Count}
 		} else {
 			m.tree.suspect(moves.Directories)

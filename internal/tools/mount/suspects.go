@@ -1,7 +1,7 @@
 package mount
 
 import (
-	"maps"
+	"iter"
 	"slices"
 
 	"ledgerline/meta"
@@ -18,96 +18,97 @@ type climb struct {
 	suspicion uint64
 }
 
-// inquiry is a check of the ways up to one directory.
-type inquiry struct {
-	directory uint64
-	// vanished has the climbs that were mended during the inquiry. Its caller may have taken one before that.
-	vanished map[climb]bool
-}
-
 func (t *kernelTree) suspectLocked(directory uint64) {
 	t.suspicions++
 	t.suspects[directory] = t.suspicions
 }
 
-// suspect ignores the directories that the kernel does not know.
+// suspect takes a part of the list of moves.
 func (t *kernelTree) suspect(directories []uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, directory := range directories {
 		if _, known := t.places[directory]; known {
 			t.suspectLocked(directory)
+			t.listed[directory] = true
+		} else {
+			t.listedUnknown.put(directory, true)
 		}
 	}
 }
 
-func (t *kernelTree) suspectAll(cell int) {
+// suspectAll is for a cell that has no list of moves, or some of whose moves were missed.
+func (t *kernelTree) suspectAll(cell int, missed bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for directory := range t.places {
 		if meta.CellOf(directory) == cell {
 			t.suspectLocked(directory)
+			t.listed[directory] = t.listed[directory] || missed
 		}
 	}
+}
+
+func (t *kernelTree) isListed(directory uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.listed[directory]
 }
 
 // clear ends the suspicion with which a climb was found, unless there has been another since.
 func (t *kernelTree) clear(c climb) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.clearLocked(c)
+}
+
+func (t *kernelTree) clearLocked(c climb) {
 	if t.suspects[c.from] == c.suspicion {
 		delete(t.suspects, c.from)
+		delete(t.listed, c.from)
 	}
 }
 
-func (t *kernelTree) beginInquiry(directory uint64) *inquiry {
+// giveUp takes note that the kernel takes no more steps from where a climb begins. The other arguments are for stragglers.expect.
+func (t *kernelTree) giveUp(c climb, threads map[uint32]bool, barrier uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	i := &inquiry{directory, map[climb]bool{}}
-	t.inquiries[i] = true
-	return i
-}
-
-func (t *kernelTree) endInquiry(i *inquiry) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	delete(t.inquiries, i)
-}
-
-// climbs returns the ways up from the suspects, those that have vanished included.
-func (t *kernelTree) climbs(i *inquiry) []climb {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slices.AppendSeq(t.climbsTo(i.directory), maps.Keys(i.vanished))
-}
-
-// hasVanished reports whether a way up from the same directory was mended during an inquiry.
-func (t *kernelTree) hasVanished(i *inquiry, c climb) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for other := range i.vanished {
-		if other.from == c.from {
-			return true
-		}
+	var above []uint64
+	for _, level := range t.levelsAbove(c.from) {
+		above = append(above, level...)
 	}
-	return false
+	t.stragglers.expect(above, threads, barrier)
+	t.clearLocked(c)
 }
 
-// climbsTo needs mu.
+// climbsTo returns the ways up from the suspects to a directory.
 func (t *kernelTree) climbsTo(directory uint64) (climbs []climb) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	for from, suspicion := range t.suspects {
-		level := []uint64{from}
-		for steps := 1; steps <= meta.MaxSteps && len(level) > 0; steps++ {
-			var above []uint64
-			for _, child := range level {
-				above = append(above, t.parentsOf(child)...)
-			}
-			slices.Sort(above)
-			level = slices.Compact(above)
+		for steps, level := range t.levelsAbove(from) {
 			if slices.Contains(level, directory) {
 				climbs = append(climbs, climb{from, steps, suspicion})
 			}
 		}
 	}
 	return climbs
+}
+
+// levelsAbove yields the directories to which each number of steps up may lead the kernel. It needs mu.
+func (t *kernelTree) levelsAbove(from uint64) iter.Seq2[int, []uint64] {
+	return func(yield func(int, []uint64) bool) {
+		level := []uint64{from}
+		for steps := 1; steps <= meta.MaxSteps; steps++ {
+			var above []uint64
+			for _, child := range level {
+				above = append(above, t.parentsOf(child)...)
+			}
+			slices.Sort(above)
+			level = slices.Compact(above)
+			if len(level) == 0 || !yield(steps, level) {
+				return
+			}
+		}
+	}
 }

@@ -1,9 +1,11 @@
 package mount
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ledgerline/meta"
 )
@@ -25,13 +27,23 @@ type kernelTree struct {
 	// Each has the number of the latest suspicion, so that a check clears only one that is older than itself.
 	suspects   map[uint64]uint64
 	suspicions uint64
-	inquiries  map[*inquiry]bool
+	// listed are the suspects that the cell's list of moves has named, or may have in a part that was missed.
+	listed map[uint64]bool
+	// listedUnknown are those that it named while the kernel did not know them.
+	listedUnknown notes[uint64, bool]
+	// forgotten has the directories that are kept only because a call may have come up from one before the kernel forgot it.
+	// Each has the count of forgettings at that time.
+	forgotten   map[uint64]uint64
+	forgettings atomic.Uint64
+
+	stragglers *stragglers
 }
 
 func newKernelTree() *kernelTree {
 	return &kernelTree{
 		places: map[uint64]place{}, latest: map[place]uint64{}, former: map[uint64][]uint64{},
-		children: map[uint64]int{}, cells: map[int]int{}, suspects: map[uint64]uint64{}, inquiries: map[*inquiry]bool{},
+		children: map[uint64]int{}, cells: map[int]int{}, suspects: map[uint64]uint64{},
+		listed: map[uint64]bool{}, forgotten: map[uint64]uint64{}, stragglers: newStragglers(),
 	}
 }
 
@@ -39,37 +51,56 @@ func newKernelTree() *kernelTree {
 func (t *kernelTree) put(directory uint64, p place) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	former := slices.DeleteFunc(t.parentsOf(directory), func(parent uint64) bool { return parent == p.directory })
-	t.putLocked(directory, p, former...)
+	t.putLocked(directory, p, t.parentsOf(directory))
 }
 
-// confirm takes note that a process has entered a directory from a parent.
-func (t *kernelTree) confirm(directory, parent uint64) {
+// confirm takes note that a process has entered each of some directories from a parent, all the way from the root.
+// The other arguments are for stragglers.expect.
+func (t *kernelTree) confirm(parents map[uint64]uint64, threads map[uint32]bool, barrier uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.places[directory].directory != parent || len(t.former[directory]) == 0 {
-		return
+	var moved, mistaken []uint64
+	for directory, parent := range parents {
+		if t.places[directory].directory == parent && len(t.former[directory]) > 0 {
+			moved = append(moved, directory)
+			mistaken = append(mistaken, t.mistakenAbove(directory, parents)...)
+		}
 	}
-	for i := range t.inquiries {
-		for _, c := range t.climbsTo(i.directory) {
-			if len(t.former[c.from]) > 0 {
-				i.vanished[c] = true
+	t.stragglers.expect(mistaken, threads, barrier)
+	for _, directory := range moved {
+		t.count(directory, -1)
+		delete(t.former, directory)
+		t.count(directory, +1)
+	}
+}
+
+// mistakenAbove returns the directories to which a way up may lead the kernel, where some parents lead to another. It needs mu.
+func (t *kernelTree) mistakenAbove(from uint64, parents map[uint64]uint64) (mistaken []uint64) {
+	right := from
+	for _, level := range t.levelsAbove(from) {
+		right = cmp.Or(parents[right], meta.Root)
+		for _, directory := range level {
+			if directory != right {
+				mistaken = append(mistaken, directory)
 			}
 		}
 	}
-	t.count(directory, -1)
-	delete(t.former, directory)
-	t.count(directory, +1)
+	return mistaken
 }
 
-func (t *kernelTree) putLocked(directory uint64, p place, former ...uint64) {
+func (t *kernelTree) putLocked(directory uint64, p place, former []uint64) {
 	if directory == 0 {
 		return
 	}
+	former = slices.DeleteFunc(slices.Clone(former), func(parent uint64) bool { return parent == p.directory })
 	if t.places[directory].directory != p.directory {
 		t.suspectLocked(directory) // the reply may be older than a move that has been read already
 	}
+	if _, wasListed := t.listedUnknown.take(directory); wasListed {
+		t.listed[directory] = true
+	}
 	t.removeLocked(directory)
+	delete(t.forgotten, directory)
 	t.places[directory] = p
 	t.latest[p] = directory
 	if len(former) > 0 {
@@ -92,30 +123,65 @@ func addTo[K comparable](counts map[K]int, key K, change int) {
 	}
 }
 
-func (t *kernelTree) forget(directory uint64) {
+// forget leaves a guarded mount's directory to dropForgotten.
+func (t *kernelTree) forget(directory uint64, isGuarded bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if _, known := t.places[directory]; known && isGuarded {
+		t.forgotten[directory] = t.forgettings.Add(1)
+		t.vacate(directory)
+	} else {
+		t.dropLocked(directory)
+	}
+}
+
+// dropForgotten follows a reading of a cell's moves that began at some count of forgettings.
+func (t *kernelTree) dropForgotten(cell int, forgettings uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	isDue := func(directory uint64) bool {
+		count, isForgotten := t.forgotten[directory]
+		return isForgotten && count <= forgettings && meta.CellOf(directory) == cell && !t.listed[directory] && t.children[directory] == 0
+	}
+	for directory := range t.forgotten {
+		for isDue(directory) {
+			parent := t.places[directory].directory
+			t.dropLocked(directory)
+			directory = parent
+		}
+	}
+}
+
+func (t *kernelTree) dropLocked(directory uint64) {
 	t.removeLocked(directory)
+	delete(t.forgotten, directory)
 	delete(t.suspects, directory)
+	delete(t.listed, directory)
+	t.stragglers.forget(directory)
 }
 
 func (t *kernelTree) removeLocked(directory uint64) {
 	t.count(directory, -1)
-	if p := t.places[directory]; t.latest[p] == directory {
-		delete(t.latest, p)
-	}
+	t.vacate(directory)
 	delete(t.places, directory)
 	delete(t.former, directory)
 }
 
-// rename follows one that this mount has made.
+// vacate keeps a rename at a directory's place from being taken for its own. It needs mu.
+func (t *kernelTree) vacate(directory uint64) {
+	if p := t.places[directory]; t.latest[p] == directory {
+		delete(t.latest, p)
+	}
+}
+
+// rename follows one that this mount has made. What another client's move has left in doubt stays so until confirm.
 func (t *kernelTree) rename(from, to place, exchange bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	moved, other := t.latest[from], t.latest[to]
-	t.putLocked(moved, to)
+	t.putLocked(moved, to, t.former[moved])
 	if exchange {
-		t.putLocked(other, from)
+		t.putLocked(other, from, t.former[other])
 	}
 }
 

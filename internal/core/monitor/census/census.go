@@ -32,6 +32,8 @@ type Entry struct {
 	advancedAt node.Ticks
 	// watchedAt is when its warden last reported.
 	watchedAt node.Ticks
+	// expectedAt is when it was last given a new place.
+	expectedAt node.Ticks
 }
 
 // New returns a census that has heard nothing.
@@ -88,6 +90,16 @@ func (c *Census) Hears(id string) bool {
 	return e.Linked && e.Status != nil && c.ticks-e.heardAt < heardTicks
 }
 
+// maxOpeningSeconds is how long an executor is believed to be opening its store, and not to hang in it.
+const maxOpeningSeconds = 300
+
+// Opening reports whether an executor says that it is opening its store, which a restart would only begin again.
+// A liar can say so for ever, so this may spare its process, but must never keep a challenger from its seat.
+func (c *Census) Opening(id string) bool {
+	opening := c.Of(id).Status.GetOpening()
+	return c.Hears(id) && opening != nil && opening.Seconds < maxOpeningSeconds
+}
+
 // Silence is the time since an executor's last status.
 func (c *Census) Silence(id string) node.Ticks { return c.ticks - c.Of(id).heardAt }
 
@@ -105,3 +117,12 @@ func (c *Census) AttestedRules(id string) meta.Rules {
 
 // HearsWardenOf reports whether a node's warden has lately told of it.
 func (c *Census) HearsWardenOf(id string) bool { return c.ticks-c.Of(id).watchedAt < heardTicks }
+
+// Expect notes that a node has been given a new place, whose warden has not been silent so far.
+func (c *Census) Expect(id string) { c.Of(id).expectedAt = c.ticks }
+
+// Unwatched is how long a node's warden has not told of it.
+func (c *Census) Unwatched(id string) node.Ticks {
+	e := c.Of(id)
+	return c.ticks - max(e.watchedAt, e.expectedAt)
+}

@@ -52,6 +52,8 @@ type cell struct {
 	rules meta.Rules
 	// writes are in every round.
 	writes []*wire.Bundle
+	// costs[i] is that of the writes in round i+1.
+	costs []uint32
 	// onCommit sees each control entry once it has been applied, with the seats before it.
 	onCommit func(c *wire.Control, before []*wire.Seat)
 }
@@ -67,6 +69,8 @@ type puppet struct {
 	habit string
 	// turns is the habit that replaces it while it holds a seat.
 	turns string
+	// speed is the cost that one that is paced can do in the time of a round, and effort what it has put into its next.
+	speed, effort uint32
 	// A puppet that flaps breaks its link after every round. One that feigns says that it is rebuilding.
 	flaps, feigns bool
 	// The copy of one that is flushing is not durable, and that of one that is forked is from another log.
@@ -77,7 +81,10 @@ type puppet struct {
 	// holds is the checkpoint on its disk, and claims the one that it says is.
 	holds, claims uint64
 	keptBytes     uint64
+	room          *uint64
 	replayed      *wire.Replayed
+	// opening is what one that is hung says all the same.
+	opening *wire.Opening
 
 	// The rest is its work in the seat that it took in this epoch.
 	epoch, voted, attested uint64
@@ -127,12 +134,16 @@ func (p *puppet) peer() *node.Peer {
 func (c *cell) announce(p *puppet) {
 	process := &wire.Process{Id: p.id, Instance: p.instance, Exited: p.instance - 1, Incarnation: p.incarnation, Damaged: p.damaged, SetAside: p.setAside, Waiting: p.waiting}
 	process.Machine, process.Site, process.Outdated = p.machine, strings.TrimRight(p.machine, "0123456789"), p.outdated
+	process.KeepBytes = p.room
 	if p.down {
 		process.Exited = p.instance
 	}
 	c.census.Watch(&wire.Processes{Processes: []*wire.Process{process}})
 	peer := p.peer()
 	c.census.Link(peer, !p.down)
+	if p.opening != nil {
+		c.census.Hear(peer, &wire.Status{Instance: p.instance, Opening: p.opening})
+	}
 	if !p.down && p.habit != "hung" {
 		status := &wire.Status{Phase: wire.Status_WHOLE, Applied: p.claims, Instance: p.instance, Stranded: p.stranded, KeptBytes: p.keptBytes, Replayed: p.replayed}
 		if held := c.state.Checkpoint(p.claims); held != nil && !p.flushing {
@@ -181,6 +192,7 @@ func (c *cell) round() {
 	c.inFlight = nil
 	c.state.Apply(r, nil)
 	c.control.Committed(r)
+	c.costs = append(c.costs, costOf(r))
 	if !slices.Equal(before[:wire.SeatCount], c.state.Seats[:wire.SeatCount]) {
 		c.tally.Reseat()
 	}
@@ -221,6 +233,9 @@ func (c *cell) tick() {
 
 // work has a puppet do all that is due, except as its habit says.
 func (c *cell) work(p *puppet, habit string) {
+	if p.opening != nil {
+		c.announce(p)
+	}
 	if p.down || habit == "hung" {
 		return
 	}
@@ -265,6 +280,8 @@ func (c *cell) work(p *puppet, habit string) {
 		}
 		c.vote(p, rounds, false)
 		c.attest(p, false)
+	case "paced":
+		c.workAtItsSpeed(p)
 	case "slow":
 		if c.now%(5*roundTicks) == 0 {
 			c.vote(p, 1, false)
@@ -466,7 +483,9 @@ func (c *cell) describe(control *wire.Control, before []*wire.Seat) (lines []str
 	add(control.Quarantined != nil, "quarantine %q", control.GetQuarantined())
 	add(control.Trusted != nil, "trust %q", control.GetTrusted())
 	if len(control.Restorations) > 0 {
-		add(true, "three-way voting is back after %d ms", control.Restorations[0].RestoredMs)
+		withdrawn := control.Restorations[0].Withdraws()
+		add(withdrawn, "three-way voting has not lasted")
+		add(!withdrawn, "three-way voting is back after %d ms", control.Restorations[0].RestoredMs)
 	}
 	return lines
 }

@@ -14,7 +14,6 @@ package seating
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"ledgerline/internal/core/monitor/census"
 	"ledgerline/internal/core/monitor/judge"
@@ -32,9 +31,11 @@ const (
 	// trustedTicks is how long a proved challenger waits for the copy that the operator has trusted.
 	trustedTicks = 5 * node.Second
 	// A late holder that is catching up is spared until it has been owing for reprieveTicks, and no longer, since
-	// a liar can catch up slowly too. If its challenger has lagged as well, it has recoveryTicks from the end of that.
+	// a liar can catch up slowly too. If its challenger or another variant has lagged as well, it has recoveryTicks
+	// from the end of that, and may stop gaining for up to falterTicks at a time.
 	reprieveTicks = 4 * node.Second
-	recoveryTicks = 20 * node.Second
+	recoveryTicks = 10 * node.Second
+	falterTicks   = node.Second
 	// lingerTicks is how long challengers stay once their seat is in order, in case it lapses again.
 	lingerTicks = 10 * node.Second
 )
@@ -47,14 +48,17 @@ type Seating struct {
 	judge  *judge.Judge
 	draw   func() uint64
 
-	contests [wire.SeatCount]contest
-	orders   orders
+	contests     [wire.SeatCount]contest
+	orders       orders
+	restorations []restoration
 }
 
 // contest is the search for one seat's next holder.
 type contest struct {
 	// endsAt is lingerTicks after the seat was last in trouble.
 	endsAt node.Ticks
+	// heldAt is when the seat last had a holder.
+	heldAt node.Ticks
 	// tried are the executors that have been named, and rivalAt is when another may be.
 	tried   []string
 	rivalAt node.Ticks
@@ -96,6 +100,9 @@ func (s *Seating) Decide(entry *wire.Control) {
 		if d.inTrouble(seat) {
 			d.contests[seat].endsAt = d.now + lingerTicks
 		}
+		if !d.state.Seats[seat].Empty() {
+			d.contests[seat].heldAt = d.now
+		}
 		d.changeHolder(seat)
 	}
 	d.reviewChallengers()
@@ -121,7 +128,7 @@ func (d *draft) changeHolder(seat int) {
 		d.promote(seat, replacement)
 	case standing.Late() && replacement != nil && d.outdoes(replacement, standing):
 		late := d.judge.Ejection(holder.Executor, wire.Ejection_LATE, fmt.Sprintf("owed %s, and %s overtook it", standing.Owes, replacement.Executor))
-		if standing.Slow() && d.census.Hears(holder.Executor) {
+		if standing.Slow() && d.census.Hears(holder.Executor) || d.census.Opening(holder.Executor) {
 			late.Instance = 0 // a restart would mend nothing, and cost a starved cell a standby
 		}
 		d.eject(late)
@@ -129,7 +136,7 @@ func (d *draft) changeHolder(seat int) {
 	case replacement != nil && d.entry.Retire == "" && d.succeeds(seat, replacement):
 		d.retire(holder)
 		d.promote(seat, replacement)
-	case standing.Silence >= silentTicks && len(d.heardChallengers(seat)) == 0 && d.othersSettle(seat):
+	case standing.Silence >= silentTicks && len(d.heardChallengers(seat)) == 0 && d.othersSettle(seat) && !d.census.Opening(holder.Executor):
 		d.eject(d.judge.Ejection(holder.Executor, wire.Ejection_SILENT,
 			fmt.Sprintf("delivered nothing for %v while the other two settled rounds", silentTicks.Duration())))
 	}
@@ -142,9 +149,10 @@ func (d *draft) outdoes(challenger *wire.Seat, holder judge.Standing) bool {
 		// One that has only just been proved has not had the time to fall behind with anything.
 		return d.now-standing.ProvedAt >= judge.BehindTicks
 	}
-	excused := standing.LaggedAt != 0 && d.now-standing.LaggedAt < recoveryTicks
-	spared := holder.Gains && (d.now-holder.OwingSince < reprieveTicks || excused)
-	return standing.KeepsPace && !spared
+	reprieved := holder.Gains && d.now-holder.OwingSince < reprieveTicks
+	// The load is lowered when two variants lag, so a rival that keeps the pace afterwards has shown little.
+	recovers := d.judge.Within(recoveryTicks, max(standing.LaggedAt, holder.TwoLaggedAt)) && d.judge.Within(falterTicks, holder.GainedAt)
+	return standing.KeepsPace && !reprieved && !recovers
 }
 
 // isNoBetter reports whether a challenger has failed its trial against a late holder that still votes.
@@ -286,23 +294,6 @@ func (d *draft) considerQuarantine(e *wire.Ejection) {
 		if !holds && earlier.Variant == e.Variant && earlier.WasSeated && earlier.IsForALie() && earlier.Rebuild && earlier.Serial > d.state.Pardoned {
 			d.entry.Quarantined = new(e.Variant)
 		}
-	}
-}
-
-// noteRestored records how long three-way voting took to return.
-func (d *draft) noteRestored() {
-	if len(d.entry.Ejections) > 0 || d.judge.Voting() < wire.SeatCount {
-		return
-	}
-	for _, e := range d.state.Ejections {
-		if e.WasSeated && e.RestoredMs == nil {
-			took := time.Duration(d.state.WallTime-e.WallTime) + node.Tick
-			restoration := &wire.Restoration{Serial: e.Serial, RestoredMs: e.OwedMs + uint32(took.Milliseconds())}
-			d.entry.Restorations = append(d.entry.Restorations, restoration)
-		}
-	}
-	if d.state.Trusted != "" {
-		d.entry.Trusted = new("")
 	}
 }
 

@@ -6,9 +6,9 @@
 package timers
 
 import (
-	"cmp"
-	"container/heap"
+	"hash/maphash"
 	"math/bits"
+	"slices"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -36,36 +36,13 @@ type seats uint8
 func (s seats) count() int { return bits.OnesCount8(uint8(s)) }
 func (s seats) first() int { return bits.TrailingZeros8(uint8(s)) }
 
-// generation holds who has reported each timer. A timer that nobody mentions
-// for two generations was renewed in time, and is forgotten.
-type generation struct {
-	reported map[timer]seats
-	lone     [wire.SeatCount]int
-}
-
-func (g *generation) put(t timer, by seats) {
-	g.reported[t] = by
-	if by.count() == 1 {
-		g.lone[by.first()]++
-	}
-}
-
-func (g *generation) take(t timer) seats {
-	by := g.reported[t]
-	if by != 0 {
-		delete(g.reported, t)
-	}
-	if by.count() == 1 {
-		g.lone[by.first()]--
-	}
-	return by
-}
-
 // Tally is one leader's count of reports. It is a state machine without I/O.
 type Tally struct {
 	ticks      node.Ticks
-	young, old generation
-	seconded   byDeadline
+	young, old *generation
+	seconded   queue
+	// seed decides only where a timer is kept, as a map's does, so no result depends on it.
+	seed maphash.Seed
 	// budgets are what each seat may still report.
 	budgets [wire.SeatCount]int
 	// dropped says whether the last Report left any out.
@@ -74,7 +51,8 @@ type Tally struct {
 
 // New returns an empty tally.
 func New() *Tally {
-	t := &Tally{young: generation{reported: map[timer]seats{}}}
+	t := &Tally{seconded: queue{byDeadline: map[uint64]*group{}}, seed: maphash.MakeSeed()}
+	t.Reseat()
 	for seat := range t.budgets {
 		t.budgets[seat] = maxBudget
 	}
@@ -84,8 +62,8 @@ func New() *Tally {
 // Reseat says that a seat has changed hands. The reports so far are forgotten, and
 // will come again, since a variant that moved to another seat could second its own.
 func (t *Tally) Reseat() {
-	t.young = generation{reported: map[timer]seats{}}
-	t.old = generation{}
+	t.young = newGeneration()
+	t.old = newGeneration()
 }
 
 // Tick refills the budgets and ages the reports.
@@ -93,8 +71,10 @@ func (t *Tally) Tick() {
 	for seat := range t.budgets {
 		t.budgets[seat] = min(t.budgets[seat]+budgetPerTick, maxBudget)
 	}
-	if t.ticks++; t.ticks%generationTicks == 0 {
-		t.old, t.young = t.young, generation{reported: map[timer]seats{}}
+	t.ticks++
+	if t.ticks%generationTicks == 0 {
+		t.old.empty(t.young.size())
+		t.old, t.young = t.young, t.old
 	}
 }
 
@@ -103,7 +83,7 @@ func (t *Tally) Tick() {
 func (t *Tally) Report(seat int, pairs []uint64, leaseTime uint64) (early uint64) {
 	t.dropped = false
 	for ; len(pairs) >= 2; pairs = pairs[2:] {
-		fired := timer{pairs[0], pairs[1]}
+		fired := keyOf(t.seed, timer{pairs[0], pairs[1]})
 		if fired.deadline > leaseTime+EarlyMillis {
 			return fired.deadline
 		}
@@ -112,11 +92,9 @@ func (t *Tally) Report(seat int, pairs []uint64, leaseTime uint64) (early uint64
 			break
 		}
 		t.budgets[seat]--
-		before := t.young.reported[fired]
+		before := t.young.get(fired)
 		if before == 0 {
 			before = t.old.take(fired)
-		} else if before.count() == 1 {
-			t.young.lone[before.first()]--
 		}
 		if before == 0 && t.young.lone[seat] >= maxLone {
 			t.dropped = true
@@ -125,7 +103,7 @@ func (t *Tally) Report(seat int, pairs []uint64, leaseTime uint64) (early uint64
 		after := before | 1<<seat
 		t.young.put(fired, after)
 		if before.count() == 1 && after.count() == 2 {
-			heap.Push(&t.seconded, fired)
+			t.seconded.push(fired.timer)
 		}
 	}
 	return 0
@@ -136,16 +114,19 @@ func (t *Tally) Dropped() bool { return t.dropped }
 
 // Due reports whether Decide would return anything.
 func (t *Tally) Due(leaseTime uint64) bool {
-	return len(t.seconded) > 0 && t.seconded[0].deadline <= leaseTime
+	return !t.seconded.empty() && t.seconded.earliest() <= leaseTime
 }
 
 // Decide returns at most limit decisions for a round, as pairs, ascending by
 // deadline and then by number. None is returned again until it is given to Executed.
 func (t *Tally) Decide(leaseTime uint64, limit int) (pairs []uint64) {
-	for ; limit > 0 && t.Due(leaseTime); limit-- {
-		due := t.seconded[0]
-		heap.Pop(&t.seconded)
-		pairs = append(pairs, due.id, due.deadline)
+	for limit > 0 && t.Due(leaseTime) {
+		deadline, ids := t.seconded.pop(limit)
+		limit -= len(ids)
+		pairs = slices.Grow(pairs, 2*len(ids))
+		for _, id := range ids {
+			pairs = append(pairs, id, deadline)
+		}
 	}
 	return pairs
 }
@@ -154,7 +135,7 @@ func (t *Tally) Decide(leaseTime uint64, limit int) (pairs []uint64) {
 // firing, and to decide them again would lengthen the very queue in which they wait.
 func (t *Tally) Executed(pairs []uint64) {
 	for ; len(pairs) >= 2; pairs = pairs[2:] {
-		decided := timer{pairs[0], pairs[1]}
+		decided := keyOf(t.seed, timer{pairs[0], pairs[1]})
 		t.young.take(decided)
 		t.old.take(decided)
 	}
@@ -163,27 +144,10 @@ func (t *Tally) Executed(pairs []uint64) {
 // Reporters returns the seats that have reported a timer which Decide has just returned.
 // If the tally has forgotten who they were, it names all.
 func (t *Tally) Reporters(id, deadline uint64) (reported [wire.SeatCount]bool) {
-	decided := timer{id, deadline}
-	by := t.young.reported[decided] | t.old.reported[decided]
+	decided := keyOf(t.seed, timer{id, deadline})
+	by := t.young.get(decided) | t.old.get(decided)
 	for seat := range reported {
 		reported[seat] = by&(1<<seat) != 0 || by.count() < 2
 	}
 	return reported
-}
-
-// byDeadline is a heap of the timers that two seats have reported.
-type byDeadline []timer
-
-func (h byDeadline) Len() int      { return len(h) }
-func (h byDeadline) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *byDeadline) Push(x any)   { *h = append(*h, x.(timer)) }
-
-func (h byDeadline) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(h[i].deadline, h[j].deadline), cmp.Compare(h[i].id, h[j].id)) < 0
-}
-
-// Pop returns nothing, to save an allocation: Decide has read the top already.
-func (h *byDeadline) Pop() any {
-	*h = (*h)[:len(*h)-1]
-	return nil
 }
