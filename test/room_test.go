@@ -69,6 +69,7 @@ func TestOneUserCannotFillTheDisks(t *testing.T) {
 	session := mallory.session(time.Minute)
 
 	// She goes on for as long as anything is accepted, from her or from an administrator who acts for her, as a shared mount does.
+	// Her own share of the room would stop her before the reserve, so each time it does she gets a file of another uid's to fill.
 	began := time.Now()
 	value := make([]byte, meta.MaxXattrValue)
 	for i, tries, acceptedAt := 0, 0, began; time.Since(acceptedAt) < 3*time.Second || !isShortOfSpace(c.Status()); tries++ {
@@ -83,9 +84,15 @@ func TestOneUserCannotFillTheDisks(t *testing.T) {
 			sender = c.admin
 			request.As = &meta.User{UID: 1000, GID: 1000}
 		}
+		if request.Op == meta.OpCreate && i > 0 {
+			sender = c.admin
+			request.Mode, request.As = 0o666, &meta.User{UID: uint32(2000 + i)}
+		}
 		if _, err := sender.try(request); err == nil || errors.Is(err, meta.Exists) {
 			i++
 			acceptedAt = time.Now()
+		} else if errors.Is(err, meta.NoSpace) {
+			i += meta.MaxXattrs - i%meta.MaxXattrs
 		} else {
 			time.Sleep(10 * time.Millisecond)
 		}
@@ -151,4 +158,41 @@ func TestNoWriteOfAUserUsesUpTheReserve(t *testing.T) {
 	mallory.do(meta.Request{Op: meta.OpStat, Path: "c"})
 	mallory.do(meta.Request{Op: meta.OpKeepAlive, Session: session.ID()})
 	c.admin.do(meta.Request{Op: meta.OpUnlink, Path: "c"})
+}
+
+func TestOneUserCannotUseUpTheRoomOfAll(t *testing.T) {
+	c, disk := startCellOnASmallDisk(t)
+	ada, mallory := c.user("ada", 1000), c.user("mallory", 1666)
+	leaveFree(t, disk, disk, smallDiskBytes/3)
+	value := make([]byte, meta.MaxXattrValue)
+	for i := range smallDiskBytes / meta.MaxXattrValue {
+		file := fmt.Sprint(i)
+		rand.Read(value)
+		_, err := mallory.try(fileRequest(file, 1))
+		if err == nil {
+			_, err = mallory.try(meta.Request{Op: meta.OpSetXattr, Path: file, Name: "user.a", Value: string(value)})
+		}
+		if err == nil {
+			continue
+		}
+		_, refusal := ada.try(fileRequest("ada"+file, 1))
+		if errors.Is(refusal, meta.Overloaded) && isShortOfSpace(c.Status()) {
+			t.Fatal("one user's attributes leave no room for another's files")
+		}
+		if errors.Is(err, meta.NoSpace) {
+			return
+		}
+	}
+}
+
+func TestALiarBesideLargeStoresMakesNoCellShortOfSpace(t *testing.T) {
+	c, disk := startCellOnASmallDisk(t)
+	// These stand for what the honest executors have stored.
+	for _, id := range []string{"e2", "e3"} {
+		occupy(t, filepath.Join(c.Status().Node(id).Dir, "stored"), smallDiskBytes/10)
+	}
+	leaveFree(t, disk, c.Status().Node("e1").Dir, smallDiskBytes/6)
+	if holdsWithin(30*time.Second, func() bool { return isShortOfSpace(c.Status()) }) {
+		t.Error("one executor's folder has made the cell refuse")
+	}
 }

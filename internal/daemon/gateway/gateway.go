@@ -89,6 +89,7 @@ type gateway struct {
 	serving        bool
 	answering      answering
 	room           room
+	userLimit      userLimit
 	// stirred are the pipelines that have been given something since the last flush.
 	stirred []*pipeline
 	window  window
@@ -191,6 +192,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		}
 		g.ticksSinceView = 0
 		g.room = roomIn(view)
+		g.userLimit.wanted = userLimitFor(view)
 		g.cursorsHaveSlots.Store(wire.RulesOf(view) >= meta.Rules6)
 		g.openConns.expire(time.Unix(0, view.WallTime))
 		g.queue.See(view, g.id)
@@ -214,6 +216,7 @@ func (g *gateway) submit(who *identity, r voter.Request) {
 		r.To.Deliver(r.Tag, disksFull.Reply())
 		return
 	}
+	g.userLimit.note(&r)
 	g.enqueue(queuedCall{who: who, request: r})
 }
 
@@ -262,6 +265,9 @@ func (g *gateway) Tick() {
 	g.Tell(g.queue.Tick())
 	view, _, fresh := g.View()
 	cellVotes := fresh && view.Voting >= 2
+	if cellVotes {
+		g.userLimit.tick(g.Submit)
+	}
 	unheard := g.tickUnheard(cellVotes) || g.missesCells()
 	g.cutOff.Store(g.ticksSinceView > cutOffTicks || unheard)
 	if serving := cellVotes && !unheard && !g.awaitsList.Load(); serving != g.serving {
