@@ -66,6 +66,8 @@ type Client struct {
 	pairing sync.Mutex
 	// gathering is set between Gather and Flush.
 	gathering atomic.Bool
+	// cache is nil until it is asked for. Its lock comes after reporting, and before a cell's.
+	cache atomic.Pointer[Cache]
 
 	// mu is held to change known, whose slices are never changed.
 	mu     sync.Mutex
@@ -139,6 +141,9 @@ func (c *Client) Go(request *meta.Request, done func(*meta.Reply, error)) {
 // Close fails the outstanding requests and drops the connection. Sessions that
 // are still open are left to expire.
 func (c *Client) Close() {
+	if cache := c.cache.Load(); cache != nil {
+		cache.close()
+	}
 	c.mu.Lock()
 	c.closed = true
 	c.mu.Unlock()

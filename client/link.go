@@ -130,6 +130,8 @@ func (c *cell) takeReplies(l *link, items []byte) {
 		switch k := c.calls[tag]; {
 		case tag == trialTag:
 			c.endTrial(l, code, at)
+		case tag == api.RecallTag:
+			c.takeRecall(text[1:])
 		case k == nil:
 		case k.link == l:
 			c.noteWait(l, code, at-k.sentAt)

@@ -33,7 +33,7 @@ func placesOf(r *meta.Request) (places [2]place, count int) {
 
 func hasPlace(op meta.Op) bool {
 	switch op {
-	case meta.OpOpen, meta.OpAcquire, meta.OpUsage, meta.OpPlaces, meta.OpMakeVault, meta.OpSetQuota, meta.OpSetUsage, meta.OpPin:
+	case meta.OpOpen, meta.OpAcquire, meta.OpUsage, meta.OpPlaces, meta.OpMakeVault, meta.OpSetQuota, meta.OpSetUsage, meta.OpPin, meta.OpCache:
 		return true
 	}
 	return op < meta.OpOpenSession && op != meta.OpGetLease
@@ -84,7 +84,7 @@ func (p place) components() []string {
 // cellByNumber returns the cell of a request that has no place, or of its subject's handle.
 func (c *Client) cellByNumber(s *Session, r *meta.Request) int {
 	switch {
-	case r.Op >= meta.OpMoves && r.Op <= meta.OpSetGauge:
+	case r.Op >= meta.OpMoves && r.Op <= meta.OpSetGauge, r.Op.IsCaching():
 		return meta.CellOf(r.At)
 	case s != nil && usesHandle(r):
 		return s.cellOfHandle(r.Handle)
@@ -138,6 +138,9 @@ func belongsIn(index int, s *Session, r *meta.Request) error {
 	}
 	if r.Op.IsRead() {
 		return nil
+	}
+	if meta.CellOf(r.Cached) != index {
+		r.Cached = 0 // the number may be another lease's there
 	}
 	if r.IfInode > meta.Root && meta.CellOf(r.IfInode) != index || r.IfVersion > meta.Root && meta.CellOf(r.IfVersion) != index {
 		return meta.VersionMismatch

@@ -1,0 +1,241 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+// cacheTrial sends random requests about a small tree, one at a time.
+type cacheTrial struct {
+	*rand.Rand
+	top string
+	// seen has a request for each inode that a reply has shown, by its number.
+	seen []meta.Request
+}
+
+func oneOf[T any](r *cacheTrial, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+func (r *cacheTrial) place() meta.Request {
+	name := func() string {
+		if r.IntN(30) == 0 {
+			return oneOf(r, "b/", ".", "a/..")
+		}
+		return oneOf(r, "a", "b", "c")
+	}
+	if len(r.seen) == 0 || r.IntN(2) == 0 {
+		return meta.Request{Path: r.top + "/" + strings.Join([]string{name(), name(), name()}[:oneOf(r, 1, 1, 2, 2, 3)], "/")}
+	}
+	request := oneOf(r, r.seen[max(len(r.seen)-20, 0):]...)
+	request.Path = oneOf(r, "", name())
+	return request
+}
+
+func (r *cacheTrial) write() meta.Request {
+	request, to := r.place(), r.place()
+	request.Op = oneOf(r, meta.OpCreate, meta.OpCreate, meta.OpMkdir, meta.OpMkdir, meta.OpSymlink, meta.OpLink, meta.OpUnlink, meta.OpUnlink,
+		meta.OpRmdir, meta.OpRename, meta.OpSetAttr, meta.OpSetAttr, meta.OpSetXattr, meta.OpRemoveXattr)
+	request.ToAt, request.ToPath = to.At, to.Path
+	request.Set, request.Mode = meta.SetMode, oneOf(r, 0o777, 0o777, 0o707, 0o776, 0o773, oneOf[uint32](r, 0o333, 0o666))
+	request.Name, request.Value = "x", "a"
+	return request
+}
+
+// describe leaves out what Names need not show.
+func describe(reply *meta.Reply, err error) string {
+	if err != nil {
+		return err.Error()
+	}
+	text := fmt.Sprint(reply.Attr, reply.Value, reply.Names, reply.More)
+	for name, attr := range reply.Page.All() {
+		text += fmt.Sprintln(name, attr.Inode, attr.Type)
+	}
+	return text
+}
+
+func TestACacheAnswersAsTheCellDoes(t *testing.T) {
+	for i, caller := range []meta.Caller{gatewaytest.Admin, gatewaytest.User, gatewaytest.Admin, gatewaytest.User} {
+		t.Run(fmt.Sprint(caller.Name, " with ", 1+i/2, " cells"), func(t *testing.T) {
+			t.Parallel()
+			cell := gatewaytest.Start(t, 1)
+			if i >= 2 {
+				cell.Grow(1)
+			}
+			ctx, holder, other := t.Context(), join(t, cell, caller, ample), join(t, cell, gatewaytest.Admin, ample)
+			cache, r := holder.client.Cache(), &cacheTrial{Rand: rand.New(rand.NewPCG(uint64(i), 0))}
+			for step := 0; step < 400 || cache.Counts().Hits < 100; step++ {
+				// Nothing is cached for a second where a lease has been recalled, so the requests move on.
+				if step%40 == 0 {
+					r.top = fmt.Sprint(step)
+					top := must(cache.Write(ctx, holder.Session, &meta.Request{Op: meta.OpMkdir, Path: r.top, Mode: 0o777}))
+					r.seen = []meta.Request{{At: top.Attr.Inode}}
+				}
+				write := r.write()
+				if r.IntN(100) == 0 {
+					_, _ = other.Do(ctx, &write)
+				} else {
+					_, _ = cache.Write(ctx, holder.Session, &write)
+				}
+				for range 8 {
+					read := r.place()
+					read.Op = oneOf(r, meta.OpStat, meta.OpStat, meta.OpStat, meta.OpList, meta.OpReadlink, meta.OpGetXattr, meta.OpListXattr)
+					read.Flags, read.Name, read.Limit = oneOf(r, 0, meta.Follow), oneOf(r, "", "a", "x"), oneOf[uint32](r, 0, 1)
+					if caller.Admin {
+						read.As = oneOf(r, nil, &meta.User{UID: 5}, &meta.User{UID: 5, GID: 5})
+					}
+					got := describe(cache.Names(ctx, &read))
+					reply, err := holder.client.Do(ctx, &read)
+					if want := describe(reply, err); got != want {
+						t.Fatalf("step %d, after %+v\n%+v\ngot  %s\nwant %s", step, write, read, got, want)
+					}
+					if err == nil && read.Op == meta.OpStat && read.Path != "" && reply.Attr.Parent > meta.Root {
+						r.seen = append(r.seen, meta.Request{At: reply.Attr.Inode, HintAt: reply.Attr.Parent, HintName: path.Base(read.Path)})
+					}
+				}
+			}
+			t.Logf("%+v", cache.Counts())
+		})
+	}
+}
+
+// warm reads a path until the cache answers it.
+func warm(t *testing.T, cache *client.Cache, path string) {
+	gatewaytest.Eventually(t, path+" is cached", func() bool {
+		before := cache.Counts().Hits
+		must(cache.Stat(t.Context(), path))
+		return cache.Counts().Hits > before
+	})
+}
+
+func TestADirectoryStaysCachedThroughItsHoldersWrites(t *testing.T) {
+	ctx, u := t.Context(), join(t, gatewaytest.Start(t, 1), gatewaytest.User, ample)
+	directory := must(u.Mkdir(ctx, "d", 0o755)).Inode
+	cache := u.client.Cache()
+	// On a machine that stalls, a lease can run out at any time.
+	gatewaytest.Eventually(t, "a file comes and goes without a read", func() bool {
+		warm(t, cache, "d")
+		before := cache.Counts()
+		for _, op := range []meta.Op{meta.OpCreate, meta.OpSetAttr, meta.OpUnlink} {
+			written := must(cache.Write(ctx, u.Session, &meta.Request{Op: op, At: directory, Path: "f", Set: meta.SetMtimeNow}))
+			attr, err := cache.Stat(ctx, "d/f")
+			if op == meta.OpUnlink && err != meta.NotFound || op != meta.OpUnlink && attr.Version != written.Attr.Version {
+				t.Fatalf("after %v: %+v, %v", op, attr, err)
+			}
+		}
+		after := cache.Counts()
+		return after.Misses == before.Misses && after.Fills == before.Fills
+	})
+}
+
+func TestNothingIsAnsweredFromMemoryAfterASuspension(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	cache := join(t, cell, gatewaytest.User, ample).client.Cache()
+	warm(t, cache, "/")
+	cell.Gateways[0].Hung.Store(true)
+	client.Suspend(meta.MaxCacheMillis * time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	if _, err := cache.Stat(ctx, "/"); err == nil {
+		t.Error("the cache answered without a lease")
+	}
+}
+
+// A read that was answered before its holder's own write must not be learnt after it.
+func TestALateReplyIsNotCachedUnderASuccessor(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	ctx, u := t.Context(), join(t, cell, gatewaytest.Admin, ample)
+	must(u.Create(ctx, "f", 0o600, client.Content{}))
+	cache := u.client.Cache()
+	for mode := range uint32(10) {
+		held := make(chan struct{})
+		warm(t, cache, "/")
+		atNth(cell, meta.OpList, 1, func() gatewaytest.Fate {
+			close(held)
+			return gatewaytest.Held
+		})
+		read := make(chan error, 1)
+		go func() { read <- errorOf(cache.Stat(ctx, "f")) }()
+		select {
+		case <-held:
+		case err := <-read:
+			read <- err // the lease ran out first
+		}
+		must(cache.Write(ctx, u.Session, &meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetMode, Mode: mode}))
+		cell.Decide(nil)
+		cell.Gateways[0].Release()
+		<-read
+		if got := must(cache.Stat(ctx, "f")).Mode; got != mode {
+			t.Fatalf("the mode is %o, and was set to %o", got, mode)
+		}
+		must(cache.Write(ctx, u.Session, &meta.Request{Op: meta.OpRename, Path: "f", ToPath: "f"})) // which has the names forgotten
+	}
+}
+
+func TestCachesSeeEveryConfirmedWriteWhileRequestsFail(t *testing.T) {
+	t.Parallel()
+	cell := gatewaytest.Start(t, 2)
+	writer := join(t, cell, gatewaytest.Admin, ample)
+	// Each write has its directory left alone for a second, so there are many.
+	confirmed := make([]atomic.Uint64, 20)
+	file := func(i int) string { return fmt.Sprint(i, "/f") }
+	for i := range confirmed {
+		must(writer.Mkdir(t.Context(), fmt.Sprint(i), 0o755))
+		must(writer.Create(t.Context(), file(i), 0o666, client.Content{}))
+	}
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op != meta.OpCache && c.Op.IsCaching() }) && rand.IntN(3) == 0 {
+			return gatewaytest.NoMajority
+		}
+		return gatewaytest.Answered
+	})
+	ctx, stop := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer stop()
+	var users []user
+	for i := range 3 {
+		u := join(t, cell, meta.Caller{Name: fmt.Sprint("user", i), User: meta.User{UID: 5}}, ample)
+		users = append(users, u)
+		readers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(50 * time.Microsecond) {
+				for i := range confirmed {
+					least := confirmed[i].Load()
+					attr, err := u.client.Cache().Stat(ctx, file(i))
+					if err == nil && attr.Version < least {
+						t.Errorf("%s shows version %d after %d was confirmed", file(i), attr.Version, least)
+						return
+					}
+				}
+			}
+		})
+	}
+	for i := range len(confirmed) {
+		u := users[i%len(users)]
+		warm(t, u.client.Cache(), file(i))
+		reply := must(u.client.Cache().Write(ctx, u.Session, &meta.Request{Op: meta.OpSetAttr, Path: file(i), Set: meta.SetMtimeNow}))
+		confirmed[i].Store(reply.Attr.Version)
+	}
+}
+
+func TestACacheOnlyReadsUnderRules5(t *testing.T) {
+	u := join(t, gatewaytest.StartUnder(t, 1, meta.Rules5), gatewaytest.User, ample)
+	cache := u.client.Cache()
+	for i := 0; i < 10 || cache.Counts().LeaseRequests == 0; i++ {
+		must(cache.Write(t.Context(), u.Session, &meta.Request{Op: meta.OpCreate, Path: fmt.Sprint(i)}))
+		must(cache.Stat(t.Context(), fmt.Sprint(i)))
+	}
+	if counts := cache.Counts(); counts.Hits != 0 {
+		t.Errorf("%+v", counts)
+	}
+}
