@@ -20,7 +20,8 @@ import (
 // cacheTrial sends random requests about a small tree, one at a time.
 type cacheTrial struct {
 	*rand.Rand
-	top string
+	// top is where paths begin.
+	top meta.Request
 	// seen has a request for each inode that a reply has shown, by its number.
 	seen []meta.Request
 }
@@ -35,7 +36,7 @@ func (r *cacheTrial) place() meta.Request {
 		return oneOf(r, "a", "b", "c")
 	}
 	if len(r.seen) == 0 || r.IntN(2) == 0 {
-		return meta.Request{Path: r.top + "/" + strings.Join([]string{name(), name(), name()}[:oneOf(r, 1, 1, 2, 2, 3)], "/")}
+		return meta.Request{At: r.top.At, Path: r.top.Path + "/" + strings.Join([]string{name(), name(), name()}[:oneOf(r, 1, 1, 2, 2, 3)], "/")}
 	}
 	request := oneOf(r, r.seen[max(len(r.seen)-20, 0):]...)
 	request.Path = oneOf(r, "", name())
@@ -77,9 +78,12 @@ func TestACacheAnswersAsTheCellDoes(t *testing.T) {
 			for step := 0; step < 400 || cache.Counts().Hits < 100; step++ {
 				// Nothing is cached for a second where a lease has been recalled, so the requests move on.
 				if step%40 == 0 {
-					r.top = fmt.Sprint(step)
-					top := must(cache.Write(ctx, holder.Session, &meta.Request{Op: meta.OpMkdir, Path: r.top, Mode: 0o777}))
+					r.top = meta.Request{Path: fmt.Sprint(step)}
+					top := must(cache.Write(ctx, holder.Session, &meta.Request{Op: meta.OpMkdir, Path: r.top.Path, Mode: 0o777}))
 					r.seen = []meta.Request{{At: top.Attr.Inode}}
+					if i >= 2 && step > 0 {
+						r.top = r.seen[0] // no name in the root is cached
+					}
 				}
 				write := r.write()
 				if r.IntN(100) == 0 {
@@ -158,10 +162,13 @@ func TestALateReplyIsNotCachedUnderASuccessor(t *testing.T) {
 	must(u.Create(ctx, "f", 0o600, client.Content{}))
 	cache := u.client.Cache()
 	for mode := range uint32(10) {
-		held := make(chan struct{})
+		held := make(chan struct{}, 100)
 		warm(t, cache, "/")
-		atNth(cell, meta.OpList, 1, func() gatewaytest.Fate {
-			close(held)
+		cell.DecideWithCaches(func(_ int, calls []meta.Call) gatewaytest.Fate {
+			if calls[0].Op != meta.OpList {
+				return gatewaytest.Answered
+			}
+			held <- struct{}{}
 			return gatewaytest.Held
 		})
 		read := make(chan error, 1)
@@ -193,7 +200,7 @@ func TestCachesSeeEveryConfirmedWriteWhileRequestsFail(t *testing.T) {
 		must(writer.Mkdir(t.Context(), fmt.Sprint(i), 0o755))
 		must(writer.Create(t.Context(), file(i), 0o666, client.Content{}))
 	}
-	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+	cell.DecideWithCaches(func(_ int, calls []meta.Call) gatewaytest.Fate {
 		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op != meta.OpCache && c.Op.IsCaching() }) && rand.IntN(3) == 0 {
 			return gatewaytest.NoMajority
 		}

@@ -74,7 +74,7 @@ func TestAWriteThatStaysBlockedIsRefusedAndNeverRuns(t *testing.T) {
 	cell.TimersStopped.Store(true)
 	dialBare(t, cell, gatewaytest.Admin).takeCacheLease(t, meta.Root)
 	var tries atomic.Int64
-	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+	cell.DecideWithCaches(func(_ int, calls []meta.Call) gatewaytest.Fate {
 		if calls[0].Op == meta.OpMkdir {
 			tries.Add(1)
 		}

@@ -41,7 +41,7 @@ type cell struct {
 // do sends a request, in the session unless it is a read that names no handle.
 func (c *cell) do(request *meta.Request) (*meta.Reply, error) {
 	if request.Op.IsRead() && request.Handle == 0 {
-		return persist(func() (*meta.Reply, error) { return c.client.Do(c.leases.context(), request) })
+		return persist(func() (*meta.Reply, error) { return c.client.Cache().Do(c.leases.context(), request) })
 	}
 	return c.inSession(func(session *client.Session) (*meta.Reply, error) {
 		if isChange(request) {
@@ -58,7 +58,12 @@ func (c *cell) change(session *client.Session, request *meta.Request, users ...*
 	if err != nil {
 		return nil, err
 	}
-	return session.Do(ctx, request)
+	return c.client.Cache().Write(ctx, session, request)
+}
+
+// names is do for a listing that need show no attributes.
+func (c *cell) names(request *meta.Request) (*meta.Reply, error) {
+	return persist(func() (*meta.Reply, error) { return c.client.Cache().Names(c.leases.context(), request) })
 }
 
 func isChange(request *meta.Request) bool {

@@ -335,6 +335,7 @@ func (fs *filesystem) through(h *handle, request meta.Request) (*meta.Reply, err
 			return nil, err
 		}
 		request.At = h.node.inode
+		request.HintAt, request.HintName = h.place.directory, h.place.name // for the cache
 		request.Handle = h.id
 		if request.Set != 0 {
 			return fs.cell.change(session, &request, h.node.authors()...)

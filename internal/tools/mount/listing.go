@@ -65,11 +65,11 @@ func (fs *filesystem) ReleaseDir(in *fuse.ReleaseIn) { fs.listings.take(in.Fh) }
 func (fs *filesystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
 
 func (fs *filesystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return fs.status(fs.list(in, direntBytes, func(entry fuse.DirEntry, _ *meta.Attr) bool { return out.AddDirEntry(entry) }))
+	return fs.status(fs.list(in, fs.cell.names, direntBytes, func(entry fuse.DirEntry, _ *meta.Attr) bool { return out.AddDirEntry(entry) }))
 }
 
 func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return fs.status(fs.list(in, direntPlusBytes, func(entry fuse.DirEntry, attr *meta.Attr) bool {
+	return fs.status(fs.list(in, fs.cell.do, direntPlusBytes, func(entry fuse.DirEntry, attr *meta.Attr) bool {
 		room := out.AddDirLookupEntry(entry)
 		if room != nil && attr != nil {
 			fs.enter(attr, &in.InHeader, strings.Clone(entry.Name), room)
@@ -79,7 +79,7 @@ func (fs *filesystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.
 }
 
 // list offers entries to add until it has no more room. The dots have no attributes.
-func (fs *filesystem) list(in *fuse.ReadIn, entryBytes uint32, add func(fuse.DirEntry, *meta.Attr) bool) error {
+func (fs *filesystem) list(in *fuse.ReadIn, send sender, entryBytes uint32, add func(fuse.DirEntry, *meta.Attr) bool) error {
 	l := fs.listings.get(in.Fh)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -94,7 +94,7 @@ func (fs *filesystem) list(in *fuse.ReadIn, entryBytes uint32, add func(fuse.Dir
 	request := meta.Request{Op: meta.OpList, At: in.NodeId, As: fs.vetted(), Limit: min(in.Size/entryBytes, meta.MaxList)}
 	request.Name = after
 	for added := false; !added && (!l.ended || position < l.next()); {
-		reply, err := fs.cell.do(&request)
+		reply, err := send(&request)
 		if err != nil {
 			return err
 		}

@@ -186,6 +186,9 @@ func (r *request) recall() {
 	}
 }
 
+// Leased returns the directories that have a cache lease.
+func (m *Machine) Leased() []uint64 { return slices.Collect(m.members(key(leasedIndex))) }
+
 func (a *audit) checkCacheRecords() {
 	for k, value := range a.scan(key(cacheTable)) {
 		a.expect(k)

@@ -72,6 +72,7 @@ type Cell struct {
 	fate     func(gateway int, calls []meta.Call) Fate
 	commands []*wire.Command
 	recalls  []*wire.Notice
+	uncached bool
 	// process is that of its monitor.
 	process *wire.Process
 	// seatProcess is that of each seat, or nil.
@@ -222,9 +223,22 @@ func (c *Cell) Config(caller meta.Caller) string {
 }
 
 // Decide sets who decides each bundle's fate, one bundle at a time. With nil, all are answered.
+// Until then no client has a cache lease, so every read reaches the cell.
 func (c *Cell) Decide(fate func(gateway int, calls []meta.Call) Fate) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.uncached = fate != nil
+	if c.uncached {
+		c.endCacheLeases()
+	}
+	c.fate = fate
+}
+
+// DecideWithCaches is Decide, but goes on giving cache leases.
+func (c *Cell) DecideWithCaches(fate func(gateway int, calls []meta.Call) Fate) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.uncached = false
 	c.fate = fate
 }
 
@@ -249,6 +263,9 @@ func (c *Cell) Interpose(write meta.Call) { c.apply([]meta.Call{write}) }
 func (c *Cell) Plant(write meta.Call) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	defer func(was bool) { c.uncached = was }(c.uncached)
+	c.uncached = true
+	c.endCacheLeases()
 	c.Interpose(write)
 }
 
@@ -280,10 +297,7 @@ func (c *Cell) execute(gateway int, bundle *wire.Bundle) (Fate, *wire.Reply) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	fate := Answered
-	if c.fate != nil {
-		fate = c.fate(gateway, calls)
-	}
+	fate := c.fateOf(gateway, calls)
 	switch fate {
 	case Overloaded, NoMajority:
 		return fate, nil
@@ -291,7 +305,7 @@ func (c *Cell) execute(gateway int, bundle *wire.Bundle) (Fate, *wire.Reply) {
 		c.term++
 	}
 	for i := range calls {
-		if calls[i].Needs() > c.rules {
+		if calls[i].Needs() > c.rules || c.withholds(calls[i].Op) {
 			calls[i] = meta.Call{Request: meta.Request{Op: meta.OpReadlink}} // the root is no symlink, so this is INVALID
 		}
 	}
@@ -328,13 +342,6 @@ func (c *Cell) apply(writes []meta.Call) *variant.Results {
 		c.recalls = append(c.recalls, recalls)
 	}
 	return results
-}
-
-// recallsAfter returns all but the first so many.
-func (c *Cell) recallsAfter(heard int) []*wire.Notice {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.recalls[heard:]
 }
 
 var seats = []*wire.Seat{
