@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/api"
 	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -93,5 +94,14 @@ func TestAWriteThatStaysBlockedIsRefusedAndNeverRuns(t *testing.T) {
 	}
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAGatewaysOwnWriteWaitsForACacheLeaseToo(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	dialBare(t, cell, gatewaytest.User).takeCacheLease(t, meta.Root)
+	_, err := gateway.DoOwn(t.Context(), cell.Gateways[0].Actor, meta.Request{Op: meta.OpSetXattr, Name: "x"})
+	if err != nil {
+		t.Error(err)
 	}
 }

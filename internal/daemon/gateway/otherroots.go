@@ -38,12 +38,20 @@ func (g *gateway) askOwn(ctx context.Context, r meta.Request) (string, error) {
 
 // doOwn is askOwn with the answer decoded, and any code but OK as the error.
 func (g *gateway) doOwn(ctx context.Context, r meta.Request) (*meta.Reply, error) {
-	reply, err := decodeAnswer(g.askOwn(ctx, r))
-	if err != meta.NeedsHeavy {
-		return reply, err
+	for {
+		reply, err := decodeAnswer(g.askOwn(ctx, r))
+		switch {
+		case err == meta.NeedsHeavy && r.Flags&meta.Heavy == 0:
+			r.Flags |= meta.Heavy
+		case err == meta.Cached:
+			err = pause(ctx, longestRestTicks.Duration())
+			if err != nil {
+				return nil, err
+			}
+		default:
+			return reply, err
+		}
 	}
-	r.Flags |= meta.Heavy
-	return decodeAnswer(g.askOwn(ctx, r))
 }
 
 func decodeAnswer(answer string, err error) (*meta.Reply, error) {
