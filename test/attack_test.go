@@ -8,7 +8,7 @@ import (
 	"ledgerline/internal/lab/drill"
 )
 
-// executorMiB is what "up" gives each executor.
+// executorMiB is the most that an attack may make an executor hold.
 const executorMiB = 2048
 
 // attack judges everything but times, which "ledgerline-lab attack" does on a quiet machine.

@@ -63,7 +63,7 @@ func init() {
 	flags.DurationVar(&trial.Duration, "duration", 10*time.Second, "how long each attack lasts")
 	flags.Float64Var(&trial.Scale, "scale", 1, "multiplies what the attacks build, and their connections")
 	flags.BoolVar(&trial.Ambush, "ambush", false, "begin each attack while the bystander is away")
-	flags.IntVar(&limits.ExecutorMiB, "executor-mib", 2048, "the memory that the cell gives each executor")
+	flags.IntVar(&limits.ExecutorMiB, "executor-mib", 2048, "the most memory that an executor may hold")
 	flags.BoolVar(&asJSON, "json", false, "print JSON, one object a line")
 	root.AddCommand(command)
 }

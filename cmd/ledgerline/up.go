@@ -72,13 +72,12 @@ a higher --cells adds cells to it. Its gateways keep their ports, and it waits 3
 // addFlags adds those that import has too.
 func (o *upOptions) addFlags(command *cobra.Command) {
 	usual := cluster.DefaultPlan()
-	o.executorMemory = usual.ExecutorMemory
 	o.flags = command.Flags()
 	o.flags.StringVar(&o.dir, "dir", "", "the folder for keys, data and logs")
 	o.flags.IntVar(&o.shape.Gateways, "gateways", usual.Gateways, "the gateways of each cell")
 	o.flags.IntVar(&o.shape.Standbys, "standbys", usual.Standbys, "the standbys of each cell")
 	o.flags.StringSliceVar(&o.shape.Variants, "variants", usual.Variants, "the variants, dealt to the executors in turn; three have a seat")
-	o.flags.Var(&o.executorMemory, "executor-memory", "the memory of each executor")
+	o.flags.Var(&o.executorMemory, "executor-memory", "the memory of each executor; at 0 they divide half of the machine's")
 	o.flags.IntVar(&o.ratedLoad, "rated-load", 0, "each cell's rated operations a second (default 4,000 a core, shared among the cells)")
 	o.rotateEvery = time.Duration(usual.RotateEvery)
 	o.flags.Var((*input.Duration)(&o.rotateEvery), "rotate-every", "the mean time between rotations of a healthy active; 0 turns them off")

@@ -26,7 +26,8 @@ const (
 	wardenOnly  = `
 		github.com/BurntSushi/toml gopkg.in/natefinch/lumberjack.v2
 		github.com/landlock-lsm/go-landlock kernel.org/pub/linux/libs/security/libcap/psx
-		github.com/elastic/go-seccomp-bpf golang.org/x/net`
+		github.com/elastic/go-seccomp-bpf golang.org/x/net
+		github.com/KimMachineGun/automemlimit github.com/pbnjay/memory`
 )
 
 func TestTrustedCodeLinksOnlyPinnedModules(t *testing.T) {

@@ -80,7 +80,7 @@ func (c *Cell) check(machines, ids names) error {
 		return fmt.Errorf("a cell needs executors of %d different variants", wire.SeatCount)
 	case c.RatedLoad <= 0:
 		return errors.New("the rated load must be positive")
-	case c.ExecutorMemory < minExecutorMemory:
+	case c.ExecutorMemory != 0 && c.ExecutorMemory < minExecutorMemory:
 		return fmt.Errorf("an executor needs at least %v of memory", minExecutorMemory)
 	case c.RotateEvery < 0:
 		return errors.New("the time between rotations cannot be negative")

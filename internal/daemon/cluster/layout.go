@@ -66,8 +66,9 @@ type Machine struct {
 
 // Cell is one cell's settings and nodes. The order of its monitors fixes their Raft IDs.
 type Cell struct {
-	Name           string        `toml:"name"`
-	RatedLoad      int           `toml:"rated_load"`
+	Name      string `toml:"name"`
+	RatedLoad int    `toml:"rated_load"`
+	// ExecutorMemory is 0 if each warden sizes its executors by its machine.
 	ExecutorMemory input.Bytes   `toml:"executor_memory"`
 	RotateEvery    time.Duration `toml:"rotate_every"`
 	// Added is as in node.Cell. It never changes.

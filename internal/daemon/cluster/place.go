@@ -78,7 +78,12 @@ func (p *Plan) newPlacer(running *Layout) (*placer, error) {
 	}
 	for i := range layout.Cells {
 		c := &layout.Cells[i]
-		c.ExecutorMemory, c.RotateEvery, c.RatedLoad = p.ExecutorMemory, time.Duration(p.RotateEvery), cmp.Or(p.RatedLoad, RatedLoadPerCore*cores/p.Cells)
+		c.RotateEvery, c.RatedLoad = time.Duration(p.RotateEvery), cmp.Or(p.RatedLoad, RatedLoadPerCore*cores/p.Cells)
+		if p.ExecutorMemory != nil {
+			c.ExecutorMemory = *p.ExecutorMemory
+		} else if running != nil && i < len(running.Cells) {
+			c.ExecutorMemory = running.Cells[i].ExecutorMemory
+		}
 		for j := range c.Nodes {
 			c.Nodes[j].Machine = ""
 		}

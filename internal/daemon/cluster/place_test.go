@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/input"
 )
 
 func planOf(machines, sites, cells int) *Plan {
@@ -182,6 +183,24 @@ func TestARunningCellKeepsItsNumberOfMonitors(t *testing.T) {
 		if monitors := grown.Cells[i].Describe().Monitors; len(monitors) != want {
 			t.Errorf("cell %d has the monitors %v", i, monitors)
 		}
+	}
+}
+
+func TestARunningCellKeepsItsMemoryUnlessTheFileNamesAnother(t *testing.T) {
+	p := planOf(3, 0, 1)
+	layout, _ := arrive(t, p, nil)
+	if got := layout.Cells[0].ExecutorMemory; got != 0 {
+		t.Errorf("a new cell's executors get %v whatever their machines have", got)
+	}
+	layout.Cells[0].ExecutorMemory = 2 << 30
+	layout, _ = arrive(t, p, layout)
+	if got := layout.Cells[0].ExecutorMemory; got != 2<<30 {
+		t.Errorf("a file that names no memory changed it to %v", got)
+	}
+	p.ExecutorMemory = new(input.Bytes)
+	layout, _ = arrive(t, p, layout)
+	if got := layout.Cells[0].ExecutorMemory; got != 0 {
+		t.Errorf("a file that names 0 left it at %v", got)
 	}
 }
 

@@ -16,7 +16,9 @@ import (
 // Plan is the cluster file: what an operator asks for. Place turns it into a Layout.
 type Plan struct {
 	Shape
-	ExecutorMemory input.Bytes `toml:"executor_memory"`
+	// ExecutorMemory is as in Cell. If it is nil, a running cell keeps what it has,
+	// since the wardens of commit 95de1ea refuse a layout with 0.
+	ExecutorMemory *input.Bytes `toml:"executor_memory"`
 	// RatedLoad is each cell's. If 0, it follows from the cores that the cell gets.
 	RatedLoad   int            `toml:"rated_load"`
 	RotateEvery input.Duration `toml:"rotate_every"`
@@ -50,8 +52,8 @@ const RatedLoadPerCore = 4000
 // DefaultPlan has every setting that a cluster file, or the flags of "up", may leave out.
 func DefaultPlan() *Plan {
 	return &Plan{
-		Shape:          Shape{Cells: 1, Gateways: 3, Standbys: 6, Variants: []string{"lsm", "btree", "isam", "pagelog"}},
-		ExecutorMemory: 2 << 30, RotateEvery: input.Duration(24 * time.Hour), FirstPort: 7000,
+		Shape:       Shape{Cells: 1, Gateways: 3, Standbys: 6, Variants: []string{"lsm", "btree", "isam", "pagelog"}},
+		RotateEvery: input.Duration(24 * time.Hour), FirstPort: 7000,
 	}
 }
 

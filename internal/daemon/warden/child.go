@@ -48,7 +48,7 @@ func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, instanc
 		}
 		first.Cell.RecoveredAt = recoveredAt
 	case node.Executor:
-		first.MemoryBytes = int64(cfg.cell.ExecutorMemory)
+		first.MemoryBytes = cfg.executorMemory(machineBytes())
 	case node.Gateway:
 		addresses = append(addresses, sv.node.Clients)
 		first.Cells = cfg.directory

@@ -2,7 +2,7 @@ package warden
 
 import "ledgerline/internal/daemon/confine"
 
-// An executor aims to stay within its cell's ExecutorMemory, but a collector
+// An executor aims to stay within its executorMemory, but a collector
 // overshoots. It is stopped only well beyond that, where it cannot be honest.
 const (
 	memoryFactor     = 3
@@ -16,8 +16,6 @@ var widen = func(*confine.Policy) error { return nil }
 // metrics and clients are not among them.
 func (sv *supervisor) policy(cfg *config) (*confine.Policy, error) {
 	p := &confine.Policy{Program: sv.program.path, Folder: string(sv.folder), Ports: cfg.linkPorts, HadOwnUser: sv.record.OwnUser}
-	if memory := int64(cfg.cell.ExecutorMemory); memory > 0 {
-		p.MemoryBytes = memoryFactor*memory + memorySlackBytes
-	}
+	p.MemoryBytes = memoryFactor*cfg.executorMemory(machineBytes()) + memorySlackBytes
 	return p, widen(p)
 }

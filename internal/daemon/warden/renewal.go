@@ -35,6 +35,7 @@ func (sv *supervisor) build(cfg *config) (e build, err error) {
 	case node.Monitor:
 		e.ratedLoad, e.rotateEvery = cfg.cell.RatedLoad, cfg.cell.RotateEvery
 	case node.Executor:
+		// Only the setting counts, so that an executor's arrival restarts none of its neighbours.
 		e.memoryBytes = int64(cfg.cell.ExecutorMemory)
 	case node.Gateway:
 		e.directory = strings.Join(cfg.directory, "\n")

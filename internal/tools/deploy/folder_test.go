@@ -21,7 +21,6 @@ func TestARunningUpTakesUpANewSecret(t *testing.T) {
 	layout, err := cluster.Local(cluster.Shape{Cells: 1, Gateways: 1, Variants: plan.Variants})
 	must(err)
 	layout.Cells[0].RatedLoad = 1000
-	layout.Cells[0].ExecutorMemory = plan.ExecutorMemory
 	must(layout.ChoosePorts())
 	must(layout.Write(f.path(LocalLayoutName)))
 	orders := f.LocalOrders(layout, authority)
