@@ -38,6 +38,49 @@ whose warden a majority of the monitors has not heard for `--replace-after`.
 says that it keeps no cell layouts (they are the last release's, or the cell has not begun). `recover install` notes the folder's cell layout, and the recovered log has none.
 A log that lacks the latest cell layout gets it back, since wardens offer what they run. A chain that began on an unsigned layout may follow any cell layout older than that layout.
 
-**A mixed cell.** The last release ignores the new fields. The number of gateways or standbys changes only under rules 6, and once every warden that is heard is of this release.
+**A mixed cell.** The last release ignores the new fields, so a leader repeats the committed layout in each term, and whenever a monitor links. The number of gateways or standbys changes only under rules 6, and once every warden that is heard is of this release.
 
 **Clients.** Gateways get new addresses without a restart, and send the list again to clients that have said they can take it. They hang up on the others, as a restart did.
+
+## What was not built
+
+None of these was measured.
+
+| Option | Why not |
+|---|---|
+| One chain for the whole cluster | Two copies of the folder could win in different cells, and then neither could go on. A cell that is down would block the rest. |
+| `deploy` orders the commit through a gateway | It is needed most when there is none, and folders that are copied by hand would pass it by. |
+| New fields in `layout.toml` | The last release's wardens refuse them. A second file could be torn from the first. |
+| Restart nodes in turn when the set changes | A new gateway would take clients before any executor answered it. A turn also waits for a whole cell, which a lost machine prevents. |
+| Plan afresh at each step | That is how one store was copied three times. The plan is kept in `change.json`, which only saves copies: a run without it is as safe. |
+| Clients ask for the gateways when they dial | A client with two live links does not dial. By the time that it does, all its addresses may be dead. |
+
+## Checks
+
+The model (`core/layout/model_test.go`) tries every order of commits, late reports, changed folders and lost disks for two machines and two rival chains: 18,865 states in 0.2 s.
+It finds twins if any higher serial is committed, if a warden runs its folder, or if a new machine waits for nobody. At first it missed the first of these, because rival layouts
+always had equal serials. It assumes that the log keeps what it commits, which the model of package `rejoin` checks.
+The simulator runs the real monitors with two rival folders and a dying leader. Without the parent's hash, or without the warden's wait, each of three seeds starts twins.
+
+Reading the design for faults found five. A monitor that ran the last release lacked the layout, a drain could take away a store that a dissent had frozen, a long-absent warden could be the first
+to offer a layout to a recovered log, and stale reports could count towards "keeps no layouts". Those four are mended. The fifth is the first limit below.
+
+## Figures
+
+Each is one run, on nine machines that are network namespaces on four cores, at 300 calls a second. No call failed in any.
+
+| Change | Result | Longest time without a confirmed write |
+|---|---|---|
+| The three gateways' machines are destroyed, 20 s apart, with `--replace-after 5s` | Whole each time. Before, nobody was served after the third. | 0.05 s |
+| The leader's machine is unplugged three times, under two `--watch` from two copies of the folder | Whole after 10.5 to 11.6 s. Plugged in again, all three stopped their nodes. | 0.44 s |
+| A lost site is replaced by a new one | One run of 8.6 s, and three copies for three stores. Before, seven runs and seven copies. | 0.07 s |
+| A running site is replaced, a gateway added and a standby removed, while `--apply` is killed 31 times | 10.6 s, and no node moved twice. | 0.13 s |
+
+A machine that drops packets adds 1.5 s to each survey, which is probably most of the time beyond `--replace-after`.
+
+## Limits
+
+- If a lost machine had a variant's only copies and just two variants stay, they are moved all the same. Should one of the two then refuse to serve, the old copies are on their disk but count no more.
+- A new cell's first layout has no cell to commit it. Two copies of the folder that add the same cell in different ways are not kept apart until it has begun.
+- A recovery goes by the operator's folder. If that is a stale copy, a warden that missed the recovery can bring the later layout back.
+- A client that starts with a `client.toml` in which every gateway has since moved finds none.

@@ -70,6 +70,8 @@ Most were suspected from reading the code, and then shown by a test before they 
 | By naming an old round, a liar made the gateway give up on the third seat after 100 ms. | `internal/voter/testdata/hostile.txt` | A seat is awaited if it owes a ballot for any round named. |
 | A ballot for a round in which its sender had no seat shielded its false answer to a probe. | the same | Such a ballot gives way to the next. |
 
+Changes of layout have [a search of their own](committed-layouts.md#checks).
+
 ## What is not shown
 
 - The search is bounded, and its moves are coarse: a puppet does all that it owes at once. Timers, audits,

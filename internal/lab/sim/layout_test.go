@@ -128,6 +128,16 @@ func (c cast) shrinkAndGrow() {
 		s.refilling = true
 		s.rekey(2*incarnation.Generation + 1)
 	}
+	answered := false
+	c.intercept = func(_ *process, m *wire.Message) *wire.Message {
+		answered = answered || m.GetReplies().GetGateway() == gone[0].ID
+		return m
+	}
 	choice().Folder = c.layoutOf(fewer, c.sites)
+	c.runUntil(c.now + time.Second)
+	c.keepDown(time.Second, c.byID[c.cell.Gateways[0]])
 	c.expectService(span)
+	if !answered {
+		c.violate(Serves, "no executor answers the gateway that was added")
+	}
 }
