@@ -61,6 +61,10 @@ The model (`core/layout/model_test.go`) tries every order of commits, late repor
 It finds twins if any higher serial is committed, if a warden runs its folder, or if a new machine waits for nobody. At first it missed the first of these, because rival layouts
 always had equal serials. It assumes that the log keeps what it commits, which the model of package `rejoin` checks.
 The simulator runs the real monitors with two rival folders and a dying leader. Without the parent's hash, or without the warden's wait, each of three seeds starts twins.
+Another plot removes a gateway and a seated executor, and adds them again. One seed in 150 found a bug: a warden heard that the executor's key was barred before it heard of the layout,
+so it rebuilt the executor and deleted its store. Wardens now ignore a directive that reaches past a node's generation, and the plot always forces that order.
+The plot itself was wrong once. It wanted a write within 3 s of the offer, which one from before the removal could satisfy, and which is just what simulated clients wait for a dead gateway.
+It now wants one in the second after that.
 
 Reading the design for faults found five. A monitor that ran the last release lacked the layout, a drain could take away a store that a dissent had frozen, a long-absent warden could be the first
 to offer a layout to a recovered log, and stale reports could count towards "keeps no layouts". Those four are mended. The fifth is the first limit below.

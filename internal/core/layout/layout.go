@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"time"
 
+	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/wire"
 )
 
@@ -62,4 +63,10 @@ func (c *Choice) Tell(p *wire.Processes, last *wire.DisposalReport, proposed *wi
 			p.Offers = append(p.Offers, l)
 		}
 	}
+}
+
+// HasLeft reports whether a directive leaves an executor no next incarnation in its present generation. It has then been
+// moved or removed, by a layout that its warden is about to hear of. That must not rebuild it, and so delete its store.
+func HasLeft(present, decommissioned uint64) bool {
+	return (decommissioned+1)/incarnation.Generation > present/incarnation.Generation
 }

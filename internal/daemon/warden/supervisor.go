@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"ledgerline/internal/core/layout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
@@ -147,6 +148,9 @@ func (sv *supervisor) describe() *wire.Process {
 func (sv *supervisor) obey(decommissioned, terminated uint64) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
+	if layout.HasLeft(sv.state.incarnation, decommissioned) {
+		return
+	}
 	if s := &sv.state; decommissioned > s.decommissioned || terminated > s.terminated {
 		s.decommissioned, s.terminated = max(s.decommissioned, decommissioned), max(s.terminated, terminated)
 		signal(sv.newDirective)

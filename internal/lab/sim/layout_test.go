@@ -108,13 +108,24 @@ func (c cast) shrinkAndGrow() {
 	gone := []*site{c.byID[c.cell.Gateways[1]], c.byID[c.oracle.view.Seats[c.seed%wire.SeatCount].Executor]}
 	choice := func() *layout.Choice { return pick(c.world, c.machines...).warden.choice }
 	fewer := c.layoutOf(c.giveFirstLayout(c.sites), allBut(c.sites, gone...))
-	c.trouble(3*span, gone...)
+	c.trouble(time.Second+3*span, gone...)
+	// For a while the wardens hear that the executor's key is barred, but not that it was removed.
+	c.intercept = func(_ *process, m *wire.Message) *wire.Message {
+		if m.GetDisposalReport().GetLayout().GetSerial() == fewer.Serial {
+			m.GetDisposalReport().Layout = nil
+		}
+		return m
+	}
+	c.after(time.Second, func() { c.intercept = nil })
+	c.runUntil(c.now + 3*reportEvery)
 	choice().Folder = fewer
-	c.expectService(span)
+	c.runUntil(c.now + span)
 	view := c.oracle.view
 	if len(view.Members) != len(fewer.Nodes) || view.Voting != wire.SeatCount {
 		c.violate(Restored, "without two of its nodes, the cell has %d members and %d votes", len(view.Members), view.Voting)
 	}
+	// Simulated clients do not notice a gateway's end, so all may have waited attemptLimit for the one that went.
+	c.expectService(time.Second)
 
 	// These instances have never heard of the nodes that are to be added.
 	for _, s := range append(c.sitesOf(node.Executor), c.storm.leader()) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/disposal"
+	"ledgerline/internal/core/layout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -163,6 +164,9 @@ func (d *warden) Receive(from *node.Peer, m *wire.Message) {
 	cell := &disposal.Cell{Monitors: d.w.cell.Monitors}
 	for _, s := range d.nodes {
 		decommissioned, terminated := d.site.reports.Directive(cell, s.ID)
+		if layout.HasLeft(s.Incarnation, decommissioned) {
+			continue
+		}
 		s.decommissioned = max(s.decommissioned, decommissioned)
 		s.terminated = max(s.terminated, terminated)
 		if s.running != nil && (s.decommissioned >= s.Incarnation || s.terminated >= s.instance) {
