@@ -46,7 +46,7 @@ func init() {
 	root.AddCommand(command)
 }
 
-// fill creates a namespace, in one cell if that is named, and returns how many entries it made a second.
+// fill creates a namespace, in one cell if that is named, and returns how many writes it made a second.
 func fill(ctx context.Context, ns *load.Namespace, config *client.Config, cell string) (float64, error) {
 	conns, hangUp, err := load.Dial(ctx, config, fewConnections(config))
 	if err != nil {
@@ -58,7 +58,7 @@ func fill(ctx context.Context, ns *load.Namespace, config *client.Config, cell s
 			return 0, err
 		}
 	}
-	rate, err := withProgress("filling", ns.Size(), func(progress load.Progress) error { return ns.Fill(ctx, conns, progress) })
+	rate, err := withProgress("filling", ns.FillWrites(), func(progress load.Progress) error { return ns.Fill(ctx, conns, progress) })
 	if err != nil {
 		return 0, fmt.Errorf("filling the namespace: %w", err)
 	}

@@ -13,11 +13,16 @@ const fillWindow = 8192
 // fillPrefix is how much of a name the fill keeps in a backlink, as a bulk deposit of varied names would.
 const fillPrefix = 4
 
-// Progress is told of each so many files or directories dealt with.
+// Progress is told of each so many files, directories or attributes dealt with.
 type Progress func(count int)
 
 // Size is the number of files and directories that Fill creates.
 func (ns *Namespace) Size() int { return int(ns.files.len() + ns.dirs.len()) }
+
+// FillWrites is the progress that Fill reports in all: its Size, and the attributes that it sets.
+func (ns *Namespace) FillWrites() int {
+	return ns.Size() + (ns.plan.Namespace.Files+xattrEvery-1)/xattrEvery
+}
 
 // Fill creates the namespace through the service. Its writes belong to no
 // session and start at their directory's inode, which spares the service a retry
@@ -31,7 +36,7 @@ func (ns *Namespace) Fill(ctx context.Context, conns []Conn, progress Progress) 
 	if err := ns.fillFiles(newPipeline(ctx, conns, fillWindow), progress); err != nil {
 		return err
 	}
-	return ns.fillXattrs(newPipeline(ctx, conns, fillWindow))
+	return ns.fillXattrs(newPipeline(ctx, conns, fillWindow), progress)
 }
 
 func (ns *Namespace) fillLevel(p *pipeline, depth int, progress Progress) error {
@@ -68,13 +73,13 @@ func (ns *Namespace) fillFiles(p *pipeline, progress Progress) error {
 	return p.wait()
 }
 
-func (ns *Namespace) fillXattrs(p *pipeline) error {
+func (ns *Namespace) fillXattrs(p *pipeline, progress Progress) error {
 	for id := fileID(0); ns.bornWithXattr(id); id += xattrEvery {
 		request := ns.requestAt(ns.files.at(uint32(id)).place(id))
 		request.Op, request.Name, request.Value = meta.OpSetXattr, xattrName, ns.xattr(id, 0)
 		// Otherwise a delayed attempt could overwrite a write of the load.
 		request.Flags = meta.NoReplace
-		if !p.start(creation(request, func(*meta.Attr) {})) {
+		if !p.start(creation(request, func(*meta.Attr) { progress(1) })) {
 			break
 		}
 	}

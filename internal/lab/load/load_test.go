@@ -3,6 +3,7 @@ package load
 import (
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -165,6 +166,19 @@ func TestAWrongParentOfAFileWithSeveralLinksIsFound(t *testing.T) {
 	r := offer(t, s, ns, w, misplacing)
 	if !strings.Contains(strings.Join(r.Violations, "\n"), "has parent 1,") {
 		t.Errorf("the violations are %q", r.Violations)
+	}
+}
+
+func TestAFillIsCompleteOnlyAfterItsLastWrite(t *testing.T) {
+	w, s := everything(), startService(t)
+	var written, reported atomic.Int64
+	s.setDefect(defect{after: func(*exchange) { written.Add(1) }})
+	ns := NewNamespace(Plan{w.Namespace, w.Seed, "lab"})
+	if err := ns.Fill(t.Context(), s.conns(), func(count int) { reported.Add(int64(count)) }); err != nil {
+		t.Fatal(err)
+	}
+	if reported.Load() != written.Load() || int(reported.Load()) != ns.FillWrites() {
+		t.Errorf("%d writes were reported as %d of %d", written.Load(), reported.Load(), ns.FillWrites())
 	}
 }
 
