@@ -100,25 +100,32 @@ func (r *reading) placeAll(runs []*run, from []byte, ahead int) {
 	}
 }
 
-// sift returns the runs whose first table from a key on may have a hash. It loads a line of every filter
+// sift returns the runs whose first table from a key on may have a hash. The reading must have an end. It loads a line of every filter
 // before it looks at any, so that the waits for memory overlap.
 func (r *reading) sift(runs []*run, from []byte, hash uint64) []*run {
 	type candidate struct {
 		*run
-		filter
+		probe
 	}
 	candidates := make([]candidate, 0, maxRuns)
+	wanted := frontOf(from)
+	end := frontOf(r.end)
 	for _, run := range runs {
-		tables := run.from(from)
-		if len(tables) > 0 {
-			candidates = append(candidates, candidate{run, tables[0].filter})
+		if end.below(run.least) != 0 {
+			continue
+		}
+		at := run.search(from, wanted)
+		if at < len(run.filters) {
+			candidates = append(candidates, candidate{run, run.filters[at].item.locate(hash)})
 		}
 	}
+	var glimpsed byte
 	for _, c := range candidates {
-		r.glimpsed += c.glimpse(hash)
+		glimpsed += c.line[0]
 	}
+	r.glimpsed += glimpsed
 	for _, c := range candidates {
-		if c.mayHave(hash) {
+		if c.passes() {
 			r.sifted = append(r.sifted, c.run)
 		}
 	}

@@ -1,6 +1,9 @@
 package lsm
 
-import "math/bits"
+import (
+	"bytes"
+	"math/bits"
+)
 
 const (
 	lineBytes   = 64
@@ -14,39 +17,39 @@ type filter []byte
 func newFilter(hashes []uint64, bitsEach int) filter {
 	f := make(filter, (len(hashes)*bitsEach+lineBits-1)/lineBits*lineBytes)
 	for _, hash := range hashes {
-		line, positions := f.locate(hash)
+		p := f.locate(hash)
 		for range bitsForHash {
-			line[positions%lineBits/8] |= 1 << (positions % 8)
-			positions /= lineBits
+			p.line[p.positions%lineBits/8] |= 1 << (p.positions % 8)
+			p.positions /= lineBits
 		}
 	}
 	return f
 }
 
+// probe is where a filter has the bits of a hash.
+type probe struct {
+	line      *[lineBytes]byte
+	positions uint64
+}
+
+var fullLine = [lineBytes]byte(bytes.Repeat([]byte{0xff}, lineBytes))
+
 // locate chooses the line by the high half of a product, and the bits by the low half.
-func (f filter) locate(hash uint64) (line *[lineBytes]byte, positions uint64) {
+func (f filter) locate(hash uint64) probe {
+	if len(f) == 0 {
+		return probe{line: &fullLine}
+	}
 	number, rest := bits.Mul64(hash, uint64(len(f)/lineBytes))
-	return (*[lineBytes]byte)(f[number*lineBytes:]), rest ^ hash>>32
+	return probe{(*[lineBytes]byte)(f[number*lineBytes:]), rest ^ hash>>32}
 }
 
-func (f filter) mayHave(hash uint64) bool {
-	if len(f) == 0 {
-		return true
-	}
-	line, positions := f.locate(hash)
-	all := byte(1)
-	for range bitsForHash {
-		all &= line[positions%lineBits/8] >> (positions % 8)
-		positions /= lineBits
-	}
-	return all != 0
+// passes reports whether the filter may have the hash. The first half of the bits rules out nearly all.
+func (p probe) passes() bool {
+	return p.bit(0)&p.bit(1)&p.bit(2) != 0 && p.bit(3)&p.bit(4)&p.bit(5) != 0
 }
 
-// glimpse loads a hash's line into the processor's cache. The result means nothing.
-func (f filter) glimpse(hash uint64) byte {
-	if len(f) == 0 {
-		return 0
-	}
-	line, _ := f.locate(hash)
-	return line[0]
+func (p probe) bit(number uint) byte {
+	const positionBits = 9
+	position := p.positions >> (number * positionBits) % lineBits
+	return p.line[position/8] >> (position % 8) & 1
 }

@@ -76,7 +76,8 @@ func (c *cursor) blocksBefore(end []byte) int {
 		return 0
 	}
 	low := c.block / blocksInFence
-	fence := t.fences.search(end, low, t.fences.blockCount())
+	below, _ := tied(t.fences, frontOf(end))
+	fence := max(below-1, low)
 	if fence > low+1 {
 		return (fence - low) * blocksInFence
 	}

@@ -21,8 +21,8 @@ type table struct {
 	filter filter
 	// index has a start for each block. That is above all keys of the block before, and no higher than the block's first, and for block 0 is that very key.
 	index
-	// fences has the start of every blocksInFence-th block. Its marks give, in place of a page, where that lies in the index.
-	fences index
+	// fences has the front of the start of every blocksInFence-th block, and where that lies in the index.
+	fences []fronted[uint32]
 
 	records, deletions, filterBits int
 
@@ -81,24 +81,32 @@ func (x *index) search(key []byte, low, high int) int {
 }
 
 func (t *table) raiseFences() {
-	for block := 0; block < t.blockCount(); block += blocksInFence {
-		t.fences.add(t.start(block), t.marks[block].start)
+	t.fences = make([]fronted[uint32], (t.blockCount()+blocksInFence-1)/blocksInFence)
+	for i := range t.fences {
+		t.fences[i] = fronted[uint32]{frontOf(t.start(i * blocksInFence)), t.marks[i*blocksInFence].start}
 	}
-	t.fences.end(uint32(len(t.starts)))
 }
 
-func (t *table) first() []byte { return t.fences.start(0) }
+func (t *table) first() []byte { return t.start(0) }
 
 // blockOf returns the only block that may hold a key. It loads all of the index between two fences at once, and glimpsed is the meaningless result of that.
 func (t *table) blockOf(key []byte) (block int, glimpsed byte) {
 	const marksInLine = 8
-	fence := t.fences.search(key, 0, t.fences.blockCount())
+	below, above := tied(t.fences, frontOf(key))
+	fence := max(below-1, 0)
 	low := fence * blocksInFence
-	high := min(low+blocksInFence, t.blockCount())
+	high := min(above*blocksInFence, t.blockCount())
+	if below != above {
+		return t.search(key, low, high), 0
+	}
+	end := uint32(len(t.starts))
+	if above < len(t.fences) {
+		end = t.fences[above].item
+	}
 	for at := low; at <= high; at += marksInLine {
 		glimpsed += byte(t.marks[at].page)
 	}
-	for at := t.fences.marks[fence].page; at < t.fences.marks[fence+1].page; at += lineBytes {
+	for at := t.fences[fence].item; at < end; at += lineBytes {
 		glimpsed += t.starts[at]
 	}
 	return t.search(key, low, high), glimpsed

@@ -13,6 +13,9 @@ type run struct {
 	// floor hides the keys below it, which a merge has moved to another run. It is no higher than the first table's last key.
 	floor  []byte
 	weight int64
+	// least is the front of the lowest key, and filters has each table's filter under the front of its last.
+	least   front
+	filters []fronted[filter]
 	// merging says that a merge has the run. It belongs to the tree's lock.
 	merging bool
 }
@@ -22,9 +25,11 @@ func newRuns(tables []*table, floor []byte, merging bool) []*run {
 	if len(tables) == 0 {
 		return nil
 	}
-	r := &run{tables: tables, floor: floor, merging: merging}
-	for _, t := range tables {
+	r := &run{tables: tables, floor: floor, merging: merging, filters: make([]fronted[filter], len(tables))}
+	r.least = frontOf(r.lowest())
+	for i, t := range tables {
 		r.weight += t.weight()
+		r.filters[i] = fronted[filter]{frontOf(t.last), t.filter}
 	}
 	return []*run{r}
 }
@@ -45,8 +50,15 @@ func successor(dst, key []byte) []byte { return append(append(dst, key...), 0) }
 func (r *run) lowest() []byte { return higher(r.floor, r.tables[0].first()) }
 
 // from returns the tables that have keys from one on.
-func (r *run) from(key []byte) []*table {
-	return r.tables[sort.Search(len(r.tables), func(i int) bool { return bytes.Compare(r.tables[i].last, key) >= 0 }):]
+func (r *run) from(key []byte) []*table { return r.tables[r.search(key, frontOf(key)):] }
+
+// search returns how many tables have only keys below one.
+func (r *run) search(key []byte, wanted front) int {
+	low, high := tied(r.filters, wanted)
+	if low == high {
+		return low
+	}
+	return low + sort.Search(high-low, func(i int) bool { return bytes.Compare(r.tables[low+i].last, key) >= 0 })
 }
 
 // version is the runs of a tree at one time, newest first. Of several records of a key, that of the newest run counts.
