@@ -148,7 +148,7 @@ func Glimpse[T string | []byte](value T) uint64 {
 }
 
 // GlimpseAll is Glimpse for every cache line of a text.
-func GlimpseAll(text string) uint64 {
+func GlimpseAll[T string | []byte](text T) uint64 {
 	const lineBytes = 64
 	sum := Glimpse(text)
 	for at := lineBytes; at < len(text); at += lineBytes {

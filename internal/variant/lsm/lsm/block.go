@@ -171,20 +171,28 @@ func uintAt(data []byte, at int) (n uint64, next int) {
 	}
 }
 
-// decode moves to the next record, which must exist.
-func (d *decoder) decode() {
-	in := d.rest
-	key := d.key[:0]
-	head, at := uintAt(in, 0)
-	rise := head & longStep
+// readHead reads a record's fields up to its key.
+func readHead(in []byte, at int, before lengths) (head, rise uint64, own lengths, key int) {
+	head, at = uintAt(in, at)
+	rise = head & longStep
 	if rise == longStep {
 		rise, at = uintAt(in, at)
 		rise += longStep
 	}
+	own = before
 	if head&sameLengths == 0 {
-		d.lengths.key, at = uintAt(in, at)
-		d.lengths.form, at = uintAt(in, at)
+		own.key, at = uintAt(in, at)
+		own.form, at = uintAt(in, at)
 	}
+	return head, rise, own, at
+}
+
+// decode moves to the next record, which must exist.
+func (d *decoder) decode() {
+	in := d.rest
+	key := d.key[:0]
+	head, rise, own, at := readHead(in, 0, d.lengths)
+	d.lengths = own
 	if rise != 0 {
 		key = d.key[:layout.FamilyBytes+head/sharedUnit]
 	}
@@ -220,4 +228,52 @@ func (d *decoder) value() []byte {
 	}
 	d.unpacked = d.anchor.Unpack(d.unpacked[:0], d.stored)
 	return d.unpacked
+}
+
+// skipBelow passes records that are below a key, as the current one is. It stops before the first that is not, and may stop sooner.
+// The current record then has no value. Of each key it keeps only what the next shares, and compares only what may decide.
+func (d *decoder) skipBelow(from []byte) {
+	if min(len(from), len(d.key)) < layout.FamilyBytes || from[0] != d.key[0] {
+		return
+	}
+	name := from[layout.FamilyBytes:]
+	// distance is the major numbers that are left to pass. Once it is 0, the current key has the first matched bytes of the name.
+	distance := majorOf(from) - majorOf(d.key)
+	matched := sharedBytes(d.key[layout.FamilyBytes:], name)
+	// The current key is kept, and then the block's bytes from tail to tailEnd.
+	kept := d.key
+	var next, tail, tailEnd, anchor, anchorEnd int
+	in := d.rest
+	for next < len(in) {
+		head, rise, own, at := readHead(in, next, d.lengths)
+		shared := int(head / sharedUnit)
+		keyEnd := at + int(own.key)
+		if rise == 0 || rise > 1 && rise-1 >= distance {
+			break
+		}
+		if distance == 0 && shared <= matched {
+			matched = shared + sharedBytes(in[at:keyEnd], name[shared:])
+			differing := at + matched - shared
+			if matched == len(name) || differing < keyEnd && in[differing] > name[matched] {
+				break
+			}
+		}
+		for ; len(kept) < layout.FamilyBytes+shared; tail++ {
+			kept = append(kept, in[tail])
+		}
+		kept = kept[:layout.FamilyBytes+shared]
+		tail, tailEnd = at, keyEnd
+		distance -= rise - 1
+		d.lengths = own
+		next = keyEnd + int((max(own.form, 1)-1)/2)
+		if own.form%2 == 1 {
+			anchor, anchorEnd = keyEnd, next
+		}
+	}
+	binary.BigEndian.PutUint64(kept[1:], majorOf(from)-distance)
+	d.key = append(kept, in[tail:tailEnd]...)
+	d.rest = in[next:]
+	if anchorEnd != 0 {
+		d.unparsed = in[anchor:anchorEnd]
+	}
 }

@@ -157,6 +157,7 @@ func (r *reading) seek(c *cursor) (found bool) {
 		if bytes.Compare(c.key, c.from) >= 0 {
 			return true
 		}
+		c.skipBelow(c.from)
 	}
 	return false
 }
@@ -223,6 +224,7 @@ func (r *reading) open(c *cursor) {
 	}
 	if t.file == nil {
 		c.rest = t.blocks[c.block]
+		r.glimpsed += byte(layout.GlimpseAll(c.rest[:min(len(c.rest), memoryBlockBytes)]))
 		c.block++
 		return
 	}
