@@ -82,6 +82,12 @@ func (r *Range) goesOn(encoded []byte, hasRoom bool) bool {
 	return hasRoom
 }
 
+// Bytes returns about how much memory the range holds.
+func (r *Range) Bytes() int64 {
+	const recordBytes = 72
+	return int64(cap(r.Records)*recordBytes + cap(r.values) + cap(r.names) + len(r.names))
+}
+
 // Share adds a user, who must not change the range, and must release it.
 func (r *Range) Share() *Range {
 	r.sharers.Add(1)

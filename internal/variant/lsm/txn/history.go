@@ -109,7 +109,7 @@ func NewHistory(s *store.Store, memoryBytes int64) (*History, error) {
 		rises:    map[layout.Gauge]int64{},
 		recent:   new(recent),
 		trails:   make(trails, memoryBytes/memoryForTrail+1),
-		ranges:   make(sharedRanges, memoryBytes/memoryForRange+1),
+		ranges:   newSharedRanges(memoryBytes),
 		reshaped: new(reshaped),
 		arrivals: arrivals{expected: map[layout.Key]arrival{}},
 		stored:   Snapshot{Base: layout.ParseGlobals(tables.Get(layout.Globals.Of(0))).Base},

@@ -11,7 +11,7 @@ func TestARangeServesOnlyPinsThatAreNoLater(t *testing.T) {
 	const limit, stored = 100, 5
 	from := layout.Entries.Named(2, "a")
 	fetched := &store.Range{From: from}
-	var slot rangeSlot
+	slot := &newSharedRanges(64 << 20)[0]
 	slot.offer(fetched, from.Hash(), limit, stored)
 	if slot.find(from, limit, stored) != nil {
 		t.Error("a range was kept at its first fetch")
