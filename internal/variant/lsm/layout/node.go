@@ -35,6 +35,9 @@ const (
 // Access is what decides who may use an inode.
 type Access struct{ Mode, UID, GID uint32 }
 
+// Access reads a mode, a uid and a gid.
+func (r *Reader) Access() Access { return Access{uint32(r.Uint()), uint32(r.Uint()), uint32(r.Uint())} }
+
 // Head is the front of a node, which is all that a step through a directory needs.
 type Head struct {
 	Inode uint64
@@ -163,7 +166,7 @@ func ParseHead(value []byte) (head Head) {
 	head.Parts = Parts(in.Uint())
 	head.Inode = in.Uint()
 	in.Uint()
-	head.Access = Access{uint32(in.Uint()), uint32(in.Uint()), uint32(in.Uint())}
+	head.Access = in.Access()
 	return head
 }
 
@@ -202,7 +205,7 @@ func (n *Node) Parse(value []byte) {
 	parts := Parts(in.Uint())
 	n.Inode = in.Uint()
 	n.Version = n.Inode + in.Uint()
-	n.Access = Access{uint32(in.Uint()), uint32(in.Uint()), uint32(in.Uint())}
+	n.Access = in.Access()
 	n.Size = in.Uint()
 	n.Ctime = in.Int()
 	n.Mtime = n.Ctime + in.Int()

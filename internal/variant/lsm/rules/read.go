@@ -57,9 +57,12 @@ func (r *request) list() {
 			r.replyMore()
 			return
 		}
-		entry.Parse(r.behind(next.Value))
-		entry.name = next.Key.Name
-		r.replyEntry(&entry)
+		isPlain := r.replyPlainEntry(directory.Inode, next.Key.Name, next.Value)
+		if !isPlain {
+			entry.Parse(r.behind(next.Value))
+			entry.name = next.Key.Name
+			r.replyEntry(&entry)
+		}
 		next.Next()
 	}
 }

@@ -59,8 +59,11 @@ func (r *request) appendAttributes(i *inode) {
 	}
 	out = out.Byte(byte(i.Type)).Uint(uint64(i.Mode)).Uint(uint64(i.UID)).Uint(uint64(i.GID)).Uint(i.Nlink()).Uint(i.Size)
 	out = out.Uint(parent).Uint(i.Version - i.Inode).Int(i.Ctime).Int(i.Mtime - i.Ctime).Int(i.Atime - i.Ctime)
-	out = r.appendExtras(out, i)
+	r.endAttributes(r.appendExtras(out, i), start)
+}
 
+// endAttributes takes a reply that ends with attributes, and puts their length before their start.
+func (r *request) endAttributes(out layout.Writer, start int) {
 	r.reply = out
 	if len(out)-start < 0x80 {
 		out[start-1] = byte(len(out) - start)
@@ -122,14 +125,37 @@ func (r *request) appendExtras(out layout.Writer, i *inode) layout.Writer {
 // shownContents returns an inode's digest and locator as the caller may see them (§6).
 func (r *request) shownContents(i *inode) (digest, locator []byte) {
 	switch {
-	case r.Caller.Admin || r.owns(i.Access) || i.handle&meta.Read != 0:
-		return i.Digest, i.Locator
-	case r.may(toRead, i.Access) || r.may(toSearch, i.Access):
+	case r.Caller.Admin || i.handle&meta.Read != 0 || r.userSeesContents(i.Access):
 		return i.Digest, i.Locator
 	case len(i.Digest) != 0:
 		return meta.HiddenDigest[:], nil
 	}
 	return nil, nil
+}
+
+func (r *request) userSeesContents(access layout.Access) bool {
+	return r.owns(access) || r.may(toRead, access) || r.may(toSearch, access)
+}
+
+// replyPlainEntry is replyEntry for the files that make up nearly all of a listing, at a fraction of its cost. It leaves any other entry alone.
+func (r *request) replyPlainEntry(directory uint64, name string, entry []byte) (isPlain bool) {
+	var file layout.PlainFile
+	isPlain = !r.has(meta.WithXattrs) && file.Cut(entry)
+	if !isPlain || !r.Caller.Admin && !r.userSeesContents((&layout.Reader{Rest: file.Access()}).Access()) {
+		return false
+	}
+	out := r.reply.Byte(entryTag).String(name).Raw(file.Inode()).Byte(0)
+	start := len(out)
+	out = out.Byte(byte(meta.TypeFile)).Raw(file.Access()).Uint(1).Raw(file.Size()).Uint(directory).Raw(file.Version()).Raw(file.Times())
+	// These two extras have the bits of their parts.
+	extras := byte(file.Parts & (extraDigest | extraLocator))
+	if file.Parts&layout.HasSmallXattrs == 0 {
+		out = out.Byte(extras).Raw(file.Contents())
+	} else {
+		out = out.Byte(extras | extraXattrs).Raw(file.Contents()).Uint(file.Xattrs())
+	}
+	r.endAttributes(out, start)
+	return true
 }
 
 func (r *request) replyValue(value []byte) { r.reply = r.reply.Byte(valueTag).Bytes(value) }
