@@ -3,13 +3,17 @@ package store
 // These load into the processor's cache what a lookup of a key's hash will need. The results mean nothing, but the caller must keep them.
 // The second of each pair follows a pointer in what the first has loaded.
 
+const lineBytes = 64
+
 // GlimpseDirectorySlot loads where the cache of directories would have a key.
 func (s *Store) GlimpseDirectorySlot(hash uint64) uint64 {
 	p := s.directories.shardOf(hash).page.Load()
 	return p.slots[p.home(hash)].Load()
 }
 
-// GlimpseDirectory loads the front of a cached directory.
+// GlimpseDirectory loads two lines of a cached directory. The second may be of an item that is being written, but nothing depends on its bytes.
+//
+//go:norace
 func (s *Store) GlimpseDirectory(hash uint64) uint64 {
 	p := s.directories.shardOf(hash).page.Load()
 	for at := p.home(hash); ; at = p.after(at) {
@@ -18,7 +22,8 @@ func (s *Store) GlimpseDirectory(hash uint64) uint64 {
 			return 0
 		}
 		if uint32(slot>>tagShift) == uint32(hash) {
-			return uint64(p.items[slot&offsetMask-1])
+			start := int(slot&offsetMask - 1)
+			return uint64(p.items[start] + p.items[min(start+lineBytes, len(p.items)-1)])
 		}
 	}
 }
@@ -35,7 +40,6 @@ func (s *Store) GlimpseFileSet(hash uint64) uint64 {
 //
 //go:norace
 func (s *Store) GlimpseFile(hash uint64) uint64 {
-	const lineBytes = 64
 	set, tag := s.files.locate(hash)
 	slots := set.slots
 	for at := range filesInSet {

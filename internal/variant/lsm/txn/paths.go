@@ -31,7 +31,8 @@ type Path struct {
 	*lead
 	directory     uint64
 	leading, last string
-	// trailHash names its trail, and hash is that of the key that it wants next.
+	// trailHash names its trail. Key is the directory that it wants next, and hash is that of this key, or in the end of the entry's.
+	key             layout.Key
 	trailHash, hash uint64
 }
 
@@ -72,8 +73,13 @@ func (h *History) findTrails(paths []Path) (sum uint64) {
 		paths[i].trail = h.trails.slot(paths[i].trailHash).Load()
 	}
 	for i := range paths {
+		if paths[i].trail != nil {
+			sum += paths[i].trail.hash
+		}
+	}
+	for i := range paths {
 		trail := paths[i].trail
-		if trail == nil || trail.directory != paths[i].directory || len(trail.path) != len(paths[i].leading) {
+		if trail == nil || trail.hash != paths[i].trailHash {
 			paths[i].trail = nil
 			continue
 		}
@@ -96,34 +102,32 @@ func (h *History) findTrails(paths []Path) (sum uint64) {
 
 // makeTrails walks the other paths side by side. It gives one up at whatever is not the name of a directory in memory, such as a dot or a symlink.
 func (p Pin) makeTrails(paths []Path) (sum uint64) {
-	type walker struct {
-		*Path
-		key layout.Key
-	}
 	h := p.history
 	tick := h.Latest().Tick
-	walkers := make([]walker, 0, 2*Lookahead)
+	// Pointers in place of these positions would move the paths to the heap.
+	walkers := make([]int, 0, 2*Lookahead)
 	for i := range paths {
 		if paths[i].leading != "" && len(paths[i].leading) <= math.MaxUint16 {
 			paths[i].begin(tick)
-			walkers = append(walkers, walker{Path: &paths[i]})
+			walkers = append(walkers, i)
 		}
 	}
 	for len(walkers) > 0 {
-		for i := range walkers {
-			w := &walkers[i]
+		for _, i := range walkers {
+			w := &paths[i]
 			w.key = layout.Directories.Of(w.directory)
 			w.key.Name, w.leading, _ = strings.Cut(w.leading, "/")
 			w.hash = w.key.Hash()
 		}
-		for i := range walkers {
-			sum += h.store.GlimpseDirectorySlot(walkers[i].hash)
+		for _, i := range walkers {
+			sum += h.store.GlimpseDirectorySlot(paths[i].hash) + h.reshaped.glimpse(paths[i].hash)
 		}
-		for i := range walkers {
-			sum += h.store.GlimpseDirectory(walkers[i].hash)
+		for _, i := range walkers {
+			sum += h.store.GlimpseDirectory(paths[i].hash)
 		}
 		goingOn := walkers[:0]
-		for _, w := range walkers {
+		for _, i := range walkers {
+			w := &paths[i]
 			node := p.knownShape(w.key, w.hash, tick)
 			if node == nil || len(w.own.shapes)+len(node)+len(w.own.steps)*stepBytes > maxTrailBytes {
 				continue
@@ -135,7 +139,7 @@ func (p Pin) makeTrails(paths []Path) (sum uint64) {
 				w.trail = w.own
 				h.trails.offer(w.own, w.trailHash)
 			} else {
-				goingOn = append(goingOn, w)
+				goingOn = append(goingOn, i)
 			}
 		}
 		walkers = goingOn
@@ -166,9 +170,9 @@ func (p Pin) knownShape(key layout.Key, hash uint64, tick Tick) []byte {
 // offer may keep a copy of a transaction's own trail for all.
 func (t trails) offer(own *Trail, hash uint64) {
 	slot := t.slot(hash)
-	if len(own.path)+len(own.shapes)+len(own.steps)*stepBytes > maxTrailBytes || !admits(slot, own.directory, own.path) {
+	if len(own.path)+len(own.shapes)+len(own.steps)*stepBytes > maxTrailBytes || !admits(slot, hash) {
 		return
 	}
 	path := strings.Clone(own.path)
-	slot.Store(&Trail{directory: own.directory, path: path, names: path, tick: own.tick, steps: slices.Clone(own.steps), shapes: append([]byte(nil), own.shapes...)})
+	slot.Store(&Trail{hash: hash, directory: own.directory, path: path, names: path, tick: own.tick, steps: slices.Clone(own.steps), shapes: append([]byte(nil), own.shapes...)})
 }

@@ -49,6 +49,9 @@ func (r *reshaped) note(hash uint64, tick Tick) {
 	r.latest.Store(uint64(tick))
 }
 
+// glimpse loads a hash's slot into the processor's cache. The result means nothing.
+func (r *reshaped) glimpse(hash uint64) uint64 { return r.last[hash%reshapedSlots].Load() }
+
 func (r *reshaped) mayHaveChanged(hash uint64, since Tick) bool {
 	slot, tag := slotAndTag(hash)
 	last := r.last[slot].Load()

@@ -23,6 +23,8 @@ type trails []atomic.Pointer[Trail]
 // Trail is the shapes of a chain of directories at one tick. It is named by a directory and a path from there,
 // or with no path by the directory at its end, and then begins at the root. It never changes once it has been left.
 type Trail struct {
+	// hash is the trailHash of a trail that all share.
+	hash      uint64
 	directory uint64
 	path      string
 	tick      Tick
@@ -118,10 +120,10 @@ func (t *Trail) Load(i int, into *Waypoint) {
 }
 
 // admits reports whether a slot should take a trail. Making one costs more than a walk, so a path that is seldom used should seldom take the place of another.
-func admits(slot *atomic.Pointer[Trail], directory uint64, path string) bool {
+func admits(slot *atomic.Pointer[Trail], hash uint64) bool {
 	const triesToDisplace = 8
 	present := slot.Load()
-	return present == nil || present.isFor(directory, path) || rand.IntN(triesToDisplace) == 0
+	return present == nil || present.hash == hash || rand.IntN(triesToDisplace) == 0
 }
 
 // LeaveTrail offers a chain of so many directories that the transaction has just read, of which the first lies in parent.
@@ -129,8 +131,9 @@ func (tx *Tx) LeaveTrail(directory uint64, path string, parent uint64, length in
 	if tx.serial != nil || len(tx.writes) > 0 || len(tx.foreseen) > 0 {
 		return
 	}
-	slot := tx.pin.history.trails.slot(trailHash(directory, path))
-	if !admits(slot, directory, path) {
+	hash := trailHash(directory, path)
+	slot := tx.pin.history.trails.slot(hash)
+	if !admits(slot, hash) {
 		return
 	}
 	textBytes := len(path)
@@ -142,7 +145,7 @@ func (tx *Tx) LeaveTrail(directory uint64, path string, parent uint64, length in
 	if textBytes+shapeBytes+length*stepBytes > maxTrailBytes {
 		return
 	}
-	trail := &Trail{directory: directory, tick: tx.at, steps: make([]step, 0, length), shapes: make([]byte, 0, shapeBytes)}
+	trail := &Trail{hash: hash, directory: directory, tick: tx.at, steps: make([]step, 0, length), shapes: make([]byte, 0, shapeBytes)}
 	var text strings.Builder
 	text.Grow(textBytes)
 	text.WriteString(path)
