@@ -45,8 +45,14 @@ func (t *Tree) save() error {
 	for _, r := range runs {
 		out = out.Bytes(r.floor).Uint(uint64(len(r.tables)))
 		for _, table := range r.tables {
+			if table.awaitSync != nil {
+				err = errors.Join(err, table.awaitSync())
+			}
 			out = out.Uint(table.number).Uint(uint64(table.dataPages)).Uint(uint64(table.trailerPages)).Uint(uint64(table.seal))
 		}
+	}
+	if err != nil {
+		return err
 	}
 	binary.LittleEndian.PutUint32(out, checksum(0, 0, out[4:]))
 	// The first sync of the folder is for the names of new tables.

@@ -30,6 +30,8 @@ type table struct {
 	blocks     [][]byte
 	blockBytes int64
 	file       variant.File
+	// awaitSync, unless nil, returns once the file is durable.
+	awaitSync func() error
 	// detached says that nobody will read the file again.
 	detached atomic.Bool
 }

@@ -22,6 +22,8 @@ const (
 	flushAfter = 15 * time.Second
 	// leastIngest is the smallest load that is worth a file of its own.
 	leastIngest = 256 << 10
+	// mostSyncing bounds how far loads run ahead of the disk, in tables.
+	mostSyncing = 8
 )
 
 // Options describe a tree.
@@ -68,6 +70,8 @@ type Tree struct {
 	// awaited counts the calls of Flush that are under way.
 	awaited atomic.Int64
 
+	// syncing has an item for each loaded table that is being synced.
+	syncing    chan struct{}
 	written    chan struct{}
 	closing    chan struct{}
 	background sync.WaitGroup
@@ -75,7 +79,7 @@ type Tree struct {
 
 // Open opens or creates a tree. It starts no work until it is written to.
 func Open(disk *Disk, options Options) (*Tree, error) {
-	t := &Tree{disk: disk, options: options, written: make(chan struct{}, 1), closing: make(chan struct{})}
+	t := &Tree{disk: disk, options: options, syncing: make(chan struct{}, mostSyncing), written: make(chan struct{}, 1), closing: make(chan struct{})}
 	t.merged.L = &t.mu
 	t.current.Store(new(version))
 	t.current.Load().holders.Store(1)
@@ -174,7 +178,7 @@ func (t *Tree) Load(records record.Batch) error {
 	if !vacant {
 		return t.Apply(0, []record.Batch{records})
 	}
-	tables, err := t.write([]record.Batch{records}, target{isOldest: true})
+	tables, err := t.write([]record.Batch{records}, target{isOldest: true, isLoaded: true})
 	if len(tables) == 0 {
 		return err
 	}

@@ -31,6 +31,8 @@ type target struct {
 	inMemory bool
 	// isOldest says that nothing lies beneath it, so that it needs no deletions.
 	isOldest bool
+	// isLoaded says that the writer does not wait for the disk, and leaves the sync to the background.
+	isLoaded bool
 	// pace, unless nil, is told the size of each write to the file.
 	pace func(bytes int)
 }
@@ -180,7 +182,7 @@ func (w *writer) drain() {
 	if w.err == nil {
 		_, w.err = w.file.Write((*w.chunk)[:w.filled])
 	}
-	if w.err == nil {
+	if w.err == nil && !w.isLoaded {
 		w.err = writeBack(w.file)
 	}
 	if w.pace != nil {
@@ -193,7 +195,7 @@ func (w *writer) isFull() bool {
 	return !w.inMemory && (w.table.bytes() >= w.tree.options.TableBytes || len(w.hashes) >= maxHashes)
 }
 
-// finish ends the use of the writer. It returns the table, synced and open, or nil if there were no records.
+// finish ends the use of the writer. It returns the table, open and unless it is loaded synced, or nil if there were no records.
 // It only cleans up if the caller has met an error, and leaves the file for the next Open to remove.
 func (w *writer) finish(err error) (*table, error) {
 	defer w.release()
@@ -217,7 +219,7 @@ func (w *writer) finish(err error) (*table, error) {
 	if w.err != nil {
 		return nil, w.err
 	}
-	err = w.file.Sync()
+	err = w.sync()
 	if err != nil {
 		return nil, err
 	}
@@ -227,6 +229,24 @@ func (w *writer) finish(err error) (*table, error) {
 	}
 	w.tree.keepFilter(t, w.isOldest)
 	return t, nil
+}
+
+func (w *writer) sync() error {
+	if !w.isLoaded {
+		return w.file.Sync()
+	}
+	file := w.file
+	w.file = nil
+	awaitSync := sync.OnceValue(func() error { return errors.Join(file.Sync(), file.Close()) })
+	w.table.awaitSync = awaitSync
+	syncing := w.tree.syncing
+	syncing <- struct{}{}
+	w.tree.background.Go(func() {
+		// A failure reaches the manifest that would name the table.
+		_ = awaitSync()
+		<-syncing
+	})
+	return nil
 }
 
 func (w *writer) release() {
