@@ -15,6 +15,8 @@ type reading struct {
 	source Source
 	end    []byte
 	err    error
+	// readsAhead says that each cursor's next window is read while its present one is decoded.
+	readsAhead bool
 
 	// The first used of the cursors have been placed. The others are kept for their buffers.
 	cursors []*cursor
@@ -43,6 +45,7 @@ type cursor struct {
 	// window has the pages of the blocks from block on, as far as they have been read.
 	buffer *[]byte
 	window []byte
+	coming *comingWindow
 }
 
 var readings = sync.Pool{New: func() any { return new(reading) }}
@@ -62,6 +65,10 @@ func (t *Tree) newReading(source Source, end []byte) *reading {
 func (r *reading) finish() error {
 	err := r.err
 	for _, c := range r.cursors[:r.used] {
+		if c.coming != nil {
+			// Nobody wants this window, but its file must stay open until it has been read.
+			_, _ = r.takeComing(c)
+		}
 		r.disk.giveBack(c.buffer)
 		*c = cursor{decoder: decoder{key: c.key, unpacked: c.unpacked}}
 	}
@@ -249,20 +256,39 @@ func (r *reading) request(c *cursor) {
 	if t.file == nil || len(c.window) > 0 {
 		return
 	}
-	page := t.marks[c.block].page
-	stop := c.block + 1
-	for stop < min(c.block+c.ahead, t.blockCount()) && t.marks[stop+1].page-page <= chunkPages && isBelow(t.start(stop), r.end) {
+	var stop int
+	if c.coming != nil {
+		stop, r.err = r.takeComing(c)
+	} else {
+		stop = r.addToBatch(c)
+	}
+	if r.readsAhead {
+		r.readAhead(c, stop)
+	}
+}
+
+// nextWindow returns the extent of a cursor's next read, which begins with a block.
+func (r *reading) nextWindow(c *cursor, t *table, block int) (stop int, offset int64, pages int) {
+	page := t.marks[block].page
+	stop = block + 1
+	for stop < min(block+c.ahead, t.blockCount()) && t.marks[stop+1].page-page <= chunkPages && isBelow(t.start(stop), r.end) {
 		stop++
 	}
-	pages := int(t.marks[stop].page - page)
+	// A caller who comes back for more may want much more.
+	c.ahead = min(2*c.ahead, chunkPages)
+	return stop, int64(page) * pageBytes, int(t.marks[stop].page - page)
+}
+
+func (r *reading) addToBatch(c *cursor) (stop int) {
+	t := c.tables[0]
+	stop, offset, pages := r.nextWindow(c, t, c.block)
 	if c.buffer == nil || len(*c.buffer) < pages*pageBytes {
 		r.disk.giveBack(c.buffer)
 		c.buffer = r.disk.borrow(pages)
 	}
 	c.window = (*c.buffer)[:pages*pageBytes]
-	r.batch = append(r.batch, variant.Read{File: t.file, Offset: int64(page) * pageBytes, Into: c.window})
-	// A caller who comes back for more may want much more.
-	c.ahead = min(2*c.ahead, chunkPages)
+	r.batch = append(r.batch, variant.Read{File: t.file, Offset: offset, Into: c.window})
+	return stop
 }
 
 func (r *reading) read() {

@@ -106,6 +106,7 @@ func (t *Tree) Scan(start, end []byte, yield func(key, value []byte) bool) error
 	v := t.hold()
 	defer t.release(v)
 	r := t.newReading(nil, end)
+	r.readsAhead = true
 	r.placeAll(v.runs, start, firstBlocks)
 	r.each(func(key, value []byte) bool { return value == nil || yield(key, value) })
 	return r.finish()
