@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"ledgerline/internal/variant/lsm/layout"
 )
 
@@ -136,14 +138,18 @@ func (t *Tree) openRuns(in layout.Reader) (named map[string]bool, err error) {
 	return named, err
 }
 
-// openTables returns those that it has opened even after an error.
-func (t *Tree) openTables(listed []entry, isOldest bool) (tables []*table, err error) {
-	for _, each := range listed {
-		opened, err := t.openTable(each, isOldest)
-		if err != nil {
-			return tables, err
-		}
-		tables = append(tables, opened)
+// openTables keeps the disk busy with many trailers at once. It returns the tables that it has opened even after an error.
+func (t *Tree) openTables(listed []entry, isOldest bool) ([]*table, error) {
+	const atOnce = 16
+	tables := make([]*table, len(listed))
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for i := range listed {
+		group.Go(func() (err error) {
+			tables[i], err = t.openTable(listed[i], isOldest)
+			return err
+		})
 	}
-	return tables, nil
+	err := group.Wait()
+	return slices.DeleteFunc(tables, func(opened *table) bool { return opened == nil }), err
 }
