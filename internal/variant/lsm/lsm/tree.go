@@ -105,6 +105,9 @@ func (t *Tree) Close() {
 	}
 }
 
+// Bytes returns about how large the tree is.
+func (t *Tree) Bytes() int64 { return weightOf(t.current.Load().runs) }
+
 // Mark returns the last checkpoint that is durable.
 func (t *Tree) Mark() uint64 { return t.synced.Load() }
 

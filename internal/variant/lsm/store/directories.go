@@ -105,10 +105,10 @@ func (c *directoryCache) follow(key layout.Key, value []byte, isInUse bool) {
 	}
 }
 
-// preload takes a directory while the store opens, and reports whether there is room for more.
-func (c *directoryCache) preload(key layout.Key, value []byte) bool {
+// preload takes a directory while the store opens, and reports whether to go on. If not, the rest are taken to be missing.
+func (c *directoryCache) preload(key layout.Key, value []byte, isLast bool) bool {
 	c.follow(key, value, false)
-	if !c.shardOf(key.Hash()).page.Load().partial {
+	if !isLast && !c.shardOf(key.Hash()).page.Load().partial {
 		return true
 	}
 	for i := range c.shards {

@@ -34,6 +34,8 @@ type fileSet struct {
 
 func newFileCache(bytes int64) fileCache { return make(fileCache, bytes/(filesInSet*fileSlotBytes)+1) }
 
+func (c fileCache) bytes() int64 { return int64(len(c)) * filesInSet * fileSlotBytes }
+
 func (c fileCache) locate(hash uint64) (set *fileSet, tag uint32) {
 	position, _ := bits.Mul64(hash, uint64(len(c)))
 	return &c[position], uint32(hash) | 1

@@ -32,7 +32,7 @@ func (s *Store) GlimpseDirectory(hash uint64) uint64 {
 //
 //go:norace
 func (s *Store) GlimpseFileSet(hash uint64) uint64 {
-	set, _ := s.files.locate(hash)
+	set, _ := s.files.Load().locate(hash)
 	return uint64(set.tags[0])
 }
 
@@ -40,7 +40,7 @@ func (s *Store) GlimpseFileSet(hash uint64) uint64 {
 //
 //go:norace
 func (s *Store) GlimpseFile(hash uint64) uint64 {
-	set, tag := s.files.locate(hash)
+	set, tag := s.files.Load().locate(hash)
 	slots := set.slots
 	for at := range filesInSet {
 		if set.tags[at] == tag && slots != nil {

@@ -34,13 +34,22 @@ const (
 	tableShare     = 128
 )
 
+// These keep a promotion and Open quick, however much memory there is.
+const (
+	mostFileBytes = 1 << 30
+	// mostPreloaded counts directories. Any others are cached when they are first read.
+	mostPreloaded = 4 << 20
+)
+
 func (k *kind) options(memoryBytes int64) lsm.Options {
 	const mostTableBytes = 64 << 20
+	// More memory would only lengthen each flush, and the replay after a crash.
+	const mostMemoryBytes = 4 << 30
 	return lsm.Options{
 		Folder:      k.folder,
 		FilterBits:  k.filterBits,
 		HasNodes:    k.hasNodes,
-		MemoryBytes: memoryBytes / k.memoryShare,
+		MemoryBytes: min(memoryBytes, mostMemoryBytes) / k.memoryShare,
 		TableBytes:  min(memoryBytes/tableShare, mostTableBytes),
 	}
 }

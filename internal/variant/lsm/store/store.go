@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,7 +36,7 @@ type Store struct {
 	directories *directoryCache
 	trash       trashTable
 	// files is nil unless the live tables are lent, since a standby reads nothing.
-	files     fileCache
+	files     atomic.Pointer[fileCache]
 	fileBytes int64
 
 	dir string
@@ -58,7 +59,7 @@ func Open(options variant.Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{dir: options.Dir, live: live.New(), directories: newDirectoryCache(options.MemoryBytes / directoryShare), fileBytes: options.MemoryBytes / fileShare}
+	s := &Store{dir: options.Dir, live: live.New(), directories: newDirectoryCache(options.MemoryBytes / directoryShare), fileBytes: min(options.MemoryBytes/fileShare, mostFileBytes)}
 	disk := lsm.NewDisk(options, options.MemoryBytes/filterShare)
 	for _, kind := range kinds {
 		tree, err := lsm.Open(disk, kind.options(options.MemoryBytes))
@@ -83,8 +84,10 @@ func (s *Store) preload() error {
 		s.live.Set(layout.ParseKey(key), append([]byte{}, value...))
 		return true
 	})
+	left := mostPreloaded
 	directoriesErr := s.engineOf[layout.Directories].Scan(nil, []byte{byte(layout.Directories) + 1}, func(key, value []byte) bool {
-		return s.directories.preload(layout.ParseKey(key), value)
+		left--
+		return s.directories.preload(layout.ParseKey(key), value, left == 0)
 	})
 	return errors.Join(liveErr, directoriesErr, s.trash.open(s.engineOf[layout.Trash].Tree))
 }
@@ -185,8 +188,10 @@ func (s *Store) rememberAll(e *engine, parts []record.Batch) {
 	case e.kind == liveKind && !s.lent:
 		s.setLive(parts)
 	case e.kind == filesKind && s.lent:
+		s.fitFileCache()
+		files := *s.files.Load()
 		for change := range each(parts) {
-			s.files.forget(layout.HashEncoded(change.Key))
+			files.forget(layout.HashEncoded(change.Key))
 		}
 	}
 }
@@ -235,9 +240,20 @@ func (s *Store) Lend() (*live.Tables, error) {
 	defer s.writing.Unlock()
 	s.lent = s.broken == nil
 	if s.lent {
-		s.files = newFileCache(s.fileBytes)
+		s.fitFileCache()
 	}
 	return s.live, s.broken
+}
+
+// fitFileCache sizes the cache of files by the store, and begins it afresh whenever it should be twice as large.
+// Whoever still reads the old one has a pin from before, so the history has all that it misses.
+func (s *Store) fitFileCache() {
+	const leastBytes, storeShare = 64 << 20, 8
+	wanted := min(s.fileBytes, max(leastBytes, s.engineOf[layout.Entries].Bytes()/storeShare))
+	present := s.files.Load()
+	if present == nil || 2*present.bytes() <= wanted {
+		s.files.Store(new(newFileCache(wanted)))
+	}
 }
 
 // Reclaim takes the live tables back, and undoes what no checkpoint has confirmed. Changed must yield all such keys.
@@ -245,7 +261,7 @@ func (s *Store) Reclaim(changed iter.Seq[layout.Key]) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.lent = false
-	s.files = nil
+	s.files.Store(nil)
 	for key := range changed {
 		value, err := s.Fetch(nil, key)
 		if err != nil {
@@ -268,13 +284,14 @@ func (s *Store) Fetch(source lsm.Source, key layout.Key) ([]byte, error) {
 		var buffer [layout.MaxKeyBytes]byte
 		return e.Get(source, key.Append(buffer[:0]))
 	}
+	files := s.files.Load()
 	switch {
 	case e.kind == treeKind:
 		return s.directories.fill(key, get)
-	case e.kind != filesKind || s.files == nil:
+	case e.kind != filesKind || files == nil:
 		return get(key)
 	}
-	return s.files.get(key, get)
+	return files.get(key, get)
 }
 
 // Scan implements variant.Store.
