@@ -114,7 +114,7 @@ func (t *Tables) Get(key layout.Key) []byte {
 	case layout.Writers:
 		return emptyIf(t.tenantsOf(key.Major).writers > 0)
 	case layout.Holders:
-		return t.holdings.link(key.Major, key.Minor)
+		return t.holderLink(key.Major, key.Minor)
 	case layout.Locks:
 		numbers := slices.Grow([]byte(nil), 8*len(t.locks[key.Major]))
 		for _, held := range t.locks[key.Major] {
@@ -182,7 +182,7 @@ func (t *Tables) AppendDerived(derived []layout.Key, key layout.Key, value []byt
 			derived = append(derived, layout.Writers.Of(inode))
 		}
 		if t.Get(layout.Orphans.Of(inode)) != nil {
-			derived = append(derived, layout.Holders.Pair(inode, key.Major), layout.Holders.Pair(inode, t.holdings.before(inode, key.Major)))
+			derived = append(derived, layout.Holders.Pair(inode, key.Major), layout.Holders.Pair(inode, t.holderBefore(inode, key.Major)))
 		}
 	case layout.Jobs:
 		derived = append(derived, layout.AnyJob.Of(0))

@@ -11,6 +11,8 @@ import (
 // tenants are the handles and the ordinary leases on one inode. They are in the table while there is any.
 type tenants struct {
 	handles, writers, leases int32
+	// soleHolder, unless 0, is the session that has all the handles. The holdings then have nothing of the inode.
+	soleHolder uint64
 	// chains has the first lease of each mode, or 0. The others follow in no order.
 	chains [meta.Exclusive]uint64
 }
@@ -49,12 +51,11 @@ func (t *Tables) countHandle(session uint64, value []byte, rise int32) {
 	}
 	inode, access := layout.ParseHandleHead(value)
 	on := t.tenantsOf(inode)
-	on.handles += rise
+	t.countHolding(inode, &on, session, rise)
 	if access&meta.Write != 0 {
 		on.writers += rise
 	}
 	t.setTenants(inode, on)
-	t.holdings.add(inode, session, rise)
 }
 
 func (t *Tables) setLease(number uint64, value []byte) {
