@@ -69,6 +69,10 @@ It now wants one in the second after that.
 Reading the design for faults found five. A monitor that ran the last release lacked the layout, a drain could take away a store that a dissent had frozen, a long-absent warden could be the first
 to offer a layout to a recovered log, and stale reports could count towards "keeps no layouts". Those four are mended. The fifth is the first limit below.
 
+One run of the test of `--watch` in about eight, with the race detector, refused three reads after 2 s. They began just as a new gateway's links to the seats came up, and clients now reach it that early.
+A gateway stopped asking for relays once two links were up at its own end, while a holder could still drop a reply at the other. It now goes on for half a second.
+That cause is inferred from the logs' times and the code, and was not reproduced on real processes. Fifteen runs have passed since.
+
 ## Figures
 
 Each is one run, on nine machines that are network namespaces on four cores, at 300 calls a second. No call failed in any.

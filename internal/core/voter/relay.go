@@ -13,6 +13,8 @@ const (
 	mendTicks = 4 * node.Second
 	// shortTicks is how long a bundle may lack its second ballot before a holder that is out of earshot is needed.
 	shortTicks = node.Tenth
+	// newLinkTicks is how much later than the gateway a busy executor may hear that their link is up.
+	newLinkTicks = node.Second / 2
 )
 
 // link is what the voter knows of its link to a peer. It outlasts each connection.
@@ -77,6 +79,15 @@ func (v *Voter) cameDirectly(b *box) bool {
 
 // wantsRelay reports whether the seats should answer new bundles through the leader too.
 func (v *Voter) wantsRelay() bool { return v.lacksLinks() || v.ticks < v.relayUntil }
+
+// relayOverNewLink has a gateway that was short of links go on asking for relays for a moment. The holder may
+// not know of its link yet, and a reply that it drops is asked for again only if two others have arrived.
+func (v *Voter) relayOverNewLink(peer string) {
+	isSeated := slices.ContainsFunc(v.view.GetSeats(), func(seat *wire.Seat) bool { return seat.Executor == peer })
+	if isSeated && v.lacksLinks() {
+		v.relayUntil = max(v.relayUntil, v.ticks+newLinkTicks)
+	}
+}
 
 // lacksLinks reports whether the gateway's own links leave it short of a majority, as
 // just after a start or a partition. A link that is cut may still seem to be up,

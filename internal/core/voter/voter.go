@@ -280,6 +280,9 @@ func (v *Voter) adoptHistory() {
 
 // Link implements node.Actor.
 func (v *Voter) Link(peer *node.Peer, up bool) {
+	if up {
+		v.relayOverNewLink(peer.ID)
+	}
 	v.linkTo(peer.ID).change(up)
 	if !up && peer.ID == v.view.GetLeader() {
 		v.loseLeader()
