@@ -114,7 +114,7 @@ func (d *draft) reviewOrders() {
 	if o.leaving != nil || len(d.entry.Ejections) > 0 {
 		return
 	}
-	if o.rotateAt != 0 && d.now >= o.rotateAt {
+	if every > 0 && d.now >= o.rotateAt {
 		// It may wait for a spare standby for ever, and must not hold up an upgrade.
 		_ = d.rotate("")
 	}
