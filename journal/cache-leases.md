@@ -46,3 +46,24 @@ The fourth is open. While lease time stands still no lease ends, so a dead holde
 - Two of seven bugs that were planted in the model got past the random rounds. All the usual callers were banned for most of a run, so few leases were granted. Holders now take fresh names.
 - The test that compares the client's cache with the cell hit in 0.5 to 5% of its reads, because its own writes kept the tree contended. It now moves to a new directory every 40 steps, and hits in about half.
 - Tests that slip a write in just before a request found it refused. The pretend cell now gives no leases while a test decides the fate of bundles, unless that test asks for them.
+
+## Figures
+
+Go's `src/net` (415 files), six directories deep on root's mount, in seconds. `ls` and `find` were given the absolute path, and git's own folder was on a local disk.
+The whole cell and the mount shared 4 cores of a machine whose disk others kept busy, so the writes are noisy. The four took turns, three times.
+
+| | 95de1ea | No cache | A cache without successors | The cache |
+|---|---|---|---|---|
+| `tar x` | 25.8, 22.9, 45.4 | 15.9, 14.5, 8.2 | 12.2, 17.3, 10.9 | 7.2, 8.4, 7.8 |
+| `rm -r` | 7.6, 4.9, 10.5 | 2.4, 3.8, 1.8 | 2.1, 2.6, 3.9 | 1.4, 1.0, 1.3 |
+| `ls -lR` | 38.6, 37.8, 64.6 | 16.5, 15.4, 11.8 | 1.5, 1.7, 1.4 | 1.3, 1.6, 1.6 |
+| `find` | 4.8, 4.4, 6.8 | 1.3, 1.1, 1.1 | 0.31, 0.33, 0.33 | 0.37, 0.27, 0.25 |
+| `git status` | 9.1, 6.8, 20.1 | 2.3, 2.3, 2.1 | 0.37, 0.46, 0.34 | 0.46, 0.30, 0.38 |
+
+So without successors the cache gains nothing for `tar x` and `rm -r`. Every aim is still missed, and no longer because of reads. In a trace of `tar x`, `ls -lR`, `find` and `rm -r` together,
+the kernel asked for 23,500 lookups and attributes, and the mount made 235 reads and 281 requests about leases for them. What is left:
+
+- Each question from the kernel takes about 0.1 ms here, and `ls -l` asks some thirty for each entry. The mount hands every one from thread to thread.
+- `tar` as root makes four writes for each file: the create, the owner, the mode and the save. The save also syncs a blob, and reads the store's xattr twice, whose value is not cached.
+- `rm -r` makes one write for each file, and nothing else.
+- A mount that is not shared still reads the list of moves for each call in a directory that has subdirectories. It was not timed.
