@@ -9,10 +9,11 @@ import (
 	"ledgerline/meta"
 )
 
-// A read may wait for this many grants and listings, for fillTime each, before it simply asks the cell.
 const (
+	// A read may wait for maxFills grants and listings before it simply asks the cell.
 	maxFills = 3
-	fillTime = 50 * time.Millisecond
+	// It waits for a grant no longer than grantWait, since writes can be held up while reads go on. A later grant still counts.
+	grantWait = 50 * time.Millisecond
 )
 
 // Cache answers reads from memory, and is never stale: each answer is one that the cell could have given during the call,
@@ -109,7 +110,7 @@ func (c *Cache) read(ctx context.Context, request *meta.Request) (*meta.Reply, e
 		case fill == nil:
 			return c.client.Do(ctx, request)
 		}
-		limited, cancel := context.WithTimeout(ctx, fillTime)
+		limited, cancel := context.WithTimeout(ctx, cacheTTL)
 		filled := fill(limited)
 		cancel()
 		if !filled {
@@ -124,12 +125,15 @@ func (c *Cache) consult(request *meta.Request, mayFill bool) (*meta.Reply, func(
 	defer c.mu.Unlock()
 	s := c.newSearch(request)
 	reply := s.answer()
-	switch {
-	case reply != nil:
-		c.counts.Hits++
+	// A search that is still filling the cache counts too. On a slow cell the first leases of a long way would otherwise end before the last began.
+	if reply != nil || s.unread != nil {
 		for _, d := range s.used {
 			d.hits++
 		}
+	}
+	switch {
+	case reply != nil:
+		c.counts.Hits++
 		return reply, nil
 	case mayFill && s.unread != nil:
 		c.counts.Fills++

@@ -39,7 +39,7 @@ type cachedDirectory struct {
 	link *link
 	// writing says that a write which gives up the lease is on its way. Nothing is answered or learnt meanwhile.
 	writing bool
-	// hits counts the answers that it has had a part in since its grant or renewal.
+	// hits counts the answers and fills that it has had a part in since its grant or renewal.
 	hits int
 
 	attr    meta.Attr

@@ -13,8 +13,9 @@ import (
 
 // A lease costs a write, which is about two reads. These figures keep leases from costing more than they save.
 const (
-	// A directory gets a lease when it is missed twice within missGap. It keeps it while each renewal saves renewalHits reads.
-	missGap     = 50 * time.Millisecond
+	// A directory gets a lease when it is missed twice within missGap, which must be several reads long even if the cell is slow or far.
+	// It keeps it while each renewal saves renewalHits reads.
+	missGap     = cacheTTL
 	renewalHits = 3
 	// maxLeases is half of what one name may have.
 	maxLeases = meta.ShareCacheLeases / 2
@@ -104,6 +105,8 @@ func (d *cachedDirectory) awaitGrant(ctx context.Context) bool {
 	select {
 	case <-d.granted:
 		return true
+	case <-time.After(grantWait):
+		return false
 	case <-ctx.Done():
 		return false
 	}
@@ -225,7 +228,7 @@ func (c *Cache) close() {
 	c.closed = true
 	answered := c.drop(slices.Collect(maps.Values(c.directories))...)
 	c.mu.Unlock()
-	ctx, cancel := context.WithTimeout(context.Background(), 2*fillTime)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*grantWait)
 	go func() {
 		answered.Wait()
 		cancel()

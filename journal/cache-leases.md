@@ -47,6 +47,10 @@ The fourth is open. While lease time stands still no lease ends, so a dead holde
 - The test that compares the client's cache with the cell hit in 0.5 to 5% of its reads, because its own writes kept the tree contended. It now moves to a new directory every 40 steps, and hits in about half.
 - Tests that slip a write in just before a request found it refused. The pretend cell now gives no leases while a test decides the fate of bundles, unless that test asks for them.
 
+A wrong guess: a lease was first taken after two misses within 50 ms, and the listing that filled it was given up after 50 ms. With the race detector on an overloaded machine, a cache then did not fill in 90 s.
+Both limits are now a lease's TTL, and fills count towards a renewal. The same test then passed five times under the same load; the three changes were not tried apart.
+The price is that a directory which is read just twice in 400 ms costs a grant and a release for nothing. The figures below are from before this change.
+
 ## Figures
 
 Go's `src/net` (415 files), six directories deep on root's mount, in seconds. `ls` and `find` were given the absolute path, and git's own folder was on a local disk.
