@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"maps"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -22,8 +21,8 @@ const (
 // pageLog appends pages to segments, and keeps the index naming the newest page of each span. It is used under Store.logMu.
 //
 // A segment is its pages and then a table of contents, with the span and label of each. The pages in the index
-// cover every key, and each is the newest in the log over its whole span. So reading the tables of contents
-// from oldest to newest gives the index back, whichever segments have been cleaned away.
+// cover every key, and each is the newest in the log over its whole span. So the tables of contents
+// give the index back, whichever segments have been cleaned away.
 type pageLog struct {
 	store    *Store
 	rewriter rewriter
@@ -66,11 +65,15 @@ type listing struct {
 	cached *text.Atomic
 }
 
+func takeListing(fields *text.Fields) listing {
+	l := listing{table: fields.Byte(), lower: fields.Text(), item: text.Fields(fields.Text())}
+	l.upper = upperOf(l.item)
+	return l
+}
+
 func readListings(fields text.Fields) (listings []listing) {
 	for fields != "" {
-		l := listing{table: fields.Byte(), lower: fields.Text(), item: text.Fields(fields.Text())}
-		l.upper = upperOf(l.item)
-		listings = append(listings, l)
+		listings = append(listings, takeListing(&fields))
 	}
 	return listings
 }
@@ -82,7 +85,7 @@ func (l *listing) label() label {
 }
 
 func (g *pageLog) readContents(e extent) ([]listing, error) {
-	read, err := g.store.segments.read([]address{{e.file, uint32(e.start), uint32(e.end - e.start)}})
+	read, err := g.store.segments.read([]address{e.address()})
 	if err != nil {
 		return nil, err
 	}
@@ -96,57 +99,6 @@ func ascending(listings []listing) int {
 		count++
 	}
 	return count
-}
-
-func (g *pageLog) recover(sealed []extent) error {
-	for _, e := range sealed {
-		g.uses[e.file] = &segmentUse{contents: e}
-		err := g.store.segments.add(e.file)
-		if err != nil {
-			return err
-		}
-		listings, err := g.readContents(e)
-		if err != nil {
-			return err
-		}
-		for len(listings) > 0 {
-			count := ascending(listings)
-			t := &g.store.tables[listings[0].table]
-			t.index.Store(g.splice(t, listings[:count]))
-			listings = listings[count:]
-		}
-	}
-	g.packIndexes()
-	return nil
-}
-
-// collectedLogBytes is the size of log from which packIndexes is worth a collection of garbage.
-const collectedLogBytes = 32 << 20
-
-// packIndexes builds each index anew, with full nodes. The old ones are collected first, or the new would be strewn among their remains.
-func (g *pageLog) packIndexes() {
-	tables := &g.store.tables
-	flat := make([][]byte, len(tables))
-	for i := range tables {
-		tables[i].index.Swap(nil).each("", func(at slot) bool {
-			flat[i] = text.AppendString(flat[i], string(at.leaf.item(at.i)))
-			return true
-		})
-	}
-	if g.liveBytes.Load() > collectedLogBytes {
-		runtime.GC()
-	}
-	for i := range tables {
-		var leaves, members []member
-		for items := text.Fields(text.Of(flat[i])); items != ""; {
-			members = append(members, member{item: text.Fields(items.Text())})
-			if len(members) == fanout || items == "" {
-				leaves = gather(leaves, members)
-				members = members[:0]
-			}
-		}
-		tables[i].index.Store(rootOver(leaves))
-	}
 }
 
 // splice returns a table's index with new pages in it, and counts them in and the old ones out.

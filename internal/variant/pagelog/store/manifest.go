@@ -33,6 +33,8 @@ type extent struct {
 	start, end int64
 }
 
+func (e extent) address() address { return address{e.file, uint32(e.start), uint32(e.end - e.start)} }
+
 func (m *manifest) write(disk Disk) error {
 	encoded := append([]byte(format), m.filterKey[:]...)
 	encoded = text.AppendUint(encoded, m.checkpoint)
