@@ -130,19 +130,16 @@ type deltaBuilder struct {
 	head, offsets, batch []byte
 }
 
-// merge adds to the delta in a cell the changes of a sorted batch that are below a bound, and returns the others.
-func (b *deltaBuilder) merge(cell *text.Atomic, changes record.Batch, upper string) (rest record.Batch) {
+// merge adds to the delta in a cell a sorted batch.
+func (b *deltaBuilder) merge(cell *text.Atomic, changes record.Batch) {
 	old := delta(cell.Load())
 	b.head = append(b.head[:0], make([]byte, tagsAt)...)
 	b.batch = b.batch[:0]
 	b.offsets = b.offsets[:0]
 	deletions := old.deletions()
 	copied := 0
-	for {
-		change, after, ok := changes.Next()
-		if !ok || text.Of(change.Key) >= upper {
-			break
-		}
+	for len(changes) > 0 {
+		change, after, _ := changes.Next()
 		at, replaces := old.search(copied, text.Of(change.Key))
 		b.copy(old, copied, at)
 		copied = at
@@ -165,7 +162,6 @@ func (b *deltaBuilder) merge(cell *text.Atomic, changes record.Batch, upper stri
 	binary.LittleEndian.PutUint32(b.head, uint32(len(b.head)-tagsAt))
 	binary.LittleEndian.PutUint32(b.head[wordBytes:], uint32(deletions))
 	cell.Store(b.head, b.offsets, b.batch)
-	return changes
 }
 
 func (b *deltaBuilder) addWord(n int) {

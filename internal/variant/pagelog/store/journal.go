@@ -1,10 +1,10 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
+	"math/bits"
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/pagelog/text"
@@ -80,19 +80,18 @@ func appendDifference(dst, next, last []byte, most int) []byte {
 // takeDifference undoes appendDifference for a string of some length, and overwrites the last one with it.
 func takeDifference(fields *text.Fields, length uint64, last []byte, most int) []byte {
 	compared := min(length, uint64(min(len(last), most)))
-	var mask byte
-	for i := range compared {
-		if i%8 == 0 {
-			mask = fields.Byte()
-		}
-		if mask>>(i%8)&1 != 0 {
-			last[i] = fields.Byte()
+	for word := 0; word < int(compared); word += 8 {
+		mask := fields.Byte()
+		for _, b := range text.Bytes(fields.Take(uint64(bits.OnesCount8(mask)))) {
+			last[word+bits.TrailingZeros8(mask)] = b
+			mask &= mask - 1
 		}
 	}
 	return append(last[:compared], fields.Take(length-compared)...)
 }
 
-func changesIn(frame text.Fields) (changes record.Batch) {
+func changesIn(frame text.Fields) record.Batch {
+	changes := make(record.Batch, 0, 3*len(frame)/2)
 	var change record.Change
 	for frame != "" {
 		keyBytes := frame.Uint()
@@ -107,8 +106,8 @@ func changesIn(frame text.Fields) (changes record.Batch) {
 
 func (j *journal) close() error { return errors.Join(j.file.Sync(), j.file.Close()) }
 
-// replay visits the changes in the listed part of a journal, as sorted batches.
-func replay(disk Disk, listed extent, visit func(record.Batch) error) error {
+// readGroups sends the frames in the listed part of a journal, in groups of about one size.
+func readGroups(disk Disk, listed extent, groupBytes int64, groups chan<- group) error {
 	name := listed.file.name(journalSuffix)
 	file, err := disk.Open(name)
 	if err != nil {
@@ -116,38 +115,22 @@ func replay(disk Disk, listed extent, visit func(record.Batch) error) error {
 	}
 	defer file.Close()
 	for offset := listed.start; offset < listed.end; {
-		length, err := readSealed(file, name, 4)
-		if err != nil {
-			return err
-		}
-		part, err := readSealed(file, name, int(binary.LittleEndian.Uint32(length)))
-		if err != nil {
-			return err
-		}
-		offset += frameHeaderBytes + int64(len(part)) + checksumBytes
-		unread := changesIn(text.Fields(text.Of(part)))
-		for length := sortedBytes(unread); length > 0; length = sortedBytes(unread) {
-			err = visit(unread[:length])
+		var frames []text.Fields
+		for enough := min(offset+groupBytes+1, listed.end); offset < enough; {
+			length, err := readSealed(file, name, 4)
 			if err != nil {
 				return err
 			}
-			unread = unread[length:]
+			part, err := readSealed(file, name, int(binary.LittleEndian.Uint32(length)))
+			if err != nil {
+				return err
+			}
+			offset += frameHeaderBytes + int64(len(part)) + checksumBytes
+			frames = append(frames, text.Fields(text.Of(part)))
 		}
+		groups <- newGroup(frames, position{listed.file, offset})
 	}
 	return nil
-}
-
-// sortedBytes returns the length of the whole changes at the start of a batch whose keys ascend.
-func sortedBytes(changes record.Batch) (length int) {
-	var last []byte
-	for {
-		change, rest, ok := changes[length:].Next()
-		if !ok || bytes.Compare(change.Key, last) <= 0 {
-			return length
-		}
-		last = change.Key
-		length = len(changes) - len(rest)
-	}
 }
 
 func readSealed(file io.Reader, name string, length int) ([]byte, error) {

@@ -38,6 +38,8 @@ type pageLog struct {
 	number   fileNumber
 	offset   int64
 	contents []byte
+	// includes is where the journal ended when the segment before was sealed. Every step since has chosen its deltas after that.
+	includes position
 	// unwritten holds the pages of drafts, which the index does not name yet.
 	unwritten []byte
 	drafts    []draft
@@ -177,7 +179,9 @@ func (g *pageLog) install(t *table, listings []listing, olds []oldPage) {
 		s.deltaBytes.Add(-int64(len(present)))
 		later := present.since(olds[i].delta)
 		for len(later) > 0 {
-			later, _ = s.holdInPage(root, later)
+			at := root.find(firstKey(later))
+			upper, _ := at.read()
+			s.holdInPage(&s.builder, at, takeBelow(&later, upper))
 		}
 	}
 	t.index.Store(root)
@@ -235,7 +239,7 @@ func (g *pageLog) seal() error {
 		if err != nil {
 			return err
 		}
-		g.uses[g.number].contents = extent{g.number, g.offset, g.offset + int64(len(g.contents))}
+		g.uses[g.number].contents = extent{g.number, g.offset, g.offset + int64(len(g.contents)), g.includes}
 		g.offset = 0
 		g.contents = g.contents[:0]
 	}
@@ -250,6 +254,9 @@ func (g *pageLog) seal() error {
 	}
 	g.store.mu.Lock()
 	g.store.standing.segments = kept
+	if g.store.journal != nil {
+		g.includes = position{g.store.journal.number, g.store.journal.bytes}
+	}
 	g.store.mu.Unlock()
 	err := g.store.commit()
 	for _, number := range unused {

@@ -31,6 +31,9 @@ type manifest struct {
 type extent struct {
 	file       fileNumber
 	start, end int64
+	// includes says that a segment's pages have every change that was journalled before it. It only spares work.
+	// It comes last in the manifest, where the last release ignores it, and is zero if that wrote the manifest.
+	includes position
 }
 
 func (e extent) address() address { return address{e.file, uint32(e.start), uint32(e.end - e.start)} }
@@ -40,6 +43,9 @@ func (m *manifest) write(disk Disk) error {
 	encoded = text.AppendUint(encoded, m.checkpoint)
 	encoded = appendExtents(encoded, m.segments)
 	encoded = appendExtents(encoded, m.journals)
+	for _, e := range m.segments {
+		encoded = text.AppendInt(text.AppendUint(encoded, uint64(e.includes.journal)), e.includes.offset)
+	}
 	draft, err := disk.Create(draftName)
 	if err != nil {
 		return err
@@ -76,6 +82,9 @@ func readManifest(disk Disk) (m manifest, err error) {
 	m.checkpoint = fields.Uint()
 	m.segments = readExtents(&fields)
 	m.journals = readExtents(&fields)
+	for i := range m.segments {
+		m.segments[i].includes = position{fileNumber(fields.Uint()), fields.Int()}
+	}
 	return m, nil
 }
 
@@ -91,7 +100,7 @@ func appendExtents(dst []byte, extents []extent) []byte {
 
 func readExtents(fields *text.Fields) (extents []extent) {
 	for range fields.Uint() {
-		extents = append(extents, extent{fileNumber(fields.Uint()), fields.Int(), fields.Int()})
+		extents = append(extents, extent{file: fileNumber(fields.Uint()), start: fields.Int(), end: fields.Int()})
 	}
 	return extents
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/pagelog/keyed"
 )
@@ -145,7 +144,9 @@ func (s *Store) recover(names []string) error {
 		listed[e.file.name(segmentSuffix)] = true
 		s.lastFile.Store(max(s.lastFile.Load(), uint32(e.file)))
 	}
+	var journalBytes int64
 	for _, e := range s.standing.journals {
+		journalBytes += e.end
 		listed[e.file.name(journalSuffix)] = true
 		s.lastFile.Store(max(s.lastFile.Load(), uint32(e.file)))
 	}
@@ -160,21 +161,12 @@ func (s *Store) recover(names []string) error {
 			err = s.disk.Remove(name)
 		}
 	}
-	for _, e := range s.standing.journals {
-		if err == nil {
-			err = replay(s.disk, e, s.holdReplayed)
-		}
+	if err != nil {
+		return err
 	}
+	err = s.replay(s.standing.journals)
+	s.burdenBytes = max(s.deltaBytes.Load(), journalBytes/journalFraction)
 	return err
-}
-
-// holdReplayed rewrites bloated pages as it goes, or the last of a growing table would be copied whole for each batch.
-// Such a page may go back to an older value for a while. That does no harm, since the journals stay until a lap has passed.
-func (s *Store) holdReplayed(changes record.Batch) error {
-	s.hold(changes)
-	bloated := s.bloated
-	s.bloated = nil
-	return s.rewriteAt(bloated)
 }
 
 func (s *Store) preload(tables string, budgetBytes int64) error {

@@ -29,6 +29,8 @@ const (
 	spareDeltaBytes = 4 << 10
 	// Nor once it has more deletions than half its records and spareDeletions, which every scan would pass over.
 	spareDeletions = 16
+	// journalFraction of a checkpoint is the least that it adds to the burden, which bounds a journal.
+	journalFraction = 3
 )
 
 // table is the records whose keys have the same first byte.
@@ -126,7 +128,9 @@ func (s *Store) apply(checkpoint uint64, changes record.Batch) error {
 	if s.failure != nil {
 		return s.failure
 	}
-	s.hold(changes)
+	before := s.deltaBytes.Load()
+	s.bloated = append(s.bloated, s.hold(&s.builder, changes, nil)...)
+	s.burdenBytes += max(s.deltaBytes.Load()-before, int64(len(changes))/journalFraction)
 	s.standing.checkpoint = max(s.standing.checkpoint, checkpoint)
 	signal(s.commitWanted)
 	if len(changes) > 0 {
@@ -163,7 +167,9 @@ func (s *Store) Load(records record.Batch) error {
 		for len(records) > 0 {
 			key := firstKey(records)
 			touched = append(touched, key)
-			records, _ = s.holdInPage(s.tables[key[0]].index.Load(), records)
+			at := s.tables[key[0]].find(key)
+			upper, _ := at.read()
+			s.holdInPage(&s.builder, at, takeBelow(&records, upper))
 		}
 		s.mu.Unlock()
 		return s.rewriteAt(touched)
@@ -227,22 +233,39 @@ func firstKey(changes record.Batch) string {
 	return text.Of(change.Key)
 }
 
-// hold puts a sorted batch into deltas. It needs mu.
-func (s *Store) hold(changes record.Batch) {
-	journalBytes := int64(len(changes))
-	before := s.deltaBytes.Load()
+// hold puts a sorted batch into deltas, but for the pages that already have it, and returns a key of each page that is now bloated.
+// It needs mu, or else that nobody else uses the batch's tables.
+func (s *Store) hold(b *deltaBuilder, changes record.Batch, has func(address) bool) (bloated []string) {
 	for prefetched := len(changes); len(changes) > 0; {
 		if len(changes) <= prefetched {
 			prefetched = s.prefetchFor(changes)
 		}
 		key := firstKey(changes)
-		var bloated bool
-		changes, bloated = s.holdInPage(s.tables[key[0]].index.Load(), changes)
-		if bloated {
-			s.bloated = append(s.bloated, strings.Clone(key))
+		at := s.tables[key[0]].find(key)
+		upper, l := at.read()
+		own := takeBelow(&changes, upper)
+		if has != nil && has(l.address) {
+			continue
+		}
+		merged := s.holdInPage(b, at, own)
+		if len(merged) > 2*int(l.bytes)+spareDeltaBytes || merged.deletions() > l.records/2+spareDeletions {
+			bloated = append(bloated, strings.Clone(key))
 		}
 	}
-	s.burdenBytes += max(s.deltaBytes.Load()-before, journalBytes/3)
+	return bloated
+}
+
+// takeBelow takes those of a sorted batch's changes that belong to the same page as the first, which has an upper bound.
+func takeBelow(changes *record.Batch, upper string) (taken record.Batch) {
+	first, rest, _ := changes.Next()
+	if upper == shelf.Top {
+		upper = string([]byte{first.Key[0] + 1})
+	}
+	for change, after, ok := rest.Next(); ok && text.Of(change.Key) < upper; change, after, ok = rest.Next() {
+		rest = after
+	}
+	taken, *changes = (*changes)[:len(*changes)-len(rest)], rest
+	return taken
 }
 
 // prefetchFor starts to load the deltas for the first few changes of a batch, and returns the length of the others.
@@ -266,19 +289,13 @@ func (s *Store) prefetchFor(changes record.Batch) int {
 	return len(changes)
 }
 
-// holdInPage takes those of a sorted batch's changes that belong to the same page as the first, and returns the rest. It needs mu.
-func (s *Store) holdInPage(root *node, changes record.Batch) (rest record.Batch, bloated bool) {
-	key := firstKey(changes)
-	at := root.find(key)
+// holdInPage adds some of a page's own changes to its delta, and returns that.
+func (s *Store) holdInPage(b *deltaBuilder, at slot, changes record.Batch) delta {
 	old := at.delta()
-	upper, l := at.read()
-	if upper == shelf.Top {
-		upper = string([]byte{key[0] + 1})
-	}
-	rest = s.builder.merge(at.cell(), changes, upper)
+	b.merge(at.cell(), changes)
 	merged := at.delta()
 	s.deltaBytes.Add(int64(len(merged) - len(old)))
-	return rest, len(merged) > 2*int(l.bytes)+spareDeltaBytes || merged.deletions() > l.records/2+spareDeletions
+	return merged
 }
 
 // Scan yields the records from start up to but not including end, from the disk and never from the cache.

@@ -197,9 +197,8 @@ func TestReadsWhilePagesMove(t *testing.T) {
 	}
 }
 
-// TestPowerCutWhileReplaying is for the pages that Open itself writes.
-func TestPowerCutWhileReplaying(t *testing.T) {
-	random := rand.New(rand.NewPCG(4, 4))
+// killedStore returns the files of a store with a long journal, and its records.
+func killedStore(t *testing.T, random *rand.Rand) (*memoryDisk, map[string]string) {
 	disk := newMemoryDisk()
 	s, err := Open(Options{Disk: disk, Reader: memoryReader{disk}, MemoryBytes: 1 << 30})
 	must(t, err)
@@ -212,6 +211,58 @@ func TestPowerCutWhileReplaying(t *testing.T) {
 	var crashed *memoryDisk
 	must(t, disk.change(func() { crashed = disk.afterPowerCut(random) }))
 	must(t, s.Close())
+	return crashed, want
+}
+
+// forgetIncludes leaves a manifest that says no more than the last release's.
+func forgetIncludes(t *testing.T, disk *memoryDisk) {
+	m, err := readManifest(disk)
+	for i := range m.segments {
+		m.segments[i].includes = position{}
+	}
+	must(t, errors.Join(err, m.write(disk)))
+}
+
+func TestReplayLeavesOutWhatPagesHave(t *testing.T) {
+	var written [2]int
+	for i := range written {
+		disk := newMemoryDisk()
+		s, err := Open(Options{Disk: disk, Reader: memoryReader{disk}, MemoryBytes: 1 << 30})
+		must(t, err)
+		want := map[string]string{}
+		for number := uint64(1); number <= 12; number++ {
+			must(t, s.Apply(number, drawCheckpoint(number)))
+			follow(want, drawCheckpoint(number))
+			must(t, s.withLog(func() error {
+				_, err := s.tend()
+				return errors.Join(err, s.log.seal())
+			}))
+		}
+		var crashed *memoryDisk
+		must(t, disk.change(func() { crashed = disk.afterPowerCut(rand.New(rand.NewPCG(6, 6))) }))
+		must(t, s.Close())
+		if i == 1 {
+			forgetIncludes(t, crashed)
+		}
+		crashed.changing = func() { written[i]++ }
+		s = mustOpen(t, crashed)
+		crashed.changing = nil
+		got, err := contents(s)
+		must(t, errors.Join(err, s.Close()))
+		if !maps.Equal(got, want) {
+			t.Fatal("the records are not those of the last checkpoint")
+		}
+	}
+	if 2*written[0] > written[1] {
+		t.Errorf("the replay wrote %d times, and %d when it knew nothing of the pages", written[0], written[1])
+	}
+}
+
+// TestPowerCutWhileReplaying is for the pages that Open itself writes.
+func TestPowerCutWhileReplaying(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	crashed, want := killedStore(t, random)
+	forgetIncludes(t, crashed)
 
 	var cuts []*memoryDisk
 	crashed.changing = func() {
@@ -219,7 +270,7 @@ func TestPowerCutWhileReplaying(t *testing.T) {
 			cuts = append(cuts, crashed.afterPowerCut(random))
 		}
 	}
-	s = mustOpen(t, crashed)
+	s := mustOpen(t, crashed)
 	crashed.changing = nil
 	must(t, s.Close())
 	if len(cuts) < 5 {
