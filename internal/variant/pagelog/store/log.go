@@ -123,11 +123,11 @@ func (g *pageLog) count(segment fileNumber, liveBytes int64) {
 	g.liveBytes.Add(liveBytes)
 }
 
-// draft adds a page, which build appends to a buffer. The drafts between two
+// draft adds a page. The drafts between two
 // calls of publish are of one table, ascend, and together cover the spans of whole old pages.
-func (g *pageLog) draft(lower, upper string, l label, warm bool, build func([]byte) []byte) {
+func (g *pageLog) draft(lower, upper string, l label, warm bool, p page) {
 	start := len(g.unwritten)
-	g.unwritten = appendChecksum(build(g.unwritten), start)
+	g.unwritten = appendChecksum(append(g.unwritten, p...), start)
 	l.offset = uint32(g.offset) + uint32(start)
 	l.bytes = uint32(len(g.unwritten) - start)
 	g.drafts = append(g.drafts, draft{g.arena.Copy(lower), g.arena.Copy(upper), l, warm})

@@ -115,7 +115,10 @@ func newStore(options Options, m manifest) *Store {
 	s.builder.mixer = s.mixer
 	s.mark.Store(m.checkpoint)
 	s.log = &pageLog{store: s, uses: map[fileNumber]*segmentUse{}, slackBytes: options.MemoryBytes / slackShare}
-	s.log.rewriter = rewriter{log: s.log, hasher: keyed.NewHasher(m.filterKey)}
+	s.log.rewriter = rewriter{log: s.log}
+	for i := range s.log.rewriter.builders {
+		s.log.rewriter.builders[i].filterKey = m.filterKey
+	}
 	favoured := &cache{spareBytes: options.MemoryBytes / favouredShare}
 	pinned := &cache{pinned: true}
 	common := newChoosyCache(options.MemoryBytes / commonShare)

@@ -1,9 +1,7 @@
 package store
 
 import (
-	"slices"
-
-	"ledgerline/internal/variant/pagelog/keyed"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/pagelog/shelf"
 	"ledgerline/internal/variant/pagelog/text"
 )
@@ -20,6 +18,8 @@ const (
 	maxPageBytes = 12 << 10
 	// A page that would be smaller than sparseBytes is joined to the next.
 	sparseBytes = 1 << 10
+	// sharedPages are worth waking a goroutine for.
+	sharedPages = 8
 )
 
 // oldPage is a page that is to be replaced, with the delta that it had when it was chosen.
@@ -30,6 +30,15 @@ type oldPage struct {
 	delta delta
 	page  page
 	warm  bool // it was cached
+	// loaded, unless nil, is what Load adds to a page that has no delta.
+	loaded record.Batch
+}
+
+func (o *oldPage) changes() record.Batch {
+	if o.delta == "" {
+		return o.loaded
+	}
+	return o.delta.changes(0, o.delta.count())
 }
 
 // step is pages of one table that are rewritten together. They ascend.
@@ -53,9 +62,8 @@ func (s *step) isFull() bool { return len(s.olds) >= stepPages || s.bytes >= ste
 
 // rewriter makes new pages of old ones and their deltas. It is used under Store.logMu, and kept for the sake of its memory.
 type rewriter struct {
-	log    *pageLog
-	hasher *keyed.Hasher
-	table  *table
+	log   *pageLog
+	table *table
 
 	// first reads the first old page of those that are joined, and other the rest.
 	first, other cursor
@@ -63,9 +71,10 @@ type rewriter struct {
 	drafted      []draftRecord
 	draftedBytes int
 	// keys holds their keys, and values those values that had to be unpacked.
-	keys   []byte
-	values text.Arena
-	packed []byte
+	keys     []byte
+	values   text.Arena
+	spans    []span
+	builders [2 * maxWorkers]pageBuilder
 	// joined are the pages that were joined without having been chosen.
 	joined []oldPage
 }
@@ -89,7 +98,6 @@ func (w *rewriter) rewrite(t *table, s step) error {
 	for olds := s.olds; err == nil && len(olds) > 0; {
 		olds, err = w.rewriteFirst(loan, olds)
 	}
-	clear(w.drafted[:cap(w.drafted)])
 	if err != nil {
 		return err
 	}
@@ -119,9 +127,9 @@ func (w *rewriter) read(loan *loan, olds []oldPage) error {
 func (w *rewriter) rewriteFirst(loan *loan, olds []oldPage) ([]oldPage, error) {
 	first := &olds[0]
 	olds = olds[1:]
-	if first.delta == "" {
+	if len(first.changes()) == 0 {
 		// It is only being cleaned.
-		w.log.draft(first.page.lower(), first.upper, first.label, first.warm, func(dst []byte) []byte { return append(dst, first.page...) })
+		w.log.draft(first.page.lower(), first.upper, first.label, first.warm, first.page)
 		return olds, nil
 	}
 	w.drafted = w.drafted[:0]
@@ -146,21 +154,23 @@ func (w *rewriter) rewriteFirst(loan *loan, olds []oldPage) ([]oldPage, error) {
 		upper = next.olds[0].upper
 	}
 	w.cut(first, upper)
+	clear(w.drafted)
+	w.values.Reset()
 	return olds, nil
 }
 
 // merge adds the records of an old page, with its changes made.
 func (w *rewriter) merge(c *cursor, old *oldPage) {
 	c.open(old.page, "")
-	for i := range old.delta.count() {
-		change := old.delta.at(i)
-		w.keepBelow(c, change.Key)
-		replaces := text.Of(c.key) == change.Key
+	for change, rest, ok := old.changes().Next(); ok; change, rest, ok = rest.Next() {
+		key := text.Of(change.Key)
+		w.keepBelow(c, key)
+		replaces := text.Of(c.key) == key
 		if replaces {
 			c.next()
 		}
 		if !change.Deleted {
-			w.add(draftRecord{key: change.Key, value: change.Value, isNew: !replaces})
+			w.add(key, text.Of(change.Value)).isNew = !replaces
 		}
 	}
 	w.keepBelow(c, shelf.Top)
@@ -169,17 +179,20 @@ func (w *rewriter) merge(c *cursor, old *oldPage) {
 func (w *rewriter) keepBelow(c *cursor, key string) {
 	for ; len(c.key) > 0 && text.Of(c.key) < key; c.next() {
 		w.keys = append(w.keys, c.key...)
-		r := draftRecord{key: text.Of(w.keys[len(w.keys)-len(c.key):]), value: c.stored, isStored: c == &w.first}
-		if !r.isStored {
-			r.value = c.value(c.stored, &w.values)
+		value := c.stored
+		if c != &w.first {
+			value = c.value(c.stored, &w.values)
 		}
-		w.add(r)
+		w.add(text.Of(w.keys[len(w.keys)-len(c.key):]), value).isStored = c == &w.first
 	}
 }
 
-func (w *rewriter) add(r draftRecord) {
-	w.drafted = append(w.drafted, r)
+func (w *rewriter) add(key, value string) *draftRecord {
+	w.drafted = append(w.drafted, draftRecord{})
+	r := &w.drafted[len(w.drafted)-1]
+	r.key, r.value = key, value
 	w.draftedBytes += r.size()
+	return r
 }
 
 // size guesses that a key shares its table and most of its first number with the one before.
@@ -187,6 +200,7 @@ func (r *draftRecord) size() int { return max(len(r.key)-8, 1) + len(r.value) + 
 
 // cut drafts the records as pages of about equal size, from the lower bound of an old page on.
 func (w *rewriter) cut(old *oldPage, upper string) {
+	w.spans = w.spans[:0]
 	lower := w.first.lower
 	records := w.drafted
 	leftBytes := w.draftedBytes
@@ -198,78 +212,30 @@ func (w *rewriter) cut(old *oldPage, upper string) {
 			leftBytes -= records[count].size()
 		}
 		if count == len(records) {
-			w.draft(old, lower, upper, records)
-			return
+			break
 		}
 		next := records[count].key
 		bound := next[:text.SharedPrefix(records[count-1].key, next)+1]
-		w.draft(old, lower, bound, records[:count])
+		w.spans = append(w.spans, span{lower: lower, upper: bound, records: records[:count]})
 		lower = bound
 		records = records[count:]
 	}
+	w.spans = append(w.spans, span{lower: lower, upper: upper, records: records, isOld: len(w.spans) == 0 && upper == old.upper})
+	w.build(old)
+	for _, s := range w.spans {
+		w.log.draft(s.lower, s.upper, s.label, old.warm, s.page)
+	}
+	clear(w.spans)
 }
 
-// draft keeps the template of a page that keeps its span, so that only the changed values need packing.
-func (w *rewriter) draft(old *oldPage, lower, upper string, records []draftRecord) {
-	sameSpan := upper == old.upper && len(records) == len(w.drafted)
-	l := label{records: len(records)}
-	if w.table.filtered {
-		l.filter, l.hashed = w.filterFor(old, sameSpan, records)
+// build makes the page of each span, on several cores if they come from a large load.
+func (w *rewriter) build(old *oldPage) {
+	parts := min(len(w.spans)/sharedPages, len(w.builders))
+	if old.loaded == nil || parts <= 1 {
+		w.builders[0].build(w.table, old, &w.first, w.spans)
+		return
 	}
-	pattern := w.first.pattern
-	if w.table.packed && (!sameSpan || pattern == "") {
-		pattern = w.unpack(records)
-	}
-	var t template
-	t.read(pattern)
-	w.log.draft(lower, upper, l, old.warm, func(dst []byte) []byte {
-		return appendPage(dst, lower, pattern, len(records), func(i int) (key, stored string) {
-			if pattern == "" || records[i].isStored {
-				return records[i].key, records[i].value
-			}
-			w.packed = t.appendPacked(w.packed[:0], records[i].value)
-			return records[i].key, text.Of(w.packed)
-		})
+	inParallel(parts, func(i int) {
+		w.builders[i].build(w.table, old, &w.first, w.spans[i*len(w.spans)/parts:(i+1)*len(w.spans)/parts])
 	})
-}
-
-// unpack gives records their whole values, and returns a template for them.
-func (w *rewriter) unpack(records []draftRecord) (pattern string) {
-	for i := range records {
-		r := &records[i]
-		if r.isStored {
-			r.value = w.first.value(r.value, &w.values)
-			r.isStored = false
-		}
-		if pattern != "" {
-			continue
-		}
-		rest, ok := new(template).read(r.value)
-		if ok {
-			pattern = r.value[:len(r.value)-len(rest)]
-		}
-	}
-	return pattern
-}
-
-// filterFor extends the old page's filter if that stays good enough, since hashing every key would be most of the work.
-func (w *rewriter) filterFor(old *oldPage, sameSpan bool, records []draftRecord) (f filter, hashed int) {
-	hashed = old.hashed
-	for i := range records {
-		if records[i].isNew {
-			hashed++
-		}
-	}
-	extends := sameSpan && hashed <= len(old.filter)*9/8
-	bits := slices.Clone(text.Bytes(string(old.filter)))
-	if !extends {
-		bits = make([]byte, len(records))
-		hashed = len(records)
-	}
-	for i := range records {
-		if !extends || records[i].isNew {
-			addToFilter(bits, w.hasher.Sum(records[i].key))
-		}
-	}
-	return filter(text.Of(bits)), hashed
 }

@@ -162,18 +162,34 @@ func (s *Store) Load(records record.Batch) error {
 	}
 	s.loaded = true
 	return s.withLog(func() error {
-		var touched []string
-		s.mu.Lock()
 		for len(records) > 0 {
-			key := firstKey(records)
-			touched = append(touched, key)
-			at := s.tables[key[0]].find(key)
-			upper, _ := at.read()
-			s.holdInPage(&s.builder, at, takeBelow(&records, upper))
+			t := &s.tables[firstKey(records)[0]]
+			var next step
+			for len(records) > 0 && firstKey(records)[0] == t.name && !next.isFull() {
+				s.loadInto(&next, t.find(firstKey(records)), &records)
+			}
+			err := s.rewriteAndClean(t, next)
+			if err != nil {
+				return err
+			}
 		}
-		s.mu.Unlock()
-		return s.rewriteAt(touched)
+		return nil
 	})
+}
+
+// loadInto adds a page to a step, with the first records, which are its own. They pass through its delta only if it has one.
+func (s *Store) loadInto(next *step, at slot, records *record.Batch) {
+	upper, _ := at.read()
+	own := takeBelow(records, upper)
+	if at.cell().IsSet() {
+		s.mu.Lock()
+		s.holdInPage(&s.builder, at, own)
+		s.mu.Unlock()
+		own = nil
+	}
+	next.add(at)
+	next.olds[len(next.olds)-1].loaded = own
+	next.bytes += len(own)
 }
 
 // sealLoads makes what was loaded durable, which it must be before any later checkpoint is.
