@@ -91,13 +91,17 @@ func entryOf(change record.Change) shelf.Entry {
 
 // search returns the first change from low on whose key is at or above the one given, and whether it is equal.
 func (d delta) search(low int, key string) (int, bool) {
-	for high := d.count(); low < high; {
+	count := d.count()
+	if low >= count {
+		return low, false
+	}
+	offsets, batch := text.Bytes(string(d[tagsAt+count:])), d.changes(0, count)
+	for high := count; low < high; {
 		middle := (low + high) / 2
-		found := d.at(middle).Key
-		switch {
-		case found < key:
+		switch strings.Compare(firstKey(batch[binary.LittleEndian.Uint32(offsets[middle*wordBytes:]):]), key) {
+		case -1:
 			low = middle + 1
-		case found == key:
+		case 0:
 			return middle, true
 		default:
 			high = middle
@@ -173,8 +177,10 @@ func (b *deltaBuilder) copy(old delta, from, to int) {
 		return
 	}
 	shift := len(b.batch) - old.offset(from)
-	for i := from; i < to; i++ {
-		b.addWord(old.offset(i) + shift)
+	added := len(b.offsets)
+	b.offsets = append(b.offsets, old[tagsAt+old.count():][from*wordBytes:to*wordBytes]...)
+	for words := b.offsets[added:]; shift != 0 && len(words) >= wordBytes; words = words[wordBytes:] {
+		binary.LittleEndian.PutUint32(words, binary.LittleEndian.Uint32(words)+uint32(shift))
 	}
 	b.head = append(b.head, old[tagsAt+from:tagsAt+to]...)
 	b.batch = append(b.batch, old.changes(from, to)...)

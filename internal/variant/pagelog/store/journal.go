@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/bits"
+	"slices"
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/pagelog/text"
@@ -63,16 +64,19 @@ func appendChange(dst []byte, change, last record.Change) []byte {
 // appendDifference writes for each eight compared bytes a mask of those that differ, and those. The rest follows whole.
 func appendDifference(dst, next, last []byte, most int) []byte {
 	compared := min(len(next), len(last), most)
-	maskAt := 0
-	for i, b := range next[:compared] {
-		if i%8 == 0 {
-			maskAt = len(dst)
-			dst = append(dst, 0)
+	for word := 0; word < compared; word += 8 {
+		// Which bytes differ is hard to guess, so each is written, and kept or not without a branch.
+		dst = slices.Grow(dst, 1+8)
+		written := dst[len(dst):][:1+8]
+		var mask, kept uint
+		for i, b := range next[word:min(word+8, compared)] {
+			differs := (uint(b^last[word+i]) + 0xff) >> 8
+			written[1+kept%8] = b
+			mask |= differs << (i & 7)
+			kept += differs
 		}
-		if b != last[i] {
-			dst[maskAt] |= 1 << (i % 8)
-			dst = append(dst, b)
-		}
+		written[0] = byte(mask)
+		dst = dst[:len(dst)+1+int(kept)]
 	}
 	return append(dst, next[compared:]...)
 }

@@ -245,6 +245,9 @@ func (s *Store) createJournal(name string) (Appender, error) {
 func (s *Store) nextFile() fileNumber { return fileNumber(s.lastFile.Add(1)) }
 
 func firstKey(changes record.Batch) string {
+	if changes[0]|changes[1] < 0x80 { // nearly always
+		return text.Of(changes[2 : 2+changes[0]])
+	}
 	change, _, _ := changes.Next()
 	return text.Of(change.Key)
 }
@@ -252,20 +255,18 @@ func firstKey(changes record.Batch) string {
 // hold puts a sorted batch into deltas, but for the pages that already have it, and returns a key of each page that is now bloated.
 // It needs mu, or else that nobody else uses the batch's tables.
 func (s *Store) hold(b *deltaBuilder, changes record.Batch, has func(address) bool) (bloated []string) {
-	for prefetched := len(changes); len(changes) > 0; {
-		if len(changes) <= prefetched {
-			prefetched = s.prefetchFor(changes)
-		}
-		key := firstKey(changes)
-		at := s.tables[key[0]].find(key)
-		upper, l := at.read()
-		own := takeBelow(&changes, upper)
-		if has != nil && has(l.address) {
-			continue
-		}
-		merged := s.holdInPage(b, at, own)
-		if len(merged) > 2*int(l.bytes)+spareDeltaBytes || merged.deletions() > l.records/2+spareDeletions {
-			bloated = append(bloated, strings.Clone(key))
+	var room [stageLookups]Lookup
+	for len(changes) > 0 {
+		for _, next := range s.locatePages(room[:0], changes) {
+			upper, l := next.at.read()
+			own := takeBelow(&changes, upper)
+			if has != nil && has(l.address) {
+				continue
+			}
+			merged := s.holdInPage(b, next.at, own)
+			if len(merged) > 2*int(l.bytes)+spareDeltaBytes || merged.deletions() > l.records/2+spareDeletions {
+				bloated = append(bloated, strings.Clone(next.Key))
+			}
 		}
 	}
 	return bloated
@@ -284,25 +285,22 @@ func takeBelow(changes *record.Batch, upper string) (taken record.Batch) {
 	return taken
 }
 
-// prefetchFor starts to load the deltas for the first few changes of a batch, and returns the length of the others.
-func (s *Store) prefetchFor(changes record.Batch) int {
-	var room [stageLookups]Lookup
-	lookups := room[:0]
-	for len(changes) > 0 && len(lookups) < len(room) {
+// locatePages returns a lookup for each page that the first few changes of a batch touch, and starts to load their deltas.
+func (s *Store) locatePages(lookups []Lookup, changes record.Batch) []Lookup {
+	for len(changes) > 0 && len(lookups) < cap(lookups) {
 		change, rest, _ := changes.Next()
 		lookups = append(lookups, Lookup{Key: text.Of(change.Key)})
 		changes = rest
 	}
 	s.locate(lookups)
+	lookups = slices.CompactFunc(lookups, func(a, b Lookup) bool { return a.at == b.at })
 	for i := range lookups {
 		lookups[i].at.cell().Prefetch(0)
 	}
 	for i := range lookups {
-		if i == 0 || lookups[i].at != lookups[i-1].at {
-			text.Prefetch(string(lookups[i].at.delta()))
-		}
+		text.Prefetch(string(lookups[i].at.delta()))
 	}
-	return len(changes)
+	return lookups
 }
 
 // holdInPage adds some of a page's own changes to its delta, and returns that.
