@@ -75,6 +75,28 @@ func (r *Roster) PrefetchMore(l Lease) {
 	text.PrefetchAt(&r.entries[r.firsts[OfSession].Get(l.Session)])
 }
 
+// PrefetchListed starts to load what removing some leases will need, when only their numbers are known.
+func (r *Roster) PrefetchListed(ids []uint64) {
+	for _, id := range ids {
+		r.rows.Prefetch(id)
+	}
+	for _, id := range ids {
+		text.PrefetchAt(&r.entries[r.rows.Get(id)])
+	}
+	for _, id := range ids {
+		e := &r.entries[r.rows.Get(id)]
+		if e.ID == 0 {
+			continue
+		}
+		r.firsts[OfSession].Prefetch(e.Session)
+		if e.On != Lock {
+			r.firsts[e.On].Prefetch(e.Inode)
+		}
+		text.PrefetchAt(r.link(e.links[0].previous, OfSession))
+		text.PrefetchAt(r.link(e.links[0].next, OfSession))
+	}
+}
+
 // Add lists a lease that is not listed.
 func (r *Roster) Add(l Lease) {
 	at := r.firstFree
@@ -155,6 +177,9 @@ func (r *Roster) leave(at row, kind Kind, owner uint64) {
 		r.firsts[kind].Set(owner, neighbours.next)
 	}
 }
+
+// Get returns a lease, or zeros if it is not listed.
+func (r *Roster) Get(id uint64) Lease { return r.entries[r.rows.Get(id)].Lease }
 
 // First returns the lowest lease of a session, or 0.
 func (r *Roster) First(session uint64) uint64 { return r.entries[r.firsts[OfSession].Get(session)].ID }

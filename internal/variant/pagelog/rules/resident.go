@@ -98,11 +98,13 @@ func (r *Resident) Follow(changes record.Batch) error {
 	var afters []string
 	for len(changes) > 0 {
 		change, rest, _ := changes.Next()
-		changes = rest
-		if r.concerns(text.Of(change.Key), text.Of(change.Value)) {
+		if change.Key[0] == leases && r.standing != nil {
+			rest = r.followLeases(changes)
+		} else if r.concerns(text.Of(change.Key), text.Of(change.Value)) {
 			lookups = append(lookups, store.Lookup{Key: text.Of(change.Key)})
 			afters = append(afters, text.Of(change.Value))
 		}
+		changes = rest
 		if len(lookups) < maxRun && len(changes) > 0 {
 			continue
 		}
@@ -112,6 +114,58 @@ func (r *Resident) Follow(changes record.Batch) error {
 		afters = afters[:0]
 	}
 	return r.disk.Err
+}
+
+// followLeases takes the first few changes, as far as they are to leases. The roster knows all that matters of what they replace, which spares a lookup in the store.
+func (r *Resident) followLeases(changes record.Batch) (rest record.Batch) {
+	b := r.standing
+	var ids [maxRun]uint64
+	var afters [maxRun]lease
+	count := 0
+	for ; count < maxRun; count++ {
+		change, rest, ok := changes.Next()
+		if !ok || change.Key[0] != leases {
+			break
+		}
+		changes = rest
+		ids[count], afters[count] = numberIn(text.Of(change.Key), 0), readLease(text.Of(change.Value))
+		b.timers.Prefetch(ids[count])
+		if !change.Deleted {
+			b.leases.Prefetch(afters[count].asListed(ids[count]))
+			b.leasesHeld.Prefetch(afters[count].session)
+		}
+	}
+	b.leases.PrefetchListed(ids[:count])
+	for _, id := range ids[:count] {
+		b.timers.PrefetchMore(id)
+		b.leasesHeld.Prefetch(b.leases.Get(id).Session)
+	}
+	for i, id := range ids[:count] {
+		r.followLease(id, afters[i])
+	}
+	return changes
+}
+
+func (r *Resident) followLease(id uint64, after lease) {
+	b := r.standing
+	before := b.leases.Get(id)
+	stays := after.mode != 0 && before == after.asListed(id)
+	b.timers.Cancel(id)
+	if before.ID != 0 && !stays {
+		b.leases.Remove(id)
+		b.leasesHeld.Add(before.Session, -1)
+		if before.On == roster.Lock {
+			r.derived[locks].Remove(r.scribe.key(locks, before.Inode, id))
+		}
+	}
+	if after.mode != 0 && !stays {
+		b.leases.Add(after.asListed(id))
+		b.leasesHeld.Add(after.session, 1)
+	}
+	b.rearm(id, 0, after.deadline)
+	if after.space != 0 {
+		r.derived[locks].Put(r.scribe.lockEntry(id, after))
+	}
 }
 
 // concerns reports whether a change may matter to anything that is kept.
@@ -219,8 +273,12 @@ func asLock(s *scribe, key, value string) (string, string) {
 	if l.space == 0 {
 		return "", ""
 	}
+	return s.lockEntry(numberIn(key, 0), l)
+}
+
+func (s *scribe) lockEntry(id uint64, l lease) (key, value string) {
 	l.deadline = 0
-	return s.key(locks, l.inode, numberIn(key, 0)), encode(s, l)
+	return s.key(locks, l.inode, id), encode(s, l)
 }
 
 func asOpener(s *scribe, key, value string) (string, string) {
