@@ -15,9 +15,6 @@ type Lookup struct {
 	// address is that of the page, if the index cannot tell the value.
 	address address
 	cached  page
-	// hash is of the address and the key, and likely is what the memo has for it, or nil.
-	hash   uint64
-	likely *text.Atomic
 }
 
 const (
@@ -98,14 +95,8 @@ func (r *Reader) lookInMemory(lookups []Lookup) {
 	for i := range lookups {
 		l := &lookups[i]
 		l.Value, l.address = r.lookBeside(l.at, l.Key)
-		if l.address == (address{}) {
-			continue
-		}
-		if l.at.isCached() {
+		if l.address != (address{}) {
 			l.at.leaf.pages[l.at.i].Prefetch(0)
-		} else {
-			l.hash = r.store.mixer.Name(l.address.position(), l.Key)
-			text.PrefetchAt(r.store.memo.set(l.hash))
 		}
 	}
 	for i := range lookups {
@@ -115,11 +106,6 @@ func (r *Reader) lookInMemory(lookups []Lookup) {
 		}
 		if l.cached != "" {
 			l.cached.prefetchEnds()
-		} else if l.hash != 0 {
-			l.likely = r.store.memo.set(l.hash).likely(l.hash)
-		}
-		if l.likely != nil {
-			l.likely.Prefetch(memoRecordBytes)
 		}
 	}
 	for i := range lookups {
@@ -132,13 +118,6 @@ func (r *Reader) lookInMemory(lookups []Lookup) {
 		if l.cached != "" {
 			l.Value = r.lookIn(l.cached, l.Key)
 			l.address = address{}
-		}
-		if l.likely == nil {
-			continue
-		}
-		value, ok := recall(l.likely.Load(), l.address, l.Key)
-		if ok {
-			l.Value, l.address = value, address{}
 		}
 	}
 }
@@ -163,8 +142,7 @@ func (r *Reader) lookInLoan(lookups []Lookup, pages []page) {
 			l.Value = r.values.Copy(l.Value)
 		}
 		t := &r.store.tables[l.Key[0]]
-		isKept := r.store.memo.set(l.hash).offer(l.hash, l.address, l.Key, l.Value)
-		deserving := !isKept && t.cache.deserves(r.store.mixer.Number(l.address.position()))
+		deserving := t.cache.deserves(r.store.mixer.Number(l.address.position()))
 		if deserving {
 			t.keep(l.address, p)
 		}

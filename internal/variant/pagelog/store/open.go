@@ -32,7 +32,6 @@ const (
 	lapShare      = 6
 	favouredShare = 12
 	commonShare   = 24
-	memoShare     = 24
 	// slackShare is of disk. A lap replaces pages in proportion to the deltas that memory holds.
 	slackShare = 4
 )
@@ -104,7 +103,6 @@ func newStore(options Options, m manifest) *Store {
 		segments:      segments{reader: options.Reader, open: map[fileNumber]*segmentFile{}},
 		maxDeltaBytes: options.MemoryBytes / deltaShare,
 		maxLapBytes:   options.MemoryBytes / lapShare,
-		memo:          newMemo(options.MemoryBytes / memoShare),
 		replayed:      len(m.journals) > 0,
 		standing:      m,
 		workWanted:    make(chan struct{}, 1),

@@ -55,7 +55,6 @@ type Store struct {
 	mixer     *keyed.Mixer
 	tables    [0xff]table
 	segments  segments
-	memo      memo
 
 	// replayed says that a journal from before Open may remain, and loaded that Load's pages may be in the open segment.
 	replayed, loaded bool
