@@ -76,6 +76,14 @@ func (w way) holds() (held bool, number uint64) {
 	return held, number
 }
 
+// youngest returns the highest number on the way.
+func (w way) youngest() (inode uint64) {
+	for _, d := range w {
+		inode = max(inode, d.inode)
+	}
+	return inode
+}
+
 func (w way) has(inode uint64) bool {
 	for _, d := range w {
 		if d.inode == inode {
@@ -93,8 +101,9 @@ const (
 
 // directoryCache serves the serial stage, every plan and every view at once, with no lock.
 //
-// A write that makes, moves, changes or removes a directory first records its version in that directory's stripe.
-// A cached directory whose stripe has no version above its own has therefore been the same ever since the stripe's.
+// A write that moves, changes or removes a directory first records its version in that directory's stripe.
+// A cached directory whose stripe has no version above its own has therefore been the same ever since the stripe's, or since it was made.
+// Its number tells a view whether that was before it.
 type directoryCache struct {
 	mixer *keyed.Mixer
 	// byPath is indexed by a hash of the names that led to a directory. Unlike its parent's
@@ -133,6 +142,10 @@ func (c *directoryCache) isCurrent(d *directory, at version) bool {
 	return version(c.altered[d.stripe].Load()) <= min(d.seen, at)
 }
 
+func (r *reader) sees(d *directory) bool {
+	return !r.precedes(d.inode) && r.cache.isCurrent(d, r.version)
+}
+
 // isCurrentWay is given a version at which, or after which, all of the way was known to be current.
 func (c *directoryCache) isCurrentWay(w way, seen, at version) bool {
 	if version(c.lastAltered.Load()) <= min(seen, at) {
@@ -167,7 +180,7 @@ func (c *directoryCache) add(set *directorySet, d *directory) {
 func (r *reader) cachedAt(set *directorySet, p place) *directory {
 	for i := range set {
 		d := set[i].Load()
-		if d != nil && d.place == p && r.cache.isCurrent(d, r.version) {
+		if d != nil && d.place == p && r.sees(d) {
 			return d
 		}
 	}
@@ -202,7 +215,7 @@ func (r *reader) directoryNumbered(inode uint64) *directory {
 	set := r.cache.setOf(inode)
 	for i := range set {
 		d := set[i].Load()
-		if d != nil && d.inode == inode && r.cache.isCurrent(d, r.version) {
+		if d != nil && d.inode == inode && r.sees(d) {
 			return d
 		}
 	}

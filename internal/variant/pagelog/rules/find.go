@@ -150,6 +150,8 @@ type trail struct {
 	steps int
 	last  string
 	seen  version
+	// youngest is the way's.
+	youngest uint64
 }
 
 func isLight(c *meta.Call) bool { return c.Flags&meta.Heavy == 0 && c.Op != meta.OpPin }
@@ -314,7 +316,7 @@ func (s *search) walk(f *found, locating bool, t *trail) meta.Code {
 		}
 		component, last := s.next()
 		if last && s.straight && s.planning && !s.rejoined {
-			*t = trail{s.remember(), s.steps, component, s.whole}
+			*t = trail{s.remember(), s.steps, component, s.whole, s.path.youngest()}
 		}
 		refusal := s.permit(s.path.last().permissions, component)
 		if refusal != meta.OK {
@@ -422,7 +424,7 @@ func (s *search) hurry() {
 	}
 	var likely [hurriedSteps]bool
 	for i, d := range newest[:count] {
-		likely[i] = d != nil && s.cache.isCurrent(d, s.version)
+		likely[i] = d != nil && s.sees(d)
 	}
 	for i, d := range newest[:count] {
 		from := s.path.last()
@@ -473,7 +475,7 @@ func (s *search) follow(link *found) meta.Code {
 
 // rejoin takes up a plan's trail, if none of its directories has been altered since.
 func (s *search) rejoin(t *trail) bool {
-	if t == nil || t.way == nil || !s.cache.isCurrentWay(t.way, t.seen, s.version) {
+	if t == nil || t.way == nil || s.precedes(t.youngest) || !s.cache.isCurrentWay(t.way, t.seen, s.version) {
 		return false
 	}
 	s.path = append(s.path[:0], t.way...)

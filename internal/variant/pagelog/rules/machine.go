@@ -136,7 +136,9 @@ func (m *machine) Apply(round *variant.Round, prepared variant.Plan, now time.Du
 		m.purgedAt = now
 		m.wantsPurge = false
 	}
-	return &view{m, m.writer.moment, held}, nil
+	v := &view{m, m.writer.moment, held}
+	v.base = m.writer.globals.base
+	return v, nil
 }
 
 func (m *machine) Stored(round uint64) { m.history.noteStored(versionOf(round)) }

@@ -19,7 +19,11 @@ type moment struct {
 	staleBelow uint64
 	// leapNumber and moveCount repeat their records, for the sake of Moves. A plan has neither.
 	leapNumber, moveCount uint64
+	// base is above the number of every inode that a view has. It is 0 for the serial stage and for plans, which no cached directory is too new for.
+	base uint64
 }
+
+func (m *moment) precedes(inode uint64) bool { return m.base != 0 && inode >= m.base }
 
 // isVersion5 reports whether the differences of §19 apply.
 func (m *moment) isVersion5() bool { return m.rules < meta.Rules6 }

@@ -21,8 +21,9 @@ const (
 // finds it in the cache need not look at the directories one by one. It is never changed once made.
 type route struct {
 	// prefix is the path without that component.
-	prefix string
-	way    way
+	prefix   string
+	way      way
+	youngest uint64
 	// stripes are those of the way's directories, all of which were current at seen or later.
 	stripes []uint16
 	seen    version
@@ -61,7 +62,7 @@ func (s *search) recall(t *trail) {
 	steps := len(known.way) - 1
 	isBarred := func(d *directory) bool { return !d.allow(&s.call.Caller.User, maySearch) }
 	if known.open || !slices.ContainsFunc(known.way[:steps], isBarred) {
-		*t = trail{known.way, steps, s.given[len(prefix):], known.seen}
+		*t = trail{known.way, steps, s.given[len(prefix):], known.seen, known.youngest}
 	}
 }
 
@@ -78,6 +79,7 @@ func (s *search) remember() way {
 	}
 	const searchableByAll = 0o111
 	made := &route{prefix: strings.Clone(prefix), way: slices.Clone(s.path), stripes: make([]uint16, len(s.path)), seen: s.whole, open: true}
+	made.youngest = s.path.youngest()
 	for i, d := range s.path {
 		made.stripes[i] = d.stripe
 		made.open = made.open && d.mode&searchableByAll == searchableByAll

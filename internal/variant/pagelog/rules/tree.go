@@ -79,12 +79,12 @@ func (w *writer) fixWay(way way) {
 // setBacklink puts or deletes the record that leads from an inode to its place.
 func (w *writer) setBacklink(f *found, exists bool) {
 	if f.isDirectory() {
-		w.cache.alter(f.inode, w.version)
 		key := w.key(parents, f.inode)
 		value := w.End(f.place.appendAsParent(w.Begin()))
 		if exists {
 			w.set(key, "", value)
 		} else {
+			w.cache.alter(f.inode, w.version)
 			w.set(key, value, "")
 		}
 		return
