@@ -108,9 +108,10 @@ type directoryCache struct {
 	mixer *keyed.Mixer
 	// byPath is indexed by a hash of the names that led to a directory. Unlike its parent's
 	// number that is known beforehand, so all the directories of a path can be loaded at once.
-	byPath, byNumber []directorySet
-	routes           []atomic.Pointer[route]
-	altered          [1 << stripeBits]atomic.Uint64
+	// Renaming a directory changes that hash for all beneath it, which byPlace then still finds.
+	byPath, byPlace, byNumber []directorySet
+	routes                    []atomic.Pointer[route]
+	altered                   [1 << stripeBits]atomic.Uint64
 	// lastAltered is the greatest version in any stripe.
 	lastAltered atomic.Uint64
 	// moving has directories at the places to which a plan has seen them about to be renamed. These are guesses, by which
@@ -124,7 +125,7 @@ type directorySet [2]atomic.Pointer[directory]
 func newDirectoryCache(memoryBytes int64) *directoryCache {
 	sets := 1 << bits.Len64(uint64(memoryBytes/memoryPerDirectory/2))
 	return &directoryCache{
-		mixer: keyed.NewMixer(), byPath: make([]directorySet, sets), byNumber: make([]directorySet, max(sets/4, 1)),
+		mixer: keyed.NewMixer(), byPath: make([]directorySet, sets), byPlace: make([]directorySet, sets), byNumber: make([]directorySet, max(sets/4, 1)),
 		routes: make([]atomic.Pointer[route], memoryBytes/memoryPerRoute+1),
 	}
 }
@@ -158,6 +159,10 @@ func (c *directoryCache) setAt(pathHash uint64) *directorySet {
 	return &c.byPath[pathHash&uint64(len(c.byPath)-1)]
 }
 
+func (c *directoryCache) setFor(p place) *directorySet {
+	return &c.byPlace[c.mixer.Name(p.directory, p.name)&uint64(len(c.byPlace)-1)]
+}
+
 func (c *directoryCache) setOf(inode uint64) *directorySet {
 	return &c.byNumber[c.mixer.Number(inode)&uint64(len(c.byNumber)-1)]
 }
@@ -176,8 +181,20 @@ func (c *directoryCache) add(set *directorySet, d *directory) {
 	}
 }
 
-// cachedAt returns the directory at a place, or nil if the cache cannot tell.
+// cachedAt returns the directory at a place, or nil if the cache cannot tell. It is given the set of the path that has led there.
 func (r *reader) cachedAt(set *directorySet, p place) *directory {
+	d := r.cachedIn(set, p)
+	if d != nil {
+		return d
+	}
+	d = r.cachedIn(r.cache.setFor(p), p)
+	if d != nil {
+		r.cache.add(set, d)
+	}
+	return d
+}
+
+func (r *reader) cachedIn(set *directorySet, p place) *directory {
 	for i := range set {
 		d := set[i].Load()
 		if d != nil && d.place == p && r.sees(d) {

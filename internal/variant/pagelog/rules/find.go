@@ -380,6 +380,7 @@ func (s *search) enter(p place) *directory {
 	d = s.directoryAt(p)
 	if d != nil {
 		s.cache.add(set, d)
+		s.cache.add(s.cache.setFor(p), d)
 		return d
 	}
 	if s.planning && !s.unknown {
