@@ -94,8 +94,9 @@ func (w way) has(inode uint64) bool {
 }
 
 const (
-	// memoryPerDirectory is the memory that the process must have for each directory in each of the two tables.
+	// memoryPerDirectory is the memory that the process must have for each directory in the cache.
 	memoryPerDirectory = 8 << 10
+	spareDirectories   = 1 << 18
 	stripeBits         = 15
 )
 
@@ -122,7 +123,9 @@ type directoryCache struct {
 // directorySet holds the directories that have one hash, the newer first.
 type directorySet [2]atomic.Pointer[directory]
 
-func newDirectoryCache(memoryBytes int64) *directoryCache {
+// newDirectoryCache leaves room for a store to grow, but takes no more for being given much memory.
+func newDirectoryCache(memoryBytes, storedDirectories int64) *directoryCache {
+	memoryBytes = min(memoryBytes, max(2*storedDirectories, spareDirectories)*memoryPerDirectory)
 	sets := 1 << bits.Len64(uint64(memoryBytes/memoryPerDirectory/2))
 	return &directoryCache{
 		mixer: keyed.NewMixer(), byPath: make([]directorySet, sets), byPlace: make([]directorySet, sets), byNumber: make([]directorySet, max(sets/4, 1)),

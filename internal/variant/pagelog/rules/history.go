@@ -28,6 +28,7 @@ const (
 	tagBits      = 16
 	// memoryPerBucket leaves most buckets empty, with the changes of a second or two at the rated load.
 	memoryPerBucket = 8 << 10
+	maxBuckets      = 1 << 19
 )
 
 // change is what one round made of one record.
@@ -76,7 +77,7 @@ type hold struct {
 }
 
 func newHistory(memoryBytes int64) *history {
-	h := &history{buckets: make([]atomic.Uint64, 1<<bits.Len64(uint64(max(memoryBytes-1, 0))/memoryPerBucket)), births: newBirths()}
+	h := &history{buckets: make([]atomic.Uint64, min(1<<bits.Len64(uint64(max(memoryBytes-1, 0))/memoryPerBucket), maxBuckets)), births: newBirths()}
 	h.kept.Store(new(stretch))
 	return h
 }

@@ -47,7 +47,7 @@ type machine struct {
 // Start returns a machine whose state is the store's.
 func Start(disk *store.Store, resident *Resident, leaseTime uint64, now time.Duration) (variant.Machine, error) {
 	m := &machine{
-		disk: disk, resident: resident, history: newHistory(resident.memoryBytes), cache: newDirectoryCache(resident.memoryBytes),
+		disk: disk, resident: resident, history: newHistory(resident.memoryBytes), cache: newDirectoryCache(resident.memoryBytes, disk.PagedRecords(directories)),
 		entropy: keyed.NewStream(), appliedAt: now, purgedAt: now,
 	}
 	w := &m.writer

@@ -40,13 +40,19 @@ const (
 func (s *Store) preloadBytes() int64 {
 	var records int64
 	for i := range s.tables {
-		s.tables[i].index.Load().each("", func(at slot) bool {
-			_, l := at.read()
-			records += int64(l.records)
-			return true
-		})
+		records += s.PagedRecords(byte(i))
 	}
 	return records * 2 / 3
+}
+
+// PagedRecords counts a table's records as its pages have them, without their deltas.
+func (s *Store) PagedRecords(table byte) (records int64) {
+	s.tables[table].index.Load().each("", func(at slot) bool {
+		_, l := at.read()
+		records += int64(l.records)
+		return true
+	})
+	return records
 }
 
 // Open opens a store, or makes one in an empty folder.
