@@ -67,12 +67,12 @@ func (r *reader) appendInode(dst []byte, c *meta.Call, f *found) []byte {
 // appendPlainInode is appendInode for the record of a regular file that has no more than contents and small xattrs, which is nearly every
 // entry of a listing. It copies the numbers as they are written, in a third of the time. For any other record it appends nothing.
 func (r *reader) appendPlainInode(dst []byte, c *meta.Call, record string, parent string) ([]byte, bool) {
-	const plainParts = partDigest | partSmallXattrs | partPrefix
-	if meta.Type(record[0]) != meta.TypeFile || record[1]&^plainParts != 0 {
+	const plainParts = partDigest | partSmallXattrs | partPrefix | partOverwritten
+	f := text.Fields(record[1:])
+	parts := f.Uint()
+	if meta.Type(record[0]) != meta.TypeFile || parts&^plainParts != 0 {
 		return dst, false
 	}
-	parts := record[1]
-	f := text.Fields(record[2:])
 	dst = append(append(dst, f.Skip(1)...), 0, byte(meta.TypeFile))
 	start := len(dst) - 1
 	version := f.Skip(1)
