@@ -36,6 +36,13 @@ const (
 	slackShare = 4
 )
 
+// Three of the shares grow no further than this, since Open may have to replay the journals of two laps within seconds.
+const (
+	mostLapBytes   = 170 << 20
+	mostDeltaBytes = 512 << 20
+	mostSlackBytes = 1 << 30
+)
+
 // preloadBytes is the most that Open reads into the favoured cache. A file has two records, so it comes to 1.3 bytes a file.
 func (s *Store) preloadBytes() int64 {
 	var records int64
@@ -107,8 +114,8 @@ func newStore(options Options, m manifest) *Store {
 		disk:          options.Disk,
 		filterKey:     m.filterKey,
 		segments:      segments{reader: options.Reader, open: map[fileNumber]*segmentFile{}},
-		maxDeltaBytes: options.MemoryBytes / deltaShare,
-		maxLapBytes:   options.MemoryBytes / lapShare,
+		maxDeltaBytes: min(options.MemoryBytes/deltaShare, mostDeltaBytes),
+		maxLapBytes:   min(options.MemoryBytes/lapShare, mostLapBytes),
 		replayed:      len(m.journals) > 0,
 		standing:      m,
 		workWanted:    make(chan struct{}, 1),
@@ -120,7 +127,7 @@ func newStore(options Options, m manifest) *Store {
 	s.mixer = keyed.NewMixer()
 	s.builder.mixer = s.mixer
 	s.mark.Store(m.checkpoint)
-	s.log = &pageLog{store: s, uses: map[fileNumber]*segmentUse{}, slackBytes: options.MemoryBytes / slackShare}
+	s.log = &pageLog{store: s, uses: map[fileNumber]*segmentUse{}, slackBytes: min(options.MemoryBytes/slackShare, mostSlackBytes)}
 	s.log.rewriter = rewriter{log: s.log}
 	for i := range s.log.rewriter.builders {
 		s.log.rewriter.builders[i].filterKey = m.filterKey
