@@ -45,6 +45,8 @@ func newMachineOf(t *testing.T, standbys int) *machine {
 	}
 	m.layout, err = cluster.Local(cluster.Shape{Cells: 1, Gateways: 1, Standbys: standbys, Variants: variants})
 	m.check(err)
+	// The race detector takes seconds over the heap that a share of a large machine reserves.
+	m.layout.Cells[0].ExecutorMemory = 256 << 20
 	m.check(m.layout.ChoosePorts())
 	m.start()
 	return m
