@@ -118,7 +118,7 @@ Draw 103 first missed, with 1.47 fetches and a p99 of 510 ms. It was run again o
 - `Close` makes a lap, and the gate measures disk and memory after one, so **its figures leave out the journals and the deltas**. Deltas are bounded by a quarter of `MemoryBytes`.
   Two journals can each reach half of `MemoryBytes`, or one and a half times the log if that is less. While `ingest` ran on 100 million files, the store was about a quarter larger than after it.
   A journal's file keeps the largest size that it has had, until `Close`. A small log can be half waste until then.
-  After a crash `Open` replays them, which by `Apply`'s rate can take ten seconds.
+  After a crash `Open` replays them. The guess was ten seconds, and a large cell took 27 to 59 (see "Large state").
 - Names are not compressed, so a tree whose names average over about 72 bytes passes 150 bytes a file, as draws 101 and 103 do.
 - The machines had 32 GB, so the page cache could keep whatever a run had read. No run had 4 GB for the process and that cache together.
 - Once a machine has stopped, the next checkpoint or start makes the standby's indexes again. With every live table at its limit that takes 1.4 s.
@@ -170,3 +170,60 @@ On a million records the noise hid any difference (706 to 1,080, and 685 to 1,08
 - Leaving out the second pass of a `Stat`'s plan looked good after three pairs, and not after six. Answering rose by about what rehearsing fell. It is the commit "pagelog: try leaving out the second pass of a Stat's plan", which the next takes back.
 - A further stage, to prefetch each lookup's quarter of its page, cost about 65 ns on the small store in four turns of six, and gained nothing that showed on the large one.
 - Not tried: filing new keys (1.0 s in that first profile) and the store's merging of deltas (0.9 s) are the next largest items.
+
+## The trash, and cache leases
+
+Gauges, the refusal for room, `DropTrash` and the refusal `CACHED` are worked out when a write is emitted, like accounts, so they cut no run. `Cache`, `SetGauge` and a write that gives up a cache lease run alone.
+The trash is an ordinary table on disk, with one key in memory: a floor below which it has no record. A standby keeps no index of cache records, and a machine makes one when it starts.
+
+In a profile of `ingest`, the new rules took 0.5% of the variant's time. Trash records are 3.7% of that workload's changes and 7.7% of their bytes, which the store pays for on top.
+The whole cost was not measured against a program without them.
+
+## Large state
+
+Unless it says otherwise, a figure here is for 40 million files of `ingest`, `MemoryBytes` of 1 GiB, and 4 cores of a crowded 32-core machine. **The page cache was not limited**, since the gate's generator shares the process.
+For a standby, the checkpoints of a gate's run (40 s of `ingest`, 26 of `leases`, each with the opening of its sessions) were recorded and given to a store alone. Old and new ran alternately.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| The index from a chain of bounds | a cold `Open` after `Close`, s | 1.44, 0.86, 0.63 | 0.16, 0.20, 0.19 |
+| That, and replay in groups | a cold `Open` with 573 MB of journals, s | 11.7, 11.5, 11.8 | 2.3, 2.6, 2.7 |
+| `Load` straight into pages, on several cores | ns a file, for 4 million | 862, 829, 1,152 | 450, 460, 446 |
+| Fewer instructions in a checkpoint | a standby's µs an operation, `ingest` | 3.26, 3.33, 3.04 | 3.01, 2.93, 2.69 |
+| | `leases` | 2.23, 2.74, 2.51 | 2.40, 2.42, 2.22 |
+| Leases followed without the store | `ingest` | 3.01, 2.93, 2.69 | 2.83, 2.60, 2.35 |
+| | `leases` | 2.40, 2.42, 2.22 | 1.80, 1.78, 1.54 |
+| `Mkdir` drops no cached directory | directories read for a request; 10 million files, one run | 0.020 | 0.011 |
+| Directories cached by place too | seconds in finding paths; draw 300549, 3 million files, 40,000 a second for 10 s | 2.52, 2.13, 2.37 | 1.99, 1.75, 2.35 |
+
+### Opening
+
+`Open` did every checkpoint's work again on one core, and even rewrote the pages that had been rewritten before the crash. It now merges 32 MB of frames at a time, table by table on several cores.
+The manifest says up to where in the journals each segment's pages are current, so those pages are left out. That comes after all that the last release reads, and it opens such a store with the same records.
+Noting only how far the lap had come was not built: the hot tables come late in a lap, so by estimate it would spare only a quarter.
+
+The index was made by splicing in each segment's pages, which copies a leaf for every scattered page. A current page is the newest with its lower bound, so a hash table of bounds now gives the chain of pages.
+
+A lap now comes after 170 MB of burden at most, which is what 1 GiB gave before. That bounds the journals at about 800 MB of `ingest`. A store with more memory pays with more rewritten pages, which was not measured.
+By proportion, 200 million files and the longest journals open in about 4.5 s on 4 cores. That is an estimate, with little slack.
+
+### A seat
+
+A seat took about 18 µs an operation for `ingest`, and 14 to 17 for `leases` and `browse`, without the collector's background work. The kernel's reads are 4 of those, for 0.6 reads an operation in the last two. The rest is spread over dozens
+of misses of the processor's cache, none above 5%. The serial stage took 2.8 µs for `ingest` and 2.2 to 2.9 for `leases`. Nothing here moves those figures beyond their noise.
+
+On draw 300549 a request read over two directories from the store. **The wrong guess** was that each `Mkdir` drops those that share its stripe: mending that changed nothing there (2.2 and 2.8, under overload).
+A count by cause showed that they were current, but sought under a new hash, since one of the directories above had been renamed.
+
+### What failed
+
+- A cache of single records, under their page's address, cut the reads for an operation from 0.62 to 0.53 in `leases`, and from 0.55 to 0.48 in two runs of three of `browse`. It saved only reads that the page cache answers.
+  The variant's seconds in `leases` were 22.7, 24.6 and 21.1 without it and 25.5, 21.9 and 21.9 with it. It is 34c1c6b3, "pagelog: try keeping single records of pages that are not cached".
+- Comparing the journal's bytes without a branch gained nothing that showed: 0.68 s before, and 0.71 after.
+- Three earlier runs of `Load` gave 373 to 434 ns, before a change to its inner loop that was meant to help. The machine's load changed too, so that change is unproven.
+
+### What still misses
+
+- `Load` misses 350 ns a file, and takes about 640 of processor time. BLAKE3 for the filters is 150 of that, and is part of the format. A cold `Scan` took 256 ns once, and 300 to 333 with the machine overloaded.
+- A standby misses 2 µs under `ingest`, and writes 30 to 40 MB/s. A lap spends what it may carry on the first keys that it meets. Carrying the lightest deltas instead should spare many pages, and was not tried.
+- A listing costs 40 to 70 µs, which is a quarter of `browse`.
