@@ -78,7 +78,7 @@ func (o *upOptions) addFlags(command *cobra.Command) {
 	o.flags.IntVar(&o.shape.Standbys, "standbys", usual.Standbys, "the standbys of each cell")
 	o.flags.StringSliceVar(&o.shape.Variants, "variants", usual.Variants, "the variants, dealt to the executors in turn; three have a seat")
 	o.flags.Var(&o.executorMemory, "executor-memory", "the memory of each executor; at 0 they divide half of the machine's")
-	o.flags.IntVar(&o.ratedLoad, "rated-load", 0, "each cell's rated operations a second (default 4,000 a core, shared among the cells)")
+	o.flags.IntVar(&o.ratedLoad, "rated-load", 0, "each cell's rated operations a second (default 4,000 a core, shared among the cells, and at most 128,000)")
 	o.rotateEvery = time.Duration(usual.RotateEvery)
 	o.flags.Var((*input.Duration)(&o.rotateEvery), "rotate-every", "the mean time between rotations of a healthy active; 0 turns them off")
 }
@@ -177,7 +177,7 @@ func (o *upOptions) layOut(command *cobra.Command, path string) (*cluster.Layout
 			cell.RotateEvery = o.rotateEvery
 		}
 		if fresh || o.flags.Changed("rated-load") {
-			cell.RatedLoad = cmp.Or(o.ratedLoad, cluster.RatedLoadPerCore*runtime.GOMAXPROCS(0)/len(layout.Cells))
+			cell.RatedLoad = cmp.Or(o.ratedLoad, cluster.DefaultRatedLoad(runtime.GOMAXPROCS(0), len(layout.Cells)))
 		}
 	}
 	err = awaitPorts(command, layout)

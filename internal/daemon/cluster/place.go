@@ -78,7 +78,7 @@ func (p *Plan) newPlacer(running *Layout) (*placer, error) {
 	}
 	for i := range layout.Cells {
 		c := &layout.Cells[i]
-		c.RotateEvery, c.RatedLoad = time.Duration(p.RotateEvery), cmp.Or(p.RatedLoad, RatedLoadPerCore*cores/p.Cells)
+		c.RotateEvery, c.RatedLoad = time.Duration(p.RotateEvery), cmp.Or(p.RatedLoad, DefaultRatedLoad(cores, p.Cells))
 		if p.ExecutorMemory != nil {
 			c.ExecutorMemory = *p.ExecutorMemory
 		} else if running != nil && i < len(running.Cells) {

@@ -204,6 +204,15 @@ func TestARunningCellKeepsItsMemoryUnlessTheFileNamesAnother(t *testing.T) {
 	}
 }
 
+func TestTheStandbysCoresRaiseNoRating(t *testing.T) {
+	for machines, want := range map[int]int{3: 96_000, 12: 128_000} {
+		layout, _ := arrive(t, planOf(machines, 0, 1), nil)
+		if got := layout.Cells[0].RatedLoad; got != want {
+			t.Errorf("a cell on %d machines is rated for %d, not %d", machines, got, want)
+		}
+	}
+}
+
 func TestTwoMonitorsOnOneOfSeveralMachinesAreRefused(t *testing.T) {
 	five, _ := arrive(t, planOf(5, 0, 1), nil)
 	byRoles := planOf(3, 0, 1)

@@ -46,8 +46,12 @@ type Host struct {
 	off bool
 }
 
-// RatedLoadPerCore is in operations a second.
-const RatedLoadPerCore = 4000
+// DefaultRatedLoad is each cell's operations a second, where so many cells share so many cores. Cores beyond 32
+// a cell add nothing: most belong to standbys, and up to the rating nothing waits for the third seat.
+func DefaultRatedLoad(cores, cells int) int {
+	const perCore, mostCores = 4000, 32
+	return min(perCore*cores/cells, perCore*mostCores)
+}
 
 // DefaultPlan has every setting that a cluster file, or the flags of "up", may leave out.
 func DefaultPlan() *Plan {
