@@ -38,6 +38,8 @@ type desk struct {
 	trays  [deskTrays]tray
 	// isShared is set while lanes run. A lock waits for every earlier store, so it is not taken otherwise.
 	isShared bool
+	// swept is the tray that was swept last.
+	swept int
 	// last is the latest round that has ended, and filed the latest that is wholly in the overlay.
 	last  atomic.Pointer[view]
 	filed atomic.Pointer[moment]
@@ -68,6 +70,7 @@ func (d *desk) open(o *overlay, start *view) {
 // leave ends a round, whose edits wait to be filed.
 func (d *desk) leave(v *view) {
 	defer d.last.Store(v)
+	d.sweep(64 + len(v.edits))
 	isClear := d.filed.Load().tick == d.last.Load().tick
 	if isClear && len(v.edits) == 0 {
 		d.filed.Store(&v.moment)
@@ -77,6 +80,17 @@ func (d *desk) leave(v *view) {
 		d.latest()
 	}
 	d.unfiled <- v
+}
+
+// sweep empties those of the next so many trays that have been filed. A forgotten edit would keep whole arenas alive.
+func (d *desk) sweep(count int) {
+	filed := d.filed.Load().tick
+	for range count {
+		d.swept = (d.swept + 1) % deskTrays
+		if t := &d.trays[d.swept]; t.edited <= filed {
+			t.first = nil
+		}
+	}
 }
 
 // fileThrough returns once the overlay has the edits of a round that has ended, and of all before it.
