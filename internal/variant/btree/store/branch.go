@@ -2,10 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
-	"iter"
-	"slices"
-	"sort"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +20,7 @@ type branch struct {
 	oldest, newest time.Time
 	// draining is set while a drain has the branch, and for good once it has left the level.
 	draining bool
+	hasLeft  bool
 	spooled  spooling
 }
 
@@ -64,99 +61,4 @@ func (b *branch) endsBefore(changes record.Batch) bool {
 	position, _ := c.buffer.seek(0, first.Key)
 	leavesEnd := c.extent == nil || c.extent.lastKey != nil && bytes.Compare(c.extent.lastKey, first.Key) < 0
 	return leavesEnd && position == len(c.buffer.order) && !bytes.Equal(b.low, first.Key)
-}
-
-// A level lists the branches in order. The first has the empty low key. It never changes.
-type level struct {
-	branches []*branch
-	// heads has the head of each low key, so that a search seldom follows a pointer.
-	heads []head
-}
-
-func newLevel(branches []*branch) *level {
-	l := &level{branches: branches, heads: make([]head, len(branches))}
-	for i, b := range branches {
-		l.heads[i] = headOf(b.low)
-	}
-	return l
-}
-
-// A head is the first sixteen bytes of a key, padded with zeros: its table, its number and the start of its name.
-type head struct{ first, second uint64 }
-
-func headOf(key []byte) head {
-	var padded [16]byte
-	copy(padded[:], key)
-	return head{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
-}
-
-func (l *level) position(key []byte) int {
-	wanted := headOf(key)
-	above := sort.Search(len(l.heads), func(i int) bool {
-		h := l.heads[i]
-		switch {
-		case h.first != wanted.first:
-			return h.first > wanted.first
-		case h.second != wanted.second:
-			return h.second > wanted.second
-		}
-		return bytes.Compare(l.branches[i].low, key) > 0
-	})
-	return above - 1
-}
-
-func (l *level) contentsAt(key []byte) *contents { return l.branches[l.position(key)].contents.Load() }
-
-// find returns the branch of a key, and the key at which that branch ends, which is nil for the last.
-func (l *level) find(key []byte) (b *branch, high []byte) {
-	i := l.position(key)
-	if i+1 < len(l.branches) {
-		high = l.branches[i+1].low
-	}
-	return l.branches[i], high
-}
-
-// A share is the part of a sorted batch that belongs to one branch.
-type share struct {
-	branch  *branch
-	changes record.Batch
-}
-
-func (l *level) shares(changes record.Batch) iter.Seq[share] {
-	return func(yield func(share) bool) {
-		for len(changes) > 0 {
-			first, _, _ := changes.Next()
-			b, high := l.find(first.Key)
-			own := below(changes, high)
-			changes = changes[len(own):]
-			if !yield(share{b, own}) {
-				return
-			}
-		}
-	}
-}
-
-// below returns the part of a sorted batch that comes before a key, or all of it if that is nil.
-func below(changes record.Batch, high []byte) record.Batch {
-	rest := changes
-	for high != nil {
-		change, after, ok := rest.Next()
-		if !ok {
-			break
-		}
-		if bytes.Compare(change.Key, high) >= 0 {
-			return changes[:len(changes)-len(rest)]
-		}
-		rest = after
-	}
-	return changes
-}
-
-// replacing returns a level that has others in the place of one branch.
-func (l *level) replacing(b *branch, others *level) *level {
-	i := l.position(b.low)
-	return &level{
-		branches: slices.Concat(l.branches[:i], others.branches, l.branches[i+1:]),
-		heads:    slices.Concat(l.heads[:i], others.heads, l.heads[i+1:]),
-	}
 }

@@ -89,14 +89,14 @@ func (t *Tree) beginCommit() (*root, []*extent, error) {
 		retired = append(retired, t.reels...)
 		t.reels = nil
 	}
-	branches := t.level.Load().branches
-	snapshot := &root{mark: t.applied, secret: t.secret, branches: make([]savedBranch, len(branches))}
-	for i, b := range branches {
+	l := t.level.Load()
+	snapshot := &root{mark: t.applied, secret: t.secret, branches: make([]savedBranch, 0, l.count())}
+	for b := range l.all() {
 		c := b.contents.Load()
 		if len(c.buffer.log) > 0 && (beginsAnew || b.spooled.name == 0) {
 			b.spooled = spooling{name: t.serial.Add(1)}
 		}
-		snapshot.branches[i] = savedBranch{b.low, *c, b.spooled}
+		snapshot.branches = append(snapshot.branches, savedBranch{b.low, *c, b.spooled})
 		b.spooled.logBytes = len(c.buffer.log)
 	}
 	t.retired = nil

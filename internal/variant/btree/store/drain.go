@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 )
@@ -30,6 +31,12 @@ const (
 	minPaceBytes = 4 << 20
 	// paceBurst is how much of an unused pace is saved up: about the time between checkpoints.
 	paceBurst = 250 * time.Millisecond
+	// A plan looks at about plannedBranches, but at each at least once in maxStride plans. That is
+	// a few seconds, and in so large a store most wait for minutes.
+	plannedBranches = 4096
+	maxStride       = 24
+	// graftBytes is the least that a resync must bring for a branch of its own.
+	graftBytes = fullLoad * requestBytes
 	// closingTime bounds how long Close drains.
 	closingTime = 20 * time.Second
 
@@ -65,6 +72,36 @@ func (c *contents) isHollow() bool {
 	return len(stem) == 0 || isFiltered(stem) || stem[0] == backlinkTable || stem[0] == trashTable
 }
 
+// isSwollen says that every plan must look at the branch.
+func (c *contents) isSwollen() bool {
+	return len(c.buffer.log) >= bulkBytes || c.load() >= fullLoad || c.isHollow()
+}
+
+// noteGrowth is told by how much the memory of a branch's buffer has grown.
+func (t *Tree) noteGrowth(b *branch, bytes int64) {
+	t.bufferedBytes += bytes
+	if b.contents.Load().isSwollen() {
+		t.swollen[b] = true
+	}
+}
+
+// nextToPlan returns the swollen branches, and an even sample of the others that is another each time.
+func (t *Tree) nextToPlan() []*branch {
+	l := t.level.Load()
+	stride := min(1+l.count()/plannedBranches, maxStride)
+	if t.isClosing.Load() {
+		stride = 1
+	}
+	t.plans++
+	branches := slices.Collect(maps.Keys(t.swollen))
+	for b := range l.every(stride, t.plans%stride) {
+		if !t.swollen[b] {
+			branches = append(branches, b)
+		}
+	}
+	return branches
+}
+
 // plan chooses the branches to drain as things will stand at a given time, and sets drainers to work.
 // It returns the size of the largest buffer.
 func (t *Tree) plan(now time.Time) (largestBytes int) {
@@ -77,7 +114,12 @@ func (t *Tree) plan(now time.Time) (largestBytes int) {
 	var candidates []candidate
 	t.due = nil
 	excess := t.bufferedBytes - t.bufferLimit
-	for _, b := range t.level.Load().branches {
+	for b := range t.swollen {
+		if b.hasLeft || !b.contents.Load().isSwollen() {
+			delete(t.swollen, b)
+		}
+	}
+	for _, b := range t.nextToPlan() {
 		c := b.contents.Load()
 		largestBytes = max(largestBytes, len(c.buffer.log))
 		if b.draining || len(c.buffer.order) == 0 {
@@ -158,7 +200,7 @@ func (t *Tree) planShrinking() {
 	var usedBlocks int64
 	var placed []*branch
 	extentOf := func(b *branch) *extent { return b.contents.Load().extent }
-	for _, b := range t.level.Load().branches {
+	for b := range t.level.Load().all() {
 		if extentOf(b) != nil {
 			usedBlocks += extentOf(b).blocks
 			placed = append(placed, b)
@@ -247,9 +289,8 @@ func (t *Tree) install(b *branch, merged *contents, pieces []piece) {
 		}
 		successors[i] = newBranch(p.low, contents{extent: p.extent}, now)
 	}
-	replacement := newLevel(successors)
-	for share := range replacement.shares(missed) {
-		t.bufferedBytes += share.branch.take(share.changes, t.secret, now)
+	for share := range newLevel(successors).shares(missed) {
+		t.noteGrowth(share.branch, share.branch.take(share.changes, t.secret, now))
 	}
 	if len(successors) == 1 {
 		// Nearly every drain ends so, and is spared a copy of the level.
@@ -257,8 +298,11 @@ func (t *Tree) install(b *branch, merged *contents, pieces []piece) {
 		b.oldest = now
 		b.draining = false
 		b.spooled = spooling{}
+		successors[0].hasLeft = true
+		t.noteGrowth(b, 0)
 	} else {
-		t.level.Store(t.level.Load().replacing(b, replacement))
+		t.level.Store(t.level.Load().replacing(b, successors...))
+		b.hasLeft = true
 	}
 	t.retire(merged.extent)
 }

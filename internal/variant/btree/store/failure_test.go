@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,7 +60,7 @@ func TestNoCommitOvertakesADrainThatHearsAFailure(t *testing.T) {
 	disk.isArmed.Store(true)
 	drained := make(chan error)
 	go func() {
-		_, err := tree.rewrite(tree.level.Load().branches[0].contents.Load())
+		_, err := tree.rewrite(slices.Collect(tree.level.Load().all())[0].contents.Load())
 		drained <- err
 	}()
 	<-disk.entered

@@ -59,7 +59,7 @@ func (t *Tree) Peek(key []byte) (value []byte, known bool) {
 	if known || key[0] == directoryTable && t.directories.isWhole() {
 		return value, true
 	}
-	c := t.level.Load().contentsAt(key)
+	c := t.level.Load().branchAt(key).contents.Load()
 	value, known = c.buffered(key, hash)
 	return value, known || !c.extent.filter.mayHold(hash)
 }
@@ -85,7 +85,7 @@ func valueOf(change record.Change) []byte {
 
 // windowAt returns a window on the one leaf that could hold a key.
 func (t *Tree) windowAt(key []byte) window {
-	w := window{contents: t.level.Load().contentsAt(key)}
+	w := window{contents: t.level.Load().branchAt(key).contents.Load()}
 	if w.extent != nil {
 		w.first = w.extent.index.find(key)
 		w.end = w.first + 1

@@ -60,6 +60,9 @@ type Tree struct {
 	// due lists the branches to drain, the most rewarding first.
 	due      []*branch
 	drainers int
+	// swollen has every branch that is, and some that were. plans counts those made.
+	swollen map[*branch]bool
+	plans   int
 	// pacedUntil is when the drains that had no hurry will have been paid for.
 	pacedUntil time.Time
 	// retired holds the extents that have left the tree, but that a root file may still name.
@@ -93,6 +96,7 @@ func open(options variant.Options, d disk) (*Tree, error) {
 		others:      newCache(options.MemoryBytes / 16),
 		applied:     saved.mark,
 		mark:        saved.mark,
+		swollen:     map[*branch]bool{},
 		bufferLimit: options.MemoryBytes / 6,
 	}
 	t.drained.L = &t.mu
@@ -126,7 +130,7 @@ func (t *Tree) restore(saved *root) error {
 		b := newBranch(s.low, s.contents, now)
 		b.spooled = s.spooled
 		branches = append(branches, b)
-		t.bufferedBytes += s.buffer.memory()
+		t.noteGrowth(b, s.buffer.memory())
 		if s.extent != nil {
 			extents = append(extents, s.extent)
 		}
@@ -157,6 +161,13 @@ func (t *Tree) Mark() uint64 {
 
 // Apply adds a sorted batch, and makes the tree that checkpoint.
 func (t *Tree) Apply(checkpoint uint64, changes record.Batch) error {
+	return t.apply(checkpoint, changes, bulkBytes)
+}
+
+// Load adds a sorted batch that belongs to no checkpoint.
+func (t *Tree) Load(records record.Batch) error { return t.apply(0, records, graftBytes) }
+
+func (t *Tree) apply(checkpoint uint64, changes record.Batch, minGraftBytes int) error {
 	err := t.disk.checkFiles()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -164,23 +175,20 @@ func (t *Tree) Apply(checkpoint uint64, changes record.Batch) error {
 		t.failure = errors.Join(t.failure, err)
 		return t.failure
 	}
-	t.add(changes)
+	t.add(changes, minGraftBytes)
 	t.applied = max(t.applied, checkpoint)
 	return t.makeRoom()
 }
 
-// Load adds a sorted batch that belongs to no checkpoint.
-func (t *Tree) Load(records record.Batch) error { return t.Apply(0, records) }
-
-func (t *Tree) add(changes record.Batch) {
+func (t *Tree) add(changes record.Batch, minGraftBytes int) {
 	t.edition.Add(1)
 	defer t.edition.Add(1)
 	now := time.Now()
 	for share := range t.level.Load().shares(changes) {
-		if len(share.changes) >= bulkBytes && share.branch.endsBefore(share.changes) {
+		if len(share.changes) >= minGraftBytes && share.branch.endsBefore(share.changes) {
 			t.graft(share.branch, share.changes)
 		} else {
-			t.bufferedBytes += share.branch.take(share.changes, t.secret, now)
+			t.noteGrowth(share.branch, share.branch.take(share.changes, t.secret, now))
 		}
 	}
 	for change := range changes.All() {
@@ -194,8 +202,8 @@ func (t *Tree) add(changes record.Batch) {
 func (t *Tree) graft(b *branch, records record.Batch) {
 	first, _, _ := records.Next()
 	grafted := newBranch(slices.Clone(first.Key), contents{buffer: adopt(records)}, time.Now())
-	t.bufferedBytes += grafted.contents.Load().buffer.memory()
-	t.level.Store(t.level.Load().replacing(b, newLevel([]*branch{b, grafted})))
+	t.noteGrowth(grafted, grafted.contents.Load().buffer.memory())
+	t.level.Store(t.level.Load().replacing(b, b, grafted))
 }
 
 // Close commits. It first drains what is cheap to drain, so that the next Open has less to

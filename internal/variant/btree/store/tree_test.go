@@ -128,7 +128,7 @@ func TestQueriesAgreeWithAMapWhileBranchesDrain(t *testing.T) {
 	}
 	done.Store(true)
 	reading.Wait()
-	if tree.directories.isWhole() || len(tree.level.Load().branches) < 8 {
+	if tree.directories.isWhole() || tree.level.Load().count() < 8 {
 		t.Error("the test was too small to evict and to split")
 	}
 	check(t, tree.Close())
@@ -375,7 +375,7 @@ func TestDeletedEntriesDoNotStayInAListingsWay(t *testing.T) {
 	settle()
 	check(t, tree.Apply(2, removed))
 	settle()
-	left := len(tree.level.Load().branches)
+	left := tree.level.Load().count()
 	if left != 1 {
 		t.Errorf("%d branches are left for a listing to pass over", left)
 	}

@@ -16,7 +16,7 @@ const lineBytes = 64
 // is so short that the processor has its loads in flight together. The result means nothing.
 func (t *Tree) Warm(keys [][]byte) (sum uint64) {
 	var hashes, unknownHashes [warmBatch]uint64
-	var positions [warmBatch]int
+	var branches [warmBatch]*branch
 	for len(keys) > 0 {
 		some := keys[:min(len(keys), warmBatch)]
 		keys = keys[len(some):]
@@ -28,12 +28,12 @@ func (t *Tree) Warm(keys [][]byte) (sum uint64) {
 		unknown := 0
 		for i, key := range some {
 			if !isCached[i] && (key[0] != directoryTable || !t.directories.isWhole()) {
-				positions[unknown] = l.position(key)
+				branches[unknown] = l.branchAt(key)
 				unknownHashes[unknown] = hashes[i]
 				unknown++
 			}
 		}
-		sum += warmth + l.warmFilters(positions[:unknown], unknownHashes[:unknown])
+		sum += warmth + warmFilters(branches[:unknown], unknownHashes[:unknown])
 	}
 	return sum
 }
@@ -75,12 +75,12 @@ func (t *Tree) warmCaches(keys [][]byte, hashes []uint64) (isCached [warmBatch]b
 	return isCached, sum
 }
 
-func (l *level) warmFilters(positions []int, hashes []uint64) (sum uint64) {
+func warmFilters(branches []*branch, hashes []uint64) (sum uint64) {
 	var all [warmBatch]*contents
-	for i, position := range positions {
-		all[i] = l.branches[position].contents.Load()
+	for i, b := range branches {
+		all[i] = b.contents.Load()
 	}
-	found := all[:len(positions)]
+	found := all[:len(branches)]
 	for _, c := range found {
 		sum += uint64(len(c.buffer.log) + len(c.buffer.filter))
 	}
