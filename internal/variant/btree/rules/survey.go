@@ -20,6 +20,7 @@ type surveyor struct {
 	// keys are those that the leads want next, each with its lead in owners.
 	keys   [][]byte
 	owners []*lead
+	hints  []store.Hint
 	// queries are for the records that memory lacks, and each is wanted by the call with its number in askers.
 	queries []store.Query
 	askers  []int
@@ -136,11 +137,11 @@ func (s *surveyor) follow(e *errand) {
 	s.warmKeys()
 	for i, key := range s.keys {
 		t := s.turnTo(e, s.owners[i].call)
-		value, known := t.peek(key)
+		value, known := t.peekBy(&s.hints[i], key)
 		if known {
 			t.settleFor(key, value)
 		} else {
-			s.queries = append(s.queries, store.Query{Key: key})
+			s.queries = append(s.queries, store.Query{Key: key, Hint: s.hints[i]})
 			s.askers = append(s.askers, s.owners[i].call)
 		}
 	}
@@ -220,7 +221,7 @@ func (s *surveyor) descendAll() (more bool) {
 	for i, key := range s.keys {
 		l := s.owners[i]
 		// A step that needs the disk ends the descent too.
-		value, _ := s.task.peek(key)
+		value, _ := s.task.peekBy(&s.hints[i], key)
 		s.task.descend(&l.descent, l.name, value)
 	}
 	return len(s.keys) > 0
@@ -252,12 +253,15 @@ func (s *surveyor) arrive(t *task, l *lead) {
 func (s *surveyor) want(l *lead, table byte, directory uint64, name string) {
 	s.keys = append(s.keys, s.task.key(table, directory, name))
 	s.owners = append(s.owners, l)
+	s.hints = append(s.hints, store.Hint{})
 }
 
 func (s *surveyor) forgetKeys() {
 	clear(s.keys)
 	s.keys = s.keys[:0]
 	s.owners = s.owners[:0]
+	clear(s.hints)
+	s.hints = s.hints[:0]
 }
 
 func (s *surveyor) warmKeys() {
@@ -269,7 +273,7 @@ func (s *surveyor) warmKeys() {
 	for _, word := range words {
 		word.Load()
 	}
-	s.warmth += m.tree.Warm(s.keys)
+	s.warmth += m.tree.Warm(s.keys, s.hints)
 }
 
 // fetch reads the records that memory lacked.

@@ -127,6 +127,10 @@ func (t *task) getAhead(keys [][]byte) {
 
 // peek is get, as far as memory knows the answer. It asks the newest layer first.
 func (t *task) peek(key []byte) (value []byte, known bool) {
+	return t.peekBy(new(store.Hint), key)
+}
+
+func (t *task) peekBy(hint *store.Hint, key []byte) (value []byte, known bool) {
 	m := t.machine
 	planned := t.stock.find(key)
 	if t.stage == applying {
@@ -144,7 +148,7 @@ func (t *task) peek(key []byte) (value []byte, known bool) {
 		return planned.value, true
 	}
 	if !known {
-		value, known = m.tree.Peek(key)
+		value, known = m.tree.PeekBy(hint, key)
 	}
 	if known && planned == nil {
 		t.keep(key, value, changed)

@@ -38,6 +38,8 @@ type Query struct {
 	End []byte
 	// Limit is the most records of a range that are wanted. Fewer may come.
 	Limit int
+	// Hint is for one key.
+	Hint Hint
 
 	// Value is the answer for one key. It is nil if there is no record.
 	Value []byte
@@ -49,19 +51,44 @@ type Query struct {
 
 // Peek returns a key's value, or nil if it has none, provided that this is known without the disk.
 // The value never changes.
-func (t *Tree) Peek(key []byte) (value []byte, known bool) {
+func (t *Tree) Peek(key []byte) (value []byte, known bool) { return t.PeekBy(new(Hint), key) }
+
+// PeekBy is Peek for a key that may have been looked for before.
+func (t *Tree) PeekBy(h *Hint, key []byte) (value []byte, known bool) {
 	if !isFiltered(key) {
-		w := t.windowAt(key)
-		return w.buffered(key, 0)
+		return t.branchBy(h, key).contents.Load().buffered(key, 0)
 	}
-	hash := t.secret.hash(key)
+	hash := t.hashBy(h, key)
 	value, known = t.cacheOf(key).get(hash, key)
 	if known || key[0] == directoryTable && t.directories.isWhole() {
 		return value, true
 	}
-	c := t.level.Load().branchAt(key).contents.Load()
+	c := t.branchBy(h, key).contents.Load()
 	value, known = c.buffered(key, hash)
 	return value, known || !c.extent.filter.mayHold(hash)
+}
+
+// A Hint is what one step of a lookup has worked out about its key, for the next. The zero value knows nothing.
+type Hint struct {
+	hash uint64
+	// branch is the key's in that level.
+	level  *level
+	branch *branch
+}
+
+func (t *Tree) hashBy(h *Hint, key []byte) uint64 {
+	if h.hash == 0 {
+		h.hash = t.secret.hash(key)
+	}
+	return h.hash
+}
+
+func (t *Tree) branchBy(h *Hint, key []byte) *branch {
+	if l := t.level.Load(); l != h.level {
+		h.level = l
+		h.branch = l.branchAt(key)
+	}
+	return h.branch
 }
 
 // buffered returns a key's value if the leaves have no say in it. The hash counts only for a filtered key.
@@ -83,14 +110,12 @@ func valueOf(change record.Change) []byte {
 	return change.Value
 }
 
-// windowAt returns a window on the one leaf that could hold a key.
-func (t *Tree) windowAt(key []byte) window {
-	w := window{contents: t.level.Load().branchAt(key).contents.Load()}
+// narrowTo makes a window one on the only leaf that could hold a key.
+func (w *window) narrowTo(key []byte) {
 	if w.extent != nil {
 		w.first = w.extent.index.find(key)
 		w.end = w.first + 1
 	}
-	return w
 }
 
 // Fetch answers queries, with one read for each and all of them in flight together.
@@ -115,11 +140,17 @@ func (t *Tree) tryFetch(queries []*Query) (unanswered []*Query, err error) {
 	windows := make([]*window, len(queries))
 	for i, q := range queries {
 		if q.End == nil {
-			memory[i] = t.windowAt(q.Key)
+			memory[i].contents = t.branchBy(&q.Hint, q.Key).contents.Load()
 		} else {
 			memory[i] = t.windowFrom(q.Key, q.End, q.Limit)
 		}
 		windows[i] = &memory[i]
+	}
+	warmIndexes(memory)
+	for i, q := range queries {
+		if q.End == nil {
+			memory[i].narrowTo(q.Key)
+		}
 	}
 	release, err := t.readWindows(windows)
 	if err != nil {
@@ -144,7 +175,7 @@ func (t *Tree) tryFetch(queries []*Query) (unanswered []*Query, err error) {
 }
 
 func (t *Tree) answerKey(q *Query, w *window, edition uint64, scratch *row) error {
-	hash := t.secret.hash(q.Key)
+	hash := t.hashBy(&q.Hint, q.Key)
 	value, known := w.buffered(q.Key, hash)
 	if !known {
 		leaf, err := w.extent.leaf(w.blocks, w.first, w.first)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"runtime"
 	"sync/atomic"
 
 	"ledgerline/internal/core/record"
@@ -11,29 +12,29 @@ const warmBatch = 32
 
 const lineBytes = 64
 
-// Warm reads the memory that Peek will use for some keys of the filtered tables, and has no other effect. One by one,
+// Warm reads the memory that Peek will use for some keys of the filtered tables, and fills a hint for each. One by one,
 // each lookup would wait for six cache misses in a row. Here each loop goes one pointer deeper for all of them, and
 // is so short that the processor has its loads in flight together. The result means nothing.
-func (t *Tree) Warm(keys [][]byte) (sum uint64) {
+func (t *Tree) Warm(keys [][]byte, hints []Hint) (sum uint64) {
 	var hashes, unknownHashes [warmBatch]uint64
 	var branches [warmBatch]*branch
 	for len(keys) > 0 {
 		some := keys[:min(len(keys), warmBatch)]
 		keys = keys[len(some):]
 		for i, key := range some {
-			hashes[i] = t.secret.hash(key)
+			hashes[i] = t.hashBy(&hints[i], key)
 		}
 		isCached, warmth := t.warmCaches(some, hashes[:len(some)])
-		l := t.level.Load()
 		unknown := 0
 		for i, key := range some {
 			if !isCached[i] && (key[0] != directoryTable || !t.directories.isWhole()) {
-				branches[unknown] = l.branchAt(key)
+				branches[unknown] = t.branchBy(&hints[i], key)
 				unknownHashes[unknown] = hashes[i]
 				unknown++
 			}
 		}
 		sum += warmth + warmFilters(branches[:unknown], unknownHashes[:unknown])
+		hints = hints[len(some):]
 	}
 	return sum
 }
@@ -100,6 +101,17 @@ func warmFilters(branches []*branch, hashes []uint64) (sum uint64) {
 		}
 	}
 	return sum
+}
+
+// warmIndexes reads the fences of some windows' extents, unless those are so long that a search reads far less.
+func warmIndexes(windows []window) {
+	var sum uint64
+	for i := range windows {
+		if e := windows[i].extent; e != nil {
+			sum += warmAll(e.index[:min(len(e.index)-len(e.filter), 12*lineBytes)])
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // warm reads the changes at some positions, which lie in the log in the order in which they came.
