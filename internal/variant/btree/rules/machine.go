@@ -20,7 +20,7 @@ import (
 
 // Config tunes a machine. None of it changes a result.
 type Config struct {
-	// Routes is how many resolved paths are remembered. Each takes at most about 4 KiB.
+	// Routes is how many resolved paths are remembered. They take at most 512 bytes each on average, so fewer long ones are.
 	Routes int
 	// Lanes is how many writes may run at once, and MinAhead the fewest that are worth sharing out among them.
 	Lanes, MinAhead int

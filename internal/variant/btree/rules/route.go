@@ -64,6 +64,8 @@ type route struct {
 	startDepth int
 	// gates has the ownership of each stop that somebody may not search, unless the stop before has the same.
 	gates []ownership
+	// nameBytes is about the length of the strings that the path and the names point into.
+	nameBytes int
 }
 
 // A sighting is a way as it was at one tick.
@@ -86,7 +88,9 @@ func (r *route) isOpenTo(t *task) bool {
 
 const (
 	reshapedBits = 16
-	// Longer routes are found anew each time, so that the atlas has a bound in bytes.
+	// placeBytes is the memory that the atlas may use for each of its places.
+	placeBytes = 512
+	// Longer routes are found anew each time.
 	maxKeptStops     = 48
 	maxKeptPathBytes = 1024
 )
@@ -102,6 +106,9 @@ type atlas struct {
 	scatter  scatterer
 	// lastReshaped is the last tick that did so to a directory which others may lie beneath.
 	lastReshaped atomic.Uint64
+	// Plans change keptBytes, so it has a cache line of its own.
+	_         [64]byte
+	keptBytes atomic.Int64
 }
 
 // A routePlace has its route's hash, so that a search seldom follows the pointer in vain. The two may disagree.
@@ -204,6 +211,7 @@ func (t *task) nearestRoute(start uint64, path string, maxStops int) *route {
 	r := &route{start: start, startDepth: len(w) - 1, sighting: sighting{seen: t.tick}}
 	for depth := range w {
 		r.extend(w[:depth+1])
+		r.nameBytes += len(w[depth].name)
 	}
 	t.remember(r)
 	return r
@@ -272,8 +280,29 @@ func (t *task) remember(r *route) {
 			break
 		}
 	}
-	chosen.route.Store(r)
-	chosen.hash.Store(hash)
+	a := &t.machine.atlas
+	a.put(chosen, hash, r)
+	// Enough is spared for the longest route, which an atlas of a few places must be able to hold too.
+	const spareBytes = 8 << 10
+	for a.keptBytes.Load() > int64(len(a.routes)*len(places))*placeBytes+spareBytes {
+		a.put(&a.routes[rand.N(len(a.routes))][rand.N(len(places))], 0, nil)
+	}
+}
+
+// put gives a place a route, or none.
+func (a *atlas) put(p *routePlace, hash uint64, r *route) {
+	old := p.route.Swap(r)
+	p.hash.Store(hash)
+	a.keptBytes.Add(r.memory() - old.memory())
+}
+
+// memory is about what a route, or nil, keeps alive.
+func (r *route) memory() int64 {
+	const routeBytes, stopBytes, gateBytes = 112, 48, 12
+	if r == nil {
+		return 0
+	}
+	return int64(routeBytes + stopBytes*cap(r.way) + gateBytes*cap(r.gates) + r.nameBytes)
 }
 
 // climb returns at most the last maxStops of the way into a directory, by its parent records, or nil if it is no directory.
@@ -330,6 +359,25 @@ func (d *descent) next() string {
 	return name
 }
 
+// copyWay makes the way and the path that the descent's routes will share, with room for so many
+// more stops. The names move to that path, lest the way keep the paths of many earlier descents alive.
+func (d *descent) copyWay(more int) {
+	r := d.route
+	d.path = strings.Clone(d.path)
+	d.way = append(make(way, 0, min(len(r.way)+more, d.maxStops)), r.way...)
+	r.nameBytes = len(d.path)
+	rest := d.path
+	for i := range d.way {
+		s := &d.way[i]
+		if i <= r.startDepth {
+			r.nameBytes += len(s.name)
+		} else {
+			rest = strings.TrimLeft(rest, "/")
+			s.name, rest = rest[:len(s.name)], rest[len(s.name):]
+		}
+	}
+}
+
 // descend takes the step that next has named, to a subdirectory's node, or ends the descent if that is nil.
 func (t *task) descend(d *descent, name string, value []byte) {
 	if value == nil {
@@ -340,12 +388,11 @@ func (t *task) descend(d *descent, name string, value []byte) {
 	var n node
 	n.decode(value)
 	rest := d.rest()
-	if d.way == nil {
-		d.path = strings.Clone(d.path)
-		d.way = append(make(way, 0, min(len(d.route.way)+componentCount(rest), d.maxStops)), d.route.way...)
-	}
 	if !d.isPrivate {
 		d.route = new(*d.route)
+	}
+	if d.way == nil {
+		d.copyWay(componentCount(rest))
 	}
 	r := d.route
 	r.path = d.path[:len(d.path)-len(rest)+len(name)]
