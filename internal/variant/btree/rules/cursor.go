@@ -124,7 +124,8 @@ func (c *cursor) refill() {
 	if c.page == nil || !c.page.covers(start) {
 		c.page = t.pageAt(start, c.end, c.wanted)
 	}
-	changes, reached := overlay.between(start, c.page.Reached, t.tick, min(c.wanted, maxChanges))
+	changes, reached := overlay.between(t.changeRoom[t.changesLent:t.changesLent], start, c.page.Reached, t.tick, min(c.wanted, maxChanges))
+	t.claimChanges(len(changes))
 	if !overlay.knowsSince(c.page.stored) {
 		c.page = nil
 		return
@@ -144,6 +145,15 @@ func (c *cursor) refill() {
 	}
 	// Coming back for more means that much has been deleted, or that the estimate was short.
 	c.wanted = min(2*c.wanted, maxWanted)
+}
+
+// claimChanges keeps so many of the task's changeRoom until the next call. If they did not fit, they are elsewhere.
+func (t *task) claimChanges(count int) {
+	if t.changesLent+count <= len(t.changeRoom) {
+		t.changesLent += count
+	} else if t.changeRoom == nil && t.stage == reading {
+		t.changeRoom = make([]record.Change, 2*maxChanges)
+	}
 }
 
 // from returns the part of a sorted batch that is not below a key.

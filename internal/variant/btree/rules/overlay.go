@@ -160,9 +160,9 @@ func (o *overlay) add(key, value []byte, when tick) {
 	}
 }
 
-// between returns the changes, as of a tick, to the keys of one group from start up to but not including
+// between appends the changes, as of a tick, to the keys of one group from start up to but not including
 // reached. That is end, unless there are so many that it stops short for the sake of the lock.
-func (o *overlay) between(start, end []byte, when tick, limit int) (changes []record.Change, reached []byte) {
+func (o *overlay) between(changes []record.Change, start, end []byte, when tick, limit int) (_ []record.Change, reached []byte) {
 	group := sortKeyOf(start)
 	shard, position, _ := o.seek(group, start)
 	defer shard.mu.Unlock()
@@ -174,11 +174,8 @@ func (o *overlay) between(start, end []byte, when tick, limit int) (changes []re
 		}
 		newest = append(newest, s.newest)
 	}
-	if len(newest) == 0 {
-		return nil, end
-	}
 	shard.warmth += warmVersions(newest)
-	changes = make([]record.Change, 0, len(newest))
+	changes = slices.Grow(changes, len(newest))
 	for i, v := range newest {
 		if bytes.Compare(v.key, end) >= 0 {
 			break

@@ -35,19 +35,27 @@ func (readlink) run(t *task) meta.Code {
 // A listing walks a directory's subdirectories and other entries together.
 type listing struct{ subdirectories, files cursor }
 
-// listing begins after the request's name. It reads no table in which the directory has nothing.
-func (t *task) listing(directory *inode) listing {
-	var l listing
-	after := func(table byte, count uint64) cursor {
-		start := t.successor(t.key(table, directory.number, t.Name))
-		return t.scan(start, int(min(count, uint64(t.limit())))+1)
+// eachListed visits the tables in which a directory has entries, with the key after the request's name and how many records to ask for.
+func (t *task) eachListed(directory *inode, visit func(start []byte, wanted int)) {
+	after := func(table byte, count uint64) {
+		visit(t.successor(t.key(table, directory.number, t.Name)), int(min(count, uint64(t.limit())))+1)
 	}
 	if directory.subdirectories > 0 {
-		l.subdirectories = after(directoryTable, directory.subdirectories)
+		after(directoryTable, directory.subdirectories)
 	}
 	if directory.size > directory.subdirectories {
-		l.files = after(entryTable, directory.size-directory.subdirectories)
+		after(entryTable, directory.size-directory.subdirectories)
 	}
+}
+
+func (t *task) listing(directory *inode) (l listing) {
+	t.eachListed(directory, func(start []byte, wanted int) {
+		if start[0] == directoryTable {
+			l.subdirectories = t.scan(start, wanted)
+		} else {
+			l.files = t.scan(start, wanted)
+		}
+	})
 	return l
 }
 
@@ -79,27 +87,33 @@ func (list) directory(t *task) (*inode, meta.Code) {
 	return i, meta.OK
 }
 
+// The overlay is left to the read, since what it adds is in memory, and it seldom hides more than a page has to spare.
 func (op list) declare(f footprint) {
 	directory, code := op.directory(f.task)
 	if code != meta.OK {
 		return
 	}
 	var shared [][]byte
-	entries := f.listing(directory)
-	// A record is about as long as its section.
-	length := 0
-	for range f.limit() {
-		c := entries.next()
-		if c == nil || length >= meta.PageBytes || len(shared) == meta.MaxStubs {
-			break
+	f.eachListed(directory, func(start []byte, wanted int) {
+		end := f.groupEnd(start)
+		start = f.machine.overlay.pastGaps(start, f.tick)
+		// A record is about as long as its section.
+		for length := 0; wanted > 0 && length < meta.PageBytes && !bytes.Equal(start, end); {
+			p := f.pageAt(start, end, wanted)
+			for entry := range p.Records.All() {
+				file := stubOf(entry.Value)
+				if file != 0 && wanted > 0 && len(shared) < meta.MaxStubs {
+					shared = append(shared, f.key(sharedTable, file, ""))
+				}
+				wanted--
+			}
+			length += len(p.Records)
+			start = p.Reached
+			if !bytes.Equal(start, end) {
+				start = f.machine.overlay.pastGaps(start, f.tick)
+			}
 		}
-		file := stubOf(c.value)
-		if file != 0 {
-			shared = append(shared, f.key(sharedTable, file, ""))
-		}
-		length += len(c.name) + len(c.value)
-		c.advance()
-	}
+	})
 	f.getAhead(shared)
 }
 

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/btree/store"
 	"ledgerline/meta"
 )
@@ -46,6 +47,9 @@ type task struct {
 	// inodes are lent out from the front, and all come back when the next call begins.
 	inodes []*inode
 	lent   int
+	// changeRoom is lent to cursors in the same way.
+	changeRoom  []record.Change
+	changesLent int
 
 	*meta.Call
 	// stock is what was fetched ahead for the call, or nil.
@@ -69,6 +73,8 @@ func (t *task) begin(call *meta.Call, s *stock) {
 	t.Call = call
 	t.stock = s
 	t.lent = 0
+	clear(t.changeRoom[:t.changesLent])
+	t.changesLent = 0
 	t.wandered = false
 	t.bill.clear()
 }
