@@ -236,10 +236,3 @@ func (t *cacheTable) evict(slots []cacheSlot, usedBytes, unusedBytes int) []cach
 	}
 	return kept
 }
-
-// A doorkeeper has parts of the hashes of the keys that were read lately. Most are read only once, and are not worth a place in a cache.
-type doorkeeper []atomic.Uint32
-
-func (d doorkeeper) admits(hash uint64) bool {
-	return d[(hash>>32)*uint64(len(d))>>32].Swap(uint32(hash)) == uint32(hash)
-}

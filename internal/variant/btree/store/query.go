@@ -185,7 +185,7 @@ func (t *Tree) answerKey(q *Query, w *window, edition uint64, scratch *row) erro
 		value = scratch.find(leaf, q.Key)
 	}
 	q.Value = bytes.Clone(value)
-	if isFiltered(q.Key) && t.doorkeeper.admits(hash) {
+	if isFiltered(q.Key) {
 		// A batch that has begun since the read may already have passed this key by.
 		isCurrent := func() bool { return edition%2 == 0 && t.edition.Load() == edition }
 		t.cacheOf(q.Key).putIf(isCurrent, hash, q.Key, value)

@@ -39,7 +39,6 @@ type Tree struct {
 	level atomic.Pointer[level]
 	// directories starts with the whole table, if that fits. others holds what has been asked for.
 	directories, others *cache
-	doorkeeper          doorkeeper
 	// edition is odd while a batch is being added, and rises with each.
 	edition atomic.Uint64
 
@@ -95,7 +94,6 @@ func open(options variant.Options, d disk) (*Tree, error) {
 		secret:      saved.secret,
 		directories: newCache(options.MemoryBytes / 8),
 		others:      newCache(options.MemoryBytes / 16),
-		doorkeeper:  make(doorkeeper, min(1+options.MemoryBytes>>11, 1<<20)),
 		applied:     saved.mark,
 		mark:        saved.mark,
 		swollen:     map[*branch]bool{},
