@@ -58,6 +58,8 @@ type row struct {
 	key, tail []byte
 	fields    fields
 	scratch   []byte
+	// encoded is the record as its leaf has it, and following the rest of that leaf. Either is empty if it is not known.
+	encoded, following []byte
 }
 
 func (r *row) isNode() bool {
@@ -170,6 +172,7 @@ func (r *row) next(leaf []byte) (rest []byte, found bool) {
 	if len(leaf) == 0 {
 		return nil, false
 	}
+	whole := leaf
 	leaf = r.fields.read(leaf)
 	kept := int(r.fields[sharedField])
 	suffix := leaf[:r.fields[suffixField]]
@@ -180,13 +183,16 @@ func (r *row) next(leaf []byte) (rest []byte, found bool) {
 	}
 	r.key = append(r.key[:kept], suffix...)
 	r.tail = leaf[:r.fields[tailField]]
-	return leaf[len(r.tail):], true
+	r.following = leaf[len(r.tail):]
+	r.encoded = whole[:len(whole)-len(r.following)]
+	return r.following, true
 }
 
 // seek is next, for the first record of a whole leaf whose key is not below a given one. It rebuilds no key on the way:
 // a record that shares more with the one before than the wanted key did is below the wanted key too.
 func (r *row) seek(leaf, key []byte) (rest []byte, found bool) {
 	r.fields = fields{}
+	r.encoded, r.following = nil, nil
 	matched := 0
 	for rest = leaf; len(rest) > 0; {
 		rest = r.fields.read(rest)

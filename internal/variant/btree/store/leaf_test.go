@@ -3,8 +3,11 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"ledgerline/internal/core/record"
 )
@@ -67,4 +70,34 @@ func TestALeafGivesBackEveryRecordToTheByte(t *testing.T) {
 			t.Fatalf("%x is %x, want %x", change.Key, found, change.Value)
 		}
 	}
+}
+
+// Most records are copied as they were encoded, after others that have left the fields in any state.
+func TestDrainsKeepNodesAndEchoesToTheByte(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 9))
+	tree, err := Open(optionsFor(t, t.TempDir()))
+	check(t, err)
+	want := records{}
+	for checkpoint := range uint64(30) {
+		var batch record.Batch
+		for range 500 {
+			key := binary.BigEndian.AppendUint64([]byte{"dep"[random.IntN(3)]}, random.Uint64N(3000))
+			key = binary.BigEndian.AppendUint64(key, random.Uint64N(2))
+			if random.IntN(4) == 0 {
+				batch.Delete(key)
+				delete(want, string(key))
+			} else {
+				want[string(key)] = string(nearlyNode(random))
+				batch.Put(key, []byte(want[string(key)]))
+			}
+		}
+		check(t, tree.Apply(checkpoint+1, batch.Sorted()))
+		tree.drainAll(func() { tree.due = slices.Collect(tree.level.Load().all()) }, time.Now().Add(time.Hour))
+		found, err := scanAll(tree)
+		check(t, err)
+		if !maps.Equal(found, want) {
+			t.Fatalf("drain %d changed the records", checkpoint)
+		}
+	}
+	check(t, tree.Close())
 }

@@ -34,6 +34,9 @@ type packer struct {
 	tree    *Tree
 	lastKey []byte
 	last    fields
+	// verbatim is what followed the last record in its old leaf, provided that both leaves have the same fields
+	// there. The first record of that needs no encoding, and between two changes that is true of nearly all.
+	verbatim []byte
 	// waiting has the leaves that are in no extent yet, of which the last is still being filled.
 	waiting []*draft
 	// fullBlocks counts the blocks of all of those but the last.
@@ -49,10 +52,10 @@ type piece struct {
 }
 
 func (p *packer) add(r *row) bool {
-	shared := sharedBytes(p.lastKey, r.key)
 	leaf := p.fit(r)
 	if leaf == nil {
-		leaf = p.beginLeaf(r.key[:shared+1])
+		leaf = p.beginLeaf(r.key[:sharedBytes(p.lastKey, r.key)+1])
+		p.verbatim = nil
 		p.last = fields{}
 		leaf.records = appendRow(leaf.records, nil, &p.last, r)
 	}
@@ -70,12 +73,26 @@ func (p *packer) fit(r *row) *draft {
 		return nil
 	}
 	leaf := p.waiting[len(p.waiting)-1]
-	longer := appendRow(leaf.records, p.lastKey, &p.last, r)
+	longer := p.appendNext(leaf.records, r)
 	if blocksFor(len(longer)) > leaf.blocks() {
 		p.fullBlocks += leaf.blocks()
 		return nil
 	}
 	leaf.records = longer
+	return leaf
+}
+
+func (p *packer) appendNext(leaf []byte, r *row) []byte {
+	isVerbatim := len(p.verbatim) > 0 && len(r.encoded) > 0 && &p.verbatim[0] == &r.encoded[0]
+	p.verbatim = r.following
+	if isVerbatim {
+		p.last = r.fields
+		return append(leaf, r.encoded...)
+	}
+	leaf = appendRow(leaf, p.lastKey, &p.last, r)
+	if p.last != r.fields {
+		p.verbatim = nil
+	}
 	return leaf
 }
 
