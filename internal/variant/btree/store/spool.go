@@ -2,7 +2,9 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
+	"sync"
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
@@ -91,11 +93,28 @@ func (t *Tree) unspool(saved *root) error {
 	}
 	for i := range saved.branches {
 		b := &saved.branches[i]
-		b.buffer = adopt(logs[b.spooled.name].Sorted())
-		b.spooled.logBytes = len(b.buffer.log)
+		b.buffer.log = logs[b.spooled.name]
 		delete(logs, b.spooled.name)
 	}
-	return nil
+	return inParts(saved.branches, func(part []savedBranch) error {
+		for i := range part {
+			b := &part[i]
+			b.buffer = adopt(b.buffer.log.Sorted())
+			b.spooled.logBytes = len(b.buffer.log)
+		}
+		return nil
+	})
+}
+
+// inParts works on the parts of a list side by side.
+func inParts[T any](list []T, work func(part []T) error) error {
+	var failures [8]error
+	var working sync.WaitGroup
+	for i := range failures {
+		working.Go(func() { failures[i] = work(list[i*len(list)/len(failures) : (i+1)*len(list)/len(failures)]) })
+	}
+	working.Wait()
+	return errors.Join(failures[:]...)
 }
 
 // readLastFrames lends visit what follows the leaves of each extent, in order: an index, or all of a reel.

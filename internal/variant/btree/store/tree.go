@@ -22,6 +22,9 @@ import (
 	"ledgerline/internal/variant"
 )
 
+// maxBufferedBytes bounds the spool, which Open must read, however much memory there is.
+const maxBufferedBytes = 512 << 20
+
 // Tree is an open store. Peek, Fetch and Scan may be called at any time from any goroutine.
 // They see each record as it was at some moment during the call.
 type Tree struct {
@@ -97,7 +100,7 @@ func open(options variant.Options, d disk) (*Tree, error) {
 		applied:     saved.mark,
 		mark:        saved.mark,
 		swollen:     map[*branch]bool{},
-		bufferLimit: options.MemoryBytes / 6,
+		bufferLimit: min(options.MemoryBytes/6, maxBufferedBytes),
 	}
 	t.drained.L = &t.mu
 	t.serial.Store(saved.serial)
@@ -137,7 +140,9 @@ func (t *Tree) restore(saved *root) error {
 	}
 	t.level.Store(newLevel(branches))
 	t.space.restore(slices.Concat(extents, t.reels))
-	err = t.readLastFrames(extents, func(e *extent, payload []byte) { e.setIndex(slices.Clone(payload)) })
+	err = inParts(extents, func(part []*extent) error {
+		return t.readLastFrames(part, func(e *extent, payload []byte) { e.setIndex(slices.Clone(payload)) })
+	})
 	if err != nil {
 		return err
 	}
