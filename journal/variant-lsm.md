@@ -170,6 +170,57 @@ On 300549 the serial stage fetched 0.04 → 0.17 records for 1,000 writes; two e
 Nothing here was measured in a cell, or with more than a million files. No step was aimed at a standby's store, which took 1.0 to 1.7 µs.
 Under `leases` that came out 10 to 32% higher in all three pairs. The faster program reaches that part while the other still shares its core, which may be why: in one pair's profiles, setting the live tables took 320 ms against 348 before.
 
+## The trash and cache leases
+
+- **The trash lies in the tree of backlinks and events.** A fifth tree would have a stale mark after a return to the last release. Its blocks are 32 KiB, so by estimate its index takes a tenth of a byte a record.
+- **It is one family** to transactions, with the deadline as the minor number, so that a scan goes from one deadline to the next.
+- **The store and the machine each keep a key that no record is below.** A standby advances its own past deletions with every checkpoint. A purge does nothing until the machine's has lapsed, and never scans beyond what has.
+- **Gauges are sums**, added up for a round and put once. A guess assumes that there is room and that no cache lease is in its way, and the commit looks.
+
+One pair of replays of `ingest` took 26.9 µs an operation before these rules and 27.1 with them. User time alone rose by 3%. No trash of millions of records was tried, and no load of cache leases.
+
+## Large state
+
+The aim was 18 µs an operation with a store of several times the memory. **It was missed, but for `browse`.** Operations became 0 to 8% cheaper.
+
+The gate's rounds were recorded at 40 million files, and at 3 million for the drawn workloads. Each program replayed them with 768 MiB, and the last 1.1 million operations were timed.
+Replies and changes had the same checksum before and after. Figures are µs of processor time an operation. They include the store, its merges, and the replay's own decoding and sorting.
+The store was as the fill left it, with 22 runs of files. The machine was busy, and its cores differed by a fifth from minute to minute.
+
+| Before → after | All cached, sharing one core | All cached, three turns each | Cold, 1 GiB with the page cache, one turn each | Reads; those that missed there | `Apply` |
+|---|---|---|---|---|---|
+| `browse` | 21.6 → 19.9 | 17.1–19.9 → 12.8–15.6 | 17.6 → 15.8 | 0.62; 0.30 | 0.6 |
+| `browse`, no skew | 24.6 → 23.3 | 16.6–19.5 → 15.8–20.1 | 40.4 → 34.1 | 0.96; 0.70 | 0.9 |
+| `leases` | 19.4 → 19.4 | 16.1–18.6 → 14.6–18.5 | 33.4 → 27.6 | 0.59; 0.46 | 2.5 |
+| `ingest` | 24.5 → 23.1 | 20.0–22.7 → 19.7–23.0 | 31.5 → 28.0 | 0.62; 0.30 | 2.4 |
+| 300549 | 23.9 → 23.3 | 17.0–19.0 → 16.0–18.1 | | 0.66 | 1.9 |
+| 16393 | 19.8 → 19.4 | 13.8–17.4 → 11.0–14.8 | | 0.63 | 1.6 |
+
+Trust the first column for the gain. In the cold one the new program always ran second, and its system time fell by a tenth with as many misses, so some of that difference is the machine's.
+
+**The roofline.** A read that misses the page cache cost the kernel 21 to 31 µs, and one that hits 3 to 4. So with no skew the kernel alone took 16 of the 18 µs. Most of those reads are the one page of a lookup,
+which no layout can spare. Only a cheaper way to read can ([reading-in-batches.md](reading-in-batches.md) has direct reads at 6 µs).
+
+| Step | By itself |
+|---|---|
+| Tables and fences are searched by the first 16 bytes of their keys, as numbers, eight places at once. | Sifting the runs: 2.3 → 1.3 with no skew, and 1.9 → 1.1 under `ingest` |
+| A seek passes records without building their keys. | Seeking: 1.07 → 0.95 under `ingest`, and nothing with no skew. That is within the noise. |
+| A listing's range is kept until its directory changes, in a 32nd of the memory. | Reads under `browse`: 0.66 → 0.62, but no fewer misses |
+| A plain file is listed by copying its encoded fields. | Reads in the view, with no skew: 2.3 → 1.5 |
+| Paths are walked with more loaded ahead, and their list stays on the stack. | 1%, and 200 fewer bytes allocated |
+| An inode's sole holder stays out of the tree of holders. | Setting handles under `ingest`: 0.32 → 0.19 |
+| A scan reads its next window on another goroutine. | Cold, in batches of 4 MiB: 298–444 → 229–255 ns a file. Of 300 KiB: 496–830 → 413–490 |
+| A loaded table is synced in the background, and the manifest waits for that. | In batches of 4 MiB: 356–460 → 327–333 ns a file. Of 300 KiB: 980–1,351 → 565–707 |
+| A run's tables are opened 16 at a time. | A cold `Open`: 0.60–0.87 → 0.32–0.96 s |
+
+The cache of files now follows the store's size. Flushes, and the directories that `Open` loads, stop growing with the memory. A standby took 1.8 to 2.5 µs under `ingest`, and 1.5 to 1.8 under `leases`.
+
+Wrong guesses:
+
+- **That 128 suspended guesses push each other out of the processor's cache.** Shifts of 32 gained nothing: user time was 17.4 µs either way.
+- **That directories need more memory.** At 410 MiB an eighth in place of a twelfth changed neither time nor reads.
+- **That four programs on one core could be compared.** Merges are paced by the clock, so they ran four times as long, and hid the gains.
+
 ## What still misses
 
 - The purge and the exchange passed in the last run at 100 million files, but took 0.6 to 2.5 ms, and 65 to 120 µs, in six before it. At 1 million they take 0.5 ms and 29 µs. The gate counts the whole process, and flushes
@@ -184,4 +235,8 @@ Under `leases` that came out 10 to 32% higher in all three pairs. The faster pro
 - A page of 100 entries costs over 100 µs in all, which is most of `browse`.
 - A second run that has to fetch does so one record at a time. That happens when a round is guessed before an earlier one that moves a directory is known.
 - A table that somebody is still reading when its merge has passed it is freed at once.
-- Nothing here was run for hours, with a page cache smaller than the state, or through a real power cut.
+- The purge of the largest session took 2.5 ms in the one run on a busy machine since the trash came.
+- `Open` reads every index and filter, so its time grows with the store. It was timed at 40 million files only.
+- Each batch of a resync becomes a file, so small batches are slow.
+- A purge steps over the deletions of a lapsed deadline, if a record before them was left and no merge has dropped them.
+- Nothing here was run for hours, or through a real power cut.
