@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/knob"
 	"ledgerline/meta"
 )
 
@@ -160,7 +161,7 @@ func (v *Voter) Flush() {
 		return
 	}
 	now := v.env.Now()
-	if gap := now - v.sentAt; v.pendingCalls-v.unsentCalls() >= busyCalls && gap > 0 && gap < paceGap {
+	if gap := now - v.sentAt; v.pendingCalls-v.unsentCalls() >= busyCalls && gap > 0 && gap < knob.Or(2, paceGap) {
 		return
 	}
 	v.filling, v.sentAt = [classes]*box{}, now
