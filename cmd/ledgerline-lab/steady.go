@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"strconv"
 	"sync"
 	"time"
 
@@ -37,13 +36,6 @@ func steady(w *workload.Workload, connections int) (undo func()) {
 	runtime.GOMAXPROCS(min(threads, max(minThreads, threadsPerPacer*load.Pacers(w))+connections/connectionsPerThread))
 	ctx, stop := context.WithCancel(context.Background())
 	var holding sync.WaitGroup
-	holding.Go(func() {
-		for sleepUntil(ctx, time.Now().Add(25*time.Millisecond)) {
-			text, _ := os.ReadFile(os.Getenv("THREADS_FILE"))
-			n, _ := strconv.Atoi(string(text))
-			runtime.GOMAXPROCS(n)
-		}
-	})
 	if os.Getenv("GOGC") == "" {
 		h := newHeap(min(max(int(w.PeakRate()*roomBytesPerOp), minRoomBytes), maxRoomBytes))
 		holding.Go(func() { h.hold(ctx) })

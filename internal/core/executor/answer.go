@@ -3,8 +3,6 @@ package executor
 import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/knob"
-	"time"
 )
 
 // maxUnvotedBytes keeps the void decisions of one vote within a small message.
@@ -25,29 +23,11 @@ func (s *seat) startJournaling() {
 		return
 	}
 	s.journaling.Do(func() error {
-		batch[0].t[6] = time.Now()
 		err := s.record(batch)
-		batch[0].t[8] = time.Now()
 		replies = s.signReplies(answersOf(batch))
 		return err
 	}, func() {
 		s.toJournal.busy = false
-		for _, x := range batch {
-			t, b := &x.t, &batch[0].t
-			ready := t[3]
-			if t[2].After(ready) {
-				ready = t[2]
-			}
-			knob.Span("qP", t[1].Sub(t[0]))
-			knob.Span("P", t[2].Sub(t[1]))
-			knob.Span("late", ready.Sub(t[3]))
-			knob.Span("qA", t[4].Sub(ready))
-			knob.Span("A", t[5].Sub(t[4]))
-			knob.Span("qJ", b[6].Sub(t[5]))
-			knob.Span("seal", b[7].Sub(b[6]))
-			knob.Span("sync", b[8].Sub(b[7]))
-			knob.Span("out", time.Since(b[8]))
-		}
 		s.unjournaledBytes -= bytes
 		if s.next != 0 {
 			s.sendReplies(replies)
@@ -66,7 +46,6 @@ func (s *seat) record(batch []*step) error {
 			return err
 		}
 	}
-	batch[0].t[7] = time.Now()
 	return s.journal.flush(answersWrites)
 }
 

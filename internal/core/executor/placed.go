@@ -2,11 +2,9 @@ package executor
 
 import (
 	"slices"
-	"time"
 
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/knob"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
@@ -26,7 +24,6 @@ type placedReads struct {
 	// waiting are in the order of their rounds, and waitingBytes is the size of their calls.
 	waiting      []*wire.Placement
 	waitingBytes int
-	at           []time.Time
 	// views are those of consecutive committed rounds. The newest is kept, since more reads may be placed after it.
 	views    []*keptView
 	laneBusy [readLanes]bool
@@ -70,7 +67,6 @@ func (s *seat) acceptPlacements(placements []*wire.Placement) {
 	for _, placement := range placements {
 		inOrder := len(p.waiting) == 0 || p.waiting[len(p.waiting)-1].Round <= placement.Round
 		if inOrder && placement.Round < s.next && p.waitingBytes < maxPlacedBytes && s.replay == nil {
-			p.at = append(p.at, time.Now())
 			p.waiting = append(p.waiting, placement)
 			p.waitingBytes += len(placement.Bundle.Calls)
 		}
@@ -111,15 +107,10 @@ func (s *seat) startPlacedReads() {
 		}
 		p.laneBusy[lane] = true
 		var messages []signedReplies
-		t0 := time.Now()
-		var t1 time.Time
 		s.readers[lane].Do(func() (err error) {
-			t1 = time.Now()
 			messages, err = s.answerPlaced(batch)
 			return checkpoint.Blame(err)
 		}, func() {
-			knob.Span("qR", t1.Sub(t0))
-			knob.Span("R", time.Since(t1))
 			p.laneBusy[lane] = false
 			for _, read := range batch {
 				read.view.readers--
@@ -145,8 +136,6 @@ func (s *seat) takePlaced() (batch []placedRead) {
 	var weight meta.Weight
 	for len(p.waiting) > 0 && p.waiting[0].Round < first+uint64(len(p.views)) && weight < batchWeight {
 		placement := p.waiting[0]
-		knob.Span("rView", time.Since(p.at[0]))
-		p.at = p.at[1:]
 		p.waiting[0] = nil
 		p.waiting = p.waiting[1:]
 		p.waitingBytes -= len(placement.Bundle.Calls)
@@ -154,7 +143,7 @@ func (s *seat) takePlaced() (batch []placedRead) {
 			continue
 		}
 		// To wait for room could be to wait for rounds that wait for these reads' view.
-		read := placedRead{Bundle: placement.Bundle, view: p.views[placement.Round-first], planned: !knob.On(6) && s.plannedCalls < variant.MaxPreparedCalls}
+		read := placedRead{Bundle: placement.Bundle, view: p.views[placement.Round-first], planned: s.plannedCalls < variant.MaxPreparedCalls}
 		read.view.readers++
 		if read.planned {
 			s.plannedCalls += int(read.Count)
@@ -172,9 +161,6 @@ func (s *seat) answerPlaced(batch []placedRead) ([]signedReplies, error) {
 	for i := range batch {
 		calls += int(batch[i].Count)
 		tasks[i] = func() error { return batch[i].answer(s.machine) }
-	}
-	if knob.On(5) {
-		calls *= int(knob.K[5].Load() - 1)
 	}
 	err := inParallel(tasks, min(1+calls/readsPerThread, readThreads))
 	if err != nil {

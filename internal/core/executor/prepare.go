@@ -5,10 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"ledgerline/internal/core/checkpoint"
-	"ledgerline/internal/knob"
 	"ledgerline/internal/variant"
 )
 
@@ -100,14 +98,10 @@ func prepare(machine variant.Machine, batch []*step) error {
 	var tasks []func() error
 	calls := 0
 	for _, s := range batch {
-		s.t[1] = time.Now()
 		s.decode()
 		calls += s.callCount
 		tasks = append(tasks, func() (err error) {
-			if !knob.On(9) {
-				s.plan, err = machine.Prepare(&s.round)
-			}
-			s.t[2] = time.Now()
+			s.plan, err = machine.Prepare(&s.round)
 			return err
 		})
 		for _, b := range s.readBundles() {

@@ -18,7 +18,6 @@ import (
 
 // step is one round on its way through a seat.
 type step struct {
-	t [12]time.Time
 	// encoded and reads are the round as it was sent, and size their bytes.
 	encoded []byte
 	reads   [][]byte
@@ -70,7 +69,6 @@ var (
 
 func newStep(number uint64, encoded []byte, reads [][]byte) *step {
 	s := &step{encoded: encoded, reads: reads, size: len(encoded), round: variant.Round{Number: number}}
-	s.t[0] = time.Now()
 	for _, calls := range reads {
 		s.size += len(calls)
 	}
@@ -80,7 +78,6 @@ func newStep(number uint64, encoded []byte, reads [][]byte) *step {
 func (s *step) commit(d *wire.Delivery) {
 	s.entry = &wire.JournalEntry{Number: d.Number, Position: d.Position, Hash: d.Hash, Round: s.encoded, Signature: d.Signature}
 	s.cuts = d.Cuts
-	s.t[3] = time.Now()
 }
 
 func (s *step) tentative() bool { return s.entry == nil }
@@ -190,9 +187,7 @@ func (s *step) execute(machine variant.Machine, now time.Duration) (err error) {
 	writes := len(s.round.Writes)
 	s.spare = resultBuffers.Get().(*variant.Results)
 	s.results = variant.Results{Replies: s.spare.Replies[:0], Ends: s.spare.Ends[:0], Changes: s.spare.Changes[:0]}
-	s.t[4] = time.Now()
 	s.view, err = machine.Apply(&s.round, s.plan, now, &s.results)
-	s.t[5] = time.Now()
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,6 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/knob"
 )
 
 // Monitor is one monitor's actor.
@@ -153,10 +152,6 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 		// Newer rules may change what a round does to the monitors' own state as well.
 		if err := node.CheckRecords(wire.RulesOf(round)); err != nil {
 			return err
-		}
-		if l := m.leader; l != nil && knob.On(3) && l.check.Passed() && l.gate.HoldsReads() {
-			l.placed.lastAt = 0
-			l.placeReads()
 		}
 		delivery := &wire.Delivery{Number: m.state.Round + 1, PreviousHash: m.state.Hash, Round: entry.Data, Position: m.applied}
 		m.state.Apply(round, entry.Data)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"log/slog"
 	"math"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,7 +16,6 @@ import (
 	"ledgerline/internal/core/monitor/timeout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/knob"
 )
 
 const (
@@ -465,20 +463,13 @@ func (r *replica) save() {
 	r.unsaved = nil
 	r.whenSaved = nil
 	r.saving = true
-	t0 := time.Now()
-	var t1, t2 time.Time
 	r.disk.Do(func() error {
-		t1 = time.Now()
-		defer func() { t2 = time.Now() }()
 		if len(batch) == 0 {
 			return nil
 		}
 		return r.log.Save(batch)
 	}, func() {
 		r.saving = false
-		knob.Span("q", t1.Sub(t0))
-		knob.Span("save", t2.Sub(t1))
-		knob.Span("back", time.Since(t2))
 		if len(batch) > 0 {
 			r.savedIn = r.savingFor
 		}

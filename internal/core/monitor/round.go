@@ -7,7 +7,6 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/knob"
 	"ledgerline/meta"
 )
 
@@ -37,9 +36,6 @@ func (l *leader) flush() {
 	l.flushIn = 0
 	if !l.check.Passed() {
 		return
-	}
-	if knob.On(10) && l.gate.HoldsWrites() && l.hasRoom() && !l.spacesRound() {
-		l.placed.lastAt = 0
 	}
 	l.placeReads()
 	l.deliver()

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/knob"
 )
 
 // A spacing is a budget of processor time for batches whose cost hardly depends on what they hold. They
@@ -31,11 +30,6 @@ const busyRounds = 2
 func (s spacing) left(since time.Duration, cost uint64) time.Duration {
 	if since <= 0 {
 		return 0
-	}
-	if s.busyCost == 64 {
-		s.longest = knob.Or(0, s.longest)
-	} else {
-		s.longest = knob.Or(1, s.longest)
 	}
 	gap := s.longest * time.Duration(min(cost, s.busyCost)) / time.Duration(s.busyCost)
 	return max(gap-since, 0)

@@ -14,7 +14,6 @@ import (
 	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/knob"
 	"ledgerline/meta"
 )
 
@@ -161,7 +160,7 @@ func (v *Voter) Flush() {
 		return
 	}
 	now := v.env.Now()
-	if gap := now - v.sentAt; v.pendingCalls-v.unsentCalls() >= busyCalls && gap > 0 && gap < knob.Or(2, paceGap) {
+	if gap := now - v.sentAt; v.pendingCalls-v.unsentCalls() >= busyCalls && gap > 0 && gap < paceGap {
 		return
 	}
 	v.filling, v.sentAt = [classes]*box{}, now

@@ -1,9 +1,6 @@
 package voter
 
-import (
-	"ledgerline/internal/core/node"
-	"ledgerline/internal/knob"
-)
+import "ledgerline/internal/core/node"
 
 // napTicks is a little over the time between two views, which wake an idle gateway anyway.
 const napTicks = 6 * node.Tenth / 10
@@ -12,7 +9,7 @@ const napTicks = 6 * node.Tenth / 10
 func (v *Voter) NextWake() (wake node.Wake) {
 	switch {
 	case len(v.unsent) > 0 && v.leader != "":
-		wake.FlushIn = max(v.sentAt+knob.Or(2, paceGap)-v.env.Now(), 1)
+		wake.FlushIn = max(v.sentAt+paceGap-v.env.Now(), 1)
 	case len(v.byAge) == 0 && len(v.commands) == 0 && !v.toldOfOmissions:
 		wake.LateTicks = napTicks
 	}

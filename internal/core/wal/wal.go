@@ -23,11 +23,9 @@ import (
 	"math"
 	"path"
 	"slices"
-	"strings"
 
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/knob"
 )
 
 // Spare files beyond maxSpares are removed, but a step at each trim. A disk that
@@ -168,9 +166,6 @@ func (l *Log) zerosAhead(s *segment) int64 {
 func (l *Log) Sync() error {
 	if err := l.Write(); err != nil {
 		return err
-	}
-	if knob.On(7) && !strings.Contains(l.dir, "check") && !strings.Contains(l.dir, "kept") {
-		return nil
 	}
 	l.failure = cmp.Or(l.last().file.Sync(), l.checkNames())
 	l.syncs++

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"ledgerline/internal/daemon/trace"
-	"ledgerline/internal/knob"
 )
 
 // durations run from 16 µs to 4 s.
@@ -35,7 +34,6 @@ func newMux(l *loop) *http.ServeMux {
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	mux.HandleFunc("/knob", knob.Serve)
 	return mux
 }
 

@@ -1,7 +1,6 @@
 package process
 
 import (
-	"ledgerline/internal/knob"
 	"math"
 	"runtime"
 	"slices"
@@ -49,10 +48,7 @@ type threadFit struct {
 func (f *threadFit) next(busyCores float64) (threads int) {
 	f.needed[f.periods%len(f.needed)] = int(math.Ceil(busyCores * headroom))
 	f.periods++
-	if knob.On(8) {
-		return int(knob.K[8].Load())
-	}
-	return min(max(slices.Max(f.needed[:]), minThreads, int(knob.K[8].Load())), f.most)
+	return min(max(slices.Max(f.needed[:]), minThreads), f.most)
 }
 
 func processorTime() time.Duration {

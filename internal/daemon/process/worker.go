@@ -1,8 +1,6 @@
 package process
 
 import (
-	"ledgerline/internal/knob"
-	"runtime"
 	"sync"
 	"time"
 )
@@ -32,7 +30,6 @@ func (w *worker) Do(run func() error, done func()) {
 
 func (w *worker) work() error {
 	seconds, stalls := jobSeconds.WithLabelValues(w.name), stalls{stage: w.name}
-	locked := false
 	for {
 		select {
 		case <-w.queued:
@@ -41,14 +38,6 @@ func (w *worker) work() error {
 		}
 		for next, ok := w.take(); ok && w.loop.alive(); next, ok = w.take() {
 			w.loop.keepPunctual()
-			if want := w.name == "execute" && knob.On(4); want != locked {
-				locked = want
-				if want {
-					runtime.LockOSThread()
-				} else {
-					runtime.UnlockOSThread()
-				}
-			}
 			began := time.Now()
 			if err := next.run(); err != nil {
 				return err
