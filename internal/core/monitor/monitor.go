@@ -153,6 +153,9 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 		if err := node.CheckRecords(wire.RulesOf(round)); err != nil {
 			return err
 		}
+		if m.leader != nil {
+			m.leader.placeBeforeCommit()
+		}
 		delivery := &wire.Delivery{Number: m.state.Round + 1, PreviousHash: m.state.Hash, Round: entry.Data, Position: m.applied}
 		m.state.Apply(round, entry.Data)
 		m.state.NoteEra(eraTerm(round, entry.GetTerm()))

@@ -166,13 +166,18 @@ func (l *leader) nextToOrder() *wire.Bundle {
 	return l.gate.NextWrite(seats)
 }
 
+// placeBeforeCommit ends the gap for the reads that are waiting as a round is committed. No seat has been told of that
+// commit, so none of its writes has been acknowledged. Placed after it, they would wait for the seats to execute it.
+func (l *leader) placeBeforeCommit() {
+	if l.check.Passed() && l.gate.HoldsReads() && l.seatsHaveView() {
+		l.placeReads()
+	}
+}
+
 // placeReads places those that may go now, and has the lead checked. The log has passed its check.
 func (l *leader) placeReads() {
 	p := &l.placed
 	now := l.env.Now()
-	if l.spacesReads() {
-		return
-	}
 	var checked bool
 	for first := true; ; first = false {
 		bundle := l.gate.NextRead(l.backlogs())

@@ -37,7 +37,9 @@ func (l *leader) flush() {
 	if !l.check.Passed() {
 		return
 	}
-	l.placeReads()
+	if !l.spacesReads() {
+		l.placeReads()
+	}
 	l.deliver()
 	if l.owesLeap() {
 		l.leap()
