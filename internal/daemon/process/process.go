@@ -176,7 +176,7 @@ func run(kit *Kit, build Build) error {
 		return err
 	}
 	if self.Kind != node.Executor {
-		go fitThreads()
+		go fitThreads(self.Kind)
 	}
 	return loop.run(actor)
 }

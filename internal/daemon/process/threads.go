@@ -6,14 +6,19 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"ledgerline/internal/core/node"
 )
 
 const (
 	// maxThreads bounds the processors that one node uses. None has work for more,
 	// but its collector would take every idle one, and with them its neighbours' time.
 	maxThreads = 8
-	// minThreads keeps one long task from holding up all the others.
+	// minThreads keeps a sync from holding up all else.
 	minThreads = 2
+	// A gateway never waits for a disk. With a thread to spare, its goroutines pass to one that has yet
+	// to get a processor, which takes longer than their turn would have. See journal/where-a-request-waits.md.
+	minGatewayThreads = 1
 
 	// Threads are added within a fitEvery of being needed, and given up after spareFor.
 	fitEvery = 100 * time.Millisecond
@@ -28,8 +33,8 @@ func limitThreads() { runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxThreads))
 // an idle one at every hand-off between goroutines, and for a node that passes small
 // messages all day, that costs more than it gains. Executors keep theirs, since their
 // threads also wait for the disk.
-func fitThreads() {
-	fit := threadFit{most: runtime.GOMAXPROCS(0)}
+func fitThreads(kind node.Kind) {
+	fit := newThreadFit(kind, runtime.GOMAXPROCS(0))
 	at, used := time.Now(), processorTime()
 	for range time.Tick(fitEvery) {
 		before, usedBefore := at, used
@@ -40,15 +45,22 @@ func fitThreads() {
 
 // threadFit gives the most threads that any of the last few periods needed.
 type threadFit struct {
-	most    int
-	needed  [spareFor / fitEvery]int
-	periods int
+	least, most int
+	needed      [spareFor / fitEvery]int
+	periods     int
+}
+
+func newThreadFit(kind node.Kind, most int) *threadFit {
+	if kind == node.Gateway {
+		return &threadFit{least: minGatewayThreads, most: most}
+	}
+	return &threadFit{least: minThreads, most: most}
 }
 
 func (f *threadFit) next(busyCores float64) (threads int) {
 	f.needed[f.periods%len(f.needed)] = int(math.Ceil(busyCores * headroom))
 	f.periods++
-	return min(max(slices.Max(f.needed[:]), minThreads), f.most)
+	return min(max(slices.Max(f.needed[:]), f.least), f.most)
 }
 
 func processorTime() time.Duration {

@@ -1,9 +1,13 @@
 package process
 
-import "testing"
+import (
+	"testing"
+
+	"ledgerline/internal/core/node"
+)
 
 func TestThreadsFollowTheLoadUpAtOnceAndDownLater(t *testing.T) {
-	fit := threadFit{most: maxThreads}
+	fit := newThreadFit(node.Monitor, maxThreads)
 	threads := fit.next(0.6)
 	if threads != minThreads {
 		t.Errorf("a light load has %d threads", threads)
@@ -19,5 +23,19 @@ func TestThreadsFollowTheLoadUpAtOnceAndDownLater(t *testing.T) {
 	}
 	if threads != minThreads {
 		t.Errorf("%d threads are left after the flood", threads)
+	}
+}
+
+func TestAGatewayHasOneThreadUntilThatIsBusy(t *testing.T) {
+	fit := newThreadFit(node.Gateway, maxThreads)
+	threads := fit.next(0.6)
+	if threads != 1 {
+		t.Errorf("a light load has %d threads", threads)
+	}
+	for range 4 {
+		threads = fit.next(float64(threads))
+	}
+	if threads != maxThreads {
+		t.Errorf("a flood has %d threads", threads)
 	}
 }
