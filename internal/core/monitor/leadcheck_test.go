@@ -162,3 +162,40 @@ func TestNoReplyIsAskedForAgainBeforeItMustHaveBeenSent(t *testing.T) {
 		t.Errorf("a seat that has voted on round %d is asked for its replies through %d", voted, last)
 	}
 }
+
+func TestAReadPrecedesARoundOnlyIfItCameBeforeTheCommit(t *testing.T) {
+	c := newCell(t)
+	seat, leader := c.seat(0), c.monitor(c.view.Leader)
+	placedAfter := map[uint64]uint64{}
+	leader.env.OnSend = func(letter nodetest.Letter) {
+		for _, placed := range letter.GetDeliveries().GetPlacements() {
+			placedAfter[placed.Bundle.Id] = placed.Round
+		}
+	}
+	read := func(id uint64) {
+		bundle := readBundle(id)
+		bundle.Gateway = gateway.ID
+		c.tellLeader(&wire.Message{Body: &wire.Message_Submission{Submission: &wire.Submission{Bundles: []*wire.Bundle{bundle}}}})
+		leader.Flush()
+	}
+	c.disksStalled = true
+	c.run(node.Tenth)
+	before := seat.wanted - 1
+	read(1)
+	leader.env.Clock += time.Microsecond
+	read(2)
+	if len(placedAfter) != 1 {
+		t.Fatalf("the second read does not wait for its gap: %v", placedAfter)
+	}
+
+	c.disksStalled = false
+	for busy := true; busy; {
+		busy = c.step()
+	}
+	committed := seat.wanted - 1
+	read(3)
+	c.run(1)
+	if committed == before || placedAfter[2] != before || placedAfter[3] < committed {
+		t.Errorf("the commit went from round %d to %d, and the reads follow %v", before, committed, placedAfter)
+	}
+}
