@@ -4,7 +4,7 @@
 
 **Method.** A quiet 32-core virtual machine ran 120,000 operations a second on a million files, without faults. The loads were `leases` and the drawn workload 300549, which has long paths.
 In the trials a setting changed at random every second of one run, so each figure is the median of only three or four seconds. Differences under 0.3 ms in a median, or 2 ms in a p99, are noise.
-The switches are in "process: try switches that change within a run, and time a round's way through a seat", which the next commit removes. Slices and affinity were set from outside. Waits are in ms.
+The switches are in "process: try switches that change within a run, and time a round's way through a seat" (7410b1f6), which the next commit removes. Slices and affinity were set from outside. Waits are in ms.
 
 ## What was kept
 
