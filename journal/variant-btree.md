@@ -189,6 +189,47 @@ perhaps because a lost plan is retried against what has been filed, which may no
 What is left of a plan under `leases` is the kernel's copy of each leaf (0.9 µs), its checksum and the walk through it (0.7), and batched misses in the caches and the atlas (about 1.4).
 Nothing here was measured on a quiet machine, in a cell, or with more than a million files.
 
+## The trash and cache leases
+
+- **The trash is in the tree, as one group.** It has a shard of the overlay to itself, so a cursor passes from one deadline to the next and gaps work there too. A list of the deadlines in the overlay would have needed its own history for views.
+- **The machine keeps a key that no trash record is below.** A purge compares that with the time, and reads nothing unless it has lapsed.
+- **Gauges are rows of the ledger, and their rises are on the bill**, so they are paid in turn. Where a limit on room applies, a user's writes do not run ahead. Lanes have never shown a gain that would pay for a bound on what a stretch can add.
+- **Cache records are rows too**, with sums by directory. Sums, unlike a pointer to the recall, stay true when a resync brings two recalls in any order.
+
+In a profile of `ingest`, putting records and moving gauges were under 1% of the processor time. Filing and storing the records were not measured apart.
+
+## Forty million files in 1 GiB
+
+The gate's rounds were recorded, 1.4 million operations for each workload, and replayed on one thread from a cold store. The process had 640 MiB, and 1 GiB with its page cache. Draw 300549 had 6 million files.
+Every version gave the same checksum of all replies and changes. Times are processor µs an operation for the whole process, in runs that took turns (*busy*). The replay's own work is 0.5 to 1.2 of them.
+
+| | Before | After | Apply, after | Reads; those that missed | Live heap, MiB |
+|---|---|---|---|---|---|
+| `leases` | 20.0, 19.6, 15.3 | 17.6, 14.2, 13.4 | 2.8, 2.1, 1.9 | 0.48; 0.39 | 338 to 272 |
+| `ingest` | 17.0, 12.9, 16.9 | **18.5**, 12.1, **18.1** | 2.5, 1.5, 2.3 | 0.50; 0.26 | 313 to 291 |
+| Draw 300549 | 21.3, 18.4, 20.5 | 19.0, 18.5, 15.9 | 2.2, 2.1, 1.7 | 0.49; 0.10 | 308 to 286 |
+| `browse` with no skew, once | 22.6 | 18.9 | 0.9 | 0.75; 0.57 | 272 to 202 |
+
+The aim was 18. The machine's speed moved by a third between runs, and `ingest` shows no gain. The largest item is the kernel's, about 15 µs for each read that misses, and a lookup already makes only one.
+Each change below is against the one before it, for `leases` and then the draw. *Relative time* is user time divided by that of the replay's own work, from one run. It moves by 10% by chance.
+
+| Change | Gain by itself |
+|---|---|
+| The desk is swept. An old edit in a quiet tray kept whole arenas alive. | Live heap 336 to 248 MiB, and 309 to 266. No time. |
+| The level is in sections, a plan of drains looks at a sample, and a load of 128 KiB gets its own branch | `Load` 446, 600, 764 ns a file to 170, 199, 154; through a flush, 550, 683, 811 to 444, 437, 295. That is for 2 million files, so it shows only the third part. The first two are for 200 million, where each batch would have copied 2 MB and visited 90,000 branches. |
+| A lookup hashes its key and finds its branch once, and a batch's fences are read ahead | Relative time 15.9 to 14.8, and 14.8 to 14.0 |
+| The atlas is bounded by its bytes, a sixteenth of the memory, and has sixteen times the places | 14.8 to 12.3, and 14.0 to 13.2. Allocations an operation 4.8 to 3.0, and 7.2 to 6.2. |
+| **Removed:** a record is cached only at its second read (5b771550, "btree: cache a record only when it is read a second time") | 12.3 to 12.8, and 13.2 to 14.2, with 9% more reads |
+| A listing's plan leaves the overlay to the read, which merges in memory that is used again | 12.8 to 12.9, and 14.2 to 13.3. The draw allocates 400 bytes less an operation. |
+| A drain copies unchanged records as they are encoded | A standby that is short of memory: 9.5, 10.3, 9.8 µs an operation to 8.6, 8.0, **10.4**. That is within the noise. |
+| `Open` reads indexes and sorts buffers in eight parts, and buffers take at most 512 MiB | Cold, after an end without `Close`: 1.48, 1.14, 1.10 s to 0.74, 0.74, 0.79 |
+
+A cold `Scan` took 226 to 316 ns a file, and was left alone. The new plan of a listing at first jumped gaps only at its start, which took one over 100,000 stored deletions from 0.19 ms at worst to 0.32.
+
+**The replay is too short to fill the buffers, so it leaves out most drains.** A standby took 1.2 to 2.4 µs an operation of `ingest`. With 27 MiB of buffers, which do fill, it took 8 to 10, of which drains were four fifths.
+Fed faster than the rated load, one checkpoint then waited up to 2.2 s for room. Two hundred million files in 2 GiB have 2.5 times as much buffer a file, so about 4 µs is to be expected there in the long run, where 2 was wanted.
+A drain costs its whole extent, so the cure is a second tier of buffers on disk, and that needs a new format.
+
 ## What went wrong
 
 The suite passed at the first run, and the gate then made a listing panic. A fence between two directories can be shorter than a key's number,
