@@ -84,6 +84,8 @@ type CollectOptions struct {
 	Sweep bool
 	// AcceptLoss is as for CollectAcceptingLoss, and implies Sweep.
 	AcceptLoss bool
+	// Progress, unless nil, is called from many goroutines, each time that a pass meets a blob, a file or a trash record.
+	Progress func()
 }
 
 // collector is one run of Collect.
@@ -131,6 +133,9 @@ func (s *Store) CollectAcceptingLoss(ctx context.Context, c *client.Client, dryR
 
 // CollectWith is Collect with all its options. It also drops the trash records that have expired.
 func (s *Store) CollectWith(ctx context.Context, c *client.Client, options CollectOptions) (Collection, error) {
+	if options.Progress == nil {
+		options.Progress = func() {}
+	}
 	k := &collector{
 		Store: s, CollectOptions: options, admin: c, bulk: c.Bulk(),
 		garbage: map[string]bool{}, summaries: map[trace]bool{}, unread: map[int]meta.TrashKey{},
@@ -219,6 +224,7 @@ func (k *collector) removeGarbage(ctx context.Context) error {
 
 // destroy goes on after what the bucket keeps, which a later run will find again.
 func (k *collector) destroy(ctx context.Context, name string) error {
+	k.Progress()
 	err := k.purge(ctx, name)
 	if !errors.Is(err, errLocked) {
 		return err
@@ -267,7 +273,7 @@ func (k *collector) survey(ctx context.Context) (err error) {
 // back since the survey has answered for a history that the survey did not see.
 func (k *collector) reconsider(ctx context.Context) (err error) {
 	if !k.result.FromTrash {
-		err = reprieve(ctx, k.admin, k.garbage)
+		err = k.reprieve(ctx)
 	}
 	if err != nil || k.AcceptLoss {
 		return err
@@ -384,6 +390,7 @@ func (k *collector) findGarbage(ctx context.Context) error {
 		o, isBlob := parseName(name)
 		if isBlob && k.lineages[meta.CellOf(o.inode)] != nil {
 			k.result.Examined++
+			k.Progress()
 			group.Go(func() error { return k.examine(ctx, o) })
 		}
 	}
@@ -447,9 +454,10 @@ func isDead(ctx context.Context, c *client.Client, o origin) (bool, error) {
 }
 
 // reprieve spares every blob that a file in the tree points at. It finds none unless a locator was given to another inode than its own.
-func reprieve(ctx context.Context, c *client.Client, garbage map[string]bool) error {
-	return eachEntry(ctx, c, func(e *walk.Entry) error {
-		delete(garbage, nameOf(e.Attr.Locator))
+func (k *collector) reprieve(ctx context.Context) error {
+	return eachEntry(ctx, k.admin, func(e *walk.Entry) error {
+		k.Progress()
+		delete(k.garbage, nameOf(e.Attr.Locator))
 		return nil
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 
 	"golang.org/x/sync/errgroup"
 
@@ -62,9 +63,9 @@ func trashGauges(ctx context.Context, c *client.Client) ([]*meta.Gauges, error) 
 	return all, nil
 }
 
-// eachUnexpired visits the blobs of a cell's trash records whose deadlines are after a lease time.
+// eachUnexpired visits a cell's trash records whose deadlines are after a lease time.
 // It reads the cell's trash even if there was none when that time was taken, since the cell may have been switched since.
-func eachUnexpired(ctx context.Context, c *client.Client, cell int, after uint64, visit func(origin, *meta.Trashed)) error {
+func eachUnexpired(ctx context.Context, c *client.Client, cell int, after uint64, visit func(*meta.Trashed)) error {
 	for t, err := range c.Bulk().Trash(ctx, client.TrashQuery{Cell: cell}, after+1) {
 		if errors.Is(err, meta.Invalid) {
 			_, err = c.Gauges(ctx, cell)
@@ -76,10 +77,7 @@ func eachUnexpired(ctx context.Context, c *client.Client, cell int, after uint64
 		if err != nil {
 			return err
 		}
-		o, isBlob := blobOf(&t.Attr)
-		if isBlob {
-			visit(o, t)
-		}
+		visit(t)
 	}
 	return nil
 }
@@ -98,7 +96,12 @@ func (in *inspection) checkTrash(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inspectWidth)
 	for cell := 0; err == nil && cell < len(gauges); cell++ {
-		err = eachUnexpired(ctx, in.client, cell, leaseTimeIn(gauges[cell]), func(o origin, t *meta.Trashed) {
+		err = eachUnexpired(ctx, in.client, cell, leaseTimeIn(gauges[cell]), func(t *meta.Trashed) {
+			// No path leads to an orphan's record, and its blob may have been collected if it was open for a whole period.
+			o, isBlob := blobOf(&t.Attr)
+			if !isBlob || t.Name == "" && in.former == nil {
+				return
+			}
 			group.Go(func() error {
 				if in.isVerified(o.name) || in.former != nil && errors.Is(in.former.find(ctx, o.name), fs.ErrNotExist) {
 					return nil
@@ -112,16 +115,38 @@ func (in *inspection) checkTrash(ctx context.Context) error {
 
 // spareTrashed takes from the garbage what can still be brought back. The write that
 // killed a blob put its record too, so a reading that begins after it was found dead meets that.
+//
+// An orphan is the exception. It seems gone once its holders have ended, and the purge puts its record later.
+// So the record of its last name also keeps whatever was saved afterwards.
 func (k *collector) spareTrashed(ctx context.Context) error {
+	orphanedAfter := map[uint64]uint64{}
+	for name := range k.garbage {
+		o, _ := parseName(name)
+		orphanedAfter[o.inode] = math.MaxUint64
+	}
 	for cell := range k.lineages {
-		err := eachUnexpired(ctx, k.admin, cell, leaseTimeIn(k.gauges[cell]), func(o origin, _ *meta.Trashed) {
-			if k.garbage[o.name] {
+		err := eachUnexpired(ctx, k.admin, cell, leaseTimeIn(k.gauges[cell]), func(t *meta.Trashed) {
+			k.Progress()
+			if _, hasGarbage := orphanedAfter[t.Attr.Inode]; !hasGarbage {
+				return
+			}
+			if t.Kind == meta.Unlinked && t.Attr.Nlink == 1 {
+				orphanedAfter[t.Attr.Inode] = t.Attr.Version
+			}
+			if o, isBlob := blobOf(&t.Attr); isBlob && k.garbage[o.name] {
 				delete(k.garbage, o.name)
 				k.result.Trashed++
 			}
 		})
 		if err != nil {
 			return err
+		}
+	}
+	for name := range k.garbage {
+		if o, _ := parseName(name); o.version > orphanedAfter[o.inode] {
+			delete(k.garbage, name)
+			k.result.Trashed++
+			k.keep(name)
 		}
 	}
 	return nil
@@ -137,6 +162,7 @@ func (k *collector) eachExpired(ctx context.Context, visit func(cell int, t *met
 			if err != nil {
 				return err
 			}
+			k.Progress()
 			if t.Deadline > g.LeaseTime || !visit(cell, t) {
 				break
 			}

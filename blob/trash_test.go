@@ -5,6 +5,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -124,4 +126,31 @@ func TestANewStoreMustHaveTheTrashToo(t *testing.T) {
 	}
 	must(0, a.client.EmptyTrash(t.Context()))
 	must(0, blob.Assign(t.Context(), a.client, next, blob.RequireContents))
+}
+
+// The cell says that an orphan is gone as soon as its holder has ended, but only the purge puts its record.
+func TestASweepSparesAnOrphanThatThePurgeHasYetToRecord(t *testing.T) {
+	a := newArchive(t, t.TempDir())
+	first := a.write("f", "first")
+	a.write("busy", "keeps the purge from reaching the orphan")
+	open := func(path string) {
+		must(a.session.Do(t.Context(), &meta.Request{Op: meta.OpOpen, Path: path, Access: meta.Write}))
+	}
+	var opening sync.WaitGroup
+	for range 64 { // each has handles for one round of the purge
+		opening.Go(func() {
+			for range meta.PurgeWork / 8 {
+				open("busy")
+			}
+		})
+	}
+	opening.Wait()
+	open("f")
+	a.unlink("busy")
+	a.unlink("f")
+	orphan := must(a.client.Do(t.Context(), &meta.Request{Op: meta.OpStat, At: first.Inode})).Attr
+	last := a.point(orphan.Inode, must(a.Put(t.Context(), &orphan, strings.NewReader("last"), 4)))
+	must(0, a.session.Close(t.Context()))
+	must(a.Store.Collect(t.Context(), a.client, false))
+	a.holds(last, "last")
 }

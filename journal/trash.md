@@ -37,3 +37,25 @@ A store of under 10,000 blobs is always swept, since that takes about a second a
 
 Nothing tells one `rm -r` from an earlier `rm` in the same tree, and a large one takes hours. A guess by gaps in time could leave files out silently, so everything comes back unless `--since` is given.
 Only the last directory of a name is opened, or a `build` that is made anew every day would come back as the union of them all.
+
+## Each user's limit
+
+It is the greatest of 8 x (the free room - 256 MiB) / the executors of a machine, a 32nd of the free room, and 1 MiB. The constants are reasoned, and not tuned. Kept checkpoints count as free.
+
+## What a second reading found
+
+| Fault | Mend | Rejected, and why |
+|---|---|---|
+| `undelete` gave a private directory's files to a stranger in three ways: her symlink at the path itself; a directory of that name which she made and removed, and which came back as the parent; and one that she made during the run. | The lookup goes by inode, a parent is the record's own directory, and one that the run did not make is judged again. | More checks by path, which race. |
+| The owner of a removed link could read a later owner's large xattrs. | Only a live inode or the record of its end gives the right. The price: a user asks an administrator for such a file's other links, or for one that was removed while open. | Judging by the record of the end needs an index by inode. |
+| A sweep deleted an orphan's last blob, between its session's end and the purge. | The record of its last name keeps all its later blobs. An orphan that outlives that record can still lose its last contents, which no path leads to. | Telling such an orphan from none needs a rule. |
+
+`collect` still reads all unexpired records (T4). Skipping that for an unshared file whose end has expired is sound only if the period was never shortened, and nothing records that.
+
+## On real processes
+
+One run of 180 s, before those mends, with a period of 20 s: two mounts wrote, renamed, linked and removed, beside two collectors (413 runs, 13,178 blobs removed), 554 restores, 14 exports, 24 kills and 3 pauses.
+All 269,662 readings of live files and unexpired records succeeded, the 1,640 restored files with known contents were equal, and `verify` found none bad. It did not meet the orphan's window.
+
+`undelete` also gave equal trees into a vault and after an import. Release 95de1ea's `collect`, with and without `--accept-loss`, refused the store, and its `store set` a copy.
+Its `store set --incomplete` accepts an empty folder, which has no marker. That deletes nothing.

@@ -40,6 +40,8 @@ type past struct {
 	records []trashed
 	// beneath has a query for each directory among those that the walk goes into. They are listed as one.
 	beneath []client.TrashQuery
+	// above is the directory in which top has looked the name up.
+	above *walk.Entry
 	// chosen and target are for Undelete.
 	chosen *trashed
 	target *lazyDestination
@@ -111,16 +113,17 @@ func (r *pastReader) top(ctx context.Context, whole string) (*walk.Entry, error)
 		if err != nil {
 			return nil, walk.About(whole, err)
 		}
+		p.above = e
 		e = &walk.Entry{Name: path.Join(e.Name, name), Depth: i + 1, Note: p}
 	}
 	return e, nil
 }
 
 func (r *pastReader) lookUp(ctx context.Context, dir *walk.Entry, name string, follows bool) (*past, error) {
-	live, err := r.bulk.Client().Lstat(ctx, path.Join(dir.Name, name))
+	live, err := r.statIn(ctx, pastOf(dir).live, name, dir.Weight())
 	entry := live
 	if err == nil && follows && live.Type == meta.TypeSymlink {
-		live, err = r.bulk.Client().Stat(ctx, path.Join(dir.Name, name))
+		live, err = r.statIn(ctx, pastOf(dir).live, name, dir.Weight()|meta.Follow)
 	}
 	if err != nil && !errors.Is(err, meta.NotFound) && !errors.Is(err, meta.NotDirectory) {
 		return nil, err
@@ -142,6 +145,18 @@ func (r *pastReader) lookUp(ctx context.Context, dir *walk.Entry, name string, f
 		return nil, ErrNotInTrash
 	}
 	return p.sorted(), nil
+}
+
+// statIn goes by the directory's inode, since its path may lead elsewhere by now.
+func (r *pastReader) statIn(ctx context.Context, dir *meta.Attr, name string, flags meta.Flags) (*meta.Attr, error) {
+	if dir == nil {
+		return nil, meta.NotFound
+	}
+	reply, err := r.bulk.Do(ctx, &meta.Request{Op: meta.OpStat, At: dir.Inode, Path: name, Flags: flags})
+	if err != nil {
+		return nil, err
+	}
+	return &reply.Attr, nil
 }
 
 // mayInherit reports whether what has taken a removed directory's name may be given its files.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -111,10 +113,7 @@ func (u *undeleter) choose(e *walk.Entry) {
 func (u *undeleter) restoreTop(top *walk.Entry, to string) error {
 	e := &placing{Entry: top, in: &destination{ready: make(chan struct{})}}
 	close(e.in.ready)
-	err := u.restoreParents(top)
-	if err == nil {
-		err = u.locateTop(u.ctx, e, to)
-	}
+	err := u.locate(e, to)
 	if err != nil {
 		return walk.About(to, err)
 	}
@@ -133,33 +132,40 @@ func (u *undeleter) restoreTop(top *walk.Entry, to string) error {
 	return w.Walk(u.ctx, top)
 }
 
-// restoreParents brings back the removed directories above a path with their own modes, which may be all that kept it private.
-func (u *undeleter) restoreParents(e *walk.Entry) error {
-	if !u.inPlace {
-		return nil
+// locate finds the directory in which the top is to be. In place that is the very one that the lookup has judged.
+func (u *undeleter) locate(top *placing, to string) (err error) {
+	p := pastOf(top.Entry)
+	if !u.inPlace || p.above == nil {
+		return u.locateTop(u.ctx, top, to)
 	}
-	parent, err := u.top(u.ctx, e.Name+"/../")
-	if err != nil || pastOf(parent).live != nil {
-		return err
+	top.name = path.Base(top.Name)
+	top.in.attr, err = u.restoreParent(p.above, p.chosen)
+	if err == nil {
+		top.in.inVault, err = u.isVault(u.ctx, top.in.attr)
 	}
-	err = u.restoreParents(parent)
+	return err
+}
+
+// restoreParent brings back the directory that a record was in, unless a live one stands for it. Its owner and mode
+// may be all that kept the record private, so no other that has had its name will do.
+func (u *undeleter) restoreParent(dir *walk.Entry, of *trashed) (*meta.Attr, error) {
+	p := pastOf(dir)
+	if p.live != nil {
+		return p.live, nil
+	}
+	i := slices.IndexFunc(p.records, func(t trashed) bool { return t.Attr.Inode == of.query.Directory })
+	t := &p.records[i]
+	above, err := u.restoreParent(p.above, t)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, t := range slices.Backward(pastOf(parent).records) {
-		if t.Attr.Type != meta.TypeDirectory {
-			continue
-		}
-		made, err := u.change(&meta.Request{Op: meta.OpMkdir, Path: parent.Name, Mode: 0o700})
-		if err != nil {
-			return err
-		}
-		set := u.attributes(&t.Attr, made)
-		set.Op, set.At, set.Mode = meta.OpSetAttr, made.Inode, set.Mode|0o700
-		_, err = u.change(set)
-		return err
+	made, err := u.change(&meta.Request{Op: meta.OpMkdir, At: above.Inode, Path: path.Base(dir.Name), Mode: filling, Flags: dir.Weight()})
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	set := u.attributes(&t.Attr, made)
+	set.Op, set.At, set.Mode = meta.OpSetAttr, made.Inode, set.Mode|filling
+	return u.change(set)
 }
 
 func (u *undeleter) visit(e *placing) {
@@ -193,10 +199,28 @@ func (u *undeleter) begin(dir *walk.Entry) {
 	t.isBegun = true
 	e := *t.placing
 	if pastOf(dir).chosen == nil {
-		e.Entry = &walk.Entry{Parent: dir.Parent, Name: dir.Name, Depth: dir.Depth, Attr: *pastOf(dir).live}
+		e.Entry = &walk.Entry{Parent: dir.Parent, Name: dir.Name, Depth: dir.Depth, Attr: *pastOf(dir).live, Note: dir.Note}
 	}
 	t.placing = &e
-	u.start(&e, func() error { return u.makeDirectory(&e, &t.destination) }, func() { close(t.ready) })
+	u.start(&e, func() error { return u.restoreDirectory(&e, &t.destination) }, func() { close(t.ready) })
+}
+
+// restoreDirectory is makeDirectory, but fills none that a stranger has put in its place.
+func (u *undeleter) restoreDirectory(e *placing, dir *destination) error {
+	err := u.makeDirectory(e, dir)
+	if err != nil || dir.isNew || e.Parent == nil && !u.inPlace {
+		return err
+	}
+	p := pastOf(e.Entry)
+	if p.live != nil && p.live.Inode == dir.attr.Inode {
+		return nil // choose has judged it
+	}
+	entry, err := u.statIn(u.ctx, e.in.attr, e.name, e.Weight())
+	if err == nil && entry.Inode == dir.attr.Inode && u.mayInherit(entry, &e.Attr) {
+		return nil
+	}
+	dir.attr = nil
+	return cmp.Or(err, errTargetTaken)
 }
 
 func (u *undeleter) leave(dir *walk.Entry, failure error) error {
@@ -232,6 +256,9 @@ func (u *undeleter) finish(p *past) (err error) {
 // xattrsOf leaves out those that the caller may not set.
 func (u *undeleter) xattrsOf(t *trashed) ([]meta.Xattr, error) {
 	xattrs, err := u.putter.bulk.TrashXattrs(u.ctx, t.query, t.Trashed)
+	if errors.Is(err, meta.AccessDenied) {
+		err = fmt.Errorf("%w: its large extended attributes may be a later owner's, so an administrator must bring it back", err)
+	}
 	return slices.DeleteFunc(slices.Clone(xattrs), func(x meta.Xattr) bool { return meta.IsPrivilegedXattr(x.Name) && !u.isRoot }), err
 }
 

@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -240,4 +241,65 @@ func TestWhatHasExpiredOrBeenDroppedStaysGone(t *testing.T) {
 	r.equal("after dropping", r.trash("/"), []string{"/t/b/f root", "/t/b root", "/t root"})
 	r.cell.Skip(31 * time.Minute)
 	r.equal("after the period", r.trash("/"), []string(nil))
+}
+
+func TestAStrangerWhoTakesARemovedDirectorysNameGetsNoneOfItsFiles(t *testing.T) {
+	mkdir, symlink := meta.Request{Op: meta.OpMkdir, Path: "t", Mode: 0o755}, meta.Request{Op: meta.OpSymlink, Path: "t", Value: "public"}
+	for name, c := range map[string]struct {
+		path           string
+		before, during []meta.Request
+	}{
+		"by a symlink":                  {path: "/t", before: []meta.Request{symlink}},
+		"by a directory that she drops": {path: "/t/secret", before: []meta.Request{mkdir, {Op: meta.OpRmdir, Path: "t"}}},
+		"by a symlink meanwhile":        {path: "/t", during: []meta.Request{symlink}},
+		"by a directory meanwhile":      {path: "/t", during: []meta.Request{mkdir}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.shell("mkdir -m 700 t; echo secret > t/secret")
+			r.put("t", "/t")
+			r.removeTree("/t")
+			r.send(meta.Request{Op: meta.OpMkdir, Path: "public", Mode: 0o755})
+			for _, request := range c.before {
+				r.cell.Plant(meta.Call{Caller: gatewaytest.User, Request: request})
+			}
+			take := sync.OnceFunc(func() {
+				for _, request := range c.during {
+					r.cell.Interpose(meta.Call{Caller: gatewaytest.User, Request: request})
+				}
+			})
+			r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+				if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpMkdir }) {
+					take()
+				}
+				return gatewaytest.Answered
+			})
+			must(r.undelete(Restoration{}, c.path, ""))
+			found := r.find("/", Query{}, "name", "secret")
+			r.equal("files and failures", len(found)+len(r.failures), 1)
+			for _, file := range found {
+				if dir := must(r.client.Stat(t.Context(), path.Dir(file))); dir.UID != 0 || dir.Mode != 0o700 {
+					t.Errorf("%s is in a directory of uid %d with mode %o", file, dir.UID, dir.Mode)
+				}
+			}
+		})
+	}
+}
+
+func TestTheOwnerOfARemovedLinkIsNotShownTheFilesLastXattrs(t *testing.T) {
+	r := newRig(t)
+	r.become(gatewaytest.User)
+	r.send(meta.Request{Op: meta.OpCreate, Path: "f", Mode: 0o600})
+	r.send(meta.Request{Op: meta.OpSetXattr, Path: "f", Name: "user.a", Value: strings.Repeat("v", 300)})
+	r.send(meta.Request{Op: meta.OpLink, Path: "f", ToPath: "link"})
+	r.send(meta.Request{Op: meta.OpUnlink, Path: "link"})
+	for _, request := range []meta.Request{
+		{Op: meta.OpSetAttr, Path: "f", Set: meta.SetUID, UID: 7},
+		{Op: meta.OpSetXattr, Path: "f", Name: "user.a", Value: strings.Repeat("secret", 50)},
+		{Op: meta.OpUnlink, Path: "f"},
+	} {
+		r.cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: request})
+	}
+	must(r.undelete(Restoration{}, "/link", ""))
+	r.failed(map[string]error{"/link": meta.AccessDenied})
 }

@@ -27,6 +27,7 @@ releases stored, since nothing shows in which history that was.`,
 		Args:    cobra.NoArgs,
 	}
 	openStore := storeFlag(cmd)
+	progressFlag(cmd)
 	dryRun := cmd.Flags().Bool("dry-run", false, "count, and remove nothing")
 	// This gains the room of what crashed writers left, up to a month sooner. It is off because it examines every blob.
 	// Turn it on after many saves have been cut off (journal/trash.md).
@@ -40,7 +41,9 @@ releases stored, since nothing shows in which history that was.`,
 		if err != nil {
 			return err
 		}
-		result, err := store.CollectWith(in.ctx, in.Client, blob.CollectOptions{DryRun: *dryRun, Sweep: *sweep, AcceptLoss: *acceptLoss})
+		r := newReport(in, cmd, "went through")
+		result, err := store.CollectWith(in.ctx, in.Client, blob.CollectOptions{DryRun: *dryRun, Sweep: *sweep, AcceptLoss: *acceptLoss, Progress: func() { r.Add(0) }})
+		err = r.end(err)
 		if err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/internal/lab/celltest"
 )
 
@@ -45,7 +46,11 @@ func TestWatchingARealCell(t *testing.T) {
 		if err := json.Unmarshal([]byte(output(t, program, "targets")), &targets); err != nil {
 			t.Fatal(err)
 		}
-		scraped := get(t, "http://"+consoleAddress+"/metrics")
+		var scraped string
+		gatewaytest.Eventually(t, "the console has read the trash's figures", func() bool {
+			scraped = get(t, "http://"+consoleAddress+"/metrics")
+			return strings.Contains(scraped, "ledgerline_trash_")
+		})
 		for _, node := range targets {
 			scraped += get(t, "http://"+node.Targets[0]+"/metrics")
 		}

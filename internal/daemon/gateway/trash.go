@@ -144,15 +144,13 @@ func (v *trashView) censored(t meta.Trashed) meta.Trashed {
 	return t
 }
 
-// checkXattrs trusts the recorded mode only if it was the inode's last, as its large xattrs are. Once the
-// inode is gone, the owner of an earlier link is trusted too, since a restoration may meet that record first.
+// checkXattrs trusts the recorded mode only if it was the inode's last, as its large xattrs are.
 func (v *trashView) checkXattrs(t *meta.Trashed) {
 	v.ask(operator, meta.Request{Op: meta.OpStat, At: t.Attr.Inode}, func(live *meta.Reply) {
 		isGone := live.Code == meta.NotFound
 		switch {
 		case live.Code == meta.OK && v.may(mayRead, &live.Attr) && v.may(mayRead, &t.Attr):
 		case isGone && t.Kind == meta.Destroyed && v.may(mayRead, &t.Attr):
-		case isGone && t.Kind == meta.Unlinked && v.owns(&t.Attr):
 		default:
 			v.finish(meta.AccessDenied.Reply())
 			return
