@@ -56,6 +56,7 @@ It is the greatest of 8 x (the free room - 256 MiB) / the executors of a machine
 
 One run of 180 s, before those mends, with a period of 20 s: two mounts wrote, renamed, linked and removed, beside two collectors (413 runs, 13,178 blobs removed), 554 restores, 14 exports, 24 kills and 3 pauses.
 All 269,662 readings of live files and unexpired records succeeded, the 1,640 restored files with known contents were equal, and `verify` found none bad. It did not meet the orphan's window.
+One of 100 s after the mends lost nothing either: 10,560 blobs removed, 15 faults and 240,637 readings.
 
 `undelete` also gave equal trees into a vault and after an import. Release 95de1ea's `collect`, with and without `--accept-loss`, refused the store, and its `store set` a copy.
 Its `store set --incomplete` accepts an empty folder, which has no marker. That deletes nothing.

@@ -176,7 +176,7 @@ func TestOneUserCannotUseUpTheRoomOfAll(t *testing.T) {
 			continue
 		}
 		_, refusal := ada.try(fileRequest("ada"+file, 1))
-		if errors.Is(refusal, meta.Overloaded) && isShortOfSpace(c.Status()) {
+		if errors.Is(refusal, meta.NoSpace) || errors.Is(refusal, meta.Overloaded) && isShortOfSpace(c.Status()) {
 			t.Fatal("one user's attributes leave no room for another's files")
 		}
 		if errors.Is(err, meta.NoSpace) {

@@ -311,6 +311,10 @@ func (s *stress) harm() (stop func()) {
 			time.Sleep(rest)
 			s.cell.Gateways[0].Kill()
 			s.cell.Gateways[0].Start()
+			// The trash would spare every blob that a mount may still be reading.
+			if err := s.client.EmptyTrash(s.Context()); err != nil && !isRefusal(err) && !errors.Is(err, meta.OutcomeUnknown) {
+				s.Errorf("emptying the trash: %v", err)
+			}
 			if _, err := s.store.Collect(s.Context(), s.client, false); err != nil && !isRefusal(err) {
 				s.Errorf("collecting: %v", err)
 			}
