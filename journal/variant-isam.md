@@ -104,7 +104,7 @@ Letting queries read the copies would save more and need less memory, but a list
 - **There is one copy of the live tables.** A machine borrows the standby's, so `Start` takes under 1 ms. It keeps what each round overwrote, for views, and `Stop` reads back the rows that were not stored.
   This relies on a checkpoint holding what the machine computed. The host promises that for as long as the machine runs.
 - **A plan cannot go stale.** It holds a layout of the store and every generation of recent rows since, so nothing is validated.
-- **Ways are remembered by path, place and number.** A change to a directory writes its round into one of 65,536 slots, and a way holds while none of its slots is later than it.
+- **Directories are remembered by place and number, and a plan keeps the ways that it found.** A change to a directory writes its round into one of 65,536 slots, and a way holds while none of its slots is later than it.
 - **Timers need no arming.** A cursor moves along the index of deadlines that the standby keeps.
 
 ## Waiting for memory
@@ -199,3 +199,26 @@ Each write's row has a new column, `disturbs`, which is read only while the coun
 
 The trash is a paged table without filters. Its fences would still have taken over a byte of memory for each record, so its pages have 32 KiB, which the format already allowed for long rows. By arithmetic that leaves 0.2 bytes.
 The worker keeps a key below which there is no record, and not only a deadline. So the purge looks at the table only when that key has lapsed, and never steps over what it has dropped.
+
+## A flat atlas
+
+On a deep tree, following paths was 15 of the variant's 35 µs an operation. The atlas kept whole ways and paths as linked objects, at several hundred bytes a directory, and began again from nothing whenever it was full.
+It now keeps only each directory's place and traits, in 37 bytes and the name, in a ring without pointers. A plan builds its ways from those in memory of its own, and asks for the lines of 32 paths a level at a time.
+A rename takes one entry out, where it outdated every way below it. The atlas may take a sixteenth of the memory, where it had a sixty-fourth, and takes it only as directories are used.
+In the same step `List` and `Rmdir` began to look among directories first. The three changes were not measured apart.
+
+| µs of processor an operation (noisy, 4 cores, run alternately) | Plans | Serial stage | With reads and the store's `Apply` |
+|---|---|---|---|
+| Before | 21.3, 21.0, 19.2 | 5.8, 5.1, 4.6 | 34.3, 32.4, 29.1 |
+| After | 17.1, 13.4, 13.8 | 4.7, 4.6, 3.8 | 28.9, 23.6, 22.7 |
+
+These are profiles of the gate: `drawn-300549` at 50,000 a second for 10 s, with 6 million files, 256 MiB and a page cache that starts cold and has no limit. They leave out the collector, and rewrites, which took 0.8 to 3.9 µs.
+A first run of the new code shared its cores with a fill. It took 30.4 µs, had a p99 of half a second, and made 20 fetches in the serial stage for 1,000 writes, where the six above made under 0.2. The old code was not run beside a fill.
+
+The aims of 18 µs in all and 2.5 in the serial stage are missed. Reading pages still takes 5 to 6 µs, nearly all in the kernel, and listings 5.
+
+**It gains nothing on `browse`.** With 40 million files and 512 MiB that took 34.4, 31.8 and 32.0 µs before, and 36.4, 32.1 and 33.3 after. One pair of `ingest` went from 32.7 to 30.1. Reading pages was 7 to 10 µs of each, and rewrites took 4 to 7 more, and once, after the change, 28.
+The machine's load was about 50, and neither version held the rate: `browse` held 30,000 to 49,000 a second before, and 32,000 to 46,000 after. The cause was not isolated.
+
+I expected a cached deep path to get dearer, since it now costs a lookup for each level. In one noisy pair the gate's `stat` 25 deep went from 40.6 µs to 8.9, and one 4 deep from 1.6 to 1.8. Both miss the gate's ratio of 2.
+The gate's other parts were not run, and the larger atlas was not measured in a process whose heap is at its limit.

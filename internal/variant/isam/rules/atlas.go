@@ -1,185 +1,246 @@
 package rules
 
 import (
-	"cmp"
+	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 	"slices"
-	"strings"
+	"sync"
 	"sync/atomic"
 
-	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/live"
-	"ledgerline/internal/variant/isam/warm"
-	"ledgerline/meta"
 )
 
-// directory is the way into a directory: what a request needs to know of it and of those above it.
-// Making and removing entries changes none of that, and nothing here changes once it is made.
-type directory struct {
-	// up is nil for the root, for an orphan, and where a near way is cut off. Only then is cutFrom the parent's number, and not 0.
-	up      *directory
-	cutFrom uint64
-	name    string
-	depth   int
-	traits
-	isOrphan bool
+// atlas remembers the places and traits of directories, by place and by number. It holds no pointers, and is read
+// without a lock, so a step of a path costs two lines of memory. Only plans add to it.
+//
+// An entry that the index leads to has been true from its asOf until now. A write that moves, removes or changes a directory
+// first takes it out of the index and notes its epoch in the directory's slot, and no plan of an earlier epoch can put it back.
+type atlas struct {
+	seed maphash.Seed
+	salt uint64
+	// index grows with the entries, up to mostBuckets.
+	index       atomic.Pointer[[]bucket]
+	mostBuckets int
+	// sheets is a ring, in which a new sheet replaces the oldest. Entries below fading will soon go.
+	sheets []atomic.Pointer[sheet]
+	fading atomic.Uint64
 
-	// These describe the whole way, with this directory.
+	disturbed     [1 << 16]atomic.Uint64
+	lastDisturbed atomic.Uint64
 
-	// top is the directory on it that is in the root, or 0.
-	top uint64
-	// restricted is the deepest that not everybody may search, or nil.
-	restricted *directory
-	vault      *vault
-	held       bool
-	holdNumber uint64
+	// expected has, by the hash of a place, a directory that a planned Rename will move there, mixed with that hash.
+	// It lets plans follow paths that do not exist yet, and affects only what they fetch.
+	expected [1 << 14]atomic.Uint64
 
-	// One in the atlas was true at asOf, and marks has the slot of each directory on its way.
-	asOf  live.Epoch
-	marks []slot
-}
-
-// traits is what a directory's own node adds to the way into it.
-type traits struct {
-	inode uint64
-	ownership
-	defaults defaults
-	// ownVault is nil unless the directory is a vault.
-	ownVault      *vault
-	hasHold       bool
-	ownHoldNumber uint64
-}
-
-type vault struct {
-	inode uint64
-	vaultTerms
-}
-
-func (n *node) traits() traits {
-	t := traits{inode: n.inode, ownership: n.ownership, defaults: n.defaults, hasHold: n.holds.count > 0, ownHoldNumber: n.holdNumber}
-	if n.isVault {
-		t.ownVault = &vault{n.inode, n.terms}
-	}
-	return t
-}
-
-// describe makes the way into a directory. It keeps name.
-func describe(up *directory, name string, own traits) *directory {
-	d := &directory{up: up, name: name, traits: own, vault: own.ownVault, held: own.hasHold, holdNumber: own.ownHoldNumber}
-	if up != nil {
-		d.depth = up.depth + 1
-		d.top = cmp.Or(up.top, own.inode)
-		d.restricted = up.restricted
-		d.vault = cmp.Or(d.vault, up.vault)
-		d.held = d.held || up.held
-		d.holdNumber = max(d.holdNumber, up.holdNumber)
-	}
-	if !own.grantsAll(toSearch) {
-		d.restricted = d
-	}
-	return d
-}
-
-func (d *directory) place() place {
-	if d.up == nil {
-		return place{d.cutFrom, d.name}
-	}
-	return place{d.up.inode, d.name}
-}
-
-// searchable reports whether a user may search each directory of the way, from a depth on. A nil way is empty.
-func (d *directory) searchable(user *meta.User, fromDepth int) bool {
-	for ; d != nil && d.restricted != nil && d.restricted.depth >= fromDepth; d = d.restricted.up {
-		if !d.restricted.grants(user, toSearch) {
-			return false
-		}
-	}
-	return true
-}
-
-func (d *directory) passes(inode uint64) bool {
-	for ; d != nil; d = d.up {
-		if d.inode == inode {
-			return true
-		}
-	}
-	return false
-}
-
-// trail is where some plain names lead from a directory.
-type trail struct {
-	from uint64
-	// path ends with a slash.
-	path string
-	to   *directory
+	// linking is held to change the index or a slot. The worker takes it, so nothing is allocated meanwhile.
+	linking sync.Mutex
+	// adding is taken before linking, and guards the fields after it.
+	adding sync.Mutex
+	// end is the position after the last entry. Positions count all bytes that were ever written.
+	end uint64
+	// indexed counts the entries since the index was made.
+	indexed int
 }
 
 // slot is shared by the directories whose numbers hash alike.
 type slot uint16
 
-// atlas remembers ways by number, place and path, so that a deep path costs little more than a shallow one. Only plans add to it.
-//
-// A write that moves, removes or changes a directory first notes its epoch in that directory's slot.
-// So a way holds at every epoch from its asOf on, unless one of its slots has a later epoch than that.
-type atlas struct {
-	seed          maphash.Seed
-	disturbed     [1 << 16]atomic.Uint64
-	lastDisturbed atomic.Uint64
+// bucket has, for each of its entries, the position above tagBits of the hash. 0 is none.
+type bucket [8]atomic.Uint64
 
-	sheetBytes int
-	sheet      atomic.Pointer[sheet]
-
-	// expected has, by the hash of a place, a directory that a planned Rename will move there, mixed with that hash.
-	// It lets plans follow paths that do not exist yet, and affects only what they fetch.
-	expected [1 << 14]atomic.Uint64
-}
-
-// sheet is the atlas's content. Ways keep one another alive, so memory is bounded by beginning a new sheet when one is full.
+// sheet is entries, which never change once they are written.
 type sheet struct {
-	byNumber []atomic.Pointer[directory]
-	byPlace  []atomic.Pointer[directory]
-	byPath   []atomic.Pointer[trail]
-	bytes    atomic.Int64
+	number uint64
+	text   []byte
 }
 
-// About what these take on the heap, without their strings and slices.
 const (
-	directoryBytes = 192
-	trailBytes     = 32
+	tagBits    = 12
+	tagMask    = 1<<tagBits - 1
+	sheetBytes = 64 << 10
+	// entriesPerBucket leaves half of the index free, since each entry is in it twice.
+	entriesPerBucket = 2
+	leastBuckets     = 1 << 10
 )
 
-func newAtlas(sheetBytes int) *atlas {
-	a := &atlas{seed: maphash.MakeSeed(), sheetBytes: sheetBytes}
-	a.sheet.Store(a.newSheet())
+func newAtlas(bytes int) *atlas {
+	const bucketBytes = 64
+	a := &atlas{seed: maphash.MakeSeed(), mostBuckets: bytes / 4 / bucketBytes, end: sheetBytes}
+	a.salt = maphash.String(a.seed, "salt")
+	a.sheets = make([]atomic.Pointer[sheet], max(bytes*3/4/sheetBytes, 4))
+	a.index.Store(new(make([]bucket, leastBuckets)))
 	return a
 }
 
-func (a *atlas) newSheet() *sheet {
-	cells := a.sheetBytes/directoryBytes + 1
-	return &sheet{
-		byNumber: make([]atomic.Pointer[directory], cells),
-		byPlace:  make([]atomic.Pointer[directory], cells),
-		byPath:   make([]atomic.Pointer[trail], cells),
+// entry is a directory as the atlas has it: the fields below, its name, and its whole node if it has rare traits.
+type entry []byte
+
+const (
+	parentAt    = 0
+	inodeAt     = 8
+	asOfAt      = 16
+	uidAt       = 24
+	gidAt       = 28
+	modeAt      = 32
+	nodeBytesAt = 34
+	nameBytesAt = 36
+	nameAt      = 37
+)
+
+var little = binary.LittleEndian
+
+func (e entry) parent() uint64   { return little.Uint64(e[parentAt:]) }
+func (e entry) inode() uint64    { return little.Uint64(e[inodeAt:]) }
+func (e entry) asOf() live.Epoch { return live.Epoch(little.Uint64(e[asOfAt:])) }
+func (e entry) name() []byte     { return e[nameAt:][:e[nameBytesAt]] }
+func (e entry) place() place     { return place{e.parent(), string(e.name())} }
+func (e entry) node() []byte     { return e[nameAt+len(e.name()):][:little.Uint16(e[nodeBytesAt:])] }
+
+func (e entry) traits() traits {
+	if len(e.node()) > 0 {
+		return traitsOf(e.node())
+	}
+	return traits{inode: e.inode(), ownership: ownership{uint32(little.Uint16(e[modeAt:])), little.Uint32(e[uidAt:]), little.Uint32(e[gidAt:])}}
+}
+
+func (a *atlas) numberHash(inode uint64) uint64 {
+	high, low := bits.Mul64(inode^a.salt, 0x9e3779b97f4a7c15)
+	high, low = bits.Mul64(high^low, 0xd6e8feb86659fd93)
+	return high ^ low
+}
+
+func (a *atlas) placeHash(at place) uint64 {
+	return maphash.String(a.seed, at.name) ^ a.numberHash(at.parent)
+}
+
+func (a *atlas) slotOf(inode uint64) slot { return slot(a.numberHash(inode)) }
+
+func (a *atlas) bucket(hash uint64) *bucket {
+	index := *a.index.Load()
+	i, _ := bits.Mul64(hash, uint64(len(index)))
+	return &index[i]
+}
+
+// candidate returns the only entry that can have a hash, unread, or nil. Its end is that of its sheet.
+func (a *atlas) candidate(hash uint64) (e entry, fades bool) {
+	b := a.bucket(hash)
+	for i := range b {
+		link := b[i].Load()
+		if link&tagMask != hash&tagMask || link == 0 {
+			continue
+		}
+		position := link >> tagBits
+		s := a.sheetOf(position).Load()
+		if s.number == position/sheetBytes {
+			return s.text[position%sheetBytes:], position < a.fading.Load()
+		}
+	}
+	return nil, false
+}
+
+func (a *atlas) sheetOf(position uint64) *atomic.Pointer[sheet] {
+	return &a.sheets[position/sheetBytes%uint64(len(a.sheets))]
+}
+
+// at returns nil unless the atlas knows which directory was at a place at an epoch.
+func (a *atlas) at(at place, epoch live.Epoch) (e entry, fades bool) {
+	e, fades = a.candidate(a.placeHash(at))
+	if e == nil || e.parent() != at.parent || string(e.name()) != at.name || e.asOf() > epoch {
+		return nil, false
+	}
+	return e, fades
+}
+
+// numbered returns nil unless the atlas knows where a directory was at an epoch.
+func (a *atlas) numbered(inode uint64, epoch live.Epoch) entry {
+	e, _ := a.candidate(a.numberHash(inode))
+	if e == nil || e.inode() != inode || e.asOf() > epoch {
+		return nil
+	}
+	return e
+}
+
+// add is told of a directory as it was after a round that is over.
+func (a *atlas) add(at place, own traits, node []byte, epoch live.Epoch) {
+	if own == (traits{inode: own.inode, ownership: own.ownership}) {
+		node = nil
+	}
+	a.adding.Lock()
+	defer a.adding.Unlock()
+	e, position := a.reserve(uint64(nameAt + len(at.name) + len(node)))
+	little.PutUint64(e[parentAt:], at.parent)
+	little.PutUint64(e[inodeAt:], own.inode)
+	little.PutUint64(e[asOfAt:], uint64(epoch))
+	little.PutUint32(e[uidAt:], own.uid)
+	little.PutUint32(e[gidAt:], own.gid)
+	little.PutUint16(e[modeAt:], uint16(own.mode))
+	little.PutUint16(e[nodeBytesAt:], uint16(len(node)))
+	e[nameBytesAt] = byte(len(at.name))
+	copy(e.name(), at.name)
+	copy(e.node(), node)
+
+	a.linking.Lock()
+	defer a.linking.Unlock()
+	if a.disturbed[a.slotOf(own.inode)].Load() <= uint64(epoch) {
+		a.link(a.placeHash(at), position)
+		a.link(a.numberHash(own.inode), position)
 	}
 }
 
-func (a *atlas) spend(s *sheet, bytes int) {
-	after := int(s.bytes.Add(int64(bytes)))
-	if after > a.sheetBytes && after-bytes <= a.sheetBytes {
-		a.sheet.Store(a.newSheet())
+// reserve makes room for one more entry. A larger index begins empty, and plans fill it again.
+func (a *atlas) reserve(bytes uint64) (e entry, position uint64) {
+	a.indexed++
+	if buckets := len(*a.index.Load()); a.indexed > entriesPerBucket*buckets && buckets < a.mostBuckets {
+		a.index.Store(new(make([]bucket, min(8*buckets, a.mostBuckets))))
+		a.indexed = 0
+	}
+	if room := -a.end % sheetBytes; room < bytes {
+		a.end += room
+		a.sheetOf(a.end).Store(&sheet{a.end / sheetBytes, make([]byte, sheetBytes)})
+		a.fading.Store(a.end - min(a.end, uint64(len(a.sheets))*sheetBytes*2/3))
+	}
+	position = a.end
+	a.end += bytes
+	return a.sheetOf(position).Load().text[position%sheetBytes:], position
+}
+
+// link replaces the entry that has the same tag, or else the oldest.
+func (a *atlas) link(hash, position uint64) {
+	a.unlink(hash)
+	b := a.bucket(hash)
+	oldest := &b[0]
+	for i := range b {
+		if b[i].Load() < oldest.Load() {
+			oldest = &b[i]
+		}
+	}
+	oldest.Store(position<<tagBits | hash&tagMask)
+}
+
+func (a *atlas) unlink(hash uint64) {
+	b := a.bucket(hash)
+	for i := range b {
+		if b[i].Load()&tagMask == hash&tagMask {
+			b[i].Store(0)
+		}
 	}
 }
 
-func (a *atlas) slotOf(inode uint64) slot { return slot(maphash.Comparable(a.seed, inode)) }
-
-func (a *atlas) disturb(inode uint64, epoch live.Epoch) {
+// disturb is for the worker, before it changes the place or the traits of the directory at a place.
+func (a *atlas) disturb(inode uint64, at place, epoch live.Epoch) {
+	a.linking.Lock()
+	defer a.linking.Unlock()
 	a.disturbed[a.slotOf(inode)].Store(uint64(epoch))
 	a.lastDisturbed.Store(uint64(epoch))
+	a.unlink(a.placeHash(at))
+	a.unlink(a.numberHash(inode))
 }
 
+// holds reports whether a way that a plan found is true at an epoch.
 func (a *atlas) holds(d *directory, epoch live.Epoch) bool {
-	if d.asOf > epoch {
-		return false
+	if d.asOf >= epoch {
+		return d.asOf == epoch
 	}
 	if a.lastDisturbed.Load() <= uint64(d.asOf) {
 		return true
@@ -187,208 +248,13 @@ func (a *atlas) holds(d *directory, epoch live.Epoch) bool {
 	return !slices.ContainsFunc(d.marks, func(s slot) bool { return a.disturbed[s].Load() > uint64(d.asOf) })
 }
 
-// warmSlots asks for what holds will look at, but for the slots of the highest directories, which many ways share.
-func (a *atlas) warmSlots(l *warm.List, d *directory) {
-	const deepest = 4
-	for _, s := range d.marks[max(len(d.marks)-deepest, 0):] {
-		warm.Object(l, &a.disturbed[s])
-	}
-}
-
-// stays reports whether a directory's own place and traits hold, whatever has become of those above it.
-func (a *atlas) stays(d *directory, epoch live.Epoch) bool {
-	return d.asOf <= epoch && a.disturbed[d.marks[d.depth]].Load() <= uint64(d.asOf)
-}
-
-func (a *atlas) hash(number uint64, text string) uint64 {
-	return maphash.String(a.seed, text) ^ maphash.Comparable(a.seed, number)
-}
-
 // expectedAt returns a number that is no directory's, almost surely, if the cell was last written for another place.
 func (a *atlas) expectedAt(at place) uint64 {
-	hash := a.hash(at.parent, at.name)
+	hash := a.placeHash(at)
 	return a.expected[hash%uint64(len(a.expected))].Load() ^ hash
 }
 
 func (a *atlas) expect(at place, inode uint64) {
-	hash := a.hash(at.parent, at.name)
+	hash := a.placeHash(at)
 	a.expected[hash%uint64(len(a.expected))].Store(inode ^ hash)
-}
-
-// expectMove also passes on a directory that is itself only expected at the source.
-func expectMove(r *request) {
-	f := &r.subject
-	if f.isDirectory() {
-		r.atlas.expect(r.target.place, f.inode)
-	}
-	if f.exists() {
-		return
-	}
-	d, _ := r.directoryByNumber(r.atlas.expectedAt(f.place))
-	if d != nil {
-		r.atlas.expect(r.target.place, d.inode)
-	}
-}
-
-func (r *request) numberCell(inode uint64) *atomic.Pointer[directory] {
-	return &r.sheet.byNumber[maphash.Comparable(r.atlas.seed, inode)%uint64(len(r.sheet.byNumber))]
-}
-
-func (r *request) pathCell(from uint64, path string) *atomic.Pointer[trail] {
-	return &r.sheet.byPath[r.atlas.hash(from, path)%uint64(len(r.sheet.byPath))]
-}
-
-// knownDirectory returns nil unless the atlas has the way.
-func (r *request) knownDirectory(inode uint64) *directory {
-	d := r.numberCell(inode).Load()
-	if d == nil || d.inode != inode || !r.atlas.holds(d, r.epoch) {
-		return nil
-	}
-	return d
-}
-
-// knownTrail returns nil unless the atlas has it.
-func (r *request) knownTrail(from uint64, path string) *trail {
-	t := r.pathCell(from, path).Load()
-	if t == nil || t.from != from || t.path != path || !r.atlas.holds(t.to, r.epoch) {
-		return nil
-	}
-	return t
-}
-
-func (r *request) addTrail(from uint64, path string, to *directory) *trail {
-	t := &trail{from, strings.Clone(path), to}
-	r.pathCell(from, path).Store(t)
-	r.atlas.spend(r.sheet, trailBytes+len(path))
-	return t
-}
-
-// subdirectory returns nil if there is none of that name. The root is the nameless subdirectory of nil.
-func (r *request) subdirectory(up *directory, name string) *directory {
-	at := place{name: name}
-	if up != nil {
-		at.parent = up.inode
-	}
-	cell := &r.sheet.byPlace[r.atlas.hash(at.parent, name)%uint64(len(r.sheet.byPlace))]
-	known := cell.Load()
-	var own traits
-	switch {
-	case known == nil || known.place() != at || !r.atlas.stays(known, r.epoch):
-		value := r.get(r.key(field.Directories, at.parent, name))
-		if value == nil {
-			return nil
-		}
-		var n node
-		n.decode(value)
-		own = n.traits()
-	case known.up == up:
-		return known
-	default:
-		own = known.traits
-	}
-	if !r.planning {
-		return describe(up, name, own)
-	}
-	d := r.knownDirectory(own.inode)
-	if d == nil {
-		d = r.addDirectory(up, name, own)
-	}
-	cell.Store(d)
-	return d
-}
-
-func (r *request) addDirectory(up *directory, name string, own traits) *directory {
-	d := describe(up, strings.Clone(name), own)
-	d.asOf = r.epoch
-	d.marks = make([]slot, d.depth+1)
-	if up != nil {
-		copy(d.marks, up.marks)
-	}
-	d.marks[d.depth] = r.atlas.slotOf(own.inode)
-	r.numberCell(own.inode).Store(d)
-	r.atlas.spend(r.sheet, directoryBytes+len(name)+2*len(d.marks))
-	return d
-}
-
-// placeOf returns the zero place unless the number is that of a directory below the root.
-func (r *request) placeOf(inode uint64) place {
-	known := r.numberCell(inode).Load()
-	if known != nil && known.inode == inode && r.atlas.stays(known, r.epoch) {
-		return known.place()
-	}
-	value := field.Reader(r.get(r.key(field.Parents, inode, "")))
-	return place{value.Uint(), value.Rest()}
-}
-
-// directoryByNumber returns nil if no directory with a place has the number. It gives up, with tooDeep, on one that is deeper than any request may go.
-func (r *request) directoryByNumber(inode uint64) (d *directory, tooDeep bool) {
-	var names []string
-	for d = r.knownDirectory(inode); d == nil; d = r.knownDirectory(inode) {
-		if inode == meta.Root {
-			names = append(names, "")
-			break
-		}
-		at := r.placeOf(inode)
-		if at.parent == 0 {
-			return nil, false
-		}
-		if len(names) == meta.MaxSteps {
-			return nil, true
-		}
-		inode = at.parent
-		names = append(names, at.name)
-	}
-	if d != nil && d.depth+len(names) > meta.MaxSteps {
-		return nil, true
-	}
-	for _, name := range slices.Backward(names) {
-		d = r.subdirectory(d, name)
-		if d == nil {
-			break
-		}
-	}
-	return d, false
-}
-
-// nearWay returns the last MaxSteps directories of the way into one (§11), or nil for the number 0.
-func (r *request) nearWay(inode uint64) *directory {
-	if inode == 0 {
-		return nil
-	}
-	way, tooDeep := r.directoryByNumber(inode)
-	if tooDeep || way != nil && way.depth >= meta.MaxSteps {
-		return r.endOfWay(inode)
-	}
-	return way
-}
-
-// endOfWay returns the last MaxSteps directories of a longer way, as if the first of them were the root (§11).
-// That is no true way, so it stays out of the atlas. A plan gets nil until it has fetched them all.
-func (r *request) endOfWay(inode uint64) (d *directory) {
-	places := make([]place, meta.MaxSteps)
-	for i := range places {
-		places[i] = r.placeOf(inode)
-		inode = places[i].parent
-		if inode == 0 {
-			return nil
-		}
-	}
-	isWhole := true
-	for _, at := range slices.Backward(places) {
-		value := r.get(r.key(field.Directories, at.parent, at.name))
-		if value == nil {
-			isWhole = false
-			continue
-		}
-		var n node
-		n.decode(value)
-		d = describe(d, at.name, n.traits())
-		if d.up == nil {
-			d.cutFrom = at.parent
-		}
-	}
-	if !isWhole {
-		return nil
-	}
-	return d
 }

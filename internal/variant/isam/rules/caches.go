@@ -139,7 +139,7 @@ func (r *request) readLeased(f *found, lease live.Cache) bool {
 	if lease.Directories[0] == meta.Root {
 		return r.readAt(f, field.Directories, place{})
 	}
-	at := r.placeOf(lease.Directories[0])
+	at, _ := r.placeOf(lease.Directories[0])
 	return at.parent != 0 && r.readAt(f, field.Directories, at)
 }
 

@@ -33,8 +33,8 @@ type Engine struct {
 
 // NewEngine returns one whose state is that of the tables. It is the live tables' writer from now on.
 func NewEngine(paged *store.Tables, tables *live.Tables, memoryBytes int) (*Engine, error) {
-	e := &Engine{shared: shared{tables, newAtlas(memoryBytes / 64)}, paged: paged, recent: recent.New()}
-	e.plans.New = func() any { return &plan{engine: e} }
+	e := &Engine{shared: shared{tables, newAtlas(memoryBytes / 16)}, paged: paged, recent: recent.New()}
+	e.plans.New = func() any { return &plan{engine: e, ways: ways{byNumber: map[uint64]*directory{}}} }
 	e.requests.New = func() any { return &reader{request: request{shared: &e.shared}} }
 	e.latest.Store(&view{engine: e, generation: e.recent.Current(), watched: tables.Watched, trashFrom: startOfTrash})
 	e.worker = request{shared: &e.shared, writer: &writer{changes: e.recent}, moment: moment{watched: &tables.Watched, trashFrom: startOfTrash}}
@@ -121,6 +121,7 @@ type plan struct {
 	rules meta.Rules
 	query store.Query
 	notes notes
+	ways  ways
 	// calls has one for each call, and a last for the purge.
 	calls []foresight
 	// unfinished lists the calls that are worth another try, in order.
@@ -143,6 +144,7 @@ func (p *plan) Release() {
 	p.oldest = nil
 	p.begun = nil
 	p.notes.reset()
+	p.ways.reset()
 	clear(p.calls)
 	p.unfinished = p.unfinished[:0]
 	p.engine.plans.Put(p)
@@ -157,7 +159,7 @@ func (r *request) use(p *plan, query *store.Query, epoch live.Epoch) {
 	r.query = query
 	r.notes = &p.notes
 	r.noted = span{}
-	r.sheet = r.atlas.sheet.Load()
+	r.ways = &p.ways
 }
 
 // Prepare implements variant.Machine.

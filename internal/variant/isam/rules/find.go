@@ -75,7 +75,16 @@ func (r *request) readOrphan(f *found, inode uint64) bool {
 func (r *request) readEntry(f *found, in *directory, name string) bool {
 	f.way = in
 	at := place{in.inode, name}
-	return r.readAt(f, field.Entries, at) || r.readAt(f, field.Directories, at)
+	tables := likelyTables(r.call)
+	return r.readAt(f, tables[0], at) || r.readAt(f, tables[1], at)
+}
+
+// likelyTables returns the two tables of entries, beginning with the one in which a call's path probably ends.
+func likelyTables(call *meta.Call) [2]byte {
+	if call.Op == meta.OpList || call.Op == meta.OpRmdir || call.Op == meta.OpCache {
+		return [2]byte{field.Directories, field.Entries}
+	}
+	return [2]byte{field.Entries, field.Directories}
 }
 
 func (r *request) readDirectory(f *found, d *directory) {
@@ -137,8 +146,14 @@ func hasComponents(path string, atLeast int) bool {
 
 // cutComponent takes a path that does not begin with a slash, and leaves another.
 func cutComponent(path string) (name, rest string) {
-	name, rest, _ = strings.Cut(path, "/")
-	return name, strings.TrimLeft(rest, "/")
+	end := strings.IndexByte(path, '/')
+	if end < 0 {
+		return path, ""
+	}
+	for rest = path[end+1:]; rest != "" && rest[0] == '/'; {
+		rest = rest[1:]
+	}
+	return path[:end], rest
 }
 
 // start sets in if the inode is a directory, and otherwise fills into.
@@ -237,38 +252,19 @@ func (s *search) admit(depth int, way *directory, denial meta.Code) meta.Code {
 	return code
 }
 
-// trailTries is how many of a path's last directories are looked for in the atlas, and added to it.
-const trailTries = 4
-
-// skip goes as far along a path as the atlas knows, and returns the rest. Trails that are shorter than worthFrom are not worth adding.
-// A refusal on the way is left for single steps to meet.
-func (s *search) skip(path string, planned **trail) (rest string, worthFrom int) {
-	known := *planned
-	if known != nil && !s.atlas.holds(known.to, s.epoch) {
-		// The atlas seldom has a newer one.
-		return path, len(known.path)
+// skip goes as far along a path as its plan has, and returns the rest. A refusal on the way is left for single steps to meet.
+func (s *search) skip(path string, planned trail) (rest string) {
+	to := planned.to
+	if to == nil || !s.atlas.holds(to, s.epoch) || s.tooFar(to.depth) != meta.OK || !to.up.searchable(s.user(), s.in.depth) {
+		return path
 	}
-	prefix := path
-	for try := 0; try < trailTries && known == nil; try++ {
-		prefix = prefix[:strings.LastIndexByte(strings.TrimRight(prefix, "/"), '/')+1]
-		if prefix == "" {
-			break
-		}
-		known = s.knownTrail(s.in.inode, prefix)
-	}
-	if known == nil || s.tooFar(known.to.depth) != meta.OK || !known.to.up.searchable(s.user(), s.in.depth) {
-		return path, len(prefix)
-	}
-	if s.planning {
-		*planned = known
-	}
-	s.in = known.to
-	s.steps = known.to.depth
-	return path[len(known.path):], 0
+	s.in = to
+	s.steps = to.depth
+	return path[planned.bytes:]
 }
 
 // follow resolves or locates a path. planned is the longest trail that a plan has found for it.
-func (s *search) follow(at uint64, hint place, locating bool, planned **trail) meta.Code {
+func (s *search) follow(at uint64, hint place, locating bool, planned *trail) meta.Code {
 	path := strings.Trim(s.given, "/")
 	if locating && path == "" {
 		return meta.Invalid
@@ -277,11 +273,9 @@ func (s *search) follow(at uint64, hint place, locating bool, planned **trail) m
 	if code != meta.OK || s.in == nil {
 		return code
 	}
-	from := s.in.inode
 	rest := path
-	worthFrom := 0
 	if !s.in.isOrphan {
-		rest, worthFrom = s.skip(path, planned)
+		rest = s.skip(path, *planned)
 	}
 	for rest != "" {
 		name, after := cutComponent(rest)
@@ -302,8 +296,8 @@ func (s *search) follow(at uint64, hint place, locating bool, planned **trail) m
 			return code
 		}
 		s.detoured = s.detoured || isDots
-		if s.planning && !s.detoured && len(path)-len(rest) >= worthFrom {
-			*planned = s.addTrail(from, path[:len(path)-len(rest)], s.in)
+		if s.planning && !s.detoured {
+			*planned = trail{len(path) - len(rest), s.in}
 		}
 	}
 	if !s.in.isOrphan {

@@ -55,14 +55,15 @@ const (
 type request struct {
 	rows
 	*shared
-	sheet *sheet
+	// ways are the plan's, and are added to only while planning.
+	ways *ways
 	moment
 	// writer is nil unless this is the worker's request.
 	*writer
 
 	call *meta.Call
 	// trails has the plan's for Path and ToPath.
-	trails [2]*trail
+	trails [2]trail
 	findings
 
 	// out holds the reply, from replyStart on.
@@ -117,7 +118,7 @@ func (r *request) user() *meta.User { return &r.call.Caller.User }
 
 // foresight is what a plan has found out for one call.
 type foresight struct {
-	trails [2]*trail
+	trails [2]trail
 	noted  span
 	// inode is probably the subject.
 	inode uint64

@@ -2,7 +2,6 @@ package rules
 
 import (
 	"strings"
-	"sync/atomic"
 
 	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/recent"
@@ -10,7 +9,7 @@ import (
 	"ledgerline/meta"
 )
 
-// lookahead does for a plan what warm.go does for the worker. It guesses that each path leads along a known trail to a file.
+// lookahead does for a plan what warm.go does for the worker. It guesses that each path leads through directories of the atlas to a file.
 type lookahead struct {
 	wanted  warm.List
 	guesses []guess
@@ -19,84 +18,76 @@ type lookahead struct {
 	hashes  []recent.Hash
 }
 
-// guess is one path. Its cell is nil if it has one component.
+// guess is a path on its way to a table's row. hash is that of the place of its next directory.
 type guess struct {
-	cell   *atomic.Pointer[trail]
-	trail  *trail
-	parent uint64
-	name   string
+	table byte
+	rest  string
+	hash  uint64
+	// entry is that directory's, probably, and has about entryBytes.
+	entry      entry
+	entryBytes int
 }
 
-func (a *lookahead) add(r *request, at uint64, path string) {
-	path = strings.Trim(path, "/")
-	if path == "" {
+// begin takes a path as a request has it.
+func (a *lookahead) begin(r *request, table byte, at uint64, path string) {
+	if path != "" {
+		a.step(r, table, max(at, meta.Root), strings.Trim(path, "/"))
+	}
+}
+
+// step adds the guess at a path's next directory, or else the key of its row.
+func (a *lookahead) step(r *request, table byte, parent uint64, path string) {
+	name, rest := cutComponent(path)
+	if rest != "" {
+		hash := r.atlas.placeHash(place{parent, name})
+		warm.Object(&a.wanted, r.atlas.bucket(hash))
+		a.guesses = append(a.guesses, guess{table: table, rest: rest, hash: hash, entryBytes: nameAt + len(name)})
 		return
 	}
-	nameAt := strings.LastIndexByte(path, '/') + 1
-	g := guess{parent: max(at, meta.Root), name: path[nameAt:]}
-	if nameAt > 0 {
-		g.cell = r.pathCell(g.parent, path[:nameAt])
-		warm.Object(&a.wanted, g.cell)
-	}
-	a.guesses = append(a.guesses, g)
+	from := len(a.text)
+	a.text.Byte(table)
+	a.text.Be64(parent)
+	a.text.Rest(name)
+	a.keys = append(a.keys, a.text[from:])
+	a.hashes = append(a.hashes, recent.HashOf(a.text[from:]))
 }
 
 func (a *lookahead) over(r *request, calls []meta.Call) {
 	for i := range calls {
-		a.add(r, calls[i].At, calls[i].Path)
-		a.add(r, calls[i].ToAt, calls[i].ToPath)
+		table := likelyTables(&calls[i])[0]
+		a.begin(r, table, calls[i].At, calls[i].Path)
+		a.begin(r, table, calls[i].ToAt, calls[i].ToPath)
 	}
-	a.wanted.Load()
-	a.followTrails()
-	for _, g := range a.guesses {
-		if g.cell != nil && g.trail == nil {
-			continue
-		}
-		from := len(a.text)
-		a.text.Byte(field.Entries)
-		a.text.Be64(g.parent)
-		a.text.Rest(g.name)
-		a.keys = append(a.keys, a.text[from:])
-		a.hashes = append(a.hashes, recent.HashOf(a.text[from:]))
+	// A path may have far more components than its request may take steps.
+	for steps := 0; len(a.guesses) > 0 && steps < meta.LightSteps; steps++ {
+		a.descend(r)
 	}
 	r.recent.WarmBuckets(&a.wanted, a.hashes)
 	a.wanted.Load()
 	r.recent.WarmRows(&a.wanted, a.hashes)
-	for _, g := range a.guesses {
-		if g.trail != nil {
-			r.atlas.warmSlots(&a.wanted, g.trail.to)
-		}
-	}
 	r.query.Warm(&a.wanted, a.keys)
 
-	clear(a.guesses)
+	clear(a.guesses[:cap(a.guesses)])
 	a.guesses = a.guesses[:0]
 	a.text = a.text[:0]
 	a.keys = a.keys[:0]
 	a.hashes = a.hashes[:0]
 }
 
-func (a *lookahead) followTrails() {
-	for i := range a.guesses {
-		g := &a.guesses[i]
-		if g.cell != nil {
-			g.trail = g.cell.Load()
-			warm.Object(&a.wanted, g.trail)
-		}
+// descend takes all the paths one directory further.
+func (a *lookahead) descend(r *request) {
+	a.wanted.Load()
+	guesses := a.guesses
+	for i := range guesses {
+		g := &guesses[i]
+		g.entry, _ = r.atlas.candidate(g.hash)
+		warm.Slice(&a.wanted, g.entry[:min(g.entryBytes, len(g.entry))])
 	}
 	a.wanted.Load()
-	for _, g := range a.guesses {
-		if g.trail != nil {
-			a.wanted.String(g.trail.path)
-			warm.Object(&a.wanted, g.trail.to)
-		}
-	}
-	a.wanted.Load()
-	for i, g := range a.guesses {
-		if g.trail != nil {
-			a.guesses[i].parent = g.trail.to.inode
-			warm.Slice(&a.wanted, g.trail.to.marks)
-			warm.Object(&a.wanted, g.trail.to.up)
+	a.guesses = guesses[:0]
+	for i := range guesses {
+		if g := &guesses[i]; g.entry != nil {
+			a.step(r, g.table, g.entry.inode(), g.rest)
 		}
 	}
 }

@@ -43,7 +43,7 @@ func (r *request) evict(f *found) {
 // disturb must precede any change to what a directory's way says.
 func (r *request) disturb(f *found) {
 	if f.isDirectory() {
-		r.atlas.disturb(f.inode, r.applying)
+		r.atlas.disturb(f.inode, f.place, r.applying)
 	}
 }
 

@@ -39,8 +39,8 @@ func (r *request) warmWrites(writes []meta.Call, known []foresight, number uint6
 		warm.Object(&r.wanted, &writes[i])
 		warm.Slice(&r.wanted, r.notes.hashes[known[i].noted.from:known[i].noted.to])
 		warm.Slice(&r.wanted, r.notes.answers[known[i].noted.from:known[i].noted.to])
-		warm.Object(&r.wanted, known[i].trails[0])
-		warm.Object(&r.wanted, known[i].trails[1])
+		warm.Object(&r.wanted, known[i].trails[0].to)
+		warm.Object(&r.wanted, known[i].trails[1].to)
 	}
 	r.wanted.Load()
 	for i := range writes {
@@ -65,9 +65,12 @@ func touchesHandle(call *meta.Call) bool {
 func (r *request) warmCells(call *meta.Call, known *foresight, number uint64) {
 	l := &r.wanted
 	for i, path := range [...]string{call.Path, call.ToPath} {
-		if known.trails[i] != nil {
-			l.String(path[min(len(known.trails[i].path), len(path)):])
-			warm.Object(l, known.trails[i].to)
+		if t := known.trails[i]; t.to != nil {
+			l.String(path[:1])
+			l.String(path[t.bytes:])
+			warm.Slice(l, t.to.marks)
+			l.String(t.to.name)
+			warm.Object(l, t.to.up)
 		}
 	}
 	l.String(call.Value)
@@ -104,13 +107,6 @@ func (r *request) likelyHandle(call *meta.Call, number uint64) live.HandleKey {
 // warmBeyondCells returns about the lease that the write will make or delete, if any.
 func (r *request) warmBeyondCells(call *meta.Call, known *foresight, number uint64) (lease live.Lease) {
 	l := &r.wanted
-	for _, t := range known.trails {
-		if t != nil {
-			warm.Slice(l, t.to.marks)
-			l.String(t.to.name)
-			warm.Object(l, t.to.up)
-		}
-	}
 	r.sincePlan.WarmRows(l, r.notes.hashes[known.noted.from:known.noted.to])
 	if touchesHandle(call) {
 		r.live.HandlesBySession.WarmPairs(l, call.Session)
