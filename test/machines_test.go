@@ -144,12 +144,21 @@ func (f *fleet) tryDeploy() (string, error) {
 	return string(printed), err
 }
 
+// copyFolder takes the deployment's lock, since a `deploy` may be replacing the files.
+func (f *fleet) copyFolder(name string) {
+	folder := deploy.Folder(f.path("deployment"))
+	unlock, err := folder.Lock()
+	f.must(err)
+	defer unlock()
+	f.must(os.CopyFS(f.path("etc", name), os.DirFS(folder.Machine(name))))
+}
+
 func (f *fleet) boot(name string) {
 	folder := f.path("deployment", "machines", name)
 	if f.copiesFolders {
 		_, err := os.Stat(f.path("etc", name))
 		if err != nil {
-			f.must(os.CopyFS(f.path("etc", name), os.DirFS(folder)))
+			f.copyFolder(name)
 		}
 		folder = f.path("etc", name)
 	}
