@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -157,11 +158,20 @@ func TestAMountKeepsItsLocksAndOpenFilesInTheOtherCells(t *testing.T) {
 }
 
 func TestAMountStartsWithoutTheFirstCell(t *testing.T) {
+	t.Run("killed", func(t *testing.T) { startWithoutTheFirstCell(t, false) })
+	t.Run("paused", func(t *testing.T) { startWithoutTheFirstCell(t, true) })
+}
+
+func startWithoutTheFirstCell(t *testing.T, paused bool) {
 	r := newRig(t)
 	r.addVolume()
 	r.ok(blob.Resume(t.Context(), r.client))
 	must(must(r.client.OpenSession(t.Context(), time.Minute)).Chmod(t.Context(), "/v", 0o777))
 	r.cell.Gateways[0].Kill()
+	if paused {
+		// The kernel still accepts connections for a paused process.
+		defer must(net.Listen("tcp", r.cell.Gateways[0].Address)).Close()
+	}
 	for _, caller := range []meta.Caller{gatewaytest.Admin, gatewaytest.User} {
 		c := r.dial(caller)
 		r.store = must(blob.Open(t.Context(), c, ""))
