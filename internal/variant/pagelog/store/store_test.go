@@ -263,10 +263,20 @@ func TestPowerCutWhileReplaying(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 4))
 	crashed, want := killedStore(t, random)
 	forgetIncludes(t, crashed)
+	cutPowerWhileReplaying(t, random, crashed, want, 4)
+}
 
+func TestPowerCutWhileReplayingOnlyWhatPagesLack(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	crashed, want := killedStore(t, random)
+	cutPowerWhileReplaying(t, random, crashed, want, 1)
+}
+
+// cutPowerWhileReplaying cuts at about one change in so many.
+func cutPowerWhileReplaying(t *testing.T, random *rand.Rand, crashed *memoryDisk, want map[string]string, oneIn int) {
 	var cuts []*memoryDisk
 	crashed.changing = func() {
-		if random.IntN(4) == 0 {
+		if random.IntN(oneIn) == 0 {
 			cuts = append(cuts, crashed.afterPowerCut(random))
 		}
 	}
