@@ -88,6 +88,8 @@ A machine that drops packets adds 1.5 s to each survey, which is probably most o
 
 ## Limits
 
+The first three are open bugs, R19a to R19c, and each has a failing test of its rule. None was reproduced on real processes.
+
 - If a lost machine had a variant's only copies and just two variants stay, they are moved all the same. Should one of the two then refuse to serve, the old copies are on their disk but count no more.
 - A new cell's first layout has no cell to commit it. Two copies of the folder that add the same cell in different ways are not kept apart until it has begun.
 - A recovery goes by the operator's folder. If that is a stale copy, a warden that missed the recovery can bring the later layout back.

@@ -16,6 +16,7 @@ func TestWhatACellCanAfford(t *testing.T) {
 	}{
 		{"", "b1 m1 g1", true},
 		{"a1 a2", "m1", true},
+		{"a1 b1", "m1", true}, // a monitor catches up from the other monitors alone
 		{"a1 a2 b1 m1", "b1 m1", true},
 		{"a1 b1 c1 g1 g2 m1 m2", "c1 g1 m1", true},
 		{"g1 g2 m1 m2", "g1 g2 m1 m2", true},
