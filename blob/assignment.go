@@ -56,7 +56,8 @@ func rootOf(cell int) uint64 { return uint64(cell)*(meta.MaxNumber+1) | meta.Roo
 
 // readAssignment fails with ErrNoStore if a cell has none that this cluster made.
 func readAssignment(ctx context.Context, c *client.Client, cell int) (assignment, error) {
-	reply, err := c.Do(ctx, &meta.Request{Op: meta.OpGetXattr, At: rootOf(cell), Name: meta.StoreXattr})
+	// Every save asks this, and must outlast an overload as its other requests do.
+	reply, err := c.Bulk().Do(ctx, &meta.Request{Op: meta.OpGetXattr, At: rootOf(cell), Name: meta.StoreXattr})
 	if err != nil {
 		return parseAssignment(c, "", err)
 	}

@@ -231,3 +231,16 @@ func TestAFileThatCannotBeFoundStopsNoCollection(t *testing.T) {
 	}
 	a.holds(kept, "text")
 }
+
+func TestASaveOutlastsAnOverload(t *testing.T) {
+	a := newArchive(t, t.TempDir())
+	refusals := 0
+	a.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if calls[0].Name != meta.StoreXattr || refusals == 8 { // more than a client's own retries
+			return gatewaytest.Answered
+		}
+		refusals++
+		return gatewaytest.Overloaded
+	})
+	a.holds(a.write("f", "text"), "text")
+}
