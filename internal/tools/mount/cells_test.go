@@ -175,7 +175,11 @@ func startWithoutTheFirstCell(t *testing.T, paused bool) {
 	for _, caller := range []meta.Caller{gatewaytest.Admin, gatewaytest.User} {
 		c := r.dial(caller)
 		r.store = must(blob.Open(t.Context(), c, ""))
+		began := time.Now()
 		m := r.mountWith(c, 0)
+		if time.Since(began) >= Patience {
+			t.Errorf("the mount of %s waited for the first cell", caller.Name)
+		}
 		r.ok(flock(r.open(m.path("v/lock of "+caller.Name)), unix.LOCK_EX))
 		r.ok(m.write("v/"+caller.Name, "text"))
 		r.holds(m.path("v/root"), "text")

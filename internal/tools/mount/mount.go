@@ -144,7 +144,7 @@ func (fs *filesystem) connect() (server, error) {
 	var served fuse.RawFileSystem = fs
 	if !fs.shared {
 		guard := newParentGuard(fs)
-		_ = guard.moves.catchUp(meta.CellOf(meta.Root)) // if this fails, the first check takes the earlier moves for missed
+		guard.moves.begin()
 		served = guard
 	}
 	if fs.intercept != nil {

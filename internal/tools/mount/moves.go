@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"ledgerline/meta"
 )
@@ -18,6 +19,19 @@ type moveReader struct {
 }
 
 type movePosition struct{ leap, sequence uint64 }
+
+// beginTime is the longest that a first cell which is down delays a mount's start.
+const beginTime = 3 * time.Second
+
+// begin finds the end of the first cell's list. If that fails, the first check takes the earlier moves for missed.
+func (m *moveReader) begin() {
+	ended := make(chan error, 1)
+	go func() { ended <- m.catchUp(meta.CellOf(meta.Root)) }()
+	select {
+	case <-ended:
+	case <-time.After(beginTime):
+	}
+}
 
 // catchUp makes a suspect of each known directory that a cell has moved before this call.
 func (m *moveReader) catchUp(cell int) error {
