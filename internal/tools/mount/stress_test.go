@@ -300,7 +300,6 @@ func (s *stress) hirePublisher(name string) {
 
 // harm refuses some bundles, loses the replies to others, restarts the gateway and collects blobs, until the result is called.
 func (s *stress) harm() (stop func()) {
-	s.ok(s.client.SetTrashPeriod(s.Context(), 0)) // or the trash would spare every blob that a mount still needs
 	fates := rand.New(rand.NewPCG(*stressSeed, 0))
 	s.cell.DecideWithCaches(func(int, []meta.Call) gatewaytest.Fate {
 		return map[int]gatewaytest.Fate{0: gatewaytest.Overloaded, 1: gatewaytest.NoMajority, 2: gatewaytest.Doubted}[fates.IntN(300)]
