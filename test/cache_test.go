@@ -32,6 +32,8 @@ import (
 // Each of cachedFiles is a register, whose value is its size. It has a directory to itself, since a recall ends caching there for a second.
 const (
 	cachedFiles = 8
+	// A file that was missed is read rereads times more. A lease takes two misses close together, and on a slow cell a turn through all the files is too long.
+	rereads = 8
 	// holderProgram is the first argument of a copy of this program that is only to run a caching client.
 	holderProgram = "cache-holder"
 )
@@ -106,11 +108,12 @@ func runHolder(configPath string, gateways []string) error {
 		return err
 	}
 	cache, out := c.Cache(), json.NewEncoder(os.Stdout)
+	file, repeats := 0, 0
 	for turn := 1; ctx.Err() == nil; turn++ {
 		if turn%200 == 0 {
 			_ = out.Encode(writeRegister(ctx, cache, session, 0))
 		}
-		a, hits := access{File: turn % cachedFiles, Began: uptime.Now()}, cache.Counts().Hits
+		a, hits := access{File: file, Began: uptime.Now()}, cache.Counts().Hits
 		// A read that waited for a cell which is cut off would keep the others from showing anything stale.
 		brief, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
 		attr, err := cache.Stat(brief, cachedFile(a.File))
@@ -118,6 +121,17 @@ func runHolder(configPath string, gateways []string) error {
 		if err == nil {
 			a.Value, a.Ended, a.Hit = attr.Size, uptime.Now(), cache.Counts().Hits > hits
 			_ = out.Encode(a)
+		}
+		switch {
+		case err != nil:
+			repeats = 0
+		case repeats > 0:
+			repeats--
+		case !a.Hit:
+			repeats = rereads
+		}
+		if repeats == 0 {
+			file = (file + 1) % cachedFiles
 		}
 		time.Sleep(time.Millisecond)
 	}
@@ -271,7 +285,7 @@ func TestCachingClientsSeeALinearizableHistory(t *testing.T) {
 		r.must(holders[0].Signal(syscall.SIGCONT))
 		holders[1].cut.Unlock()
 		for _, h := range holders {
-			enough := h.reads.Load() + 5*cachedFiles
+			enough := h.reads.Load() + (5+rereads)*cachedFiles
 			r.await("a holder to read again", func(cell.Status) bool { return h.reads.Load() > enough })
 			r.must(h.stop())
 		}
