@@ -2,14 +2,8 @@
 
 package pagecache
 
-import "ledgerline/internal/variant"
-
 // Only on Linux are reads started ahead. Elsewhere they are made one at a time.
 
 func (*file) forbidReadAhead() {}
 
 func (*file) readOrStart([]byte, int64) int { return 0 }
-
-func (*file) openDirect() {}
-
-func (*Reader) start([]variant.Read) {}

@@ -18,21 +18,11 @@ type Reader struct {
 	dir    string
 	reads  atomic.Uint64
 	misses atomic.Uint64
-
-	missShare atomic.Int64
 }
 
 type file struct {
 	*os.File
 	descriptor int
-	direct     *os.File
-}
-
-func (f *file) Close() error {
-	if f.direct != nil {
-		_ = f.direct.Close()
-	}
-	return f.File.Close()
 }
 
 // New returns a reader of the files in a folder.
@@ -52,7 +42,6 @@ func (r *Reader) Open(name string) (variant.File, error) {
 	}
 	f := &file{File: opened, descriptor: int(opened.Fd())}
 	f.forbidReadAhead()
-	f.openDirect()
 	return f, nil
 }
 
@@ -69,9 +58,8 @@ func (r *Reader) Read(batch []variant.Read) error {
 		if len(read.Into) == 0 {
 			return errEmpty
 		}
-		read.Filled = 0
+		read.Filled = read.File.(*file).readOrStart(read.Into, read.Offset)
 	}
-	r.start(batch)
 	// The last to be started tends to end last, so going backward sleeps about once.
 	for i := len(batch) - 1; i >= 0; i-- {
 		err := r.finish(&batch[i])
