@@ -26,7 +26,7 @@ about 200 lines of trusted code that handed pointers to the kernel, and four sys
 ## A second look, for a store of many times the memory
 
 With 200 million files, a store of 18 GiB and 4 GiB for an executor and its cache, a seat made about 47,000 disk reads a second. The reader was its largest cost in every variant:
-0.8 of a core in the first try and 0.15 in the read that waits. Seven other ways were built, and **none was kept**. They are in the commit "pagecache: try seven other ways to read, direct ones among them".
+0.8 of a core in the first try and 0.15 in the read that waits. Seven other ways were built, and **none was kept**. They are in commit 711358e3, where `READER_WAY` chooses one.
 
 All figures are from 4 cores of a busy virtual machine with a shared disk (Linux 7.3, ext4, virtio, mq-deadline). The same run varied by a third or more, so a gain of a tenth would not show.
 
