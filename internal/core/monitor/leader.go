@@ -71,6 +71,8 @@ type leader struct {
 	proposedAt node.Ticks
 	// closedAt is the same moment on the monotonic clock.
 	closedAt time.Duration
+	// lastFull says that the latest round had no room for more.
+	lastFull bool
 	// flushIn is what was left, at the last flush, of the first gap for which requests wait, or 0.
 	flushIn time.Duration
 	// The last round was committed at committedAt, commitTook after its proposal.

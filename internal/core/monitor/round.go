@@ -149,6 +149,7 @@ func (l *leader) fill(round *wire.Round) (reads [][]byte) {
 			Relay: bundle.Relay, Cost: bundle.Cost, Count: bundle.Count,
 		})
 	}
+	l.lastFull = weight >= meta.RoundWeight || size >= maxRoundBytes
 	return reads
 }
 

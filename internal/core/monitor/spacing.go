@@ -36,8 +36,9 @@ func (s spacing) left(since time.Duration, cost uint64) time.Duration {
 }
 
 // spacesRound reports whether the next round must wait. A full one gains nothing by that.
+// What waits is no proof that it will be full, since in an overload the window lets in a little at a time.
 func (l *leader) spacesRound() bool {
-	if l.gate.HasFullRound() {
+	if l.lastFull && l.gate.HasFullRound() {
 		return false
 	}
 	cost := uint64(l.judge.Unsettled().Cost)
