@@ -82,17 +82,22 @@ type Gate struct {
 type bundles struct {
 	fifo[admitted]
 	weight uint64
+	// taken is the weight of all that have left it.
+	taken uint64
 }
 
 type admitted struct {
 	*wire.Bundle
 	number uint64
 	at     node.Ticks
+	// otherBefore is all the weight of the other kind, reads or writes, that was admitted before it.
+	otherBefore uint64
 }
 
 func (q *bundles) take() *wire.Bundle {
 	bundle := q.pop().Bundle
 	q.weight -= uint64(bundle.Cost)
+	q.taken += uint64(bundle.Cost)
 	return bundle
 }
 
@@ -142,7 +147,11 @@ func (g *Gate) queueOf(bundle *wire.Bundle) *bundles {
 func (g *Gate) enqueue(bundle *wire.Bundle) {
 	g.admitted++
 	q := g.queueOf(bundle)
-	q.push(admitted{bundle, g.admitted, g.now})
+	other := &g.reads
+	if q == other {
+		other = &g.writes
+	}
+	q.push(admitted{bundle, g.admitted, g.now, other.taken + other.weight})
 	q.weight += uint64(bundle.Cost)
 }
 
@@ -173,12 +182,13 @@ func (g *Gate) NextWrite(seats Backlogs) *wire.Bundle {
 // NextRead is Next for reads alone.
 func (g *Gate) NextRead(seats Backlogs) *wire.Bundle { return g.nextOf(&g.reads, &g.writes, seats) }
 
-// nextOf lets one kind pass the other only where there is room for both.
+// nextOf lets one kind pass the other only where there is room for those that it passes. To demand room for all of the
+// other kind would have the two take turns, a bundle or two at a time, whenever the queue is long (journal/the-stand-in.md).
 func (g *Gate) nextOf(q, other *bundles, seats Backlogs) *wire.Bundle {
 	if q.empty() {
 		return nil
 	}
-	ahead := other.aheadOf(q)
+	ahead := float64(max(q.first().otherBefore, other.taken) - other.taken)
 	switch {
 	case g.floor.credit <= ahead && g.trails(seats):
 		g.braked = g.braked || ahead == 0

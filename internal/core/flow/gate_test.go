@@ -2,11 +2,13 @@ package flow
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 )
 
 func TestAnOverloadedCellIsKeptBusyWithAShortQueue(t *testing.T) {
@@ -523,6 +525,25 @@ func TestAMachineThatIsPausedAQuarterOfTheTimeIsNotOverItsRating(t *testing.T) {
 		expectNoRefusals(t, c.run(node.Second-paused-1, load(1000)))
 		if c.gate.Waits() {
 			t.Fatal("the cell waits for a liar")
+		}
+	}
+}
+
+// The leader orders writes and places reads at different moments, so each kind must get its share in one go.
+func TestALongQueueOfBothKindsGivesEachItsShareOfTheWindowAtOnce(t *testing.T) {
+	g := NewGate(120_000)
+	const cost = 10
+	for i := range 10 * int(g.room()) / cost {
+		g.Admit(&wire.Bundle{Reads: i%2 == 0, Count: cost, Cost: cost})
+	}
+	for _, next := range []func(Backlogs) *wire.Bundle{g.NextWrite, g.NextRead} {
+		var ordered float64
+		for bundle := next(Backlogs{}); bundle != nil; bundle = next(Backlogs{}) {
+			g.Order(bundle)
+			ordered += cost
+		}
+		if math.Abs(ordered-g.room()/2) > 2*cost {
+			t.Errorf("one kind got %v of a window of %v", ordered, g.room())
 		}
 	}
 }
