@@ -246,3 +246,23 @@ func TestACacheOnlyReadsUnderRules5(t *testing.T) {
 		t.Errorf("%+v", counts)
 	}
 }
+
+func TestAnAdministratorsCacheAnswersNothingThatIsPushedTooDeep(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	ctx, holder, other := t.Context(), join(t, cell, gatewaytest.Admin, ample), join(t, cell, gatewaytest.Admin, ample)
+	deepest := uint64(meta.Root)
+	for range meta.MaxSteps - 1 {
+		deepest = must(other.Do(ctx, &meta.Request{Op: meta.OpMkdir, At: deepest, Path: "d", Mode: 0o755})).Attr.Inode
+	}
+	read := meta.Request{Op: meta.OpStat, At: must(other.MkdirAll(ctx, "a/b", 0o755)).Inode}
+	cache := holder.client.Cache()
+	gatewaytest.Eventually(t, "the directory is cached", func() bool {
+		must(cache.Do(ctx, &read))
+		return cache.Counts().Hits > 0
+	})
+	must(other.Do(ctx, &meta.Request{Op: meta.OpRename, Path: "a", ToAt: deepest, ToPath: "a"}))
+	got := describe(cache.Do(ctx, &read))
+	if want := describe(holder.client.Do(ctx, &read)); got != want || want != meta.Loop.Error() {
+		t.Errorf("the cache says %s, and the cell %s", got, want)
+	}
+}

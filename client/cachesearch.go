@@ -112,15 +112,15 @@ func (s *cacheSearch) locate(at uint64, path string) (d *cachedDirectory, last s
 	return d, last
 }
 
-// start checks the way to a directory too. The cell checks none for an administrator, whose cache so does without those leases.
+// start checks the way to a directory too. An administrator needs no rights there, but a rename on the way can still put it too deep.
 func (s *cacheSearch) start(id directoryID) *cachedDirectory {
 	if id.cell >= len(s.cache.client.cells()) || id.inode != meta.Root && meta.CellOf(id.inode) != id.cell {
 		return nil
 	}
 	first := s.leased(id)
-	for d := first; d != nil && d.inode != meta.Root && !s.cache.client.admin; {
+	for d := first; d != nil && d.inode != meta.Root; {
 		d = s.leased(directoryID{d.cell, d.attr.Parent})
-		if d == nil || !permits(s.user, &d.attr, maySearch) {
+		if d == nil || !s.cache.client.admin && !permits(s.user, &d.attr, maySearch) {
 			return nil
 		}
 	}

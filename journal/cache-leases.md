@@ -18,8 +18,9 @@ Each rule is written five times, so the aim was few of them. None of the other o
 | The holder's own write | It carries the release, and the reply brings a successor with the directory's new attributes. | Releasing first leaves `tar x` and `rm -r` with no cache in just the directory where they work. Exempting the holder would make the invariant false, and so untestable. |
 | `Watched` | Not covered. | `Revoke` and the purge end feeds, and neither may wait. |
 
-An administrator's cache takes no leases above where a request starts, although the design asked for the whole way. The cell checks no permission there for an administrator, and one busy directory near the root would end all caching beneath it.
-The price is that it may answer for a directory that has been pushed too deep to reach.
+An administrator's cache at first took no leases above where a request starts, although the design asked for the whole way. The cell checks no permission there for an administrator, and one busy directory near the root would end all caching beneath it.
+But it then answered for a directory that a rename had pushed too deep to reach (`TestAnAdministratorsCacheAnswersNothingThatIsPushedTooDeep`), so it now leases the whole way too.
+The figures below are from before that, and its cost was not measured.
 
 ## Recoveries and elections
 
