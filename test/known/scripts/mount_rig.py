@@ -127,10 +127,11 @@ class Mount:
 class Relay:
     """Carries a mount's connections to the gateways. Nothing passes while hold() is true."""
 
-    def __init__(self, cell):
+    def __init__(self, cell, folder=None):
+        folder = folder or cell.dir
         self.hold = lambda: False
-        self.config = cell.dir / f"relayed-{id(self)}.toml"
-        self.config.write_text(re.sub(r"127\.0\.0\.1:(\d+)", self.listen, (cell.dir / "client.toml").read_text()))
+        self.config = folder / f"relayed-{id(self)}.toml"
+        self.config.write_text(re.sub(r"127\.0\.0\.1:(\d+)", self.listen, (folder / "client.toml").read_text()))
 
     def listen(self, address):
         listener = socket.create_server(("127.0.0.1", 0))
