@@ -2,6 +2,29 @@
 
 Somebody who wrote none of the product checks it against [the frozen list](../test/blackbox/PROMISES.md). Every run is counted, and none was repeated to get a pass.
 
+## 8 January 2027, commit ee0c0f44
+
+This is a small, partial check. The list gained ten promises, of which four have no outside check. Up to two cells shared six cores of a busy machine.
+It checked 387,991 answers in 56 scenarios and faults, and found one violation. No run lost a confirmed write or gave a stale read. None of 16 ejections in `races` was false.
+
+| Run | Seed | Answers | Violated |
+|---|---|---|---|
+| races | 54989 | 355,256 |  |
+| mounts-two-cells | 425647 | 7,663 |  |
+| clients | 301075 | 319 |  |
+| caches | 1 | 24,753 | `cache-name`, once |
+
+**The violation is open.** As the cell came back from `recover`, a listing through a mount that is not shared gave `ESTALE`, for a directory that never moved.
+The likely cause is that the leap makes the mount take every directory for moved (`suspectAll`). That was read, and not reproduced.
+
+**`caches` says little about the cache so far.** It ended undecided, because no mount answered while it was cut off, and so no answer is known to have come from memory.
+Each mount has one reader, which probably stops at the first directory that has no lease. A reader for each directory should mend that. Its `--selftest` has not been run.
+
+Unit tests confirmed three findings of a review. An administrator's cache answered for a directory that had been pushed too deep, which is mended. F5 and C14b (against CELL6) are open.
+F5's test shows lease time standing still for all of 120 s. The refused writes follow from that by reading. M25d moved from the limits to the wrong answers.
+
+**Not run:** every other run; caches across `admit` or on several cells; and anything on a later commit, so no real cell has run the mended cache.
+
 ## 8 January 2027, commits b0d8cb95, 9fe108db and 1a9b2105
 
 This is a partial check, aimed at what was replaced since the last: reads outside the log, quick elections, hedging, flow control, sleeping watchers and nodes, and logs that are filled ahead.
