@@ -34,6 +34,8 @@ const (
 	cachedFiles = 8
 	// A file that was missed is read rereads times more. A lease takes two misses close together, and on a slow cell a turn through all the files is too long.
 	rereads = 8
+	// A holder writes once in so many reads, which pass through all the files more than twice.
+	writeEvery = 200
 	// holderProgram is the first argument of a copy of this program that is only to run a caching client.
 	holderProgram = "cache-holder"
 )
@@ -86,6 +88,7 @@ func writeRegister(ctx context.Context, cache *client.Cache, s *client.Session, 
 }
 
 // runHolder reads all the files and now and then writes the first, and prints each access, until its input ends.
+// It writes only once it has had a byte of input: a slow holder whose leases were recalled again and again would get no more, and never fill its cache.
 func runHolder(configPath string, gateways []string) error {
 	config, err := client.LoadConfig(configPath)
 	if err != nil {
@@ -94,7 +97,10 @@ func runHolder(configPath string, gateways []string) error {
 	config.Cells[0].Gateways = gateways
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
+	var mayWrite atomic.Bool
 	go func() {
+		_, _ = os.Stdin.Read(make([]byte, 1))
+		mayWrite.Store(true)
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		stop()
 	}()
@@ -110,7 +116,7 @@ func runHolder(configPath string, gateways []string) error {
 	cache, out := c.Cache(), json.NewEncoder(os.Stdout)
 	file, repeats := 0, 0
 	for turn := 1; ctx.Err() == nil; turn++ {
-		if turn%200 == 0 {
+		if turn%writeEvery == 0 && mayWrite.Load() {
 			_ = out.Encode(writeRegister(ctx, cache, session, 0))
 		}
 		a, hits := access{File: file, Began: uptime.Now()}, cache.Counts().Hits
@@ -171,6 +177,7 @@ func (l *accessLog) add(a *access) {
 // cacheHolder is a process that runs runHolder. It reaches the gateways through relays, which pass nothing while cut is locked.
 type cacheHolder struct {
 	*os.Process
+	input       io.Writer
 	cut         sync.RWMutex
 	reads, hits atomic.Int64
 	stop        func() error
@@ -223,6 +230,7 @@ func (r *rig) startHolder(name string, log *accessLog) *cacheHolder {
 	r.must(err)
 	r.must(command.Start())
 	h.Process = command.Process
+	h.input = input
 	var reading sync.WaitGroup
 	reading.Go(func() {
 		var a *access
@@ -274,6 +282,10 @@ func TestCachingClientsSeeALinearizableHistory(t *testing.T) {
 		for _, h := range holders {
 			r.await("a cache to fill", func(cell.Status) bool { return h.hits.Load() > 20*cachedFiles })
 		}
+		for _, h := range holders {
+			_, err = h.input.Write([]byte{0})
+			r.must(err)
+		}
 		r.must(holders[0].Signal(syscall.SIGSTOP))
 		holders[1].cut.Lock()
 		var writing sync.WaitGroup
@@ -285,7 +297,7 @@ func TestCachingClientsSeeALinearizableHistory(t *testing.T) {
 		r.must(holders[0].Signal(syscall.SIGCONT))
 		holders[1].cut.Unlock()
 		for _, h := range holders {
-			enough := h.reads.Load() + (5+rereads)*cachedFiles
+			enough := h.reads.Load() + writeEvery
 			r.await("a holder to read again", func(cell.Status) bool { return h.reads.Load() > enough })
 			r.must(h.stop())
 		}
