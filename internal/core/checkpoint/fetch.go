@@ -95,6 +95,9 @@ func (mgr *Manager) fetch() {
 		}
 		// When even the best source has failed lately, it is this machine that is slow.
 		d := &download{number: number, source: source, patience: fetchTicks + mgr.avoided(source)/2}
+		if mgr.resync != nil && !mgr.resync.copied {
+			d.patience += queueTicks // its parts queue behind the ranges
+		}
 		if number <= f.timedOut {
 			// A source reads all of a checkpoint before it sends any, so no fixed patience would do for every size.
 			d.slack = fetchTicks * node.Ticks(mgr.certificates[number].Size/uint64(mgr.partBytes))

@@ -308,6 +308,7 @@ func (mgr *Manager) Tick() {
 		return
 	}
 	mgr.readOlder()
+	mgr.tickWindows()
 	if mgr.ticks%node.Tenth == 0 {
 		mgr.forget()
 		mgr.considerResync()

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
@@ -93,12 +94,17 @@ func readTally(fs disk.FS) (t tally, err error) {
 // paceTicks is about how far back the pace of a resync is measured.
 const paceTicks = 30 * node.Second
 
+// rampTicks is how long it takes to get up to speed. Until then it does not guess at the time left.
+const rampTicks = 3 * node.Second
+
 // meter follows a resync for its status.
 type meter struct {
 	tally
 	startedAt, advancedAt node.Ticks
 	// The pace is that since the earlier of two readings, which are paceTicks apart.
 	earlier, later reading
+	// inLoad is how long the store has worked on ranges.
+	inLoad time.Duration
 }
 
 type reading struct {
@@ -140,7 +146,7 @@ func (r *resync) progress(now node.Ticks) *wire.Progress {
 		return p
 	}
 	p.Share = min(float64(p.Bytes)/(float64(p.Bytes)+left), 0.99)
-	if lately := p.Bytes - m.earlier.bytes; lately > 0 {
+	if lately := p.Bytes - m.earlier.bytes; lately > 0 && now-m.startedAt > rampTicks {
 		p.SecondsLeft = uint32(min(math.Ceil((now-m.earlier.at).Duration().Seconds()*left/float64(lately)), math.MaxUint32))
 	}
 	return p

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
@@ -12,14 +13,10 @@ import (
 )
 
 const (
-	// A range's size and rangesPerCheckpoint throttle a resync; maxLanes is enough to
-	// keep that many under way.
-	usualRangeBytes     = 6 << 20
-	rangesPerCheckpoint = 8
-	maxLanes            = 32
-	// While rounds wait longer than easyWaitMs it asks for fewer, but always for leastRanges.
-	easyWaitMs  = 16
-	leastRanges = 2
+	usualRangeBytes = 6 << 20
+	// maxLanes bounds the ranges that are under way, and maxLoading those that wait for the store, and so their memory.
+	maxLanes   = 32
+	maxLoading = 8
 	// leadCheckpoints is how far ahead a range is named, for its sources to hear in time.
 	leadCheckpoints = 2
 	rangeTicks      = 5 * node.Second
@@ -43,6 +40,9 @@ type resync struct {
 	askedFor uint64
 	askedAt  node.Ticks
 	loading  int
+	// pace is how many ranges it asks for at one checkpoint.
+	pace    int
+	windows map[string]*window
 	// copied is set once the store is whole. The resync ends when that is durable.
 	copied bool
 	// flushed is set once the store has been told to make it so at once.
@@ -56,6 +56,8 @@ type lane struct {
 	// request is the range under way, if any.
 	request  *wire.RangeRequest
 	deadline node.Ticks
+	// limitBytes is 0 until its next range has been asked for. One that is asked for again is the same range.
+	limitBytes int
 	// sources[0] sends the records, and the others only digests.
 	sources []*source
 	// dropped are the peers that were asked for it, and gave no answer.
@@ -87,7 +89,7 @@ type watermark struct {
 }
 
 func newResync(missing []span, now node.Ticks, resumed bool) *resync {
-	r := &resync{resumed: resumed, meter: newMeter(tally{}, now)}
+	r := &resync{resumed: resumed, pace: mostRanges, windows: map[string]*window{}, meter: newMeter(tally{}, now)}
 	for _, s := range missing {
 		r.lanes = append(r.lanes, &lane{span: s})
 	}
@@ -215,43 +217,48 @@ func (mgr *Manager) askForRanges() {
 	} else if checkpoint <= r.askedFor {
 		return
 	}
-	if mgr.applied < mgr.tornUntil || mgr.applied+rangeLag < mgr.certified || mgr.certified < mgr.logged || r.loading > rangesPerCheckpoint {
+	if mgr.applied < mgr.tornUntil || mgr.applied+rangeLag < mgr.certified || mgr.certified < mgr.logged || r.loading > maxLoading {
 		return
 	}
 	r.askedFor, r.askedAt = max(r.askedFor, checkpoint), mgr.ticks
+	r.followBacklog(mgr.view.Budget)
 	asked := 0
-	for _, l := range r.lanes {
-		if l.request == nil && asked < rangesFor(mgr.view.WaitMs) {
+	// A range in doubt has no choice of sender, so it goes before others fill that one's window.
+	for _, inDoubt := range []bool{true, false} {
+		for _, l := range r.lanes {
+			if l.request != nil || (l.doubt != nil) != inDoubt || asked == r.pace {
+				continue
+			}
 			mgr.askForRange(l, checkpoint)
-			asked++
+			if l.request != nil {
+				asked++
+			}
 		}
 	}
 }
 
 func (mgr *Manager) cellHasStopped() bool { return mgr.ticks-mgr.certifiedAt > node.Second }
 
-// rangesFor gives way to the clients: one range fewer for each millisecond too many.
-func rangesFor(waitMs uint32) int {
-	return max(rangesPerCheckpoint-max(int(waitMs)-easyWaitMs, 0), leastRanges)
-}
-
 func (mgr *Manager) askForRange(l *lane, checkpoint uint64) {
 	if l.doubt == nil {
-		l.sources = mgr.pickSources(mgr.wholePeers(0), wire.SeatCount, "")
+		l.sources = mgr.freeSources(checkpoint)
 	} else {
 		l.doubt.attempts++
 		l.sources = mgr.everySource(l.doubt)
 	}
-	if l.sources == nil {
+	hasRoom := mgr.chooseSender(l, checkpoint)
+	if !hasRoom {
+		l.sources = nil
 		return
 	}
 	l.deadline = mgr.ticks + rangeTicks
 	l.dropped = nil
 	for i, s := range l.sources {
-		request := &wire.RangeRequest{Checkpoint: checkpoint, Start: l.start, End: l.end, LimitBytes: uint32(mgr.rangeBytes), DigestOnly: i > 0}
+		request := &wire.RangeRequest{Checkpoint: checkpoint, Start: l.start, End: l.end, LimitBytes: uint32(l.limitBytes), DigestOnly: i > 0}
 		mgr.env.Send(s.id, &wire.Message{Body: &wire.Message_RangeRequest{RangeRequest: request}})
 		l.request = request
 	}
+	mgr.windowOf(l.sources[0].id).charge(l.request, mgr.ticks)
 	mgr.addWitnesses(l)
 }
 
@@ -274,6 +281,7 @@ func (mgr *Manager) load(l *lane) {
 	r.watermarks = append(r.watermarks, mark)
 	r.loading++
 	var counted tally
+	var took time.Duration
 	mgr.onStore(func() (err error) {
 		records := record.Batch(answer.Records)
 		counted = count(records)
@@ -283,13 +291,18 @@ func (mgr *Manager) load(l *lane) {
 		if err != nil || len(records) == 0 {
 			return err
 		}
-		return mgr.store.Load(records)
+		began := mgr.env.Now()
+		err = mgr.store.Load(records)
+		took = mgr.env.Now() - began
+		return err
 	}, func() {
 		r.meter.advance(counted, mgr.ticks)
+		r.meter.inLoad += took
 		mark.copied = r.meter.tally
 		if r.loading--; r.loading == 0 && len(r.lanes) == 0 {
 			r.copied, mgr.auditAfter = true, mgr.certified
-			mgr.env.Log().Info("store rebuilt", "records", r.meter.All.Records, "bytes", r.meter.All.Bytes, "took", (mgr.ticks - r.meter.startedAt).Duration())
+			mgr.env.Log().Info("store rebuilt", "records", r.meter.All.Records, "bytes", r.meter.All.Bytes, "took", (mgr.ticks - r.meter.startedAt).Duration(),
+				"loading", r.meter.inLoad)
 		}
 	})
 }
@@ -315,7 +328,7 @@ func (r *resync) advance(l *lane, records record.Batch, next []byte) {
 		r.lanes = slices.Delete(r.lanes, i, i+1)
 		return
 	}
-	l.start, l.guessedBytes = next, len(records)
+	l.start, l.guessedBytes, l.limitBytes = next, len(records), 0
 	for _, split := range splitsAfter(records, next) {
 		if len(r.lanes) >= maxLanes || bytes.Compare(split, l.start) <= 0 || !l.endsAfter(split) {
 			return

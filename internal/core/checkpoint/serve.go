@@ -21,11 +21,11 @@ const (
 	// maxLogReads bounds the reads that can delay this executor's own checkpoints.
 	maxLogReads = fetchAhead
 	// Ranges are served at checkpoints up to rangeHorizon ahead, and only by a
-	// store less than rangeLag behind. An active serves fewer at each.
-	rangeHorizon    = 16
-	rangeLag        = 8
-	rangesOnStandby = 6
-	rangesOnActive  = 2
+	// store less than rangeLag behind. One with a backlog serves fewer at each.
+	rangeHorizon      = 16
+	rangeLag          = 8
+	rangesOnStandby   = 8
+	rangesWhenPressed = 2
 )
 
 // server answers peers' requests for checkpoints and ranges.
@@ -65,10 +65,7 @@ func (s *server) charge(peer string, bytes int) bool {
 // acceptRange books a range for its checkpoint, so that no snapshot is ever held.
 func (mgr *Manager) acceptRange(peer *node.Peer, request *wire.RangeRequest) {
 	s := &mgr.server
-	most := rangesOnStandby
-	if mgr.executing && mgr.view.Voting == wire.SeatCount { // an empty seat matters more than an active's ease
-		most = rangesOnActive
-	}
+	most := mgr.rangesServed(mgr.view.Member(mgr.self.ID))
 	// A peer cannot tell the answers to equal requests apart, so to refuse one would refuse them all.
 	isSame := func(order rangeOrder) bool {
 		return order.peer.ID == peer.ID && proto.Equal(order.RangeRequest, request)

@@ -100,6 +100,7 @@ func (mgr *Manager) receiveRange(from *node.Peer, answer *wire.Range) {
 	if mgr.resync == nil {
 		return
 	}
+	mgr.credit(from.ID, answer)
 	for _, l := range mgr.resync.lanes {
 		i := l.awaited(from.ID)
 		if i < 0 || answer.Request.GetCheckpoint() != l.request.Checkpoint || !bytes.Equal(answer.Request.GetStart(), l.start) ||
@@ -304,7 +305,7 @@ func (mgr *Manager) giveUpOnSilent(l *lane) {
 		l.doWithout(s.id)
 	}
 	if l.doubt == nil {
-		l.request, l.sources = nil, nil
+		l.request, l.sources, l.limitBytes = nil, nil, 0
 	}
 }
 
@@ -313,6 +314,7 @@ func (mgr *Manager) abandonRanges(peer string) {
 	if mgr.resync == nil {
 		return
 	}
+	mgr.windowOf(peer).debts = nil
 	for _, l := range mgr.resync.lanes {
 		if l.awaited(peer) >= 0 {
 			mgr.avoid(peer, avoidTicks)

@@ -1,0 +1,185 @@
+package checkpoint
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// A resync goes as fast as its sources, its wire and the seats allow (journal/resync.md).
+const (
+	// A window holds from one part in leastWindowParts of the largest range, up to windowRanges of them.
+	// That and the parts of fetchAhead checkpoints fit in what a link queues before it breaks.
+	leastWindowParts  = 8
+	firstWindowRanges = 2
+	windowRanges      = 7
+	// A window is spread over the checkpoints that pass until a range arrives, or the wire would idle between bursts.
+	spreadCheckpoints = leadCheckpoints + 2
+	// A window grows while records arrive within queueTicks of their source's reaching the checkpoint, and shrinks when they are later.
+	queueTicks = node.Second / 2
+	// A source that has lost a request, as in a resync of its own, never answers it.
+	forgiveTicks = 2 * rangeTicks
+
+	// So many ranges are asked for at each checkpoint: the most, unless work waits for the seats.
+	mostRanges  = 9
+	leastRanges = 2
+	// trailMs is by how much a seat's backlog may be older than the usual round, before it is spared.
+	trailMs = 50
+)
+
+// window bounds the records that one source has been asked for, and has yet to deliver.
+type window struct {
+	bytes int
+	// debts outlast the lanes' interest in them, since the source sends the records all the same. The oldest is first.
+	debts []*debt
+	// heardAt is when the source last answered, or was asked while it owed nothing.
+	heardAt node.Ticks
+}
+
+type debt struct {
+	*wire.RangeRequest
+	// dueAt is when the source was seen to have reached the checkpoint, or 0.
+	dueAt node.Ticks
+}
+
+func (mgr *Manager) windowOf(peer string) *window {
+	if mgr.resync.windows[peer] == nil {
+		mgr.resync.windows[peer] = &window{bytes: firstWindowRanges * mgr.rangeBytes}
+	}
+	return mgr.resync.windows[peer]
+}
+
+func (w *window) hasRoom(checkpoint uint64, bytes int) bool {
+	var owed, owedThen int
+	for _, d := range w.debts {
+		// A cell that has stopped may never reach the later ones.
+		if d.Checkpoint <= checkpoint {
+			owed += int(d.LimitBytes)
+		}
+		if d.Checkpoint == checkpoint {
+			owedThen += int(d.LimitBytes)
+		}
+	}
+	return owed == 0 || owed+bytes <= w.bytes && (owedThen == 0 || owedThen+bytes < w.bytes*9/20)
+}
+
+func (w *window) charge(request *wire.RangeRequest, now node.Ticks) {
+	if len(w.debts) == 0 {
+		w.heardAt = now
+	}
+	w.debts = append(w.debts, &debt{RangeRequest: request})
+}
+
+// credit takes an answer or a refusal off its source's debts. A liar can thus move no window but its own.
+func (mgr *Manager) credit(peer string, answer *wire.Range) {
+	w := mgr.windowOf(peer)
+	i := slices.IndexFunc(w.debts, func(d *debt) bool {
+		return d.Checkpoint == answer.Request.GetCheckpoint() && bytes.Equal(d.Start, answer.Request.GetStart())
+	})
+	if i < 0 || answer.Request.GetDigestOnly() {
+		return
+	}
+	var late node.Ticks
+	if w.debts[i].dueAt != 0 {
+		late = min(mgr.ticks-w.debts[i].dueAt, queueTicks*7/4)
+	}
+	if answer.Statement != nil {
+		w.bytes += int(w.debts[i].LimitBytes) * int(queueTicks-late) / int(queueTicks)
+		w.bytes = min(max(w.bytes, mgr.rangeBytes/leastWindowParts), windowRanges*mgr.rangeBytes)
+	}
+	paid := w.debts[i]
+	w.heardAt = mgr.ticks
+	// Records come in the order of their checkpoints, so the requests for earlier ones were lost.
+	w.debts = slices.DeleteFunc(w.debts, func(d *debt) bool { return d == paid || answer.Statement != nil && d.Checkpoint < paid.Checkpoint })
+}
+
+func (mgr *Manager) tickWindows() {
+	if mgr.resync == nil {
+		return
+	}
+	for _, m := range mgr.view.Members {
+		w := mgr.resync.windows[m.Id]
+		if w == nil {
+			continue
+		}
+		if mgr.ticks-w.heardAt > forgiveTicks {
+			w.debts = nil
+		}
+		for _, d := range w.debts {
+			if d.dueAt == 0 && m.Status.GetApplied() >= d.Checkpoint {
+				d.dueAt = mgr.ticks
+			}
+		}
+	}
+}
+
+// chooseSender puts first the one of a lane's sources that is to send the records, and sizes the range by its window.
+// It reports whether any has room.
+func (mgr *Manager) chooseSender(l *lane, checkpoint uint64) bool {
+	for i, s := range l.sources {
+		// A doubt has chosen its sender, and those that come after one that is avoided are avoided too.
+		if i > 0 && (l.doubt != nil || mgr.avoided(s.id) > 0) {
+			break
+		}
+		w := mgr.windowOf(s.id)
+		limit := cmp.Or(l.limitBytes, min(max(w.bytes/spreadCheckpoints, 1), mgr.rangeBytes))
+		if w.hasRoom(checkpoint, limit) {
+			l.sources[0], l.sources[i] = s, l.sources[0]
+			l.limitBytes = limit
+			return true
+		}
+	}
+	return false
+}
+
+// freeSources is pickSources among those that would not refuse one more range at a checkpoint, or nil if they are
+// fewer than all could give. After a refusal the range would be in doubt, and every copy would have to scan it.
+func (mgr *Manager) freeSources(checkpoint uint64) []*source {
+	peers := mgr.wholePeers(0)
+	isBooked := func(m *wire.Member) bool { return mgr.resync.booked(m.Id, checkpoint) >= mgr.rangesServed(m) }
+	best := mgr.pickSources(peers, wire.SeatCount, "")
+	if !slices.ContainsFunc(peers, func(m *wire.Member) bool { return includes(best, m.Id) && isBooked(m) }) {
+		return best
+	}
+	peers = slices.DeleteFunc(peers, func(m *wire.Member) bool {
+		return isBooked(m) || !includes(best, m.Id) && (mgr.keepsWaiting(m) || mgr.avoided(m.Id) > 0)
+	})
+	free := mgr.pickSources(peers, wire.SeatCount, "")
+	if len(free) != len(best) {
+		return nil
+	}
+	return free
+}
+
+func (r *resync) booked(peer string, checkpoint uint64) (ranges int) {
+	for _, l := range r.lanes {
+		if l.request != nil && l.request.Checkpoint == checkpoint && includes(l.sources, peer) {
+			ranges++
+		}
+	}
+	return ranges
+}
+
+// rangesServed is how many an executor serves at one checkpoint. Its scans take turns with its checkpoints,
+// and share its processors with its rounds. An empty seat matters more than an active's ease.
+func (mgr *Manager) rangesServed(m *wire.Member) int {
+	view := mgr.view
+	backlog := view.GetBudget().GetFull() || m.GetLagMs() > view.GetWaitMs()+trailMs
+	pressed := m.GetChallenges() != 0 || m.GetRole() == wire.Member_ACTIVE && backlog
+	if pressed && view.Voting == wire.SeatCount || m.GetStatus().GetApplied()+rangeLag/2 < view.GetCertified() {
+		return rangesWhenPressed
+	}
+	return rangesOnStandby
+}
+
+// followBacklog sets the number of ranges for the next checkpoint. It goes by the second-fastest seat, so no liar can lower it.
+func (r *resync) followBacklog(budget *wire.Budget) {
+	if budget.GetFull() {
+		r.pace = max(r.pace/2, leastRanges)
+	} else {
+		r.pace = min(r.pace+leastRanges, mostRanges)
+	}
+}

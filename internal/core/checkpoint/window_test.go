@@ -1,0 +1,143 @@
+package checkpoint
+
+import (
+	"slices"
+	"testing"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// wiredBench is a resync without end, whose sources share one wire to it. Only the sizes of their records travel.
+type wiredBench struct {
+	*bench
+	queues map[string][]*transfer
+	// These are the bytes that a lane was still waiting for, and the most that any source has had queued.
+	useful, mostQueued int
+}
+
+type transfer struct {
+	request *wire.RangeRequest
+	left    int
+}
+
+func newWiredBench(peers ...string) *wiredBench {
+	b := &wiredBench{bench: newBench(peers...), queues: map[string][]*transfer{}}
+	var spans []span
+	for i := range uint64(maxLanes) {
+		spans = append(spans, span{numberedKey(backlinkTable, i<<32), numberedKey(backlinkTable, (i+1)<<32)})
+	}
+	b.manager.rangeBytes, b.manager.resync = usualRangeBytes, newResync(spans, 0, false)
+	return b
+}
+
+// run returns the useful bytes a second.
+func (b *wiredBench) run(seconds, bytesPerSecond int) int {
+	mgr, before := b.manager, b.useful
+	for range node.Ticks(seconds) * node.Second {
+		if mgr.ticks++; mgr.ticks%(node.Second/4) == 0 {
+			mgr.certified++
+			mgr.certifiedAt, mgr.view.Certified = mgr.ticks, mgr.certified
+		}
+		for _, m := range mgr.view.Members {
+			m.Status.Applied = mgr.certified
+		}
+		if mgr.logged < mgr.certified && !mgr.resync.holdsAt(mgr.logged) {
+			mgr.logged++
+			mgr.queued, mgr.applied = mgr.logged, mgr.logged
+		}
+		mgr.tickWindows()
+		mgr.stepResync()
+		for _, l := range b.sent {
+			next := &transfer{request: l.GetRangeRequest()}
+			if !next.request.DigestOnly {
+				next.left = int(next.request.LimitBytes)
+			}
+			b.queues[l.to] = append(b.queues[l.to], next)
+		}
+		b.sent = nil
+		b.carry(bytesPerSecond / int(node.Second))
+	}
+	return (b.useful - before) / seconds
+}
+
+// carry shares a tick's bytes among the sources that have something to send.
+func (b *wiredBench) carry(bytes int) {
+	mgr := b.manager
+	var busy []string
+	for _, m := range mgr.view.Members {
+		queued := 0
+		for _, t := range b.queues[m.Id] {
+			if t.request.Checkpoint <= mgr.certified {
+				queued += t.left + 1
+			}
+		}
+		if b.mostQueued = max(b.mostQueued, queued); queued > 0 {
+			busy = append(busy, m.Id)
+		}
+	}
+	for _, id := range busy {
+		q := b.queues[id]
+		for share := bytes / len(busy); len(q) > 0 && q[0].request.Checkpoint <= mgr.certified; q = q[1:] {
+			sent := min(share, q[0].left)
+			share -= sent
+			if q[0].left -= sent; q[0].left > 0 {
+				break
+			}
+			b.answer(id, q[0].request)
+		}
+		b.queues[id] = q
+	}
+}
+
+func (b *wiredBench) answer(from string, request *wire.RangeRequest) {
+	awaits := func(l *lane) bool { return l.request.GetCheckpoint() == request.Checkpoint && l.awaited(from) == 0 }
+	if !request.DigestOnly && slices.ContainsFunc(b.manager.resync.lanes, awaits) {
+		b.useful += int(request.LimitBytes)
+	}
+	answer := &wire.Range{Request: request, Next: numberedKey(backlinkTable, keyNumber(request.Start)+1)}
+	answer.Statement = &wire.Statement{Kind: wire.Statement_RANGE, Number: request.Checkpoint, Subject: request.Subject(), Digests: answer.Digest()}
+	b.manager.receiveRange(&node.Peer{ID: from}, answer)
+}
+
+func TestAResyncFillsItsWireAndBreaksNoLink(t *testing.T) {
+	// A link breaks at 64 MiB, and checkpoints need their part of that.
+	const mayQueue = 64<<20 - fetchAhead*usualRangeBytes/partsPerRange
+	for _, peers := range [][]string{{"a1", "b1", "c1"}, {"a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"}} {
+		for _, wires := range [][]int{{5e6, 120e6}, {120e6, 12e6, 60e6}} {
+			b := newWiredBench(peers...)
+			for _, carries := range wires {
+				b.run(30, carries)
+				got := b.run(20, carries)
+				t.Logf("%d sources, %d MB/s: %d%%, with up to %d MiB queued", len(peers), carries/1e6, 100*got/carries, b.mostQueued>>20)
+				if got < carries*8/10 || b.mostQueued > mayQueue {
+					t.Fail()
+				}
+			}
+		}
+	}
+}
+
+func TestAResyncYieldsToTheSeatsBacklogAndNotToDistance(t *testing.T) {
+	const fast = 2e9
+	b := newWiredBench("a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2")
+	view := b.manager.view
+	view.WaitMs = 200
+	b.run(5, fast)
+	easy := b.run(5, fast)
+	view.Budget = &wire.Budget{Full: true}
+	b.run(2, fast)
+	pressed := b.run(5, fast)
+	if easy < 200e6 || pressed > easy/4 || pressed == 0 {
+		t.Errorf("it copies %d MB/s while rounds take long, and %d while work waits for the seats", easy/1e6, pressed/1e6)
+	}
+}
+
+func TestAResyncThatAdvancesIsNotSaidToWait(t *testing.T) {
+	r := newResync(wholeSpans(), 0, false)
+	r.lanes[0].doubt = &doubt{awaitsFellow: true}
+	r.meter.advance(tally{}, 60*node.Second)
+	if r.awaitsFellow(61*node.Second) || !r.awaitsFellow(65*node.Second) {
+		t.Error("the alarm does not go by when a range was last loaded")
+	}
+}
