@@ -14,9 +14,11 @@ import (
 
 const (
 	usualRangeBytes = 6 << 20
-	// maxLanes bounds the ranges that are under way, and maxLoading those that wait for the store, and so their memory.
-	maxLanes   = 32
-	maxLoading = 8
+	// maxLanes also bounds the ranges that are under way or wait for the store, and so their memory.
+	maxLanes = 40
+	// A long lane hands its far part to mostNewLanes others, of rangesPerLane each.
+	mostNewLanes  = 12
+	rangesPerLane = 3
 	// leadCheckpoints is how far ahead a range is named, for its sources to hear in time.
 	leadCheckpoints = 2
 	rangeTicks      = 5 * node.Second
@@ -217,16 +219,16 @@ func (mgr *Manager) askForRanges() {
 	} else if checkpoint <= r.askedFor {
 		return
 	}
-	if mgr.applied < mgr.tornUntil || mgr.applied+rangeLag < mgr.certified || mgr.certified < mgr.logged || r.loading > maxLoading {
+	if mgr.applied < mgr.tornUntil || mgr.applied+rangeLag < mgr.certified || mgr.certified < mgr.logged {
 		return
 	}
 	r.askedFor, r.askedAt = max(r.askedFor, checkpoint), mgr.ticks
 	r.followBacklog(mgr.view.Budget)
-	asked := 0
+	asked, most := 0, min(r.pace, maxLanes-r.underWay())
 	// A range in doubt has no choice of sender, so it goes before others fill that one's window.
 	for _, inDoubt := range []bool{true, false} {
 		for _, l := range r.lanes {
-			if l.request != nil || (l.doubt != nil) != inDoubt || asked == r.pace {
+			if l.request != nil || (l.doubt != nil) != inDoubt || asked >= most {
 				continue
 			}
 			mgr.askForRange(l, checkpoint)
@@ -235,6 +237,16 @@ func (mgr *Manager) askForRanges() {
 			}
 		}
 	}
+}
+
+func (r *resync) underWay() int {
+	ranges := r.loading
+	for _, l := range r.lanes {
+		if l.request != nil {
+			ranges++
+		}
+	}
+	return ranges
 }
 
 func (mgr *Manager) cellHasStopped() bool { return mgr.ticks-mgr.certifiedAt > node.Second }
@@ -329,7 +341,12 @@ func (r *resync) advance(l *lane, records record.Batch, next []byte) {
 		return
 	}
 	l.start, l.guessedBytes, l.limitBytes = next, len(records), 0
-	for _, split := range splitsAfter(records, next) {
+	// A lane takes a second for each range, so what is left of a short one is copied all at once if lanes are to spare.
+	splits := splitsAfter(records, next, 1)
+	if len(r.lanes) > maxLanes*2/3 || len(splits) >= mostNewLanes && l.endsAfter(splits[mostNewLanes-1]) {
+		splits = splitsAfter(records, next, rangesPerLane)
+	}
+	for _, split := range splits {
 		if len(r.lanes) >= maxLanes || bytes.Compare(split, l.start) <= 0 || !l.endsAfter(split) {
 			return
 		}
@@ -341,17 +358,17 @@ func (r *resync) advance(l *lane, records record.Batch, next []byte) {
 	}
 }
 
-// splitsAfter guesses at keys that lie a few ranges apart, from one range and the key after it.
-func splitsAfter(records record.Batch, next []byte) (splits [][]byte) {
-	const rangesPerLane, mostNew = 3, 6
+// splitsAfter guesses at keys that lie so many ranges apart, from one range and the key after it.
+func splitsAfter(records record.Batch, next []byte, ranges uint64) (splits [][]byte) {
 	first, _, ok := records.Next()
 	if !ok || first.Key[0] != next[0] {
 		return nil
 	}
 	r := rulerFor(records, next)
 	at := r.number(next)
-	stride := rangesPerLane * (at - r.number(first.Key))
-	for len(splits) < mostNew && stride > 0 {
+	stride := ranges * (at - r.number(first.Key))
+	stride -= stride / 32 // or every other lane would end with a sliver
+	for len(splits) < mostNewLanes && stride > 0 {
 		at += stride
 		split := r.key(at)
 		if split == nil {
