@@ -125,12 +125,11 @@ func (m *meter) advance(t tally, now node.Ticks) {
 	}
 }
 
-// progress goes by bytes. The accounts, which are copied first, say how many entries and backlinks there
+// bytesLeft is an estimate. The accounts, which are copied first, say how many entries and backlinks there
 // are, and those are nearly all of most states. Of the other tables it knows only that each lane has some left.
-func (r *resync) progress(now node.Ticks) *wire.Progress {
+func (r *resync) bytesLeft() float64 {
 	const usualEntryBytes, usualBacklinkBytes = 90, 30
 	m := &r.meter
-	p := &wire.Progress{Bytes: m.All.Bytes, Records: m.All.Records}
 	var left, inLanes float64
 	if r.lacks(directoryTable, entryTable) {
 		left += m.Entries.bytesLeft(m.Files, usualEntryBytes)
@@ -141,7 +140,12 @@ func (r *resync) progress(now node.Ticks) *wire.Progress {
 	for _, l := range r.lanes {
 		inLanes += float64(l.guessedBytes)
 	}
-	left = max(left, inLanes)
+	return max(left, inLanes)
+}
+
+func (r *resync) progress(now node.Ticks) *wire.Progress {
+	m, left := &r.meter, r.bytesLeft()
+	p := &wire.Progress{Bytes: m.All.Bytes, Records: m.All.Records}
 	if r.lacks(accountTable, accountTable) || p.Bytes == 0 {
 		return p
 	}

@@ -16,9 +16,9 @@ const (
 	usualRangeBytes = 6 << 20
 	// maxLanes also bounds the ranges that are under way or wait for the store, and so their memory.
 	maxLanes = 40
-	// A long lane hands its far part to mostNewLanes others, of rangesPerLane each.
-	mostNewLanes  = 12
-	rangesPerLane = 3
+	// A lane hands its far part to mostNewLanes others, each of so many ranges.
+	mostNewLanes              = 12
+	shortestLane, longestLane = 2, 64
 	// leadCheckpoints is how far ahead a range is named, for its sources to hear in time.
 	leadCheckpoints = 2
 	rangeTicks      = 5 * node.Second
@@ -341,12 +341,9 @@ func (r *resync) advance(l *lane, records record.Batch, next []byte) {
 		return
 	}
 	l.start, l.guessedBytes, l.limitBytes = next, len(records), 0
-	// A lane takes a second for each range, so what is left of a short one is copied all at once if lanes are to spare.
-	splits := splitsAfter(records, next, 1)
-	if len(r.lanes) > maxLanes*2/3 || len(splits) >= mostNewLanes && l.endsAfter(splits[mostNewLanes-1]) {
-		splits = splitsAfter(records, next, rangesPerLane)
-	}
-	for _, split := range splits {
+	// A lane's last range is half empty, and takes as long as a full one. So lanes are long, until there is too little left for all of them.
+	ranges := min(max(r.bytesLeft()/float64(maxLanes*max(len(records), 1)), shortestLane), longestLane)
+	for _, split := range splitsAfter(records, next, uint64(ranges)) {
 		if len(r.lanes) >= maxLanes || bytes.Compare(split, l.start) <= 0 || !l.endsAfter(split) {
 			return
 		}
