@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -54,6 +55,7 @@ func (l *ledger) Load(records record.Batch) error {
 // hermit is a world in which nobody listens, and jobs are done at once.
 type hermit struct{ node.Env }
 
+func (hermit) Now() time.Duration         { return 0 }
 func (hermit) Send(string, *wire.Message) {}
 func (hermit) Log() *slog.Logger          { return slog.New(slog.DiscardHandler) }
 

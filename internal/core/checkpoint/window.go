@@ -52,6 +52,7 @@ func (mgr *Manager) windowOf(peer string) *window {
 	return mgr.resync.windows[peer]
 }
 
+// hasRoom gives one checkpoint less than half of the window, and a source that owes nothing any range.
 func (w *window) hasRoom(checkpoint uint64, bytes int) bool {
 	var owed, owedThen int
 	for _, d := range w.debts {
