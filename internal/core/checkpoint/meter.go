@@ -95,7 +95,7 @@ func readTally(fs disk.FS) (t tally, err error) {
 const paceTicks = 30 * node.Second
 
 // rampTicks is how long it takes to get up to speed. Until then it does not guess at the time left.
-const rampTicks = 3 * node.Second
+const rampTicks = node.Second
 
 // meter follows a resync for its status.
 type meter struct {
