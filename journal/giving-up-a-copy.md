@@ -20,3 +20,9 @@ A test tries every state of both standard pools, and finds an order accepted exa
 - **With three, no rule can have both.** A liar that stalls its standbys' rebuilds looks exactly like an honest variant with a large store,
   and its last copy must go in one case and stay in the other. So the operator says which it is, with `--distrust`. That is refused while another variant has no copy.
 - **A pool of two copies a variant on three variants** cannot survive with any copy missing. It may rebuild one at a time, which beats never.
+
+**A lost machine does not stand for a lost store.** The rule first tried only whole machines, unless the pool had just one. At commit 0731cc1b, `simulate --more-monitors --seed 444` showed the gap.
+Each of three variants had a machine to itself. The liar had no whole store, and an order took one of variant C's last two, since the loss of their machine would have taken both anyway.
+The other was then corrupted, and the cell stopped with one variant. No write was lost, and the store that the order took was still set aside.
+The rule now tries each single store too. `sim.TestOrdersLeaveEnoughForALiarAndOneLostStore` fails without that, at 6a87a264 as well.
+Such a layout still cannot outlast a liar and the loss of a whole machine, whatever is refused.

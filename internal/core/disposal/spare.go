@@ -1,6 +1,7 @@
 package disposal
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -19,8 +20,8 @@ type Copy struct {
 type Pool []Copy
 
 // CheckSpare says why a copy that may be good must not be given up on an order or
-// for a rotation. It must stay if, with one variant lying and one machine lost, it
-// could be all that keeps two honest variants alive. A copy that is down is held to
+// for a rotation. It must stay if, with one variant lying and one machine or one store lost,
+// it could be all that keeps two honest variants alive. A copy that is down is held to
 // this too, since it may return.
 //
 // A pool can be so small that this holds of a copy even when nothing is amiss. It
@@ -31,13 +32,20 @@ func (p Pool) CheckSpare(id string) error {
 	if len(staying) == len(others) {
 		return nil
 	}
+	// The loss of a machine does not stand for that of each store on it. It would
+	// take this copy too, whereas a neighbour's damaged store would leave it needed.
+	return cmp.Or(p.checkLosses(going, staying, p.diskOf), p.checkLosses(going, staying, folderOf))
+}
+
+// checkLosses tries each liar with each loss. Copies for which diskOf gives one name are lost together.
+func (p Pool) checkLosses(going Copy, staying Pool, diskOf func(Copy) string) error {
 	for _, liar := range p {
 		for _, lost := range p {
-			disk := p.diskOf(lost)
-			left := slices.DeleteFunc(slices.Clone(staying), func(c Copy) bool { return c.Variant == liar.Variant || p.diskOf(c) == disk })
-			helps := going.Variant != liar.Variant && p.diskOf(going) != disk && !left.has(going.Variant)
+			disk := diskOf(lost)
+			left := slices.DeleteFunc(slices.Clone(staying), func(c Copy) bool { return c.Variant == liar.Variant || diskOf(c) == disk })
+			helps := going.Variant != liar.Variant && diskOf(going) != disk && !left.has(going.Variant)
 			if helps && left.variants() < variantsNeeded {
-				return fmt.Errorf("the cell would need %s if variant %s lied and %s were lost; try again when the other copies are back", id, liar.Variant, disk)
+				return fmt.Errorf("the cell would need %s if variant %s lied and %s were lost; try again when the other copies are back", going.ID, liar.Variant, disk)
 			}
 		}
 	}
@@ -70,8 +78,10 @@ func (p Pool) diskOf(c Copy) string {
 	if spread {
 		return "machine " + c.Machine
 	}
-	return "the folder of " + c.ID
+	return folderOf(c)
 }
+
+func folderOf(c Copy) string { return "the folder of " + c.ID }
 
 func (p Pool) has(variant string) bool {
 	return slices.ContainsFunc(p, func(c Copy) bool { return c.Variant == variant })

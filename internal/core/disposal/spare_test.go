@@ -2,6 +2,7 @@ package disposal
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -103,5 +104,21 @@ func TestSmallPoolsCopiesThatAreDownAndASecondDistrust(t *testing.T) {
 		if (err == nil) != test.accepted {
 			t.Errorf("in %v, the answer for %s is: %v", pool, test.going, err)
 		}
+	}
+}
+
+func TestACopyStaysIfItsNeighboursStoreCouldBeTheLast(t *testing.T) {
+	pool := poolOf("ax ax ax by by by cz cz cz")
+	for i := range pool {
+		pool[i].ID += strconv.Itoa(i % 3)
+	}
+	pool[0].Durable = false
+	err := pool.CheckSpare("cz2")
+	if err != nil {
+		t.Errorf("a variant's third copy must stay: %v", err)
+	}
+	err = pool.CheckSpare("ax1")
+	if err == nil || !strings.Contains(err.Error(), "the folder of ax2") {
+		t.Errorf("the answer for one of a variant's last two copies is: %v", err)
 	}
 }
