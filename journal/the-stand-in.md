@@ -7,3 +7,68 @@ If not, what stops it? How long do a seat's replacement, a resync and the openin
 
 One machine of 32 cores cannot say. It can run one variant on 40 million files in 1 GiB. But nine copies take 170 GB of disk,
 and three seats would share one disk's reads. The smallest cluster that answers it has a machine for each executor, three for the monitors and gateways, and one for the generator.
+
+## The set-up
+
+Nine virtual machines of 8 cores each ran one executor, whose warden was in a memory cgroup of 4 GiB. Three of 4 cores ran a monitor and a gateway each, and one of 8 the generator, with 40,000 sessions.
+They were 2 ms apart, through tunnels. **Their hosts withheld up to 3 of an executor's cores and 2.3 of a monitor's**, changing from second to second, so single runs here cannot compare two versions.
+The programs were those with faults, and rotations were off. The workloads were the stock ones without their faults. Each run had 10 s of warm-up, and 12 to 30 s after it unless more is said.
+
+```sh
+ledgerline deploy cluster.toml --dir D
+ledgerline-lab fill W.json --config D/client.toml --state S
+ledgerline-lab run W.json --config D/client.toml --state S --rate 120000 --seed $RANDOM --no-verify --json
+```
+
+As a control, `leases` on a million files answered all 120,000 a second, with medians of 18 and 25 ms and a worst window of 73. So these machines cannot meet 50 ms at any size.
+
+## The answer is no
+
+Thousands answered a second, of 120,000 offered, or 100,000 without skew. The rest were refused. No answer was wrong, and no outcome unknown. The namespace was not read back.
+
+| Code | `leases` | `browse` | No skew | `ingest` | Healthy executors overtaken |
+|---|---|---|---|---|---|
+| The variants partly tuned, and a rating of 336,000 | 69, 90 | 98 | 71 | 94 | 0 |
+| Tuned, and a rating of 128,000 | 90 | | | | 1 |
+| That, with 200 ms of slack in the leader's window, for 50. Not kept. | 90 | | | | 0 |
+| Tuned, with both changes to the leader below | 82 | 50 | 82 | 92 | 1 |
+
+`leases` ran for 100 s at 60,000 a second, and for 150 s at 50,000, with no refusal.
+
+- **No stage was saturated.** At about 90,000 a second a seat's machine used 2.4 to 4.7 cores, and made 34,000 to 67,000 reads a second. Its executing worker was at most 53% busy,
+  its six planning lanes 54%, and its three reading lanes 73%. The leader's loop was 70% busy.
+- The largest item was starting reads through the page cache, at 0.7 to 0.9 of a core. The collector took up to 0.6, with the heap at its limit. [Direct reads](reading-in-batches.md) gained nothing clear.
+- **The cell seems to go at the pace of whichever executor is most starved.** In one run a challenger whose host took 2.3 cores lagged, while the holders' planning lanes were a fifth busy.
+  Once the cell is short of its rating, the budget waits for the slowest holder or challenger, and a challenger starts cold. This is read from the code and the leader's log, and was not isolated.
+
+## What else it showed
+
+| | |
+|---|---|
+| The fill | 270,000 writes a second, in 13 minutes. A copy took 17 to 20 GiB. **Six healthy executors were overtaken**, and three voted again in 0.8 to 2.4 s. |
+| Six kills of an active, under `leases` at 60,000 | No refusal, and a worst window of 137 ms. In the last five, three voted after 148 to 188 ms. The first was not noted. |
+| Opening after a kill, in seconds | `lsm` 2.9 to 4.3, `btree` 3.0 to 6.2, `pagelog` 3.7 to 7.0, `isam` 6.2 to 8.2. After a restart of the whole cell, `isam` was overtaken while it opened. |
+| A resync of `lsm` onto an empty disk | 201.6 million files and 25.2 GB in 133 s, or **1.5 million files a second**. `leases` ran at 50,000 from its 37th second, with a worst window of 116 ms. No link broke. With 40 s to go, `status` said 38. |
+| Memory | Every executor stayed at 1.6 to 1.8 GiB. |
+
+During the fill `deploy` had rated the cell for 336,000, by all its cores. Within the rating nothing waits for the third seat, which probably explains those six. So the default is now at most 128,000. The fill was not repeated.
+
+## Reads and writes took turns
+
+In an overload the leader made up to 1,430 rounds a second, of some 50 calls. It skipped the gap between rounds whenever a full round was *waiting*, though the window let in only a little.
+Spacing them made things far worse, which showed the real fault. One kind could pass the other at the gate only if the window had room for the other's *whole* queue. With a long queue it never had,
+so each round took the one or two writes before the next read. Now there must be room only for those that are passed.
+
+These are thousands answered of 400,000 offered: `leases` on a million files, on one machine of 32 cores, with each pair run alternately.
+
+| Pair | First | Second |
+|---|---|---|
+| Before; spaced rounds alone | 121, 130, 138 | 54, 53, 56 |
+| The gate's change alone; both. The host withheld 30% of the time, and 13% in the last run, which overtook a healthy executor. | 113, 127, 99 | 124, 125, 160 |
+| Before; both | 176, 203, 137 | 205, 202, 207 |
+
+## Drawn workloads
+
+Six draws ran once each on 6a87a264, with 10 million files on one machine of 32 cores, for 40 s. Their worst windows were 51 (seed 13517), 57 (10393), 75 (19609), 147 (17227) and 326 ms (16393), and 300549 had 23,270 refusals.
+None had a false ejection. Three votes took 2.05 s after an active was cut off, and 1.5 s after early timers.
+The lab blamed the cell in 17227. A repeat showed that the lab was wrong: a page may end early after 64 linked files, and it demanded 100 entries.
