@@ -226,9 +226,10 @@ func (mgr *Manager) askForRanges() {
 	r.followBacklog(mgr.view.Budget)
 	asked, most := 0, min(r.pace, maxLanes-r.underWay())
 	// A range in doubt has no choice of sender, so it goes before others fill that one's window.
+	// There are no more of them than any source serves, or the one honest witness might refuse.
 	for _, inDoubt := range []bool{true, false} {
 		for _, l := range r.lanes {
-			if l.request != nil || (l.doubt != nil) != inDoubt || asked >= most {
+			if l.request != nil || (l.doubt != nil) != inDoubt || asked >= most || inDoubt && asked >= rangesWhenPressed {
 				continue
 			}
 			mgr.askForRange(l, checkpoint)
@@ -260,6 +261,9 @@ func (mgr *Manager) askForRange(l *lane, checkpoint uint64) {
 	}
 	hasRoom := mgr.chooseSender(l, checkpoint)
 	if !hasRoom {
+		if l.doubt != nil && l.sources != nil {
+			l.doubt.attempts-- // waiting for the suspect's window must not let it off
+		}
 		l.sources = nil
 		return
 	}
