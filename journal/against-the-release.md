@@ -28,3 +28,14 @@ Offered 450,000 on 2 million files, a cell answered 162,000, 185,000 and 183,000
 Offered 600,000 on a million files, 1557b3e4 answered 178,000, 195,000 and 146,000. The generator then takes 6 cores, so these are no fine steps.
 
 **Next.** A read spends 2.5 ms in its seat and a write 3.6, with a third of the machine idle. A read waits for the round before it, and a round's plan is one call that can outlast the commit. Neither has been traced.
+
+## With the trash and cache leases
+
+`leases` on 10 million files for 30 s, with its faults, alternately on a quiet machine of 32 cores. No run had a refusal, a violation or a false ejection. The worst window is no better than the release's.
+
+| | 95de1ea | db9288dc's cell |
+|---|---|---|
+| Worst window | 40, 25, 39 | 32, 39, 31 |
+| Median read | 10.6, 10.2, 11.3 | 5.3, 4.8, 4.9 |
+| Median write | 10.5, 10.0, 11.1 | 9.5, 8.8, 8.6 |
+| Cores | 21.0, 19.8, 20.5 | 18.4, 17.8, 17.4 |

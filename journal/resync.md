@@ -69,7 +69,7 @@ So the guess that the host needed more workers was wrong, and none was added. It
 |---|---|---|---|
 | Before, two runs | 8.9 s | about 60 MB/s | |
 | Windows and booking, eight runs | 5.6 to 7.2 s | about 85 to 105 | |
-| Short lanes split into single ranges ("checkpoint: split a short lane into single ranges"), eight runs. Ranges were half empty. Removed. | 5.9 to 6.9 s | 83 to 110 | 30.6 s |
+| Short lanes split into single ranges (676da277), eight runs. Ranges were half empty. Removed. | 5.9 to 6.9 s | 83 to 110 | 30.6 s |
 | That, with no turns at a checkpoint for those who copy, four runs. No clear gain, so not kept. | 5.4 to 6.7 s | 95 to 110 | |
 | Lanes sized by what is left, four runs | 5.7 to 6.4 s | 106 to 117 | 24.4 s |
 
@@ -85,6 +85,17 @@ ones a checkpoint. At 6 MiB that would be 1.7 million files a second if the stor
 
 **On a wire of 15 MB/s**, one run each. Before, 38 links broke, and 245 MB of 400 had come after 70 s. Now none broke, and it took 41 s, at 12 MB/s in the middle.
 The first windows used only 57% of a slow wire in the unit test: each was spent on one checkpoint, and the wire idled until the next was due. Spread over several, they use 88% or more.
+
+**At size** it copied 1.5 million files a second ([the stand-in](the-stand-in.md)). It also mends the simulator's evasion seed 253 on 50519018, where two rebuilds in a row took 55 s at the old pace of two ranges.
+
+**An attack on paper** came after that run, and found four things. None has been reproduced, and the two cures have no test of their own.
+
+| Finding | |
+|---|---|
+| Many ranges in doubt at once could be refused by the one honest witness, so that a rotten copy and a liar were believed. | At most two are asked for at a checkpoint. |
+| Attempts that were never sent let a suspect off. | They no longer count. |
+| A liar can queue 16 scans on a seat, where it could 4, until the seat shows a backlog. | Open |
+| With three variants as sources, a liar that claims to lag slows a resync to a quarter, which is the old pace under load. | Open |
 
 ## Progress in bytes
 
