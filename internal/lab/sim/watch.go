@@ -150,7 +150,8 @@ func (o *oracle) ejected(e *wire.Ejection, at time.Duration) {
 	deserved := s.lied
 	switch e.Reason {
 	case wire.Ejection_DEAD:
-		deserved = deserved || slices.ContainsFunc(s.stopped, func(instance uint64) bool { return instance >= e.Instance }) || s.troubled(at, o.w.now) || s.refilling
+		deserved = deserved || slices.ContainsFunc(s.stopped, func(instance uint64) bool { return instance >= e.Instance }) || s.troubled(at, o.w.now) ||
+			s.refilling && (s.running == nil || s.running.instance != e.Instance)
 	case wire.Ejection_LATE, wire.Ejection_SILENT:
 		deserved = deserved || s.troubled(at, o.w.now) || s.refilling
 	case wire.Ejection_DAMAGED:
