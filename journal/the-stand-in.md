@@ -72,3 +72,9 @@ These are thousands answered of 400,000 offered: `leases` on a million files, on
 Six draws ran once each on 6a87a264, with 10 million files on one machine of 32 cores, for 40 s. Their worst windows were 51 (seed 13517), 57 (10393), 75 (19609), 147 (17227) and 326 ms (16393), and 300549 had 23,270 refusals.
 None had a false ejection. Three votes took 2.05 s after an active was cut off, and 1.5 s after early timers.
 The lab blamed the cell in 17227. A repeat showed that the lab was wrong: a page may end early after 64 linked files, and it demanded 100 entries.
+
+## The second question
+
+Which rule or stage holds the cell back while none is saturated: the leader's window, its wait for the slowest executor, or a bound inside the seats?
+Does the fill still overtake healthy executors at the lower default rating? What do 40,000 real connections cost?
+The same cell answers these, with 8 cores for each monitor's machine, so that those are not in doubt.
