@@ -26,7 +26,7 @@ run: build
 demo: build
 	@bin/ledgerline-lab demo
 
-# docs/LAB.md describes these three. TESTS is a pattern of names, and PACKAGES a list such as "./client ./test".
+# docs/developing/LAB.md describes these three. TESTS is a pattern of names, and PACKAGES a list such as "./client ./test".
 # RACE=1 adds the race detector, which needs gcc.
 TESTS ?= .
 SEED ?= 1
@@ -44,7 +44,7 @@ hunt: RACE ?= 1
 hunt:
 	@$(RUN) -hunt $(FOR) $(PACKAGES)
 
-# The tests of the README's known issues, which are expected to fail. BUGS is a pattern of their IDs.
+# The tests of KNOWN_ISSUES.md, which are expected to fail. BUGS is a pattern of their IDs.
 # The long ones need an idle machine, or over five minutes.
 BUGS ?= .*
 known: build
@@ -81,7 +81,7 @@ compare: build
 	go -C peers/etcd build -o ../../bin/ledgerline-compare .
 	bin/ledgerline-compare $(FLAGS)
 
-# One variant's figures, each beside its limit. docs/VARIANTS.md lists the FLAGS.
+# One variant's figures, each beside its limit. docs/developing/VARIANTS.md lists the FLAGS.
 WORKLOAD ?= workloads/ingest.json
 FILES ?= 0
 gate:
@@ -122,7 +122,7 @@ AT_ONCE ?= 3
 mutants:
 	go test ./internal/lab/mutants -count 1 -timeout 0 -v -run 'TestMutants|Applies' -mutants '$(MUTANTS)' -at-once $(AT_ONCE)
 
-# The figure in docs/SECURITY.md, and each package's part of it.
+# The figure in docs/concepts/SECURITY.md, and each package's part of it.
 trusted-lines:
 	@go test ./internal/deptest -count 1 -v -run TestTrustedCodeStaysSmall
 

@@ -1758,7 +1758,7 @@ const (
 // Cell shows and steers the cell itself. All but Status and Lineage is for administrators.
 type CellClient interface {
 	Status(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*CellStatus, error)
-	// Lineage tells this history of the cell from any other, such as a clone's (docs/MOUNT.md).
+	// Lineage tells this history of the cell from any other, such as a clone's (docs/using/MOUNT.md).
 	Lineage(ctx context.Context, in *LineageRequest, opts ...grpc.CallOption) (*LineageReply, error)
 	// Eject restarts an executor, which rejoins the pool with its data.
 	Eject(ctx context.Context, in *ExecutorRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
@@ -1781,7 +1781,7 @@ type CellClient interface {
 	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
 	SwitchRules(ctx context.Context, in *SwitchRulesRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CopyRange and CopyChanges give the raw records that a backup is made of
-	// (docs/BACKUP.md). Executors of two variants have vouched for each reply.
+	// (docs/operating/BACKUP.md). Executors of two variants have vouched for each reply.
 	CopyRange(ctx context.Context, in *CopyRangeRequest, opts ...grpc.CallOption) (*CopyRangeReply, error)
 	CopyChanges(ctx context.Context, in *CopyChangesRequest, opts ...grpc.CallOption) (*CopyChangesReply, error)
 	// PauseWrites cuts a checkpoint, and returns once that is committed. Later writes, but for
@@ -1967,7 +1967,7 @@ func (c *cellClient) ResumeWrites(ctx context.Context, in *Pause, opts ...grpc.C
 // Cell shows and steers the cell itself. All but Status and Lineage is for administrators.
 type CellServer interface {
 	Status(context.Context, *emptypb.Empty) (*CellStatus, error)
-	// Lineage tells this history of the cell from any other, such as a clone's (docs/MOUNT.md).
+	// Lineage tells this history of the cell from any other, such as a clone's (docs/using/MOUNT.md).
 	Lineage(context.Context, *LineageRequest) (*LineageReply, error)
 	// Eject restarts an executor, which rejoins the pool with its data.
 	Eject(context.Context, *ExecutorRequest) (*emptypb.Empty, error)
@@ -1990,7 +1990,7 @@ type CellServer interface {
 	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
 	SwitchRules(context.Context, *SwitchRulesRequest) (*emptypb.Empty, error)
 	// CopyRange and CopyChanges give the raw records that a backup is made of
-	// (docs/BACKUP.md). Executors of two variants have vouched for each reply.
+	// (docs/operating/BACKUP.md). Executors of two variants have vouched for each reply.
 	CopyRange(context.Context, *CopyRangeRequest) (*CopyRangeReply, error)
 	CopyChanges(context.Context, *CopyChangesRequest) (*CopyChangesReply, error)
 	// PauseWrites cuts a checkpoint, and returns once that is committed. Later writes, but for

@@ -20,7 +20,7 @@ So no rule that asks executors can be safe.
 | Always hear both peers | no | yes |
 | That, or a warden's word, or one peer's while the third is demoted | no | only if the restart takes the warden or the disk too, within 2 s of the loss |
 
-The third was built ([ARCHITECTURE.md](../docs/ARCHITECTURE.md#coming-back)). It differs from the design in four places.
+The third was built ([ARCHITECTURE.md](../docs/developing/ARCHITECTURE.md#coming-back)). It differs from the design in four places.
 
 **A demoted monitor is not a Raft learner.** Raft's changes of membership hold once they are applied, and a vouching peer needs the
 demotion to hold from the moment that it is in a log: the model loses an entry if it does not. Any two of three monitors

@@ -9,7 +9,7 @@
 | One follower sent the warden a view of its own making for 3 s. | Every executor was wiped 58 or 59 times. |
 
 **The choice.** A condemned folder is renamed, and deleted later under one rule, which is in
-[ARCHITECTURE.md](../docs/ARCHITECTURE.md#what-may-be-deleted). The rule is a package without I/O, and the simulator's wardens run it.
+[ARCHITECTURE.md](../docs/developing/ARCHITECTURE.md#what-may-be-deleted). The rule is a package without I/O, and the simulator's wardens run it.
 
 **Each monitor's report must prove the whole case by itself.** The first plan took sentences from a majority and
 holding statements from anywhere. But "not sentenced" does not stay true, so two wardens could each count the other's

@@ -1,10 +1,10 @@
 # Benchmarks of earlier commits
 
-Most of these measure code that has since been replaced. [PERFORMANCE.md](../docs/PERFORMANCE.md) has the present figures.
+Most of these measure code that has since been replaced. [PERFORMANCE.md](../docs/concepts/PERFORMANCE.md) has the present figures.
 
 Syncs, TLS, voting, all six standbys and the checking of every answer are on in every figure. Every run is listed, in
 order. "Worst window" is the p99 of the worst 5 seconds, of reads or of writes, counted from the intended send time, with a
-refusal as infinite. [SCALE.md](../docs/SCALE.md) has several cells and 2 billion files; [LAB.md](../docs/LAB.md) explains the tool.
+refusal as infinite. [SCALE.md](../docs/concepts/SCALE.md) has several cells and 2 billion files; [LAB.md](../docs/developing/LAB.md) explains the tool.
 
 ## The second specification, against commit 1d15d76
 
@@ -21,7 +21,7 @@ Everything below this section is of the first specification and its variants. Th
 | Draw 90512 | infinite, 565 | 917,106, 0 | 3.4, 0.21 | 15.3, 17.5 | 28, 123 |
 | Draw 90513 | infinite, infinite | 1,337,178, 817,309 | 42.8, 1.2 | 17.8, 21.2 | 163, 279 |
 
-Commit 1d15d76 also ejected a healthy executor in the last. [The journal](the-second-variants-in-a-cell.md) has the runs that led here, and [VARIANTS.md](../docs/VARIANTS.md) each variant's figures on 100 million files.
+Commit 1d15d76 also ejected a healthy executor in the last. [The journal](the-second-variants-in-a-cell.md) has the runs that led here, and [VARIANTS.md](../docs/developing/VARIANTS.md) each variant's figures on 100 million files.
 
 ## What the safeguards against losing data cost
 

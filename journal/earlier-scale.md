@@ -4,7 +4,7 @@ What Ledgerline did on many machines, and how to size a cluster. Every run of th
 The machines were virtual machines joined by tunnels, 1 ms apart, whose speeds vary by up to a factor of two.
 Each had 4 GiB of memory a core. The tunnels use the machines' own cores: up to a whole one on a busy machine.
 The cells had three variants, without Badger, and the runs predate the rewriting of all their stores ([the journal](earlier-benchmarks.md#large-state) has later ones).
-Syncs, TLS, voting and the checking of answers were on throughout. [LAB.md](../docs/LAB.md) explains the figures.
+Syncs, TLS, voting and the checking of answers were on throughout. [LAB.md](../docs/developing/LAB.md) explains the figures.
 
 | Aim | Result |
 |---|---|

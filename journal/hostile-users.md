@@ -17,7 +17,7 @@ in one order. One user had the bystander refused in 20 attacks, and nine healthy
 |---|---|
 | A shorter queue at the leader | Not built. It would refuse honest load in every pause, and the leader does not know names. |
 | A small window for each user, and no rate | Not built. A stall fills an honest user's window too, and a cheap flood keeps every round busy. |
-| **A rate and a window for each user, in the gateway, while other names are at work** | Chosen. [SECURITY.md](../docs/SECURITY.md#a-users-pace) has the figures. |
+| **A rate and a window for each user, in the gateway, while other names are at work** | Chosen. [SECURITY.md](../docs/concepts/SECURITY.md#a-users-pace) has the figures. |
 | A fixed rate for all users together | Not built. After an election honest users' queues stand too, and would never drain. |
 | **A shared rate for the users whose queues stand, which grows until a holder lags** | Added, after a hundred names had five holders overtaken. The leader's brake does not hold keepalives, or a load that is within the rating by its count. |
 

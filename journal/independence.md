@@ -21,7 +21,7 @@ run the suite against the model while they worked, and so converged on its readi
   differs; a wrong *idea* about when such a hint is stale could be shared.
 - By accident, the Pebble variant's author saw the titles of two other variants' commits, after the store was written,
   and the Badger variant's second author saw two lines of the bbolt variant in a search.
-- The host, the request decoder, the Go runtime and the specification are common ([SECURITY](../docs/SECURITY.md)).
+- The host, the request decoder, the Go runtime and the specification are common ([SECURITY](../docs/concepts/SECURITY.md)).
 
 ## A likeness that is still there
 

@@ -1,6 +1,6 @@
 # A second reader's checks
 
-Somebody who wrote none of the code listed the promises anew ([PROMISES.md](../docs/PROMISES.md)), reviewed the
+Somebody who wrote none of the code listed the promises anew ([PROMISES.md](../docs/concepts/PROMISES.md)), reviewed the
 changes that authors had made to their own fault tests, and read the voter, the monitor, the host and the logs as an
 attacker who owns one variant and any number of clients. Runs were on a shared, busy machine.
 
@@ -461,7 +461,7 @@ The three earlier changes to the check were right, but two gave away more than t
 
 | Change | Verdict |
 |---|---|
-| The forging follower is restarted | Right, since [a monitor that lies may stop the cell](../docs/SECURITY.md). But it was restarted at once, and whether or not it led. A stricter form leaves it for 20 s, and restarts it only if it leads. That passes: it led, and nothing was deleted. |
+| The forging follower is restarted | Right, since [a monitor that lies may stop the cell](../docs/concepts/SECURITY.md). But it was restarted at once, and whether or not it led. A stricter form leaves it for 20 s, and restarts it only if it leads. That passes: it led, and nothing was deleted. |
 | A machine that missed an import may delete stores | Right, but it allowed any deletion there, for ever. The rule above replaces it. |
 | The check waits for a dead volume | Right. The seed that met it was later cut from 70 s to 30 s in the set, but it passes at 70 s on both commits. |
 
@@ -504,7 +504,7 @@ Changes that are not listed are as strict as before, or stricter.
 | The model lets an operator empty a second seat if the entry has any seating | **Too wide; narrowed.** Sending a challenger back counted as one. |
 | The storms excuse an executor that is cut from a gateway for over 300 ms, and the scripted hold of 1.5 s became 300 ms | The rule changed, but nothing then showed that such a seat survives under 2 s. **That case is back.** |
 | The oracle excuses a stranded store that is still being rebuilt | Changed after a seed failed, and right: that store held one checkpoint and had never been current. Still stricter than at 01824be. |
-| Admission's test no longer demands that the room for a successor ends after 30 s | **Looser, with the rule.** A liar can now hold an overloaded cell's heaviest names to 70%, or 35%, for good. [SECURITY.md](../docs/SECURITY.md) says so. The old bound could be evaded by catching up for a moment, so it was not restored. |
+| Admission's test no longer demands that the room for a successor ends after 30 s | **Looser, with the rule.** A liar can now hold an overloaded cell's heaviest names to 70%, or 35%, for good. [SECURITY.md](../docs/concepts/SECURITY.md) says so. The old bound could be evaded by catching up for a moment, so it was not restored. |
 | The tests on separate wardens call `ExcuseEjections` | Not listed, and as strict: an observed cell always excused them. |
 | Orders to rebuild that are now refused, the rules' version in tests, and the lab's wait for a killed node's threads | Right. |
 
@@ -527,9 +527,9 @@ folder were not read, since that code is closed to all but its author. The confo
 | `TestRecoverFromOneStandbyOnTheOperatorsWord` waits for the copy to execute, not to be seated (2a9909c) | Yes. Nobody is seated on one variant's word, so that wait could not end. | Stricter: no seat may be filled before `trust`, and the copy must be seated after it. |
 | The backup's damage cases, for the new records (cb640e3) | The records changed. | Yes. 22 cases became 35, and 15 against the converter. |
 | The upgrade test converts a store for real, and `corrupt_state` draws files by backlink (e0ace66) | It had become too weak. | Stricter. The change of rules is still made in the host, and not in a variant. |
-| The oracle excuses an executor that alone cannot reach a half-cut gateway (3485f04) | Yes. Changed after a seed failed, but one cut link was excused already, and a scripted test demands this very ejection. | Yes, but for that case, which needs two other executors still linked and lasts 3 s. A healthy holder does lose its seat there, and [PROMISES.md](../docs/PROMISES.md) says so. |
+| The oracle excuses an executor that alone cannot reach a half-cut gateway (3485f04) | Yes. Changed after a seed failed, but one cut link was excused already, and a scripted test demands this very ejection. | Yes, but for that case, which needs two other executors still linked and lasts 3 s. A healthy holder does lose its seat there, and [PROMISES.md](../docs/concepts/PROMISES.md) says so. |
 | A simulated client does not return at once to a gateway that timed out (4cb748e) | Yes. Changed after two seeds failed, but no request had reached a working gateway, and the library moves on too. | Yes. The 7 s and the seeds stay. Schedules differ after such a time-out, so those two seeds passing proves little. |
-| Admission's tests of room become tests of the brake (815226b) | The policy changed. | Stricter for honest seats. **Looser for a liar, by design:** a quarter of the rating for 13 s, and a quarter of its pace for good in a cell that cannot do its rating ([SECURITY.md](../docs/SECURITY.md)). A liar that crawls was let off the later demand altogether; **that is back**, after 100 s. |
+| Admission's tests of room become tests of the brake (815226b) | The policy changed. | Stricter for honest seats. **Looser for a liar, by design:** a quarter of the rating for 13 s, and a quarter of its pace for good in a cell that cannot do its rating ([SECURITY.md](../docs/concepts/SECURITY.md)). A liar that crawls was let off the later demand altogether; **that is back**, after 100 s. |
 | A mark of 0 is a debt (815226b) | The excuse served the last release. | Stricter. |
 | The floods of the shedding tests come from an administrator (df7ad8d) | Yes. A user's flood no longer reaches the leader. | Yes. |
 | The page cache allows unaligned reads (f80396d) | The interface changed. | Yes. Their bytes are checked. |
@@ -602,6 +602,6 @@ The four failures stand:
 1. **A healthy holder was overtaken with no fault at all**, while the lab filled the tree at 73,000 files a second in a cell rated at 48,000. It kept its data, and three voted again after 2.1 s.
 2. A holder was overtaken 6 to 7 s after its machine's disk was wiped and its power cut, while it was still resyncing. That was deserved, but lies outside the judge's 6 s.
 3. **Lease time gained 60 ms on true time**, just after an election. No file was seen to settle early. The likely cause is that the stamp makes up for a stall of the leader while it is gaining its lead.
-   If so, a longer stall could still settle a file up to half a second early, and [VAULTS.md](../docs/VAULTS.md#limits) says so.
+   If so, a longer stall could still settle a file up to half a second early, and [VAULTS.md](../docs/using/VAULTS.md#limits) says so.
 
 The check does not try the mount, several cells, four or five monitors, upgrades, holds, fcntl ranges, quotas for names, hostile clients, the rated load, or a state larger than memory.

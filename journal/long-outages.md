@@ -25,7 +25,7 @@ being the least explained by their faults. The longest took 23 s, under faults t
 | One monitor had a fault, and another was demoted or waited to be admitted | 9 | 9 | 82 | 117 |
 | There was a leader, and a seat did not vote | 6 | 20 | 26 | 70 |
 
-The fourth row is the [price of three monitors](../docs/DEPLOYMENT.md#monitors), and `--machines` aims its faults at that case. A monitor whose disk has
+The fourth row is the [price of three monitors](../docs/operating/DEPLOYMENT.md#monitors), and `--machines` aims its faults at that case. A monitor whose disk has
 stopped failing can also wait up to 2 s more for its warden's next try.
 
 ## The slow start

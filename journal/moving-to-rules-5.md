@@ -24,7 +24,7 @@ The directory with a held file's *second* link could still be renamed, after `re
 
 ## What the switch changes for operators
 
-[VERSIONS.md](../docs/VERSIONS.md#rules-5) lists the holes that it closes. In daily work:
+[VERSIONS.md](../docs/developing/VERSIONS.md) lists the holes that it closes. In daily work:
 
 - It is made for each cell, and cannot be undone. Both releases call themselves 0.3.0, so go by `outdated` in `status --json`, and by the offer of the switch.
 - Run `retain --repeat /` afterwards. Each locked file gets a new version, and feeds show its retention again, and a hold `ledgerline-repeat` that is placed and lifted. If the run is interrupted, that hold may stay: run it again.

@@ -23,7 +23,7 @@ The first variants and all that served rules 1 to 3 were deleted, which took som
 ## What it costs
 
 - **Writes must stop** from the start of the export until the new cell is up, or they are left behind. That time grows with the state, and has not been measured on a large one.
-- **Sessions, handles, leases and retry records are lost**, as in any restore, and the new cluster has new keys. [BACKUP.md](../docs/BACKUP.md) says what else a conversion drops.
+- **Sessions, handles, leases and retry records are lost**, as in any restore, and the new cluster has new keys. [BACKUP.md](../docs/operating/BACKUP.md) says what else a conversion drops.
 - **There must be disk** for the old stores, the backup and the new stores at once.
 - **A write to the new cell is not in the old one.** There is no way back that keeps it.
 - **The upgrade test lost its real predecessor.** It had crossed rules 1 to 3 in the variants themselves, and changed bbolt's manifest. With one version of the rules, its next release

@@ -1,7 +1,7 @@
 # What sent a new reader back and forth
 
 A reader who had written none of the code followed one write, one lease expiry and one ejection through it, with
-[the architecture](../docs/ARCHITECTURE.md) for a guide. The variants were left closed.
+[the architecture](../docs/developing/ARCHITECTURE.md) for a guide. The variants were left closed.
 
 | What sent me back | What I did |
 |---|---|

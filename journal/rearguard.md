@@ -23,7 +23,7 @@ This is the first design. [A later section](#every-round-without-a-third-matchin
 | include one that gave the outvoted executor's very answer, and the rest can no longer end the dissent | A tie. Writes are refused, no store is deleted, and the log is kept from before the round. |
 | are too few after 30 s, or one differs in another way | An alarm. The outvoted store stays, and so does that of a replayer that differed. All else goes on. |
 
-An operator ends the last two with `recover`, which executes the log again on the sound stores, or with `rebuild --distrust` ([OPERATIONS.md](../docs/OPERATIONS.md#an-unresolved-dissent)).
+An operator ends the last two with `recover`, which executes the log again on the sound stores, or with `rebuild --distrust` ([OPERATIONS.md](../docs/operating/OPERATIONS.md#an-unresolved-dissent)).
 
 ## Invariants
 
@@ -63,7 +63,7 @@ The audit of suspects stays whole, since a disputed read cannot be replayed: the
 
 ## What remains
 
-- The first wrong answers, which are a limit ([PROMISES.md](../docs/PROMISES.md)). A recovery executes those writes again, and may give them other results than their clients saw.
+- The first wrong answers, which are a limit ([PROMISES.md](../docs/concepts/PROMISES.md)). A recovery executes those writes again, and may give them other results than their clients saw.
 - A false write that no third variant can vote on or replay stops no later write (L3d, see below).
 - During a tie reads go on, from the certified history.
 

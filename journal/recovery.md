@@ -70,7 +70,7 @@ lost its disk, long after it was stale.
 
 Commit 31d10c8 ran on four virtual machines of four cores: three for the cell, and one for the administrator and the clients. Power
 cuts dropped what had not been synced. The load was `ledgerline-lab faults --config`, at 5,000 operations a second, and it ran through each
-outage. Each step was done once, as [RECOVERY.md](../docs/RECOVERY.md) and [BACKUP.md](../docs/BACKUP.md) give it. The machines' network and processors
+outage. Each step was done once, as [RECOVERY.md](../docs/operating/RECOVERY.md) and [BACKUP.md](../docs/operating/BACKUP.md) give it. The machines' network and processors
 vary, and the state was small, so the times say little.
 
 | Step | What was seen |
@@ -89,7 +89,7 @@ vary, and the state was small, so the times say little.
 
 Commit 01824be ran on five virtual machines of four cores, with five monitors, and a sixth for the administrator and the clients. A client created
 about 30,000 files a second, renamed, removed or changed the mode of some, and recorded each answer. Three times, all five machines lost their power under
-that load, and then every monitor's folder and all executors' folders but two were removed. The steps were those of [RECOVERY.md](../docs/RECOVERY.md), with
+that load, and then every monitor's folder and all executors' folders but two were removed. The steps were those of [RECOVERY.md](../docs/operating/RECOVERY.md), with
 `--accept-loss`. Afterwards every recorded name was read back, and compared by inode and mode. Each case ran once.
 
 | What was left | The other three machines | Names read back | Wrong | Whole after |

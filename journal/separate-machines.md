@@ -9,7 +9,7 @@ It printed "0 false" beside a false ejection. It could do no faults there at all
 | Plans that name their victims in advance | Most faults are meant for a role, such as the leader, and roles move. |
 | A second judge that reads the nodes' logs | It would drift from the one that judges a local cell. |
 
-**The choice.** Every machine plays its part of one fixed plan, and logs what it did ([LAB.md](../docs/LAB.md#separate-machines)). Each draws a
+**The choice.** Every machine plays its part of one fixed plan, and logs what it did ([LAB.md](../docs/developing/LAB.md#separate-machines)). Each draws a
 victim from the status 300 ms ahead, by the plan's seed. The load records every status, and `judge` replays those and the logs through the code of a local run.
 Three labs on one clock measured its offset from the cell's wall time within 17 ms of each other, against the 100 ms that are allowed.
 

@@ -9,7 +9,7 @@
 | Deliver rounds that only the followers have synced | Raft's library applies only saved entries, and it does nothing for a cut. |
 | Monitors compare their disks and links, and the leader hands over to a better one | Chosen. Raft's transfer takes two round trips and nothing of the leader's disk. |
 
-[The architecture](../docs/ARCHITECTURE.md#who-leads) has the rule. Nearly all of the gap is the time to be sure, which is two constants in package `fitness`.
+[The architecture](../docs/developing/ARCHITECTURE.md#who-leads) has the rule. Nearly all of the gap is the time to be sure, which is two constants in package `fitness`.
 
 | Fault of the leader | Longest gap in replies, three times each at 10,000 operations a second on a shared machine |
 |---|---|
@@ -57,4 +57,4 @@ a gap of 2 s. Both causes were bundles that waited their full 2 s, after which a
   now relies on a link again only once that has brought a reply.
 - At the cut, the leader stepped down with bundles in hand, and no successor's view came to say so. They are now given up 0.3 s after its first refusal.
 
-Eight runs then had no refusal, and no gap over 70 ms after the return. The first cause fits the 4,534 refusals and the waits of 2 s in [the run on six machines](../docs/SCALE.md), which was not repeated.
+Eight runs then had no refusal, and no gap over 70 ms after the return. The first cause fits the 4,534 refusals and the waits of 2 s in [the run on six machines](../docs/concepts/SCALE.md), which was not repeated.

@@ -1,6 +1,6 @@
 # The second variants in a whole cell
 
-**The problem.** Each variant passed its suite and was measured alone, by [the gate](../docs/VARIANTS.md). The first whole cell on one machine of 32 cores then answered
+**The problem.** Each variant passed its suite and was measured alone, by [the gate](../docs/developing/VARIANTS.md). The first whole cell on one machine of 32 cores then answered
 33,000 to 41,000 operations a second of the stock workloads, where the first variants had held 120,000. The gate has a disk to itself and no standbys, so it had hidden what nine executors cost together.
 
 ## What was found, in order

@@ -1,7 +1,7 @@
 # What remains
 
-This page lists the known gaps of the second judge and specification, with what has not been tried. The README's [known issues](../README.md#known-issues) list the bugs that have a test,
-and [PROMISES.md](../docs/PROMISES.md) has the limits that are accepted.
+This page lists the known gaps of the second judge and specification, with what has not been tried. The [known issues](../KNOWN_ISSUES.md) list the bugs that have a test,
+and [PROMISES.md](../docs/concepts/PROMISES.md) has the limits that are accepted.
 
 ## Keeping the cell serving
 

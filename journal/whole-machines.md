@@ -5,7 +5,7 @@ twenty years on with a liar and one machine's clock. Our random faults had found
 one machine, while `deploy` puts a monitor, a gateway and three executors on one disk and one clock.
 
 **The choice.** Both the lab and the simulator now fail machines as wholes, in the places that `deploy` gives the nodes
-([LAB.md](../docs/LAB.md#whole-machines)).
+([LAB.md](../docs/developing/LAB.md#whole-machines)).
 
 | Question | Choice | Why not otherwise |
 |---|---|---|

@@ -1,6 +1,6 @@
 // Package test holds the tests on real processes. Each starts a cell of its own
 // from the builds with faults, and keeps a checked load and the checker running
-// on it. docs/PROMISES.md says which promise each test is for.
+// on it. docs/concepts/PROMISES.md says which promise each test is for.
 //
 // The short forms must pass on a small, busy machine, so they only log the
 // times that the promises limit. With -soak the tests repeat their faults under

@@ -16,7 +16,7 @@ import (
 	"ledgerline/meta"
 )
 
-// These tests are about monitors that come back (docs/ARCHITECTURE.md).
+// These tests are about monitors that come back (docs/developing/ARCHITECTURE.md).
 
 // A write is confirmed by a liar and by the seat that shares a monitor's disk, while the other
 // monitor and the third seat are cut off. Then only the leader, which is away, knows of it.

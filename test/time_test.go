@@ -168,7 +168,7 @@ func TestACellThatWasOffForDaysDatesNothingByItsOldTime(t *testing.T) {
 	}
 }
 
-// docs/PROMISES.md: "One bad clock can neither stop wall time nor push it ahead", and "Leases and sessions do expire."
+// docs/concepts/PROMISES.md: "One bad clock can neither stop wall time nor push it ahead", and "Leases and sessions do expire."
 // One follower is away, and the clock of the other stands still.
 func TestOneStoppedClockOfTwoStopsNoTime(t *testing.T) { expectTimeToPassBesideAClock(t, 0) }
 

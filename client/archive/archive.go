@@ -1,5 +1,5 @@
 // Package archive does an archive's daily work on whole trees: it searches, measures, deposits, fetches and
-// verifies them. docs/ARCHIVE.md describes the commands that are made of it.
+// verifies them. docs/using/ARCHIVE.md describes the commands that are made of it.
 package archive
 
 import (

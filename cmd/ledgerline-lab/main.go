@@ -1,5 +1,5 @@
 // Command ledgerline-lab loads a cell, does faults to it, and checks its answers.
-// docs/LAB.md is its manual. Each command is one file, which adds it to root in
+// docs/developing/LAB.md is its manual. Each command is one file, which adds it to root in
 // its init function.
 package main
 

@@ -22,7 +22,7 @@ by two variants. If there are several cells, their writes wait briefly at that m
 FILE appears, or is replaced, only once it is complete.
 
 The contents of files are not in it: copy the blob store too. A mark in the store
-keeps them from collection until "ledgerline store release". See docs/BACKUP.md.`,
+keeps them from collection until "ledgerline store release". See docs/operating/BACKUP.md.`,
 		Args: cobra.ExactArgs(1),
 	}
 	o.addScratch(cmd, "FILE's")

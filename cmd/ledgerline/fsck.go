@@ -120,7 +120,7 @@ func printReports(out *printer, reports []backup.Report) error {
 		problems += r.Problems
 	}
 	if problems > 0 {
-		return fmt.Errorf("the tree has %d problems; docs/BACKUP.md says what to do", problems)
+		return fmt.Errorf("the tree has %d problems; docs/operating/BACKUP.md says what to do", problems)
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ import (
 	"ledgerline/internal/tools/mount/mounttest"
 )
 
-// documentedLockTTL is how long docs/MOUNT.md says that a silent mount's locks last.
+// documentedLockTTL is how long docs/using/MOUNT.md says that a silent mount's locks last.
 const documentedLockTTL = 15 * time.Second
 
 // TestLocksOnARealCell has real mounts take locks, and kills or pauses nodes and mounts meanwhile.

@@ -49,7 +49,7 @@ For a deployment, stop the warden on every machine, and then:
   here:             ledgerline recover --dir DEPLOYMENT *.gathered
   on each machine:  ledgerline recover install --machine DIR --data DIR CELL.recovered
 
-Then start the cluster as usual. See docs/RECOVERY.md.`,
+Then start the cluster as usual. See docs/operating/RECOVERY.md.`,
 		GroupID: operatorGroup,
 		Args:    cobra.ArbitraryArgs,
 	}

@@ -117,7 +117,7 @@ func TestTheOutsideCheckerUsesOnlyTheAPI(t *testing.T) {
 
 // TestVariantsShareNoModule covers any library that a variant may come to use, such as a storage engine.
 func TestVariantsShareNoModule(t *testing.T) {
-	// docs/SECURITY.md names these. cpuid only tells other libraries which instructions the processor has.
+	// docs/concepts/SECURITY.md names these. cpuid only tells other libraries which instructions the processor has.
 	common := append(strings.Fields(everyNode), "ledgerline", "github.com/klauspost/cpuid/v2")
 	user := map[string]string{}
 	for _, p := range list(t) {

@@ -14,7 +14,7 @@ import (
 )
 
 // A module that trusted code links is trusted too. Whoever adds one here should
-// have read it, and must name it in docs/SECURITY.md.
+// have read it, and must name it in docs/concepts/SECURITY.md.
 const (
 	// everyNode is what the executors' host links, and so what all variants share.
 	everyNode = `
@@ -48,7 +48,7 @@ func TestTrustedCodeLinksOnlyPinnedModules(t *testing.T) {
 }
 
 // maxTrustedLines leaves room for ordinary work. It is there to catch an import that brings a whole
-// subsystem with it. Whoever raises it should renew the figure in docs/SECURITY.md.
+// subsystem with it. Whoever raises it should renew the figure in docs/concepts/SECURITY.md.
 const maxTrustedLines = 48_000
 
 // TestTrustedCodeStaysSmall counts every line of ours, but for generated ones, that the compiler

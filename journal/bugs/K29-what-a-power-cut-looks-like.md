@@ -15,7 +15,7 @@ Whatever a rule does in one, it does in the other. Executors are no way out: a w
 
 ## K29
 
-Take t while C is demoted, and roll back A and B. [DEPLOYMENT](../../docs/DEPLOYMENT.md#monitors) promises that three monitors serve with "one away, and then any restart, power cut or lost disk among the others".
+Take t while C is demoted, and roll back A and B. [DEPLOYMENT](../../docs/operating/DEPLOYMENT.md#monitors) promises that three monitors serve with "one away, and then any restart, power cut or lost disk among the others".
 That makes the cell serve after Cut, and so after Rollback, against "nothing is answered from a log that may be stale".
 
 **The attempt.** We let a marker count only if its holder is itself admitted, so that one of the two must have kept its memory or its warden's. That is three lines in `joiner.answer`.
@@ -26,7 +26,7 @@ We took it back. It breaks a promise inside the fault model, for a history with 
 ## O2b
 
 Take t while B and C have the same log, and roll back B alone. Now A is the one away, with the only copy of the later writes. Here the cell does wait, and its alarm asks whether a disk was rolled back.
-[OPERATIONS](../../docs/OPERATIONS.md#noleader) promises that after Cut it serves once an operator has said no. The same word in Rollback is false, and nothing at hand can show that.
+[OPERATIONS](../../docs/operating/OPERATIONS.md#noleader) promises that after Cut it serves once an operator has said no. The same word in Rollback is false, and nothing at hand can show that.
 To refuse it always would leave `recover`, which reads the same disks, and loses the same writes on the word `--accept-loss`. `admit_after` is that word given beforehand, and is off unless it is set.
 
 ## O11

@@ -23,7 +23,7 @@ Damage to several bytes that spells another version, or that leaves text while a
 
 ## Cost
 
-Nothing on the disk changes. A later format must keep the file and give its name a checksum: a bare `2.4` cannot be told from a damaged `2.3`. [VERSIONS.md](../../docs/VERSIONS.md#changing-a-format) says so.
+Nothing on the disk changes. A later format must keep the file and give its name a checksum: a bare `2.4` cannot be told from a damaged `2.3`. [VERSIONS.md](../../docs/developing/VERSIONS.md#changing-a-format) says so.
 
 ## Test
 

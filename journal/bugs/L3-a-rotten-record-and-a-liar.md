@@ -11,7 +11,7 @@ The judge believed the first two claims of different variants that agreed, in a 
 
 ## Fix
 
-One rule now decides what stores hold ([ARCHITECTURE.md](../../docs/ARCHITECTURE.md#when-copies-differ)). It waits only for the copies that
+One rule now decides what stores hold ([ARCHITECTURE.md](../../docs/developing/ARCHITECTURE.md#when-copies-differ)). It waits only for the copies that
 could change the verdict, so a liar that has dissented gains no time by keeping another copy silent.
 
 A complaint that shows everybody's answers still condemns. Otherwise a source that lies in ranges and is true in audits would never be ejected.

@@ -49,7 +49,7 @@ The reproductions of R18, M1 and M10 pass. By reading: the former release's `col
 at different rounds may name a reign differently, which only spares. A history in which only older mounts have saved leaves no sign, like one that has saved nothing, and so does a restored cluster after `store set --incomplete`.
 
 A real cell of the former release was upgraded, rolled back and upgraded again, with saves and a collection at each step, and nothing was lost. **Open (R18f):** while it was rolled back, its mount
-gave `EIO` for the newer file, against [the rule for upgrades](../../docs/VERSIONS.md) (`TestTheLastReleaseCanReadWhatThisOneSaves`). To name no reign until the switch would keep all those blobs from being collected.
+gave `EIO` for the newer file, against [the rule for upgrades](../../docs/developing/VERSIONS.md) (`TestTheLastReleaseCanReadWhatThisOneSaves`). To name no reign until the switch would keep all those blobs from being collected.
 
 ## A restored cluster that left no trace
 

@@ -23,7 +23,7 @@ The command barred one serial number, and checked it against nothing. A new cell
 
 A cell that is added waits for the first one, once. Its layout has `added`, which a warden of the last release refuses, so upgrade before adding a cell.
 There is a new protocol between gateways on the clients' port, a field in certificates, two in an order and three in `RevokeRequest`. A revocation takes two or more calls in each cell.
-The list may hold 40,000 entries, or about 2 MB. A name or a serial number needs the authority's folder. [SECURITY.md](../../docs/SECURITY.md#not-covered) has the limits that are left.
+The list may hold 40,000 entries, or about 2 MB. A name or a serial number needs the authority's folder. [SECURITY.md](../../docs/concepts/SECURITY.md#not-covered) has the limits that are left.
 A backup has no revocations, and needs none: an import makes a new authority, which accepts no old certificate.
 
 ## Test

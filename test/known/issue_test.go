@@ -9,29 +9,28 @@ import (
 	"testing"
 )
 
-func TestTheReadmeAndTheListNameTheSameTests(t *testing.T) {
+func TestTheDocumentAndTheListNameTheSameTests(t *testing.T) {
 	issues, err := parse(list)
 	if err != nil {
 		t.Fatal(err)
 	}
-	readme, err := os.ReadFile("../../README.md")
+	document, err := os.ReadFile("../../KNOWN_ISSUES.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	promises, err := os.ReadFile("../../docs/PROMISES.md")
+	promises, err := os.ReadFile("../../docs/concepts/PROMISES.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
 	for _, i := range issues {
-		if i.isLimit && !strings.Contains(string(readme)+string(promises), "`"+i.name+"`") {
-			t.Errorf("neither the README nor docs/PROMISES.md names %s of the limit %s", i.name, i.bug)
+		if i.isLimit && !strings.Contains(string(document)+string(promises), "`"+i.name+"`") {
+			t.Errorf("neither KNOWN_ISSUES.md nor docs/concepts/PROMISES.md names %s of the limit %s", i.name, i.bug)
 		}
-		if !i.isLimit && !strings.Contains(section, "`"+i.name+"`") {
-			t.Errorf("the README's known issues lack %s of %s", i.name, i.bug)
+		if !i.isLimit && !strings.Contains(string(document), "`"+i.name+"`") {
+			t.Errorf("KNOWN_ISSUES.md lacks %s of %s", i.name, i.bug)
 		}
 	}
-	for _, named := range regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(section, -1) {
+	for _, named := range regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(string(document), -1) {
 		if !slices.ContainsFunc(issues, func(i issue) bool { return i.name == named[1] }) {
 			t.Errorf("issues.txt lacks %s", named[1])
 		}

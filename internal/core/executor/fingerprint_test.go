@@ -20,7 +20,7 @@ import (
 
 // fingerprints pin all that two executors must compute alike under each version of the
 // rules. Once a version is released its line never changes: an executor that differed
-// would be judged a liar during an upgrade. docs/VERSIONS.md says what to do instead.
+// would be judged a liar during an upgrade. docs/developing/VERSIONS.md says what to do instead.
 var fingerprints = map[meta.Rules]string{
 	5: "2b56b12ee4727f73f93895b9",
 	6: "cc27480fcfb265f03160ca45",

@@ -8,7 +8,7 @@ import (
 )
 
 // This file is what the leader leaves with the executors, under its signature,
-// so that a log can be made anew from their folders (docs/RECOVERY.md).
+// so that a log can be made anew from their folders (docs/operating/RECOVERY.md).
 
 // signDelivery returns a copy of a round's delivery that bears this monitor's signature, and no contents yet.
 func (l *leader) signDelivery(round *pastRound) *wire.Delivery {

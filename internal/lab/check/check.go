@@ -1,4 +1,4 @@
-// Package check holds a cell to its promises (docs/PROMISES.md) from a client's
+// Package check holds a cell to its promises (docs/concepts/PROMISES.md) from a client's
 // place. It was written from those and the specification, and shares no logic
 // with the service.
 //

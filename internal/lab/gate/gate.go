@@ -1,6 +1,6 @@
 // Package gate measures a variant against the figures that every one must reach, since the slowest sets
 // the pace whenever a seat is out. It fills a store, and offers it a workload with the lab's generator,
-// which checks every answer. docs/VARIANTS.md says how to run it and how each figure is taken.
+// which checks every answer. docs/developing/VARIANTS.md says how to run it and how each figure is taken.
 package gate
 
 import (

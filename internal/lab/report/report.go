@@ -1,5 +1,5 @@
 // Package report measures the waits of a load and writes up a run of the lab, as
-// JSON, as text, and as a page with plots. docs/LAB.md explains every field.
+// JSON, as text, and as a page with plots. docs/developing/LAB.md explains every field.
 package report
 
 import (

@@ -24,7 +24,7 @@ import (
 // Rule names something that must always hold.
 type Rule string
 
-// The rules. P1 to P5 are the promises of docs/PROMISES.md.
+// The rules. P1 to P5 are the promises of docs/concepts/PROMISES.md.
 const (
 	Durable      Rule = "P1: a confirmed write is logged twice and never undone"
 	Voted        Rule = "P2: a reply is what two variants agreed on, and right"

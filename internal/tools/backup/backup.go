@@ -1,5 +1,5 @@
 // Package backup copies a live cluster into a file, checks a tree, and prepares a
-// new cluster from a file, all in bounded memory (docs/BACKUP.md).
+// new cluster from a file, all in bounded memory (docs/operating/BACKUP.md).
 //
 // It runs in the administrator's command, and never in a node. A copy is made
 // as a resync is: of ranges, each as of its own checkpoint, and of the changes of

@@ -4,7 +4,7 @@
 // one request and the mount keeps no tree. What it does keep is the contents of
 // open files: a scratch copy each, stored as a whole when the file is closed or
 // synced. A file that another client saves meanwhile gets a further node ID
-// (see view). docs/MOUNT.md says what users may rely on.
+// (see view). docs/using/MOUNT.md says what users may rely on.
 package mount
 
 import (

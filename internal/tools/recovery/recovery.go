@@ -1,5 +1,5 @@
 // Package recovery makes a cell's log anew from its executors' folders, when the
-// monitors have lost theirs (docs/RECOVERY.md).
+// monitors have lost theirs (docs/operating/RECOVERY.md).
 //
 // Gather reads one machine's folders, all but the stores. Decide turns what was
 // gathered into a Plan, and has no effects. Install puts the plan's Log on a machine.
