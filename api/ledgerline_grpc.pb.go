@@ -1758,7 +1758,7 @@ const (
 // Cell shows and steers the cell itself. All but Status and Lineage is for administrators.
 type CellClient interface {
 	Status(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*CellStatus, error)
-	// Lineage tells this history of the cell from any other, such as a clone's (docs/using/MOUNT.md).
+	// Lineage tells this history of the cell from any other, such as a clone's (docs/developing/CONTENTS.md).
 	Lineage(ctx context.Context, in *LineageRequest, opts ...grpc.CallOption) (*LineageReply, error)
 	// Eject restarts an executor, which rejoins the pool with its data.
 	Eject(ctx context.Context, in *ExecutorRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
@@ -1967,7 +1967,7 @@ func (c *cellClient) ResumeWrites(ctx context.Context, in *Pause, opts ...grpc.C
 // Cell shows and steers the cell itself. All but Status and Lineage is for administrators.
 type CellServer interface {
 	Status(context.Context, *emptypb.Empty) (*CellStatus, error)
-	// Lineage tells this history of the cell from any other, such as a clone's (docs/using/MOUNT.md).
+	// Lineage tells this history of the cell from any other, such as a clone's (docs/developing/CONTENTS.md).
 	Lineage(context.Context, *LineageRequest) (*LineageReply, error)
 	// Eject restarts an executor, which rejoins the pool with its data.
 	Eject(context.Context, *ExecutorRequest) (*emptypb.Empty, error)

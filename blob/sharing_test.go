@@ -184,7 +184,7 @@ func TestAFoldersOwnerAndRootReadEachOthersBlobs(t *testing.T) {
 	a.holds(hers, "hers")
 }
 
-// The policy is the one that docs/using/MOUNT.md gives for users' keys.
+// The policy is the one that docs/operating/STORE.md gives for users' keys.
 func TestABucketShowsNoContentsAndNeedsNoRightToDestroy(t *testing.T) {
 	objects := s3mem.New()
 	must(0, objects.CreateBucket("archive"))

@@ -2,7 +2,7 @@
 //
 // A blob is one version of one file, and never changes. It is stored durably
 // before the metadata points at it, and checked against the voted digest before
-// any of it is read, so the store need not be trusted. docs/using/MOUNT.md has the
+// any of it is read, so the store need not be trusted. docs/developing/CONTENTS.md has the
 // layout, and the argument that collection is safe.
 package blob
 

@@ -65,7 +65,7 @@ func advise(err error) error {
 	case errors.Is(err, blob.ErrClosed):
 		return fmt.Errorf("%w; wait for `ledgerline store set`, or run it again if it was interrupted", err)
 	case errors.Is(err, blob.ErrOtherFounding):
-		return fmt.Errorf("%w; start the cluster on its latest data, or if that is lost, see The store in docs/using/MOUNT.md", err)
+		return fmt.Errorf("%w; start the cluster on its latest data, or if that is lost, see docs/operating/STORE.md", err)
 	case errors.Is(err, client.ErrUnreachable) && strings.Contains(err.Error(), "tls: bad certificate"):
 		return fmt.Errorf("%w; the gateway refuses this certificate, which may be revoked; ask for a new one", err)
 	case errors.Is(err, client.ErrUnreachable):

@@ -6,7 +6,7 @@ import (
 	"strconv"
 )
 
-// Parts are those of CLUSTER/XX/INODE-VERSION-RANDOM[-ERA][+KEY], which docs/using/MOUNT.md explains.
+// Parts are those of CLUSTER/XX/INODE-VERSION-RANDOM[-ERA][+KEY], which docs/developing/CONTENTS.md explains.
 type Parts struct {
 	Cluster string
 	// Inode is the one file that may point at the blob, and Version the one version of it that the blob may replace.
