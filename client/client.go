@@ -8,7 +8,7 @@
 // # Cells
 //
 // A cluster of several cells is one tree. Each top-level directory lives in one
-// cell, and the client finds it (docs/operating/DEPLOYMENT.md). The numbers of inodes and
+// cell, and the client finds it (docs/operating/CELLS.md). The numbers of inodes and
 // leases are unique in the cluster. A rename or link from one cell to another
 // fails with meta.CrossVolume.
 //

@@ -9,7 +9,7 @@ import (
 	"ledgerline/meta"
 )
 
-// DEPLOYMENT.md: making a volume "is a forward and then a plain Mkdir: a client that dies in
+// CELLS.md: making a volume "is a forward and then a plain Mkdir: a client that dies in
 // between leaves the name free". TestAMakerThatDiesLeavesNothingWrong asks only administrators.
 func TestAMakerThatDiesLeavesTheNameFreeForOthers(t *testing.T) {
 	ctx, cells := t.Context(), gatewaytest.Start(t, 1).Grow(1)

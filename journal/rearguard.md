@@ -23,7 +23,7 @@ This is the first design. [A later section](#every-round-without-a-third-matchin
 | include one that gave the outvoted executor's very answer, and the rest can no longer end the dissent | A tie. Writes are refused, no store is deleted, and the log is kept from before the round. |
 | are too few after 30 s, or one differs in another way | An alarm. The outvoted store stays, and so does that of a replayer that differed. All else goes on. |
 
-An operator ends the last two with `recover`, which executes the log again on the sound stores, or with `rebuild --distrust` ([OPERATIONS.md](../docs/operating/OPERATIONS.md#an-unresolved-dissent)).
+An operator ends the last two with `recover`, which executes the log again on the sound stores, or with `rebuild --distrust` ([ALERTS.md](../docs/operating/ALERTS.md#an-unresolved-dissent)).
 
 ## Invariants
 

@@ -1,4 +1,4 @@
-# docs/operating/OPERATIONS.md has a section for each alert, under its name.
+# docs/operating/ALERTS.md has a section for each alert, under its name.
 #
 # Every gateway that hears the leader reports the whole cell, so the rules take one
 # value a cell. None rests on an executor's own metrics, which a liar could forge.

@@ -12,7 +12,7 @@ import (
 	"ledgerline/meta"
 )
 
-// DEPLOYMENT.md: "A client's copy of the map may be of any age", and "A cell that is down stops only its own volumes".
+// CELLS.md: "A client's copy of the map may be of any age", and "A cell that is down stops only its own volumes".
 func TestACellThatIsDownStopsOnlyItsOwnVolumes(t *testing.T) {
 	c := startIdleCluster(t, "--cells", "2", "--gateways", "1")
 	config, network := c.behind(c.admin, 0)

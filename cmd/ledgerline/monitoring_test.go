@@ -21,7 +21,7 @@ import (
 
 const (
 	alertsPath = "../../monitoring/alerts.yml"
-	guidePath  = "../../docs/operating/OPERATIONS.md"
+	guidePath  = "../../docs/operating/ALERTS.md"
 )
 
 // TestWatchingARealCell runs the examples, and then looks for their traces in the metrics and the console.

@@ -22,7 +22,7 @@ and one lost machine. If you know that this variant is the one that lies, say so
 
 While an alarm says that the executor's dissent is unresolved, --distrust does one thing
 only: it accepts the history that outvoted the executor, and gives up the store that
-dissented. That store may be the sound one, so read docs/operating/OPERATIONS.md first.`,
+dissented. That store may be the sound one, so read docs/operating/ALERTS.md first.`,
 	}
 	// This gains the rebuilding of a lying variant's last copy, which is no gain that was measured. It is off because no program can
 	// tell that from an honest variant's last copy. Turn it on when the evidence shows which variant lies (journal/giving-up-a-copy.md).

@@ -26,7 +26,7 @@ We took it back. It breaks a promise inside the fault model, for a history with 
 ## O2b
 
 Take t while B and C have the same log, and roll back B alone. Now A is the one away, with the only copy of the later writes. Here the cell does wait, and its alarm asks whether a disk was rolled back.
-[OPERATIONS](../../docs/operating/OPERATIONS.md#noleader) promises that after Cut it serves once an operator has said no. The same word in Rollback is false, and nothing at hand can show that.
+[OPERATIONS](../../docs/operating/ALERTS.md#noleader) promises that after Cut it serves once an operator has said no. The same word in Rollback is false, and nothing at hand can show that.
 To refuse it always would leave `recover`, which reads the same disks, and loses the same writes on the word `--accept-loss`. `admit_after` is that word given beforehand, and is off unless it is set.
 
 ## O11

@@ -318,7 +318,7 @@ func (c *Certifier) dissentAlarms() (alarms []string) {
 		if !d.Outvoted() {
 			event = fmt.Sprintf("agreed from round %d on without %s", d.Round, cmp.Or(d.Executor, "a third seat"))
 		}
-		alarms = append(alarms, fmt.Sprintf("the dissent of %s is unresolved: %s %s, and %s: see docs/operating/OPERATIONS.md",
+		alarms = append(alarms, fmt.Sprintf("the dissent of %s is unresolved: %s %s, and %s: see docs/operating/ALERTS.md",
 			d.Dissenters()[0], cmp.Or(strings.Join(d.Witnesses, " and "), "two seats"), event, describeReplays(d)))
 	}
 	return alarms

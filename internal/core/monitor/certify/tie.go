@@ -90,7 +90,7 @@ func (c *Certifier) sides(tie *wire.Tie) string {
 
 func (c *Certifier) tieAlarms() (alarms []string) {
 	for _, tie := range c.state.Ties {
-		alarms = append(alarms, fmt.Sprintf("the copies differ and no answer prevails (%s), so no store is deleted: find the damaged ones as docs/operating/OPERATIONS.md says, and `ledgerline rebuild` them", c.sides(tie)))
+		alarms = append(alarms, fmt.Sprintf("the copies differ and no answer prevails (%s), so no store is deleted: find the damaged ones as docs/operating/ALERTS.md says, and `ledgerline rebuild` them", c.sides(tie)))
 	}
 	a := &c.audits
 	if a.dispute != nil && c.judge.Now()-a.disputedAt < disputeTicks && c.stands(a.dispute) {

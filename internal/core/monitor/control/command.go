@@ -129,7 +129,7 @@ func (c *Control) rebuildOnOrder(executor string, distrusted bool) error {
 	}
 	if c.state.Frozen(executor) {
 		return fmt.Errorf("%s may hold records that the other copies have lost: wait for the replays, and if an alarm "+
-			"then says that a dissent is unresolved, choose a side as docs/operating/OPERATIONS.md says", executor)
+			"then says that a dissent is unresolved, choose a side as docs/operating/ALERTS.md says", executor)
 	}
 	err := cmp.Or(c.Judge.CheckGivingUp(executor, distrusted), c.Seating.CheckReplaceable(executor))
 	if err != nil {

@@ -100,7 +100,7 @@ func (c *Control) alarmsRaised() (raised []string) {
 		raise(c.Judge.Present(executor.ID) && c.census.Of(executor.ID).Status.AwaitsFellow,
 			"the resync of %s waits for another copy of %s, since too few copies vouch for the records: bring that back, or name a copy to trust", executor.ID, executor.Variant)
 		raise(c.Judge.Present(executor.ID) && c.census.Of(executor.ID).Status.OffChain,
-			"%s holds a round that contradicts the log, and may be right: keep its folder, and read docs/operating/OPERATIONS.md before you rebuild it", executor.ID)
+			"%s holds a round that contradicts the log, and may be right: keep its folder, and read docs/operating/ALERTS.md before you rebuild it", executor.ID)
 	}
 	return raised
 }
