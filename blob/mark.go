@@ -92,7 +92,7 @@ func (s *Store) BeginMark(ctx context.Context, backup string) (Mark, error) {
 // FinishMark narrows a mark to the locators that each visits, which are those of the backup with a digest.
 // It fails if the mark has not held throughout.
 func (s *Store) FinishMark(ctx context.Context, m Mark, digest string, each func(visit func(locator string)) error) error {
-	list, err := newScratch()
+	list, err := NewScratch()
 	if err != nil {
 		return err
 	}

@@ -144,7 +144,7 @@ func (s *Store) Confirm(ctx context.Context, file *meta.Attr) error {
 // been checked against its digest. A file with no digest holds only zeros.
 // Contents that the file has left behind since may be gone.
 func (s *Store) Fetch(ctx context.Context, file *meta.Attr) (*os.File, error) {
-	scratch, err := newScratch()
+	scratch, err := NewScratch()
 	if err != nil {
 		return nil, err
 	}
@@ -174,8 +174,8 @@ func (s *Store) FetchTo(ctx context.Context, to *os.File, file *meta.Attr, meter
 	return nil
 }
 
-// newScratch returns an empty file with no name.
-func newScratch() (*os.File, error) {
+// NewScratch returns an empty file with no name, in the temporary folder.
+func NewScratch() (*os.File, error) {
 	scratch, err := os.CreateTemp("", "ledgerline-")
 	if err != nil {
 		return nil, err
@@ -228,7 +228,7 @@ func (s *Store) PutCopy(ctx context.Context, file *meta.Attr, source client.Cont
 	if !fs.ValidPath(o.name) {
 		return client.Content{}, fmt.Errorf("%w: the locator is no relative path beneath %s", meta.Invalid, s.where)
 	}
-	scratch, err := newScratch()
+	scratch, err := NewScratch()
 	if err != nil {
 		return client.Content{}, err
 	}

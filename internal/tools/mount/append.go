@@ -22,7 +22,7 @@ func (h *handle) isAppend(in *fuse.WriteIn, d *draft) (bool, error) {
 	e := h.node.edits
 	offset := int64(in.Offset)
 	forView, forHandle := h.mayBeEnd(in.Offset)
-	atOthersEnd := offset == d.size && !e.whole && d.size == int64(e.base.Size)+e.appended
+	atOthersEnd := offset == d.size && e.EndsWithBase(d.size)
 	if offset < d.size && !forView || offset == d.size && !atOthersEnd {
 		return false, nil
 	}
@@ -31,7 +31,7 @@ func (h *handle) isAppend(in *fuse.WriteIn, d *draft) (bool, error) {
 	case call.known:
 		return call.appends(), nil
 	case atOthersEnd:
-		e.mayAppend = true
+		e.MayAppend()
 	case forHandle:
 		return false, syscall.ESTALE
 	}

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"ledgerline/internal/tools/mount/contents"
 	"ledgerline/meta"
 )
 
@@ -102,7 +102,7 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 			count, err = fs.writeAt(h.view, d, data, offset)
 		}
 		displaced = start != offset
-		return effect{changed: extent{start, start + int64(count)}, end: in.Offset + uint64(count), displaced: displaced}, err
+		return effect{changed: contents.Extent{Start: start, End: start + int64(count)}, end: in.Offset + uint64(count), displaced: displaced}, err
 	})
 	if err != nil {
 		fs.breakOffDeposit(h, err)
@@ -120,10 +120,10 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	n, v := h.node, h.view
 	n.work.Lock()
 	defer n.work.Unlock()
-	pages := extent{offset, offset + int64(len(data))}
-	err := fs.editLocked(h, uint64(pages.end), func(n *node, d *draft) (effect, error) {
+	pages := contents.Extent{Start: offset, End: offset + int64(len(data))}
+	err := fs.editLocked(h, uint64(pages.End), func(n *node, d *draft) (effect, error) {
 		if !h.view.mayWriteBack(pages) {
-			return effect{}, errConflict
+			return effect{}, contents.ErrConflict
 		}
 		count, err := fs.writeAt(h.view, d, data, offset)
 		if err == nil && count < len(data) {
@@ -144,53 +144,47 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 
 // mayWriteBack reports whether some pages were read from what the scratch copy still has there. A mapping
 // writes whole pages, and so would otherwise put back what somebody else has replaced. It needs the work lock.
-func (v *view) mayWriteBack(pages extent) bool {
-	return !v.isOutdated(pages) || v.left != nil && v.left.copy != nil && checkSame(v.left.copy, v.node.scratch, pages) == nil
+func (v *view) mayWriteBack(pages contents.Extent) bool {
+	return !v.isOutdated(pages) || v.left != nil && v.left.copy != nil && contents.CheckSame(v.left.copy, v.node.scratch, pages) == nil
 }
 
 // writeAt changes nothing if it fails, and returns a short count if only a part had room.
 func (fs *filesystem) writeAt(v *view, d *draft, data []byte, offset int64) (int, error) {
 	n := v.node
-	err := fs.prepare(v, extent{offset, offset + int64(len(data))})
+	err := fs.prepare(v, contents.Extent{Start: offset, End: offset + int64(len(data))})
 	if err != nil {
 		return 0, err
 	}
-	count, err := writeOnce(n.scratch, data, offset)
+	count, err := n.scratch.WriteOnce(data, offset)
 	if err != nil {
 		return 0, err
 	}
-	written := extent{offset, offset + int64(count)}
-	n.edits.overwrite(d.size, written)
-	d.size = max(d.size, written.end)
+	written := contents.Extent{Start: offset, End: offset + int64(count)}
+	n.edits.Overwrite(d.size, written)
+	d.size = max(d.size, written.End)
 	d.blank = false
 	return count, nil
 }
 
 // prepare comes before some bytes of the draft are changed through a view.
-func (fs *filesystem) prepare(v *view, changed extent) error {
+func (fs *filesystem) prepare(v *view, changed contents.Extent) error {
 	err := fs.checkSeen(v, changed)
 	if err != nil {
 		return err
 	}
-	return v.node.edits.prepare(v.node.scratch, changed)
+	return v.node.edits.Prepare(v.node.scratch, changed)
 }
 
 // appendTo ignores the kernel's idea of the end, which may be older than the open.
 func appendTo(n *node, d *draft, data []byte) (int, error) {
-	count, err := writeOnce(n.scratch, data, d.size)
+	count, err := n.scratch.WriteOnce(data, d.size)
 	if err != nil {
 		return 0, err
 	}
 	d.size += int64(count)
 	d.blank = false
-	n.edits.appended += int64(count)
+	n.edits.Append(int64(count))
 	return count, nil
-}
-
-// writeOnce is unlike os.File.WriteAt, which may fail after it has written a part.
-func writeOnce(file *os.File, data []byte, offset int64) (int, error) {
-	count, err := unix.Pwrite(int(file.Fd()), data, offset)
-	return count, os.NewSyscallError("writing to the scratch copy", err)
 }
 
 // Fallocate reserves room in the scratch copy, but not in the store.
@@ -198,22 +192,22 @@ func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	end := in.Offset + in.Length
 	h := fs.handles.get(in.Fh)
 	return fs.status(fs.edit(h, end, func(n *node, d *draft) (effect, error) {
-		var zeroed extent
+		var zeroed contents.Extent
 		if in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
-			zeroed = extent{int64(in.Offset), min(int64(end), d.size)}
+			zeroed = contents.Extent{Start: int64(in.Offset), End: min(int64(end), d.size)}
 		}
 		err := fs.prepare(h.view, zeroed)
 		if err != nil {
 			return effect{}, err
 		}
-		err = unix.Fallocate(int(n.scratch.Fd()), in.Mode, int64(in.Offset), int64(in.Length))
+		err = n.scratch.Allocate(in.Mode, int64(in.Offset), int64(in.Length))
 		if err == syscall.EOPNOTSUPP || err == syscall.EINVAL {
 			return effect{}, err
 		}
-		n.edits.overwrite(d.size, zeroed)
+		n.edits.Overwrite(d.size, zeroed)
 		if err != nil {
 			// It may have got part of the way. Growth can be taken back, and zeros cannot.
-			if n.scratch.Truncate(d.size) != nil || zeroed.start < zeroed.end {
+			if n.scratch.Truncate(d.size) != nil || zeroed.Start < zeroed.End {
 				return effect{}, fmt.Errorf("allocating in inode %d: %v", n.inode, err)
 			}
 			return effect{}, err
@@ -222,7 +216,7 @@ func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 			return effect{changed: zeroed}, nil
 		}
 		if int64(end) > d.size {
-			n.edits.resize(d.size, int64(end))
+			n.edits.Resize(d.size, int64(end))
 			d.size = int64(end)
 		}
 		return effect{changed: zeroed, end: end}, nil
@@ -248,8 +242,8 @@ func (fs *filesystem) resize(h *handle, size int64, from origin) error {
 		if err != nil {
 			return effect{}, err
 		}
-		changed := extent{min(size, d.size), max(size, d.size)}
-		n.edits.resize(d.size, size)
+		changed := contents.Extent{Start: min(size, d.size), End: max(size, d.size)}
+		n.edits.Resize(d.size, size)
 		d.size = size
 		d.blank = d.blank || size == 0
 		return effect{changed: changed, end: uint64(size), resized: true}, nil
@@ -329,8 +323,8 @@ func (fs *filesystem) editLocked(h *handle, end uint64, apply change) (err error
 		}
 	}
 	if n.draft == nil {
-		d.size = int64(n.edits.base.Size)
-		d.blank = n.edits.base.Digest == meta.Digest{}
+		d.size = int64(n.edits.Base().Size)
+		d.blank = n.edits.Base().Digest == meta.Digest{}
 	} else {
 		d.size = n.draft.size
 		d.blank = n.draft.blank
@@ -361,7 +355,7 @@ func (fs *filesystem) beginEdits(n *node, emptying bool) error {
 	if !emptying {
 		err := fs.load(n)
 		if err == nil {
-			n.edits = &edits{base: n.fetched}
+			n.edits = &edits{Edits: contents.NewEdits(n.fetched)}
 		}
 		return err
 	}
@@ -369,12 +363,12 @@ func (fs *filesystem) beginEdits(n *node, emptying bool) error {
 	if err != nil {
 		return err
 	}
-	scratch, err := namelessFile()
+	scratch, err := contents.Empty()
 	if err != nil {
 		return err
 	}
 	n.retire()
 	n.scratch = scratch
-	n.edits = &edits{base: contentOf(&attr)}
+	n.edits = &edits{Edits: contents.NewEdits(contentOf(&attr))}
 	return nil
 }

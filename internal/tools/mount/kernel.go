@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"ledgerline/internal/tools/mount/contents"
 )
 
 // This file is about the pages and the size that the kernel keeps of a view. It goes
@@ -14,7 +16,7 @@ import (
 // pageTime is how long a change waits for the kernel to drop pages, one of which a change may hold.
 const pageTime = 20 * time.Millisecond
 
-var everything = extent{0, math.MaxInt64}
+var everything = contents.Extent{Start: 0, End: math.MaxInt64}
 
 // show returns the attributes for a reply. The kernel ignores a reply that
 // something has overtaken, so one can lower kernelSize, but never raise it.
@@ -42,9 +44,9 @@ func (v *view) showSize(size uint64) {
 }
 
 // outdate takes note that some bytes have changed behind the kernel's back. It needs mu.
-func (v *view) outdate(changed extent) {
+func (v *view) outdate(changed contents.Extent) {
 	if v.pagesDroppedAt < v.outdatings {
-		changed = extent{min(changed.start, v.outdated.start), max(changed.end, v.outdated.end)}
+		changed = contents.Extent{Start: min(changed.Start, v.outdated.Start), End: max(changed.End, v.outdated.End)}
 	}
 	v.outdated = changed
 	v.outdatings++
@@ -60,10 +62,10 @@ func (n *node) outdate() {
 }
 
 // isOutdated reports whether the kernel may have pages with older contents in an extent.
-func (v *view) isOutdated(pages extent) bool {
+func (v *view) isOutdated(pages contents.Extent) bool {
 	v.node.mu.Lock()
 	defer v.node.mu.Unlock()
-	return v.pagesDroppedAt < v.outdatings && pages.overlaps(v.outdated)
+	return v.pagesDroppedAt < v.outdatings && pages.Overlaps(v.outdated)
 }
 
 // outgrewKernel reports whether the kernel may take the file for shorter than it is.
@@ -240,26 +242,21 @@ func (fs *filesystem) lastByte(v *view) (offset int64, last []byte) {
 	if err != nil {
 		return 0, nil
 	}
-	info, err := source.Stat()
-	if err != nil {
-		return 0, nil
-	}
-	last = make([]byte, 1)
-	_, err = source.ReadAt(last, info.Size()-1)
+	last, err = source.LastByte()
 	if err != nil {
 		return 0, nil
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	v.showSize(max(v.shownSize, uint64(info.Size())))
-	v.kernelSize = max(v.kernelSize, uint64(info.Size()))
-	return info.Size() - 1, last
+	v.showSize(max(v.shownSize, uint64(source.Size())))
+	v.kernelSize = max(v.kernelSize, uint64(source.Size()))
+	return source.Size() - 1, last
 }
 
 // effect is what a change did to a draft.
 type effect struct {
 	// changed covers the bytes that it changed, added or cut off.
-	changed extent
+	changed contents.Extent
 	// end is a size that the kernel takes the file to have now: exactly if resized is set, and otherwise at least.
 	end     uint64
 	resized bool

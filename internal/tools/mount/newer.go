@@ -1,14 +1,11 @@
 package mount
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"os"
-	"slices"
 	"syscall"
 
-	"ledgerline/client"
+	"ledgerline/internal/tools/mount/contents"
 	"ledgerline/meta"
 )
 
@@ -17,7 +14,7 @@ import (
 // fetchLatest returns a copy of the contents that the cell last showed, and the
 // attributes that name them. Contents that are missing may have been replaced
 // and collected, so it tries again if the file has moved on.
-func (fs *filesystem) fetchLatest(n *node) (*os.File, meta.Attr, error) {
+func (fs *filesystem) fetchLatest(n *node) (*contents.Copy, meta.Attr, error) {
 	for {
 		attr, err := fs.unveiled(n)
 		if err != nil {
@@ -26,7 +23,7 @@ func (fs *filesystem) fetchLatest(n *node) (*os.File, meta.Attr, error) {
 		if isHidden(&attr) {
 			return nil, attr, meta.AccessDenied
 		}
-		scratch, failure := fs.store.Fetch(context.Background(), &attr)
+		scratch, failure := contents.Open(fs.store, &attr)
 		if failure == nil {
 			return scratch, attr, nil
 		}
@@ -48,24 +45,22 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	if err != nil {
 		return attr, err
 	}
-	if slices.Contains(n.edits.doubted, contentOf(&attr)) {
-		n.edits.base = contentOf(&attr)
-	}
-	if n.edits.base == contentOf(&attr) {
+	n.edits.Recognize(contentOf(&attr))
+	if n.edits.Base() == contentOf(&attr) {
 		return attr, nil
 	}
-	if n.edits.whole {
-		return attr, fs.abandon(n, errConflict)
+	if n.edits.IsWhole() {
+		return attr, fs.abandon(n, contents.ErrConflict)
 	}
 	newer, attr, err := fs.fetchLatest(n)
 	if err != nil {
 		return attr, err
 	}
 	d := *n.draft
-	d.size, err = n.edits.layOver(newer, contentOf(&attr), n.scratch, d.size)
+	d.size, err = n.edits.LayOver(newer, contentOf(&attr), n.scratch, d.size)
 	if err != nil {
 		newer.Close()
-		if errors.Is(err, errConflict) {
+		if errors.Is(err, contents.ErrConflict) {
 			return attr, fs.abandon(n, err)
 		}
 		return attr, err
@@ -84,7 +79,7 @@ func (fs *filesystem) abandon(n *node, why error) error {
 	fs.Log.Error("changes to a file were dropped, and will not be saved", "inode", n.inode, "why", why)
 	failure := fmt.Errorf("the changes to inode %d were dropped: %v", n.inode, why)
 	switch {
-	case errors.Is(why, errConflict), why == syscall.ESTALE:
+	case errors.Is(why, contents.ErrConflict), why == syscall.ESTALE:
 		failure = syscall.ESTALE
 	case errors.Is(why, meta.Retained):
 		failure = meta.Retained
@@ -117,11 +112,4 @@ func (fs *filesystem) catchUp(v *view) (err error) {
 		return fs.load(n) // updateKernel will need the last byte, and cannot fail the call
 	}
 	return err
-}
-
-// doubt takes note that a draft may have been saved. Laying it over contents
-// that were made from it would append its bytes a second time.
-func (e *edits) doubt(content client.Content) {
-	e.whole = true
-	e.doubted = append(e.doubted, content)
 }

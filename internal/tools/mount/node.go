@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -9,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"ledgerline/client"
+	"ledgerline/internal/tools/mount/contents"
 	"ledgerline/meta"
 )
 
@@ -31,7 +31,7 @@ type node struct {
 	// work is held, before mu, for all that touches the contents, which may be slow.
 	work sync.Mutex
 	// scratch holds the draft if there is one, and otherwise the contents named by fetched.
-	scratch *os.File
+	scratch *contents.Copy
 	fetched client.Content
 	// edits is there exactly while there is a draft.
 	edits *edits
@@ -70,6 +70,23 @@ type draft struct {
 	// keep says which of the mtime and the mode were set after the last write, and must
 	// survive storing it, and whether an atime waits for that.
 	keep meta.Set
+}
+
+// edits is what a draft has had done to it, and by whom.
+type edits struct {
+	*contents.Edits
+	// changes counts the calls that have changed the draft.
+	changes int
+	// writers have written to the draft, and must be told if it is lost.
+	writers []*handle
+}
+
+func (e *edits) addWriters(handles ...*handle) {
+	for _, h := range handles {
+		if !slices.Contains(e.writers, h) {
+			e.writers = append(e.writers, h)
+		}
+	}
 }
 
 // contentOf tells hidden contents apart by the inode's version, since nothing else shows that they have changed.
@@ -176,7 +193,7 @@ func (n *node) removeHandle(h *handle) {
 func (n *node) endDraft() {
 	n.setDraft(nil)
 	if n.edits != nil {
-		n.edits.close()
+		n.edits.Close()
 		n.edits = nil
 	}
 }

@@ -92,7 +92,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 		err = fs.store.Confirm(context.Background(), &reply.Attr)
 	}
 	if errors.Is(err, meta.OutcomeUnknown) {
-		n.edits.doubt(content)
+		n.edits.Doubt(content)
 	}
 	if err != nil {
 		return err

@@ -1,18 +1,13 @@
 package mount
 
 import (
-	"context"
-	"crypto/sha256"
-	"io"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"ledgerline/client"
+	"ledgerline/internal/tools/mount/contents"
 	"ledgerline/meta"
 )
 
@@ -52,7 +47,7 @@ type view struct {
 	// outdatings counts the times that the contents changed behind the kernel's back, and pagesDroppedAt is
 	// that count as of when the kernel last forgot its pages. While they differ, outdated covers those changes.
 	outdatings, pagesDroppedAt uint64
-	outdated                   extent
+	outdated                   contents.Extent
 }
 
 // version is contents that another client's save has replaced.
@@ -62,13 +57,13 @@ type version struct {
 	// mtime is theirs, unless it has been set through the view since. The node's mu guards it.
 	mtime int64
 	// copy is nil until they are needed. The work lock guards it.
-	copy *os.File
+	copy *contents.Copy
 	// unlike are the latest contents that have proved not to begin with these. The work lock guards it too.
 	unlike client.Content
 }
 
 func (old *version) close() {
-	if old != nil && old.copy != nil {
+	if old != nil {
 		old.copy.Close()
 	}
 }
@@ -188,12 +183,8 @@ func (v *view) showNewMtime() {
 func (n *node) retire() {
 	for _, v := range n.viewsWith(anyHandle) {
 		kept := v.keptVersion()
-		if n.scratch == nil || kept == nil || kept.copy != nil || contentOf(&kept.attr) != n.fetched {
-			continue
-		}
-		fd, err := unix.FcntlInt(n.scratch.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-		if err == nil { // otherwise they are fetched again
-			kept.copy = os.NewFile(uintptr(fd), n.scratch.Name())
+		if n.scratch != nil && kept != nil && kept.copy == nil && contentOf(&kept.attr) == n.fetched {
+			kept.copy = n.scratch.Share()
 		}
 	}
 	n.discard()
@@ -208,7 +199,7 @@ func (n *node) retireIfReplaced() {
 }
 
 // source returns a copy of what a view shows. It needs the work lock.
-func (fs *filesystem) source(v *view) (_ *os.File, err error) {
+func (fs *filesystem) source(v *view) (_ *contents.Copy, err error) {
 	n := v.node
 	if v.keptVersion() == nil {
 		err = fs.load(n)
@@ -221,13 +212,13 @@ func (fs *filesystem) source(v *view) (_ *os.File, err error) {
 	if kept.copy != nil {
 		return kept.copy, nil
 	}
-	kept.copy, err = fs.store.Fetch(context.Background(), &kept.attr)
+	kept.copy, err = contents.Open(fs.store, &kept.attr)
 	return kept.copy, err
 }
 
 // sourceToRead is source, but goes on to newer contents if those that a view kept were collected before it read any.
 // The kernel then still has the former size. A plain read asks again once it gets there, but a mapping or a splice would end short.
-func (fs *filesystem) sourceToRead(v *view, thread uint32) (*os.File, error) {
+func (fs *filesystem) sourceToRead(v *view, thread uint32) (*contents.Copy, error) {
 	for {
 		source, err := fs.source(v)
 		kept := v.keptVersion()
@@ -258,7 +249,7 @@ func (fs *filesystem) followAppends(v *view) {
 	if v.keptVersion() != kept || kept.unlike == contentOf(&attr) || fs.load(n) != nil {
 		return
 	}
-	if n.fetched.Size < kept.attr.Size || !beginsWith(n.scratch, &kept.attr) {
+	if n.fetched.Size < kept.attr.Size || !n.scratch.BeginsWith(&kept.attr) {
 		kept.unlike = n.fetched
 		return
 	}
@@ -270,20 +261,10 @@ func (fs *filesystem) followAppends(v *view) {
 	n.keep(&attr)
 }
 
-// beginsWith goes by the digest, since the older contents may be gone.
-func beginsWith(newer *os.File, older *meta.Attr) bool {
-	if older.Digest == (meta.Digest{}) {
-		return checkSame(nil, newer, extent{0, int64(older.Size)}) == nil
-	}
-	hash := sha256.New()
-	_, err := io.Copy(hash, io.NewSectionReader(newer, 0, int64(older.Size)))
-	return err == nil && meta.Digest(hash.Sum(nil)) == older.Digest
-}
-
 // behindDraft returns the version that a view keeps, unless the draft that is being begun starts from that.
 func (v *view) behindDraft() *version {
 	kept := v.keptVersion()
-	if kept == nil || contentOf(&kept.attr) == v.node.edits.base {
+	if kept == nil || contentOf(&kept.attr) == v.node.edits.Base() {
 		return nil
 	}
 	return kept
@@ -291,19 +272,19 @@ func (v *view) behindDraft() *version {
 
 // checkSeen fails with ESTALE if a change of some bytes of the scratch copy would undo a write
 // that the view does not show. It needs the work lock.
-func (fs *filesystem) checkSeen(v *view, changed extent) error {
+func (fs *filesystem) checkSeen(v *view, changed contents.Extent) error {
 	kept := v.behindDraft()
 	if kept == nil {
 		return nil
 	}
 	var err error
 	if kept.copy == nil {
-		kept.copy, err = fs.store.Fetch(context.Background(), &kept.attr)
+		kept.copy, err = contents.Open(fs.store, &kept.attr)
 	}
 	if err != nil && !v.begun {
 		return nil // as in sourceToRead
 	}
-	if err != nil || checkSame(kept.copy, v.node.scratch, changed) != nil {
+	if err != nil || contents.CheckSame(kept.copy, v.node.scratch, changed) != nil {
 		return syscall.ESTALE
 	}
 	return nil

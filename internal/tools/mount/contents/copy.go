@@ -1,0 +1,99 @@
+// Package contents keeps the contents of open files: a copy of each version that is in use, and the record
+// of how a draft differs from the version that it began with. It knows nothing of FUSE, and leaves all locking to its caller.
+package contents
+
+import (
+	"context"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/blob"
+	"ledgerline/meta"
+)
+
+// Copy is a private copy of a file's contents.
+type Copy struct {
+	scratch *os.File
+	size    int64
+	// sharers counts its owners beyond the first.
+	sharers int
+}
+
+// Empty returns a copy of no bytes.
+func Empty() (*Copy, error) {
+	scratch, err := blob.NewScratch()
+	if err != nil {
+		return nil, err
+	}
+	return &Copy{scratch: scratch}, nil
+}
+
+// Open returns a copy of what a file points at.
+func Open(store *blob.Store, file *meta.Attr) (*Copy, error) {
+	scratch, err := store.Fetch(context.Background(), file)
+	if err != nil {
+		return nil, err
+	}
+	return &Copy{scratch: scratch, size: int64(file.Size)}, nil
+}
+
+// Size returns its length in bytes.
+func (c *Copy) Size() int64 { return c.size }
+
+// ReadAt is that of io.ReaderAt.
+func (c *Copy) ReadAt(buffer []byte, offset int64) (int, error) {
+	return c.scratch.ReadAt(buffer, offset)
+}
+
+// LastByte fails for an empty copy.
+func (c *Copy) LastByte() ([]byte, error) {
+	last := make([]byte, 1)
+	_, err := c.scratch.ReadAt(last, c.size-1)
+	return last, err
+}
+
+// WriteOnce changes nothing if it fails, and returns a short count if only a part had room.
+func (c *Copy) WriteOnce(data []byte, offset int64) (int, error) {
+	count, err := unix.Pwrite(int(c.scratch.Fd()), data, offset)
+	if err != nil {
+		return 0, os.NewSyscallError("writing to the scratch copy", err)
+	}
+	c.size = max(c.size, offset+int64(count))
+	return count, nil
+}
+
+// Truncate cuts it short, or adds zeros.
+func (c *Copy) Truncate(size int64) error {
+	err := c.scratch.Truncate(size)
+	if err == nil {
+		c.size = size
+	}
+	return err
+}
+
+// Allocate is fallocate(2), whose bare errno it returns. It may fail after it has got part of the way.
+func (c *Copy) Allocate(mode uint32, offset, length int64) error {
+	err := unix.Fallocate(int(c.scratch.Fd()), mode, offset, length)
+	if err == nil && mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
+		c.size = max(c.size, offset+length)
+	}
+	return err
+}
+
+// Share adds an owner, who must close it too. Nobody may change it while it has several.
+func (c *Copy) Share() *Copy {
+	c.sharers++
+	return c
+}
+
+// Close does nothing for nil.
+func (c *Copy) Close() {
+	switch {
+	case c == nil:
+	case c.sharers > 0:
+		c.sharers--
+	default:
+		c.scratch.Close()
+	}
+}
