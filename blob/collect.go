@@ -30,6 +30,8 @@ type Collection struct {
 	FromTrash bool `json:"from_trash,omitempty"`
 	// Trashed blobs were examined and kept, since the trash can still bring them back.
 	Trashed int `json:"trashed,omitempty"`
+	// Unrecorded blobs are kept for one period of the trash, since records have lapsed and none shows when their files ended.
+	Unrecorded int `json:"unrecorded,omitempty"`
 	// Unreferenced blobs were removed, except in a dry run.
 	Unreferenced int `json:"unreferenced"`
 	// Spared blobs are dead in this history of the cluster, but another may point at them.
@@ -101,6 +103,8 @@ type collector struct {
 	candidates map[string]bool
 	unread     map[int]meta.TrashKey
 	oldNotes   []string
+	// goneSince has the times that those notes give.
+	goneSince map[string]uint64
 
 	status *client.Status
 	// seen and lineages are by cell. A cell that the client has not heard of, whose inodes would all seem gone, has no lineage.
@@ -110,8 +114,10 @@ type collector struct {
 	mu      sync.Mutex
 	result  Collection
 	garbage map[string]bool
+	// gone has the files of the garbage that were not found, until the trash has been read.
+	gone map[uint64]ending
 	// kept are the blobs that the next run must look at again.
-	kept []string
+	kept []noted
 	// oldTraces say nothing that a later one does not.
 	oldTraces []string
 	// summaries take their place. The later one may be a user's, who could remove it.
@@ -125,8 +131,8 @@ func (s *Store) Collect(ctx context.Context, c *client.Client, dryRun bool) (Col
 	return s.CollectWith(ctx, c, CollectOptions{DryRun: dryRun})
 }
 
-// CollectAcceptingLoss also removes what Collect spares for other histories. It is the administrator's word
-// that no clone uses the store, and that nobody wants the writes that a rollback undid.
+// CollectAcceptingLoss also removes what Collect spares for other histories, or for want of a record. It is the
+// administrator's word that no clone uses the store, and that nobody wants the writes that a rollback undid.
 func (s *Store) CollectAcceptingLoss(ctx context.Context, c *client.Client, dryRun bool) (Collection, error) {
 	return s.CollectWith(ctx, c, CollectOptions{DryRun: dryRun, AcceptLoss: true})
 }
@@ -139,6 +145,7 @@ func (s *Store) CollectWith(ctx context.Context, c *client.Client, options Colle
 	k := &collector{
 		Store: s, CollectOptions: options, admin: c, bulk: c.Bulk(),
 		garbage: map[string]bool{}, summaries: map[trace]bool{}, unread: map[int]meta.TrashKey{},
+		gone: map[uint64]ending{}, goneSince: map[string]uint64{},
 	}
 	err := k.run(ctx)
 	k.result.More = k.result.More || len(k.unread) > 0
@@ -234,7 +241,7 @@ func (k *collector) destroy(ctx context.Context, name string) error {
 	if k.garbage[name] {
 		k.result.Unreferenced--
 		k.result.Locked++
-		k.keep(name)
+		k.keep(name, longAgo)
 	}
 	return nil
 }
@@ -287,7 +294,7 @@ func (k *collector) reconsider(ctx context.Context) (err error) {
 		if !k.isOursAlone(o) {
 			delete(k.garbage, name)
 			k.result.Spared++
-			k.keep(name)
+			k.keep(name, longAgo)
 		}
 	}
 	return nil
@@ -321,7 +328,7 @@ func (k *collector) spareMarked(ctx context.Context) error {
 		if kept[hashName(name)] {
 			delete(k.garbage, name)
 			k.result.Marked.Blobs++
-			k.keep(name)
+			k.keep(name, longAgo)
 		}
 	}
 	return nil
@@ -411,46 +418,64 @@ func (k *collector) examineTrace(name string, t trace) {
 }
 
 func (k *collector) examine(ctx context.Context, o origin) error {
-	dead, err := isDead(ctx, k.admin, o)
+	fate, err := fateOf(ctx, k.admin, o)
 	if errors.Is(err, meta.Overloaded) {
 		// A user can make the search for a file long, or keep moving it, which must not stop a collection.
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		k.result.Unchecked++
-		k.keep(o.name)
+		k.keep(o.name, unknownTime)
 		return nil
 	}
-	if !dead {
+	if fate == mayLive {
 		return err
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.AcceptLoss || k.isOursAlone(o) {
-		k.garbage[o.name] = true
-	} else {
+	if !k.AcceptLoss && !k.isOursAlone(o) {
 		k.result.Spared++
-		k.keep(o.name)
+		k.keep(o.name, unknownTime)
+		return nil
+	}
+	k.garbage[o.name] = true
+	if fate == fileGone {
+		k.gone[o.inode] = ending{}
 	}
 	return nil
 }
 
-// isDead reports whether no file can point at a blob. It asks about the inode by number, which finds it
+// fate says whether a blob is dead, and why.
+type fate int
+
+const (
+	mayLive fate = iota
+	superseded
+	fileGone
+)
+
+// isDead reports whether no file can point at a blob.
+func isDead(ctx context.Context, c *client.Client, o origin) (bool, error) {
+	fate, err := fateOf(ctx, c, o)
+	return fate != mayLive, err
+}
+
+// fateOf asks about the inode by number, which finds it
 // whatever its names are, and also while it is open with none. A blob that is dead stays so:
 // inode numbers are never used again, and versions only rise.
 //
 // Only NotFound says that an inode is gone. Loop says that it exists, too deep to
 // be seen. Any user can move a file there, so that must not stop a collection.
-func isDead(ctx context.Context, c *client.Client, o origin) (bool, error) {
+func fateOf(ctx context.Context, c *client.Client, o origin) (fate, error) {
 	reply, err := c.Do(ctx, &meta.Request{Op: meta.OpStat, At: o.inode})
 	switch {
 	case errors.Is(err, meta.NotFound):
-		return true, nil
+		return fileGone, nil
 	case errors.Is(err, meta.Loop):
-		return false, nil
-	case err != nil:
-		return false, err
+		return mayLive, nil
+	case err == nil && nameOf(reply.Attr.Locator) != o.name && reply.Attr.Version > o.version:
+		return superseded, nil
 	}
-	return nameOf(reply.Attr.Locator) != o.name && reply.Attr.Version > o.version, nil
+	return mayLive, err
 }
 
 // reprieve spares every blob that a file in the tree points at. It finds none unless a locator was given to another inode than its own.

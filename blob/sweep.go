@@ -2,12 +2,14 @@ package blob
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -21,8 +23,9 @@ import (
 //
 //	swept-CELL-LAPSED-TIME-RANDOM   Empty. A whole sweep began at that lease time, when so many of the cell's records had lapsed.
 //	dead-RANDOM                     The names of blobs that may be dead and that no trash record will bring up again, one a line.
+//	                                A space and 16 hex digits may follow: the lease time since which the blob's file is known to be gone.
 //
-// Notes only say where to look. One that is lost or wrong costs room until the next sweep, and never a blob.
+// Notes say where to look, and how long a blob has waited. One that is lost costs room for a while. None can cost a blob that a file or a record names.
 var noteForm = regexp.MustCompile(`/(?:swept-(\d+)-(\d+)-(\d+)|dead)-[A-Z2-7]{8}$`)
 
 const (
@@ -32,27 +35,46 @@ const (
 	maxNoted = 1_000_000
 )
 
+// noted is a line of a list of dead blobs.
+type noted struct {
+	name  string
+	since uint64
+}
+
+const (
+	// longAgo is the time of a blob that has left the trash for good.
+	longAgo     = 0
+	unknownTime = math.MaxUint64
+)
+
 // smallStore is how many blobs a sweep examines in about a second. A store that had fewer is swept again.
 var smallStore = 10_000
 
 // NoteDropped tells the next collection of the blobs of trash records that have been dropped early.
 func (s *Store) NoteDropped(ctx context.Context, locators []string) error {
-	var names []string
+	var dead []noted
 	for _, locator := range locators {
 		o, isBlob := parseLocator(locator)
 		if isBlob {
-			names = append(names, o.name)
+			dead = append(dead, noted{o.name, longAgo})
 		}
 	}
-	return s.noteDead(ctx, names)
+	return s.noteDead(ctx, dead)
 }
 
-func (s *Store) noteDead(ctx context.Context, names []string) error {
-	if len(names) == 0 {
+func (s *Store) noteDead(ctx context.Context, dead []noted) error {
+	if len(dead) == 0 {
 		return nil
 	}
-	list := strings.Join(names, "\n")
-	return s.put(ctx, cellsDir(s.cluster)+"/dead-"+rand.Text()[:8], io.NewSectionReader(strings.NewReader(list), 0, int64(len(list))))
+	var list strings.Builder
+	for _, blob := range dead {
+		list.WriteString(blob.name)
+		if blob.since != unknownTime {
+			fmt.Fprintf(&list, " %016x", blob.since)
+		}
+		list.WriteByte('\n')
+	}
+	return s.put(ctx, cellsDir(s.cluster)+"/dead-"+rand.Text()[:8], io.NewSectionReader(strings.NewReader(list.String()), 0, int64(list.Len())))
 }
 
 // plan reads the notes, and gathers the candidates unless a sweep is due.
@@ -75,10 +97,6 @@ func (k *collector) plan(ctx context.Context) error {
 			isSwept[cell] = true
 		}
 	}
-	if k.Sweep || k.AcceptLoss || slices.Contains(isSwept, false) {
-		return nil
-	}
-	k.result.FromTrash = true
 	k.candidates = map[string]bool{}
 	for _, list := range lists {
 		err := k.readDead(ctx, list)
@@ -86,10 +104,11 @@ func (k *collector) plan(ctx context.Context) error {
 			return err
 		}
 	}
-	if len(k.candidates) >= maxGarbage/2 {
-		k.result.FromTrash, k.candidates = false, nil
+	if k.Sweep || k.AcceptLoss || slices.Contains(isSwept, false) || len(k.candidates) >= maxGarbage/2 {
+		k.candidates = nil
 		return nil
 	}
+	k.result.FromTrash = true
 	return k.eachExpired(ctx, k.takeExpired)
 }
 
@@ -110,12 +129,22 @@ func (k *collector) readDead(ctx context.Context, list string) error {
 	defer stored.Close()
 	lines := bufio.NewScanner(stored)
 	for len(k.candidates) < maxGarbage/2 && lines.Scan() {
-		k.takeCandidate(parseName(lines.Text()))
+		k.takeNoted(lines.Text())
 	}
 	if errors.Is(lines.Err(), bufio.ErrTooLong) {
 		return nil // a crash has left zeros
 	}
 	return lines.Err()
+}
+
+func (k *collector) takeNoted(line string) {
+	name, digits, _ := strings.Cut(line, " ")
+	k.takeCandidate(parseName(name))
+	since, err := strconv.ParseUint(digits, 16, 64)
+	other, isNoted := k.goneSince[name]
+	if err == nil && len(digits) == 16 && k.candidates[name] && (!isNoted || since < other) {
+		k.goneSince[name] = since
+	}
 }
 
 func (k *collector) takeExpired(cell int, t *meta.Trashed) bool {
@@ -135,9 +164,10 @@ func (k *collector) takeCandidate(o origin, isBlob bool) {
 }
 
 // keep has the next run look again at a blob that this one could not remove.
-func (k *collector) keep(name string) {
-	if len(k.kept) <= maxNoted {
-		k.kept = append(k.kept, name)
+// There is always room for one that has begun to wait, or in a crowd none might ever finish.
+func (k *collector) keep(name string, since uint64) {
+	if len(k.kept) <= maxNoted || k.goneSince[name] != longAgo {
+		k.kept = append(k.kept, noted{name, since})
 	}
 }
 
@@ -145,7 +175,7 @@ func (k *collector) keep(name string) {
 func (k *collector) leaveNotes(ctx context.Context) error {
 	mustSweep := len(k.kept) > maxNoted || slices.Contains(k.gauges, nil) || !k.result.FromTrash && k.result.Examined < smallStore
 	if mustSweep {
-		return k.removeNotes(ctx)
+		return k.leaveOnlyTimes(ctx)
 	}
 	err := k.noteDead(ctx, k.kept)
 	if k.result.FromTrash {
@@ -157,6 +187,22 @@ func (k *collector) leaveNotes(ctx context.Context) error {
 			}
 		}
 	}
+	if err != nil {
+		return err
+	}
+	return k.removeNotes(ctx)
+}
+
+// leaveOnlyTimes is for a run whose next will sweep. That finds every blob, but not how long it has waited, which matters once records have lapsed.
+func (k *collector) leaveOnlyTimes(ctx context.Context) error {
+	if !slices.ContainsFunc(k.gauges, func(g *meta.Gauges) bool { return g != nil && g.Lapsed != 0 }) {
+		return k.removeNotes(ctx)
+	}
+	timed := slices.DeleteFunc(k.kept, func(blob noted) bool { return blob.since == unknownTime })
+	// Those that have waited longest come first, and those that no longer wait last.
+	rank := func(blob noted) uint64 { return cmp.Or(blob.since, unknownTime) }
+	slices.SortFunc(timed, func(a, b noted) int { return cmp.Compare(rank(a), rank(b)) })
+	err := k.noteDead(ctx, timed[:min(len(timed), maxNoted)])
 	if err != nil {
 		return err
 	}

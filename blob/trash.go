@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 
 	"golang.org/x/sync/errgroup"
 
@@ -63,9 +62,9 @@ func trashGauges(ctx context.Context, c *client.Client) ([]*meta.Gauges, error) 
 	return all, nil
 }
 
-// eachUnexpired visits a cell's trash records whose deadlines are after a lease time.
+// eachTrashed visits a cell's trash records whose deadlines are after a lease time.
 // It reads the cell's trash even if there was none when that time was taken, since the cell may have been switched since.
-func eachUnexpired(ctx context.Context, c *client.Client, cell int, after uint64, visit func(*meta.Trashed)) error {
+func eachTrashed(ctx context.Context, c *client.Client, cell int, after uint64, visit func(*meta.Trashed)) error {
 	for t, err := range c.Bulk().Trash(ctx, client.TrashQuery{Cell: cell}, after+1) {
 		if errors.Is(err, meta.Invalid) {
 			_, err = c.Gauges(ctx, cell)
@@ -96,7 +95,7 @@ func (in *inspection) checkTrash(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inspectWidth)
 	for cell := 0; err == nil && cell < len(gauges); cell++ {
-		err = eachUnexpired(ctx, in.client, cell, leaseTimeIn(gauges[cell]), func(t *meta.Trashed) {
+		err = eachTrashed(ctx, in.client, cell, leaseTimeIn(gauges[cell]), func(t *meta.Trashed) {
 			// No path leads to an orphan's record, and its blob may have been collected if it was open for a whole period.
 			o, isBlob := blobOf(&t.Attr)
 			if !isBlob || t.Name == "" && in.former == nil {
@@ -115,25 +114,14 @@ func (in *inspection) checkTrash(ctx context.Context) error {
 
 // spareTrashed takes from the garbage what can still be brought back. The write that
 // killed a blob put its record too, so a reading that begins after it was found dead meets that.
-//
-// An orphan is the exception. It seems gone once its holders have ended, and the purge puts its record later.
-// So the record of its last name also keeps whatever was saved afterwards.
+// Only an orphan's comes later.
 func (k *collector) spareTrashed(ctx context.Context) error {
-	orphanedAfter := map[uint64]uint64{}
-	for name := range k.garbage {
-		o, _ := parseName(name)
-		orphanedAfter[o.inode] = math.MaxUint64
-	}
 	for cell := range k.lineages {
-		err := eachUnexpired(ctx, k.admin, cell, leaseTimeIn(k.gauges[cell]), func(t *meta.Trashed) {
+		err := eachTrashed(ctx, k.admin, cell, 0, func(t *meta.Trashed) {
 			k.Progress()
-			if _, hasGarbage := orphanedAfter[t.Attr.Inode]; !hasGarbage {
-				return
-			}
-			if t.Kind == meta.Unlinked && t.Attr.Nlink == 1 {
-				orphanedAfter[t.Attr.Inode] = t.Attr.Version
-			}
-			if o, isBlob := blobOf(&t.Attr); isBlob && k.garbage[o.name] {
+			k.learnEnding(t)
+			o, isBlob := blobOf(&t.Attr)
+			if isBlob && k.garbage[o.name] && t.Deadline > leaseTimeIn(k.gauges[cell]) {
 				delete(k.garbage, o.name)
 				k.result.Trashed++
 			}
@@ -142,14 +130,7 @@ func (k *collector) spareTrashed(ctx context.Context) error {
 			return err
 		}
 	}
-	for name := range k.garbage {
-		if o, _ := parseName(name); o.version > orphanedAfter[o.inode] {
-			delete(k.garbage, name)
-			k.result.Trashed++
-			k.keep(name)
-		}
-	}
-	return nil
+	return k.spareUnrecorded(ctx)
 }
 
 // eachExpired visits the records that had expired when the run began, until a visit returns false. No write adds to those.
@@ -174,12 +155,17 @@ func (k *collector) eachExpired(ctx context.Context, visit func(cell int, t *met
 // dropExpired comes last, so that the next run repeats whatever this one has not finished.
 func (k *collector) dropExpired(ctx context.Context) error {
 	return k.bulk.DropTrash(ctx, func(drop func(*meta.Trashed) error) error {
-		return k.eachExpired(ctx, func(cell int, t *meta.Trashed) bool {
+		names := lastNames{ended: map[uint64]bool{}}
+		err := k.eachExpired(ctx, func(cell int, t *meta.Trashed) bool {
 			unread, hasStopped := k.unread[cell]
 			if hasStopped && t.Compare(unread) >= 0 {
 				return false
 			}
-			return drop(t) == nil
+			return names.holdBack(t) || drop(t) == nil
 		})
+		if err != nil {
+			return err
+		}
+		return names.dropEnded(drop)
 	}, nil)
 }

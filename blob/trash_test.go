@@ -68,7 +68,9 @@ func TestACollectionFollowsTheTrash(t *testing.T) {
 			t.Errorf("%d records are left", left)
 		}
 		a.cell.Skip(2*period + time.Minute)
-		a.gives(blob.Collection{Examined: 4, Unreferenced: 1}, "after a record has lapsed")
+		a.gives(blob.Collection{Examined: 4, Unrecorded: 1}, "after a record has lapsed")
+		a.cell.Skip(period + time.Minute)
+		a.gives(blob.Collection{FromTrash: true, Examined: 1, Unreferenced: 1}, "a period later")
 		a.gives(blob.Collection{FromTrash: true}, "after that sweep")
 		a.put("f", "a crashed writer's")
 		must(a.session.Do(t.Context(), &meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetMtimeNow}))

@@ -48,9 +48,24 @@ It is the greatest of 8 x (the free room - 256 MiB) / the executors of a machine
 |---|---|---|
 | `undelete` gave a private directory's files to a stranger in three ways: her symlink at the path itself; a directory of that name which she made and removed, and which came back as the parent; and one that she made during the run. | The lookup goes by inode, a parent is the record's own directory, and one that the run did not make is judged again. | More checks by path, which race. |
 | The owner of a removed link could read a later owner's large xattrs. | Only a live inode or the record of its end gives the right. The price: a user asks an administrator for such a file's other links, or for one that was removed while open. | Judging by the record of the end needs an index by inode. |
-| A sweep deleted an orphan's last blob, between its session's end and the purge. | The record of its last name keeps all its later blobs. An orphan that outlives that record can still lose its last contents, which no path leads to. | Telling such an orphan from none needs a rule. |
+| A sweep deleted an orphan's last blob, between its session's end and the purge. | The record of its last name keeps its blobs. For one that outlives that record, see below. | |
 
 `collect` still reads all unexpired records (T4). Skipping that for an unshared file whose end has expired is sound only if the period was never shortened, and nothing records that.
+
+## An orphan that outlives its record
+
+`Stat` says `NOT_FOUND` from the end of an orphan's last session, and the purge puts the record of its end some rounds later. A collection in between took the blob that this record was about to name, if the record of the
+last name had expired, had been dropped by an earlier run, or had lapsed. With the purge held back, all 7 such histories lost the blob, saved while nameless or not, and so did 10 in which the session ended between two steps of a run.
+No open file was ever harmed, and `undelete` has no path to such a record.
+
+| Option | Verdict |
+|---|---|
+| Keep the record of the last name until that of the end has expired too, and heed it although it has expired. | Chosen. It costs one more reading of the expired records. It cannot stop a lapse. |
+| In a cell that has had a lapse, let a blob with no record wait a period from when its file was first found gone. | Chosen. The contents then get their period however slow the purge is. Whoever collects too seldom gets the room a period later, from a second run. |
+| Let every blob with no record wait, and have no first rule. | Simpler, but it would also delay the garbage of rules 5, and of `EmptyTrash`. An operator who drops a record has given up its contents. |
+| A rule: an operator's `Stat` finds such an orphan. | Exact, and free for users. It needs a change in each variant, and would replace all of `blob/orphan.go`. It is the one to take with the next rules. |
+| Pause for some seconds in the run. | It only narrows the window: the tables can hold 90 minutes of the purge's work. |
+| End a session of the collector's own, and wait for its purge. | The purge takes sessions in turn and leaves a large one unfinished, so that proves nothing. |
 
 ## On real processes
 

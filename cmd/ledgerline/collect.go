@@ -20,6 +20,7 @@ can still bring back, and what a backup names until that backup's mark is releas
 
 In a large store it examines only what has expired from the trash. It sweeps the whole
 store once a month, and whenever trash has lapsed because no run came for a whole period.
+Lapsed contents go a period after a run has first found them.
 
 It also spares what a clone, or a write that a rollback undid, may point at, and what older
 releases stored, since nothing shows in which history that was.`,
@@ -35,7 +36,7 @@ releases stored, since nothing shows in which history that was.`,
 	// This gains the room of blobs that only another history names; how much was not measured. It is off because that history may still
 	// need them. Turn it on once no clone uses the store and no rollback is to be undone
 	// (journal/bugs/R18c-collect-in-another-history.md).
-	acceptLoss := cmd.Flags().Bool("accept-loss", false, "also remove what is spared for other histories; a clone that uses the store, or writes that were rolled back, lose their contents")
+	acceptLoss := cmd.Flags().Bool("accept-loss", false, "also remove what is spared for other histories, and lapsed trash at once; a clone that uses the store, or writes that were rolled back, lose their contents")
 	root.AddCommand(reading(cmd, func(in *invocation) error {
 		store, err := openStore(in.ctx, in.Client)
 		if err != nil {
@@ -56,6 +57,9 @@ releases stored, since nothing shows in which history that was.`,
 		}
 		if result.Trashed > 0 {
 			text += fmt.Sprintf("; kept %d that are in the trash (see `ledgerline trash`)", result.Trashed)
+		}
+		if result.Unrecorded > 0 {
+			text += fmt.Sprintf("; kept %d for one period of the trash, since no record shows when their files ended (see --accept-loss)", result.Unrecorded)
 		}
 		if result.Spared > 0 {
 			text += fmt.Sprintf("; spared %d that another history of the cluster may point at (see --accept-loss)", result.Spared)

@@ -54,6 +54,8 @@ type Cell struct {
 	Gateways []*Gateway
 	// TimersStopped keeps all timers from being decided. They fire again.
 	TimersStopped atomic.Bool
+	// PurgeStopped keeps every round from purging, as if the purge were far behind.
+	PurgeStopped atomic.Bool
 
 	t    testing.TB
 	name string
@@ -329,7 +331,7 @@ func (c *Cell) apply(writes []meta.Call) *variant.Results {
 	now := time.Since(c.began) + c.skipped
 	round := variant.Round{
 		Number: c.round, Rules: c.rules, WallTime: time.Now().UnixNano(), LeaseTime: uint64(now.Milliseconds()),
-		Decisions: c.machine.Fired(now, 1000, nil), Purge: c.machine.WantsPurge(now), Writes: writes,
+		Decisions: c.machine.Fired(now, 1000, nil), Purge: c.machine.WantsPurge(now) && !c.PurgeStopped.Load(), Writes: writes,
 	}
 	if c.TimersStopped.Load() {
 		round.Decisions = nil
