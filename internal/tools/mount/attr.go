@@ -61,6 +61,7 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if in.Flags()&fuse.FUSE_GETATTR_FH == 0 {
 		fs.collectBeside(n, nil) // they count for the times, and the close must not change those
 	}
+	suspected := fs.tree.suspicionOf(n.inode)
 	err := fs.refresh(n)
 	if isRefusal(err) && slices.ContainsFunc(n.openHandles(), func(h *handle) bool { return h.made }) {
 		// The kernel asks within the open that made the file, and EAGAIN would say that this had changed nothing.
@@ -70,8 +71,9 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if err != nil && err != syscall.ESTALE {
 		return fs.status(err)
 	}
-	if fs.hasMoved(n) {
-		fs.followMove(n, in.Pid)
+	err = fs.vouchForParent(n, suspected, in.Pid)
+	if err != nil {
+		return fs.status(err)
 	}
 	fs.followAppends(v)
 	if h := fs.handles.get(in.Fh()); h != nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
@@ -191,7 +193,7 @@ func onlyDropsPrivilege(request meta.Request, attr meta.Attr) bool {
 	return request.Set == meta.SetMode && request.Mode&^attr.Mode == 0 && (request.Mode^attr.Mode)&^privilegeBits == 0
 }
 
-// Access is called only when the mount is not shared, and asks the cell what the certificate's user may do.
+// Access is called only when the kernel checks no rights, and asks the cell what the certificate's user may do.
 func (fs *filesystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 	n := fs.nodes.get(in.NodeId)
 	attr := n.stored()

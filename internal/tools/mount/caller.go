@@ -3,6 +3,7 @@ package mount
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -33,6 +34,26 @@ func (fs *filesystem) vetted() *meta.User {
 		return nil
 	}
 	return superuser
+}
+
+// localUser returns the user who runs the mount.
+func localUser() (meta.User, error) {
+	user := meta.User{UID: uint32(os.Geteuid()), GID: uint32(os.Getegid())}
+	groups, err := os.Getgroups()
+	for _, group := range groups {
+		user.Groups = append(user.Groups, uint32(group))
+	}
+	return user, err
+}
+
+// haveSameRights reports whether no owner and mode can tell two users apart.
+func haveSameRights(a, b meta.User) bool {
+	groupsOf := func(user meta.User) []uint32 {
+		groups := append([]uint32{user.GID}, user.Groups...)
+		slices.Sort(groups)
+		return slices.Compact(groups)
+	}
+	return a.UID == b.UID && (a.UID == 0 || slices.Equal(groupsOf(a), groupsOf(b)))
 }
 
 // processOf returns the process that a caller's thread belongs to, or 0.

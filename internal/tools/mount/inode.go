@@ -113,7 +113,8 @@ func (fs *filesystem) awaitWrites(v *view, thread uint32) (done bool) {
 		return false
 	}
 	defer k.Close()
-	k.callApart(func(path string) { done = unix.Removexattr(path, "user."+viewName) == lockSeen })
+	// In this namespace the kernel asks for no right, which the mount's user may have lost since the file was opened.
+	k.callApart(func(path string) { done = unix.Removexattr(path, "system."+viewName) == lockSeen })
 	return done
 }
 

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
 )
 
 // movedFromOld returns a user's mount, and a descriptor of a directory that it has found in /old, and another client has moved to /new.
@@ -56,4 +57,43 @@ func TestADirectoryThatIsOnlyRemovedKeepsItsParent(t *testing.T) {
 	next := r.openWith(here.path("next"), unix.O_PATH)
 	r.ok(os.Remove(r.mount().path("next")))
 	r.ok(unix.Mkdirat(int(next.Fd()), "../last", 0o755))
+}
+
+func TestARecoveryRefusesNoCallAboveDirectoriesThatHaveNotMoved(t *testing.T) {
+	for _, swaps := range []int{0, 1, fewMoves} {
+		r := newRig(t)
+		there := r.mount()
+		r.shell(there, 0, "mkdir shut shut/work removed", "")
+		here := r.mountAs(gatewaytest.User, 0)
+		r.swapElsewhere(swaps)
+		r.shell(there, 0, "chmod -R 755 *", "")
+		root, work := r.openWith(here.dir, unix.O_PATH), r.openWith(here.path("shut/work"), unix.O_PATH)
+		r.openWith(here.path("removed"), unix.O_PATH)
+		r.shell(there, 0, "chmod 700 shut; rmdir removed", "")
+		r.cell.Recover(r.cell.Copy())
+		r.ok(unix.Fstat(int(root.Fd()), new(unix.Stat_t)))
+		r.shell(there, 0, "chmod 755 shut", "")
+		r.ok(unix.Fstatat(int(work.Fd()), "..", new(unix.Stat_t), 0))
+	}
+}
+
+func TestAMoveOutOfReachIsNotTakenForOneThatARecoveryLost(t *testing.T) {
+	for _, swaps := range []int{0, fewMoves} {
+		r := newRig(t)
+		r.cell.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.Answered }) // no cache outlasts a real recovery
+		r.swapElsewhere(1)
+		here := r.mountAs(gatewaytest.User, 0)
+		r.shell(r.mount(), 0, "mkdir first first/work old; mkdir -m 700 new; echo old > old/f", "")
+		before := r.cell.Copy()
+		moveTo := func(path string) {
+			r.cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRename, Path: "first/work", ToPath: path}})
+			r.swapElsewhere(swaps)
+		}
+		moveTo("old/work")
+		work := r.openWith(here.path("old/work"), unix.O_PATH)
+		must(os.Stat(here.dir))
+		r.cell.Recover(before)
+		moveTo("new/work")
+		r.expectNoWayUp(here, int(work.Fd()))
+	}
 }

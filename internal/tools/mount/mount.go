@@ -8,6 +8,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,6 +45,8 @@ type Options struct {
 	Log   *slog.Logger
 	// intercept lets a test stand between the kernel and the mount.
 	intercept func(fuse.RawFileSystem) fuse.RawFileSystem
+	// guest lets a test that runs as root mount for another local user.
+	guest *meta.User
 }
 
 // Mount is a mounted namespace.
@@ -63,6 +66,9 @@ type filesystem struct {
 	// shared says that every user of the machine may use the mount, each as
 	// themselves. Otherwise only its owner may, as the certificate's user.
 	shared bool
+	// kernelChecks says that the kernel checks each caller's rights too, and so asks before every step of a path.
+	// That needs its verdict to be the cell's. Any other mount has a parentGuard.
+	kernelChecks bool
 	// dir is the absolute path that it was mounted on.
 	dir string
 	// moving holds a value while the kernel is being shown where a directory has gone.
@@ -83,6 +89,7 @@ type filesystem struct {
 
 	nodes    *nodes
 	tree     *kernelTree
+	moves    moveReader
 	handles  table[handle]
 	listings table[listing]
 	// pauses holds one entry for each handle that was closed with its save, until it is released or opened again.
@@ -107,12 +114,18 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 	}
 	fs.nodes = newNodes()
 	fs.tree = newKernelTree()
+	fs.moves.filesystem = fs
 	fs.nodes.remember(root)
 	_, err = c.Do(ctx, &meta.Request{Op: meta.OpStat, As: superuser})
 	if err != nil && !errors.Is(err, meta.NotPermitted) {
 		return nil, err
 	}
 	fs.shared = err == nil && os.Geteuid() == 0
+	local, err := localUser()
+	if err != nil {
+		return nil, err
+	}
+	fs.kernelChecks = fs.shared || haveSameRights(*cmp.Or(options.guest, &local), c.User())
 
 	// Unlike a stat, this is never answered from the kernel's cache.
 	err = syscall.Statfs(dir, new(syscall.Statfs_t))
@@ -141,11 +154,11 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 
 // connect mounts the file system, in the way that hears of syncfs if it can.
 func (fs *filesystem) connect() (server, error) {
+	fs.moves.begin()
 	var served fuse.RawFileSystem = fs
-	if !fs.shared {
-		guard := newParentGuard(fs)
-		guard.moves.begin()
-		served = guard
+	if !fs.kernelChecks {
+		fs.Log.Warn(`the certificate's uid and groups are not this user's, so Linux will follow ".." without asking; a certificate with the same ones avoids that`)
+		served = newParentGuard(fs)
 	}
 	if fs.intercept != nil {
 		served = fs.intercept(served)
@@ -175,9 +188,10 @@ func (fs *filesystem) mountOptions() *fuse.MountOptions {
 		// Close-to-open needs no request for each read.
 		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA,
 	}
-	if fs.shared {
-		// The cell never hears of a FIFO being opened, so the kernel must check too.
-		options.AllowOther, options.Options = true, []string{"default_permissions"}
+	options.AllowOther = fs.shared || fs.guest != nil
+	if fs.kernelChecks {
+		// A shared mount also needs this because the cell never hears of a FIFO being opened.
+		options.Options = []string{"default_permissions"}
 	}
 	return options
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +19,11 @@ type moveReader struct {
 	positions sync.Map
 }
 
-type movePosition struct{ leap, sequence uint64 }
+type movePosition struct {
+	leap, sequence uint64
+	// tail has the few moves that end at sequence.
+	tail []uint64
+}
 
 // beginTime is the longest that a first cell which is down delays a mount's start.
 const beginTime = 3 * time.Second
@@ -46,10 +51,8 @@ func (m *moveReader) catchUp(cell int) error {
 func (m *moveReader) read(cell int) error {
 	stored, isKnown := m.positions.Load(cell)
 	at, _ := stored.(movePosition)
-	request := meta.Request{Op: meta.OpMoves, At: meta.InCell(cell, meta.MaxNumber), Limit: fewMoves}
-	for {
-		request.Cursor = at.sequence
-		reply, err := m.cell.do(&request)
+	for limit := uint32(fewMoves); ; limit = meta.MaxList {
+		moves, err := m.after(cell, at.sequence, limit)
 		if errors.Is(err, meta.Invalid) { // before Rules6 there is no list
 			m.tree.suspectAll(cell, false)
 			return nil
@@ -57,19 +60,71 @@ func (m *moveReader) read(cell int) error {
 		if err != nil {
 			return err
 		}
-		moves := reply.Moves
 		listed := uint64(len(moves.Directories))
-		if !isKnown || moves.Leap != at.leap || listed == 0 && moves.Count != at.sequence {
+		goesOn := isKnown && (listed > 0 || moves.Count == at.sequence)
+		if goesOn && moves.Leap != at.leap {
+			goesOn, err = m.outlastedLeap(cell, at, moves.Leap)
+			if err != nil {
+				return err
+			}
+			m.tree.suspectAll(cell, false)
+		}
+		at.leap = moves.Leap
+		if !goesOn {
 			m.tree.suspectAll(cell, isKnown || moves.Count > 0)
-			at = movePosition{moves.Leap, moves.Count}
-		} else {
+			at.sequence = moves.Count
+			at.tail, err = m.tailAt(cell, at.sequence)
+			if err != nil {
+				return err
+			}
+		} else if listed > 0 {
 			m.tree.suspect(moves.Directories)
 			at.sequence += listed
+			at.tail = slices.Concat(at.tail, moves.Directories)
+			at.tail = at.tail[max(len(at.tail)-fewMoves, 0):]
 		}
 		if at.sequence >= moves.Count {
 			m.positions.Store(cell, at) // if this replaces a later one, some moves are only read again
 			return nil
 		}
-		request.Limit = meta.MaxList
 	}
+}
+
+// outlastedLeap reports whether the list up to a position is for certain the one that was read. A recovery keeps it,
+// unless it loses rounds, and then other moves can take the same sequences.
+func (m *moveReader) outlastedLeap(cell int, at movePosition, leap uint64) (bool, error) {
+	tail, err := m.tailAt(cell, at.sequence)
+	if err != nil || !slices.Equal(tail, at.tail) {
+		return false, err
+	}
+	for _, directory := range slices.Backward(tail) {
+		reply, err := m.cell.do(&meta.Request{Op: meta.OpStat, At: directory})
+		if err == nil && reply.Attr.Version < leap {
+			return true, nil // a move stamps its directory, so this one came before the leap
+		}
+		if isRefusal(err) {
+			return false, err
+		}
+		m.tree.suspect([]uint64{directory})
+	}
+	return uint64(len(tail)) == at.sequence, nil
+}
+
+// tailAt returns the few moves that end at a sequence, if the list has them.
+func (m *moveReader) tailAt(cell int, sequence uint64) ([]uint64, error) {
+	length := min(sequence, fewMoves)
+	if length == 0 {
+		return nil, nil
+	}
+	moves, err := m.after(cell, sequence-length, uint32(length))
+	return slices.Clone(moves.Directories), err
+}
+
+// after returns the moves that follow a sequence.
+func (m *moveReader) after(cell int, sequence uint64, limit uint32) (meta.Moves, error) {
+	reply, err := m.cell.do(&meta.Request{Op: meta.OpMoves, At: meta.InCell(cell, meta.MaxNumber), Cursor: sequence, Limit: limit})
+	if err != nil {
+		return meta.Moves{}, err
+	}
+	return *reply.Moves, nil
 }

@@ -118,6 +118,9 @@ func (fs *filesystem) Unlink(_ <-chan struct{}, header *fuse.InHeader, name stri
 
 func (fs *filesystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	_, err := fs.ask(header, meta.Request{Op: meta.OpRmdir, Path: name})
+	if err == nil {
+		fs.tree.remove(place{header.NodeId, name})
+	}
 	return fs.status(err)
 }
 

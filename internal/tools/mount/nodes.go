@@ -106,7 +106,7 @@ func (fs *filesystem) Forget(id, lookups uint64) {
 		return
 	}
 	delete(t.byInode, n.inode)
-	fs.tree.forget(n.inode, !fs.shared)
+	fs.tree.forget(n.inode, !fs.kernelChecks)
 	if n.times.ctime != n.attr.Ctime {
 		t.forgotten.put(n.inode, n.times)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os/exec"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,15 +13,15 @@ import (
 )
 
 // This file is about a directory that another client has moved. The kernel follows ".." in its own tree without
-// asking, and moves a directory there only when it finds it under its new name. But on a shared mount it first asks
-// for the directory's attributes, to check the caller's rights. That answer waits until the new name has been looked up.
+// asking, and moves a directory there only when it finds it under its new name. But where it checks the
+// caller's rights, it first asks for the directory's attributes. That answer waits until the new name has been looked up.
 // Any other mount has a parentGuard.
 
 // moveTime bounds that wait, since the caller may hold a lock of the kernel's that the lookup needs.
 const moveTime = 5 * time.Second
 
-// walk is a script that enters each of its arguments in turn, once its input has ended.
-const walk = `read -r go; for step; do cd -P -- "$step" || exit; done`
+// walk is a script that enters each of its arguments in turn, once its input has ended. It only looks up the last, whose mode may keep it out.
+const walk = `read -r go; while [ $# -gt 1 ]; do cd -P -- "$1" || exit; shift; done; test -d "$1"`
 
 // hasMoved reports whether the kernel may have a directory under another parent than it has now.
 func (fs *filesystem) hasMoved(n *node) bool {
@@ -28,40 +29,78 @@ func (fs *filesystem) hasMoved(n *node) bool {
 	return attr.Nlink > 0 && fs.tree.mayDiffer(n.inode, attr.Parent)
 }
 
-// followMove may fail, and then the next request for the attributes tries again.
-func (fs *filesystem) followMove(n *node, caller uint32) {
-	if caller != 0 && caller == fs.walker.Load() {
-		return // the directory has moved again, and the walk must not wait for itself
+// vouchForParent follows a read of a node's attributes. It fails if the kernel, once it has those, could take a wrong "..".
+func (fs *filesystem) vouchForParent(n *node, suspected climb, caller uint32) error {
+	attr := n.stored()
+	switch {
+	case attr.Type != meta.TypeDirectory:
+		return nil
+	case caller != 0 && caller == fs.walker.Load():
+		return nil // the walk must not wait for itself
+	case fs.hasMoved(n):
+		return fs.followMove(n)
+	case !fs.kernelChecks:
+		return nil
+	case attr.Nlink > 0:
+		fs.tree.clear(suspected)
+		return nil
 	}
-	fs.showPlace(n.inode, func() bool { return fs.hasMoved(n) })
+	err := fs.moves.catchUp(meta.CellOf(n.inode))
+	if err == nil && fs.tree.mayBeLost(n.inode) {
+		return syscall.ESTALE
+	}
+	return err
+}
+
+// followMove tries again and again, since a walk fails while a call has the old parent locked, or if it meets another move.
+func (fs *filesystem) followMove(n *node) error {
+	deadline := time.Now().Add(moveTime)
+	for !fs.showPlace(n.inode, func() bool { return fs.hasMoved(n) }) && fs.kernelChecks {
+		if !fs.isOnItsDirectory() || time.Now().After(deadline) {
+			return syscall.ESTALE
+		}
+		if fs.Cache > 0 {
+			return nil // the names that the kernel may reuse can hide the new place for that long
+		}
+		time.Sleep(retryTime)
+		err := fs.refresh(n)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // showPlace has the kernel look a directory up where it is now, if that is still needed once its turn has come.
+// It reports whether the kernel has a parent that was true during the call.
 // It leaves the lookups to another process. One that waited for its own mount could not be killed.
-func (fs *filesystem) showPlace(directory uint64, isNeeded func() bool) {
+func (fs *filesystem) showPlace(directory uint64, isNeeded func() bool) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), moveTime)
 	defer cancel()
 	select {
 	case fs.moving <- struct{}{}:
 		defer func() { <-fs.moving }()
 	case <-ctx.Done():
-		return
+		return false
 	}
-	if !isNeeded() || !fs.isOnItsDirectory() {
-		return
+	if !isNeeded() {
+		return true
+	}
+	if !fs.isOnItsDirectory() {
+		return false
 	}
 	steps, parents, err := fs.stepsTo(directory)
 	if err != nil {
-		return
+		return false
 	}
 	walker := exec.CommandContext(ctx, "/bin/sh", slices.Concat([]string{"-c", walk, "sh", fs.dir}, steps)...)
 	walker.Env = []string{}
 	input, err := walker.StdinPipe()
 	if err != nil {
-		return
+		return false
 	}
 	if walker.Start() != nil {
-		return
+		return false
 	}
 	fs.walker.Store(uint32(walker.Process.Pid))
 	defer fs.walker.Store(0)
@@ -70,16 +109,19 @@ func (fs *filesystem) showPlace(directory uint64, isNeeded func() bool) {
 	go func() { ended <- walker.Wait() }()
 	select {
 	case err = <-ended:
-		if err == nil {
-			fs.confirmWalk(parents)
-		}
 	case <-ctx.Done():
+		err = ctx.Err()
 	}
+	if err != nil {
+		return false
+	}
+	fs.confirmWalk(parents)
+	return !fs.tree.mayDiffer(directory, parents[directory])
 }
 
 // confirmWalk ends the doubt about the directories that the kernel has been shown, for all calls but the stragglers.
 func (fs *filesystem) confirmWalk(parents map[uint64]uint64) {
-	if fs.shared { // its callers wait before they take ".."
+	if fs.kernelChecks { // its callers wait before they take ".."
 		fs.tree.confirm(parents, nil, 0)
 		return
 	}

@@ -24,14 +24,13 @@ const (
 	showTime = 100 * time.Millisecond
 )
 
-// parentGuard serves a mount that is not shared, on which the kernel sends no request before it follows "..".
+// parentGuard serves a mount on which the kernel checks no rights, and so sends no request before it follows "..".
 // The first request comes afterwards, and is about a directory that ".." may no longer lead to.
 //
 // A path may begin at any directory that the kernel knows. If the kernel has the request's directory above one of those
 // where the cell has another, the guard shows the kernel the move and answers ESTALE. The kernel then walks the path again.
 type parentGuard struct {
 	*filesystem
-	moves moveReader
 	// refused has a place for each thread whose latest request was a lookup that met a move.
 	// Callers outside the mount's PID namespace all have the number 0, so their key is the place itself.
 	refused notes[any, place]
@@ -42,7 +41,7 @@ type parentGuard struct {
 }
 
 func newParentGuard(fs *filesystem) *parentGuard {
-	return &parentGuard{filesystem: fs, moves: moveReader{filesystem: fs}}
+	return &parentGuard{filesystem: fs}
 }
 
 // move is a directory that the kernel may have elsewhere than under its parent.

@@ -52,7 +52,21 @@ func (t *kernelTree) suspectAll(cell int, missed bool) {
 func (t *kernelTree) isListed(directory uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.listed[directory]
+	return t.listed[directory] && !t.removed[directory]
+}
+
+// mayBeLost reports whether a directory that is gone may have had a later parent than the kernel's.
+func (t *kernelTree) mayBeLost(directory uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return !t.removed[directory] && (t.listed[directory] || len(t.former[directory]) > 0)
+}
+
+// suspicionOf returns what clear needs, after a read of the directory that begins later.
+func (t *kernelTree) suspicionOf(directory uint64) climb {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return climb{from: directory, suspicion: t.suspects[directory]}
 }
 
 // clear ends the suspicion with which a climb was found, unless there has been another since.

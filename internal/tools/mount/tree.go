@@ -19,6 +19,8 @@ type kernelTree struct {
 	// former has the parents under which the kernel may still have a directory. It cannot move one while a call has
 	// the old parent locked, and does not tell the mount that the lookup has failed.
 	former map[uint64][]uint64
+	// removed are the directories that this mount has removed, and whose last parent the kernel therefore has.
+	removed map[uint64]bool
 	// children counts the directories that may be in each, and cells those of each cell.
 	children map[uint64]int
 	cells    map[int]int
@@ -41,7 +43,7 @@ type kernelTree struct {
 
 func newKernelTree() *kernelTree {
 	return &kernelTree{
-		places: map[uint64]place{}, latest: map[place]uint64{}, former: map[uint64][]uint64{},
+		places: map[uint64]place{}, latest: map[place]uint64{}, former: map[uint64][]uint64{}, removed: map[uint64]bool{},
 		children: map[uint64]int{}, cells: map[int]int{}, suspects: map[uint64]uint64{},
 		listed: map[uint64]bool{}, forgotten: map[uint64]uint64{}, stragglers: newStragglers(),
 	}
@@ -99,7 +101,7 @@ func (t *kernelTree) putLocked(directory uint64, p place, former []uint64) {
 	if _, wasListed := t.listedUnknown.take(directory); wasListed {
 		t.listed[directory] = true
 	}
-	t.removeLocked(directory)
+	t.unplaceLocked(directory)
 	delete(t.forgotten, directory)
 	t.places[directory] = p
 	t.latest[p] = directory
@@ -153,18 +155,19 @@ func (t *kernelTree) dropForgotten(cell int, forgettings uint64) {
 }
 
 func (t *kernelTree) dropLocked(directory uint64) {
-	t.removeLocked(directory)
+	t.unplaceLocked(directory)
 	delete(t.forgotten, directory)
 	delete(t.suspects, directory)
 	delete(t.listed, directory)
 	t.stragglers.forget(directory)
 }
 
-func (t *kernelTree) removeLocked(directory uint64) {
+func (t *kernelTree) unplaceLocked(directory uint64) {
 	t.count(directory, -1)
 	t.vacate(directory)
 	delete(t.places, directory)
 	delete(t.former, directory)
+	delete(t.removed, directory)
 }
 
 // vacate keeps a rename at a directory's place from being taken for its own. It needs mu.
@@ -182,6 +185,15 @@ func (t *kernelTree) rename(from, to place, exchange bool) {
 	t.putLocked(moved, to, t.former[moved])
 	if exchange {
 		t.putLocked(other, from, t.former[other])
+	}
+}
+
+// remove follows an rmdir that this mount has made.
+func (t *kernelTree) remove(p place) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if directory := t.latest[p]; directory != 0 {
+		t.removed[directory] = true
 	}
 }
 

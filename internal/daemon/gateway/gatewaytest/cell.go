@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/notice"
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/variant"
@@ -133,6 +134,23 @@ func (c *Cell) Empty() {
 	c.machine = model.New().NewMachine(0, 0)
 	c.eras = nil
 	c.beginEra()
+}
+
+// Copy returns the cell's records as a recovery would leave them.
+func (c *Cell) Copy() record.Batch {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.machine.Leap(1 << 30)
+}
+
+// Recover has the cell go on from what Copy returned.
+func (c *Cell) Recover(records record.Batch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	store := model.New()
+	Must(0, store.Load(records))
+	now := time.Since(c.began) + c.skipped
+	c.machine = store.NewMachine(uint64(now.Milliseconds()), now)
 }
 
 // Elect has the cell begin an era, and returns the earlier ones.

@@ -1,0 +1,145 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/tools/mount/mounttest"
+	"ledgerline/meta"
+)
+
+// These tests are about the mounts on which the kernel checks rights.
+
+// mountForGuest mounts for the user whom shell plays as 1000, with her own certificate.
+func (r *rig) mountForGuest() *Mount {
+	mounttest.NeedRoot(r.T, "to mount for another user")
+	r.guest = &meta.User{UID: 1000, GID: 1000, Groups: []uint32{500}}
+	defer func() { r.guest = nil }()
+	return r.mountAs(meta.Caller{Name: "guest", User: *r.guest}, 0)
+}
+
+func onCheckedMounts(t *testing.T, test func(r *rig, here, there *Mount, work int)) {
+	for name, mount := range map[string]func(*rig) *Mount{
+		"shared":    (*rig).mount,
+		"a guest's": (*rig).mountForGuest,
+		"one's own": func(r *rig) *Mount { return r.mountAs(meta.Caller{Name: "self", User: must(localUser())}, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			here, there := mount(r), r.mount()
+			r.shell(there, 0, "mkdir -m 777 old old/work new; echo old > old/f; echo new > new/f", "")
+			test(r, here, there, int(r.openWith(here.path("old/work"), unix.O_PATH).Fd()))
+		})
+	}
+}
+
+// leadsTo causes no request beyond those of the path's steps.
+func (r *rig) leadsTo(from int, path, want string) {
+	r.Helper()
+	fd, err := unix.Openat(from, path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		r.Errorf("%s: %v", path, err)
+		return
+	}
+	defer unix.Close(fd)
+	got := must(os.Readlink(fmt.Sprint("/proc/self/fd/", fd)))
+	if got != want {
+		r.Errorf("%s led to %s, want %s", path, got, want)
+	}
+}
+
+func TestAParentThatIsOpenedAsAPathFollowsAMoveWhereLinuxAsks(t *testing.T) {
+	onCheckedMounts(t, func(r *rig, here, there *Mount, work int) {
+		r.shell(there, 0, "mv old/work new", "")
+		r.leadsTo(work, "..", here.path("new"))
+		r.shell(there, 0, "mv new/work .", "")
+		r.leadsTo(work, "../..", here.path(".."))
+	})
+}
+
+func TestAMovedAndRemovedDirectoryHasNoParentWhereLinuxAsks(t *testing.T) {
+	onCheckedMounts(t, func(r *rig, _, there *Mount, work int) {
+		r.shell(there, 0, "mv old/work new; rmdir new/work", "")
+		r.want(unix.Fstatat(work, "../f", new(unix.Stat_t), 0), unix.ESTALE)
+	})
+}
+
+func TestARemovedDirectoryKeepsItsParentWhereLinuxAsks(t *testing.T) {
+	onCheckedMounts(t, func(r *rig, here, there *Mount, work int) {
+		r.shell(there, 0, "rmdir old/work", "")
+		r.leadsTo(work, "..", here.path("old"))
+		r.shell(here, 0, "top=$PWD; mkdir old/own; cd old/own; mv $PWD $top/new; rmdir $top/new/own; cat ../f", "new")
+	})
+}
+
+func TestAMoveThatACoveredMountCannotShowGivesNoParent(t *testing.T) {
+	onCheckedMounts(t, func(r *rig, here, there *Mount, work int) {
+		r.shell(there, 0, "mv old/work new", "")
+		r.ok(unix.Mount("cover", here.dir, "tmpfs", 0, ""))
+		err := unix.Fstatat(work, "../f", new(unix.Stat_t), 0)
+		r.ok(unix.Unmount(here.dir, unix.MNT_DETACH))
+		r.want(err, unix.ESTALE)
+		r.leadsTo(work, "..", here.path("new"))
+	})
+}
+
+func TestAParentFollowsAMoveWhileTheOldOneIsLocked(t *testing.T) {
+	r := newRig(t)
+	r.shell(r.mount(), 0, "mkdir old old/work new", "")
+	held := &heldLookup{name: "locker", released: make(chan struct{})}
+	r.intercept = func(served fuse.RawFileSystem) fuse.RawFileSystem {
+		held.RawFileSystem = served
+		return held
+	}
+	here := r.mount()
+	work := r.openWith(here.path("old/work"), unix.O_PATH)
+	old, inode := here.fs.inodeAt(here.path("old")), here.fs.inodeAt(here.path("old/work"))
+	r.ok(r.session.Rename(t.Context(), "/old/work", "/new/work", 0))
+
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer close(held.released)
+	calls.Go(func() { _ = unix.Mkdir(here.path("old/locker"), 0o755) }) // only its lock matters
+	gatewaytest.Eventually(t, "the old parent is locked", held.arrived.Load)
+	calls.Go(func() { r.leadsTo(int(work.Fd()), "..", here.path("new")) })
+	gatewaytest.Eventually(t, "a walk has failed", func() bool { return here.fs.tree.mayDiffer(inode, old) && here.fs.walker.Load() == 0 })
+}
+
+func TestAUserWithHerOwnCertificateHasItsRights(t *testing.T) {
+	r := newRig(t)
+	here := r.mountForGuest()
+	r.shell(r.mount(), 0, "echo text > ours; chown :500 ours; chmod 640 ours; mkdir -m 700 shut", "")
+	r.shell(here, 1000, "test -r ours && ! test -w ours && ! test -x shut && cat ours", "text")
+	r.shell(here, 1000, "echo text > mine; chgrp 500 mine; chmod 4755 mine; echo more >> mine; stat -c '%u %g %a' mine", "1000 500 755")
+	r.shell(here, 1000, "chown 0 mine", "Operation not permitted")
+	r.shell(here, 1000, "cd shut", "Permission denied")
+}
+
+func TestLinuxChecksRightsOnlyIfTheyAreTheCertificates(t *testing.T) {
+	user := func(uid, gid uint32, groups ...uint32) meta.User {
+		return meta.User{UID: uid, GID: gid, Groups: groups}
+	}
+	for _, c := range []struct {
+		local, certified meta.User
+		want             bool
+	}{
+		{user(1, 1, 1, 3, 2), user(1, 1, 2, 3), true},
+		{user(1, 2, 1), user(1, 1, 2), true},
+		{user(0, 0, 4), user(0, 0), true},
+		{user(1, 1, 2), user(1, 1), false},
+		{user(1, 1), user(1, 1, 2), false},
+		{user(1, 1), user(2, 1), false},
+		{user(0, 0), user(1, 0), false},
+		{user(1, 0), user(0, 0), false},
+	} {
+		if haveSameRights(c.local, c.certified) != c.want {
+			t.Errorf("%v with a certificate for %v: want %v", c.local, c.certified, c.want)
+		}
+	}
+}
