@@ -68,7 +68,7 @@ Such a thread runs, waits uninterruptibly, or has queued its request. So after t
 Only directories to which `..` led wrongly refuse anybody. A move that is followed costs a read in `/proc` for each thread of the machine, which was not timed.
 
 `open("..", O_PATH)` sends no request at all, and its descriptor can be used at any later time (M25d). Opened before the move it must give the old parent, and after it the new one, and the mount sees the same requests.
-That holds only without `default_permissions`, so M25d is an open bug and no limit. Turning it on where the certificate names the local user has not been tried.
+That holds only without `default_permissions`, which is now on [wherever it can be](asking-before-dotdot.md).
 Callers outside the mount's PID namespace all have the number 0. Any number of them may stand still, so a retry cannot be told from the next of them, and only their queued requests are caught.
 
 ## A directory with no new place

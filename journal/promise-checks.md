@@ -14,8 +14,8 @@ It checked 387,991 answers in 56 scenarios and faults, and found one violation. 
 | clients | 301075 | 319 |  |
 | caches | 1 | 24,753 | `cache-name`, once |
 
-**The violation is open.** As the cell came back from `recover`, a listing through a mount that is not shared gave `ESTALE`, for a directory that never moved.
-The likely cause is that the leap makes the mount take every directory for moved (`suspectAll`). That was read, and not reproduced.
+**The violation.** As the cell came back from `recover`, a listing through a mount that is not shared gave `ESTALE`, for a directory that never moved.
+The likely cause is that the leap makes the mount take every directory for moved (`suspectAll`). That was later [reproduced and mended](asking-before-dotdot.md#a-false-estale-after-a-recovery).
 
 **`caches` says little about the cache so far.** It ended undecided, because no mount answered while it was cut off, and so no answer is known to have come from memory.
 Each mount has one reader, which probably stops at the first directory that has no lease. A reader for each directory should mend that. Its `--selftest` has not been run.
