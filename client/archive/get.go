@@ -165,7 +165,7 @@ func (g *getter) makeDirectory(in *target, name string, dir *target) error {
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	dir.file, err = openIn(in.file, name, unix.O_DIRECTORY, 0)
+	dir.file, err = openAsOwner(in.file, name, unix.O_DIRECTORY)
 	if errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
 		return errOtherKind
 	}
@@ -310,6 +310,9 @@ func (g *getter) keepIfSame(e *walk.Entry, in *target, name string) (same bool, 
 		return hasAttributes, nil
 	}
 	file, err := openIn(in.file, name, unix.O_RDONLY, 0)
+	if err != nil && hasAttributes { // it may be an earlier run's copy
+		file, err = openAsOwner(in.file, name, unix.O_RDONLY)
+	}
 	if err != nil {
 		return false, g.replacing.check(&found) // it can still be replaced
 	}

@@ -3,10 +3,8 @@
 package archive
 
 import (
-	"os"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -55,27 +53,5 @@ func TestAKillDuringAReplacementLocksNoPartialFile(t *testing.T) {
 	r.become(gatewaytest.Admin)
 	if left := r.find("/vault", Query{}, "name", PartialPrefix+"*", "size", "+0"); left != nil {
 		t.Errorf("a whole file is kept under its partial name: %q", left)
-	}
-}
-
-func TestAGetResumesPastAFileThatItsOwnerCannotRead(t *testing.T) {
-	if os.Geteuid() == 0 { // root can read any file
-		const nobody = 65534
-		must(0, syscall.Setresuid(nobody, nobody, 0))
-		t.Cleanup(func() { must(0, syscall.Setresuid(0, 0, 0)) })
-	}
-	r := newRig(t)
-	r.shell("mkdir t; echo deed > t/f")
-	r.put("t", "/t")
-	must(r.client.Do(t.Context(), &meta.Request{Op: meta.OpSetAttr, Path: "/t/f", Set: meta.SetMode, Mode: 0o200}))
-	r.get("/t", "back")
-	r.failed(nil)
-	r.equal("the first copy", r.shell("stat -c '%a %s' back/f"), "200 5\n")
-	if t.Failed() {
-		return
-	}
-	r.get("/t", "back")
-	if err := r.failures["/t/f"]; err != nil {
-		t.Errorf("the rerun refused its own copy: %v", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"hash"
 	"io"
 	"io/fs"
@@ -114,6 +115,35 @@ func openIn(dir *os.File, name string, flags int, mode uint32) (*os.File, error)
 		return nil, err
 	}
 	return os.NewFile(uintptr(fd), name), nil
+}
+
+// openAsOwner is openIn for reading. If the mode of one of the user's own files forbids that, it lends her the right for a moment.
+func openAsOwner(dir *os.File, name string, flags int) (*os.File, error) {
+	file, refusal := openIn(dir, name, flags, 0)
+	if !errors.Is(refusal, unix.EACCES) {
+		return file, refusal
+	}
+	inode, err := openIn(dir, name, flags|unix.O_PATH, 0)
+	if err != nil {
+		return nil, refusal
+	}
+	defer inode.Close()
+	found, err := statOpen(inode)
+	if err != nil || found.Mode&unix.S_IRUSR != 0 { // which a symlink always has
+		return nil, refusal
+	}
+	path := fmt.Sprint("/proc/self/fd/", inode.Fd()) // fchmod takes no such descriptor
+	err = unix.Chmod(path, found.Mode|unix.S_IRUSR)
+	if err != nil {
+		return nil, refusal
+	}
+	file, err = openIn(dir, name, flags, 0)
+	err = cmp.Or(err, os.NewSyscallError("chmod", unix.Chmod(path, found.Mode)))
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
 }
 
 // localAttr is a local inode. Inode and Parent together identify it: the second is its file system's number.
