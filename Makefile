@@ -26,7 +26,7 @@ run: build
 demo: build
 	@bin/ledgerline-lab demo
 
-# docs/developing/LAB.md describes these three. TESTS is a pattern of names, and PACKAGES a list such as "./client ./test".
+# docs/developing/TESTS.md describes these three. TESTS is a pattern of names, and PACKAGES a list such as "./client ./test".
 # RACE=1 adds the race detector, which needs gcc.
 TESTS ?= .
 SEED ?= 1

@@ -1781,7 +1781,7 @@ type CellClient interface {
 	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
 	SwitchRules(ctx context.Context, in *SwitchRulesRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// CopyRange and CopyChanges give the raw records that a backup is made of
-	// (docs/operating/BACKUP.md). Executors of two variants have vouched for each reply.
+	// (docs/developing/BACKUPS.md). Executors of two variants have vouched for each reply.
 	CopyRange(ctx context.Context, in *CopyRangeRequest, opts ...grpc.CallOption) (*CopyRangeReply, error)
 	CopyChanges(ctx context.Context, in *CopyChangesRequest, opts ...grpc.CallOption) (*CopyChangesReply, error)
 	// PauseWrites cuts a checkpoint, and returns once that is committed. Later writes, but for
@@ -1990,7 +1990,7 @@ type CellServer interface {
 	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
 	SwitchRules(context.Context, *SwitchRulesRequest) (*emptypb.Empty, error)
 	// CopyRange and CopyChanges give the raw records that a backup is made of
-	// (docs/operating/BACKUP.md). Executors of two variants have vouched for each reply.
+	// (docs/developing/BACKUPS.md). Executors of two variants have vouched for each reply.
 	CopyRange(context.Context, *CopyRangeRequest) (*CopyRangeReply, error)
 	CopyChanges(context.Context, *CopyChangesRequest) (*CopyChangesReply, error)
 	// PauseWrites cuts a checkpoint, and returns once that is committed. Later writes, but for

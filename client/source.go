@@ -19,7 +19,7 @@ import (
 const sourceTime = 4 * time.Second
 
 // Source gives an administrator one cell's raw records, from which a backup is
-// made (docs/operating/BACKUP.md). Each call is one attempt at one gateway, and after a
+// made (docs/developing/BACKUPS.md). Each call is one attempt at one gateway, and after a
 // failure the next goes to another. Calls may be made at the same time.
 type Source struct {
 	cell *cell

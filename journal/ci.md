@@ -11,7 +11,7 @@ Packages ran in turn, and no cell had cores of its own.
 
 ## What was chosen
 
-`test/run` runs each test as a process, in lanes of four pinned cores. [LAB](../docs/developing/LAB.md#the-tests) describes it. All figures here were measured on 8 cores of a
+`test/run` runs each test as a process, in lanes of four pinned cores. [LAB](../docs/developing/TESTS.md) describes it. All figures here were measured on 8 cores of a
 machine whose other 24 were busy. The gain of each step by itself is a sum over samples.
 
 | Step | What it gains by itself |

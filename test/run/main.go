@@ -1,5 +1,5 @@
 // Command run runs the tests, each as a process with a time limit, and each cell on cores of its own.
-// `make test`, `make quick` and `make hunt` call it from the top of the repository. docs/developing/LAB.md describes it.
+// `make test`, `make quick` and `make hunt` call it from the top of the repository. docs/developing/TESTS.md describes it.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Package load fills a namespace and offers a workload's operations to it, open
-// loop, checking every answer against what it knows. docs/developing/LAB.md says how each
+// loop, checking every answer against what it knows. docs/developing/WORKLOADS.md says how each
 // operation is chosen and what is checked.
 //
 // Names and contents are functions of the seed, so the generator remembers only

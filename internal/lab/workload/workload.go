@@ -1,5 +1,5 @@
 // Package workload reads the files that describe a run of the lab: a
-// namespace, a rate, a mix of operations, and faults. docs/developing/LAB.md gives the
+// namespace, a rate, a mix of operations, and faults. docs/developing/WORKLOADS.md gives the
 // format. An unknown field or name is an error, so that a misspelling cannot
 // quietly make a run easier.
 package workload

@@ -9,7 +9,7 @@ import (
 	"ledgerline/meta"
 )
 
-// The tables that a backup of the first specification holds (docs/operating/BACKUP.md).
+// The tables that a backup of the first specification holds (docs/developing/BACKUPS.md).
 const (
 	oldEventTable = 'c'
 	oldEntryTable = 'd'

@@ -1,4 +1,4 @@
-// Package format reads and writes the backup file of docs/operating/BACKUP.md: a heading,
+// Package format reads and writes the backup file of docs/developing/BACKUPS.md: a heading,
 // and then frames, each of which ends with the SHA-256 of the whole file so far.
 // So a reader can trust every frame as it comes, and knows the end when it sees it.
 //

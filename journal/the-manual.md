@@ -1,0 +1,26 @@
+# Sorting the documents by reader
+
+## The problem
+
+A review found that a newcomer could follow the README's first screen and little after it. The known issues were three quarters of the README's 2,696 words. `docs/` was one folder of 18 pages,
+and the largest each did several jobs: MOUNT.md (5,154 words) also set up buckets and proved collection safe, and OPERATIONS.md (5,617) went from quotas to feeds to keys to an unsorted table of alarms.
+The glossary explained `placement` and `rearguard`, but not `lease`, `session`, `rules` or `resync`. [Replacing the private words](words.md) had not been enough.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Cut the pages to what a first user needs | Not done. Nearly every sentence stated a promise, a limit or an upgrade step, and stated it only there. |
+| Plain sentences in the same pages | They are longer than the riddles that they replace, so the pages would have grown. |
+| One job a page, in folders by reader, with the commands first and the mechanism on the developers' pages | Chosen. |
+
+The README came to about 600 words, and a mount's user or an operator reads far less to get a job done. The wrong guess was that the manual as a whole would shrink: it grew by about a tenth.
+
+## What the work found
+
+- A test of every relative link and anchor (`test/documents`) found two that were broken before anything moved.
+- PROMISES.md named three tests that had been deleted, and one promise about default retention, which is gone.
+- The README's line on scale described deleted variants.
+- BACKUP.md's first commands left out the copy of the content store, without which a restored cluster has no contents.
+
+The README's mount and vault, a backup and its restore, a deployment of three wardens on loopback, and a recovery with one machine replaced were then run as the pages give them. That was done by the pages' author, so it shows that the commands work, and not that a stranger can follow them.
