@@ -101,6 +101,20 @@ The other options were weighed on paper.
 A third hole showed on the way. Lease time ran again 0.2 s after a refusal, while the client rested and its retry aged, so a renewal that was refused again and again was still charged for a part of each try. The stop now spans the retry.
 The price: a few users who each ask for a reasonable number, and together for more than the cell has room for, stop lease time. Nothing tells them from honest ones.
 
+## A bound on that stop (F5)
+
+Eight such users stopped lease time for all of 120 s in the model cell, so a dead client's cache lease refused writes for as long. There is one lease time, and so one of two parties must lose:
+the names whose renewals are refused, or all who wait for a dead client. The first now have 30 s. Then lease time runs for one second in five, but only while some renewals are being ordered, so an outage still costs no lease.
+Turns are by name: a user with 100 keepalives a second beside the eight had none refused in 60 s. **The price** is that a name with more than its share can lose sessions in an overload that outlasts the 30 s, which the promise had ruled out.
+No lease ends before its TTL, since the clock is unchanged. A new leader begins with the whole 30 s. None of this was run on real processes, and the other options were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| Run in every fifth tick | It would pass the model's test and end no lease. Proven time moves only if it is still running when a probe's answer comes. |
+| Count only an unbroken stop | A flood that pauses for a moment every 29 s starts afresh. |
+| Stop holding keepalives back for a slow holder after 30 s | That buries the holder, and more users fill the seats themselves. |
+| A lease time for each name | It needs new rules in every variant. |
+
 ## What remains
 
 - **F2d and F4 are demands of the old tests that this design misses** (`known_test.go`). A hundred users leave a slow holder behind for 2.3 s, where 1 s was the limit. The seats' wait was at most the delay and 0.2 s.

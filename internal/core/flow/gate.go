@@ -76,6 +76,7 @@ type Gate struct {
 	hurtAt node.Ticks
 	// owedUntil is when lease time may run again, after a renewal was refused.
 	owedUntil node.Ticks
+	respite   respite
 }
 
 // bundles is a queue, oldest first, with the sum of its weights.
@@ -225,6 +226,9 @@ func (g *Gate) Order(bundle *wire.Bundle) {
 	g.unreleased += uint64(bundle.Cost)
 	g.window.spend(float64(bundle.Cost), bundle.Urgent)
 	g.floor.spend(float64(bundle.Cost), bundle.Urgent)
+	if bundle.Urgent {
+		g.respite.renewingUntil = g.now + patienceTicks
+	}
 }
 
 // Release notes that ordered bundles have joined the seats' backlog.
@@ -308,6 +312,7 @@ func (g *Gate) Tick(seats Backlogs, progress Progress) (refused []*wire.Bundle) 
 	g.floor.followUrgent(progress, g.urgentBraked)
 	g.floor.tick(&g.window, progress, g.bearable(seats), g.trails(seats), g.braked, hurt)
 	g.followUsage()
+	g.followRespite()
 	g.full, g.braked, g.urgentBraked = false, false, false
 	return refused
 }
@@ -332,12 +337,6 @@ func (g *Gate) HasFullRound() bool { return g.reads.weight+g.writes.weight >= ui
 
 // WantsRound reports whether the gate needs a round to time, even an empty one.
 func (g *Gate) WantsRound() bool { return g.window.stage == awaitingRound }
-
-// AdmitsRenewals reports whether renewals and keepalives are getting through, here and at every gateway.
-func (g *Gate) AdmitsRenewals() bool {
-	delayed := !g.urgent.empty() && g.now-g.urgent.first().at > hurtTicks
-	return !delayed && g.now >= g.owedUntil
-}
 
 // Waits reports whether the cell is full, and so waits for an executor that trails.
 func (g *Gate) Waits() bool { return g.floor.over > 0 || g.floor.urgentOver > 0 || g.Starved() }

@@ -108,3 +108,80 @@ func TestOneUserCannotStopLeaseTime(t *testing.T) {
 		}
 	}
 }
+
+// No cache lease ends while lease time stands still, so a dead holder's directories can then not be written.
+func TestAFewUsersCannotStopLeaseTimeForGood(t *testing.T) {
+	const users, perTenth, span = 8, 150, 120 * node.Second
+	c := newRatedCell(8*ratedCalls, 8000)
+	c.slowestLag = 4 * node.Tenth
+	var leaseTime node.Ticks
+	c.users = func() {
+		c.flood(users, keepAlive, perTenth)
+		if c.gate.AdmitsRenewals() {
+			leaseTime++
+		}
+	}
+	c.run(long)
+	leaseTime = 0
+	c.run(span)
+	if leaseTime < 4*node.Tenth {
+		t.Errorf("no cache lease could end: lease time ran for %d ticks of %d", leaseTime, span)
+	}
+}
+
+// leaseTimeUnder counts the ticks in which lease time may run at a gate, while a gateway says at some of them that it refuses renewals.
+func leaseTimeUnder(g *Gate, span node.Ticks, othersRenew bool, refuses func(node.Ticks) bool) (ran node.Ticks) {
+	for tick := range span {
+		if othersRenew {
+			renewal := &wire.Bundle{Urgent: true, Cost: 1}
+			g.Admit(renewal)
+			g.Order(renewal)
+			g.Release([]*wire.Bundle{renewal})
+		}
+		g.Hear("g1", &wire.Demand{RefusesRenewals: refuses(tick)})
+		g.Tick(Backlogs{}, Progress{})
+		if g.AdmitsRenewals() {
+			ran++
+		}
+	}
+	return ran
+}
+
+func TestRefusedRenewalsHaveARespiteAndAnOutageHasNoEnd(t *testing.T) {
+	always := func(node.Ticks) bool { return true }
+	never := func(node.Ticks) bool { return false }
+	withPauses := func(tick node.Ticks) bool { return tick%(20*node.Second) > 3*node.Tenth }
+	g := NewGate(ratedLoad)
+	for _, step := range []struct {
+		what                 string
+		othersRenew          bool
+		refuses              func(node.Ticks) bool
+		seconds, least, most node.Ticks
+	}{
+		{"the respite", true, always, 30, 0, 0},
+		{"a flood that goes on", true, always, 98, 19, 21},
+		{"an outage", false, always, 600, 0, 0},
+		{"a flood with pauses", true, withPauses, 100, 19, 21},
+		{"a calm", true, never, 10, 9, 10},
+		{"the next respite", true, always, 30, 0, 0},
+	} {
+		ran := leaseTimeUnder(g, step.seconds*node.Second, step.othersRenew, step.refuses)
+		if ran < step.least*node.Second || ran > step.most*node.Second {
+			t.Errorf("in %s, lease time ran for %v of %d s", step.what, ran.Duration(), step.seconds)
+		}
+	}
+}
+
+// Turns are by name, so those who lose by the end of the respite are the ones who ask for most.
+func TestAModestUserRenewsThroughoutALongFloodOfKeepalives(t *testing.T) {
+	c := newRatedCell(8*ratedCalls, 8000)
+	c.slowestLag = 4 * node.Tenth
+	c.users = func() {
+		c.flood(8, keepAlive, 150)
+		c.send("ada", "ada", keepAlive, 10)
+	}
+	o := c.run(2 * respiteTicks)
+	if o.refused["flood"] == 0 || o.refused["ada"] > 0 {
+		t.Errorf("%v were refused, and %v done", o.refused, o.done)
+	}
+}
