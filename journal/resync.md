@@ -88,14 +88,18 @@ The first windows used only 57% of a slow wire in the unit test: each was spent 
 
 **At size** it copied 1.5 million files a second ([the stand-in](the-stand-in.md)). It also mends the simulator's evasion seed 253 on 50519018, where two rebuilds in a row took 55 s at the old pace of two ranges.
 
-**An attack on paper** came after that run, and found four things. None has been reproduced, and the two cures have no test of their own.
+**An attack on paper** came after that run, and found four things. The first two have not been reproduced, and their cures have no test of their own. The others were reproduced in unit tests, and not on real processes.
 
 | Finding | |
 |---|---|
 | Many ranges in doubt at once could be refused by the one honest witness, so that a rotten copy and a liar were believed. | At most two are asked for at a checkpoint. |
 | Attempts that were never sent let a suspect off. | They no longer count. |
-| A liar can queue 16 scans on a seat, where it could 4, until the seat shows a backlog. | Open |
-| With three variants as sources, a liar that claims to lag slows a resync to a quarter, which is the old pace under load. | Open |
+| A liar can queue 16 scans on a seat, where it could 4, until the seat shows a backlog. | It was worse: it got 16 more as soon as those were done, since a range at the present checkpoint is never booked. While checkpoints pass, a seat now scans no more for one variant at each than a resync may book, which is eight. |
+| With three variants as sources, a liar that claims to lag slows a resync to a quarter, which is the old pace under load. | Second copies of the other two variants now stand in for it, if that corroborates the range as well. |
+
+With the claim, the model's resync fell from 201 MB/s to 50. It now does 190 and 201 in two layouts. The price is a fourth scan of such a range if the newcomer's variant is not one of the two.
+**L17 is what remains.** With one other copy of the newcomer's variant and two of a second, it still falls to 50. The one that lags may be honest, and the only witness against a rotten copy and a liar, so we did not go on without it.
+To ask it for eight ranges regardless would bury an honest store that is behind.
 
 ## Progress in bytes
 

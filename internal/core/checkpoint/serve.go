@@ -39,6 +39,9 @@ type server struct {
 	ranges []rangeOrder
 	// scanning counts those handed to the store, by the variant that asked.
 	scanning map[string]int
+	// scanned counts all that were at the checkpoint scannedAt, finished or not.
+	scanned   map[string]int
+	scannedAt uint64
 }
 
 type rangeOrder struct {
@@ -46,7 +49,9 @@ type rangeOrder struct {
 	*wire.RangeRequest
 }
 
-func newServer() server { return server{spent: map[string]int{}, scanning: map[string]int{}} }
+func newServer() server {
+	return server{spent: map[string]int{}, scanning: map[string]int{}, scanned: map[string]int{}}
+}
 
 func (s *server) tick() {
 	for peer, spent := range s.spent {
@@ -65,7 +70,11 @@ func (s *server) charge(peer string, bytes int) bool {
 // acceptRange books a range for its checkpoint, so that no snapshot is ever held.
 func (mgr *Manager) acceptRange(peer *node.Peer, request *wire.RangeRequest) {
 	s := &mgr.server
-	most := mgr.rangesServed(mgr.view.Member(mgr.self.ID))
+	self := mgr.view.Member(mgr.self.ID)
+	most := mgr.rangesServed(self)
+	// A range at the present checkpoint is scanned at once, so bookings do not bound those. A cell that has stopped has no other.
+	hadShare := request.Checkpoint == s.scannedAt && s.scanned[peer.Variant] >= most
+	sparesSeat := hadShare && self.GetRole() == wire.Member_ACTIVE && !mgr.cellHasStopped()
 	// A peer cannot tell the answers to equal requests apart, so to refuse one would refuse them all.
 	isSame := func(order rangeOrder) bool {
 		return order.peer.ID == peer.ID && proto.Equal(order.RangeRequest, request)
@@ -74,7 +83,7 @@ func (mgr *Manager) acceptRange(peer *node.Peer, request *wire.RangeRequest) {
 		return
 	}
 	if !mgr.whole() || request.Checkpoint < mgr.queued || request.Checkpoint > mgr.queued+rangeHorizon ||
-		mgr.applied+rangeLag < mgr.certified || s.scanning[peer.Variant] >= 2*most ||
+		mgr.applied+rangeLag < mgr.certified || s.scanning[peer.Variant] >= 2*most || sparesSeat ||
 		int(request.LimitBytes) > mgr.rangeBytes || len(request.Start)+len(request.End) > 2*maxKeyBytes {
 		mgr.refuseRange(rangeOrder{peer, request})
 		return
@@ -116,12 +125,17 @@ func (mgr *Manager) refuseRange(order rangeOrder) {
 // serveRanges scans the ranges booked for the checkpoint last queued for the store.
 func (mgr *Manager) serveRanges() {
 	s := &mgr.server
+	if s.scannedAt != mgr.queued {
+		s.scannedAt = mgr.queued
+		clear(s.scanned)
+	}
 	s.ranges = slices.DeleteFunc(s.ranges, func(order rangeOrder) bool {
 		if order.Checkpoint != mgr.queued {
 			return order.Checkpoint < mgr.queued
 		}
 		answer := &wire.Range{Request: order.RangeRequest}
 		s.scanning[order.peer.Variant]++
+		s.scanned[order.peer.Variant]++
 		mgr.onStore(func() error { return mgr.scanRange(answer) }, func() {
 			s.scanning[order.peer.Variant]--
 			mgr.env.Send(order.peer.ID, &wire.Message{Body: &wire.Message_Range{Range: answer}})

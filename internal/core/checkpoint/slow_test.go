@@ -93,3 +93,59 @@ func TestARangeThatIsAskedForAgainTakesNoSecondPlace(t *testing.T) {
 		t.Errorf("one range was booked %d times and refused %d times", len(mgr.server.ranges), len(b.sent))
 	}
 }
+
+// Each scan on a seat takes processor time from its rounds, and a range at the present checkpoint is scanned at once.
+func TestALiarGetsNoMoreScansFromASeatThanAResyncDoes(t *testing.T) {
+	b := newBench("a1", "c1", "c2")
+	mgr := b.manager
+	mgr.self.ID = "a1"
+	mgr.view.Member("a1").Role = wire.Member_ACTIVE
+	mgr.storing, mgr.server = busyStore{}, newServer()
+	scansAfterAFlood := func() int {
+		for start := range uint64(60) {
+			mgr.acceptRange(&node.Peer{ID: []string{"c1", "c2"}[start%2], Variant: "c"}, &wire.RangeRequest{Checkpoint: mgr.queued, Start: numberedKey(backlinkTable, start)})
+		}
+		scans := mgr.server.scanning["c"]
+		clear(mgr.server.scanning) // the store has done them
+		return scans
+	}
+	for range 3 {
+		mgr.queued++
+		first := scansAfterAFlood()
+		more := scansAfterAFlood()
+		if first != rangesOnStandby || more > 0 {
+			t.Errorf("at checkpoint %d it queued %d scans, and then %d more", mgr.queued, first, more)
+		}
+	}
+	mgr.ticks += 2 * node.Second
+	if scansAfterAFlood() == 0 {
+		t.Error("in a cell that has stopped, it serves no more ranges")
+	}
+}
+
+// expectFullPaceBesideAClaimToLag rebuilds a copy of a variant from some peers, of which c1 begins to say that it lags.
+func expectFullPaceBesideAClaimToLag(t *testing.T, variant string, peers ...string) {
+	t.Helper()
+	const fast = 2e9
+	b := newWiredBench(peers...)
+	b.manager.self.Variant = variant
+	b.run(5, fast)
+	usual := b.run(5, fast)
+	b.lags = map[string]uint64{"c1": rangeLag - 1}
+	b.run(2, fast)
+	got := b.run(5, fast)
+	if got < usual*9/10 {
+		t.Errorf("from %v, the claim slowed it from %d MB/s to %d", peers, usual/1e6, got/1e6)
+	}
+	for _, l := range b.manager.resync.lanes {
+		if l.request != nil && !b.manager.corroborated(l) {
+			t.Errorf("a range is asked only of %v", l.variants())
+		}
+	}
+}
+
+// Whoever says that it lags is asked for fewer ranges, and the liar's may be one of only three variants.
+func TestASourceThatClaimsToLagDoesNotSlowAResync(t *testing.T) {
+	expectFullPaceBesideAClaimToLag(t, "a", "a1", "a2", "b1", "c1")
+	expectFullPaceBesideAClaimToLag(t, "d", "a1", "a2", "b1", "b2", "c1")
+}

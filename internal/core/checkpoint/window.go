@@ -136,8 +136,8 @@ func (mgr *Manager) chooseSender(l *lane, checkpoint uint64) bool {
 	return false
 }
 
-// freeSources is pickSources among those that would not refuse one more range at a checkpoint, or nil if they are
-// fewer than all could give. After a refusal the range would be in doubt, and every copy would have to scan it.
+// freeSources is pickSources among those that would not refuse one more range at a checkpoint, or nil if they
+// would vouch for it less well than all could. After a refusal the range would be in doubt, and every copy would have to scan it.
 func (mgr *Manager) freeSources(checkpoint uint64) []*source {
 	peers := mgr.wholePeers(0)
 	isBooked := func(m *wire.Member) bool { return mgr.resync.booked(m.Id, checkpoint) >= mgr.rangesServed(m) }
@@ -149,10 +149,30 @@ func (mgr *Manager) freeSources(checkpoint uint64) []*source {
 		return isBooked(m) || !includes(best, m.Id) && (mgr.keepsWaiting(m) || mgr.avoided(m.Id) > 0)
 	})
 	free := mgr.pickSources(peers, wire.SeatCount, "")
-	if len(free) != len(best) {
-		return nil
+	switch {
+	case len(free) == len(best):
+		return free
+	case len(best) == wire.SeatCount:
+		return mgr.withSecondCopies(free, peers)
 	}
-	return free
+	return nil
+}
+
+// withSecondCopies adds some of the peers to two sources, until they would corroborate a range; or returns nil.
+// The third variant may be a liar that only claims to be busy.
+func (mgr *Manager) withSecondCopies(sources []*source, peers []*wire.Member) []*source {
+	l := &lane{sources: sources}
+	for _, first := range sources {
+		i := slices.IndexFunc(peers, func(m *wire.Member) bool { return m.Variant == first.variant && m.Id != first.id })
+		if i < 0 {
+			continue
+		}
+		l.sources = append(l.sources, &source{id: peers[i].Id, variant: first.variant})
+		if mgr.corroborated(l) {
+			return l.sources
+		}
+	}
+	return nil
 }
 
 func (r *resync) booked(peer string, checkpoint uint64) (ranges int) {

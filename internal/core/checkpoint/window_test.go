@@ -14,6 +14,8 @@ type wiredBench struct {
 	queues map[string][]*transfer
 	// These are the bytes that a lane was still waiting for, and the most that any source has had queued.
 	useful, mostQueued int
+	// lags has by how many checkpoints a source says that it is behind.
+	lags map[string]uint64
 }
 
 type transfer struct {
@@ -40,7 +42,7 @@ func (b *wiredBench) run(seconds, bytesPerSecond int) int {
 			mgr.certifiedAt, mgr.view.Certified = mgr.ticks, mgr.certified
 		}
 		for _, m := range mgr.view.Members {
-			m.Status.Applied = mgr.certified
+			m.Status.Applied = mgr.certified - b.lags[m.Id]
 		}
 		if mgr.logged < mgr.certified && !mgr.resync.holdsAt(mgr.logged) {
 			mgr.logged++
