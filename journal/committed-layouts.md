@@ -94,3 +94,6 @@ The first three are open bugs, R19a to R19c, and each has a failing test of its 
 - A new cell's first layout has no cell to commit it. Two copies of the folder that add the same cell in different ways are not kept apart until it has begun.
 - A recovery goes by the operator's folder. If that is a stale copy, a warden that missed the recovery can bring the later layout back.
 - A client that starts with a `client.toml` in which every gateway has since moved finds none.
+
+We looked for a small fix of each, by reading. For R19a, holding one copy back does nothing where the variant has only one, and would stall a machine's new host, which gets no folder until all its old keys are superseded.
+R19b needs some other cell to commit a first layout. For R19c a monitor cannot tell a descendant of the recovered layout that was signed before the recovery from one signed after it, so a layout would have to name the recovery.

@@ -65,3 +65,13 @@ Rules 6 let an operator write that attribute in a root that is held.
 | Only the sweep | A volume would be out of reach if the first cell failed within a minute of its making. |
 
 A cell records at most 4,096 vouchers, and later volumes wait for the first cell as before. No new top-level name can be made while the first cell is down, since only that cell knows whether it has the name.
+
+## C14b: one user took every voucher
+
+After one user's 4,096 volumes, nobody's later one got a voucher, since none was ever dropped to make room. A sweep that finds the list full now lists the root once more, to learn whose each voucher is.
+A new one takes the place of one whose volume is gone, or else of one whose owner has most, and at least two more than the newcomer's. What is stored and what clients believe do not change
+(`TestOneUsersVolumesLeaveAVoucherForAnothers`, `TestAVoucherDisplacesOnlyOneOfAUserWhoHasMore`).
+
+In a full cell the voucher thus comes with one of the next two sweeps, and not before the `mkdir` is answered. To do it at once would let a user cause a listing of the root with each `mkdir`.
+A fixed cap for each user was rejected by argument: it takes vouchers from a cell that has one large owner and room to spare.
+The bug's first test could never have passed: its later volume was root's and closed, which needs no voucher. It is now a second user's, and fails without the fix.

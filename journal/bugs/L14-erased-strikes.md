@@ -30,4 +30,9 @@ They are now a sort of their own (`TestNoLieThatIsNoStrikePushesAStrikeOut`).
 
 **L14a is open.** A seat that says with its lie that it is stranded is condemned for that, and the proof is then dropped as out of date (`TestALiarThatGivesUpItsStoreBeforeTheProofComesStillHasAStrike`).
 By reading, exiting as damaged does the same. The lie gets no wrong answer out, and costs the liar its seat, key and store. A fix must check a proof against a key that has been replaced,
-and record it without ejecting the next incarnation. That has not been tried.
+and record it without ejecting the next incarnation. Two ways were weighed on paper, and neither was built.
+
+| Option | Why not |
+|---|---|
+| Unseat one that says it has lost its store, and decommission it 2 s later | It would pass the test and leave the hole. In those seconds the liar signs a false digest as a standby, and is decommissioned for that. |
+| Record the late proof as a second ejection of the old incarnation | An ejection is more than a strike. `canReplay` would drop the next incarnation as a replayer, and `noteSuspects` would change which stores are kept. A strike needs a record of its own, which the last release's monitors would not apply. |

@@ -89,7 +89,7 @@ func (g *gateway) keepVouching(ctx context.Context) {
 		case job := <-g.vouchJobs:
 			entry, err := g.doOwn(ctx, meta.Request{Op: meta.OpStat, Path: job.name})
 			if err == nil {
-				_ = g.vouch(ctx, meta.Entry{Name: job.name, Attr: entry.Attr}) // a sweep tries again, and reports
+				_ = g.vouch(ctx, nil, meta.Entry{Name: job.name, Attr: entry.Attr}) // a sweep tries again, and reports
 			}
 			job.done()
 		case <-ctx.Done():
@@ -124,20 +124,19 @@ func (g *gateway) sweep(ctx context.Context) error {
 	for _, voucher := range vouchers {
 		unused[voucher] = true
 	}
+	shares, err := g.sharesOf(ctx, vouchers)
+	if err != nil {
+		return err
+	}
 	var unvouched error
-	for after, more := "", true; more; {
-		reply, err := g.doOwn(ctx, meta.Request{Op: meta.OpList, Name: after})
-		if err != nil {
-			return err
-		}
-		var entries []meta.Entry
-		for name, attr := range reply.Page.All() {
-			entry := meta.Entry{Name: name, Attr: *attr}
-			entries = append(entries, entry)
+	err = g.listRoot(ctx, func(entries []meta.Entry) {
+		for _, entry := range entries {
 			delete(unused, g.voucherOf(entry))
 		}
-		unvouched = cmp.Or(unvouched, g.vouch(ctx, entries...))
-		after, more = reply.Page.Last, reply.More
+		unvouched = cmp.Or(unvouched, g.vouch(ctx, shares, entries...))
+	})
+	if err != nil {
+		return err
 	}
 	if len(unused) == 0 {
 		return unvouched
@@ -150,7 +149,7 @@ func (g *gateway) sweep(ctx context.Context) error {
 }
 
 // vouch records a voucher for each of some entries of the root that needs one, and whose forwards lead here.
-func (g *gateway) vouch(ctx context.Context, entries ...meta.Entry) error {
+func (g *gateway) vouch(ctx context.Context, shares *voucherShares, entries ...meta.Entry) error {
 	entries = slices.DeleteFunc(entries, func(e meta.Entry) bool { return !forward.NeedsVoucher(&e.Attr) })
 	if len(entries) == 0 {
 		return nil
@@ -161,7 +160,7 @@ func (g *gateway) vouch(ctx context.Context, entries ...meta.Entry) error {
 	}
 	roots := &otherRoots{gateway: g, byCell: map[int]*otherRoot{}}
 	defer roots.close()
-	var genuine []string
+	var genuine []meta.Entry
 	var unreached error
 	for _, entry := range entries {
 		if slices.Contains(recorded, g.voucherOf(entry)) {
@@ -174,7 +173,7 @@ func (g *gateway) vouch(ctx context.Context, entries ...meta.Entry) error {
 			return roots.look(ctx, cell, entry.Name)
 		})
 		if err == nil && home == g.cellIndex {
-			genuine = append(genuine, g.voucherOf(entry))
+			genuine = append(genuine, entry)
 		} else if err != meta.NotFound {
 			unreached = cmp.Or(unreached, err)
 		}
@@ -182,31 +181,56 @@ func (g *gateway) vouch(ctx context.Context, entries ...meta.Entry) error {
 	if len(genuine) == 0 {
 		return unreached
 	}
-	return errors.Join(unreached, g.addVouchers(ctx, genuine))
+	return errors.Join(unreached, g.addVouchers(ctx, shares, genuine))
 }
 
-// addVouchers drops none to make room, so that no user can push out the others'.
-func (g *gateway) addVouchers(ctx context.Context, more []string) error {
+// addVouchers records those of some volumes, as far as there is room or the shares make it.
+func (g *gateway) addVouchers(ctx context.Context, shares *voucherShares, volumes []meta.Entry) error {
 	for try := 0; ; try++ {
 		version, vouchers, err := g.readVouchers(ctx)
 		if err != nil {
 			return err
 		}
-		missing := slices.DeleteFunc(slices.Clone(more), func(voucher string) bool { return slices.Contains(vouchers, voucher) })
-		room := forward.MaxVouchers - len(vouchers)
-		switch {
-		case len(missing) == 0:
-			return nil
-		case room == 0:
-			return errNoRoomForVouchers
-		case try == guardedVouches:
+		next := slices.Clone(vouchers)
+		var noRoom error
+		for _, volume := range volumes {
+			voucher := g.voucherOf(volume)
+			switch {
+			case slices.Contains(next, voucher):
+			case len(next) < forward.MaxVouchers:
+				next = append(next, voucher)
+			default:
+				noRoom = cmp.Or(shares.displace(next, voucher, volume.Attr.UID), noRoom)
+			}
+		}
+		if slices.Equal(next, vouchers) {
+			return noRoom
+		}
+		if try == guardedVouches {
 			version = 0
 		}
-		err = g.writeVouchers(ctx, version, append(vouchers, missing[:min(room, len(missing))]...))
+		err = g.writeVouchers(ctx, version, next)
 		if err != meta.VersionMismatch {
-			return err
+			return cmp.Or(err, noRoom)
 		}
 	}
+}
+
+// listRoot visits the root's entries a page at a time.
+func (g *gateway) listRoot(ctx context.Context, visit func([]meta.Entry)) error {
+	for after, more := "", true; more; {
+		reply, err := g.doOwn(ctx, meta.Request{Op: meta.OpList, Name: after})
+		if err != nil {
+			return err
+		}
+		var entries []meta.Entry
+		for name, attr := range reply.Page.All() {
+			entries = append(entries, meta.Entry{Name: name, Attr: *attr})
+		}
+		visit(entries)
+		after, more = reply.Page.Last, reply.More
+	}
+	return nil
 }
 
 func (g *gateway) voucherOf(entry meta.Entry) string {
