@@ -14,12 +14,13 @@ The glossary explained `placement` and `rearguard`, but not `lease`, `session`, 
 | Plain sentences in the same pages | They are longer than the riddles that they replace, so the pages would have grown. |
 | One job a page, in folders by reader, with the commands first and the mechanism on the developers' pages | Chosen. |
 
-The README came to about 600 words, and a mount's user or an operator reads far less to get a job done. The wrong guess was that the manual as a whole would shrink: it grew by about a tenth.
+The README came to about 600 words, and a mount's user or an operator reads far less to get a job done. The wrong guess was that the manual as a whole would shrink: `docs/` grew from 48,500 words to 51,700.
 
 ## What the work found
 
 - A test of every relative link and anchor (`test/documents`) found two that were broken before anything moved.
 - PROMISES.md named three tests that had been deleted, and one promise about default retention, which is gone.
+- `import --help` still said that a compliance retention on the root becomes one of governance, which [ended with rules 5](bugs/I24-a-retained-root.md).
 - The README's line on scale described deleted variants.
 - BACKUP.md's first commands left out the copy of the content store, without which a restored cluster has no contents.
 

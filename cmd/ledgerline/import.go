@@ -47,9 +47,8 @@ For a deployment of several machines, this takes the place of the first "deploy"
   on each machine:  ledgerline import FILE --machine DIR --data DIR
 
 Inode numbers, versions, xattrs, retention, holds, vaults, quotas and feeds are kept. Sessions,
-handles and leases end, and the cluster has a new authority. A compliance retention on the
-root itself becomes one of governance. A backup of the first specification is converted,
-and loses its feeds. See docs/operating/BACKUP.md.`,
+handles and leases end, and the cluster has a new authority. A backup of the first
+specification is converted, and loses its feeds. See docs/operating/BACKUP.md.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
 	}
