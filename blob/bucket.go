@@ -112,6 +112,34 @@ func (b *bucket) get(ctx context.Context, locator string) (io.ReadCloser, error)
 	return object, nil
 }
 
+func (b *bucket) getRange(ctx context.Context, locator string, buffer []byte, offset int64) error {
+	isShort, err := persistFor(ctx, func(ctx context.Context) (bool, error) {
+		var options minio.GetObjectOptions
+		_ = options.SetRange(offset, offset+int64(len(buffer))-1) // that is a valid one
+		body, sent, header, err := b.s3.GetObject(ctx, b.name, b.prefix+locator, options)
+		if err != nil {
+			return false, err
+		}
+		defer body.Close()
+		unwanted := offset // a server may ignore a range
+		if header.Get("Content-Range") != "" {
+			unwanted = 0
+		}
+		if 0 <= sent.Size && sent.Size < unwanted+int64(len(buffer)) {
+			return true, nil
+		}
+		_, err = io.CopyN(io.Discard, body, unwanted)
+		if err == nil {
+			_, err = io.ReadFull(body, buffer)
+		}
+		return false, err
+	})
+	if isShort || codeOf(err) == minio.InvalidRange {
+		return ErrCorrupt
+	}
+	return orNotExist(err)
+}
+
 // arrival is the reader's end of a download.
 type arrival struct {
 	*bufio.Reader

@@ -232,7 +232,7 @@ func (k *collector) removeGarbage(ctx context.Context) error {
 // destroy goes on after what the bucket keeps, which a later run will find again.
 func (k *collector) destroy(ctx context.Context, name string) error {
 	k.Progress()
-	err := k.purge(ctx, name)
+	err := removeBlob(ctx, name, k.purge)
 	if !errors.Is(err, errLocked) {
 		return err
 	}
@@ -394,7 +394,7 @@ func (k *collector) findGarbage(ctx context.Context) error {
 		if t, isTrace := parseTrace(name); isTrace {
 			k.examineTrace(name, t)
 		}
-		o, isBlob := parseName(name)
+		o, isBlob := k.blobToExamine(ctx, name)
 		if isBlob && k.lineages[meta.CellOf(o.inode)] != nil {
 			k.result.Examined++
 			k.Progress()

@@ -47,7 +47,7 @@ func (in *inspection) checkTree(ctx context.Context) error {
 		o, isBlob := blobOf(file)
 		if isBlob && !in.isVerified(o.name) {
 			group.Go(func() error {
-				return in.verify(ctx, o, file.Digest, fmt.Sprintf("%q, inode %d, points at", e.Path(), file.Inode))
+				return in.verifyFile(ctx, o, file, fmt.Sprintf("%q, inode %d, points at", e.Path(), file.Inode))
 			})
 		}
 		return ctx.Err()
@@ -120,6 +120,19 @@ func (in *inspection) checkBeneath(ctx context.Context, cluster string, cells in
 		})
 	}
 	return group.Wait()
+}
+
+// verifyFile is verify, and also demands the piece hashes if the former store has them.
+func (in *inspection) verifyFile(ctx context.Context, o origin, file *meta.Attr, whose string) error {
+	if o.root != "" && in.former != nil && !in.next.hasHashes(ctx, o, file) && in.former.hasHashes(ctx, o, file) {
+		return fmt.Errorf("%s %w: %s %s, and %w", in.next.where, ErrIncomplete, whose, o.name, ErrHashes)
+	}
+	return in.verify(ctx, o, file.Digest, whose)
+}
+
+func (s *Store) hasHashes(ctx context.Context, o origin, file *meta.Attr) bool {
+	_, err := s.getHashes(ctx, o, file)
+	return err == nil
 }
 
 // verify compares a blob of the next store with a digest. Any user can give a file a wrong one,

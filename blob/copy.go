@@ -2,15 +2,11 @@ package blob
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"hash"
 	"io"
 	"os"
 	"sync"
 
 	"golang.org/x/sys/unix"
-
-	"ledgerline/meta"
 )
 
 const (
@@ -117,52 +113,40 @@ type digesting struct {
 	data io.ReaderAt
 	// mu is for a request's body, which may still be read after the request has been given up.
 	mu     sync.Mutex
-	hash   hash.Hash
-	hashed int64
+	hasher *hasher
 }
-
-func newDigesting(data io.ReaderAt) *digesting { return &digesting{data: data, hash: sha256.New()} }
 
 func (d *digesting) ReadAt(buffer []byte, offset int64) (int, error) {
 	n, err := d.data.ReadAt(buffer, offset)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if offset <= d.hashed && d.hashed < offset+int64(n) {
-		d.hash.Write(buffer[d.hashed-offset : n])
-		d.hashed = offset + int64(n)
+	hashed := int64(d.hasher.size)
+	if offset <= hashed && hashed < offset+int64(n) {
+		d.hasher.Write(buffer[hashed-offset : n])
 	}
 	return n, err
 }
 
-// digest fails if the data ended early.
-func (d *digesting) digest(size int64) (meta.Digest, error) {
+// checkRead fails if the data ended early. Otherwise the hasher changes no more.
+func (d *digesting) checkRead(size int64) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.hashed != size {
-		return meta.Digest{}, io.ErrUnexpectedEOF
+	if int64(d.hasher.size) != size {
+		return io.ErrUnexpectedEOF
 	}
-	return meta.Digest(d.hash.Sum(nil)), nil
+	return nil
 }
 
 // checksum takes contents as they are read back.
 type checksum struct {
-	hash  hash.Hash
-	size  uint64
+	*hasher
 	meter Meter
 }
 
-func (c *checksum) Write(data []byte) (int, error) {
-	c.hash.Write(data)
-	c.size += uint64(len(data))
+func (c checksum) Write(data []byte) (int, error) {
+	c.hasher.Write(data)
 	if c.meter == nil {
 		return len(data), nil
 	}
 	return len(data), c.meter(len(data))
-}
-
-func (c *checksum) compare(size uint64, digest meta.Digest) error {
-	if c.size != size || meta.Digest(c.hash.Sum(nil)) != digest {
-		return ErrCorrupt
-	}
-	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,4 +51,14 @@ func TakeEveryStoreForLarge(t *testing.T) {
 	before := smallStore
 	t.Cleanup(func() { smallStore = before })
 	smallStore = 0
+}
+
+// CountNames counts the names in the store that contain a text.
+func (s *Store) CountNames(ctx context.Context, text string) (count int) {
+	for name, err := range s.list(ctx, s.cluster) {
+		if strings.Contains(gatewaytest.Must(name, err), text) {
+			count++
+		}
+	}
+	return count
 }

@@ -217,8 +217,25 @@ func (f *folder) find(_ context.Context, locator string) error {
 	return file.Close()
 }
 
-// get is not held up by a FIFO in a blob's place.
 func (f *folder) get(_ context.Context, locator string) (io.ReadCloser, error) {
+	return f.openBlob(locator)
+}
+
+func (f *folder) getRange(_ context.Context, locator string, buffer []byte, offset int64) error {
+	file, err := f.openBlob(locator)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(buffer, offset)
+	if err == io.EOF {
+		return ErrCorrupt
+	}
+	return err
+}
+
+// openBlob is not held up by a FIFO in a blob's place.
+func (f *folder) openBlob(locator string) (*os.File, error) {
 	file, err := f.open(locator, unix.O_RDONLY|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, err

@@ -33,6 +33,18 @@ func (k key) decrypt(stored io.Reader) io.Reader {
 	return cipher.StreamReader{S: k.streamAt(0), R: stored}
 }
 
+// apply encrypts or decrypts the bytes that lie at an offset of the blob.
+func (k key) apply(data []byte, offset int64) {
+	if k != "" {
+		k.streamAt(offset).XORKeyStream(data, data)
+	}
+}
+
+// encrypt returns a blob as it is to be stored.
+func (k key) encrypt(plain io.ReaderAt, size int64) *io.SectionReader {
+	return io.NewSectionReader(encrypted{k, plain}, 0, size)
+}
+
 // encrypted can be read at any offset, since an upload goes in parts and repeats them.
 type encrypted struct {
 	key   key
@@ -41,6 +53,6 @@ type encrypted struct {
 
 func (e encrypted) ReadAt(buffer []byte, offset int64) (int, error) {
 	n, err := e.plain.ReadAt(buffer, offset)
-	e.key.streamAt(offset).XORKeyStream(buffer[:n], buffer[:n])
+	e.key.apply(buffer[:n], offset)
 	return n, err
 }

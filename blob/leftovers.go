@@ -4,9 +4,20 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"strings"
 
 	"ledgerline/meta"
 )
+
+// blobToExamine lets piece hashes stand for their blob if that is missing. A writer can store them just after it was collected.
+func (k *collector) blobToExamine(ctx context.Context, name string) (origin, bool) {
+	name, isHashes := strings.CutSuffix(name, hashesSuffix)
+	o, isBlob := parseName(name)
+	if !isHashes || !isBlob {
+		return o, isBlob
+	}
+	return o, isLarge(name) && errors.Is(k.find(ctx, name), fs.ErrNotExist)
+}
 
 // abortUploads frees the parts that writers left when they crashed, or lost an answer. No listing of blobs shows those.
 func (k *collector) abortUploads(ctx context.Context) error {
@@ -40,7 +51,7 @@ func (k *collector) isUseless(ctx context.Context, name string) (bool, error) {
 		}
 		return false, err
 	}
-	o, isBlob := parseName(name)
+	o, isBlob := parseName(strings.TrimSuffix(name, hashesSuffix))
 	if !isBlob || meta.CellOf(o.inode) >= len(k.status.Cells) {
 		return false, nil
 	}

@@ -1,8 +1,10 @@
 package blob
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 
 	"ledgerline/internal/core/locator"
@@ -16,9 +18,33 @@ type origin struct {
 	inode, version uint64
 	// era is that of the cell when the blob was stored. Older programs gave none.
 	era era
-	// name is the blob's in the store. key is the rest of the locator, which only an encrypted blob has.
+	// name is the blob's in the store. The rest of the locator is the key of an encrypted blob, and the root of any piece hashes.
 	name string
 	key  key
+	root string
+}
+
+// largeSuffix ends the name of a blob that has piece hashes, so that removing any other costs no request for them.
+const largeSuffix = ".large"
+
+func isLarge(name string) bool { return strings.HasSuffix(name, largeSuffix) }
+
+// newOrigin is for a blob that may replace a file's present version.
+func (s *Store) newOrigin(ctx context.Context, file *meta.Attr, withPieces bool) origin {
+	o := origin{cluster: s.cluster, inode: file.Inode, version: file.Version, era: s.presentEra(ctx, meta.CellOf(file.Inode))}
+	o.name = newName(s.cluster, file, o.era)
+	if withPieces {
+		o.name += largeSuffix
+	}
+	if !s.hidesNames() {
+		o.key = newKey()
+	}
+	return o
+}
+
+func (o origin) locator() string {
+	parts := slices.DeleteFunc([]string{o.name, string(o.key), o.root}, func(part string) bool { return part == "" })
+	return strings.Join(parts, "+")
 }
 
 // shards is the number of folders over which a byte of chance spreads the blobs.
@@ -37,7 +63,7 @@ func newName(cluster string, file *meta.Attr, r era) string {
 
 func parseLocator(text string) (origin, bool) {
 	p, ok := locator.Parse(text)
-	return origin{p.Cluster, p.Inode, p.Version, era(p.Era), nameOf(text), key(p.Key)}, ok
+	return origin{p.Cluster, p.Inode, p.Version, era(p.Era), nameOf(text), key(p.Key), p.Root}, ok
 }
 
 // nameOf leaves out a locator's key, which must reach neither the store nor a log.

@@ -3,7 +3,6 @@ package blob
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +14,7 @@ import (
 	"ledgerline/meta"
 )
 
-// Check reads a file's contents back, and tells a Meter of each piece. It fails with ErrCorrupt, fs.ErrNotExist or
+// Check reads a file's contents back, and tells a Meter of each piece. It fails with ErrCorrupt, fs.ErrNotExist, ErrHashes or
 // ErrForeign, or with whatever kept it from reading. A folder's blob is read from the disk, and not from the kernel's cache.
 func (s *Store) Check(ctx context.Context, file *meta.Attr, meter Meter) error {
 	if file.Digest == (meta.Digest{}) {
@@ -25,20 +24,53 @@ func (s *Store) Check(ctx context.Context, file *meta.Attr, meter Meter) error {
 	if err != nil {
 		return err
 	}
+	_, err = s.rehash(ctx, o, file, meter)
+	if err != nil || o.root == "" {
+		return err
+	}
+	_, err = s.getHashes(ctx, o, file)
+	if err != nil {
+		return fmt.Errorf("%w: %v", ErrHashes, err)
+	}
+	return nil
+}
+
+// RemakeHashes replaces a file's piece hashes with those of its blob, if that is intact. The meter may be nil.
+func (s *Store) RemakeHashes(ctx context.Context, file *meta.Attr, meter Meter) error {
+	o, err := ownOrigin(file)
+	if err != nil || o.root == "" {
+		return err
+	}
+	hashes, err := s.rehash(ctx, o, file, meter)
+	if err == nil {
+		err = s.replace(ctx, o.hashesOrigin(), o.storedHashes(hashes))
+	}
+	if err == nil {
+		_, err = s.getHashes(ctx, o, file)
+	}
+	return err
+}
+
+// rehash compares a blob with its file's digest and root, and returns the piece hashes that it has found.
+func (s *Store) rehash(ctx context.Context, o origin, file *meta.Attr, meter Meter) ([]byte, error) {
 	stored, err := s.get(ctx, o.name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer stored.Close()
 	if onDisk, is := stored.(*os.File); is {
 		_ = unix.Fadvise(int(onDisk.Fd()), 0, 0, unix.FADV_DONTNEED) // it is only a hint
 	}
-	sum := &checksum{hash: sha256.New(), meter: meter}
+	sum := checksum{newHasher(o.root != ""), meter}
 	err = eachBlock(o.contents(stored, file.Size), func(data []byte) error {
 		_, err := sum.Write(data)
 		return err
 	})
-	return cmp.Or(err, sum.compare(file.Size, file.Digest))
+	err = cmp.Or(err, sum.compare(file.Size, file.Digest))
+	if err == nil && o.root != "" && rootOver(sum.hashes(), file.Size, file.Digest) != o.root {
+		err = fmt.Errorf("%w: the locator's root is that of other contents", ErrCorrupt)
+	}
+	return sum.hashes(), err
 }
 
 // Reachable fails if the store as a whole is away, as an unmounted folder is. A failure to read a blob then says nothing of the blob.
@@ -74,11 +106,7 @@ func (s *Store) Repair(ctx context.Context, file *meta.Attr, from *Replica) erro
 		return fmt.Errorf("in %s: %w", from.store.where, err)
 	}
 	defer good.Close()
-	var data io.ReaderAt = good
-	if o.key != "" {
-		data = encrypted{o.key, good}
-	}
-	replace := func() error { return s.replace(ctx, o, io.NewSectionReader(data, 0, int64(file.Size))) }
+	replace := func() error { return s.replace(ctx, o, o.key.encrypt(good, int64(file.Size))) }
 	err = replace()
 	if errors.Is(err, fs.ErrNotExist) && s.checkMarker(ctx) == nil {
 		err = errors.Join(s.prepare(ctx, o.cluster), replace()) // its whole subfolder was lost
@@ -86,7 +114,11 @@ func (s *Store) Repair(ctx context.Context, file *meta.Attr, from *Replica) erro
 	if err != nil {
 		return err
 	}
-	return s.Check(ctx, file, nil)
+	err = s.Check(ctx, file, nil)
+	if errors.Is(err, ErrHashes) {
+		return s.RemakeHashes(ctx, file, nil)
+	}
+	return err
 }
 
 // replace removes the damaged object first, since put replaces nothing. A bucket with versions keeps it.

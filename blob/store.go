@@ -1,15 +1,14 @@
 // Package blob keeps the contents of files, which the metadata service does not.
 //
 // A blob is one version of one file, and never changes. It is stored durably
-// before the metadata points at it, and checked against the voted digest before
-// any of it is read, so the store need not be trusted. docs/developing/CONTENTS.md has the
+// before the metadata points at it, and no byte is read before it has been checked
+// against the voted digest or root, so the store need not be trusted. docs/developing/CONTENTS.md has the
 // layout, and the argument that collection is safe.
 package blob
 
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -48,6 +47,8 @@ type backend interface {
 	// duplicate is put for data that another blob has. It fails if the store cannot do that by itself.
 	duplicate(ctx context.Context, from, to string) error
 	get(ctx context.Context, locator string) (io.ReadCloser, error)
+	// getRange fills a buffer, and fails with ErrCorrupt if the blob ends first.
+	getRange(ctx context.Context, locator string, buffer []byte, offset int64) error
 	// remove succeeds if there is no such blob.
 	remove(ctx context.Context, locator string) error
 	removeMany(ctx context.Context, locators []string) error
@@ -81,6 +82,7 @@ type Store struct {
 	// questions has a *cellQuestions for each cell.
 	questions sync.Map
 	hasMarker question[struct{}]
+	cache     pieceCache
 
 	mu sync.Mutex
 	// eras and tracers are by cell.
@@ -92,39 +94,24 @@ type Store struct {
 // them with IfVersion set to file.Version, and Put them again if that fails with
 // meta.VersionMismatch: once the version has moved on, they may be collected.
 // The contents are saved once Confirm has succeeded after that.
-func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size int64) (client.Content, error) {
-	hashing := newDigesting(data)
-	data = hashing
-	name := newName(s.cluster, file, s.presentEra(ctx, meta.CellOf(file.Inode)))
-	content := client.Content{Size: uint64(size), Locator: name}
-	if !s.hidesNames() {
-		k := newKey()
-		data = encrypted{k, data}
-		content.Locator += "+" + string(k)
-	}
-	err := s.put(ctx, name, io.NewSectionReader(data, 0, size))
-	if err == nil {
-		content.Digest, err = hashing.digest(size)
-	}
-	if err == nil {
-		err = s.checkOrRemove(ctx, file.Inode, name)
+func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size int64) (_ client.Content, err error) {
+	withPieces := false
+	if size >= LargeBytes {
+		withPieces, err = s.takesRoots(ctx, file.Inode)
 	}
 	if err != nil {
-		return client.Content{}, fmt.Errorf("storing %s: %w", name, err)
+		return client.Content{}, err
 	}
-	return content, nil
-}
-
-// checkOrRemove takes a new blob back if the folder was unmounted, or the cluster given another store, since Open.
-func (s *Store) checkOrRemove(ctx context.Context, inode uint64, locator string) error {
-	err := s.Reachable(ctx)
+	o := s.newOrigin(ctx, file, withPieces)
+	hashing := &digesting{data: data, hasher: newHasher(withPieces)}
+	err = s.put(ctx, o.name, o.key.encrypt(hashing, size))
 	if err == nil {
-		err = s.checkAssigned(ctx, inode)
+		err = hashing.checkRead(size)
 	}
 	if err != nil {
-		tidy(ctx, func(ctx context.Context) error { return s.remove(ctx, locator) })
+		return client.Content{}, fmt.Errorf("storing %s: %w", o.name, err)
 	}
-	return err
+	return s.finishPut(ctx, o, uint64(size), hashing.hasher.digest(), hashing.hasher.hashes())
 }
 
 // Confirm is called with the reply that pointed a file at what Put stored. It fails with meta.OutcomeUnknown
@@ -187,6 +174,23 @@ func NewScratch() (*os.File, error) {
 	return scratch, nil
 }
 
+// ScratchCopy is NewScratch for a file of some size that begins with as much of data as fits. It has holes for runs of zeros.
+func ScratchCopy(data io.ReaderAt, size int64) (*os.File, error) {
+	scratch, err := NewScratch()
+	if err != nil {
+		return nil, err
+	}
+	_, err = copySparse(scratch, io.NewSectionReader(data, 0, size))
+	if err == nil {
+		err = scratch.Truncate(size)
+	}
+	if err != nil {
+		scratch.Close()
+		return nil, err
+	}
+	return scratch, nil
+}
+
 // ownOrigin returns that of a file's blob.
 func ownOrigin(file *meta.Attr) (origin, error) {
 	if file.Digest == meta.HiddenDigest {
@@ -208,7 +212,7 @@ func (s *Store) copyChecked(ctx context.Context, to *os.File, o origin, size uin
 		return err
 	}
 	defer stored.Close()
-	sum := &checksum{hash: sha256.New(), meter: meter}
+	sum := checksum{newHasher(false), meter}
 	_, err = copySparse(to, io.TeeReader(o.contents(stored, size), sum))
 	return cmp.Or(err, sum.compare(size, digest))
 }

@@ -26,23 +26,6 @@ func (s *Store) MarkTrash(ctx context.Context, cell int) error {
 	return err
 }
 
-// Duplicate is Put for the contents that a trash record names. The copy has a name of its own, so the old blob stays dead.
-// Where the store can make it, by a link or inside the bucket, nothing is read.
-func (s *Store) Duplicate(ctx context.Context, file, former *meta.Attr) (client.Content, error) {
-	o, err := ownOrigin(former)
-	if err != nil {
-		return client.Content{}, err
-	}
-	content := client.Content{Size: former.Size, Digest: former.Digest, Locator: former.Locator}
-	name := newName(s.cluster, file, s.presentEra(ctx, meta.CellOf(file.Inode)))
-	err = s.duplicate(ctx, o.name, name)
-	if err != nil {
-		return s.PutCopy(ctx, file, content) // which also says best what is wrong
-	}
-	content.Locator = name + former.Locator[len(o.name):]
-	return content, s.checkOrRemove(ctx, file.Inode, name)
-}
-
 // blobOf returns the blob that an inode points at, if that was made for it.
 func blobOf(file *meta.Attr) (origin, bool) {
 	o, isBlob := parseLocator(file.Locator)
@@ -105,7 +88,7 @@ func (in *inspection) checkTrash(ctx context.Context) error {
 				if in.isVerified(o.name) || in.former != nil && errors.Is(in.former.find(ctx, o.name), fs.ErrNotExist) {
 					return nil
 				}
-				return in.verify(ctx, o, t.Attr.Digest, fmt.Sprintf("%q in the trash, inode %d, points at", t.Name, t.Attr.Inode))
+				return in.verifyFile(ctx, o, &t.Attr, fmt.Sprintf("%q in the trash, inode %d, points at", t.Name, t.Attr.Inode))
 			})
 		})
 	}

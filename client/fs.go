@@ -20,8 +20,21 @@ type Contents interface {
 	Fetch(ctx context.Context, file *meta.Attr) (*os.File, error)
 }
 
+// ContentsReader gives a file's contents, and no byte that it has not checked.
+type ContentsReader interface {
+	io.ReaderAt
+	io.Closer
+}
+
+// RangedContents can read a part of a file without fetching all of it. A *blob.Store can.
+type RangedContents interface {
+	Contents
+	Read(ctx context.Context, file *meta.Attr) (ContentsReader, error)
+}
+
 // FS returns a read-only view of the namespace, which works until ctx ends. It
 // caches nothing, and an open file keeps the contents that it had when opened.
+// With RangedContents, reads of a large one fail once those have been replaced and collected.
 // It is also an fs.StatFS and an fs.ReadLinkFS, and FileInfo.Sys is a *meta.Attr.
 func (c *Client) FS(ctx context.Context, contents Contents) fs.FS {
 	return &treeView{client: c, ctx: ctx, contents: contents}
@@ -115,13 +128,20 @@ func (v *treeView) open(name string, info *viewInfo) (fs.File, error) {
 	if info.IsDir() {
 		return &viewDir{view: v, info: info}, nil
 	}
-	scratch, err := v.contents.Fetch(v.ctx, &info.attr)
+	reader, err := v.read(&info.attr)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.New(err.Error()) // the file exists, although its contents are lost
 	} else if err != nil {
 		return nil, err
 	}
-	return &viewFile{io.NewSectionReader(scratch, 0, info.Size()), scratch, info}, nil
+	return &viewFile{io.NewSectionReader(reader, 0, info.Size()), reader, info}, nil
+}
+
+func (v *treeView) read(file *meta.Attr) (ContentsReader, error) {
+	if ranged, is := v.contents.(RangedContents); is {
+		return ranged.Read(v.ctx, file)
+	}
+	return v.contents.Fetch(v.ctx, file)
 }
 
 type viewFile struct {

@@ -246,6 +246,9 @@ func (v *verifier) read(ctx context.Context, k *check) {
 	case errors.Is(err, blob.ErrForeign) || errors.As(err, new(meta.Code)):
 		k.finding = Finding{Condition: Unchecked, Detail: err.Error()}
 		return
+	case errors.Is(err, blob.ErrHashes):
+		v.remakeHashes(ctx, k, meter)
+		return
 	case errors.Is(err, blob.ErrCorrupt):
 		k.finding.Condition = Damaged
 	case errors.Is(err, fs.ErrNotExist):
@@ -263,6 +266,16 @@ func (v *verifier) read(ctx context.Context, k *check) {
 		return
 	}
 	k.finding = Finding{Condition: Repaired, Detail: "it was " + k.finding.Condition}
+}
+
+// remakeHashes needs no replica, since the contents are intact.
+func (v *verifier) remakeHashes(ctx context.Context, k *check, meter blob.Meter) {
+	k.finding = Finding{Condition: Repaired, Detail: "its piece hashes were made again"}
+	err := v.Store.RemakeHashes(ctx, &k.entry.Attr, meter)
+	if err != nil {
+		k.finding = Finding{Condition: Damaged, Detail: "its contents are intact, but its piece hashes could not be made again: " + err.Error()}
+		k.failure = cmp.Or(ctx.Err(), v.Store.Reachable(ctx))
+	}
 }
 
 func newPace(bytesPerSecond int64) *rate.Limiter {

@@ -201,3 +201,17 @@ func TestMovingABadFileDoesNotEndItsAlarm(t *testing.T) {
 	got = append(got, badAfter(Verification{}, "/t"), badAfter(repair, "/f"))
 	r.equal("bad files", fmt.Sprint(got), "[1 1 1 1 0]")
 }
+
+func TestVerifyMakesAgainThePieceHashesThatPutStored(t *testing.T) {
+	r := newRig(t)
+	r.shell(fmt.Sprintf("yes deed | head -c %d > f", blob.LargeBytes+1))
+	r.put("f", "/f")
+	name, _, _ := strings.Cut(r.blobOf("/f"), "+")
+	must(0, os.Remove(name+".hashes"))
+	for _, want := range [][]string{{"repaired /f"}, nil} {
+		found, result, err := r.verify(Verification{}, "/")
+		r.equal("found", []any{found, result.Bad, err}, []any{want, uint64(0), nil})
+	}
+	r.get("/f", "back")
+	r.shell("cmp back f")
+}

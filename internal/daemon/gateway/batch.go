@@ -45,7 +45,7 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 	err := checkInto(&decoded, calls[start:])
 	var ifVersion uint64
 	if err == nil {
-		ifVersion, err = locatorCondition(&decoded.Request, b.pipeline.gateway.cellIndex)
+		ifVersion, err = locatorCondition(&decoded.Request, b.pipeline.gateway.cellIndex, who.admin)
 	}
 	if err != nil {
 		code := meta.Invalid

@@ -19,7 +19,7 @@ func (s *Setting) cellIndex() int {
 //
 // A gateway cannot see where a path or a handle leads. But the blob's name has its file's version,
 // which is the number of the write that last changed it, so the executors can check that.
-func locatorCondition(r *meta.Request, cell int) (ifVersion uint64, err error) {
+func locatorCondition(r *meta.Request, cell int, isAdmin bool) (ifVersion uint64, err error) {
 	setsAttributes := r.Op == meta.OpSetAttr || r.Op == meta.OpClose && r.Flags&meta.AndSet != 0
 	setsLocator := r.Op == meta.OpCreate || setsAttributes && r.Set&meta.SetContent != 0
 	if !setsLocator {
@@ -28,6 +28,10 @@ func locatorCondition(r *meta.Request, cell int) (ifVersion uint64, err error) {
 	blob, isBlob := locator.Parse(r.Value)
 	if !isBlob {
 		return r.IfVersion, nil
+	}
+	if blob.Root != "" && !isAdmin {
+		// Readers by ranges go by the root alone, so a false one would show other bytes than the digest vouches for.
+		return 0, fmt.Errorf("%w: only an administrator can give a locator with a root of piece hashes", meta.NotPermitted)
 	}
 	inode, version := blob.Inode&meta.MaxNumber, blob.Version&meta.MaxNumber
 	byNumber := r.Handle == 0 && r.Path == ""

@@ -73,7 +73,7 @@ func (fs *filesystem) read(h *handle, in *fuse.ReadIn, buffer []byte) (count int
 	if err == io.EOF {
 		return count, h.view.showEnd(in.Offset + uint64(count)), nil
 	}
-	return count, false, err
+	return count, false, fs.staleIfReplaced(n, source, err)
 }
 
 func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
@@ -196,7 +196,10 @@ func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 		if in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
 			zeroed = contents.Extent{Start: int64(in.Offset), End: min(int64(end), d.size)}
 		}
-		err := fs.prepare(h.view, zeroed)
+		err := n.scratch.Localize() // unlike the allocation, this changes nothing if it fails
+		if err == nil {
+			err = fs.prepare(h.view, zeroed)
+		}
 		if err != nil {
 			return effect{}, err
 		}
@@ -315,11 +318,21 @@ func (fs *filesystem) editLocked(h *handle, end uint64, apply change) (err error
 	if err != nil {
 		return err
 	}
+	mayRetry := true
+	for try := 0; mayRetry && try < maxCommits; try++ {
+		mayRetry, err = fs.editOnce(h, end == 0, apply)
+	}
+	return err
+}
+
+// editOnce may be tried again if a new draft's base was replaced and collected before it could be fetched.
+func (fs *filesystem) editOnce(h *handle, emptying bool, apply change) (mayRetry bool, err error) {
+	n := h.node
 	d := draft{handle: h, author: h.user}
 	if n.edits == nil {
-		err = fs.beginEdits(n, end == 0)
+		err = fs.beginEdits(n, emptying)
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
 	if n.draft == nil {
@@ -332,14 +345,16 @@ func (fs *filesystem) editLocked(h *handle, end uint64, apply change) (err error
 		d.keep = n.draft.keep & meta.SetAtime
 	}
 	n.edits.addWriters(h)
-	done, err := apply(n, &d)
+	done, failure := apply(n, &d)
+	err = fs.staleIfReplaced(n, n.scratch, failure)
 	if err == nil {
 		h.view.publish(&d, done)
 		n.edits.changes++
 	} else if n.draft == nil {
 		n.discard() // part of the change may be in the copy
+		mayRetry = err != failure
 	}
-	return err
+	return mayRetry, err
 }
 
 // mayChange refuses a user's change of the draft that could not be saved. It needs the work lock.

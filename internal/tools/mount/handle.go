@@ -203,10 +203,15 @@ func (fs *filesystem) startFromNewest(h *handle, thread uint32) error {
 	if err == nil {
 		err = fs.catchUp(h.view)
 	}
-	if err == nil && h.session == nil {
-		_, err = fs.source(h.view) // no handle in the cell keeps its contents from being collected
+	if err != nil || h.session != nil {
+		return err
 	}
-	return err
+	// No handle in the cell keeps its contents from being collected.
+	source, err := fs.source(h.view)
+	if err != nil {
+		return err
+	}
+	return source.Localize()
 }
 
 // handOver returns the kernel's number for a handle.

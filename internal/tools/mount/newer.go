@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"syscall"
 
+	"ledgerline/blob"
+	"ledgerline/client"
 	"ledgerline/internal/tools/mount/contents"
 	"ledgerline/meta"
 )
@@ -36,6 +38,27 @@ func (fs *filesystem) fetchLatest(n *node) (*contents.Copy, meta.Attr, error) {
 			return nil, attr, failure
 		}
 	}
+}
+
+// staleIfReplaced gives ESTALE for a piece that a copy could not fetch, if the file has left those
+// contents behind. They may rightly be gone then, and no piece of newer ones can stand in. It needs the work lock.
+func (fs *filesystem) staleIfReplaced(n *node, source *contents.Copy, failure error) error {
+	if !errors.Is(failure, blob.ErrPiece) {
+		return failure
+	}
+	if source == n.scratch && fs.refresh(n) != syscall.ESTALE && contentOf(new(n.stored())) == n.base() {
+		return failure
+	}
+	fs.Log.Error("a file was replaced while it was open, and its former contents cannot be fetched", "inode", n.inode, "error", failure)
+	return syscall.ESTALE
+}
+
+// base names the saved contents that the scratch copy holds, or that its draft is to replace. It needs the work lock.
+func (n *node) base() client.Content {
+	if n.edits != nil {
+		return n.edits.Base()
+	}
+	return n.fetched
 }
 
 // rebase lays the draft over the contents that the cell last showed, and returns

@@ -249,7 +249,11 @@ func (fs *filesystem) followAppends(v *view) {
 	if v.keptVersion() != kept || kept.unlike == contentOf(&attr) || fs.load(n) != nil {
 		return
 	}
-	if n.fetched.Size < kept.attr.Size || !n.scratch.BeginsWith(&kept.attr) {
+	onlyAppends, err := n.scratch.BeginsWith(&kept.attr)
+	if err != nil {
+		return
+	}
+	if !onlyAppends {
 		kept.unlike = n.fetched
 		return
 	}

@@ -9,13 +9,18 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/blob"
+	"ledgerline/client"
 	"ledgerline/meta"
 )
 
-// Copy is a private copy of a file's contents.
+// Copy is a private copy of a file's contents. Large ones stay in the store until they are changed.
 type Copy struct {
+	// Exactly one of scratch and stored has the bytes.
 	scratch *os.File
-	size    int64
+	stored  client.ContentsReader
+	// last is the last byte of stored.
+	last [1]byte
+	size int64
 	// sharers counts its owners beyond the first.
 	sharers int
 }
@@ -31,30 +36,72 @@ func Empty() (*Copy, error) {
 
 // Open returns a copy of what a file points at.
 func Open(store *blob.Store, file *meta.Attr) (*Copy, error) {
-	scratch, err := store.Fetch(context.Background(), file)
+	reader, err := store.Read(context.Background(), file)
 	if err != nil {
 		return nil, err
 	}
-	return &Copy{scratch: scratch, size: int64(file.Size)}, nil
+	if scratch, isWhole := reader.(*os.File); isWhole {
+		return &Copy{scratch: scratch, size: int64(file.Size)}, nil
+	}
+	c := &Copy{stored: reader, size: int64(file.Size)}
+	_, err = reader.ReadAt(c.last[:], c.size-1)
+	if err != nil {
+		reader.Close()
+		return nil, err
+	}
+	return c, nil
 }
 
 // Size returns its length in bytes.
 func (c *Copy) Size() int64 { return c.size }
 
-// ReadAt is that of io.ReaderAt.
-func (c *Copy) ReadAt(buffer []byte, offset int64) (int, error) {
-	return c.scratch.ReadAt(buffer, offset)
+func (c *Copy) reader() client.ContentsReader {
+	if c.scratch != nil {
+		return c.scratch
+	}
+	return c.stored
 }
 
-// LastByte fails for an empty copy.
+// ReadAt is that of io.ReaderAt. Like every method that needs bytes from the store, it may fail with blob.ErrPiece.
+func (c *Copy) ReadAt(buffer []byte, offset int64) (int, error) {
+	return c.reader().ReadAt(buffer, offset)
+}
+
+// LastByte never needs the store. It fails for an empty copy.
 func (c *Copy) LastByte() ([]byte, error) {
-	last := make([]byte, 1)
-	_, err := c.scratch.ReadAt(last, c.size-1)
-	return last, err
+	last := c.last
+	if c.scratch == nil {
+		return last[:], nil
+	}
+	_, err := c.scratch.ReadAt(last[:], c.size-1)
+	return last[:], err
+}
+
+// Localize brings all of it into a scratch file, after which it needs no blob. It changes nothing if it fails.
+func (c *Copy) Localize() error {
+	if c.scratch != nil {
+		return nil
+	}
+	return c.localizeAs(c.size)
+}
+
+// localizeAs fetches no more than a new size leaves.
+func (c *Copy) localizeAs(size int64) error {
+	scratch, err := blob.ScratchCopy(c.stored, size)
+	if err != nil {
+		return err
+	}
+	c.stored.Close()
+	*c = Copy{scratch: scratch, size: size, sharers: c.sharers}
+	return nil
 }
 
 // WriteOnce changes nothing if it fails, and returns a short count if only a part had room.
 func (c *Copy) WriteOnce(data []byte, offset int64) (int, error) {
+	err := c.Localize()
+	if err != nil {
+		return 0, err
+	}
 	count, err := unix.Pwrite(int(c.scratch.Fd()), data, offset)
 	if err != nil {
 		return 0, os.NewSyscallError("writing to the scratch copy", err)
@@ -65,6 +112,9 @@ func (c *Copy) WriteOnce(data []byte, offset int64) (int, error) {
 
 // Truncate cuts it short, or adds zeros.
 func (c *Copy) Truncate(size int64) error {
+	if c.scratch == nil {
+		return c.localizeAs(size)
+	}
 	err := c.scratch.Truncate(size)
 	if err == nil {
 		c.size = size
@@ -74,7 +124,11 @@ func (c *Copy) Truncate(size int64) error {
 
 // Allocate is fallocate(2), whose bare errno it returns. It may fail after it has got part of the way.
 func (c *Copy) Allocate(mode uint32, offset, length int64) error {
-	err := unix.Fallocate(int(c.scratch.Fd()), mode, offset, length)
+	err := c.Localize()
+	if err != nil {
+		return err
+	}
+	err = unix.Fallocate(int(c.scratch.Fd()), mode, offset, length)
 	if err == nil && mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
 		c.size = max(c.size, offset+length)
 	}
@@ -94,6 +148,6 @@ func (c *Copy) Close() {
 	case c.sharers > 0:
 		c.sharers--
 	default:
-		c.scratch.Close()
+		c.reader().Close()
 	}
 }

@@ -65,11 +65,18 @@ func readPadded(c *Copy, offset, length int64) ([]byte, error) {
 }
 
 // BeginsWith goes by the digest, since the older contents may be gone.
-func (c *Copy) BeginsWith(older *meta.Attr) bool {
+func (c *Copy) BeginsWith(older *meta.Attr) (bool, error) {
+	if uint64(c.size) < older.Size {
+		return false, nil
+	}
 	if older.Digest == (meta.Digest{}) {
-		return CheckSame(nil, c, Extent{0, int64(older.Size)}) == nil
+		err := CheckSame(nil, c, Extent{0, int64(older.Size)})
+		if err == ErrConflict {
+			return false, nil
+		}
+		return err == nil, err
 	}
 	hash := sha256.New()
 	_, err := io.Copy(hash, io.NewSectionReader(c, 0, int64(older.Size)))
-	return err == nil && meta.Digest(hash.Sum(nil)) == older.Digest
+	return err == nil && meta.Digest(hash.Sum(nil)) == older.Digest, err
 }

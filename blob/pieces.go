@@ -1,0 +1,178 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"slices"
+	"sync"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// Beside a large blob lie its piece hashes: the SHA-256 of each piece, in order. Their root is in the
+// voted locator, so a reader can check any piece by itself. They can be made again from the blob, so nothing depends on them but speed.
+const (
+	pieceBytes = 1 << 20
+	// LargeBytes is the size from which contents are read by ranges, and can be streamed. Smaller ones arrive whole in milliseconds.
+	LargeBytes = 8 << 20
+	// hashesSuffix follows the blob's name.
+	hashesSuffix = ".hashes"
+)
+
+// ErrHashes says that a blob is intact, but can only be read whole until RemakeHashes is called.
+var ErrHashes = errors.New("its piece hashes are missing or damaged")
+
+// takesRoots reports whether this client may give a file a locator with a root. Gateways take one only
+// from an administrator. Release 95de1ea cannot read such a file, so that also waits for rules 6, which end the way back.
+func (s *Store) takesRoots(ctx context.Context, inode uint64) (bool, error) {
+	gauges, err := s.gaugesForRoots(ctx, inode)
+	return gauges != nil, err
+}
+
+// gaugesForRoots returns those of a file's cell if takesRoots holds, and otherwise nil.
+func (s *Store) gaugesForRoots(ctx context.Context, inode uint64) (*meta.Gauges, error) {
+	if !s.client.IsAdmin() {
+		return nil, nil
+	}
+	// Unlike Client.Gauges, this outlasts an overload.
+	reply, err := s.client.Bulk().Do(ctx, &meta.Request{Op: meta.OpUsage, At: rootOf(meta.CellOf(inode)), Flags: meta.WithDetails})
+	if err != nil {
+		return nil, fmt.Errorf("asking the cell for its rules: %v", err) // the code must not pass for an answer about the file
+	}
+	return reply.Gauges, nil
+}
+
+// hasher takes contents in order, and finds their digest and perhaps their piece hashes.
+type hasher struct {
+	size  uint64
+	whole hash.Hash
+	// piece is nil unless piece hashes are wanted. finished has those of the full pieces.
+	piece    hash.Hash
+	finished []byte
+}
+
+func newHasher(withPieces bool) *hasher {
+	h := &hasher{whole: sha256.New()}
+	if withPieces {
+		h.piece = sha256.New()
+	}
+	return h
+}
+
+// Write runs the two hashes side by side, since SHA-256 is the slowest step of a copy.
+func (h *hasher) Write(data []byte) (int, error) {
+	var beside sync.WaitGroup
+	if h.piece != nil {
+		beside.Go(func() { h.hashPieces(data) })
+	}
+	h.whole.Write(data)
+	beside.Wait()
+	h.size += uint64(len(data))
+	return len(data), nil
+}
+
+func (h *hasher) hashPieces(data []byte) {
+	for room := pieceBytes - int(h.size%pieceBytes); len(data) >= room; room = pieceBytes {
+		h.piece.Write(data[:room])
+		h.finished = h.piece.Sum(h.finished)
+		h.piece.Reset()
+		data = data[room:]
+	}
+	h.piece.Write(data)
+}
+
+func (h *hasher) digest() meta.Digest { return meta.Digest(h.whole.Sum(nil)) }
+
+// hashes returns nil unless they were wanted.
+func (h *hasher) hashes() []byte {
+	if h.piece == nil || h.size%pieceBytes == 0 {
+		return h.finished
+	}
+	return h.piece.Sum(slices.Clip(h.finished))
+}
+
+func (h *hasher) compare(size uint64, digest meta.Digest) error {
+	if h.size != size || h.digest() != digest {
+		return ErrCorrupt
+	}
+	return nil
+}
+
+// rootOver covers the size and the digest too, so that a root vouches for no file whose size a user has set since.
+func rootOver(hashes []byte, size uint64, digest meta.Digest) string {
+	root := sha256.New()
+	root.Write(binary.BigEndian.AppendUint64(nil, size))
+	root.Write(digest[:])
+	root.Write(hashes)
+	return hex.EncodeToString(root.Sum(nil))
+}
+
+// hashesOrigin has a key of its own, since one key stream over two texts would give both away.
+func (o origin) hashesOrigin() origin {
+	o.name += hashesSuffix
+	if o.key != "" {
+		o.key += hashesSuffix
+	}
+	return o
+}
+
+func (o origin) storedHashes(hashes []byte) *io.SectionReader {
+	return o.hashesOrigin().key.encrypt(bytes.NewReader(hashes), int64(len(hashes)))
+}
+
+// getHashes returns a file's piece hashes, checked against its root.
+func (s *Store) getHashes(ctx context.Context, o origin, file *meta.Attr) ([]byte, error) {
+	beside := o.hashesOrigin()
+	stored, err := s.get(ctx, beside.name)
+	if err != nil {
+		return nil, err
+	}
+	defer stored.Close()
+	hashes, err := io.ReadAll(beside.contents(stored, (file.Size/pieceBytes+1)*sha256.Size))
+	if err != nil {
+		return nil, err
+	}
+	if rootOver(hashes, file.Size, file.Digest) != o.root || uint64(len(hashes)) != (file.Size+pieceBytes-1)/pieceBytes*sha256.Size {
+		return nil, ErrCorrupt
+	}
+	return hashes, nil
+}
+
+// finishPut follows the storing of a new blob. It adds the piece hashes unless they are nil, and returns what to point the file at.
+func (s *Store) finishPut(ctx context.Context, o origin, size uint64, digest meta.Digest, hashes []byte) (_ client.Content, err error) {
+	if hashes != nil {
+		o.root = rootOver(hashes, size, digest)
+		err = s.put(ctx, o.hashesOrigin().name, o.storedHashes(hashes))
+	}
+	if err == nil {
+		// The folder may have been unmounted, or the cluster given another store, since Open.
+		err = s.Reachable(ctx)
+	}
+	if err == nil {
+		err = s.checkAssigned(ctx, o.inode)
+	}
+	if err != nil {
+		tidy(ctx, func(ctx context.Context) error { return removeBlob(ctx, o.name, s.remove) })
+		return client.Content{}, fmt.Errorf("storing %s: %w", o.name, err)
+	}
+	return client.Content{Size: size, Digest: digest, Locator: o.locator()}, nil
+}
+
+// removeBlob removes the piece hashes first, so that no failure leaves them alone.
+func removeBlob(ctx context.Context, name string, remove func(context.Context, string) error) error {
+	if isLarge(name) {
+		err := remove(ctx, name+hashesSuffix)
+		if err != nil {
+			return err
+		}
+	}
+	return remove(ctx, name)
+}

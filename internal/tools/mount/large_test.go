@@ -1,0 +1,110 @@
+package mount
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"ledgerline/blob"
+)
+
+const mebibyte = 1 << 20
+
+// largeText ends within a piece, and no two of its pieces are alike.
+func largeText(seed byte) []byte {
+	text := make([]byte, blob.LargeBytes+3*mebibyte+mebibyte/3)
+	must(rand.NewChaCha8([32]byte{seed}).Read(text))
+	return text
+}
+
+func (r *rig) holdsLarge(path string, want []byte) {
+	r.Helper()
+	got, err := os.ReadFile(path)
+	if err != nil || !bytes.Equal(got, want) {
+		r.Fatalf("%s gave %d bytes and %v, and not the %d that it should hold", path, len(got), err, len(want))
+	}
+}
+
+func (r *rig) readsAt(file *os.File, offset int, whole []byte) {
+	r.Helper()
+	got := make([]byte, 100)
+	_, err := file.ReadAt(got, int64(offset))
+	if err != nil || !bytes.HasPrefix(whole[offset:], got) {
+		r.Fatalf("at %d it read %q, %v", offset, got, err)
+	}
+}
+
+func failureOfReadAt(file *os.File, offset int64) error {
+	_, err := file.ReadAt(make([]byte, 100), offset)
+	return err
+}
+
+func TestALargeFileIsReadByRangesAndNeedsNoScratchCopy(t *testing.T) {
+	r, text := newRig(t), largeText(1)
+	here, there := r.mount(), r.mount()
+	r.ok(os.WriteFile(there.path("f"), text, 0o644))
+	r.smallScratch()
+	r.holdsLarge(here.path("f"), text)
+}
+
+func TestADamagedPieceIsNeverRead(t *testing.T) {
+	r, text := newRig(t), largeText(1)
+	here, there := r.mount(), r.mount()
+	r.ok(os.WriteFile(there.path("f"), text, 0o644))
+	name, _, _ := strings.Cut(must(r.client.Stat(t.Context(), "f")).Locator, "+")
+	path, damaged := filepath.Join(r.storeDir, name), bytes.Clone(text)
+	damaged[6*mebibyte-1]++
+	r.ok(errors.Join(os.Remove(path), os.WriteFile(path, damaged, 0o600)))
+
+	file := r.openWith(here.path("f"), os.O_RDWR)
+	r.readsAt(file, 0, text)
+	r.want(failureOfReadAt(file, 5*mebibyte), syscall.EIO)
+	r.want(writingAt("new", 0)(file), syscall.EIO)
+	r.ok(os.WriteFile(path, text, 0o600))
+	r.readsAt(file, 5*mebibyte, text)
+}
+
+func TestAReaderByRangesGetsNoPieceOfANewerVersion(t *testing.T) {
+	r, first, second := newRig(t), largeText(1), largeText(2)
+	here, there, third := r.mount(), r.mount(), r.mount()
+	r.ok(os.WriteFile(there.path("f"), first, 0o644))
+	reader, appender := r.openWith(here.path("f"), os.O_RDONLY), r.openWith(third.path("f"), os.O_WRONLY|os.O_APPEND)
+	r.readsAt(reader, 0, first)
+	r.ok(os.WriteFile(there.path("f"), second, 0o644))
+	r.readsAt(reader, 3*mebibyte, first)
+	r.collect()
+	r.want(failureOfReadAt(reader, 6*mebibyte), syscall.ESTALE)
+	r.holdsLarge(here.path("f"), second)
+	r.want(failureOfReadAt(reader, 9*mebibyte), syscall.ESTALE)
+
+	// A writer that has read nothing needs nothing of the version that it opened.
+	r.ok(errors.Join(writing("more")(appender), appender.Close()))
+	r.holdsLarge(there.path("f"), append(second, "more"...))
+}
+
+func TestTwoMountsChangeALargeFileWhileAThirdFollowsIt(t *testing.T) {
+	r, text := newRig(t), largeText(1)
+	here, there, third := r.mount(), r.mount(), r.mount()
+	r.ok(os.WriteFile(there.path("f"), text, 0o644))
+	follower := r.openWith(third.path("f"), os.O_RDONLY)
+	must(io.Copy(io.Discard, follower))
+	r.appendTo(here.path("f"), "more")
+	if got := must(io.ReadAll(follower)); string(got) != "more" {
+		t.Errorf("the follower read %.20q", got)
+	}
+	text = append(text, "more"...)
+
+	mine, theirs := r.open(here.path("f")), r.open(there.path("f"))
+	r.ok(errors.Join(writingAt("mine", mebibyte-2)(mine), writingAt("theirs", 5*mebibyte)(theirs), theirs.Close(), mine.Close()))
+	copy(text[mebibyte-2:], "mine")
+	copy(text[5*mebibyte:], "theirs")
+	r.holdsLarge(third.path("f"), text)
+	r.ok(os.Truncate(there.path("f"), 9*mebibyte+1))
+	r.holdsLarge(here.path("f"), text[:9*mebibyte+1])
+}
