@@ -24,6 +24,9 @@ var root = &cobra.Command{
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the program at once
+	if isMountHelper(os.Args[0]) {
+		os.Exit(runMountHelper(ctx))
+	}
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "ledgerline:", err)
 		os.Exit(1)

@@ -1,12 +1,17 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"io"
 	"log/slog"
-	"math/rand/v2"
+	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"ledgerline/blob"
 	"ledgerline/client"
 	"ledgerline/internal/tools/mount"
 )
@@ -21,36 +26,65 @@ When root mounts with an administrator's certificate, every user of the machine
 acts as themselves. Otherwise the mount is its owner's alone, who acts as the
 certificate's user. Other machines see a file's new contents once it is closed or
 synced. Contents are kept in the store that the cluster names, and the mount does
-not start unless it can reach that store.`,
+not start unless it can reach that store.
+
+To mount in the background, or from /etc/fstab, install this program under the name
+/sbin/mount.ledgerline too, and run "mount -t ledgerline CLIENT.TOML DIR".`,
 		GroupID: namespaceGroup,
 		Args:    cobra.ExactArgs(1),
 	}
-	openStore := storeFlag(cmd)
-	// On a tree of 167 files, --cache 1s cut `cp -a` from 16.4 to 5.5 s, and `find -ls` from 3.1 to 0.09 s. It is off because a read may
-	// then miss another client's confirmed write. Turn it on where no other client changes the tree, or where that delay does no harm,
-	// and never for SQLite (journal/mount.md).
-	cache := durationFlag(cmd, "cache", 0, "reuse names and attributes for this long, and so miss other clients' latest changes")
+	m := newMounter(cmd)
+	cmd.Flags().BoolVar(&m.readOnly, "read-only", false, "refuse every change with EROFS, and write nothing to the store")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		ctx, dir := cmd.Context(), args[0]
-		config, _, err := loadConfig()
+		err := m.applyOptions()
 		if err != nil {
 			return err
 		}
-		c, err := client.Dial(ctx, config, client.Options{Gateway: rand.Int(), Patience: mount.Patience})
-		if err != nil {
-			return advise(err)
-		}
-		defer c.Close()
-		store, err := openStore(ctx, c)
-		if err != nil {
-			return advise(err)
-		}
-		m, err := mount.Start(ctx, dir, c, store, mount.Options{Cache: max(*cache, 0), Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))})
-		if err != nil {
-			return advise(err)
-		}
-		fmt.Fprintln(cmd.OutOrStdout(), "ready: mounted on", dir)
-		return m.Run(ctx)
+		return m.serve(cmd.Context(), args[0], cmp.Or(m.log, cmd.ErrOrStderr()), func() { fmt.Fprintln(cmd.OutOrStdout(), "ready: mounted on", args[0]) })
 	}
 	root.AddCommand(cmd)
+}
+
+// mounter is what `ledgerline mount` and mount.ledgerline share.
+type mounter struct {
+	flags     *pflag.FlagSet
+	openStore func(context.Context, *client.Client) (*blob.Store, error)
+	cache     *time.Duration
+	// options has the value of each -o.
+	options []string
+	// sloppy says to pass over the options that are unknown.
+	sloppy           bool
+	readOnly, noExec bool
+	// log is nil unless an option names a file.
+	log io.Writer
+}
+
+func newMounter(cmd *cobra.Command) *mounter {
+	m := &mounter{flags: cmd.Flags(), openStore: storeFlag(cmd)}
+	// On a tree of 167 files, --cache 1s cut `cp -a` from 16.4 to 5.5 s, and `find -ls` from 3.1 to 0.09 s. It is off because a read may
+	// then miss another client's confirmed write. Turn it on where no other client changes the tree, or where that delay does no harm,
+	// and never for SQLite (journal/mount.md).
+	m.cache = durationFlag(cmd, "cache", 0, "reuse names and attributes for this long, and so miss other clients' latest changes")
+	m.flags.StringArrayVarP(&m.options, "options", "o", nil, "a `LIST` as in /etc/fstab: "+mountOptionNames)
+	return m
+}
+
+// serve calls ready once the mount can be used, and returns when it has ended.
+func (m *mounter) serve(ctx context.Context, dir string, log io.Writer, ready func()) error {
+	c, err := connectWithPatience(ctx, mount.Patience)
+	if err != nil {
+		return advise(err)
+	}
+	defer c.Close()
+	store, err := m.openStore(ctx, c)
+	if err != nil {
+		return advise(err)
+	}
+	options := mount.Options{Cache: max(*m.cache, 0), ReadOnly: m.readOnly, NoExec: m.noExec, Log: slog.New(slog.NewTextHandler(log, nil))}
+	mounted, err := mount.Start(ctx, dir, c, store, options)
+	if err != nil {
+		return advise(err)
+	}
+	ready()
+	return mounted.Run(ctx)
 }

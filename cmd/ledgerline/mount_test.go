@@ -21,6 +21,11 @@ func TestAnArchiveOnARealCell(t *testing.T) {
 
 	t.Run("commands", func(t *testing.T) { runScript(t, "commands") })
 	t.Run("trees", func(t *testing.T) { runScript(t, "trees") })
+	t.Run("fstab", func(t *testing.T) {
+		mounttest.Dir(t)
+		mounttest.NeedRoot(t, "for a mount namespace")
+		runScript(t, "fstab")
+	})
 	t.Run("mounted", func(t *testing.T) {
 		t.Setenv("HERE", startMount(t))
 		t.Setenv("THERE", startMount(t))

@@ -36,13 +36,19 @@ const (
 	lingerTime = 3 * time.Second
 
 	maxTransferBytes = 1 << 20
+	// noExec is an option for fusermount3. The kernel takes only the flag.
+	noExec = "noexec"
 )
 
 // Options say how to mount.
 type Options struct {
 	// Cache is how long the kernel may reuse names and attributes. Only with 0 is none ever stale.
 	Cache time.Duration
-	Log   *slog.Logger
+	// ReadOnly has the kernel refuse every change with EROFS, so that nothing is written to the store.
+	ReadOnly bool
+	// NoExec has the kernel run no program from the mount.
+	NoExec bool
+	Log    *slog.Logger
 	// intercept lets a test stand between the kernel and the mount.
 	intercept func(fuse.RawFileSystem) fuse.RawFileSystem
 	// guest lets a test that runs as root mount for another local user.
@@ -174,7 +180,7 @@ func (fs *filesystem) connect() (server, error) {
 func (fs *filesystem) mountOptions() *fuse.MountOptions {
 	options := &fuse.MountOptions{
 		FsName: "ledgerline", Name: "ledgerline",
-		DirectMount: true, DirectMountStrict: os.Geteuid() == 0,
+		DirectMount: true, DirectMountStrict: os.Geteuid() == 0, DirectMountFlags: unix.MS_NOSUID | unix.MS_NODEV,
 		MaxWrite: maxTransferBytes,
 		// Reads travel in the background, and each may wait for the store.
 		MaxBackground: 256,
@@ -192,6 +198,14 @@ func (fs *filesystem) mountOptions() *fuse.MountOptions {
 	if fs.kernelChecks {
 		// A shared mount also needs this because the cell never hears of a FIFO being opened.
 		options.Options = []string{"default_permissions"}
+	}
+	if fs.ReadOnly {
+		options.Options = append(options.Options, "ro")
+		options.DirectMountFlags |= unix.MS_RDONLY
+	}
+	if fs.NoExec {
+		options.Options = append(options.Options, noExec)
+		options.DirectMountFlags |= unix.MS_NOEXEC
 	}
 	return options
 }

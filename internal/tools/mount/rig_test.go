@@ -31,8 +31,9 @@ type rig struct {
 	session  *client.Session
 	// intercept is for the mounts that are started after it is set.
 	intercept func(fuse.RawFileSystem) fuse.RawFileSystem
-	// guest is for the same mounts.
-	guest *meta.User
+	// guest and readOnly are for the same mounts.
+	readOnly bool
+	guest    *meta.User
 }
 
 func must[T any](value T, err error) T { return gatewaytest.Must(value, err) }
@@ -61,7 +62,7 @@ func (r *rig) mountAs(caller meta.Caller, cache time.Duration) *Mount {
 }
 
 func (r *rig) mountWith(c *client.Client, cache time.Duration) *Mount {
-	m := must(Start(r.Context(), mounttest.Dir(r.T), c, r.store, Options{Cache: cache, intercept: r.intercept, guest: r.guest, Log: slog.New(slog.NewTextHandler(r.Output(), nil))}))
+	m := must(Start(r.Context(), mounttest.Dir(r.T), c, r.store, Options{Cache: cache, intercept: r.intercept, guest: r.guest, ReadOnly: r.readOnly, Log: slog.New(slog.NewTextHandler(r.Output(), nil))}))
 	ctx, stop := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- m.Run(ctx) }()

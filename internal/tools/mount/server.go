@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -99,10 +100,11 @@ func newBlockServer(fs *filesystem, served fuse.RawFileSystem, options *fuse.Mou
 	}
 	s := &blockServer{fs: fs, namespace: namespace, device: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(served, options)}
 	data := append([]string{fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=%d,max_read=%d", fd, os.Getegid(), options.MaxWrite)}, options.Options...)
+	data = slices.DeleteFunc(data, func(option string) bool { return option == noExec })
 	if options.AllowOther {
 		data = append(data, "allow_other")
 	}
-	err = unix.Mount(disk.Name(), fs.dir, "fuseblk."+options.Name, unix.MS_NOSUID|unix.MS_NODEV, strings.Join(data, ","))
+	err = unix.Mount(disk.Name(), fs.dir, "fuseblk."+options.Name, options.DirectMountFlags, strings.Join(data, ","))
 	if err != nil {
 		return nil, errors.Join(err, s.close())
 	}
