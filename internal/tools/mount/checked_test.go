@@ -143,3 +143,14 @@ func TestLinuxChecksRightsOnlyIfTheyAreTheCertificates(t *testing.T) {
 		}
 	}
 }
+
+func TestACellThatIsDownStopsNoCallInAnotherWithOnesOwnCertificate(t *testing.T) {
+	r := newRig(t)
+	other := r.addVolume()
+	r.ok(r.mount().write("f", "text"))
+	m := r.mountAs(meta.Caller{Name: "self", User: must(localUser())}, 0)
+	r.openWith(m.path("v"), unix.O_PATH)
+	other.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.NoMajority })
+	defer other.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.Answered })
+	r.holds(m.path("f"), "text")
+}
