@@ -15,6 +15,7 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/client/archive"
+	"ledgerline/internal/daemon/confine"
 )
 
 const (
@@ -88,6 +89,9 @@ func describeCell(cell client.CellStatus) string {
 	if cell.Rules != 0 {
 		fmt.Fprintf(&text, "  %s\n", describeVersions(cell))
 	}
+	if _, further := missingConfinement(cell); len(further) > 0 {
+		fmt.Fprintf(&text, "  further hardening not in use: %s\n", strings.Join(further, ", "))
+	}
 	text.WriteString("\n")
 	describeNodes(&text, cell)
 	describeEjections(&text, cell.Ejections[max(len(cell.Ejections)-shownEjections, 0):])
@@ -126,17 +130,23 @@ func alarmsOf(cell client.CellStatus) []string {
 	if cell.Trusted != "" {
 		alarms = append(alarms, "the copy of "+cell.Trusted+" is trusted on its own")
 	}
-	var missing []string
 	for _, n := range cell.Nodes {
 		if n.SetAside != "" {
 			alarms = append(alarms, "the old store of "+n.ID+" is kept in "+n.SetAside+" until enough other copies are durable")
 		}
-		missing = append(missing, n.Unconfined...)
 	}
-	if slices.Sort(missing); len(missing) > 0 {
-		alarms = append(alarms, "confinement that could not be applied: "+strings.Join(slices.Compact(missing), ", "))
+	if needed, _ := missingConfinement(cell); len(needed) > 0 {
+		alarms = append(alarms, "confinement that could not be applied: "+strings.Join(needed, ", "))
 	}
 	return alarms
+}
+
+func missingConfinement(cell client.CellStatus) (needed, further []string) {
+	var missing []string
+	for _, n := range cell.Nodes {
+		missing = append(missing, n.Unconfined...)
+	}
+	return confine.Classify(missing)
 }
 
 func describeNodes(w io.Writer, cell client.CellStatus) {

@@ -147,7 +147,8 @@ type Programs struct {
 //
 // With --equal-shares, one thread beside a neighbour's sixteen got half of a core, where without it it got 3 to 4%. The effect on a
 // cell at full load was not measured. It is off because all of a terminal's programs, clients among them, then weigh as much as one
-// node. Turn it on where a machine runs only nodes, as the systemd unit does (journal/containment.md).
+// node, and because the nodes leave the process group of "up", by which a shell or a script stops them all.
+// Turn it on where a machine runs only nodes, as the systemd unit does (journal/containment.md).
 const EqualSharesUsage = "give each node as much of a busy processor as any other session of the machine"
 
 // of returns the program that a node ends up running.

@@ -33,7 +33,7 @@ func troubled(now time.Time, second uint64) client.CellStatus {
 			{ID: "e1", Kind: "executor", Role: "active", Variant: "lsm", LagMS: 3},
 			{ID: "e2", Kind: "executor", Role: "rebuilding", Variant: "btree", Resync: &client.Resync{Share: 0.25, Records: 5e6, SecondsLeft: 90}},
 			{ID: "e3", Kind: "executor", Role: "active", Variant: "isam", LagMS: 700},
-			{ID: "e4", Kind: "executor", Role: "standby", Variant: "lsm", Checkpoint: 85},
+			{ID: "e4", Kind: "executor", Role: "standby", Variant: "lsm", Checkpoint: 85, Unconfined: []string{"separate user (needs root)", "seccomp"}},
 		},
 		Ejections: []client.Ejection{{
 			Serial: 1, Node: "e2", Variant: "btree", Reason: "wrong", Detail: "<b>markup</b>", At: now, WasSeated: true, Rebuilt: true,
@@ -57,6 +57,7 @@ func TestThePageInABrowser(t *testing.T) {
 
 	expect(t, "troubled", url+"#cell-1",
 		"cell-0 cell-1", "no standby is ready", "Two-way voting 2 of 3 seats voting, 1 standing by",
+		"Confinement that could not be applied: seccomp Two-way", "Further hardening not in use: separate user (needs root) Contents",
 		"lsm e1 lag 3 ms", "isam e3 lag 700 ms", "Empty",
 		"reads 7K writes 5K", "reads p99 3.2 writes p99 6.4", "leases and sessions 2.5K",
 		"e2 rebuilding 25%, 5M records, 90 s left", "e4 standby 5 checkpoints behind", "m1 leader", "g1 down",

@@ -15,6 +15,7 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/client/archive"
+	"ledgerline/internal/daemon/confine"
 )
 
 const pollEvery = time.Second
@@ -36,6 +37,19 @@ type state struct {
 type cell struct {
 	client.CellStatus
 	Samples []sample `json:"samples"`
+	// Unconfined are the measures whose lack is an alarm, and Unhardened the others that some executor lacks.
+	Unconfined []string `json:"unconfined,omitempty"`
+	Unhardened []string `json:"unhardened,omitempty"`
+}
+
+func newCell(status client.CellStatus, samples []sample) cell {
+	var missing []string
+	for _, n := range status.Nodes {
+		missing = append(missing, n.Unconfined...)
+	}
+	c := cell{CellStatus: status, Samples: samples}
+	c.Unconfined, c.Unhardened = confine.Classify(missing)
+	return c
 }
 
 // console publishes the states that one goroutine observes.
@@ -108,7 +122,7 @@ func (c *console) observe(now time.Time, status *client.Status, traffic []client
 			c.histories[s.Name] = newHistory()
 		}
 		s.Ejections = withoutSubjects(s.Ejections)
-		next.Cells = append(next.Cells, cell{s, c.histories[s.Name].add(now, s, traffic)})
+		next.Cells = append(next.Cells, newCell(s, c.histories[s.Name].add(now, s, traffic)))
 	}
 	c.state.Store(next)
 }

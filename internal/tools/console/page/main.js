@@ -32,11 +32,10 @@ function verdict(cell) {
 }
 
 function alarms(state, cell) {
-  const unconfined = [...new Set(cell?.nodes.flatMap((n) => n.unconfined ?? []))];
   return [
     state.error && `The cluster cannot be heard: ${state.error}`, cell?.error, ...(cell?.alarms ?? []),
     cell?.trusted && `The copy of ${cell.trusted} is trusted on its own`,
-    unconfined.length > 0 && `Confinement that could not be applied: ${unconfined.join(", ")}`,
+    cell?.unconfined && `Confinement that could not be applied: ${cell.unconfined.join(", ")}`,
   ].filter(Boolean).map((text) => html("p.alarm", text));
 }
 
@@ -97,6 +96,8 @@ function trusted(cell) {
   return html("div.thirds", html("div.card.row", group("Monitors", "monitor")), html("div.card.row", group("Gateways", "gateway")));
 }
 
+const hardening = (cell) => cell.unhardened && html("p.quiet", `Further hardening not in use: ${cell.unhardened.join(", ")}`);
+
 function contents(c) {
   if (!c) return html("div.card.quiet", "No result of ledgerline verify is known. Only an administrator's console is shown them.");
   const date = (time) => `${time.slice(0, 10)} ${clock(time)} UTC`;
@@ -119,7 +120,7 @@ function draw(state) {
   show("seats", seats(cell));
   show("plots", plots(cell, Date.parse(state.at)));
   show("pool", pool(cell));
-  show("trusted", trusted(cell));
+  show("trusted", trusted(cell), hardening(cell));
   show("contents", contents(state.contents));
   show("ejections", ejections(cell));
 }
