@@ -41,6 +41,14 @@ func TestWatchingARealCell(t *testing.T) {
 		}
 		mustHold(t, output(t, "node", "../../examples/node/main.js"), "a new request got EXISTS", "holds 1962.txt")
 	})
+	t.Run("the Python example", func(t *testing.T) {
+		const python = "/usr/bin/python3" // one that is earlier in the PATH would not see Debian's packages
+		_, err := exec.LookPath("grpc_python_plugin")
+		if err != nil || exec.Command(python, "-c", "import grpc").Run() != nil {
+			t.Skip("it needs Debian's python3-grpcio, protobuf-compiler-grpc and libprotobuf-dev")
+		}
+		mustHold(t, output(t, python, "../../examples/python/main.py"), "a new request got EXISTS", "holds 1962.txt")
+	})
 	t.Run("metrics", func(t *testing.T) {
 		var targets []target
 		if err := json.Unmarshal([]byte(output(t, program, "targets")), &targets); err != nil {
