@@ -39,6 +39,7 @@ func init() {
 			}
 			defer os.RemoveAll(trial.Scratch)
 			limits.Names = trial.Names
+			where.faultless = true
 			return where.with(command.Context(), 0, func(s *service) error {
 				trial.Cell = s.Cell
 				var calm attack.Outcome

@@ -22,6 +22,7 @@ func init() {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx := command.Context()
+			where.faultless = true
 			return where.with(ctx, 0, func(s *service) error {
 				conns, hangUp, err := load.Dial(ctx, s.config, 1)
 				if err != nil {

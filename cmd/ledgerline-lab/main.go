@@ -13,11 +13,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/internal/daemon/hugepage"
+	"ledgerline/internal/daemon/release"
 )
 
 var root = &cobra.Command{
 	Use:           "ledgerline-lab",
 	Short:         "Load a Ledgerline cell, do faults to it, and check its answers",
+	Version:       release.Name,
 	SilenceUsage:  true,
 	SilenceErrors: true,
 }
@@ -27,6 +29,7 @@ const heapBytes = 2 << 30
 
 func main() {
 	hugepage.Reserve(heapBytes)
+	root.SetVersionTemplate(release.Own().Describe(root.Use))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the program at once
 	if err := root.ExecuteContext(ctx); err != nil {

@@ -70,6 +70,7 @@ func (o *runOptions) run(ctx context.Context, path string) error {
 	}
 	t := newTrial(o, w)
 	o.volumes = cell.NeedsVolumes(cell.Schedule(w.Faults))
+	o.faultless = len(w.Faults) == 0
 	return o.with(ctx, w.Seed, func(s *service) error {
 		if o.record != "" {
 			return keepRecord(ctx, s, o.record, func(r *record) (time.Time, error) {

@@ -26,6 +26,8 @@ type site struct {
 	volumes bool
 	// quiet leaves the telling of a fresh cell's faults and ejections to the command.
 	quiet bool
+	// faultless says that no fault will be done, so that a release's programs can run a fresh cell.
+	faultless bool
 }
 
 // service is a running service, whoever started it.
@@ -64,6 +66,10 @@ func (s *site) with(ctx context.Context, seed int64, work func(*service) error) 
 
 // withFresh keeps the logs if the work fails, unless it was interrupted.
 func (s *site) withFresh(ctx context.Context, seed int64, work func(*service) error) (err error) {
+	programs, err := s.programs()
+	if err != nil {
+		return err
+	}
 	dir := s.dir
 	if dir != "" {
 		err = os.Mkdir(dir, 0o755)
@@ -73,7 +79,7 @@ func (s *site) withFresh(ctx context.Context, seed int64, work func(*service) er
 	if err != nil {
 		return err
 	}
-	err = s.workIn(ctx, dir, seed, work)
+	err = s.workIn(ctx, dir, programs, seed, work)
 	failed := err != nil && ctx.Err() == nil
 	if failed {
 		say("the logs are in %s", cell.Logs(dir))
@@ -98,9 +104,9 @@ func removeAllButLogs(dir string) error {
 	return err
 }
 
-func (s *site) workIn(ctx context.Context, dir string, seed int64, work func(*service) error) error {
+func (s *site) workIn(ctx context.Context, dir, programs string, seed int64, work func(*service) error) error {
 	say("starting a cell in %s", dir)
-	options := cell.Options{Dir: dir, Seed: seed, Volumes: s.volumes, Machines: int(s.machines)}
+	options := cell.Options{Dir: dir, Programs: programs, Seed: seed, Volumes: s.volumes, Machines: int(s.machines)}
 	if s.machines == 0 {
 		options.Args = append([]string{"--cells", strconv.Itoa(s.cells)}, strings.Fields(s.upArgs)...)
 	}
@@ -112,6 +118,16 @@ func (s *site) workIn(ctx context.Context, dir string, seed int64, work func(*se
 		return err
 	}
 	return serve(c, work)
+}
+
+// programs returns the folder of a fresh cell's programs. An installed lab has no test builds beside it.
+func (s *site) programs() (string, error) {
+	dir, err := cell.FindPrograms()
+	if err == nil || !s.faultless {
+		return dir, err
+	}
+	self, err := os.Executable()
+	return filepath.Dir(self), err
 }
 
 func serve(c *cell.Cell, work func(*service) error) error {

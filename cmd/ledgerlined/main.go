@@ -29,8 +29,7 @@ func run(args []string) error {
 	case len(args) == 2 && args[0] == confine.LauncherCommand:
 		return confine.Launch(args[1])
 	case len(args) == 1 && args[0] == "--version":
-		own := release.Own()
-		fmt.Printf("ledgerlined %s\nrules %v\n", own.Name, own.Rules)
+		fmt.Print(release.Own().Describe("ledgerlined"))
 		return nil
 	case len(args) == 1 && (args[0] == "--help" || args[0] == "-h"):
 		return runWarden(args)

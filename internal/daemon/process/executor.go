@@ -1,18 +1,31 @@
 package process
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pagecache"
+	"ledgerline/internal/daemon/release"
 	"ledgerline/internal/variant"
 )
 
 // MainExecutor runs an executor around a variant, and never returns.
-func MainExecutor(open variant.Open) { exit(run(&Kit{Open: open}, buildExecutor)) }
+func MainExecutor(open variant.Open) {
+	name := filepath.Base(os.Args[0])
+	switch strings.Join(os.Args[1:], " ") {
+	case "--version":
+		fmt.Print(release.Own().Describe(name))
+	case "--help", "-h":
+		fmt.Printf("%s is one of a cell's executors. A warden starts it: see `ledgerline up --help`.\n", name)
+	default:
+		exit(run(&Kit{Open: open}, buildExecutor))
+	}
+}
 
 func buildExecutor(kit *Kit) (node.Actor, error) {
 	dir := filepath.Join(kit.Config.Dir, "store")

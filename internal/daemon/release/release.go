@@ -58,6 +58,11 @@ type Stamp struct {
 	Configs Range[ConfigVersion]
 }
 
+// Describe returns what a program of that name prints for --version.
+func (s Stamp) Describe(program string) string {
+	return fmt.Sprintf("%s %s\nrules %v\n", program, s.Name, s.Rules)
+}
+
 // A stamp is the marker, one UTF-8 character for each of four numbers, the name and a
 // zero byte. Wardens of all releases read it, so it may only grow after that byte.
 const (

@@ -199,7 +199,7 @@ func FindPrograms() (string, error) {
 		dir = filepath.Join(dir, "faults")
 	}
 	if _, err := os.Stat(filepath.Join(dir, "ledgerline")); err != nil {
-		return "", fmt.Errorf("the programs with faults are missing (run make build): %w", err)
+		return "", fmt.Errorf("faults need the test builds, which no release has, so run make build in a clone and use its bin/: %w", err)
 	}
 	return dir, nil
 }
