@@ -12,12 +12,31 @@ DIR ?= cell
 
 export CGO_ENABLED = 0
 
-.PHONY: build run demo test quick hunt compare gate differential fuzz model-check soak known known-long known-exist check-promises lint generate simulate mutants trusted-lines
+.PHONY: build install uninstall release run demo test quick hunt compare gate differential fuzz model-check soak known known-long known-exist check-promises lint generate simulate mutants trusted-lines
 
 build:
 	go build -o bin/ ./cmd/...
 	go build -tags faults -o bin/faults/ ./cmd/...
 	scripts/link-former-names bin bin/faults
+
+# docs/operating/INSTALL.md describes these three. After `make build`, `sudo make install` compiles nothing and needs no Go.
+PREFIX ?= /usr/local
+PROGRAMS = $(patsubst cmd/%/,bin/%,$(wildcard cmd/*/))
+SOURCES = go.mod go.sum $(shell find api blob client cmd internal meta -name testdata -prune -o -type f -name '[a-z]*' ! -name '*_test.go' -print)
+
+$(PROGRAMS): bin/%: $(SOURCES)
+	go build -o $@ ./cmd/$*
+
+install: $(PROGRAMS)
+	@tree=$$(mktemp -d) && trap 'rm -rf "$$tree"' EXIT && packaging/stage bin "$$tree" && \
+		PREFIX="$(PREFIX)" DESTDIR="$(DESTDIR)" bash "$$tree/install"
+
+uninstall:
+	@PREFIX="$(PREFIX)" DESTDIR="$(DESTDIR)" packaging/install --uninstall
+
+ARCHITECTURES ?= amd64 arm64
+release:
+	@packaging/release dist $(ARCHITECTURES)
 
 run: build
 	bin/ledgerline up --dir $(DIR)

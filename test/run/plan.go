@@ -38,7 +38,7 @@ var classes = []struct {
 		`test:TestAnExecutorCannot(HoardSharedMemory|TakeEveryEpollWatch|EvictItsNeighboursPages)`,
 	)},
 	{flood, anyOf(`test:Test(AFloodOfHandshakes|Strangers|EmptyConnections|OverloadIsRefused|.*HostileUser).*`)},
-	{cell, anyOf(`(test|cmd/.*|peers/etcd):.*`)},
+	{cell, anyOf(`(test|cmd/.*|packaging|peers/etcd):.*`)},
 	{computes, anyOf(
 		`internal/lab/sim:.*`,
 		`internal/variant:.*`,
@@ -59,6 +59,8 @@ var (
 	neverWithDetector   = anyOf(
 		// A client that the detector has slowed cannot overload a cell.
 		`test:TestOverloadIsRefusedAndEjectsNobody`,
+		// These test scripts.
+		`packaging:.*`,
 		// The code under these long tests starts no goroutine, so the detector has nothing to find.
 		`internal/core/monitor/(rejoin|control):TestModel`,
 		`internal/core/monitor/clock:TestNo(LeaseEnds|FileSettles)Early.*`,

@@ -1,0 +1,192 @@
+// Package packaging tests the scripts beside it, on the programs that the other tests build anyway.
+package packaging
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"ledgerline/internal/daemon/release"
+	"ledgerline/internal/lab/celltest"
+	"ledgerline/internal/lab/lane"
+)
+
+const nobody = 65534
+
+func TestMain(m *testing.M) { celltest.WithPrograms(m.Run) }
+
+// shell runs scripts in a folder outside the checkout, which they know as $REPO. $BIN has the released programs.
+type shell struct {
+	*testing.T
+	dir string
+	env []string
+}
+
+func newShell(t *testing.T) *shell {
+	s := &shell{T: t}
+	repository, err := filepath.Abs("..")
+	s.check(err)
+	s.dir, err = lane.TempDir()
+	s.check(err)
+	t.Cleanup(func() { lane.Remove(s.dir) })
+	s.env = append(os.Environ(), "REPO="+repository, "BIN="+celltest.Released(t), "VERSION="+release.Name, "PWD="+s.dir)
+	return s
+}
+
+func (s *shell) check(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+// run fails the test unless every command succeeds, and the script prints every phrase.
+func (s *shell) run(script string, phrases ...string) string {
+	s.Helper()
+	command := exec.Command("bash", "-euo", "pipefail", "-c", `trap 'echo "failed: $BASH_COMMAND"' ERR`+"\n"+script)
+	command.Dir = s.dir
+	command.Env = s.env
+	printed, err := command.CombinedOutput()
+	if err != nil {
+		s.Fatalf("%v:\n%s", err, printed)
+	}
+	for _, phrase := range phrases {
+		if !strings.Contains(string(printed), phrase) {
+			s.Errorf("%q is not in:\n%s", phrase, printed)
+		}
+	}
+	return string(printed)
+}
+
+// withStandIns fills the folder small with files that take the programs' place, and no time to compress.
+func (s *shell) withStandIns() {
+	s.run(`mkdir small; for name in $(ls "$REPO/cmd"); do echo "$name" >"small/$name"; done`)
+	s.env = append(s.env, "NATIVE="+filepath.Join(celltest.Released(s), "ledgerline"))
+}
+
+func (s *shell) needDpkg() {
+	_, err := exec.LookPath("dpkg-deb")
+	if err != nil {
+		s.Skip("it needs dpkg-deb")
+	}
+}
+
+// up runs a cell as an ordinary user until the test ends.
+func (s *shell) up(program string) {
+	dir := filepath.Join(s.dir, "cell")
+	s.check(os.Mkdir(dir, 0o700))
+	s.Cleanup(func() { celltest.KeepLogs(s.T, dir) })
+	up := exec.CommandContext(s.Context(), filepath.Join(s.dir, program), "up", "--dir", dir, "--standbys", "1", "--executor-memory", "256MiB")
+	up.Dir = s.dir
+	up.Stderr = s.Output()
+	up.Cancel = func() error { return up.Process.Signal(syscall.SIGTERM) }
+	if os.Geteuid() == 0 {
+		s.check(os.Chown(dir, nobody, nobody))
+		up.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+	}
+	stdout, err := up.StdoutPipe()
+	s.check(err)
+	s.check(up.Start())
+	s.Cleanup(func() { up.Wait() })
+	line, err := bufio.NewReader(stdout).ReadString('\n')
+	if !strings.HasPrefix(line, "ready") {
+		s.Fatalf("up printed %q, %v", line, err)
+	}
+}
+
+func TestAnOrdinaryUserRunsACellFromAnInstallation(t *testing.T) {
+	s := newShell(t)
+	s.run(`
+		"$REPO/packaging/stage" "$BIN" tree
+		chmod -R go= tree
+		umask 077
+		PREFIX=$PWD/prefix tree/install
+		rm -r tree
+		ln -s prefix/bin/ledgerline link
+		for program in prefix/bin/*; do "$program" --version | grep -F " $VERSION"; done`,
+		"ledgerline-executor-pebble")
+
+	s.up("link")
+	status := s.run(`./link --config cell/client.toml status`, "release "+release.Name, "further hardening not in use: equal shares")
+	// An old kernel or a busy machine may give cause for other alarms.
+	if regexp.MustCompile(`! .*(equal shares|needs root)`).MatchString(status) {
+		t.Errorf("a default cell has an alarm:\n%s", status)
+	}
+}
+
+func TestPackingGivesTheSameBytesFromAnotherFolderWithoutGit(t *testing.T) {
+	s := newShell(t)
+	s.needDpkg()
+	s.withStandIns()
+	s.run(`
+		"$REPO/packaging/pack" small amd64 first
+		umask 077
+		mkdir "another folder"
+		tar -C "$REPO" -c --exclude=node_modules --exclude=testdata \
+			api cmd docs examples internal/tools/deploy journal monitoring packaging scripts spec workloads {README,CHANGELOG,KNOWN_ISSUES}.md |
+			tar -C "another folder" -x --touch --no-same-permissions
+		touch --date 2001-01-01 small/*
+		TZ=Asia/Tokyo "another folder/packaging/pack" small amd64 second
+		diff -r first second
+
+		"$REPO/packaging/stage" small tree
+		tar -xf "first/ledgerline-$VERSION-linux-amd64.tar.gz"
+		test -s ledgerline-*/INSTALL.md
+		diff -r --no-dereference --exclude=INSTALL.md tree ledgerline-*
+		dpkg-deb -x "first/ledgerline_${VERSION}_amd64.deb" package
+		diff -r --no-dereference tree/bin package/usr/bin
+		cat package/usr/lib/systemd/system/ledgerline.service`,
+		"\nExecStart=\"/usr/bin/ledgerline\" warden --machine /etc/ledgerline ")
+}
+
+func TestATestBuildIsNotPacked(t *testing.T) {
+	s := newShell(t)
+	faults, err := celltest.BuildFaults()
+	s.check(err)
+	s.env = append(s.env, "FAULTS="+faults)
+	s.run(`"$REPO/packaging/stage" "$FAULTS" tree || echo refused`, "is a test build", "refused")
+}
+
+func TestInstallingReplacesByRenamingAndUninstallingLeavesOthersFiles(t *testing.T) {
+	s := newShell(t)
+	s.withStandIns()
+	left := s.run(`
+		exec 3>&1 >/dev/null
+		export DESTDIR="$PWD/a root" PREFIX=/opt/ledgerline
+		root=$DESTDIR$PREFIX
+		"$REPO/packaging/stage" small tree
+		touch tree/share/doc/ledgerline/DROPPED.md
+		tree/install
+		touch "$root/bin/neighbour"
+		grep '^ExecStart="/opt/ledgerline/bin/ledgerline" warden' "$root/lib/systemd/system/ledgerline.service"
+
+		ln "$root/bin/ledgerlined" running
+		echo next >tree/bin/ledgerlined
+		rm tree/share/doc/ledgerline/DROPPED.md
+		tree/install
+		test "$(cat running) $(cat "$root/bin/ledgerlined")" = "ledgerlined next"
+		test ! -e "$root/share/doc/ledgerline/DROPPED.md"
+
+		make -C "$REPO" uninstall
+		find "$root" ! -type d -printf %P >&3`)
+	if left != "bin/neighbour" {
+		t.Errorf("uninstalling left %q", left)
+	}
+}
+
+// These are the steps of docs/using/PROGRAMS.md, with the modules that are already on this machine.
+func TestAModuleElsewhereImportsTheClient(t *testing.T) {
+	newShell(t).run(`
+		export GOPROXY=off GOSUMDB=off CGO_ENABLED=0
+		cp "$REPO/examples/go/main.go" .
+		go mod init example.org/registry
+		go mod edit -require ledgerline@v0.0.0 -replace ledgerline="$REPO"
+		go get .
+		go build
+		LEDGERLINE_CONFIG=absent.toml ./registry || true`, "set LEDGERLINE_CONFIG", "absent.toml")
+}
