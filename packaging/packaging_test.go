@@ -140,6 +140,7 @@ func TestPackingGivesTheSameBytesFromAnotherFolderWithoutGit(t *testing.T) {
 		diff -r --no-dereference --exclude=INSTALL.md tree ledgerline-*
 		dpkg-deb -x "first/ledgerline_${VERSION}_amd64.deb" package
 		diff -r --no-dereference tree/bin package/usr/bin
+		test package/usr/sbin/mount.ledgerline -ef package/usr/bin/ledgerline
 		cat package/usr/lib/systemd/system/ledgerline.service`,
 		"\nExecStart=\"/usr/bin/ledgerline\" warden --machine /etc/ledgerline ")
 }
