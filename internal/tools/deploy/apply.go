@@ -30,6 +30,24 @@ type change struct {
 	// Plan is that file, as it was understood.
 	Plan  string
 	Moves []cluster.Move
+	// Goal is where every node will then be. The moves were chosen to suit the places of those that stay.
+	Goal []string
+}
+
+// due returns the moves that a layout still lacks.
+func (c *change) due(l *cluster.Layout) []cluster.Move {
+	return slices.DeleteFunc(slices.Clone(c.Moves), func(m cluster.Move) bool { return m.IsMade(l) })
+}
+
+// outcome returns where every node of a layout would be after the rest of the change.
+func (c *change) outcome(l *cluster.Layout) (places []string) {
+	for _, cell := range l.After(c.due(l)).Cells {
+		for _, n := range cell.Nodes {
+			places = append(places, fmt.Sprintf("%s of %s on %s", n.ID, cell.Name, n.Machine))
+		}
+	}
+	slices.Sort(places)
+	return places
 }
 
 // applying is one run of Apply.
@@ -98,7 +116,7 @@ func (a *applying) act(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	due := slices.DeleteFunc(slices.Clone(a.change.Moves), func(m cluster.Move) bool { return m.IsMade(a.layout) })
+	due := a.change.due(a.layout)
 	if len(due) > 0 {
 		return cmp.Or(a.propose(ctx, due), error(obstacle{errCommitting, usualPatience}))
 	}
@@ -135,13 +153,14 @@ func (a *applying) checkWardens() error {
 	return nil
 }
 
-// planChange keeps the change that is under way for as long as that can be carried out.
+// planChange keeps the change that is under way for as long as that can be carried out, and still leads to its goal.
+// It does not once `--watch` or a rival has moved another node, perhaps to a machine that the change fills or drains.
 func (a *applying) planChange(plan *cluster.Plan, prepared *cluster.Layout) error {
 	stuck := func(m cluster.Move) bool {
 		return prepared.Cell(m.Cell) == nil || !m.IsMade(prepared) && (!m.IsDue(prepared) || m.To != m.From && a.isOff(m.To))
 	}
 	wanted := fmt.Sprintf("%+v", *a.plan)
-	if a.change.Plan == wanted && !slices.ContainsFunc(a.change.Moves, stuck) {
+	if a.change.Plan == wanted && !slices.ContainsFunc(a.change.Moves, stuck) && slices.Equal(a.change.outcome(prepared), a.change.Goal) {
 		return nil
 	}
 	a.plans++
@@ -163,6 +182,7 @@ func (a *applying) planChange(plan *cluster.Plan, prepared *cluster.Layout) erro
 		}
 	}
 	a.change = change{Plan: wanted, Moves: moves}
+	a.change.Goal = a.change.outcome(prepared)
 	text, err := json.MarshalIndent(a.change, "", "  ")
 	if err != nil {
 		return err

@@ -1,0 +1,79 @@
+package deploy
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/orders"
+)
+
+// drainTrial is a run that drains one machine of seven, and has planned that.
+type drainTrial struct {
+	*testing.T
+	applying
+	drained string
+}
+
+func newDrainTrial(t *testing.T) *drainTrial {
+	plan := cluster.DefaultPlan()
+	for i := range 7 {
+		plan.Hosts = append(plan.Hosts, cluster.Host{Name: fmt.Sprint("n", i), Address: fmt.Sprint("127.0.0.", i+1), Cores: 8})
+	}
+	layout, _, err := plan.Place(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	d := &drainTrial{T: t, drained: layout.Cells[0].Node("m1").Machine}
+	for i := range plan.Hosts {
+		plan.Hosts[i].Drain = plan.Hosts[i].Name == d.drained
+	}
+	d.applying = applying{run: run{folder: Folder(t.TempDir()), layout: layout, survey: &Survey{answers: map[string]*orders.Answer{}}}, plan: plan}
+	for _, m := range layout.Machines {
+		d.survey.answers[m.Name] = new(orders.Answer)
+	}
+	d.move()
+	return d
+}
+
+// move has the cell commit some moves, and the run see that.
+func (d *drainTrial) move(moves ...cluster.Move) {
+	d.layout = d.layout.After(moves)
+	err := d.planChange(d.plan, d.layout)
+	if err != nil {
+		d.Fatal(err)
+	}
+}
+
+func TestAChangeIsPlannedOnceIfNobodyInterferes(t *testing.T) {
+	d := newDrainTrial(t)
+	for _, m := range d.change.Moves {
+		d.move(m)
+	}
+	if d.plans != 1 || !d.layout.IsEmpty(d.drained) {
+		t.Errorf("after %d plans the nodes are %+v", d.plans, d.layout.Cells[0].Nodes)
+	}
+}
+
+func TestAChangeAllowsForAMonitorThatAnotherRunHasMoved(t *testing.T) {
+	for _, toDrained := range []bool{false, true} {
+		d := newDrainTrial(t)
+		rival := d.change.Moves[slices.IndexFunc(d.change.Moves, func(m cluster.Move) bool { return m.Node == "m1" })]
+		if toDrained {
+			d.move(rival)
+			machine, _ := d.layout.Machine(d.drained)
+			rival.To, rival.Host = machine.Name, machine.Host
+		}
+		rival.Node, rival.From = "m2", d.layout.Cells[0].Node("m2").Machine
+		d.move(rival)
+		for _, m := range d.change.Moves {
+			if m.IsDue(d.layout) && len(withoutCrowding(&d.layout.Cells[0], []cluster.Move{m})) > 0 {
+				d.move(m)
+			}
+		}
+		if !d.layout.IsEmpty(d.drained) {
+			t.Errorf("once %v, the change %v never empties %s", rival, d.change.Moves, d.drained)
+		}
+	}
+}
