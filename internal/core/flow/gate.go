@@ -110,6 +110,15 @@ func (q *bundles) aheadOf(other *bundles) float64 {
 	return float64(q.weight)
 }
 
+// toPass is the room that the queue's first bundle needs to pass so much weight. That
+// includes its own, or it would overfill the window, and keep the others out again.
+func (q *bundles) toPass(ahead float64) float64 {
+	if ahead == 0 {
+		return 0
+	}
+	return ahead + float64(q.first().Cost)
+}
+
 // NewGate returns the gate of a new leader, whose cell is rated for so many operations a second.
 func NewGate(ratedLoad int) *Gate {
 	return &Gate{floor: newFloor(ratedLoad), pressedAt: map[string]node.Ticks{}, hurtAt: -newsTicks}
@@ -189,7 +198,7 @@ func (g *Gate) nextOf(q, other *bundles, seats Backlogs) *wire.Bundle {
 	if q.empty() {
 		return nil
 	}
-	ahead := float64(max(q.first().otherBefore, other.taken) - other.taken)
+	ahead := q.toPass(float64(max(q.first().otherBefore, other.taken) - other.taken))
 	switch {
 	case g.floor.credit <= ahead && g.trails(seats):
 		g.braked = g.braked || ahead == 0
@@ -206,11 +215,7 @@ func (g *Gate) aheadOfUrgent(seats Backlogs) float64 {
 	if g.floor.credit <= 0 && g.trails(seats) {
 		return 0
 	}
-	ahead := g.writes.aheadOf(&g.urgent) + g.reads.aheadOf(&g.urgent)
-	if ahead == 0 {
-		return 0
-	}
-	return ahead + float64(g.urgent.first().Cost) // or it would overfill the window, and keep them out again
+	return g.urgent.toPass(g.writes.aheadOf(&g.urgent) + g.reads.aheadOf(&g.urgent))
 }
 
 func (g *Gate) hasRoom(seats Backlogs, ahead float64) bool {

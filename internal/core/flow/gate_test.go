@@ -547,3 +547,35 @@ func TestALongQueueOfBothKindsGivesEachItsShareOfTheWindowAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// The leader asks for one kind before the other, and the seats free room for a bundle or so at a time.
+func TestHeavyBundlesOfOneKindDoNotKeepALightOneOfTheOtherOut(t *testing.T) {
+	for _, floodReads := range []bool{true, false} {
+		g := NewGate(120_000)
+		first, second := g.NextRead, g.NextWrite
+		if !floodReads {
+			first, second = second, first
+		}
+		const heavy = 200
+		seats := Backlogs{Second: uint64(g.room()) + heavy/2}
+		order := func(next func(Backlogs) *wire.Bundle) (ordered bool) {
+			for bundle := next(seats); bundle != nil; bundle = next(seats) {
+				g.Order(bundle)
+				g.Release([]*wire.Bundle{bundle})
+				seats.Second += uint64(bundle.Cost)
+				ordered = true
+			}
+			return ordered
+		}
+		g.Admit(&wire.Bundle{Reads: !floodReads, Count: 1, Cost: 2})
+		for passed := 0; !order(second); passed++ {
+			if passed == 100 {
+				t.Errorf("a bundle still waits after %d later ones have been done (those are reads: %v)", passed, floodReads)
+				break
+			}
+			g.Admit(&wire.Bundle{Reads: floodReads, Count: heavy, Cost: heavy})
+			seats.Second -= heavy
+			order(first)
+		}
+	}
+}
