@@ -73,6 +73,11 @@ One run of the test of `--watch` in about eight, with the race detector, refused
 A gateway stopped asking for relays once two links were up at its own end, while a holder could still drop a reply at the other. It now goes on for half a second.
 That cause is inferred from the logs' times and the code, and was not reproduced on real processes. Fifteen runs have passed since.
 
+**A kept plan went stale.** `test/blackbox/machines --change rivals` met this in its third change. `--apply` planned to move a monitor to the one machine that had none, and `--watch` moved another there first.
+The plan was kept, since its own moves were all still due. It waited for that machine to be free, and so would every later run with the same `change.json`. A rival could likewise put a node
+on the machine that was being drained, and the run would end without moving it. A change now notes where *every* node will be, and is planned again once its remaining moves no longer lead there.
+A test for crowding alone would have mended only the first case. The same seed then passed all twelve changes.
+
 ## Figures
 
 Each is one run, on nine machines that are network namespaces on four cores, at 300 calls a second. No call failed in any.

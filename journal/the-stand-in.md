@@ -67,6 +67,17 @@ These are thousands answered of 400,000 offered: `leases` on a million files, on
 | The gate's change alone; both. The host withheld 30% of the time, and 13% in the last run, which overtook a healthy executor. | 113, 127, 99 | 124, 125, 160 |
 | Before; both | 176, 203, 137 | 205, 202, 207 |
 
+**The room for those that were passed was not kept.** The bundle that passed did not count its own weight, so it could overfill the window. Heavy bundles could thus keep a light one of the other kind out
+for as long as they queued (`TestHeavyBundlesOfOneKindDoNotKeepALightOneOfTheOtherOut`). It now counts itself, as renewals already did. We expected a real cell to refuse the writes, but it refused none before or after,
+probably because the gateways' budget keeps the leader's queue short. These ran alternately on 8 cores of a busy machine, and no difference is beyond the noise.
+
+| | Before | After |
+|---|---|---|
+| Thousands answered of 150,000 offered: `leases` on 210,000 files | 77, 85, 105 | 84, 93, 108 |
+| A lone writer's median beside a flood of `Stat`, ms | 34, 23, 28 | 28, 25, 23 |
+| The same beside a flood of listings | 98, 85, 103 | 78, 95, 78 |
+| Its longest wait there | 1,357, 317, 287 | 1,273, 202, 297 |
+
 ## Drawn workloads
 
 Six draws ran once each on 6a87a264, with 10 million files on one machine of 32 cores, for 40 s. Their worst windows were 51 (seed 13517), 57 (10393), 75 (19609), 147 (17227) and 326 ms (16393), and 300549 had 23,270 refusals.
