@@ -127,9 +127,8 @@ func TestPackingGivesTheSameBytesFromAnotherFolderWithoutGit(t *testing.T) {
 		"$REPO/packaging/pack" small amd64 first
 		umask 077
 		mkdir "another folder"
-		tar -C "$REPO" -c --exclude=node_modules --exclude=testdata \
-			api cmd docs examples internal/tools/deploy journal monitoring packaging scripts spec workloads {README,CHANGELOG,KNOWN_ISSUES}.md |
-			tar -C "another folder" -x --touch --no-same-permissions
+		(cd "$REPO"; cp -r --parents -t "$OLDPWD/another folder" Makefile go.mod go.sum {README,CHANGELOG,KNOWN_ISSUES}.md \
+			api blob/*.go client/*.go cmd/*/*.go docs examples internal/tools/deploy/*.service journal meta/*.go monitoring packaging scripts spec workloads)
 		touch --date 2001-01-01 small/*
 		TZ=Asia/Tokyo "another folder/packaging/pack" small amd64 second
 		diff -r first second
@@ -140,6 +139,9 @@ func TestPackingGivesTheSameBytesFromAnotherFolderWithoutGit(t *testing.T) {
 		diff -r --no-dereference --exclude=INSTALL.md tree ledgerline-*
 		dpkg-deb -x "first/ledgerline_${VERSION}_amd64.deb" package
 		diff -r --no-dereference tree/bin package/usr/bin
+		cp -r small "another folder/bin"
+		make -C "another folder" install PREFIX=/usr DESTDIR="$PWD/made"
+		for folder in bin sbin lib; do diff -r --no-dereference {made,package}/usr/$folder; done
 		test package/usr/sbin/mount.ledgerline -ef package/usr/bin/ledgerline
 		cat package/usr/lib/systemd/system/ledgerline.service`,
 		"\nExecStart=\"/usr/bin/ledgerline\" warden --machine /etc/ledgerline ")
