@@ -79,7 +79,7 @@ func (in *inspection) checkTrash(ctx context.Context) error {
 	group.SetLimit(inspectWidth)
 	for cell := 0; err == nil && cell < len(gauges); cell++ {
 		err = eachTrashed(ctx, in.client, cell, leaseTimeIn(gauges[cell]), func(t *meta.Trashed) {
-			// No path leads to an orphan's record, and its blob may have been collected if it was open for a whole period.
+			// No path leads to an orphan's record, and its blob may have been collected if an operator dropped that of its name.
 			o, isBlob := blobOf(&t.Attr)
 			if !isBlob || t.Name == "" && in.former == nil {
 				return

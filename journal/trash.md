@@ -50,7 +50,20 @@ It is the greatest of 8 x (the free room - 256 MiB) / the executors of a machine
 | The owner of a removed link could read a later owner's large xattrs. | Only a live inode or the record of its end gives the right. The price: a user asks an administrator for such a file's other links, or for one that was removed while open. | Judging by the record of the end needs an index by inode. |
 | A sweep deleted an orphan's last blob, between its session's end and the purge. | The record of its last name keeps its blobs. For one that outlives that record, see below. | |
 
-`collect` still reads all unexpired records (T4). Skipping that for an unshared file whose end has expired is sound only if the period was never shortened, and nothing records that.
+## Why a run reads the unexpired records (T4)
+
+The table is ordered by deadline, so no read asks which records name a blob. A run could skip them only if an expired record proved that no unexpired one names the same blob. No kind does.
+
+| The expired record | An unexpired one names its blob if |
+|---|---|
+| a removed link | another link was removed later, or the file was overwritten |
+| an overwrite | it changed the size or digest and kept the locator. By doing that first, a stolen key could put a file's true contents under a short record too, and have them collected in two hours. |
+| a file's end | either of those came earlier, and the period was shortened since, which nothing records |
+
+An index of the records in the store's notes would let a damaged note cost a blob. An index by inode in the cell is a new rule, and one more record for each removal. So T4 stays.
+
+With 1,000 dead blobs, five alternating runs took 0.37, 0.27, 0.44, 0.66 and 0.62 s at 100,000 files, and 0.30, 0.28, 0.31, 0.61 and 0.49 s at a million, on six cores with the machine's load at 60 to 85.
+One run of 100,000 dead blobs took 23 s there. Before the next section's mend, on eight cores, 10,000 took 1.5 s and 100,000 took 8.0 s. The mend's further reading should cost about 1 s of the difference; the two were not timed in turn.
 
 ## An orphan that outlives its record
 
@@ -60,7 +73,7 @@ No open file was ever harmed, and `undelete` has no path to such a record.
 
 | Option | Verdict |
 |---|---|
-| Keep the record of the last name until that of the end has expired too, and heed it although it has expired. | Chosen. It costs one more reading of the expired records. It cannot stop a lapse. |
+| Keep the record of the last name until that of the end has expired too, and heed it although it has expired. | Chosen. It costs one more reading of the expired records. It cannot stop a lapse, so a file that stays open for two periods causes a sweep. |
 | In a cell that has had a lapse, let a blob with no record wait a period from when its file was first found gone. | Chosen. The contents then get their period however slow the purge is. Whoever collects too seldom gets the room a period later, from a second run. |
 | Let every blob with no record wait, and have no first rule. | Simpler, but it would also delay the garbage of rules 5, and of `EmptyTrash`. An operator who drops a record has given up its contents. |
 | A rule: an operator's `Stat` finds such an orphan. | Exact, and free for users. It needs a change in each variant, and would replace all of `blob/orphan.go`. It is the one to take with the next rules. |
