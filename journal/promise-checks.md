@@ -2,6 +2,45 @@
 
 Somebody who wrote none of the product checks it against [the frozen list](../test/blackbox/PROMISES.md). Every run is counted, and none was repeated to get a pass.
 
+## 8 January 2027, commits 96ebafb8 to 87c6b4bb
+
+This check took five changes of protocol that nobody had reviewed, first on paper and then on real processes. Two cells at a time shared eight cores of a busy machine.
+No run of the product lost a confirmed write or gave a stale read. It found two faults of progress, and the cause of a false `ESTALE`. All three are mended.
+
+| Change | On paper |
+|---|---|
+| Waiting reads are placed before a round that is being committed | Sound. A write is acknowledged only after a delivery, and this leader has made none of that round. A later leader's is ruled out by the check of the lead, which still follows the placement. A cache fills only after its grant was acknowledged, and nothing is placed at a leap. |
+| Cache leases | No break in renewals, fills that race a holder's write, successors, vaults or hidden contents. That a lease outlives no `recover` or `admit` still rests on their taking longer than it lasts. |
+| Reads and writes pass each other at the gate | We found nothing that relies on the order of two calls that are both under way: the barrier between cells waits for answers. But [one kind could starve the other](the-stand-in.md#reads-and-writes-took-turns). |
+| The guard on `rebuild` | No break. The leader does not hold a move of `deploy` to it, so an order and a move can pass each other. In eight storms of orders beside moves, `status` showed two variants or more afterwards. |
+| `deploy --apply` and `--watch` | No break of safety. The paper pass missed [the stale plan](committed-layouts.md#checks), which the first run met. |
+
+| Run | Seed | Answers | Result |
+|---|---|---|---|
+| `caches`, as it was | 7 | 31,479 | Undecided again. |
+| `caches` | 7 | 108,630, and 502 of them while cut off | One false `ESTALE`. |
+| | 8 | 110,422; 449 | Eight of them. |
+| after the mount's fix, c4c879a1 | 8 | 157,083; 782 | Held. |
+| | 9 | 107,495; 571 | Held. |
+| with a client that uses its leases 300 ms too long | 8 | 146,429 | Caught, by all four checks of answers. |
+| `caches --selftest` | 1 | 51,393 | Caught. |
+| `machines --change rivals` | 1 | 201,662 | `--apply` stuck in the third change. |
+| after its fix | 1, 2 | 288,655 and 299,266 | Held, in twelve changes each. The longest time without a confirmed write was 0.46 s. |
+| altered to four machines | 3 | 11,938 | Our mistake: they get four monitors, so the drain was rightly refused. |
+| altered to three monitors on five machines | 3 | 215,809 | **The cell stopped** in the eleventh change, until we ran `admit` 77 s later. Nothing was lost. |
+
+**That stop is not mended.** One monitor's machine was switched off 0.2 s after another monitor's move was committed, and before the successor had started. With all machines back, the one that had rebooted waited for the
+successor, which counted only once the others had recorded it. That is the documented limit of three monitors, one away and another rebooting, except that the absent one can never return.
+A cure would have the successor catch up before the old monitor is barred.
+
+**Why `caches` was undecided.** A mount's one reader stopped at its first miss, as was guessed. And three of the four mounts were users', which ask the cell for its moves at each call in a directory that has subdirectories,
+so they can answer no full path from memory. Now each register has a reader on each mount, one user's readers stand in the lowest directory, and a cut counts only once the mount has answered through it.
+
+**An early `admit` can be taken by one monitor alone.** The run sent it in a loop, and one was accepted just as the first monitor had waited its second. It reported success, and the cell stayed down until the third monitor returned.
+The documents say that it holds only for those that are waiting, so the run now repeats it until there is a leader.
+
+**Not run:** caches on several cells, beside a liar, or across a `recover` or `admit` that really loses rounds; and `deploy` with several cells or with partitions.
+
 ## 8 January 2027, commit ee0c0f44
 
 This is a small, partial check. The list gained ten promises, of which four have no outside check. Up to two cells shared six cores of a busy machine.
