@@ -18,8 +18,12 @@ import (
 const BareProtocol = "ledgerline/1"
 
 // ExplainingProtocol is BareProtocol, but that a gateway's own OVERLOADED goes on with its cause and a wait (meta.Refusal),
-// and that KindCells comes again whenever a gateway is moved, added or removed.
+// and that KindCells comes again whenever a gateway is moved, added or removed. It also has KindCrowded.
 const ExplainingProtocol = "ledgerline/2"
+
+// SpareMark is offered after the protocols by a client that can do without the connection. It is never chosen.
+// A gateway that is short of connections refuses such a hello, before it has cost any cryptography.
+const SpareMark = "ledgerline/spare"
 
 // BareHeaderBytes is the length of a bare frame's header.
 const BareHeaderBytes = 4
@@ -42,6 +46,8 @@ const (
 	KindProbe
 	// KindFailure comes last, and says in words what was wrong with the client's frame.
 	KindFailure
+	// KindCrowded asks the client to close the connection if it can do without it, now or later.
+	KindCrowded
 )
 
 // SealBare fills in the header for which a frame has left room before its body.

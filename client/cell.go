@@ -29,7 +29,7 @@ type cell struct {
 	index    int
 	gateways gateways
 	// dial is the gateways', except in tests.
-	dial func(ctx, wanted context.Context, index int) (*link, error)
+	dial func(ctx, wanted context.Context, index int, spare bool) (*link, error)
 	// lacking wakes run when a link is needed.
 	lacking  chan struct{}
 	patience time.Duration
@@ -47,6 +47,8 @@ type cell struct {
 	// links and dialling are by gateway. link takes new attempts, and is nil only if all are.
 	links    []*link
 	dialling []bool
+	// refusedUntil says when each gateway that has refused a spare may be asked again.
+	refusedUntil map[int]time.Duration
 	// listed are the addresses that a gateway last gave for the cell.
 	listed    []string
 	link      *link
@@ -117,7 +119,7 @@ func newCell(client *Client, index int, to gateways) *cell {
 		client: client, index: index, gateways: to, patience: client.patience, credit: maxCredit,
 		calls: map[uint64]*call{}, cellSessions: map[*cellSession]struct{}{},
 		dial: to.dial, lacking: make(chan struct{}, 1), links: make([]*link, len(to.all())), dialling: make([]bool, len(to.all())),
-		choice: choice{hedgeCredit: hedgeGift},
+		choice: choice{hedgeCredit: hedgeGift}, refusedUntil: map[int]time.Duration{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c

@@ -106,7 +106,7 @@ func (b *bench) await(gateway int, ping bool) manner {
 	}
 }
 
-func (b *bench) dial(_, _ context.Context, gateway int) (*link, error) {
+func (b *bench) dial(_, _ context.Context, gateway int, _ bool) (*link, error) {
 	b.mu.Lock()
 	b.dials++
 	b.mu.Unlock()

@@ -59,7 +59,7 @@ func (g gateways) open(index int) (*grpc.ClientConn, error) {
 
 // dial opens a link, and waits until the gateway has answered a ping. A handshake that
 // has begun is finished even if it is no longer wanted, since the gateway has paid for it.
-func (g gateways) dial(ctx, wanted context.Context, index int) (*link, error) {
+func (g gateways) dial(ctx, wanted context.Context, index int, spare bool) (*link, error) {
 	entry, _ := handshakes.LoadOrStore(g.address(index), make(chan struct{}, maxHandshakes))
 	turns := entry.(chan struct{})
 	select {
@@ -70,7 +70,7 @@ func (g gateways) dial(ctx, wanted context.Context, index int) (*link, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
 	defer cancel()
-	l, err := g.link(ctx, index)
+	l, err := g.link(ctx, index, spare)
 	if err != nil {
 		if ctx.Err() != nil {
 			err = errors.New("no answer")
@@ -80,13 +80,16 @@ func (g gateways) dial(ctx, wanted context.Context, index int) (*link, error) {
 	return l, nil
 }
 
-func (g gateways) link(ctx context.Context, index int) (*link, error) {
+func (g gateways) link(ctx context.Context, index int, spare bool) (*link, error) {
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", g.address(index))
 	if err != nil {
 		return nil, err
 	}
 	config := g.tls.Clone()
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.ExplainingProtocol, api.BareProtocol}, true
+	if spare {
+		config.NextProtos = append(config.NextProtos, api.SpareMark)
+	}
 	s := newSocket(raw)
 	l := newLink(index, tls.Client(s, config), s)
 	stop := context.AfterFunc(ctx, l.cancel)
@@ -113,6 +116,9 @@ func (l *link) greet() error {
 	}
 	l.listed = cellsIn(string(cells))
 	kind, _, err = l.frames.Next()
+	for ; err == nil && kind == api.KindCrowded; kind, _, err = l.frames.Next() {
+		l.crowded = true
+	}
 	l.cutOff = kind == api.KindCutOff
 	return err
 }

@@ -49,3 +49,20 @@ func HasCall(c *Client, op meta.Op) bool {
 
 // AwaitEveryOffer has a client place volumes as if no cell were ever slow.
 func AwaitEveryOffer(c *Client) { c.offerTime = c.patience }
+
+// HasLink reports whether the first cell has a link to a gateway.
+func HasLink(c *Client, gateway int) bool {
+	first := c.cells()[0]
+	first.mu.Lock()
+	defer first.mu.Unlock()
+	return first.links[gateway] != nil
+}
+
+// AskForSpare brings the first cell's upkeep forward, and reports whether it may still dial a gateway.
+func AskForSpare(c *Client, gateway int) bool {
+	first := c.cells()[0]
+	first.upkeep()
+	first.mu.Lock()
+	defer first.mu.Unlock()
+	return first.mayDialSpare(gateway)
+}

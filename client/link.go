@@ -47,7 +47,9 @@ type link struct {
 	asked bool
 	// cutOff is what the gateway said in its last frame.
 	cutOff bool
-	trial  trial
+	// crowded says that the gateway wants the link back whenever it is a spare.
+	crowded bool
+	trial   trial
 	// left holds the tags of the calls that were in flight when another link took over.
 	left []uint64
 }
@@ -56,7 +58,11 @@ type link struct {
 func newLink(gateway int, conn net.Conn, s *socket) *link {
 	l := &link{gateway: gateway, conn: conn, socket: s, frames: api.BareReader{From: conn, MaxBodyBytes: api.MaxReplyFrameBytes}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
-	context.AfterFunc(l.ctx, func() { _ = s.Close() }) // TLS's farewell could block
+	openLinks.Add(1)
+	context.AfterFunc(l.ctx, func() {
+		_ = s.Close() // TLS's farewell could block
+		openLinks.Add(-1)
+	})
 	return l
 }
 
@@ -108,6 +114,9 @@ func (c *cell) take(l *link, kind api.Kind, body []byte) {
 	case api.KindProbe:
 		l.wantPing = true
 		c.wakeSender(l)
+	case api.KindCrowded:
+		l.crowded = true
+		c.giveBackSpares()
 	default:
 		l.cancel()
 	}

@@ -122,14 +122,15 @@ func (c *cell) pauseSearch(pause time.Duration) {
 // dialled or heard already. Ended may be nil. It is for use under the cell's lock.
 func (c *cell) beginDial(wanted context.Context, gateway int, ended chan<- struct{}) bool {
 	old := c.links[gateway]
-	if c.dialling[gateway] || old != nil && !old.isSilent() {
+	spare := c.isServed()
+	if c.dialling[gateway] || old != nil && !old.isSilent() || spare && !c.mayDialSpare(gateway) {
 		return false
 	}
 	c.dialling[gateway] = true
 	go func() {
 		defer signal(ended)
 		began := now()
-		l, err := c.dial(c.ctx, wanted, gateway)
+		l, err := c.dial(c.ctx, wanted, gateway, spare)
 		took := now() - began
 		if err == nil {
 			c.client.follow(l.listed, l.cutOff)
@@ -145,6 +146,7 @@ func (c *cell) beginDial(wanted context.Context, gateway int, ended chan<- struc
 			c.keep(l)
 		} else if wanted.Err() == nil {
 			c.dialError = err
+			c.noteRefusal(gateway, err)
 		}
 	}()
 	return true
@@ -210,6 +212,7 @@ func (c *cell) upkeep() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.hedgeCredit = (c.hedgeCredit + hedgeGift) / 2
+	c.giveBackSpares()
 	at, count := now(), 0
 	for _, l := range c.links {
 		if l == nil {

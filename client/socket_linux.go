@@ -2,6 +2,7 @@ package client
 
 import (
 	"io"
+	"math"
 	"syscall"
 
 	"ledgerline/internal/daemon/nonblock"
@@ -29,4 +30,10 @@ func (s *socket) Read(p []byte) (n int, err error) {
 		return 0, io.EOF
 	}
 	return n, err
+}
+
+func mostOpenFiles() uint64 {
+	limit := syscall.Rlimit{Cur: math.MaxUint64}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only on a bad argument
+	return limit.Cur
 }

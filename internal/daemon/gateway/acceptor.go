@@ -36,6 +36,9 @@ type acceptor struct {
 func (d *acceptor) hear(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	h, address := hello.Conn.(*socket).handshake, hello.Conn.RemoteAddr()
 	h.end() // the handshake limiter bounds it meanwhile
+	if slices.Contains(hello.SupportedProtos, api.SpareMark) && !d.gateway.capacity.hasRoomToSpare() {
+		return nil, errNoRoomToSpare
+	}
 	h.hasPass = subtle.ConstantTimeCompare([]byte(hello.ServerName), []byte(d.pass)) == 1
 	err := d.gateway.handshakeLimiter.await(hostOf(address), h.hasPass, maxHandshakeBytes-h.bytesLeft)
 	if err != nil {
@@ -51,6 +54,10 @@ func (d *acceptor) hear(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 
 // ServerHandshake implements credentials.TransportCredentials.
 func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if !d.gateway.capacity.beginHandshake() {
+		return nil, nil, errFull
+	}
+	defer d.gateway.capacity.endHandshake()
 	under, err := newSocket(raw)
 	if err != nil {
 		return nil, nil, err
@@ -87,7 +94,11 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		d.leave(a)
 		return nil, nil, err
 	}
+	if d.gateway.capacity.establish() {
+		go d.gateway.askForSpares()
+	}
 	conn = &countedConn{conn, sync.OnceFunc(func() {
+		d.gateway.capacity.end()
 		d.leave(a)
 		d.gateway.openConns.forget(who)
 		who.disconnect()

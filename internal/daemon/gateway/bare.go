@@ -48,6 +48,9 @@ func (g *gateway) serveBare(secure net.Conn, socket *socket, who *identity) {
 	if g.directory.Load() != told {
 		b.retellCells()
 	}
+	if g.capacity.isCrowded() {
+		b.tellCrowded()
+	}
 	b.wake()
 	// TLS may have read frames with the handshake, and no poller would tell of those.
 	if b.receive() {

@@ -13,6 +13,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,7 +61,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
+// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
 type gateway struct {
 	*voter.Voter
 	id        string
@@ -77,6 +78,7 @@ type gateway struct {
 	cursorsHaveSlots atomic.Bool
 	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations.
 	awaitsList       atomic.Bool
+	capacity         capacity
 	openConns        *openConns
 	lanes            *lanes
 	handshakeLimiter *handshakeLimiter
@@ -116,6 +118,8 @@ type Setting struct {
 	Added bool
 	// Loop, unless nil, lets the lanes run the actor themselves.
 	Loop Loop
+	// MostConnections, unless 0, stands in for what the limit on open files allows.
+	MostConnections int
 }
 
 // New returns a gateway's actor, and serves clients until the listener is closed.
@@ -127,6 +131,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	}
 	g := &gateway{Voter: voter.New(env), id: env.Self().ID, post: post, now: env.Now, health: health.NewServer(), openConns: newOpenConns(), lanes: lanes}
 	g.queue = flow.NewQueue(g, env.Now)
+	g.capacity.most = cmp.Or(setting.MostConnections, mostConnections())
 	g.directory.Store(&setting.Cells)
 	g.cellIndex = setting.cellIndex()
 	g.credentials = setting.Credentials

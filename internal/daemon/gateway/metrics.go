@@ -23,6 +23,9 @@ func (g *gateway) WriteMetrics(page metric.Page) {
 	defer cancel()
 	heard, _ := g.picture(ctx) // a gateway that hangs hears nothing
 	page.Flag("ledgerline_gateway_hears_leader", "Whether it has heard the monitor's leader within a second.", heard.fresh)
+	established, most := g.capacity.use()
+	page.Gauge("ledgerline_gateway_connections", "Its clients' connections.", float64(established))
+	page.Gauge("ledgerline_gateway_max_connections", "The connections that its limit on open files allows.", float64(most))
 	if ctx.Err() == nil {
 		writeTraffic(page, &heard.traffic)
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -50,6 +51,7 @@ func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellSta
 	if identityOf(ctx).admin {
 		status.Alarms = append(heard.monitorAlarms, status.Alarms...)
 	}
+	status.Alarms = slices.Concat(status.Alarms, s.capacity.alarms(s.id))
 	if heard.fresh && s.awaitsList.Load() {
 		status.NotAnswering = true
 		status.Alarms = append(status.Alarms, errNotInherited.Error())

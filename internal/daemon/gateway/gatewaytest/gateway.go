@@ -24,6 +24,8 @@ type Gateway struct {
 	Hung, Deaf atomic.Bool
 	// Directories tells its latest instance where the gateways now are.
 	Directories chan []string
+	// MostConnections, unless 0, bounds those of its next instance.
+	MostConnections int
 
 	cell  *Cell
 	index int
@@ -59,7 +61,7 @@ func (g *Gateway) Start() {
 	l := &instance{Gateway: g, ctx: ctx, posts: make(chan func(), 4096)}
 	identity := Must(g.cell.authority.IssueNode(pki.Node{Cell: g.cell.name, ID: l.Self().ID, Kind: string(node.Gateway), Incarnation: 1}, "127.0.0.1"))
 	g.Directories = make(chan []string)
-	l.actor = Must(gateway.New(l, l.post, listener, &gateway.Setting{Credentials: identity, Cell: g.cell.name, Cells: g.cell.directory, Directories: g.Directories}))
+	l.actor = Must(gateway.New(l, l.post, listener, &gateway.Setting{Credentials: identity, Cell: g.cell.name, Cells: g.cell.directory, Directories: g.Directories, MostConnections: g.MostConnections}))
 	g.Actor = l.actor
 	g.post = l.post
 	l.hearMonitor()
