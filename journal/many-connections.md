@@ -75,3 +75,15 @@ processor time, and the generators 4.6 and 4.3 cores. The median read took 1.1 m
 Clients' connections are now a quarter of a gateway's time. The largest part, about 30%, is the links, mostly reading, decrypting and
 copying each reply three times; those copies are also more than half of its garbage. If one seat sent the replies and the others their
 digests, two thirds of that would go. It was not tried.
+
+## Spares and descriptors
+
+Once each client also made a spare, 40,000 clients meant 80,000 connections. Three gateways with `ulimit -n 600` showed what that does.
+900 clients connected and took every descriptor with their spares. Of 400 more, none got in, and nor did `status`. Such a gateway could not have linked to a new executor either.
+
+Now a client marks a spare in its hello, and a gateway that is three quarters full refuses it there, before any cryptography. The client does not ask that gateway again for 2 to 4 minutes.
+That alone is not enough, since the early clients' spares are in by then. So at seven eighths the gateway tells every client that it is crowded, and each closes the connection if it can do without it.
+In the same trial all 1,300 got in, and `status` showed the alarm.
+
+Having the gateway close idle connections itself was rejected on paper. It cannot tell a spare from the only connection of a quiet client, nor from one that a write is just setting out on.
+A client without a spare leaves a paused gateway only when that has been silent for a second, and never one that is merely slow.
