@@ -103,22 +103,21 @@ func (d *decoder) uint() uint64 {
 // uints is uint for each of some numbers, without a call for a small one.
 func (d *decoder) uints(numbers []uint64) {
 	rest := d.rest
+	at := 0
 	for i := range numbers {
-		if len(rest) > 0 && rest[0] < 0x80 {
-			numbers[i] = uint64(rest[0])
-			rest = rest[1:]
-		} else {
-			d.rest = rest
-			numbers[i] = d.uint()
-			rest = d.rest
+		if at < len(rest) && rest[at] < 0x80 {
+			numbers[i] = uint64(rest[at])
+			at++
+			continue
 		}
+		number, width := varint.Read(rest[at:])
+		if width <= 0 {
+			panic(cutShort)
+		}
+		numbers[i] = number
+		at += width
 	}
-	d.rest = rest
-}
-
-// encoded takes so many numbers as they are.
-func (d *decoder) encoded(count int) []byte {
-	return d.take(uint64(varint.Span(d.rest, count)))
+	d.rest = rest[at:]
 }
 
 func signed(zigzag uint64) int64 { return int64(zigzag>>1) ^ -int64(zigzag&1) }

@@ -204,9 +204,12 @@ func (n *node) setContent(r *meta.Request) {
 	}
 }
 
+// nodeNumbers is how many numbers come before a node's parts.
+const nodeNumbers = 11
+
 func (n *node) decode(value []byte) {
 	d := decoder{value}
-	var numbers [11]uint64
+	var numbers [nodeNumbers]uint64
 	d.uints(numbers[:])
 	*n = node{}
 	n.kind = meta.Type(numbers[0])
@@ -369,6 +372,8 @@ func (e encoder) part(part uint64, n *node) encoder {
 	}
 	return e.uint(n.account)
 }
+
+func isStub(value []byte) bool { return len(value) > 0 && value[0] == 0 }
 
 // stubOf returns the file that an entry's value stands for, or 0 if the value is a node.
 func stubOf(value []byte) uint64 {

@@ -3,6 +3,7 @@ package rules
 import (
 	"bytes"
 
+	"ledgerline/internal/core/record"
 	"ledgerline/meta"
 )
 
@@ -100,13 +101,10 @@ func (op list) declare(f footprint) {
 		// A record is about as long as its section.
 		for length := 0; wanted > 0 && length < meta.PageBytes && !bytes.Equal(start, end); {
 			p := f.pageAt(start, end, wanted)
-			for entry := range p.Records.All() {
-				file := stubOf(entry.Value)
-				if file != 0 && wanted > 0 && len(shared) < meta.MaxStubs {
-					shared = append(shared, f.key(sharedTable, file, ""))
-				}
-				wanted--
+			if p.HasStubs {
+				shared = f.appendShared(shared, p.Records, wanted)
 			}
+			wanted -= p.Count
 			length += len(p.Records)
 			start = p.Reached
 			if !bytes.Equal(start, end) {
@@ -115,6 +113,18 @@ func (op list) declare(f footprint) {
 		}
 	})
 	f.getAhead(shared)
+}
+
+// appendShared appends the keys of the shared files that the first so many entries stand for.
+func (t *task) appendShared(keys [][]byte, entries record.Batch, count int) [][]byte {
+	for entry := range entries.All() {
+		file := stubOf(entry.Value)
+		if file != 0 && count > 0 && len(keys) < meta.MaxStubs {
+			keys = append(keys, t.key(sharedTable, file, ""))
+		}
+		count--
+	}
+	return keys
 }
 
 func (op list) run(t *task) meta.Code {
@@ -131,19 +141,19 @@ func (op list) run(t *task) meta.Code {
 	stubs := 0
 	entries := t.listing(directory)
 	for c := entries.next(); c != nil; c = entries.next() {
-		if stubOf(c.value) != 0 {
+		if isStub(c.value) {
 			stubs++
 		}
 		if page.isFull(t.reply) || stubs > meta.MaxStubs {
 			t.reply = t.reply.byte(moreSection)
 			break
 		}
-		t.reply = t.reply.byte(entrySection).bytes(c.name)
 		page.sections++
-		if !t.has(meta.WithXattrs) && t.replyPlainFile(directory.number, c.value) {
+		if !t.has(meta.WithXattrs) && t.listPlainFile(directory.number, c.name, c.value) {
 			c.advance()
 			continue
 		}
+		t.reply = t.reply.byte(entrySection).bytes(c.name)
 		t.load(&entry, c.value)
 		t.replyInode(&entry, c.name)
 		if t.has(meta.WithXattrs) && t.may(&entry.ownership, mayRead) {

@@ -2,8 +2,10 @@ package rules
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
+	"ledgerline/internal/variant/btree/varint"
 	"ledgerline/meta"
 )
 
@@ -83,30 +85,43 @@ func (e encoder) withLength(start int) encoder {
 	return e
 }
 
-// replyPlainFile is replyInode for a listed entry, if that is a regular file with nothing special, whose contents the caller
+// listPlainFile appends the section of a listed entry, if that is a regular file with nothing special, whose contents the caller
 // may see. Otherwise it appends nothing. Attributes have most of a node's numbers in the same form, so it only copies those.
-func (t *task) replyPlainFile(directory uint64, value []byte) (isPlain bool) {
+func (t *task) listPlainFile(directory uint64, name, value []byte) (isPlain bool) {
 	const plainParts = partDigest | partLocator | partSmallXattrs | partPrefix | partOverwritten
-	d := decoder{value}
-	if meta.Type(d.byte()) != meta.TypeFile {
+	ends := varint.Ends(value)
+	if bits.OnesCount64(ends) < nodeNumbers || meta.Type(value[0]) != meta.TypeFile {
 		return false
 	}
-	parts := d.uint()
+	parts := uint64(value[1])
+	if parts >= 0x80 {
+		parts, _ = varint.Read(value[1:])
+	}
 	if parts&^plainParts != 0 {
 		return false
 	}
-	number := d.encoded(1)
-	age := d.encoded(1)
-	o := d
-	owners := d.encoded(3)
-	size := d.encoded(1)
-	times := d.encoded(3)
+	// pass goes past so many numbers, and returns where the next begins.
+	pass := func(count int) int {
+		for range count - 1 {
+			ends &= ends - 1
+		}
+		next := bits.TrailingZeros64(ends) + 1
+		ends &= ends - 1
+		return next
+	}
+	number := pass(2)
+	age := pass(1)
+	owners := pass(1)
+	size := pass(3)
+	times := pass(1)
+	contents := pass(3)
 	if !t.Caller.Admin {
-		if !t.maySeeContents(&ownership{o.id(), o.id(), o.id()}) {
+		d := decoder{value[owners:]}
+		if !t.maySeeContents(&ownership{d.id(), d.id(), d.id()}) {
 			return false
 		}
 	}
-	contents := d.rest
+	d := decoder{value[contents:]}
 	var extras byte
 	if parts&partDigest != 0 {
 		extras |= extraDigest
@@ -120,13 +135,23 @@ func (t *task) replyPlainFile(directory uint64, value []byte) (isPlain bool) {
 		extras |= extraXattrs
 		d.uint()
 	}
-	contents = contents[:len(contents)-len(d.rest)]
-	e := t.reply.raw(number).byte(0)
+	e := t.reply.byte(entrySection).uint(uint64(len(name))).raw(name).short(value, number, age).byte(0)
 	start := len(e)
 	const links = 1
-	e = e.byte(value[0]).raw(owners).byte(links).raw(size).uint(directory).raw(age).raw(times)
-	t.reply = e.byte(extras).raw(contents).withLength(start)
+	e = e.byte(value[0]).short(value, owners, size).byte(links).short(value, size, times).uint(directory)
+	e = e.short(value, age, owners).short(value, times, contents).byte(extras)
+	t.reply = e.raw(value[contents : len(value)-len(d.rest)]).withLength(start)
 	return true
+}
+
+// short appends src[from:to]. A copy of a fixed length needs no call, so it may write past that, as uint may.
+func (e encoder) short(src []byte, from, to int) encoder {
+	const most = 16
+	if to-from > most || len(src)-from < most || cap(e)-len(e) < most {
+		return append(e, src[from:to]...)
+	}
+	*(*[most]byte)(e[len(e):cap(e)]) = [most]byte(src[from:])
+	return e[:len(e)+to-from]
 }
 
 func (t *task) maySeeContents(o *ownership) bool {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"sync"
 
 	"ledgerline/internal/variant/btree/varint"
 )
@@ -62,6 +63,14 @@ type row struct {
 	encoded, following []byte
 }
 
+// rows lends out rows whose memory has grown already.
+var rows = sync.Pool{New: func() any { return new(row) }}
+
+func (r *row) release() {
+	r.tail, r.encoded, r.following = nil, nil, nil
+	rows.Put(r)
+}
+
 func (r *row) isNode() bool {
 	return r.fields[formField] != plainForm && r.fields[formField] != echoForm
 }
@@ -72,9 +81,18 @@ func (r *row) value() []byte {
 		return r.tail
 	}
 	value := append(r.scratch[:0], byte(r.fields[formField]))
-	for _, field := range nodeFields {
-		value = varint.Append(value, r.fields[field])
-	}
+	// In a loop over nodeFields, one branch would have to guess the widths of all.
+	f := &r.fields
+	value = varint.Append(value, f[partsField])
+	value = varint.Append(value, f[inodeField])
+	value = varint.Append(value, f[versionField])
+	value = varint.Append(value, f[modeField])
+	value = varint.Append(value, f[uidField])
+	value = varint.Append(value, f[gidField])
+	value = varint.Append(value, f[sizeField])
+	value = varint.Append(value, f[ctimeField])
+	value = varint.Append(value, f[mtimeField])
+	value = varint.Append(value, f[atimeField])
 	r.scratch = append(value, r.tail...)
 	return r.scratch
 }
@@ -151,20 +169,57 @@ func (f *fields) appendDifference(leaf []byte, next *fields) []byte {
 
 // read takes the fields from those of the record before to those of the first in what is left of a leaf.
 // It returns that record's suffix and all that follows. The leaf's checksum has been checked.
+//
+// The first five fields come and go at random, so they are read without a branch for the processor to guess wrong.
 func (f *fields) read(leaf []byte) []byte {
-	mask, at := uint64(leaf[0]), 1
+	mask, at := uint64(leaf[0]), uint64(1)
 	if mask >= 0x80 {
-		mask, at = varint.Read(leaf)
+		mask, at = mask&0x7f|uint64(leaf[1])<<7, 2
 	}
+	if len(leaf) < 40 {
+		return f.readEach(mask, leaf[at:])
+	}
+	front := (*[40]byte)(leaf)
+	// has gives all ones for a field that is there, and otherwise 0.
+	has := func(field int) uint64 { return -(mask >> field & 1) }
+	word := func(at uint64) uint64 { return binary.LittleEndian.Uint64(front[at&31:]) }
+	shared := uint64(front[at]) & has(sharedField)
+	suffixAt := at + 1&has(sharedField)
+	suffix := uint64(front[suffixAt]) & has(suffixField)
+	inodeAt := suffixAt + 1&has(suffixField)
+	inode := word(inodeAt) & has(inodeField)
+	sizeAt := inodeAt + varint.Width(inode)&has(inodeField)
+	size := word(sizeAt) & has(sizeField)
+	ctimeAt := sizeAt + varint.Width(size)&has(sizeField)
+	ctime := word(ctimeAt) & has(ctimeField)
+	end := ctimeAt + varint.Width(ctime)&has(ctimeField)
+	if shared|suffix >= 0x80 || sizeAt-inodeAt > 8 || ctimeAt-sizeAt > 8 || end-ctimeAt > 8 {
+		return f.readEach(mask, leaf[at:])
+	}
+	f[sharedField] = f[sharedField]&^has(sharedField) | shared
+	f[suffixField] = f[suffixField]&^has(suffixField) | suffix
+	f[inodeField] += drift(varint.First(inode))
+	f[sizeField] = f[sizeField]&^has(sizeField) | varint.First(size)
+	f[ctimeField] += drift(varint.First(ctime))
+	if mask < 1<<tailField {
+		return leaf[end:]
+	}
+	return f.readEach(mask>>tailField<<tailField, leaf[end:])
+}
+
+func drift(zigzag uint64) uint64 { return zigzag>>1 ^ -(zigzag & 1) }
+
+// readEach reads the fields of a mask one by one, and returns what follows them.
+func (f *fields) readEach(mask uint64, rest []byte) []byte {
+	at := 0
 	for ; mask != 0; mask &= mask - 1 {
 		field := bits.TrailingZeros64(mask)
-		number, width := varint.Read(leaf[at:])
+		number, width := varint.Read(rest[at:])
 		at += width
-		drifted := f[field] + (number>>1 ^ -(number & 1))
 		drifts := -(uint64(driftingFields) >> field & 1)
-		f[field] = drifted&drifts | number&^drifts
+		f[field] = (f[field]+drift(number))&drifts | number&^drifts
 	}
-	return leaf[at:]
+	return rest[at:]
 }
 
 // next makes a row the first record of what is left of a leaf, and returns the rest. The row is the record before.

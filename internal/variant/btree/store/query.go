@@ -47,6 +47,9 @@ type Query struct {
 	// They are put in the memory that Records has.
 	Records record.Batch
 	Reached []byte
+	// Count is the number of those, and HasStubs says that the value of one begins as a stub does.
+	Count    int
+	HasStubs bool
 }
 
 // Peek returns a key's value, or nil if it has none, provided that this is known without the disk.
@@ -157,7 +160,8 @@ func (t *Tree) tryFetch(queries []*Query) (unanswered []*Query, err error) {
 		return nil, err
 	}
 	defer release()
-	scratch := &row{key: make([]byte, 0, 64), scratch: make([]byte, 0, 128)}
+	scratch := rows.Get().(*row)
+	defer scratch.release()
 	for i, q := range queries {
 		switch {
 		case windows[i].isStale():
@@ -196,14 +200,15 @@ func (t *Tree) answerKey(q *Query, w *window, edition uint64, scratch *row) erro
 func (q *Query) answerRange(w *window) error {
 	q.Records = slices.Grow(q.Records[:0], min(128*q.Limit, 2*len(w.blocks)))
 	q.Reached = w.high
-	count := 0
 	return w.each(func(r *row) bool {
-		if count == q.Limit || len(q.Records) >= maxRangeBytes {
+		if q.Count == q.Limit || len(q.Records) >= maxRangeBytes {
 			q.Reached = bytes.Clone(r.key)
 			return false
 		}
-		q.Records.Put(r.key, r.value())
-		count++
+		value := r.value()
+		q.Records.Put(r.key, value)
+		q.Count++
+		q.HasStubs = q.HasStubs || len(value) > 0 && value[0] == 0
 		return true
 	})
 }

@@ -55,7 +55,8 @@ func (w *window) isStale() bool { return w.extent != nil && w.extent.reclaimed.L
 // each yields the window's records until yield returns false.
 func (w *window) each(yield func(*row) bool) error {
 	changes := w.changes()
-	r := &row{key: make([]byte, 0, 64)}
+	r := rows.Get().(*row)
+	defer r.release()
 	for i := w.first; i < w.end; i++ {
 		leaf, err := w.extent.leaf(w.blocks, w.first, i)
 		if err != nil {
@@ -69,7 +70,10 @@ func (w *window) each(yield func(*row) bool) error {
 			if i == w.end-1 && w.high != nil && bytes.Compare(r.key, w.high) >= 0 {
 				break
 			}
-			superseded, more := changes.yieldThrough(r.key, yield)
+			superseded, more := false, true
+			if changes.next < changes.end {
+				superseded, more = changes.yieldThrough(r.key, yield)
+			}
 			if more && !superseded {
 				more = yield(r)
 			}

@@ -22,15 +22,22 @@ func TestItAgreesWithTheStandardLibrary(t *testing.T) {
 		if got != want || width != wantedWidth {
 			t.Fatalf("%x is read as %d in %d bytes, want %d in %d", encoded, got, width, want, wantedWidth)
 		}
-		count := 1 + random.IntN(4)
-		span := 0
-		for left := count; left > 0 && span <= len(encoded); span++ {
-			if span < len(encoded) && encoded[span] < 0x80 {
-				left--
+	}
+}
+
+func TestEndsMarksEveryByteThatEndsANumber(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 100_000 {
+		encoded := make([]byte, random.IntN(70))
+		var want uint64
+		for i := range encoded {
+			encoded[i] = byte(random.Uint32())
+			if encoded[i] < 0x80 && i < 56 {
+				want |= 1 << i
 			}
 		}
-		if Span(encoded, count) != span {
-			t.Fatalf("%d numbers of %x span %d bytes, want %d", count, encoded, Span(encoded, count), span)
+		if Ends(encoded) != want {
+			t.Fatalf("the ends in %x are %b, want %b", encoded, Ends(encoded), want)
 		}
 	}
 }
