@@ -1,6 +1,10 @@
 package rules
 
-import "iter"
+import (
+	"iter"
+
+	"ledgerline/internal/variant/btree/prefetch"
+)
 
 const hashMapShardBits = 7
 
@@ -56,12 +60,12 @@ func (m *hashMap[K, V]) getHashed(hash uint64, key K) (value V) {
 	return s.cells[s.find(tag, key)].value
 }
 
-// warm adds to some loads the cell at which the search for a key begins, from its start to its end.
-func (m *hashMap[K, V]) warm(ahead *loads, key K) {
+// warm asks for the cells at which the search for a key begins.
+func (m *hashMap[K, V]) warm(key K) {
 	s, tag := m.locate(m.hash(key))
-	if s.count > 0 {
-		mask := uint32(len(s.cells) - 1)
-		ahead.words = append(ahead.words, &s.cells[tag&mask].tag, &s.cells[(tag+1)&mask].tag)
+	if len(s.cells) > 0 {
+		home := s.cells[tag&uint32(len(s.cells)-1):]
+		prefetch.Slice(home[:min(len(home), 3)])
 	}
 }
 

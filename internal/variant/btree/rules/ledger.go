@@ -54,9 +54,7 @@ type Ledger struct {
 	backlog             sync.Mutex
 	endedSessions, jobs sorted.Numbers
 
-	// warmth means nothing. It keeps the compiler from dropping the loads that warm the cache.
-	warmth uint64
-	ahead  loads
+	announced announced
 }
 
 // globals has base 0 before genesis.

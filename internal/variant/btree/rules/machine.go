@@ -203,15 +203,13 @@ func (m *Machine) execute(round *variant.Round, p *plan, out *variant.Results) {
 		clerk.giveSlots()
 		m.gaveSlots = true
 	}
-	for i, decision := range round.Decisions {
-		if i%warmBatch == 0 {
-			m.ledger.warmDecisions(round.Decisions[i:min(i+warmBatch, len(round.Decisions))])
-		}
-		hadEffect := m.timers.decide(decision)
+	announce := func(i int, t *touch) { *t = touch{lease: round.Decisions[i].ID, usesLeases: true} }
+	m.ledger.inTurns(len(round.Decisions), announce, func(i int) {
+		hadEffect := m.timers.decide(round.Decisions[i])
 		if !hadEffect {
 			out.Void = append(out.Void, i)
 		}
-	}
+	})
 	if round.Purge {
 		clerk.begin(&noCall, &p.stocks[len(round.Writes)])
 		clerk.purge()

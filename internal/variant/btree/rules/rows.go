@@ -39,20 +39,17 @@ func ReadLedger(tree *store.Tree) (l *Ledger, err error) {
 // Absorb keeps the ledger level with a store that has no machine.
 func (l *Ledger) Absorb(changes record.Batch) (err error) {
 	defer catch(&err)
-	some := make([]record.Change, 0, warmBatch)
+	some := make([]record.Change, 0, 256)
 	for len(changes) > 0 {
 		var change record.Change
 		change, changes, _ = changes.Next()
 		if isOfLedger[change.Key[0]] {
 			some = append(some, change)
 		}
-		if len(some) < warmBatch && len(changes) > 0 {
+		if len(some) < cap(some) && len(changes) > 0 {
 			continue
 		}
-		l.warmChanges(some)
-		for _, change := range some {
-			l.absorb(change)
-		}
+		l.inTurns(len(some), func(i int, t *touch) { announceChange(t, some[i]) }, func(i int) { l.absorb(some[i]) })
 		some = some[:0]
 	}
 	l.timers.dropLapsed()

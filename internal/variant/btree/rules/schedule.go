@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"ledgerline/internal/variant/btree/prefetch"
 	"ledgerline/meta"
 )
 
@@ -201,13 +202,17 @@ func (s *schedule) runAhead(_ int, l *lane) {
 }
 
 func (s *schedule) takeTurns(first, end int) {
-	for position := first; position < end; position++ {
-		if (position-first)%warmBatch == 0 {
-			next := min(position+warmBatch, end)
-			s.clerk.ledger.warmWrites(s.writes[position:next], s.stocks[position:next], s.base+uint64(position))
+	m := s.clerk.machine
+	announce := func(i int, t *touch) {
+		position := first + i
+		if position+1 < end {
+			prefetch.Value(&s.writes[position+1])
+			prefetch.Value(&s.stocks[position+1])
 		}
-		s.takeTurn(position)
+		s.stocks[position].warm(&m.atlas)
+		m.ledger.announceWrite(t, &s.writes[position], &s.stocks[position], s.base+uint64(position))
 	}
+	m.ledger.inTurns(end-first, announce, func(i int) { s.takeTurn(first + i) })
 }
 
 func (s *schedule) takeTurn(position int) {

@@ -127,7 +127,9 @@ func (ts *timers) fire(now time.Duration, limit int, dst []variant.Timer) []vari
 			due = append(due, ts.waiting.at(0))
 			ts.waiting.remove(0)
 		}
-		ts.ledger.warmTimers(due)
+		for _, timer := range due {
+			ts.ledger.leases.rows.warm(timer.ID)
+		}
 		for _, timer := range due {
 			dst = ts.fireFirst(timer, now, dst)
 		}

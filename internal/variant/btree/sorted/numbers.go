@@ -4,6 +4,8 @@ import (
 	"iter"
 	"slices"
 	"sort"
+
+	"ledgerline/internal/variant/btree/prefetch"
 )
 
 // Numbers is an ordered set of numbers above 0. The zero value is empty.
@@ -43,15 +45,15 @@ func (s *Numbers) find(number uint64) (p Position, found bool) {
 	return p, found
 }
 
-// AppendEnds appends the runs of numbers at the two ends of the set, where most changes fall. None is empty, or may be changed.
-func (s *Numbers) AppendEnds(runs [][]uint64) [][]uint64 {
-	if !s.IsEmpty() {
-		runs = append(runs, s.list.first)
+// Warm asks for the numbers at the two ends of the set, where most changes fall.
+func (s *Numbers) Warm() {
+	const enough = 16
+	first := s.list.first
+	prefetch.Slice(first[:min(cap(first), len(first)+1, enough)])
+	last := *s.list.chunk(len(s.list.later))
+	if len(first) > enough || len(s.list.later) > 0 {
+		prefetch.Value(&last[len(last)-1])
 	}
-	if later := s.list.later; len(later) > 0 {
-		runs = append(runs, later[len(later)-1])
-	}
-	return runs
 }
 
 // Above yields the numbers that are greater than a given one. The set must not change meanwhile.
