@@ -23,8 +23,7 @@ type timers struct {
 	appliedAt time.Duration
 
 	// waiting has every timer that has yet to fire.
-	waiting heap
-	sweep   int
+	waiting agenda
 	// owed has those of them that their own decision has ended.
 	owed map[variant.Timer]bool
 	// repeats has the timers that have fired, by when they fire again. fired has the same as a set.
@@ -38,7 +37,7 @@ type repeat struct {
 }
 
 func newTimers(l *Ledger) *timers {
-	return &timers{ledger: l, owed: map[variant.Timer]bool{}, fired: map[variant.Timer]bool{}}
+	return &timers{ledger: l, waiting: agenda{bins: map[uint64]*heap{}}, owed: map[variant.Timer]bool{}, fired: map[variant.Timer]bool{}}
 }
 
 // setClock says what the lease time is at a reading of the executor's clock.
@@ -49,9 +48,23 @@ func (ts *timers) setClock(leaseTime uint64, now time.Duration) {
 
 // dropLapsed does in a standby what firing does in a machine, lest a new machine find the heap full of ended timers.
 func (ts *timers) dropLapsed() {
-	for ts.waiting.len() > 0 && !ts.isCurrent(ts.waiting.at(0)) {
-		ts.waiting.remove(0)
+	for metCurrent := false; !metCurrent && ts.waiting.count > 0; {
+		for _, timer := range ts.takeDue(make([]variant.Timer, 0, warmBatch), math.MaxUint64) {
+			if ts.isCurrent(timer) {
+				ts.waiting.push(timer)
+				metCurrent = true
+			}
+		}
 	}
+}
+
+// takeDue is that of the agenda, and also asks for the rows that the timers are most likely about.
+func (ts *timers) takeDue(due []variant.Timer, leaseTime uint64) []variant.Timer {
+	due = ts.waiting.takeDue(due, leaseTime)
+	for _, timer := range due {
+		ts.ledger.leases.rows.warm(timer.ID)
+	}
+	return due
 }
 
 func (ts *timers) liveBound() int {
@@ -82,12 +95,8 @@ func (ts *timers) isCurrent(timer variant.Timer) bool {
 func (ts *timers) arm(timer variant.Timer) {
 	const slack, sweepSteps = 1 << 16, 4
 	ts.waiting.push(timer)
-	for step := 0; step < sweepSteps && ts.waiting.len() > 2*ts.liveBound()+slack; step++ {
-		ts.sweep = (ts.sweep + 1) % ts.waiting.len()
-		met := ts.waiting.at(ts.sweep)
-		if !ts.isCurrent(met) && !ts.owed[met] {
-			ts.waiting.remove(ts.sweep)
-		}
+	for step := 0; step < sweepSteps && ts.waiting.count > 2*ts.liveBound()+slack; step++ {
+		ts.waiting.sweep(func(met variant.Timer) bool { return ts.isCurrent(met) || ts.owed[met] })
 	}
 }
 
@@ -121,14 +130,11 @@ func (ts *timers) noteDecided(timer variant.Timer) {
 func (ts *timers) fire(now time.Duration, limit int, dst []variant.Timer) []variant.Timer {
 	limit += len(dst)
 	reached := ts.leaseTime + uint64(min(max(now-ts.appliedAt, 0).Milliseconds(), horizonMillis))
-	for len(dst) < limit && ts.waiting.hasDue(reached) {
-		due := make([]variant.Timer, 0, warmBatch)
-		for len(due) < min(limit-len(dst), warmBatch) && ts.waiting.hasDue(reached) {
-			due = append(due, ts.waiting.at(0))
-			ts.waiting.remove(0)
-		}
-		for _, timer := range due {
-			ts.ledger.leases.rows.warm(timer.ID)
+	for len(dst) < limit {
+		var room [warmBatch]variant.Timer
+		due := ts.takeDue(room[:0:min(limit-len(dst), warmBatch)], reached)
+		if len(due) == 0 {
+			break
 		}
 		for _, timer := range due {
 			dst = ts.fireFirst(timer, now, dst)
@@ -159,63 +165,4 @@ func (ts *timers) fireFirst(timer variant.Timer, now time.Duration, dst []varian
 		return dst
 	}
 	return append(dst, timer)
-}
-
-// A heap has the earliest deadline first. Each timer has eight children, whose deadlines take one cache line or two.
-type heap struct{ deadlines, ids []uint64 }
-
-const heapArity = 8
-
-func (h *heap) len() int { return len(h.ids) }
-
-func (h *heap) at(i int) variant.Timer { return variant.Timer{ID: h.ids[i], Deadline: h.deadlines[i]} }
-
-func (h *heap) set(i int, timer variant.Timer) {
-	h.ids[i] = timer.ID
-	h.deadlines[i] = timer.Deadline
-}
-
-func (h *heap) hasDue(leaseTime uint64) bool { return h.len() > 0 && h.deadlines[0] <= leaseTime }
-
-func (h *heap) push(timer variant.Timer) {
-	h.ids = append(h.ids, 0)
-	h.deadlines = append(h.deadlines, 0)
-	h.set(h.rise(h.len()-1, timer.Deadline), timer)
-}
-
-func (h *heap) remove(i int) {
-	last := h.len() - 1
-	moved := h.at(last)
-	h.ids = h.ids[:last]
-	h.deadlines = h.deadlines[:last]
-	if i < last {
-		h.set(h.rise(h.sink(i, moved.Deadline), moved.Deadline), moved)
-	}
-}
-
-// rise moves a vacant position up as far as a deadline belongs, and returns it.
-func (h *heap) rise(i int, deadline uint64) int {
-	for i > 0 && h.deadlines[(i-1)/heapArity] > deadline {
-		parent := (i - 1) / heapArity
-		h.set(i, h.at(parent))
-		i = parent
-	}
-	return i
-}
-
-// sink is rise, but down. It finds the earliest child without a branch, which the processor would often guess wrong.
-func (h *heap) sink(i int, deadline uint64) int {
-	for first := heapArity*i + 1; first < h.len(); first = heapArity*i + 1 {
-		earliest := uint64(math.MaxUint64)
-		for child, due := range h.deadlines[first:min(first+heapArity, h.len())] {
-			earliest = min(earliest, min(due, math.MaxUint64/heapArity)*heapArity+uint64(child))
-		}
-		child := first + int(earliest%heapArity)
-		if h.deadlines[child] >= deadline {
-			break
-		}
-		h.set(i, h.at(child))
-		i = child
-	}
-	return i
 }
