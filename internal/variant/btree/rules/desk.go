@@ -2,11 +2,10 @@ package rules
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/dchest/siphash"
 
 	"ledgerline/internal/core/record"
 )
@@ -27,15 +26,17 @@ func (e *edit) isChange() bool {
 	return (e.value == nil) != (e.old == nil) || !bytes.Equal(e.value, e.old)
 }
 
-const deskTrays = 1 << 15
+const (
+	deskBits  = 15
+	deskTrays = 1 << deskBits
+)
 
 // The desk is where the serial stage leaves its edits, for the first plan or read that needs them to file in the overlay.
 // Waking a goroutine for that would cost the serial stage as much as ten writes.
 // The overlay is large and shared, so each visit to it waits for memory several times. The desk stays
 // in the processor's cache, and can nearly always say that what a plan saw is still true.
 type desk struct {
-	secret [2]uint64
-	trays  [deskTrays]tray
+	trays [deskTrays]tray
 	// isShared is set while lanes run. A lock waits for every earlier store, so it is not taken otherwise.
 	isShared bool
 	// swept is the tray that was swept last.
@@ -102,9 +103,7 @@ func (d *desk) fileThrough(end tick) {
 	defer d.filing.Unlock()
 	for d.filed.Load().tick < end {
 		v := <-d.unfiled
-		for _, e := range v.edits {
-			d.overlay.add(e.key, e.value, e.tick)
-		}
+		d.overlay.add(v.edits)
 		v.edits = nil
 		d.filed.Store(&v.moment)
 	}
@@ -118,12 +117,27 @@ func (d *desk) latest() *moment {
 	return &v.moment
 }
 
-// trayOf may be called from any goroutine. The tables that writes scan have each group in one tray.
+// isScanned says that a key is of a table that writes scan. Those have each group in one tray.
+func isScanned(key []byte) bool { return key[0] == backlinkTable || key[0] == xattrTable }
+
+// trayOf may be called from any goroutine.
 func (d *desk) trayOf(key []byte) *tray {
-	if key[0] == backlinkTable || key[0] == xattrTable {
-		key = key[:stemBytes]
+	if isScanned(key) {
+		return d.trayOfGroup(binary.BigEndian.Uint64(key[1:]))
 	}
-	return &d.trays[siphash.Hash(d.secret[0], d.secret[1], key)%deskTrays]
+	return &d.trays[d.overlay.hash(key)%deskTrays]
+}
+
+func (d *desk) trayOfGroup(inode uint64) *tray {
+	return &d.trays[d.overlay.scatter.of(inode, deskBits)]
+}
+
+// trayBy is trayOf for a key whose hash is known.
+func (d *desk) trayBy(hash uint64, key []byte) *tray {
+	if isScanned(key) {
+		return d.trayOf(key)
+	}
+	return &d.trays[hash%deskTrays]
 }
 
 func (d *desk) lock(t *tray) {

@@ -53,13 +53,13 @@ func (g *gaps) add(added gap) {
 // noteGap is told that a group had no record from start up to but not including end, as of a tick.
 func (o *overlay) noteGap(start, end []byte, when tick) {
 	group := sortKeyOf(start)
-	shard, position, _ := o.seek(group, start)
+	shard, position := o.seek(group, start)
 	defer shard.mu.Unlock()
 	for s := range shard.slots.From(position) {
 		if !s.isOf(group) || bytes.Compare(s.newest.key, end) >= 0 {
 			break
 		}
-		for v := s.newest; v != nil && v.tick > when; v = v.older {
+		for v := s.newest; v != nil && v.tick > when; v = o.versions.asOf(v, v.tick-1) {
 			if v.value != nil {
 				return
 			}
@@ -78,7 +78,7 @@ func (o *overlay) noteGap(start, end []byte, when tick) {
 
 // pastGaps returns the first key, from a given one on, that is not known to lack a record as of a tick.
 func (o *overlay) pastGaps(key []byte, when tick) []byte {
-	shard := &o.shards[o.shardOf(sortKeyOf(key))]
+	shard := o.shardOf(sortKeyOf(key))
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	if shard.gaps == nil {

@@ -67,6 +67,8 @@ func NewMachine(tree *store.Tree, ledger *Ledger, config Config, leaseTime uint6
 	ledger.moveRecords = nil
 	m.trashFront = encoder(nil).stem(trashTable, 0)
 	m.overlay.scatter = g.scatterer()
+	m.overlay.hash = func(key []byte) uint64 { return tree.HashBy(new(store.Hint), key) }
+	m.overlay.versions.open()
 	m.sweeper = newSweeper(&m.overlay)
 	m.atlas.secret = [2]uint64{g.word(), g.word()}
 	m.atlas.scatter = g.scatterer()
@@ -75,7 +77,6 @@ func NewMachine(tree *store.Tree, ledger *Ledger, config Config, leaseTime uint6
 	m.surveyors.New = func() any { return newSurveyor(m) }
 	m.forecast.secret = [2]uint64{g.word(), g.word()}
 	m.forecast.planning = map[chan struct{}]uint64{}
-	m.desk.secret = [2]uint64{g.word(), g.word()}
 	// Only plans see this moment, and the oldest rules make them fetch the most.
 	m.desk.open(&m.overlay, &view{moment: moment{rules: meta.OldestRules, globals: ledger.globals, leaseTime: leaseTime, trashFront: m.trashFront, history: ledger.endRound()}})
 	m.schedule = schedule{clerk: m.newTask(applying), minAhead: config.MinAhead}

@@ -3,11 +3,13 @@ package rules
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant/btree/prefetch"
 	"ledgerline/internal/variant/btree/sorted"
 )
 
@@ -23,44 +25,40 @@ const (
 // The overlay has the tree's records that recent rounds have changed, in each version that a view may need.
 // A key that it lacks as of some tick has not changed between the forgotten tick and that one.
 //
-// The records of one directory, or of one inode, share a shard and lie in order there. So a
-// listing is a short walk, and writes to different directories seldom meet at a lock.
+// A single record is found by its hash. The records of one directory, or of one inode, also
+// share a shard, where they are put in order once somebody lists them.
 type overlay struct {
+	versions  versions
 	shards    [trashShard + 1]overlayShard
-	sieves    [trashShard + 1]sieve
 	scatter   scatterer
+	hash      func(key []byte) uint64
 	forgotten atomic.Uint64
 }
 
+// maxUnsorted bounds what a listing must first put in order.
+const maxUnsorted = 64
+
 type overlayShard struct {
-	mu    sync.Mutex
-	slots sorted.List[slot]
+	mu sync.Mutex
+	// unsorted has the versions that are not in slots yet, oldest first.
+	unsorted []slot
+	slots    sorted.List[slot]
 	// gaps is nil if there are none.
 	gaps *gaps
-	// warmth means nothing. It keeps the compiler from dropping the loads that warm the cache.
-	warmth uint64
 }
 
-// A sieve rules out most keys that its shard lacks, with one cache line and no lock. It is changed under the shard's lock.
-type sieve [8]atomic.Uint64
-
-func (o *overlay) shardOf(k sortKey) uint64 {
+func (o *overlay) shardOf(k sortKey) *overlayShard {
 	if k.lead>>56 == trashTable {
-		return trashShard
+		return &o.shards[trashShard]
 	}
-	return o.scatter.of(k.number+k.lead>>56<<48, overlayShardBits)
-}
-
-// sieveBits returns which word of a sieve stands for a key, and the bits in it.
-func (o *overlay) sieveBits(k sortKey) (word, bits uint64) {
-	hash := o.scatter.of(k.lead^o.scatter.first*k.number, 15)
-	return hash >> 12, 1<<(hash&63) | 1<<(hash>>6&63)
+	return &o.shards[o.scatter.of(k.number+k.lead>>56<<48, overlayShardBits)]
 }
 
 // A slot is a key's versions. It repeats enough of the key that a search seldom follows the pointer.
 type slot struct {
 	sortKey
 	newest *version
+	tick   tick
 }
 
 // A sortKey orders the keys of one group as their bytes do, as far as it goes.
@@ -81,82 +79,80 @@ func (k sortKey) isOf(group sortKey) bool {
 	return k.lead>>56 == group.lead>>56 && (k.number == group.number || k.lead>>56 == trashTable)
 }
 
-// A version has a nil value if the record is deleted.
-type version struct {
-	key, value []byte
-	tick       tick
-	older      *version
-}
-
-func (v *version) asOf(when tick) *version {
-	for v != nil && v.tick > when {
-		v = v.older
-	}
-	return v
-}
-
-// seek locks a key's shard, and returns the position that the key has or would have, and its slot if any.
-func (o *overlay) seek(wanted sortKey, key []byte) (*overlayShard, sorted.Position, *slot) {
-	shard := &o.shards[o.shardOf(wanted)]
+// seek locks a key's shard, and returns the position that the key has or would have.
+func (o *overlay) seek(wanted sortKey, key []byte) (*overlayShard, sorted.Position) {
+	shard := o.shardOf(wanted)
 	shard.mu.Lock()
-	position := shard.slots.Seek(func(s *slot) bool {
+	// A shard is shared with other groups, which may never be listed.
+	if slices.ContainsFunc(shard.unsorted, func(s slot) bool { return s.isOf(wanted) }) {
+		shard.sort()
+	}
+	return shard, shard.seek(wanted, &key)
+}
+
+// seek looks at the key only if it must, since that may be a cache miss.
+func (shard *overlayShard) seek(wanted sortKey, key *[]byte) sorted.Position {
+	return shard.slots.Seek(func(s *slot) bool {
 		if s.number != wanted.number {
 			return s.number < wanted.number
 		}
 		if s.lead != wanted.lead {
 			return s.lead < wanted.lead
 		}
-		return bytes.Compare(s.newest.key, key) < 0
+		return bytes.Compare(s.newest.key, *key) < 0
 	})
-	found := shard.slots.At(position)
-	if found == nil || found.sortKey != wanted || !bytes.Equal(found.newest.key, key) {
-		return shard, position, nil
-	}
-	return shard, position, found
 }
 
-// sieveWord returns the word that get will ask first about a key.
-func (o *overlay) sieveWord(key []byte) *atomic.Uint64 {
-	wanted := sortKeyOf(key)
-	word, _ := o.sieveBits(wanted)
-	return &o.sieves[o.shardOf(wanted)][word]
+func (shard *overlayShard) sort() {
+	for _, s := range shard.unsorted {
+		position := shard.seek(s.sortKey, &s.newest.key)
+		found := shard.slots.At(position)
+		if found != nil && found.sortKey == s.sortKey && bytes.Equal(found.newest.key, s.newest.key) {
+			*found = s
+		} else {
+			shard.slots.Insert(position, s)
+		}
+	}
+	clear(shard.unsorted)
+	shard.unsorted = shard.unsorted[:0]
 }
 
 // get returns a record as of a tick, and the tick that changed it last, which is 0 if the overlay lacks it.
-func (o *overlay) get(key []byte, when tick) (value []byte, changed tick) {
-	wanted := sortKeyOf(key)
-	word, bits := o.sieveBits(wanted)
-	if o.sieves[o.shardOf(wanted)][word].Load()&bits != bits {
-		return nil, 0
-	}
-	shard, _, found := o.seek(wanted, key)
-	defer shard.mu.Unlock()
-	if found == nil {
-		return nil, 0
-	}
-	v := found.newest.asOf(when)
+func (o *overlay) get(hash uint64, key []byte, when tick) (value []byte, changed tick) {
+	v := o.versions.find(o.versions.chain(hash), hash, key, when)
 	if v == nil {
 		return nil, 0
 	}
 	return v.value, v.tick
 }
 
-// add keeps both slices. The tick is later than that of any version that the key has.
-func (o *overlay) add(key, value []byte, when tick) {
-	made := &version{key: key, value: value, tick: when}
-	wanted := sortKeyOf(key)
-	shard, position, found := o.seek(wanted, key)
-	defer shard.mu.Unlock()
-	if shard.gaps != nil && value != nil {
-		shard.gaps.carve(key, append(slices.Clip(key), 0))
+// add keeps the keys and values of a round's edits. It is called by one goroutine at a time, for one round after another.
+func (o *overlay) add(edits []*edit) {
+	var hashes [warmBatch]uint64
+	var keys [warmBatch]sortKey
+	for some := range slices.Chunk(edits, warmBatch) {
+		for i, e := range some {
+			hashes[i] = o.hash(e.key)
+			keys[i] = sortKeyOf(e.key)
+			prefetch.Value(o.versions.bucket(hashes[i]))
+			prefetch.Value(o.shardOf(keys[i]))
+		}
+		for i, e := range some {
+			made := o.versions.add(hashes[i], e.key, e.value, e.tick)
+			o.shardOf(keys[i]).add(slot{keys[i], made, e.tick})
+		}
 	}
-	if found == nil {
-		shard.slots.Insert(position, slot{wanted, made})
-		word, bits := o.sieveBits(wanted)
-		o.sieves[o.shardOf(wanted)][word].Or(bits)
-	} else {
-		made.older = found.newest
-		found.newest = made
+}
+
+func (shard *overlayShard) add(s slot) {
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	if shard.gaps != nil && s.newest.value != nil {
+		shard.gaps.carve(s.newest.key, append(slices.Clip(s.newest.key), 0))
+	}
+	shard.unsorted = append(shard.unsorted, s)
+	if len(shard.unsorted) == maxUnsorted {
+		shard.sort()
 	}
 }
 
@@ -164,17 +160,25 @@ func (o *overlay) add(key, value []byte, when tick) {
 // reached. That is end, unless there are so many that it stops short for the sake of the lock.
 func (o *overlay) between(changes []record.Change, start, end []byte, when tick, limit int) (_ []record.Change, reached []byte) {
 	group := sortKeyOf(start)
-	shard, position, _ := o.seek(group, start)
+	shard, position := o.seek(group, start)
 	defer shard.mu.Unlock()
+	// The slots alone mostly tell where the range ends.
+	last := sortKey{lead: math.MaxUint64}
+	if len(end) >= stemBytes && end[0] == start[0] {
+		last = sortKeyOf(end)
+	}
 	// The versions and their bytes lie all over the heap, so they are gathered first, and then read together.
 	newest := make([]*version, 0, maxChanges+1)
 	for s := range shard.slots.From(position) {
-		if !s.isOf(group) || len(newest) > limit {
+		if !s.isOf(group) || len(newest) > limit || s.number == last.number && s.lead > last.lead {
 			break
 		}
+		prefetch.Value(s.newest)
 		newest = append(newest, s.newest)
 	}
-	shard.warmth += warmVersions(newest)
+	for _, v := range newest {
+		prefetch.Slice(v.key)
+	}
 	changes = slices.Grow(changes, len(newest))
 	for i, v := range newest {
 		if bytes.Compare(v.key, end) >= 0 {
@@ -183,8 +187,9 @@ func (o *overlay) between(changes []record.Change, start, end []byte, when tick,
 		if i == limit {
 			return changes, v.key
 		}
-		v = v.asOf(when)
+		v = o.versions.asOf(v, when)
 		if v != nil {
+			prefetch.Slice(v.value[:min(len(v.value), 128)])
 			changes = append(changes, record.Change{Key: v.key, Value: v.value, Deleted: v.value == nil})
 		}
 	}
@@ -198,29 +203,14 @@ func (o *overlay) knowsSince(stored tick) bool { return uint64(stored) >= o.forg
 func (o *overlay) forget(through tick) {
 	// Gaps stay for one more turn, in which the store drains their deletions.
 	earlier := tick(o.forgotten.Swap(uint64(through)))
+	o.versions.forget(through)
+	isStored := func(s slot) bool { return s.tick <= through }
 	for i := range o.shards {
 		shard := &o.shards[i]
 		shard.mu.Lock()
 		shard.forgetGaps(earlier)
-		var kept [len(sieve{})]uint64
-		shard.slots.DeleteFunc(func(s slot) bool {
-			if s.newest.tick <= through {
-				return true
-			}
-			v := s.newest
-			for v.older != nil && v.older.tick > through {
-				v = v.older
-			}
-			v.older = nil
-			word, bits := o.sieveBits(s.sortKey)
-			kept[word] |= bits
-			return false
-		})
-		for word, bits := range kept {
-			if o.sieves[i][word].Load() != bits {
-				o.sieves[i][word].Store(bits)
-			}
-		}
+		shard.unsorted = slices.DeleteFunc(shard.unsorted, isStored)
+		shard.slots.DeleteFunc(isStored)
 		shard.mu.Unlock()
 	}
 }

@@ -35,6 +35,7 @@ type stock struct {
 
 type stocked struct {
 	key, value []byte
+	hash       uint64
 	// isStored says that the store had this value. It is then true of any round
 	// as of which the overlay lacks the key, until that forgets beyond the tick stored.
 	isStored bool

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"strings"
-	"sync/atomic"
 
+	"ledgerline/internal/variant/btree/prefetch"
 	"ledgerline/internal/variant/btree/store"
 	"ledgerline/meta"
 )
@@ -266,14 +266,15 @@ func (s *surveyor) forgetKeys() {
 
 func (s *surveyor) warmKeys() {
 	m := s.task.machine
-	words := make([]*atomic.Uint64, 0, 4*warmBatch)
-	for _, key := range s.keys {
-		words = append(words, m.overlay.sieveWord(key))
-	}
-	for _, word := range words {
-		word.Load()
+	changed := &m.overlay.versions
+	for i, key := range s.keys {
+		prefetch.Value(changed.bucket(m.tree.HashBy(&s.hints[i], key)))
 	}
 	s.warmth += m.tree.Warm(s.keys, s.hints)
+	for i, key := range s.keys {
+		serial := changed.chain(m.tree.HashBy(&s.hints[i], key))
+		prefetch.Value(changed.kept.Load().at(serial))
+	}
 }
 
 // fetch reads the records that memory lacked.
@@ -285,7 +286,7 @@ func (s *surveyor) fetch(e *errand) error {
 	for i := 0; i < len(s.queries) && err == nil; i++ {
 		q := &s.queries[i]
 		t := s.turnTo(e, s.askers[i])
-		t.keep(q.Key, q.Value, 0)
+		t.keep(&q.Hint, q.Key, q.Value, 0)
 		t.settleFor(q.Key, q.Value)
 	}
 	clear(s.queries)

@@ -110,7 +110,7 @@ func (t *task) get(key []byte) []byte {
 	}
 	query := &store.Query{Key: key}
 	t.fetch([]*store.Query{query})
-	t.keep(key, query.Value, 0)
+	t.keep(&query.Hint, key, query.Value, 0)
 	return query.Value
 }
 
@@ -127,7 +127,7 @@ func (t *task) getAhead(keys [][]byte) {
 		t.fetch(queries)
 	}
 	for _, query := range queries {
-		t.keep(query.Key, query.Value, 0)
+		t.keep(&query.Hint, query.Key, query.Value, 0)
 	}
 }
 
@@ -148,7 +148,10 @@ func (t *task) peekBy(hint *store.Hint, key []byte) (value []byte, known bool) {
 			return planned.value, true
 		}
 	}
-	value, changed := m.overlay.get(key, t.tick)
+	if planned != nil {
+		*hint = store.HintOf(planned.hash)
+	}
+	value, changed := m.overlay.get(m.tree.HashBy(hint, key), key, t.tick)
 	known = changed != 0
 	if !known && planned != nil && planned.isStored && m.overlay.knowsSince(t.stock.stored) {
 		return planned.value, true
@@ -157,7 +160,7 @@ func (t *task) peekBy(hint *store.Hint, key []byte) (value []byte, known bool) {
 		value, known = m.tree.PeekBy(hint, key)
 	}
 	if known && planned == nil {
-		t.keep(key, value, changed)
+		t.keep(hint, key, value, changed)
 	}
 	return value, known
 }
@@ -173,7 +176,7 @@ func (t *task) askDesk(key []byte, planned *stocked) (latest []byte, isOnDesk, i
 }
 
 // keep adds a record to a stock that is being filled. The tick is that of its version in the overlay, or 0.
-func (t *task) keep(key, value []byte, changed tick) {
+func (t *task) keep(hint *store.Hint, key, value []byte, changed tick) {
 	if t.stage != preparing || t.stock == nil {
 		return
 	}
@@ -181,9 +184,9 @@ func (t *task) keep(key, value []byte, changed tick) {
 	if value != nil && len(value) <= 256 {
 		value = t.claim(t.room().raw(value))
 	}
-	kept := stocked{key: key, value: value, isStored: changed <= t.stock.stored}
+	kept := stocked{key: key, value: value, hash: t.machine.tree.HashBy(hint, key), isStored: changed <= t.stock.stored}
 	if !t.Op.IsRead() || t.Call == &noCall {
-		kept.tray = t.machine.desk.trayOf(key)
+		kept.tray = t.machine.desk.trayBy(kept.hash, key)
 	}
 	t.stock.records = append(t.stock.records, kept)
 }

@@ -205,16 +205,3 @@ func (a *atlas) warm(routes []*route) (sum uint64) {
 	}
 	return sum
 }
-
-func warmVersions(versions []*version) (sum uint64) {
-	for _, v := range versions {
-		sum += uint64(v.tick) + uint64(len(v.key))
-	}
-	for _, v := range versions {
-		sum += uint64(v.key[0]) + uint64(v.key[len(v.key)-1])
-		if len(v.value) > 0 {
-			sum += uint64(v.value[0]) + uint64(v.value[len(v.value)-1])
-		}
-	}
-	return sum
-}

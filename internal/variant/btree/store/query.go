@@ -61,7 +61,7 @@ func (t *Tree) PeekBy(h *Hint, key []byte) (value []byte, known bool) {
 	if !isFiltered(key) {
 		return t.branchBy(h, key).contents.Load().buffered(key, 0)
 	}
-	hash := t.hashBy(h, key)
+	hash := t.HashBy(h, key)
 	value, known = t.cacheOf(key).get(hash, key)
 	if known || key[0] == directoryTable && t.directories.isWhole() {
 		return value, true
@@ -79,12 +79,16 @@ type Hint struct {
 	branch *branch
 }
 
-func (t *Tree) hashBy(h *Hint, key []byte) uint64 {
+// HashBy returns the keyed hash of a key, which a hint keeps for the next step.
+func (t *Tree) HashBy(h *Hint, key []byte) uint64 {
 	if h.hash == 0 {
 		h.hash = t.secret.hash(key)
 	}
 	return h.hash
 }
+
+// HintOf returns one that knows the hash of its key.
+func HintOf(hash uint64) Hint { return Hint{hash: hash} }
 
 func (t *Tree) branchBy(h *Hint, key []byte) *branch {
 	if l := t.level.Load(); l != h.level {
@@ -179,7 +183,7 @@ func (t *Tree) tryFetch(queries []*Query) (unanswered []*Query, err error) {
 }
 
 func (t *Tree) answerKey(q *Query, w *window, edition uint64, scratch *row) error {
-	hash := t.hashBy(&q.Hint, q.Key)
+	hash := t.HashBy(&q.Hint, q.Key)
 	value, known := w.buffered(q.Key, hash)
 	if !known {
 		leaf, err := w.extent.leaf(w.blocks, w.first, w.first)

@@ -22,7 +22,7 @@ func (t *Tree) Warm(keys [][]byte, hints []Hint) (sum uint64) {
 		some := keys[:min(len(keys), warmBatch)]
 		keys = keys[len(some):]
 		for i, key := range some {
-			hashes[i] = t.hashBy(&hints[i], key)
+			hashes[i] = t.HashBy(&hints[i], key)
 		}
 		isCached, warmth := t.warmCaches(some, hashes[:len(some)])
 		unknown := 0
