@@ -8,6 +8,7 @@ package rules
 
 import (
 	"bytes"
+	"hash/maphash"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -70,7 +71,7 @@ func NewMachine(tree *store.Tree, ledger *Ledger, config Config, leaseTime uint6
 	m.overlay.hash = func(key []byte) uint64 { return tree.HashBy(new(store.Hint), key) }
 	m.overlay.versions.open()
 	m.sweeper = newSweeper(&m.overlay)
-	m.atlas.secret = [2]uint64{g.word(), g.word()}
+	m.atlas.seed = maphash.MakeSeed()
 	m.atlas.scatter = g.scatterer()
 	m.atlas.routes = make([][2]routePlace, (config.Routes+1)/2)
 	m.readers.New = func() any { return m.newTask(reading) }

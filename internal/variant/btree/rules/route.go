@@ -1,12 +1,12 @@
 package rules
 
 import (
+	"hash/maphash"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
-
-	"github.com/dchest/siphash"
 
 	"ledgerline/meta"
 )
@@ -74,6 +74,8 @@ type sighting struct {
 	seen tick
 	// end is the number of its last stop, and newest the highest on it.
 	end, newest uint64
+	// badges is the set of those of its stops.
+	badges [1 << badgeBits / 64]uint64
 }
 
 // isOpenTo reports whether a task's caller may start at the route's start and search from there on.
@@ -88,6 +90,7 @@ func (r *route) isOpenTo(t *task) bool {
 
 const (
 	reshapedBits = 16
+	badgeBits    = 8
 	// placeBytes is the memory that the atlas may use for each of its places.
 	placeBytes = 512
 	// Longer routes are found anew each time.
@@ -98,17 +101,26 @@ const (
 // An atlas remembers routes, so that a deep path costs one hash and no lookups. Nothing is
 // removed when a directory changes. Instead each use asks whether any of its stops has.
 type atlas struct {
-	secret [2]uint64
+	seed maphash.Seed
 	// Each route has two places to be, so that two hot ones seldom take turns in one.
 	routes [][2]routePlace
-	// reshaped has, by a hash of a directory's number, the last tick that changed such a stop or its place.
-	reshaped [1 << reshapedBits]atomic.Uint64
+	// reshaped is by a hash of a directory's number.
+	reshaped [1 << reshapedBits]reshaping
 	scatter  scatterer
-	// lastReshaped is the last tick that did so to a directory which others may lie beneath.
-	lastReshaped atomic.Uint64
+	// lastChanged is the last tick that did so to any directory, and lastReshaped to one which others may lie beneath.
+	lastChanged, lastReshaped atomic.Uint64
+	// lately has the last by a directory's badge, which is a hash so short that this stays in the processor's cache.
+	lately [1 << badgeBits]atomic.Uint64
 	// Plans change keptBytes, so it has a cache line of its own.
 	_         [64]byte
 	keptBytes atomic.Int64
+}
+
+// A reshaping has the last tick that changed the stop or the place of a directory with some hash, and the
+// last that did so to any other than that one. Without those, each rename would void some routes that do not pass it.
+type reshaping struct {
+	// They are written in this order, and read in the opposite.
+	others, directory, latest atomic.Uint64
 }
 
 // A routePlace has its route's hash, so that a search seldom follows the pointer in vain. The two may disagree.
@@ -123,17 +135,45 @@ func (a *atlas) reshape(directory *node, now tick) {
 	if directory.subdirectories > 0 {
 		a.lastReshaped.Store(uint64(now))
 	}
-	a.reshaped[a.scatter.of(directory.number, reshapedBits)].Store(uint64(now))
+	r := &a.reshaped[a.scatter.of(directory.number, reshapedBits)]
+	if r.directory.Load() != directory.number {
+		r.others.Store(r.latest.Load())
+		r.directory.Store(directory.number)
+	}
+	r.latest.Store(uint64(now))
+	a.lately[a.badgeOf(directory.number)].Store(uint64(now))
+	a.lastChanged.Store(uint64(now))
 }
 
 func (a *atlas) isReshaped(directory uint64, since tick) bool {
-	return a.reshaped[a.scatter.of(directory, reshapedBits)].Load() > uint64(since)
+	r := &a.reshaped[a.scatter.of(directory, reshapedBits)]
+	return r.latest.Load() > uint64(since) && (r.directory.Load() == directory || r.others.Load() > uint64(since))
+}
+
+func (a *atlas) badgeOf(directory uint64) uint64 { return a.scatter.of(directory, badgeBits) }
+
+// isUntouched may fail to see that no stop of a sighting has changed since a tick, but mostly spares a walk along its way.
+func (a *atlas) isUntouched(s *sighting, since tick) bool {
+	if a.lastChanged.Load() <= uint64(since) {
+		return true
+	}
+	if a.lastReshaped.Load() <= uint64(since) {
+		return !a.isReshaped(s.end, since)
+	}
+	for word, badges := range s.badges {
+		for ; badges != 0; badges &= badges - 1 {
+			if a.lately[64*word+bits.TrailingZeros64(badges)].Load() > uint64(since) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // soundStops returns how many stops of a sighting, from the root down, are true at a moment. That may be earlier than its own.
 func (a *atlas) soundStops(s *sighting, m *moment) int {
 	since := min(s.seen, m.tick)
-	if s.newest < m.globals.base && a.lastReshaped.Load() <= uint64(since) && !a.isReshaped(s.end, since) {
+	if s.newest < m.globals.base && a.isUntouched(s, since) {
 		return len(s.way)
 	}
 	for i := range s.way {
@@ -210,7 +250,7 @@ func (t *task) nearestRoute(start uint64, path string, maxStops int) *route {
 	}
 	r := &route{start: start, startDepth: len(w) - 1, sighting: sighting{seen: t.tick}}
 	for depth := range w {
-		r.extend(w[:depth+1])
+		r.extend(&t.machine.atlas, w[:depth+1])
 		r.nameBytes += len(w[depth].name)
 	}
 	t.remember(r)
@@ -227,8 +267,10 @@ func shortened(path string, tries int) string {
 }
 
 // extend gives a route that is being made a way with one more stop.
-func (r *route) extend(w way) {
+func (r *route) extend(a *atlas, w way) {
 	s := w.last()
+	badge := a.badgeOf(s.number)
+	r.badges[badge/64] |= 1 << (badge % 64)
 	r.way = w
 	r.end = s.number
 	r.newest = max(r.newest, s.number)
@@ -240,9 +282,10 @@ func (r *route) extend(w way) {
 
 func (t *task) placesOf(start uint64, path string) (hash uint64, places *[2]routePlace) {
 	atlas := &t.machine.atlas
-	t.scratch = t.scratch[:0].be64(start).rest(path)
-	hash = siphash.Hash(atlas.secret[0], atlas.secret[1], t.scratch)
-	return hash, &atlas.routes[hash%uint64(len(atlas.routes))]
+	// SipHash would cost a long path more than the rest of its search, and a collision here only forgets a route.
+	hash = maphash.String(atlas.seed, path) ^ atlas.scatter.of(start, 64)
+	place, _ := bits.Mul64(hash, uint64(len(atlas.routes)))
+	return hash, &atlas.routes[place]
 }
 
 // recall returns a route that the atlas has and that is true, or nil.
@@ -298,7 +341,7 @@ func (a *atlas) put(p *routePlace, hash uint64, r *route) {
 
 // memory is about what a route, or nil, keeps alive.
 func (r *route) memory() int64 {
-	const routeBytes, stopBytes, gateBytes = 112, 48, 12
+	const routeBytes, stopBytes, gateBytes = 144, 48, 12
 	if r == nil {
 		return 0
 	}
@@ -398,7 +441,7 @@ func (t *task) descend(d *descent, name string, value []byte) {
 	r.path = d.path[:len(d.path)-len(rest)+len(name)]
 	r.seen = t.tick
 	d.way = append(d.way, stopOf(&n, r.path[len(r.path)-len(name):]))
-	r.extend(d.way)
+	r.extend(&t.machine.atlas, d.way)
 	// A directory on the way is worth a place only if other paths branch off there.
 	d.isPrivate = len(d.path) > maxKeptPathBytes || len(r.path) < len(d.path) && n.subdirectories < 2
 	if !d.isPrivate {

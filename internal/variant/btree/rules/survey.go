@@ -158,12 +158,9 @@ func (s *surveyor) recallRoutes(tries int) (more bool) {
 		l := &s.leads[i]
 		if l.isSeeking {
 			l.hash, l.places = t.placesOf(l.start(), l.near)
+			prefetch.Value(l.places)
 			seeking = append(seeking, l)
 		}
-	}
-	var sum uint64
-	for _, l := range seeking {
-		sum += l.places[0].hash.Load()
 	}
 	found := make([]*route, 0, warmBatch+1)
 	for _, l := range seeking {
@@ -173,10 +170,11 @@ func (s *surveyor) recallRoutes(tries int) (more bool) {
 			}
 		}
 		if l.route != nil {
+			prefetch.Value(l.route)
 			found = append(found, l.route)
 		}
 	}
-	s.warmth += sum + t.machine.atlas.warm(found)
+	t.machine.atlas.warm(found)
 	for _, l := range seeking {
 		switch {
 		case t.isRouteOf(l.route, l.start(), l.near):

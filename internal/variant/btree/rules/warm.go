@@ -172,7 +172,7 @@ func (s *stock) warm(a *atlas) {
 		prefetch.Value(&h.way[min(1, len(h.way)-1)].number)
 		prefetch.Slice(h.way[max(len(h.way)-2, 0):])
 		prefetch.String(h.path[h.restStart:][:1])
-		prefetch.Value(&a.reshaped[a.scatter.of(h.end, reshapedBits)])
+		prefetch.Value(&a.reshaped[a.scatter.of(h.end, reshapedBits)].latest)
 	}
 	for i := range s.records {
 		r := &s.records[i]
@@ -182,26 +182,23 @@ func (s *stock) warm(a *atlas) {
 	}
 }
 
-// warm reads what it takes to check some routes and to start from them.
-func (a *atlas) warm(routes []*route) (sum uint64) {
-	const lineBytes = 64
-	for _, r := range routes {
-		sum += r.start + r.end + uint64(len(r.gates))
-	}
-	for _, r := range routes {
-		sum += r.way.last().number + uint64(r.way.last().mode) + a.reshaped[a.scatter.of(r.end, reshapedBits)].Load()
-		if len(r.gates) > 0 {
-			sum += uint64(r.gates[0].mode)
-		}
-	}
+// warm asks for what it takes to check some routes and to start from them.
+func (a *atlas) warm(routes []*route) {
 	lastReshaped := a.lastReshaped.Load()
 	for _, r := range routes {
-		for i := len(r.path) - 1; i >= 0; i -= lineBytes {
-			sum += uint64(r.path[i])
-		}
-		for i := 0; i < len(r.way) && lastReshaped > uint64(r.seen); i++ {
-			sum += r.way[i].number
+		prefetch.String(r.path)
+		prefetch.Slice(r.gates)
+		prefetch.Value(&a.reshaped[a.scatter.of(r.end, reshapedBits)].latest)
+		if lastReshaped > uint64(r.seen) {
+			prefetch.Slice(r.way)
+		} else {
+			prefetch.Value(r.way.last())
 		}
 	}
-	return sum
+	for _, r := range routes {
+		// Those nearer the root are on many ways, and so in the cache.
+		for i := len(r.way) / 2; i < len(r.way)-1 && lastReshaped > uint64(r.seen); i++ {
+			prefetch.Value(&a.reshaped[a.scatter.of(r.way[i].number, reshapedBits)].latest)
+		}
+	}
 }
