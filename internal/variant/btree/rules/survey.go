@@ -25,8 +25,6 @@ type surveyor struct {
 	queries []store.Query
 	askers  []int
 	batch   []*store.Query
-	// warmth means nothing. It keeps the compiler from dropping the loads that warm the cache.
-	warmth uint64
 }
 
 // A lead is a path that is being followed.
@@ -268,7 +266,7 @@ func (s *surveyor) warmKeys() {
 	for i, key := range s.keys {
 		prefetch.Value(changed.bucket(m.tree.HashBy(&s.hints[i], key)))
 	}
-	s.warmth += m.tree.Warm(s.keys, s.hints)
+	m.tree.Warm(s.keys, s.hints)
 	for i, key := range s.keys {
 		serial := changed.chain(m.tree.HashBy(&s.hints[i], key))
 		prefetch.Value(changed.kept.Load().at(serial))

@@ -59,15 +59,69 @@ func (b *buffer) seek(from int, key []byte) (position int, exact bool) {
 		return len(b.order), false
 	}
 	lead := b.leadOf(key)
-	position = from + sort.Search(len(b.order)-from, func(i int) bool {
+	return b.seekAmongEquals(from+countBelow(b.order[from:], lead), lead, key)
+}
+
+// countBelow counts the entries with a lower lead. It looks at seven at a time, whose cache misses overlap.
+func countBelow(order []entry, lead uint32) (count int) {
+	const parts = 8
+	for len(order) > 0 {
+		step := len(order)/parts + 1
+		below := 0
+		for i := step - 1; i < len(order); i += step {
+			below += step & int((int64(order[i].lead)-int64(lead))>>63)
+		}
+		count += below
+		order = order[below:min(below+step-1, len(order))]
+	}
+	return count
+}
+
+// seekAmongEquals is seek from a position whose lead is not below the key's. Mostly few have the same.
+func (b *buffer) seekAmongEquals(from int, lead uint32, key []byte) (position int, exact bool) {
+	span := 1
+	for from+span < len(b.order) && b.order[from+span].lead == lead {
+		span *= 2
+	}
+	position = from + sort.Search(min(span, len(b.order)-from), func(i int) bool {
 		if b.order[from+i].lead != lead {
-			return b.order[from+i].lead > lead
+			return true
 		}
 		order := bytes.Compare(b.at(from+i).Key, key)
 		exact = exact || order == 0
 		return order >= 0
 	})
 	return position, exact
+}
+
+// An arrival is a change on its way into a buffer. No entry before from has a lead as high as its own.
+type arrival struct {
+	record.Change
+	entry
+	from int
+}
+
+// scout fills arrivals from a sorted batch that will end the log at some length, and returns the rest of that.
+// It asks for the changes that they will be compared with.
+func (b *buffer) scout(arrivals []arrival, changes record.Batch, from, logBytes int) ([]arrival, record.Batch) {
+	const stride, likelyEquals = 8, 4
+	for len(changes) > 0 && len(arrivals) < cap(arrivals) {
+		change, rest, _ := changes.Next()
+		lead := b.leadOf(change.Key)
+		// The whole order is about to be copied, so it is read from end to end in any case.
+		for from+stride < len(b.order) && b.order[from+stride].lead < lead {
+			from += stride
+		}
+		for from < len(b.order) && b.order[from].lead < lead {
+			from++
+		}
+		for i := from; i < min(from+likelyEquals, len(b.order)) && b.order[i].lead == lead; i++ {
+			b.warm(i, len(change.Key))
+		}
+		arrivals = append(arrivals, arrival{change, entry{lead, uint32(logBytes - len(changes))}, from})
+		changes = rest
+	}
+	return arrivals, changes
 }
 
 func deletionsIn(change record.Change) int {
@@ -131,20 +185,22 @@ func (b buffer) with(changes record.Batch, s secret) buffer {
 	}
 	next.log = append(next.log, changes...)
 	copied := 0
+	arrivals := make([]arrival, 0, warmBatch/2)
 	for len(changes) > 0 {
-		change, rest, _ := changes.Next()
-		position, supersedes := b.seek(copied, change.Key)
-		next.order = append(next.order, b.order[copied:position]...)
-		next.order = append(next.order, entry{b.leadOf(change.Key), uint32(needed - len(changes))})
-		next.deletions += deletionsIn(change)
-		copied = position
-		if supersedes {
-			old := b.at(position)
-			next.deadBytes += len(old.Key) + len(old.Value) + 2
-			next.deletions -= deletionsIn(old)
-			copied++
+		arrivals, changes = b.scout(arrivals[:0], changes, copied, needed)
+		for i := range arrivals {
+			a := &arrivals[i]
+			position, supersedes := b.seekAmongEquals(max(a.from, copied), a.lead, a.Key)
+			next.order = append(append(next.order, b.order[copied:position]...), a.entry)
+			next.deletions += deletionsIn(a.Change)
+			copied = position
+			if supersedes {
+				old := b.at(position)
+				next.deadBytes += len(old.Key) + len(old.Value) + 2
+				next.deletions -= deletionsIn(old)
+				copied++
+			}
 		}
-		changes = rest
 	}
 	next.order = append(next.order, b.order[copied:]...)
 	next.filterFrom(len(b.log), s)
@@ -173,6 +229,7 @@ func (b buffer) compacted() buffer {
 	next.order = make([]entry, len(b.order))
 	next.deadBytes = 0
 	for i, e := range b.order {
+		b.warm(i+changesAhead, usualChangeBytes)
 		next.order[i] = entry{e.lead, uint32(len(next.log))}
 		next.log.Add(b.at(i))
 	}
@@ -182,6 +239,9 @@ func (b buffer) compacted() buffer {
 // appendSince appends, as a sorted batch, the latest changes that came after the log had a given length.
 func (b *buffer) appendSince(dst record.Batch, logBytes int) record.Batch {
 	for i := 0; i < len(b.order) && logBytes < len(b.log); i++ {
+		if i+changesAhead < len(b.order) && int(b.order[i+changesAhead].offset) >= logBytes {
+			b.warm(i+changesAhead, usualChangeBytes)
+		}
 		if int(b.order[i].offset) >= logBytes {
 			dst.Add(b.at(i))
 		}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant/btree/prefetch"
 )
 
 const (
@@ -34,17 +35,16 @@ type cache struct {
 // A cacheShard is what the writers of a table need.
 type cacheShard struct {
 	mu sync.Mutex
-	// taken counts the slots in use, and logged the bytes of the log.
-	taken, logged int
-	// warmth means nothing. It keeps the compiler from dropping the loads that warm the log.
-	warmth uint64
+	// taken counts the slots in use.
+	taken int
 }
 
 type cacheTable struct {
 	// slots is an open table of cacheSlots, whose length is a power of two, and which is never full.
 	slots []atomic.Uint64
 	// log is filled from the front. A record is written before its slot.
-	log record.Batch
+	log    record.Batch
+	logged atomic.Int64
 }
 
 // A cacheSlot is 0 if it is free. Its upper half is a tag, which is part of the hash. Its lower
@@ -159,7 +159,7 @@ func (c *cache) store(s *cacheShard, hash uint64, key, value []byte) {
 	const headerBytes = 6
 	needed := headerBytes + len(key) + len(value)
 	t := c.tableOf(hash)
-	if s.logged+needed > len(t.log) || 4*(s.taken+1) > 3*len(t.slots) {
+	if int(t.logged.Load())+needed > len(t.log) || 4*(s.taken+1) > 3*len(t.slots) {
 		t = c.repack(s, t, needed)
 		c.tables[shardOf(hash)].Store(t)
 	}
@@ -168,15 +168,17 @@ func (c *cache) store(s *cacheShard, hash uint64, key, value []byte) {
 		slot = cacheSlot(tagOf(hash)) << 32
 		s.taken++
 	}
-	log := t.log[:s.logged]
+	logged := int(t.logged.Load())
+	log := t.log[:logged]
 	log.Add(record.Change{Key: key, Value: value, Deleted: value == nil})
-	t.slots[position].Store(uint64(slot.movedTo(s.logged)))
-	s.logged = len(log)
+	t.slots[position].Store(uint64(slot.movedTo(logged)))
+	t.logged.Store(int64(len(log)))
 }
 
 // repack returns a table without superseded records and absences. If the shard is over its limit, it evicts too.
 func (c *cache) repack(s *cacheShard, old *cacheTable, neededBytes int) *cacheTable {
-	s.warmth += warmAll(old.log[:s.logged])
+	// Memory comes far faster in order than at random.
+	prefetch.Slice(old.log[:old.logged.Load()])
 	var usedBytes, unusedBytes int
 	kept := make([]cacheSlot, 0, s.taken)
 	for i := range old.slots {
@@ -206,14 +208,15 @@ func (c *cache) repack(s *cacheShard, old *cacheTable, neededBytes int) *cacheTa
 		log:   make(record.Batch, min(keptBytes+keptBytes/2, c.shardBytes+c.shardBytes/4)+neededBytes),
 	}
 	s.taken = len(kept)
-	s.logged = 0
+	logged := 0
 	for _, slot := range kept {
 		_, encoded := old.record(slot)
 		// No slot has the tag 0, so this finds a free one.
 		_, position := t.probe(0, slot.tag())
-		t.slots[position].Store(uint64(slot.movedTo(s.logged)))
-		s.logged += copy(t.log[s.logged:], encoded)
+		t.slots[position].Store(uint64(slot.movedTo(logged)))
+		logged += copy(t.log[logged:], encoded)
 	}
+	t.logged.Store(int64(logged))
 	return t
 }
 

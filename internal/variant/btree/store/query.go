@@ -184,6 +184,7 @@ func (t *Tree) tryFetch(queries []*Query) (unanswered []*Query, err error) {
 
 func (t *Tree) answerKey(q *Query, w *window, edition uint64, scratch *row) error {
 	hash := t.HashBy(&q.Hint, q.Key)
+	t.cacheOf(q.Key).warmForPut(hash, q.Key)
 	value, known := w.buffered(q.Key, hash)
 	if !known {
 		leaf, err := w.extent.leaf(w.blocks, w.first, w.first)
@@ -272,15 +273,34 @@ func (t *Tree) cacheOf(key []byte) *cache {
 	return t.others
 }
 
-// refreshCache keeps a cache true to a change that the buffers have taken.
-func (t *Tree) refreshCache(change record.Change) {
-	if !isFiltered(change.Key) || change.Key[0] != directoryTable && !t.others.isInUse.Load() {
-		return
-	}
-	hash := t.secret.hash(change.Key)
-	if change.Key[0] == directoryTable && t.directories.isWhole() {
-		t.directories.put(hash, change.Key, valueOf(change))
-	} else {
-		t.cacheOf(change.Key).update(hash, change.Key, valueOf(change))
+// refreshCaches keeps them true to changes that the buffers have taken.
+func (t *Tree) refreshCaches(changes record.Batch) {
+	var keys, values [warmBatch][]byte
+	var hashes [warmBatch]uint64
+	for len(changes) > 0 {
+		count := 0
+		for count < warmBatch && len(changes) > 0 {
+			change, rest, _ := changes.Next()
+			changes = rest
+			if change.Key[0] == directoryTable || isFiltered(change.Key) && t.others.isInUse.Load() {
+				keys[count] = change.Key
+				values[count] = valueOf(change)
+				hashes[count] = t.secret.hash(change.Key)
+				count++
+			}
+		}
+		isCached := t.warmCaches(keys[:count], hashes[:count])
+		for i, key := range keys[:count] {
+			if isCached[i] {
+				t.cacheOf(key).warmForPut(hashes[i], key)
+			}
+		}
+		for i, key := range keys[:count] {
+			if key[0] == directoryTable && t.directories.isWhole() {
+				t.directories.put(hashes[i], key, values[i])
+			} else {
+				t.cacheOf(key).update(hashes[i], key, values[i])
+			}
+		}
 	}
 }

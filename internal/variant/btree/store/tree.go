@@ -196,9 +196,7 @@ func (t *Tree) add(changes record.Batch, minGraftBytes int) {
 			t.noteGrowth(share.branch, share.branch.take(share.changes, t.secret, now))
 		}
 	}
-	for change := range changes.All() {
-		t.refreshCache(change)
-	}
+	t.refreshCaches(changes)
 	t.commitWithin(commitDelay)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 
+	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 )
 
@@ -90,12 +91,11 @@ func (w *window) each(yield func(*row) bool) error {
 type pendingChanges struct {
 	buffer    *buffer
 	next, end int
-	// nextKey is the key at next, or nil if it has not been looked at.
-	nextKey []byte
-	row     row
-	// The changes before warmed have been read ahead. warmth keeps the compiler from dropping those loads.
+	// upcoming is the change at next. Its key is nil if it has not been looked at.
+	upcoming record.Change
+	row      row
+	// The changes before warmed have been asked for.
 	warmed int
-	warmth uint64
 }
 
 func (w *window) changes() pendingChanges {
@@ -104,27 +104,32 @@ func (w *window) changes() pendingChanges {
 	if w.high != nil {
 		p.end, _ = w.buffer.seek(p.next, w.high)
 	}
+	p.warmed = p.next
+	p.warm()
 	return p
+}
+
+func (p *pendingChanges) warm() {
+	for ; p.warmed < min(p.next+changesAhead, p.end); p.warmed++ {
+		p.buffer.warm(p.warmed, usualChangeBytes)
+	}
 }
 
 // yieldThrough yields the buffered records up to and including a key, or all if that is nil.
 func (p *pendingChanges) yieldThrough(key []byte, yield func(*row) bool) (hadKey, more bool) {
 	for p.next < p.end && !hadKey {
-		if p.next >= p.warmed {
-			p.warmed = min(p.next+warmBatch, p.end)
-			p.warmth += p.buffer.warm(p.next, p.warmed)
+		if p.upcoming.Key == nil {
+			p.warm()
+			p.upcoming = p.buffer.at(p.next)
 		}
-		if p.nextKey == nil {
-			p.nextKey = p.buffer.at(p.next).Key
-		}
-		order := bytes.Compare(p.nextKey, key)
+		order := bytes.Compare(p.upcoming.Key, key)
 		if key != nil && order > 0 {
 			break
 		}
 		hadKey = order == 0
-		change := p.buffer.at(p.next)
+		change := p.upcoming
 		p.next++
-		p.nextKey = nil
+		p.upcoming.Key = nil
 		p.row.key = change.Key
 		p.row.tail = change.Value
 		if !change.Deleted && !yield(&p.row) {
