@@ -57,6 +57,8 @@ func (s *stock) find(key []byte) *stocked {
 type plan struct {
 	epoch  *epoch
 	stocks []stock
+	// stops has the ways that only the stocks use.
+	stops way
 }
 
 // plans lends out plans, whose stocks would otherwise be most of the garbage.
@@ -70,6 +72,7 @@ func (p *plan) Release() {
 		}
 		p.stocks[i].pages = nil
 	}
+	p.stops = p.stops[:0]
 	plans.Put(p)
 }
 

@@ -325,11 +325,21 @@ func (t *task) remember(r *route) {
 	}
 	a := &t.machine.atlas
 	a.put(chosen, hash, r)
-	// Enough is spared for the longest route, which an atlas of a few places must be able to hold too.
-	const spareBytes = 8 << 10
-	for a.keptBytes.Load() > int64(len(a.routes)*len(places))*placeBytes+spareBytes {
+	for a.keptBytes.Load() > a.limitBytes() {
 		a.put(&a.routes[rand.N(len(a.routes))][rand.N(len(places))], 0, nil)
 	}
+}
+
+func (a *atlas) limitBytes() int64 {
+	// Enough is spared for the longest route, which an atlas of a few places must be able to hold too.
+	const spareBytes = 8 << 10
+	return int64(2*len(a.routes))*placeBytes + spareBytes
+}
+
+// admits says whether the routes of a descent are to be remembered. A full atlas takes only a few, since making
+// one to last costs more than the descent, and pushes out another. A path that is much used soon has its turn.
+func (a *atlas) admits() bool {
+	return a.keptBytes.Load() < a.limitBytes()/8*7 || rand.N(16) == 0
 }
 
 // put gives a place a route, or none.
@@ -386,6 +396,9 @@ type descent struct {
 	// way is nil until the first step. isPrivate says that the route is not in the atlas, and so may still change.
 	way              way
 	isPrivate, ended bool
+	// isLasting says that its routes may go in the atlas. Otherwise they point into the call, and into room if that is not nil.
+	isLasting bool
+	room      *way
 }
 
 func (d *descent) rest() string { return strings.TrimLeft(d.path[len(d.route.path):], "/") }
@@ -406,8 +419,13 @@ func (d *descent) next() string {
 // more stops. The names move to that path, lest the way keep the paths of many earlier descents alive.
 func (d *descent) copyWay(more int) {
 	r := d.route
+	stops := min(len(r.way)+more, d.maxStops)
+	if !d.isLasting {
+		d.way = append(borrowStops(d.room, stops), r.way...)
+		return
+	}
 	d.path = strings.Clone(d.path)
-	d.way = append(make(way, 0, min(len(r.way)+more, d.maxStops)), r.way...)
+	d.way = append(make(way, 0, stops), r.way...)
 	r.nameBytes = len(d.path)
 	rest := d.path
 	for i := range d.way {
@@ -419,6 +437,20 @@ func (d *descent) copyWay(more int) {
 			s.name, rest = rest[:len(s.name)], rest[len(s.name):]
 		}
 	}
+}
+
+// borrowStops returns an empty way with room for so many, from the spare capacity of another if that is not nil.
+func borrowStops(room *way, stops int) way {
+	const maxRoom = 1024
+	if room == nil {
+		return make(way, 0, stops)
+	}
+	if cap(*room)-len(*room) < stops {
+		*room = make(way, 0, min(2*cap(*room), maxRoom)+stops)
+	}
+	taken := len(*room)
+	*room = (*room)[:taken+stops]
+	return (*room)[taken : taken : taken+stops]
 }
 
 // descend takes the step that next has named, to a subdirectory's node, or ends the descent if that is nil.
@@ -435,6 +467,7 @@ func (t *task) descend(d *descent, name string, value []byte) {
 		d.route = new(*d.route)
 	}
 	if d.way == nil {
+		d.isLasting = len(d.path) <= maxKeptPathBytes && t.stage != applying && t.machine.atlas.admits()
 		d.copyWay(componentCount(rest))
 	}
 	r := d.route
@@ -443,7 +476,7 @@ func (t *task) descend(d *descent, name string, value []byte) {
 	d.way = append(d.way, stopOf(&n, r.path[len(r.path)-len(name):]))
 	r.extend(&t.machine.atlas, d.way)
 	// A directory on the way is worth a place only if other paths branch off there.
-	d.isPrivate = len(d.path) > maxKeptPathBytes || len(r.path) < len(d.path) && n.subdirectories < 2
+	d.isPrivate = !d.isLasting || len(r.path) < len(d.path) && n.subdirectories < 2
 	if !d.isPrivate {
 		t.remember(r)
 	}

@@ -67,7 +67,7 @@ func (m *Machine) survey(e *errand) (fetches int, err error) {
 		cleared.starts = cleared.startRoom[:0]
 		cleared.records = cleared.recordRoom[:0]
 		if index < len(e.calls) {
-			s.addLeads(s.turnTo(e, index), index)
+			s.addLeads(s.turnTo(e, index), index, &e.plan.stops)
 		}
 		if len(s.leads) >= warmBatch {
 			s.follow(e)
@@ -83,13 +83,13 @@ func (m *Machine) survey(e *errand) (fetches int, err error) {
 	return fetches, err
 }
 
-func (s *surveyor) addLeads(t *task, index int) {
+func (s *surveyor) addLeads(t *task, index int, room *way) {
 	call := t.Call
 	add := func(at uint64, path string, wantsSubdirectory, wantsParent bool) {
 		if hasComponent(path) {
 			directory := directoryPath(path)
 			s.leads = append(s.leads, lead{
-				call: index, at: at, wholePath: path, descent: descent{path: directory, maxStops: t.maxStopsFor(path)}, near: directory, isSeeking: true,
+				call: index, at: at, wholePath: path, descent: descent{path: directory, maxStops: t.maxStopsFor(path), room: room}, near: directory, isSeeking: true,
 				wantsSubdirectory: wantsSubdirectory, wantsParent: wantsParent,
 			})
 		}
