@@ -384,9 +384,9 @@ func stubOf(value []byte) uint64 {
 	return d.uint()
 }
 
-// numberOf returns the inode number in a node, or 0 if that is cut short.
-func numberOf(value []byte) uint64 {
-	_, partsWidth := varint.Read(value[1:])
-	number, _ := varint.Read(value[1+max(partsWidth, 0):])
-	return number
+// partsAndNumberOf returns those of a node, or 0 where it is cut short.
+func partsAndNumberOf(value []byte) (parts, number uint64) {
+	parts, width := varint.Read(value[1:])
+	number, _ = varint.Read(value[1+max(width, 0):])
+	return parts, number
 }

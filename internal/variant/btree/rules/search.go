@@ -105,7 +105,7 @@ func (t *task) load(i *inode, value []byte) {
 
 // inodeAt returns the inode that a table has at a place, without its way, or nil.
 func (t *task) inodeAt(table byte, directory uint64, name string) *inode {
-	value := t.get(t.key(table, directory, name))
+	value := t.get(t.passingKey(table, directory, name))
 	if value == nil {
 		return nil
 	}

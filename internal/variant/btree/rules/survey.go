@@ -43,6 +43,8 @@ type lead struct {
 	isSeeking bool
 	// wantsSubdirectory says that the name is likely not to be a file's, and wantsParent that its directory will change.
 	wantsSubdirectory, wantsParent bool
+	// lacksEntry says that the last record which it wanted is known not to exist.
+	lacksEntry bool
 }
 
 func (l *lead) start() uint64 { return max(l.at, meta.Root) }
@@ -132,20 +134,33 @@ func (s *surveyor) follow(e *errand) {
 	for i := range s.leads {
 		s.arrive(s.turnTo(e, s.leads[i].call), &s.leads[i])
 	}
+	s.peekAll(e)
+	for i := range s.leads {
+		if l := &s.leads[i]; l.lacksEntry && !l.wantsSubdirectory {
+			s.want(l, directoryTable, l.route.end, l.name)
+		}
+	}
+	s.peekAll(e)
+	clear(s.leads)
+	s.leads = s.leads[:0]
+}
+
+// peekAll stocks the records that the leads want, or else notes that they must be read.
+func (s *surveyor) peekAll(e *errand) {
 	s.warmKeys()
 	for i, key := range s.keys {
-		t := s.turnTo(e, s.owners[i].call)
+		l := s.owners[i]
+		t := s.turnTo(e, l.call)
 		value, known := t.peekBy(&s.hints[i], key)
 		if known {
+			l.lacksEntry = value == nil
 			t.settleFor(key, value)
 		} else {
 			s.queries = append(s.queries, store.Query{Key: key, Hint: s.hints[i]})
-			s.askers = append(s.askers, s.owners[i].call)
+			s.askers = append(s.askers, l.call)
 		}
 	}
 	s.forgetKeys()
-	clear(s.leads)
-	s.leads = s.leads[:0]
 }
 
 // recallRoutes looks in the atlas for each lead that is seeking, and reports whether any still is.
@@ -237,6 +252,7 @@ func (s *surveyor) arrive(t *task, l *lead) {
 	if len(name) > meta.MaxName {
 		return
 	}
+	l.name = name
 	s.want(l, entryTable, r.end, name)
 	if l.wantsSubdirectory {
 		s.want(l, directoryTable, r.end, name)
@@ -293,13 +309,21 @@ func (s *surveyor) fetch(e *errand) error {
 }
 
 // settleFor spares the commonest calls their declaration, if the entry at the end of their path is a plain file.
+// A Stat that has come to the subdirectories has nothing left to look for either.
 func (t *task) settleFor(key, value []byte) {
-	needsNoMore := t.Op == meta.OpStat || t.Op == meta.OpOpen || t.Op == meta.OpAcquire
-	if !needsNoMore || len(value) == 0 || meta.Type(value[0]) != meta.TypeFile {
+	if t.Op == meta.OpStat && key[0] == directoryTable {
+		t.stock.isWanting = false
+	}
+	if len(value) == 0 || meta.Type(value[0]) != meta.TypeFile {
+		return
+	}
+	parts, number := partsAndNumberOf(value)
+	needsNoMore := t.Op == meta.OpStat || t.Op == meta.OpOpen || t.Op == meta.OpAcquire || t.Op == meta.OpGetXattr && parts&partLargeXattrs == 0
+	if !needsNoMore {
 		return
 	}
 	t.stock.isWanting = false
 	t.stock.pace = inTurn
 	t.stock.directory = binary.BigEndian.Uint64(key[1:])
-	t.stock.inode = numberOf(value)
+	t.stock.inode = number
 }

@@ -102,6 +102,15 @@ func (t *task) opened(inode uint64) openings  { return t.ledger.openings.before(
 func (t *task) locksOn(inode uint64) []uint64 { return t.ledger.locks.before(t.locks, inode) }
 func (t *task) isOrphan(inode uint64) bool    { return t.ledger.orphans.before(t.orphans, inode) }
 
+// passingKey returns one that is good for a single lookup. Only a plan keeps what it has looked for.
+func (t *task) passingKey(table byte, number uint64, name string) []byte {
+	if t.stage == preparing {
+		return t.key(table, number, name)
+	}
+	t.scratch = t.scratch[:0].stem(table, number).rest(name)
+	return t.scratch
+}
+
 // get returns a record of the tree, or nil.
 func (t *task) get(key []byte) []byte {
 	value, known := t.peek(key)
