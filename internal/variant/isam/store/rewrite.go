@@ -7,8 +7,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
-	"sync/atomic"
 )
 
 const (
@@ -26,7 +24,6 @@ type rewrite struct {
 	old        section
 	reorganise bool
 	successors []section
-	err        error
 }
 
 // isLittered holds for a section that is mostly deleted too, unless it is its table's first, so that no scan has to cross many of those.
@@ -148,20 +145,8 @@ func (t *Tables) rewriteSome(writers *[rewriters]writer, all bool) error {
 	return t.commit(oldest, replaced)
 }
 
-func (t *Tables) carryOut(writers *[rewriters]writer, pass []rewrite) (err error) {
-	var taken atomic.Int64
-	var working sync.WaitGroup
-	for w := range min(len(writers), len(pass)) {
-		working.Go(func() {
-			for i := int(taken.Add(1)) - 1; i < len(pass); i = int(taken.Add(1)) - 1 {
-				pass[i].err = writers[w].rewrite(t, &pass[i])
-			}
-		})
-	}
-	working.Wait()
-	for _, r := range pass {
-		err = errors.Join(err, r.err)
-	}
+func (t *Tables) carryOut(writers *[rewriters]writer, pass []rewrite) error {
+	err := shareOut(len(writers), len(pass), func(w, i int) error { return writers[w].rewrite(t, &pass[i]) })
 	return errors.Join(err, t.file.writing.Sync())
 }
 

@@ -2,11 +2,8 @@ package store
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
-
-	"ledgerline/internal/core/record"
 )
 
 // A section's pending rows are made durable as copies, which are small areas that only Open reads. The host keeps
@@ -112,32 +109,3 @@ func (t *Tables) installCopies(saved []section) {
 	t.layout.Store(&next)
 }
 
-// loadCopies gives a section that is not yet published its pending rows.
-func (t *Tables) loadCopies(s *section) error {
-	pages := sweep{file: t.file}
-	var changes record.Batch
-	for _, a := range s.copies {
-		image := t.file.reader.Buffer(a.blocks - a.pageBlocks)
-		err := t.file.read(t.file.appendReads(nil, a, a.pageBlocks, image))
-		if err != nil {
-			return err
-		}
-		err = t.loadOutline(s, a, image)
-		if err != nil {
-			return err
-		}
-		rows := Cursor{withDeletions: true}
-		rows.open(&pages, layout{{primary: a}}, s.low, nil, math.MaxInt32)
-		changes = changes[:0]
-		for rows.Next() {
-			changes.Add(record.Change{Key: rows.Key, Value: rows.Value, Deleted: rows.Value == nil})
-		}
-		if pages.err != nil {
-			return pages.err
-		}
-		s.pending = s.pending.with(changes)
-		a.outline = outline{}
-	}
-	s.pending.savedBytes = len(s.pending.log)
-	return nil
-}

@@ -180,68 +180,6 @@ func (t *Tables) recover(c *catalog) error {
 	return t.loadAreas(c.sections)
 }
 
-func (t *Tables) loadAreas(sections layout) error {
-	var used []extent
-	var buffer []byte
-	for i := range sections {
-		s := &sections[i]
-		for _, a := range []*area{s.primary, s.overflow} {
-			if a == nil {
-				continue
-			}
-			if len(buffer) < a.blocks*blockBytes {
-				buffer = t.file.reader.Buffer(2 * a.blocks)
-			}
-			err := t.loadArea(s, a, buffer[:a.blocks*blockBytes])
-			if err != nil {
-				return err
-			}
-			used = append(used, a.extents...)
-		}
-		err := t.loadCopies(s)
-		if err != nil {
-			return err
-		}
-		for _, a := range s.copies {
-			used = append(used, a.extents...)
-		}
-	}
-	t.file.space.occupy(used)
-	return nil
-}
-
-func (t *Tables) loadArea(s *section, a *area, image []byte) error {
-	resident := t.residence.claim(s, a.bytes())
-	first := a.pageBlocks
-	if resident {
-		first = 0
-	}
-	err := t.file.read(t.file.appendReads(nil, a, first, image[first*blockBytes:]))
-	if err != nil {
-		return err
-	}
-	err = t.loadOutline(s, a, image[a.bytes():])
-	if err != nil || !resident {
-		return err
-	}
-	a.resident = slices.Clone(image[:a.bytes()])
-	whole := run{area: a, last: a.pages() - 1, buffer: a.resident}
-	for page := 0; page <= whole.last && err == nil; page++ {
-		_, err = whole.verify(page)
-	}
-	return err
-}
-
-func (t *Tables) loadOutline(s *section, a *area, page []byte) error {
-	body, err := a.outlineID().verify(page)
-	if err != nil {
-		return err
-	}
-	a.outline = parseOutline(body)
-	a.form = t.schema.formOf(s)
-	return nil
-}
-
 // Append adds a sorted batch, and moves the tables to a checkpoint unless that is 0. It waits if memory is full.
 func (t *Tables) Append(checkpoint uint64, changes record.Batch) error {
 	t.fail(t.checkFiles())
