@@ -8,7 +8,6 @@ import (
 	"sort"
 	"strings"
 
-	"ledgerline/internal/variant/isam/warm"
 	"ledgerline/meta"
 )
 
@@ -133,7 +132,7 @@ func (c *census) Intern(name string) string {
 func (c *census) Slots(session uint64) []uint16 { return c.holders.get(session).slots }
 
 // WarmUse makes it quicker, for a while, to give a session a record or to take one away.
-func (c *census) WarmUse(l *warm.List, session uint64) { c.holders.warm(l, session) }
+func (c *census) WarmUse(session uint64) { c.holders.warm(session) }
 
 func (c *census) tenant(name string) *tenant {
 	t := c.names[name]

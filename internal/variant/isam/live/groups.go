@@ -28,13 +28,13 @@ func (g *Groups) bucket(major uint64) *bucket {
 	return &g.buckets[maphash.Comparable(seed, major)%groupBuckets]
 }
 
-// WarmBucket must have been loaded if WarmPairs is not to wait.
-func (g *Groups) WarmBucket(l *warm.List, major uint64) { warm.Object(l, g.bucket(major)) }
+// WarmBucket must come well before WarmPairs, if that is not to wait.
+func (g *Groups) WarmBucket(major uint64) { warm.Object(g.bucket(major)) }
 
 // WarmPairs asks for a major number's pairs, and the room for one more.
-func (g *Groups) WarmPairs(l *warm.List, major uint64) {
+func (g *Groups) WarmPairs(major uint64) {
 	few := g.bucket(major).few
-	warm.Slice(l, few[:min(len(few)+1, cap(few))])
+	warm.Slice(few[:min(len(few)+1, cap(few))])
 }
 
 // Insert adds a pair that is absent.

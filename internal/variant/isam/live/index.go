@@ -60,9 +60,9 @@ func (x *Index) locate(p Pair) (chunk, at int, found bool) {
 }
 
 // Warm asks for the chunk where a pair is or belongs.
-func (x *Index) Warm(l *warm.List, p Pair) {
+func (x *Index) Warm(p Pair) {
 	if !x.Empty() {
-		warm.Slice(l, x.chunks[above(x.bounds[1:], p)])
+		warm.Slice(x.chunks[above(x.bounds[1:], p)])
 	}
 }
 

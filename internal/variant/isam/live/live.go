@@ -7,7 +7,6 @@ package live
 import (
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/isam/field"
-	"ledgerline/internal/variant/isam/warm"
 )
 
 // Letters lists the live tables.
@@ -46,7 +45,6 @@ type Tables struct {
 	recorded []anyTable
 	byLetter [256]anyTable
 	scratch  field.Writer
-	wanted   warm.List
 }
 
 // New returns empty tables.

@@ -6,7 +6,6 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/isam/field"
-	"ledgerline/internal/variant/isam/warm"
 )
 
 // Epoch names the state after a round. That in which a machine starts is 0.
@@ -59,7 +58,7 @@ type form[K, V comparable] struct {
 func (t *Table[K, V]) Get(key K) V { return t.rows.get(key) }
 
 // Warm is for the writer. It makes a row quicker to get for a while.
-func (t *Table[K, V]) Warm(l *warm.List, key K) { t.rows.warm(l, key) }
+func (t *Table[K, V]) Warm(key K) { t.rows.warm(key) }
 
 // At returns a row as of an epoch that has not been forgotten.
 func (t *Table[K, V]) At(epoch Epoch, key K) V {
@@ -108,7 +107,7 @@ func (t *Table[K, V]) set(key K, value V) {
 // anyTable is what tables of all types can do.
 type anyTable interface {
 	follow(change record.Change)
-	warmRecord(l *warm.List, key []byte)
+	warmRecord(key []byte)
 	appendChanges(changes *record.Batch, scratch *field.Writer)
 	forget(through Epoch)
 	appendChangedKeys(keys *record.Batch)
@@ -134,7 +133,7 @@ func (t *Table[K, V]) follow(change record.Change) {
 	t.reader = nil
 }
 
-func (t *Table[K, V]) warmRecord(l *warm.List, key []byte) { t.Warm(l, t.keyOf(key)) }
+func (t *Table[K, V]) warmRecord(key []byte) { t.Warm(t.keyOf(key)) }
 
 func (t *Table[K, V]) appendChanges(changes *record.Batch, w *field.Writer) {
 	var absent V

@@ -3,35 +3,32 @@ package live
 import (
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/isam/field"
-	"ledgerline/internal/variant/isam/warm"
 )
 
 // WarmAtOnce is how many changes are warmed together: few enough that their lines stay in the processor's caches.
 const WarmAtOnce = 32
 
 // WarmLease asks for what making or deleting a lease looks at first. Only then can WarmLeasePairs be called without waiting.
-func (t *Tables) WarmLease(l *warm.List, lease *Lease) {
+func (t *Tables) WarmLease(lease *Lease) {
 	if lease.Exists() {
-		t.holders.warm(l, lease.Session)
-		t.LeasesBySession.WarmBucket(l, lease.Session)
-		t.LeasesByInode.WarmBucket(l, lease.Inode)
+		t.holders.warm(lease.Session)
+		t.LeasesBySession.WarmBucket(lease.Session)
+		t.LeasesByInode.WarmBucket(lease.Inode)
 	}
 }
 
 // WarmLeasePairs asks for the rest, but for the deadline.
-func (t *Tables) WarmLeasePairs(l *warm.List, lease *Lease) {
+func (t *Tables) WarmLeasePairs(lease *Lease) {
 	if lease.Exists() {
-		t.LeasesBySession.WarmPairs(l, lease.Session)
-		t.LeasesByInode.WarmPairs(l, lease.Inode)
+		t.LeasesBySession.WarmPairs(lease.Session)
+		t.LeasesByInode.WarmPairs(lease.Inode)
 	}
 }
 
 func (t *Tables) warmChanges(changes []record.Change) {
-	l := &t.wanted
 	for _, c := range changes {
-		t.byLetter[c.Key[0]].warmRecord(l, c.Key)
+		t.byLetter[c.Key[0]].warmRecord(c.Key)
 	}
-	l.Load()
 	var leases [WarmAtOnce]Lease
 	var openedBy [WarmAtOnce]uint64
 	for i, c := range changes {
@@ -39,24 +36,22 @@ func (t *Tables) warmChanges(changes []record.Change) {
 		case field.Leases:
 			var number uint64
 			number, leases[i] = t.Leases.eitherRow(c)
-			t.WarmLease(l, &leases[i])
-			t.Deadlines.Warm(l, Pair{leases[i].Deadline, number})
+			t.WarmLease(&leases[i])
+			t.Deadlines.Warm(Pair{leases[i].Deadline, number})
 		case field.Handles:
 			key, handle := t.Handles.eitherRow(c)
 			openedBy[i] = key.Session
-			t.holders.warm(l, key.Session)
-			t.HandlesBySession.WarmBucket(l, key.Session)
-			t.Openers.Warm(l, handle.Inode)
+			t.holders.warm(key.Session)
+			t.HandlesBySession.WarmBucket(key.Session)
+			t.Openers.Warm(handle.Inode)
 		}
 	}
-	l.Load()
 	for i := range changes {
-		t.WarmLeasePairs(l, &leases[i])
+		t.WarmLeasePairs(&leases[i])
 		if openedBy[i] != 0 {
-			t.HandlesBySession.WarmPairs(l, openedBy[i])
+			t.HandlesBySession.WarmPairs(openedBy[i])
 		}
 	}
-	l.Load()
 }
 
 // eitherRow returns the row that a change puts, or the one that it deletes.

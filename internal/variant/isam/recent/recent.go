@@ -47,7 +47,6 @@ type Rows struct {
 	chains  [touchChains]touchNumber
 	// unpublished lists the touches whose values the generation lacks.
 	unpublished []touchNumber
-	wanted      warm.List
 
 	rows     slab[row]
 	versions slab[version]
@@ -211,14 +210,12 @@ func (r *Rows) Publish() {
 		for i, number := range numbers {
 			t := &r.touched[number-1]
 			families[i] = g.family(t.Key)
-			warm.Object(&r.wanted, families[i])
-			warm.Object(&r.wanted, g.bucket(t.hash))
+			warm.Object(families[i])
+			warm.Object(g.bucket(t.hash))
 		}
-		r.wanted.Load()
 		for _, number := range numbers {
-			warm.Object(&r.wanted, g.bucket(r.touched[number-1].hash).Load())
+			warm.Object(g.bucket(r.touched[number-1].hash).Load())
 		}
-		r.wanted.Load()
 		for i, number := range numbers {
 			r.publish(g, &r.touched[number-1], families[i])
 		}

@@ -33,20 +33,20 @@ func (s Stack) Get(key []byte, hash Hash, epoch live.Epoch) (value []byte, known
 	return nil, false
 }
 
-// WarmBuckets must have been loaded if WarmRows is not to wait.
-func (s Stack) WarmBuckets(l *warm.List, hashes []Hash) {
+// WarmBuckets must come well before WarmRows, if that is not to wait.
+func (s Stack) WarmBuckets(hashes []Hash) {
 	for _, g := range s {
 		for _, hash := range hashes {
-			warm.Object(l, g.bucket(hash))
+			warm.Object(g.bucket(hash))
 		}
 	}
 }
 
 // WarmRows asks for the rows that Get will look at first.
-func (s Stack) WarmRows(l *warm.List, hashes []Hash) {
+func (s Stack) WarmRows(hashes []Hash) {
 	for _, g := range s {
 		for _, hash := range hashes {
-			warm.Object(l, g.bucket(hash).Load())
+			warm.Object(g.bucket(hash).Load())
 		}
 	}
 }

@@ -5,13 +5,14 @@ import (
 
 	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/recent"
+	"ledgerline/internal/variant/isam/store"
 	"ledgerline/internal/variant/isam/warm"
 	"ledgerline/meta"
 )
 
 // lookahead does for a plan what warm.go does for the worker. It guesses that each path leads through directories of the atlas to a file.
 type lookahead struct {
-	wanted  warm.List
+	stored  store.Warmer
 	guesses []guess
 	text    field.Writer
 	keys    [][]byte
@@ -40,7 +41,7 @@ func (a *lookahead) step(r *request, table byte, parent uint64, path string) {
 	name, rest := cutComponent(path)
 	if rest != "" {
 		hash := r.atlas.placeHash(place{parent, name})
-		warm.Object(&a.wanted, r.atlas.bucket(hash))
+		warm.Object(r.atlas.bucket(hash))
 		a.guesses = append(a.guesses, guess{table: table, rest: rest, hash: hash, entryBytes: nameAt + len(name)})
 		return
 	}
@@ -62,10 +63,12 @@ func (a *lookahead) over(r *request, calls []meta.Call) {
 	for steps := 0; len(a.guesses) > 0 && steps < meta.LightSteps; steps++ {
 		a.descend(r)
 	}
-	r.recent.WarmBuckets(&a.wanted, a.hashes)
-	a.wanted.Load()
-	r.recent.WarmRows(&a.wanted, a.hashes)
-	r.query.Warm(&a.wanted, a.keys)
+	r.recent.WarmBuckets(a.hashes)
+	r.recent.WarmRows(a.hashes)
+	for _, key := range a.keys {
+		a.stored.Add(r.query, key)
+	}
+	a.stored.Run(r.query, a.keys[:0])
 
 	clear(a.guesses[:cap(a.guesses)])
 	a.guesses = a.guesses[:0]
@@ -76,14 +79,12 @@ func (a *lookahead) over(r *request, calls []meta.Call) {
 
 // descend takes all the paths one directory further.
 func (a *lookahead) descend(r *request) {
-	a.wanted.Load()
 	guesses := a.guesses
 	for i := range guesses {
 		g := &guesses[i]
 		g.entry, _ = r.atlas.candidate(g.hash)
-		warm.Slice(&a.wanted, g.entry[:min(g.entryBytes, len(g.entry))])
+		warm.Slice(g.entry[:min(g.entryBytes, len(g.entry))])
 	}
-	a.wanted.Load()
 	a.guesses = guesses[:0]
 	for i := range guesses {
 		if g := &guesses[i]; g.entry != nil {

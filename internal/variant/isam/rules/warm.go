@@ -17,45 +17,38 @@ const warmAtOnce = live.WarmAtOnce
 
 func (r *request) warmDecisions(timers []variant.Timer) {
 	for _, timer := range timers {
-		r.live.Leases.Warm(&r.wanted, timer.ID)
+		r.live.Leases.Warm(timer.ID)
 	}
-	r.wanted.Load()
 	var leases [warmAtOnce]live.Lease
 	for i, timer := range timers {
 		leases[i] = r.live.Leases.Get(timer.ID)
-		r.live.WarmLease(&r.wanted, &leases[i])
+		r.live.WarmLease(&leases[i])
 	}
-	r.wanted.Load()
 	for i := range timers {
-		r.live.WarmLeasePairs(&r.wanted, &leases[i])
+		r.live.WarmLeasePairs(&leases[i])
 	}
-	r.wanted.Load()
 }
 
 // warmWrites is told the number of the first write.
 func (r *request) warmWrites(writes []meta.Call, known []foresight, number uint64) {
-	warm.Slice(&r.wanted, known)
+	warm.Slice(known)
 	for i := range writes {
-		warm.Object(&r.wanted, &writes[i])
-		warm.Slice(&r.wanted, r.notes.hashes[known[i].noted.from:known[i].noted.to])
-		warm.Slice(&r.wanted, r.notes.answers[known[i].noted.from:known[i].noted.to])
-		warm.Object(&r.wanted, known[i].trails[0].to)
-		warm.Object(&r.wanted, known[i].trails[1].to)
+		warm.Object(&writes[i])
+		warm.Slice(r.notes.hashes[known[i].noted.from:known[i].noted.to])
+		warm.Slice(r.notes.answers[known[i].noted.from:known[i].noted.to])
+		warm.Object(known[i].trails[0].to)
+		warm.Object(known[i].trails[1].to)
 	}
-	r.wanted.Load()
 	for i := range writes {
 		r.warmCells(&writes[i], &known[i], number+uint64(i))
 	}
-	r.wanted.Load()
 	var leases [warmAtOnce]live.Lease
 	for i := range writes {
 		leases[i] = r.warmBeyondCells(&writes[i], &known[i], number+uint64(i))
 	}
-	r.wanted.Load()
 	for i := range writes {
-		r.live.WarmLeasePairs(&r.wanted, &leases[i])
+		r.live.WarmLeasePairs(&leases[i])
 	}
-	r.wanted.Load()
 }
 
 func touchesHandle(call *meta.Call) bool {
@@ -63,37 +56,36 @@ func touchesHandle(call *meta.Call) bool {
 }
 
 func (r *request) warmCells(call *meta.Call, known *foresight, number uint64) {
-	l := &r.wanted
 	for i, path := range [...]string{call.Path, call.ToPath} {
 		if t := known.trails[i]; t.to != nil {
-			l.String(path[:1])
-			l.String(path[t.bytes:])
-			warm.Slice(l, t.to.marks)
-			l.String(t.to.name)
-			warm.Object(l, t.to.up)
+			warm.String(path[:1])
+			warm.String(path[t.bytes:])
+			warm.Slice(t.to.marks)
+			warm.String(t.to.name)
+			warm.Object(t.to.up)
 		}
 	}
-	l.String(call.Value)
-	r.sincePlan.WarmBuckets(l, r.notes.hashes[known.noted.from:known.noted.to])
+	warm.String(call.Value)
+	r.sincePlan.WarmBuckets(r.notes.hashes[known.noted.from:known.noted.to])
 	for _, noted := range r.notes.answers[known.noted.from:known.noted.to] {
-		warm.Slice(l, noted.key)
-		warm.Slice(l, noted.value)
+		warm.Slice(noted.key)
+		warm.Slice(noted.value)
 	}
 	if known.inode != 0 && (touchesHandle(call) || call.Op == meta.OpUnlink) {
-		r.live.Openers.Warm(l, known.inode)
+		r.live.Openers.Warm(known.inode)
 	}
 	if call.Session == 0 {
 		return
 	}
-	r.live.Sessions.Warm(l, call.Session)
-	r.live.Retries.Warm(l, slotOf(call))
+	r.live.Sessions.Warm(call.Session)
+	r.live.Retries.Warm(slotOf(call))
 	if touchesHandle(call) {
-		r.live.Handles.Warm(l, r.likelyHandle(call, number))
-		r.live.HandlesBySession.WarmBucket(l, call.Session)
-		r.live.WarmUse(l, call.Session)
+		r.live.Handles.Warm(r.likelyHandle(call, number))
+		r.live.HandlesBySession.WarmBucket(call.Session)
+		r.live.WarmUse(call.Session)
 	}
 	if call.Lease != 0 || call.LeaseMode != 0 {
-		r.live.Leases.Warm(l, cmp.Or(call.Lease, number))
+		r.live.Leases.Warm(cmp.Or(call.Lease, number))
 	}
 }
 
@@ -106,25 +98,24 @@ func (r *request) likelyHandle(call *meta.Call, number uint64) live.HandleKey {
 
 // warmBeyondCells returns about the lease that the write will make or delete, if any.
 func (r *request) warmBeyondCells(call *meta.Call, known *foresight, number uint64) (lease live.Lease) {
-	l := &r.wanted
-	r.sincePlan.WarmRows(l, r.notes.hashes[known.noted.from:known.noted.to])
+	r.sincePlan.WarmRows(r.notes.hashes[known.noted.from:known.noted.to])
 	if touchesHandle(call) {
-		r.live.HandlesBySession.WarmPairs(l, call.Session)
+		r.live.HandlesBySession.WarmPairs(call.Session)
 	}
 	if call.Op == meta.OpKeepAlive {
-		r.live.Deadlines.Warm(l, live.Pair{Major: r.live.Sessions.Get(call.Session).Deadline, Minor: call.Session})
+		r.live.Deadlines.Warm(live.Pair{Major: r.live.Sessions.Get(call.Session).Deadline, Minor: call.Session})
 	}
 	if call.Lease != 0 {
 		lease = r.live.Leases.Get(call.Lease)
-		r.live.Deadlines.Warm(l, live.Pair{Major: lease.Deadline, Minor: call.Lease})
+		r.live.Deadlines.Warm(live.Pair{Major: lease.Deadline, Minor: call.Lease})
 	}
 	if call.LeaseMode != 0 {
 		lease = live.Lease{Inode: cmp.Or(known.inode, number), Session: call.Session, Mode: call.LeaseMode}
 	}
 	if call.LeaseMode != 0 || call.Op == meta.OpRenew {
-		r.live.Deadlines.Warm(l, live.Pair{Major: r.deadlineFor(uint64(call.TTL)), Minor: cmp.Or(call.Lease, number)})
+		r.live.Deadlines.Warm(live.Pair{Major: r.deadlineFor(uint64(call.TTL)), Minor: cmp.Or(call.Lease, number)})
 	}
-	r.live.WarmLease(&r.wanted, &lease)
+	r.live.WarmLease(&lease)
 	return lease
 }
 
@@ -136,19 +127,16 @@ func (r *request) warmRetries() {
 			break
 		}
 		sessions = append(sessions, session)
-		r.live.WarmUse(&r.wanted, session)
+		r.live.WarmUse(session)
 	}
-	r.wanted.Load()
 	for _, session := range sessions {
-		warm.Slice(&r.wanted, r.live.Slots(session))
+		warm.Slice(r.live.Slots(session))
 	}
-	r.wanted.Load()
 	records := 0
 	for i := 0; i < len(sessions) && records < meta.PurgeRetries; i++ {
 		for _, slot := range r.live.Slots(sessions[i]) {
-			r.live.Retries.Warm(&r.wanted, live.RetryKey{Session: sessions[i], Slot: uint64(slot)})
+			r.live.Retries.Warm(live.RetryKey{Session: sessions[i], Slot: uint64(slot)})
 			records++
 		}
 	}
-	r.wanted.Load()
 }

@@ -8,14 +8,12 @@ import (
 	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/live"
 	"ledgerline/internal/variant/isam/recent"
-	"ledgerline/internal/variant/isam/warm"
 	"ledgerline/meta"
 )
 
 // writer is the part of a request that only the worker has.
 type writer struct {
 	changes *recent.Rows
-	wanted  warm.List
 	// trashWaits says that the latest purge may have left lapsed records.
 	trashWaits bool
 

@@ -20,7 +20,9 @@ const (
 // It holds no pointers, and takes most of its memory only when it is first used.
 type cache struct {
 	ringBytes uint64
-	shards    [cacheShards]cacheShard
+	shards    *[cacheShards]cacheShard
+	// sets belong to the shards in turn.
+	sets []cacheSet
 }
 
 // cacheShard writes entries around a ring, over the oldest. One that is used when it is old is written again.
@@ -30,32 +32,44 @@ type cacheShard struct {
 	mu   sync.Mutex
 	ring []byte
 	head uint64
-	// sets has, for each entry, its position above eight bits of its hash.
-	sets [][cacheWays]uint64
+	// Each shard has a line of memory to itself.
+	_ [24]byte
 }
+
+// cacheSet has, for each entry, its position above eight bits of its hash.
+type cacheSet [cacheWays]uint64
 
 func newCache(totalBytes, usualEntryBytes int) *cache {
 	ringBytes := totalBytes / cacheShards
-	c := &cache{ringBytes: uint64(ringBytes)}
 	sets := ringBytes/usualEntryBytes/2 + 1
-	all := make([][cacheWays]uint64, cacheShards*sets)
-	for i := range c.shards {
-		c.shards[i].sets = all[i*sets:][:sets]
-	}
-	return c
+	return &cache{uint64(ringBytes), new([cacheShards]cacheShard), make([]cacheSet, cacheShards*sets)}
 }
 
 // locate is given the keyed hash of a name.
-func (c *cache) locate(id areaID, hash uint64) (shard *cacheShard, set uint64, tag uint8) {
+func (c *cache) locate(id areaID, hash uint64) (shard *cacheShard, set *cacheSet, tag uint8) {
 	hash += uint64(id) * 0x9e3779b97f4a7c15
-	shard = &c.shards[hash>>8%cacheShards]
-	set, _ = bits.Mul64(hash, uint64(len(shard.sets)))
-	return shard, set, uint8(hash)
+	i, _ := bits.Mul64(hash, uint64(len(c.sets)))
+	return &c.shards[i%cacheShards], &c.sets[i], uint8(hash)
 }
 
-func (c *cache) warm(l *warm.List, id areaID, hash uint64) {
+func (c *cache) warmSet(id areaID, hash uint64) {
 	s, set, _ := c.locate(id, hash)
-	warm.Object(l, &s.sets[set])
+	warm.Object(s)
+	warm.Object(set)
+}
+
+// warmEntry waits unless warmSet came well before it.
+func (c *cache) warmEntry(id areaID, hash uint64) {
+	const askedBytes = 160
+	s, set, tag := c.locate(id, hash)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, slot := range set {
+		if uint8(slot) == tag && s.ring != nil {
+			entry := s.ring[slot>>8%c.ringBytes:]
+			warm.Slice(entry[:min(askedBytes, len(entry))])
+		}
+	}
 }
 
 // get appends the content to dst.
@@ -66,7 +80,7 @@ func (c *cache) get(dst []byte, id areaID, name []byte, hash uint64) (extended [
 	if s.ring == nil {
 		return dst, false
 	}
-	for way, slot := range s.sets[set] {
+	for way, slot := range set {
 		age := s.head - slot>>8
 		if uint8(slot) != tag || age > c.ringBytes {
 			continue
@@ -78,7 +92,7 @@ func (c *cache) get(dst []byte, id areaID, name []byte, hash uint64) (extended [
 		}
 		extended = append(dst, entry[nameEnd:][:binary.LittleEndian.Uint32(entry[12:])]...)
 		if age > c.ringBytes/2 {
-			s.sets[set][way] = s.write(id, name, extended[len(dst):])<<8 | uint64(tag)
+			set[way] = s.write(id, name, extended[len(dst):])<<8 | uint64(tag)
 		}
 		return extended, true
 	}
@@ -98,12 +112,12 @@ func (c *cache) put(id areaID, name []byte, hash uint64, content []byte) {
 		s.head = 2 * c.ringBytes
 	}
 	oldest := 0
-	for way, slot := range s.sets[set] {
-		if slot < s.sets[set][oldest] {
+	for way, slot := range set {
+		if slot < set[oldest] {
 			oldest = way
 		}
 	}
-	s.sets[set][oldest] = s.write(id, name, content)<<8 | uint64(tag)
+	set[oldest] = s.write(id, name, content)<<8 | uint64(tag)
 }
 
 func (s *cacheShard) write(id areaID, name, content []byte) (position uint64) {

@@ -2,8 +2,6 @@ package store
 
 import (
 	"bytes"
-
-	"ledgerline/internal/variant/isam/warm"
 )
 
 // pager gives a cursor the bodies of pages.
@@ -30,7 +28,6 @@ type Cursor struct {
 	// lanes are the section's pending rows, its overflow and its primary area.
 	lanes    [3]lane
 	unpacked []byte
-	wanted   warm.List
 }
 
 // lane is a position in one of the parts of a section.
@@ -49,10 +46,10 @@ type lane struct {
 	model          model
 }
 
-// open keeps end, which is nil if there is none.
+// open is given the sections from that of start on. It keeps end, which is nil if there is none.
 func (c *Cursor) open(p pager, sections layout, start, end []byte, expectedRows int) {
 	c.pager = p
-	c.sections = sections[sections.find(start):]
+	c.sections = sections
 	c.end = end
 	c.expectedRows = expectedRows
 	c.stalled = false
@@ -65,7 +62,7 @@ func (c *Cursor) Stalled() bool { return c.stalled }
 // Close lets go of the layout, which would keep all its rows and outlines in memory. The cursor may be opened again.
 func (c *Cursor) Close() {
 	if c.pager != nil {
-		*c = Cursor{lanes: [3]lane{1: {key: c.lanes[1].key}, 2: {key: c.lanes[2].key}}, unpacked: c.unpacked, wanted: c.wanted}
+		*c = Cursor{lanes: [3]lane{1: {key: c.lanes[1].key}, 2: {key: c.lanes[2].key}}, unpacked: c.unpacked}
 	}
 }
 
@@ -146,9 +143,8 @@ func (c *Cursor) stepPending(l *lane) {
 	if l.rank >= l.warmed {
 		l.warmed = min(l.rank+warmAtOnce, len(rows.order))
 		for _, offset := range rows.order[l.rank:l.warmed] {
-			rows.warm(&c.wanted, offset)
+			rows.warm(offset)
 		}
-		c.wanted.Load()
 	}
 	l.key, l.value = rows.row(l.rank)
 	l.rank++

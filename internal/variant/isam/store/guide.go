@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
-	"slices"
 	"sort"
 
 	"ledgerline/internal/variant/isam/warm"
@@ -59,15 +58,27 @@ func (g *guide) rank(key []byte, keyAt func(int) []byte) (rank int, found bool) 
 	case +1:
 		return len(g.heads), false
 	}
-	rank, _ = slices.BinarySearch(g.heads, g.headOf(key))
-	return g.breakTie(rank, key, keyAt)
+	return g.breakTie(warm.Rank(g.heads, g.headOf(key)), key, keyAt)
 }
 
-// warm asks for the heads that rank will look at.
-func (g *guide) warm(l *warm.List, key []byte) {
-	if len(key) >= g.stemBytes {
-		l.Search(g.heads, g.headOf(key))
+// search begins one for the first head that is not below a key's. It finds 0 for a key that lacks the stem.
+func (g *guide) search(key []byte) warm.Search {
+	if !bytes.HasPrefix(key, g.stem[:g.stemBytes]) {
+		return warm.Search{}
 	}
+	return warm.NewSearch(g.heads, g.headOf(key))
+}
+
+// ties returns how many keys from a rank on have the head of a given one, up to a limit.
+func (g *guide) ties(rank int, key []byte, most int) (count int) {
+	if len(key) < g.stemBytes {
+		return 0
+	}
+	head := g.headOf(key)
+	for count < most && rank+count < len(g.heads) && g.heads[rank+count] == head {
+		count++
+	}
+	return count
 }
 
 // rankFrom is rank for a key that begins with the stem, is above all before from, and is probably within so many of it.

@@ -30,8 +30,8 @@ type Query struct {
 	// Err is the first failure. Answers mean nothing after it.
 	Err error
 
-	tables   *Tables
-	sections layout
+	tables  *Tables
+	edition *edition
 	// Either trunk is the query that this one branched from, or era keeps the sections' extents from being reused.
 	trunk *Query
 	era   era
@@ -44,21 +44,20 @@ type Query struct {
 	copies []byte
 	slabs  []*[]byte
 	spare  []byte
-	probes []probe
 }
 
 // Begin starts a query of the tables as they are now.
 func (q *Query) Begin(t *Tables) {
 	q.tables = t
 	q.era = t.file.space.enter()
-	q.sections = *t.layout.Load()
+	q.edition = t.edition.Load()
 }
 
 // Branch starts a query that has what another has read. The other is not used until its branches have ended.
 func (q *Query) Branch(trunk *Query) {
 	q.tables = trunk.tables
 	q.trunk = trunk
-	q.sections = trunk.sections
+	q.edition = trunk.edition
 }
 
 // End gives the query's memory back.
@@ -71,12 +70,14 @@ func (q *Query) End() {
 	}
 	clear(q.slabs)
 	clear(q.pages)
-	*q = Query{pages: q.pages, wanted: q.wanted[:0], reads: q.reads, copies: q.copies[:0], slabs: q.slabs[:0], probes: q.probes}
+	*q = Query{pages: q.pages, wanted: q.wanted[:0], reads: q.reads, copies: q.copies[:0], slabs: q.slabs[:0]}
 }
+
+func (q *Query) sectionOf(key []byte) *section { return &q.edition.from(key)[0] }
 
 // Get returns a row's value, or nil if there is none.
 func (q *Query) Get(key []byte) []byte {
-	s := &q.sections[q.sections.find(key)]
+	s := q.sectionOf(key)
 	value, found := s.pending.find(key)
 	if found {
 		return value
@@ -148,12 +149,12 @@ func (q *Query) recall(id areaID, key []byte, hash uint64) []byte {
 // The cursor keeps end, and shows deletions too, with a nil Value.
 func (q *Query) Open(c *Cursor, start, end []byte, expectedRows int) {
 	c.withDeletions = true
-	c.open(q, q.sections, start, end, expectedRows)
+	c.open(q, q.edition.from(start), start, end, expectedRows)
 }
 
 // Expect asks for the pages that such a cursor will probably want, without looking at their rows.
 func (q *Query) Expect(start, end []byte, expectedRows int) {
-	s := &q.sections[q.sections.find(start)]
+	s := q.sectionOf(start)
 	for _, a := range [...]*area{s.overflow, s.primary} {
 		if a == nil {
 			continue

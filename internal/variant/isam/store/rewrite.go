@@ -127,7 +127,7 @@ func (t *Tables) choose(sections layout, all bool) (chosen []rewrite) {
 
 // rewriteSome makes one pass, if any is called for. With all, every pending row calls for one.
 func (t *Tables) rewriteSome(writers *[rewriters]writer, all bool) error {
-	pass := t.choose(*t.layout.Load(), all)
+	pass := t.choose(t.layout(), all)
 	if len(pass) == 0 {
 		return nil
 	}
@@ -155,7 +155,7 @@ func (t *Tables) install(pass []rewrite) {
 	slices.SortFunc(pass, func(a, b rewrite) int { return bytes.Compare(a.old.low, b.old.low) })
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	current := *t.layout.Load()
+	current := t.layout()
 	var next layout
 	copied := 0
 	for _, r := range pass {
@@ -169,14 +169,14 @@ func (t *Tables) install(pass []rewrite) {
 		late := current[current.find(r.old.low)].pending.after(&r.old.pending)
 		next = t.add(next, late)
 	}
-	t.layout.Store(&next)
+	t.publish(next)
 	t.room.Broadcast()
 }
 
 // commit writes a catalog of the published layout, whose areas are durable, and gives up the areas that it no longer has.
 func (t *Tables) commit(oldest uint64, replaced []*area) error {
 	t.mu.Lock()
-	c := catalog{secret: t.secret, nextArea: areaID(t.nextArea.Load()), sections: *t.layout.Load()}
+	c := catalog{secret: t.secret, nextArea: areaID(t.nextArea.Load()), sections: t.layout()}
 	c.marks = marks{oldest, max(t.durable.newest, t.applied)}
 	t.mu.Unlock()
 	err := c.save(t.folder)

@@ -36,7 +36,7 @@ func (t *Tables) saveUntilStopped() {
 // save makes all that was appended durable.
 func (t *Tables) save() error {
 	t.mu.Lock()
-	sections := *t.layout.Load()
+	sections := t.layout()
 	applied := t.applied
 	unchanged := t.durable.oldest == applied && !t.unsaved
 	t.unsaved = false
@@ -100,12 +100,11 @@ func (t *Tables) writeCopies(sections layout) (saved []section, replaced []*area
 func (t *Tables) installCopies(saved []section) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	next := slices.Clone(*t.layout.Load())
+	next := slices.Clone(t.layout())
 	for _, old := range saved {
 		s := &next[next.find(old.low)]
 		s.copies = old.copies
 		s.pending.savedBytes = s.pending.bytesIn(&old.pending)
 	}
-	t.layout.Store(&next)
+	t.publish(next)
 }
-

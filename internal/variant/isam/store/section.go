@@ -141,9 +141,9 @@ func (p *pending) find(key []byte) (value []byte, found bool) {
 func (p *pending) rank(key []byte) (rank int, found bool) { return p.guide.rank(key, p.key) }
 
 // warm asks for about as much of the log as a usual row takes.
-func (p *pending) warm(l *warm.List, offset uint32) {
+func (p *pending) warm(offset uint32) {
 	const usualRowBytes = 96
-	warm.Slice(l, p.log[offset:min(int(offset)+usualRowBytes, len(p.log))])
+	warm.Slice(p.log[offset:min(int(offset)+usualRowBytes, len(p.log))])
 }
 
 func (p pending) with(changes record.Batch) pending {

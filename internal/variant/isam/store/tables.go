@@ -88,9 +88,9 @@ type Tables struct {
 	writing sync.Mutex
 
 	// mu is held to publish a layout, and guards the fields after it.
-	mu     sync.Mutex
-	layout atomic.Pointer[layout]
-	// applied is the last checkpoint that layout has all of, and unsaved says that rows have come since the last save began.
+	mu      sync.Mutex
+	edition atomic.Pointer[edition]
+	// applied is the last checkpoint that edition has all of, and unsaved says that rows have come since the last save began.
 	applied uint64
 	unsaved bool
 	// durable is the marks of the catalog on disk.
@@ -137,7 +137,7 @@ func openIn(f folder, options variant.Options, schema Schema) (*Tables, error) {
 	t.room = sync.NewCond(&t.mu)
 	t.slabs.New = func() any { return new(options.Reader.Buffer(slabBlocks)) }
 	t.nextArea.Store(uint64(c.nextArea))
-	t.layout.Store(&c.sections)
+	t.publish(c.sections)
 	err = t.recover(c)
 	if err != nil {
 		return nil, errors.Join(err, t.file.close())
@@ -185,13 +185,13 @@ func (t *Tables) Append(checkpoint uint64, changes record.Batch) error {
 	t.fail(t.checkFiles())
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for t.failure == nil && t.layout.Load().pendingBytes() > t.pendingBytes {
+	for t.failure == nil && t.layout().pendingBytes() > t.pendingBytes {
 		t.room.Wait()
 	}
 	if len(changes) > 0 {
-		next := t.add(slices.Clone(*t.layout.Load()), changes)
+		next := t.add(slices.Clone(t.layout()), changes)
 		t.unsaved = true
-		t.layout.Store(&next)
+		t.publish(next)
 		if t.needsPass(next) {
 			wake(t.toRewrite)
 		}
@@ -267,7 +267,7 @@ func (t *Tables) Scan(start, end []byte, yield func(key, value []byte) bool) err
 	defer t.file.space.leave(entered)
 	pages := sweep{file: t.file}
 	var rows Cursor
-	rows.open(&pages, *t.layout.Load(), start, end, expectedRows)
+	rows.open(&pages, t.edition.Load().from(start), start, end, expectedRows)
 	for more := true; more; {
 		more = rows.Next() && yield(rows.Key, rows.Value)
 	}
@@ -279,7 +279,7 @@ func (t *Tables) Close() error {
 	close(t.stop)
 	t.running.Wait()
 	var writers [rewriters]writer
-	for t.err() == nil && t.layout.Load().pendingBytes() > 0 {
+	for t.err() == nil && t.layout().pendingBytes() > 0 {
 		t.fail(t.rewriteSome(&writers, true))
 	}
 	return errors.Join(t.Flush(), t.file.close())
