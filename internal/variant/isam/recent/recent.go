@@ -59,7 +59,9 @@ type Rows struct {
 type Generation struct {
 	buckets  []atomic.Pointer[row]
 	families []family
-	newer    atomic.Pointer[Generation]
+	// filter has a few bits of one word for each row. Most searches end there, and it is far smaller than buckets.
+	filter []atomic.Uint64
+	newer  atomic.Pointer[Generation]
 	// These are the writer's.
 	rows int
 	last live.Epoch
@@ -118,7 +120,7 @@ func (r *Rows) Current() *Generation { return r.kept[len(r.kept)-1] }
 
 func (r *Rows) beginGeneration(expectedRows int) {
 	size := 1 << bits.Len(uint(max(2*expectedRows, leastBuckets-1)))
-	g := &Generation{buckets: make([]atomic.Pointer[row], size), families: make([]family, size/4)}
+	g := &Generation{buckets: make([]atomic.Pointer[row], size), families: make([]family, size/4), filter: make([]atomic.Uint64, size/8)}
 	if len(r.kept) > 0 {
 		r.Current().newer.Store(g)
 	}
@@ -212,9 +214,10 @@ func (r *Rows) Publish() {
 			families[i] = g.family(t.Key)
 			warm.Object(families[i])
 			warm.Object(g.bucket(t.hash))
+			g.warmFilter(t.hash)
 		}
 		for _, number := range numbers {
-			warm.Object(g.bucket(r.touched[number-1].hash).Load())
+			g.warmRow(r.touched[number-1].hash)
 		}
 		for i, number := range numbers {
 			r.publish(g, &r.touched[number-1], families[i])
@@ -235,6 +238,8 @@ func (r *Rows) publish(g *Generation, t *touch, relatives *family) {
 		written.first = version{r.epoch, nil, t.After}
 		written.inFamily = relatives.youngest.Load()
 		written.inBucket = g.bucket(t.hash).Load()
+		word, bits := g.filterBits(t.hash)
+		word.Or(bits)
 		relatives.youngest.Store(written)
 		g.bucket(t.hash).Store(written)
 		g.rows++
@@ -275,7 +280,30 @@ func (g *Generation) family(key []byte) *family {
 	return &g.families[HashOf(field.OwnerOf(key))&Hash(len(g.families)-1)]
 }
 
+func (g *Generation) filterBits(hash Hash) (word *atomic.Uint64, bits uint64) {
+	return &g.filter[hash&Hash(len(g.filter)-1)], 1<<(hash>>58) | 1<<(hash>>52%64) | 1<<(hash>>46%64)
+}
+
+func (g *Generation) mayHave(hash Hash) bool {
+	word, bits := g.filterBits(hash)
+	return word.Load()&bits == bits
+}
+
+func (g *Generation) warmFilter(hash Hash) {
+	word, _ := g.filterBits(hash)
+	warm.Object(word)
+}
+
+func (g *Generation) warmRow(hash Hash) {
+	if g.mayHave(hash) {
+		warm.Object(g.bucket(hash).Load())
+	}
+}
+
 func (g *Generation) find(key []byte, hash Hash) *row {
+	if !g.mayHave(hash) {
+		return nil
+	}
 	r := g.bucket(hash).Load()
 	for r != nil && (r.hash != hash || !bytes.Equal(r.key, key)) {
 		r = r.inBucket

@@ -33,11 +33,22 @@ func (s Stack) Get(key []byte, hash Hash, epoch live.Epoch) (value []byte, known
 	return nil, false
 }
 
+// WarmFilters must come well before WarmBuckets, if that is not to wait.
+func (s Stack) WarmFilters(hashes []Hash) {
+	for _, g := range s {
+		for _, hash := range hashes {
+			g.warmFilter(hash)
+		}
+	}
+}
+
 // WarmBuckets must come well before WarmRows, if that is not to wait.
 func (s Stack) WarmBuckets(hashes []Hash) {
 	for _, g := range s {
 		for _, hash := range hashes {
-			warm.Object(g.bucket(hash))
+			if g.mayHave(hash) {
+				warm.Object(g.bucket(hash))
+			}
 		}
 	}
 }
@@ -46,7 +57,7 @@ func (s Stack) WarmBuckets(hashes []Hash) {
 func (s Stack) WarmRows(hashes []Hash) {
 	for _, g := range s {
 		for _, hash := range hashes {
-			warm.Object(g.bucket(hash).Load())
+			g.warmRow(hash)
 		}
 	}
 }

@@ -26,8 +26,10 @@ type atlas struct {
 	sheets []atomic.Pointer[sheet]
 	fading atomic.Uint64
 
-	disturbed     [1 << 16]atomic.Uint64
-	lastDisturbed atomic.Uint64
+	// roughlyDisturbed has the latest epoch of every so many slots, and is small enough to stay in the processor's caches.
+	roughlyDisturbed [roughSlots]atomic.Uint64
+	disturbed        [1 << 16]atomic.Uint64
+	lastDisturbed    atomic.Uint64
 
 	// expected has, by the hash of a place, a directory that a planned Rename will move there, mixed with that hash.
 	// It lets plans follow paths that do not exist yet, and affects only what they fetch.
@@ -56,6 +58,7 @@ type sheet struct {
 }
 
 const (
+	roughSlots = 256
 	tagBits    = 12
 	tagMask    = 1<<tagBits - 1
 	sheetBytes = 64 << 10
@@ -97,11 +100,19 @@ func (e entry) name() []byte     { return e[nameAt:][:e[nameBytesAt]] }
 func (e entry) place() place     { return place{e.parent(), string(e.name())} }
 func (e entry) node() []byte     { return e[nameAt+len(e.name()):][:little.Uint16(e[nodeBytesAt:])] }
 
-func (e entry) traits() traits {
-	if len(e.node()) > 0 {
-		return traitsOf(e.node())
+// wasAt reports whether an entry, which may be nil, is known to be that of a place at an epoch.
+func (e entry) wasAt(at place, epoch live.Epoch) bool {
+	return e != nil && e.parent() == at.parent && e.asOf() <= epoch && string(e.name()) == at.name
+}
+
+// fill takes traits that are zero.
+func (e entry) fill(own *traits) {
+	if little.Uint16(e[nodeBytesAt:]) > 0 {
+		*own = traitsOf(e.node())
+		return
 	}
-	return traits{inode: e.inode(), ownership: ownership{uint32(little.Uint16(e[modeAt:])), little.Uint32(e[uidAt:]), little.Uint32(e[gidAt:])}}
+	own.inode = e.inode()
+	own.ownership = ownership{uint32(little.Uint16(e[modeAt:])), little.Uint32(e[uidAt:]), little.Uint32(e[gidAt:])}
 }
 
 func (a *atlas) numberHash(inode uint64) uint64 {
@@ -146,7 +157,7 @@ func (a *atlas) sheetOf(position uint64) *atomic.Pointer[sheet] {
 // at returns nil unless the atlas knows which directory was at a place at an epoch.
 func (a *atlas) at(at place, epoch live.Epoch) (e entry, fades bool) {
 	e, fades = a.candidate(a.placeHash(at))
-	if e == nil || e.parent() != at.parent || string(e.name()) != at.name || e.asOf() > epoch {
+	if !e.wasAt(at, epoch) {
 		return nil, false
 	}
 	return e, fades
@@ -232,6 +243,7 @@ func (a *atlas) disturb(inode uint64, at place, epoch live.Epoch) {
 	a.linking.Lock()
 	defer a.linking.Unlock()
 	a.disturbed[a.slotOf(inode)].Store(uint64(epoch))
+	a.roughlyDisturbed[a.slotOf(inode)%roughSlots].Store(uint64(epoch))
 	a.lastDisturbed.Store(uint64(epoch))
 	a.unlink(a.placeHash(at))
 	a.unlink(a.numberHash(inode))
@@ -245,7 +257,9 @@ func (a *atlas) holds(d *directory, epoch live.Epoch) bool {
 	if a.lastDisturbed.Load() <= uint64(d.asOf) {
 		return true
 	}
-	return !slices.ContainsFunc(d.marks, func(s slot) bool { return a.disturbed[s].Load() > uint64(d.asOf) })
+	return !slices.ContainsFunc(d.marks, func(s slot) bool {
+		return a.roughlyDisturbed[s%roughSlots].Load() > uint64(d.asOf) && a.disturbed[s].Load() > uint64(d.asOf)
+	})
 }
 
 // expectedAt returns a number that is no directory's, almost surely, if the cell was last written for another place.

@@ -207,13 +207,15 @@ func (p *plan) complete(calls []meta.Call, leastPasses int) {
 	defer p.engine.putBack(r)
 	r.planning = true
 	r.rules = p.rules
+	isFresh := len(p.unfinished) >= len(calls)
 	lacking := false
 	for pass := 1; (pass <= leastPasses || lacking) && p.query.Err == nil; pass++ {
 		lacks := p.query.Lacks
 		p.query.Deferring = pass < mostPasses
 		p.unfinished = slices.DeleteFunc(p.unfinished, func(i int) bool {
-			if pass == 1 && i%warmAtOnce == 0 {
-				r.ahead.over(&r.request, calls[i:min(i+warmAtOnce, len(calls))])
+			if isFresh && pass == 1 && i%warmAtOnce == 0 {
+				end := min(i+warmAtOnce, len(calls))
+				r.ahead.over(&r.request, calls[i:end], p.calls[i:end])
 			}
 			return p.try(&r.request, calls, i)
 		})

@@ -144,6 +144,8 @@ func hasComponents(path string, atLeast int) bool {
 	return atLeast == 0
 }
 
+func trimSlashes(path string) string { return strings.Trim(path, "/") }
+
 // cutComponent takes a path that does not begin with a slash, and leaves another.
 func cutComponent(path string) (name, rest string) {
 	end := strings.IndexByte(path, '/')
@@ -265,7 +267,7 @@ func (s *search) skip(path string, planned trail) (rest string) {
 
 // follow resolves or locates a path. planned is the longest trail that a plan has found for it.
 func (s *search) follow(at uint64, hint place, locating bool, planned *trail) meta.Code {
-	path := strings.Trim(s.given, "/")
+	path := trimSlashes(s.given)
 	if locating && path == "" {
 		return meta.Invalid
 	}
@@ -395,7 +397,7 @@ func (s *search) expand(target, rest string) (string, meta.Code) {
 	for strings.HasPrefix(target, "/") && s.in.up != nil {
 		s.in = s.in.up
 	}
-	return strings.Trim(strings.TrimRight(target, "/")+"/"+rest, "/"), meta.OK
+	return trimSlashes(strings.TrimRight(target, "/") + "/" + rest), meta.OK
 }
 
 func (s *search) byHandle() meta.Code {

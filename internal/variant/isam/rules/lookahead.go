@@ -1,7 +1,7 @@
 package rules
 
 import (
-	"strings"
+	"slices"
 
 	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/recent"
@@ -10,85 +10,162 @@ import (
 	"ledgerline/meta"
 )
 
-// lookahead does for a plan what warm.go does for the worker. It guesses that each path leads through directories of the atlas to a file.
+// lookahead goes before a plan, some dozens of calls at a time. It follows their paths through the atlas side by side, so
+// that they wait for memory together, and leaves each call its trails. Then it warms the rows at which they probably end.
 type lookahead struct {
-	stored  store.Warmer
-	guesses []guess
-	text    field.Writer
-	keys    [][]byte
-	hashes  []recent.Hash
+	walks []walk
+	// going has the walks that have not stopped.
+	going []*walk
+
+	text   field.Writer
+	keys   [][]byte
+	hashes []recent.Hash
+	stored store.Warmer
 }
 
-// guess is a path on its way to a table's row. hash is that of the place of its next directory.
-type guess struct {
-	table byte
-	rest  string
-	hash  uint64
-	// entry is that directory's, probably, and has about entryBytes.
-	entry      entry
-	entryBytes int
+// walk is a path on its way through the atlas. It stops before its last name, or before one that the atlas lacks.
+type walk struct {
+	call  *meta.Call
+	path  string
+	trail *trail
+	from  *directory
+	// passed has the directories so far.
+	passed []passage
+
+	// next is where it stands, and rest follows that name.
+	next place
+	rest string
+	hash uint64
+	// candidate may be the entry of next.
+	candidate entry
+	fades     bool
+}
+
+type passage struct {
+	name  string
+	entry entry
+}
+
+func (a *lookahead) over(r *request, calls []meta.Call, known []foresight) {
+	r.noted = span{}
+	for i := range calls {
+		warm.String(calls[i].Path)
+		warm.String(calls[i].ToPath)
+	}
+	a.walks = slices.Grow(a.walks[:0], 2*len(calls))
+	for i := range calls {
+		call := &calls[i]
+		a.begin(r, call, call.At, call.Path, &known[i].trails[0])
+		a.begin(r, call, call.ToAt, call.ToPath, &known[i].trails[1])
+	}
+	// A path may have far more components than its request may take steps.
+	for steps := 0; len(a.going) > 0 && steps < meta.LightSteps; steps++ {
+		a.descend(r)
+	}
+	a.going = a.going[:0]
+	for i := range a.walks {
+		a.conclude(r, &a.walks[i])
+	}
+	a.warmRows(r)
+	// What is missing from one of the two tables of entries is looked for in the other.
+	for _, key := range a.keys {
+		key[0] ^= field.Directories ^ field.Entries
+	}
+	a.warmRows(r)
+	a.keys = a.keys[:0]
+	a.text = a.text[:0]
 }
 
 // begin takes a path as a request has it.
-func (a *lookahead) begin(r *request, table byte, at uint64, path string) {
-	if path != "" {
-		a.step(r, table, max(at, meta.Root), strings.Trim(path, "/"))
-	}
-}
-
-// step adds the guess at a path's next directory, or else the key of its row.
-func (a *lookahead) step(r *request, table byte, parent uint64, path string) {
-	name, rest := cutComponent(path)
-	if rest != "" {
-		hash := r.atlas.placeHash(place{parent, name})
-		warm.Object(r.atlas.bucket(hash))
-		a.guesses = append(a.guesses, guess{table: table, rest: rest, hash: hash, entryBytes: nameAt + len(name)})
+func (a *lookahead) begin(r *request, call *meta.Call, at uint64, path string, into *trail) {
+	path = trimSlashes(path)
+	if path == "" {
 		return
 	}
-	from := len(a.text)
-	a.text.Byte(table)
-	a.text.Be64(parent)
-	a.text.Rest(name)
-	a.keys = append(a.keys, a.text[from:])
-	a.hashes = append(a.hashes, recent.HashOf(a.text[from:]))
+	from, _ := r.directoryByNumber(max(at, meta.Root))
+	if from == nil {
+		return
+	}
+	a.walks = a.walks[:len(a.walks)+1]
+	w := &a.walks[len(a.walks)-1]
+	*w = walk{call: call, path: path, trail: into, from: from, passed: w.passed[:0], rest: path}
+	a.enter(r, w, from.inode)
 }
 
-func (a *lookahead) over(r *request, calls []meta.Call) {
-	for i := range calls {
-		table := likelyTables(&calls[i])[0]
-		a.begin(r, table, calls[i].At, calls[i].Path)
-		a.begin(r, table, calls[i].ToAt, calls[i].ToPath)
+// enter has a walk stand before the next name in a directory.
+func (a *lookahead) enter(r *request, w *walk, parent uint64) {
+	w.next.parent = parent
+	w.next.name, w.rest = cutComponent(w.rest)
+	if w.rest != "" {
+		w.hash = r.atlas.placeHash(w.next)
+		warm.Object(r.atlas.bucket(w.hash))
+		a.going = append(a.going, w)
 	}
-	// A path may have far more components than its request may take steps.
-	for steps := 0; len(a.guesses) > 0 && steps < meta.LightSteps; steps++ {
-		a.descend(r)
+}
+
+// descend takes all the walks one directory further.
+func (a *lookahead) descend(r *request) {
+	going := a.going
+	for _, w := range going {
+		w.candidate, w.fades = r.atlas.candidate(w.hash)
+		warm.Slice(w.candidate[:min(nameAt+len(w.next.name), len(w.candidate))])
 	}
-	r.recent.WarmBuckets(a.hashes)
-	r.recent.WarmRows(a.hashes)
+	a.going = going[:0]
+	for _, w := range going {
+		if !w.candidate.wasAt(w.next, r.epoch) {
+			continue
+		}
+		if w.fades {
+			r.knownAt(w.next)
+		}
+		w.passed = append(w.passed, passage{w.next.name, w.candidate})
+		a.enter(r, w, w.candidate.inode())
+	}
+}
+
+// conclude makes a walk's trail, and lists the rows that its call will want first.
+func (a *lookahead) conclude(r *request, w *walk) {
+	in := w.from
+	for _, p := range w.passed {
+		in = r.extendBy(in, p.name, p.entry)
+	}
+	if in != w.from {
+		*w.trail = trail{len(trimSlashes(w.path[:len(w.path)-len(w.rest)])) - len(w.next.name), in}
+	}
+	if w.rest != "" {
+		a.expect(field.Directories, w.next)
+		return
+	}
+	a.expect(likelyTables(w.call)[0], w.next)
+	if changesEntries[w.call.Op] {
+		a.expect(field.Directories, in.place())
+	}
+}
+
+var changesEntries = [meta.LastOp + 1]bool{
+	meta.OpCreate: true, meta.OpMkdir: true, meta.OpMknod: true, meta.OpSymlink: true,
+	meta.OpLink: true, meta.OpUnlink: true, meta.OpRmdir: true, meta.OpRename: true,
+}
+
+func (a *lookahead) expect(table byte, at place) {
+	from := len(a.text)
+	a.text.Byte(table)
+	a.text.Be64(at.parent)
+	a.text.Rest(at.name)
+	a.keys = append(a.keys, a.text[from:])
+}
+
+// warmRows leaves in keys those that are probably missing.
+func (a *lookahead) warmRows(r *request) {
+	a.hashes = a.hashes[:0]
+	for _, key := range a.keys {
+		a.hashes = append(a.hashes, recent.HashOf(key))
+	}
+	r.recent.WarmFilters(a.hashes)
 	for _, key := range a.keys {
 		a.stored.Add(r.query, key)
 	}
-	a.stored.Run(r.query, a.keys[:0])
-
-	clear(a.guesses[:cap(a.guesses)])
-	a.guesses = a.guesses[:0]
-	a.text = a.text[:0]
-	a.keys = a.keys[:0]
-	a.hashes = a.hashes[:0]
-}
-
-// descend takes all the paths one directory further.
-func (a *lookahead) descend(r *request) {
-	guesses := a.guesses
-	for i := range guesses {
-		g := &guesses[i]
-		g.entry, _ = r.atlas.candidate(g.hash)
-		warm.Slice(g.entry[:min(g.entryBytes, len(g.entry))])
-	}
-	a.guesses = guesses[:0]
-	for i := range guesses {
-		if g := &guesses[i]; g.entry != nil {
-			a.step(r, g.table, g.entry.inode(), g.rest)
-		}
-	}
+	r.recent.WarmBuckets(a.hashes)
+	a.keys = a.stored.Run(r.query, a.keys[:0])
+	r.recent.WarmRows(a.hashes)
 }

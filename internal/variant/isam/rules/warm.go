@@ -47,6 +47,7 @@ func (r *request) warmWrites(writes []meta.Call, known []foresight, number uint6
 		leases[i] = r.warmBeyondCells(&writes[i], &known[i], number+uint64(i))
 	}
 	for i := range writes {
+		r.sincePlan.WarmRows(r.notes.hashes[known[i].noted.from:known[i].noted.to])
 		r.live.WarmLeasePairs(&leases[i])
 	}
 }
@@ -66,7 +67,7 @@ func (r *request) warmCells(call *meta.Call, known *foresight, number uint64) {
 		}
 	}
 	warm.String(call.Value)
-	r.sincePlan.WarmBuckets(r.notes.hashes[known.noted.from:known.noted.to])
+	r.sincePlan.WarmFilters(r.notes.hashes[known.noted.from:known.noted.to])
 	for _, noted := range r.notes.answers[known.noted.from:known.noted.to] {
 		warm.Slice(noted.key)
 		warm.Slice(noted.value)
@@ -98,7 +99,7 @@ func (r *request) likelyHandle(call *meta.Call, number uint64) live.HandleKey {
 
 // warmBeyondCells returns about the lease that the write will make or delete, if any.
 func (r *request) warmBeyondCells(call *meta.Call, known *foresight, number uint64) (lease live.Lease) {
-	r.sincePlan.WarmRows(r.notes.hashes[known.noted.from:known.noted.to])
+	r.sincePlan.WarmBuckets(r.notes.hashes[known.noted.from:known.noted.to])
 	if touchesHandle(call) {
 		r.live.HandlesBySession.WarmPairs(call.Session)
 	}

@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/live"
@@ -67,13 +68,15 @@ func traitsOf(value []byte) traits {
 
 // describe makes the way into a directory. It keeps name.
 func describe(up *directory, name string, own traits) *directory {
-	d := new(directory)
-	d.describe(up, name, own)
+	d := &directory{traits: own}
+	d.hang(up, name)
 	return d
 }
 
-func (d *directory) describe(up *directory, name string, own traits) {
-	d.up, d.name, d.traits = up, name, own
+// hang completes a way that has only its own traits.
+func (d *directory) hang(up *directory, name string) {
+	own := &d.traits
+	d.up, d.name = up, name
 	d.vault, d.held, d.holdNumber = own.ownVault, own.hasHold, own.ownHoldNumber
 	if up != nil {
 		d.depth = up.depth + 1
@@ -122,19 +125,44 @@ type trail struct {
 
 // ways is those that a plan has found. Their memory is reused once it is released, and their names may be its calls'.
 type ways struct {
-	directories []directory
-	marks       []slot
-	// byNumber has those that were asked for by number.
+	// shelves have so many directories in use.
+	shelves []*[shelfDirectories]directory
+	used    int
+	marks   []slot
+	// root and byNumber have those that were asked for by number.
+	root     *directory
 	byNumber map[uint64]*directory
 }
 
-// add leaves a full array to the ways that point into it.
+const shelfDirectories = 64
+
+// spareShelves are shared by all plans, so that those in use are few and in the processor's caches.
+var spareShelves = sync.Pool{New: func() any { return new([shelfDirectories]directory) }}
+
+// add returns a zero directory.
 func (w *ways) add() *directory {
-	if len(w.directories) == cap(w.directories) {
-		w.directories = make([]directory, 0, min(2*len(w.directories)+64, 2048))
+	if w.used == len(w.shelves)*shelfDirectories {
+		w.shelves = append(w.shelves, spareShelves.Get().(*[shelfDirectories]directory))
 	}
-	w.directories = w.directories[:len(w.directories)+1]
-	return &w.directories[len(w.directories)-1]
+	d := &w.shelves[w.used/shelfDirectories][w.used%shelfDirectories]
+	w.used++
+	*d = directory{}
+	return d
+}
+
+func (w *ways) numbered(inode uint64) *directory {
+	if inode == meta.Root {
+		return w.root
+	}
+	return w.byNumber[inode]
+}
+
+func (w *ways) keep(inode uint64, d *directory) {
+	if inode == meta.Root {
+		w.root = d
+	} else {
+		w.byNumber[inode] = d
+	}
 }
 
 // mark returns the slots of a way and one more. They are copied only if others have been added since.
@@ -147,9 +175,12 @@ func (w *ways) mark(above []slot, own slot) []slot {
 }
 
 func (w *ways) reset() {
-	clear(w.directories)
+	for _, shelf := range w.shelves {
+		spareShelves.Put(shelf)
+	}
+	clear(w.shelves)
 	clear(w.byNumber)
-	*w = ways{w.directories[:0], w.marks[:0], w.byNumber}
+	*w = ways{shelves: w.shelves[:0], marks: w.marks[:0], byNumber: w.byNumber}
 }
 
 // expectMove also passes on a directory that is itself only expected at the source.
@@ -167,19 +198,50 @@ func expectMove(r *request) {
 	}
 }
 
-// extend makes the way into a directory. A plan's can be checked later, by the atlas.
+// extend makes the way into a directory.
 func (r *request) extend(up *directory, name string, own traits) *directory {
-	if !r.planning {
-		return describe(up, name, own)
+	d := r.newDirectory()
+	d.traits = own
+	return r.hang(d, up, name)
+}
+
+// extendBy is extend for a directory of the atlas.
+func (r *request) extendBy(up *directory, name string, known entry) *directory {
+	d := r.newDirectory()
+	known.fill(&d.traits)
+	return r.hang(d, up, name)
+}
+
+func (r *request) newDirectory() *directory {
+	if r.planning {
+		return r.ways.add()
 	}
-	d := r.ways.add()
-	d.describe(up, name, own)
+	return new(directory)
+}
+
+// hang also lets a plan's way be checked later, by the atlas.
+func (r *request) hang(d, up *directory, name string) *directory {
+	d.hang(up, name)
+	if !r.planning {
+		return d
+	}
 	d.asOf = r.epoch
 	if up != nil {
 		d.marks = up.marks
 	}
-	d.marks = r.ways.mark(d.marks, r.atlas.slotOf(own.inode))
+	d.marks = r.ways.mark(d.marks, r.atlas.slotOf(d.inode))
 	return d
+}
+
+// knownAt returns the atlas's entry, or nil. A plan renews one that would soon go.
+func (r *request) knownAt(at place) entry {
+	known, fades := r.atlas.at(at, r.epoch)
+	if fades && r.planning {
+		var own traits
+		known.fill(&own)
+		r.atlas.add(at, own, known.node(), r.epoch)
+	}
+	return known
 }
 
 // subdirectory returns nil if there is none of that name. The root is the nameless subdirectory of nil.
@@ -188,12 +250,9 @@ func (r *request) subdirectory(up *directory, name string) *directory {
 	if up != nil {
 		at.parent = up.inode
 	}
-	known, fades := r.atlas.at(at, r.epoch)
-	if fades && r.planning {
-		r.atlas.add(at, known.traits(), known.node(), r.epoch)
-	}
+	known := r.knownAt(at)
 	if known != nil {
-		return r.extend(up, name, known.traits())
+		return r.extendBy(up, name, known)
 	}
 	value := r.get(r.key(field.Directories, at.parent, name))
 	if value == nil {
@@ -218,7 +277,7 @@ func (r *request) placeOf(inode uint64) (place, entry) {
 
 // plannedWay returns nil unless the plan has found a directory by its number, and its way still holds.
 func (r *request) plannedWay(inode uint64) *directory {
-	d := r.ways.byNumber[inode]
+	d := r.ways.numbered(inode)
 	if d == nil || !r.atlas.holds(d, r.epoch) {
 		return nil
 	}
@@ -233,7 +292,7 @@ func (r *request) directoryByNumber(inode uint64) (d *directory, tooDeep bool) {
 	}
 	d, tooDeep = r.climbFrom(inode, meta.MaxSteps)
 	if d != nil && r.planning {
-		r.ways.byNumber[inode] = d
+		r.ways.keep(inode, d)
 	}
 	return d, tooDeep
 }
@@ -251,7 +310,7 @@ func (r *request) climbFrom(inode uint64, mostSteps int) (d *directory, tooDeep 
 	case up == nil:
 		return nil, tooDeep
 	case known != nil:
-		return r.extend(up, at.name, known.traits()), false
+		return r.extendBy(up, at.name, known), false
 	}
 	return r.subdirectory(up, at.name), false
 }
