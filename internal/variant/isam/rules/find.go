@@ -76,7 +76,9 @@ func (r *request) readEntry(f *found, in *directory, name string) bool {
 	f.way = in
 	at := place{in.inode, name}
 	tables := likelyTables(r.call)
-	return r.readAt(f, tables[0], at) || r.readAt(f, tables[1], at)
+	lacks := r.query.Lacks
+	// A page that is lacking nearly always has the row, and the call will be tried again.
+	return r.readAt(f, tables[0], at) || r.query.Lacks == lacks && r.readAt(f, tables[1], at)
 }
 
 // likelyTables returns the two tables of entries, beginning with the one in which a call's path probably ends.
@@ -348,7 +350,11 @@ func (s *search) ascend() meta.Code {
 // descend steps to an entry, and returns what is then left of the path. If the entry is the result, in becomes nil.
 func (s *search) descend(name, rest string) (string, meta.Code) {
 	if rest != "" {
+		lacks := s.query.Lacks
 		next := s.subdirectory(s.in, name)
+		if s.query.Lacks != lacks {
+			return "", meta.NotFound
+		}
 		if next != nil {
 			s.in = next
 			return rest, meta.OK

@@ -14,8 +14,8 @@ import (
 // that they wait for memory together, and leaves each call its trails. Then it warms the rows at which they probably end.
 type lookahead struct {
 	walks []walk
-	// going has the walks that have not stopped.
-	going []*walk
+	// These have the walks that are not yet at their last names. The atlas lacks the next directory of one that has stopped.
+	going, stopped []*walk
 
 	text   field.Writer
 	keys   [][]byte
@@ -23,14 +23,18 @@ type lookahead struct {
 	stored store.Warmer
 }
 
-// walk is a path on its way through the atlas. It stops before its last name, or before one that the atlas lacks.
+// mostDetours is how many directories of one path may be looked up in the tables. The plan itself goes on from there.
+const mostDetours = 4
+
+// walk is a path on its way to the directory of its last name.
 type walk struct {
 	call  *meta.Call
 	path  string
 	trail *trail
-	from  *directory
-	// passed has the directories so far.
+	// in is the way so far, but for the directories in passed.
+	in     *directory
 	passed []passage
+	steps  int
 
 	// next is where it stands, and rest follows that name.
 	next place
@@ -58,13 +62,14 @@ func (a *lookahead) over(r *request, calls []meta.Call, known []foresight) {
 		a.begin(r, call, call.At, call.Path, &known[i].trails[0])
 		a.begin(r, call, call.ToAt, call.ToPath, &known[i].trails[1])
 	}
-	// A path may have far more components than its request may take steps.
-	for steps := 0; len(a.going) > 0 && steps < meta.LightSteps; steps++ {
-		a.descend(r)
+	a.followAtlas(r)
+	for detours := 0; len(a.stopped) > 0 && detours < mostDetours; detours++ {
+		a.askTables(r)
+		a.followAtlas(r)
 	}
-	a.going = a.going[:0]
+	a.stopped = a.stopped[:0]
 	for i := range a.walks {
-		a.conclude(r, &a.walks[i])
+		a.conclude(&a.walks[i])
 	}
 	a.warmRows(r)
 	// What is missing from one of the two tables of entries is looked for in the other.
@@ -88,7 +93,7 @@ func (a *lookahead) begin(r *request, call *meta.Call, at uint64, path string, i
 	}
 	a.walks = a.walks[:len(a.walks)+1]
 	w := &a.walks[len(a.walks)-1]
-	*w = walk{call: call, path: path, trail: into, from: from, passed: w.passed[:0], rest: path}
+	*w = walk{call: call, path: path, trail: into, in: from, passed: w.passed[:0], rest: path}
 	a.enter(r, w, from.inode)
 }
 
@@ -96,11 +101,44 @@ func (a *lookahead) begin(r *request, call *meta.Call, at uint64, path string, i
 func (a *lookahead) enter(r *request, w *walk, parent uint64) {
 	w.next.parent = parent
 	w.next.name, w.rest = cutComponent(w.rest)
-	if w.rest != "" {
+	w.steps++
+	// A path may have far more components than its request may take steps.
+	if w.rest != "" && w.steps <= meta.LightSteps {
 		w.hash = r.atlas.placeHash(w.next)
 		warm.Object(r.atlas.bucket(w.hash))
 		a.going = append(a.going, w)
 	}
+}
+
+func (a *lookahead) followAtlas(r *request) {
+	for len(a.going) > 0 {
+		a.descend(r)
+	}
+	// Each way is made in one piece, so that its marks lie together.
+	for i := range a.walks {
+		w := &a.walks[i]
+		for _, p := range w.passed {
+			w.in = r.extendBy(w.in, p.name, p.entry)
+		}
+		w.passed = w.passed[:0]
+	}
+}
+
+// askTables takes the walks that have stopped one directory further, if they can go there without the disk.
+func (a *lookahead) askTables(r *request) {
+	for _, w := range a.stopped {
+		a.expect(field.Directories, w.next)
+	}
+	a.warmRows(r)
+	a.keys = a.keys[:0]
+	for _, w := range a.stopped {
+		next := r.subdirectory(w.in, w.next.name)
+		if next != nil {
+			w.in = next
+			a.enter(r, w, next.inode)
+		}
+	}
+	a.stopped = a.stopped[:0]
 }
 
 // descend takes all the walks one directory further.
@@ -113,6 +151,7 @@ func (a *lookahead) descend(r *request) {
 	a.going = going[:0]
 	for _, w := range going {
 		if !w.candidate.wasAt(w.next, r.epoch) {
+			a.stopped = append(a.stopped, w)
 			continue
 		}
 		if w.fades {
@@ -124,21 +163,16 @@ func (a *lookahead) descend(r *request) {
 }
 
 // conclude makes a walk's trail, and lists the rows that its call will want first.
-func (a *lookahead) conclude(r *request, w *walk) {
-	in := w.from
-	for _, p := range w.passed {
-		in = r.extendBy(in, p.name, p.entry)
-	}
-	if in != w.from {
-		*w.trail = trail{len(trimSlashes(w.path[:len(w.path)-len(w.rest)])) - len(w.next.name), in}
+func (a *lookahead) conclude(w *walk) {
+	if w.steps > 1 {
+		*w.trail = trail{len(trimSlashes(w.path[:len(w.path)-len(w.rest)])) - len(w.next.name), w.in}
 	}
 	if w.rest != "" {
-		a.expect(field.Directories, w.next)
 		return
 	}
 	a.expect(likelyTables(w.call)[0], w.next)
 	if changesEntries[w.call.Op] {
-		a.expect(field.Directories, in.place())
+		a.expect(field.Directories, w.in.place())
 	}
 }
 
