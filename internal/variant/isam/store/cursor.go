@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+
+	"ledgerline/internal/variant/isam/warm"
 )
 
 // pager gives a cursor the bodies of pages.
@@ -25,19 +27,22 @@ type Cursor struct {
 	// stalled says that the pager refused a page, which ends the visit.
 	stalled bool
 
-	// lanes are the section's pending rows, its overflow and its primary area.
-	lanes    [3]lane
+	// lanes are the two orders of the section's pending rows, its overflow and its primary area.
+	lanes [4]lane
+	// leader, unless nil, is the lane of the present row. Its rows below rival are the cursor's next, and all are if that is nil.
+	leader   *lane
+	rival    []byte
 	unpacked []byte
 }
 
 // lane is a position in one of the parts of a section.
 type lane struct {
 	key, value []byte
-	// atRow says that key and value are a row, as its page has it, and passed that the cursor has dealt with it.
-	atRow, passed bool
+	// atRow says that key and value are a row, as its page has it.
+	atRow bool
 
-	// rank is that of the next pending row. Those below warmed have been asked for.
-	rank, warmed int
+	// offsets are those of the pending rows that are left.
+	offsets []uint32
 
 	area           *area
 	next, lastPage int
@@ -62,17 +67,20 @@ func (c *Cursor) Stalled() bool { return c.stalled }
 // Close lets go of the layout, which would keep all its rows and outlines in memory. The cursor may be opened again.
 func (c *Cursor) Close() {
 	if c.pager != nil {
-		*c = Cursor{lanes: [3]lane{1: {key: c.lanes[1].key}, 2: {key: c.lanes[2].key}}, unpacked: c.unpacked}
+		*c = Cursor{lanes: [4]lane{2: {key: c.lanes[2].key}, 3: {key: c.lanes[3].key}}, unpacked: c.unpacked}
 	}
 }
 
 func (c *Cursor) enter(start []byte) {
 	s := &c.sections[0]
-	c.lanes[0].rank, _ = s.pending.rank(start)
-	c.lanes[0].warmed = 0
-	c.step(0)
-	c.seek(1, s.overflow, start)
-	c.seek(2, s.primary, start)
+	c.leader = nil
+	for i, o := range s.pending.orders() {
+		c.lanes[i].offsets = s.pending.between(o, start, c.end)
+	}
+	c.seek(&c.lanes[2], s.overflow, start)
+	c.seek(&c.lanes[3], s.primary, start)
+	c.step(&c.lanes[0])
+	c.step(&c.lanes[1])
 }
 
 // pagesOf returns the pages that can hold a range, and how many blocks of them about so many rows will take.
@@ -93,29 +101,27 @@ func (s *section) shareOf(a *area, rows int) int {
 	return rows
 }
 
-func (c *Cursor) seek(index int, a *area, start []byte) {
-	l := &c.lanes[index]
-	*l = lane{area: a, key: l.key}
+func (c *Cursor) seek(l *lane, a *area, start []byte) {
+	l.area, l.body, l.atRow = a, nil, false
 	if a == nil {
 		return
 	}
 	l.next, l.lastPage, l.aheadBlocks = a.pagesOf(start, c.end, c.sections[0].shareOf(a, c.expectedRows))
-	c.step(index)
+	c.step(l)
 	for l.atRow && bytes.Compare(l.key, start) < 0 {
-		c.step(index)
+		c.step(l)
 	}
 }
 
-func (c *Cursor) step(index int) {
-	l := &c.lanes[index]
-	l.passed = false
-	if index == 0 {
+func (c *Cursor) step(l *lane) {
+	if l.area == nil {
 		c.stepPending(l)
 		return
 	}
 	turns := len(l.body) == 0 && l.next <= l.lastPage
 	if turns {
 		l.body = c.pager.page(l.area, l.next, l.lastPage, l.aheadBlocks)
+		warm.Slice(l.body)
 		l.next++
 		c.stalled = c.stalled || l.body == nil
 	}
@@ -133,21 +139,13 @@ func (c *Cursor) step(index int) {
 }
 
 func (c *Cursor) stepPending(l *lane) {
-	const warmAtOnce = 16
-	rows := &c.sections[0].pending
-	l.atRow = l.rank < len(rows.order)
-	if !l.atRow {
-		return
+	l.atRow = len(l.offsets) > 0
+	if l.atRow {
+		rows := &c.sections[0].pending
+		rows.warmAhead(l.offsets)
+		l.key, l.value = rows.rowAt(l.offsets[0])
+		l.offsets = l.offsets[1:]
 	}
-	// Rows that are neighbours by key are far apart in the log.
-	if l.rank >= l.warmed {
-		l.warmed = min(l.rank+warmAtOnce, len(rows.order))
-		for _, offset := range rows.order[l.rank:l.warmed] {
-			rows.warm(offset)
-		}
-	}
-	l.key, l.value = rows.row(l.rank)
-	l.rank++
 }
 
 func (c *Cursor) valueOf(l *lane) []byte {
@@ -164,52 +162,58 @@ func (c *Cursor) valueOf(l *lane) []byte {
 // Next moves to the next row, and reports whether there is one. It is not called again once there is none.
 func (c *Cursor) Next() bool {
 	for {
-		least := c.passLeast()
-		switch {
+		c.advance()
+		switch l := c.leader; {
 		case c.stalled:
 			return false
-		case least == nil && (len(c.sections) == 1 || c.beyond(c.sections[1].low)):
+		case l == nil && (len(c.sections) == 1 || c.beyond(c.sections[1].low)):
 			return false
-		case least == nil:
+		case l == nil:
 			c.sections = c.sections[1:]
 			c.enter(c.sections[0].low)
-		case c.beyond(least.key):
-			return false
-		case least.value != nil || c.withDeletions:
-			c.Key = least.key
-			c.Value = c.valueOf(least)
+		case l.value != nil || c.withDeletions:
+			c.Key = l.key
+			c.Value = c.valueOf(l)
 			return true
 		}
 	}
 }
 
-// passLeast returns the lane with the section's next row, and passes that row and those that it hides.
-func (c *Cursor) passLeast() (least *lane) {
-	var holders uint
+// advance leaves no leader if the section has no more of the range.
+func (c *Cursor) advance() {
+	if c.leader != nil {
+		c.step(c.leader)
+		if c.isBelowRival(c.leader) {
+			return
+		}
+	}
+	c.elect()
+}
+
+func (c *Cursor) isBelowRival(l *lane) bool {
+	return l.atRow && (c.rival == nil || bytes.Compare(l.key, c.rival) < 0)
+}
+
+// elect finds the leader and its rival, and passes the rows that the leader's hides.
+func (c *Cursor) elect() {
+	c.leader = nil
+	c.rival = c.end
 	for i := range c.lanes {
 		l := &c.lanes[i]
-		if l.passed {
-			c.step(i)
+		if l.atRow && c.leader != nil && bytes.Equal(l.key, c.leader.key) {
+			c.step(l)
 		}
-		if !l.atRow {
-			continue
-		}
-		order := -1
-		if least != nil {
-			order = bytes.Compare(l.key, least.key)
-		}
-		if order < 0 {
-			least = l
-			holders = 0
-		}
-		if order <= 0 {
-			holders |= 1 << i
+		switch {
+		case !c.isBelowRival(l):
+		case c.leader == nil:
+			c.leader = l
+		case bytes.Compare(l.key, c.leader.key) < 0:
+			c.rival = c.leader.key
+			c.leader = l
+		default:
+			c.rival = l.key
 		}
 	}
-	for i := range c.lanes {
-		c.lanes[i].passed = holders&(1<<i) != 0
-	}
-	return least
 }
 
 func (c *Cursor) beyond(key []byte) bool { return c.end != nil && bytes.Compare(key, c.end) >= 0 }

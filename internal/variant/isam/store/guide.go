@@ -58,7 +58,8 @@ func (g *guide) rank(key []byte, keyAt func(int) []byte) (rank int, found bool) 
 	case +1:
 		return len(g.heads), false
 	}
-	return g.breakTie(warm.Rank(g.heads, g.headOf(key)), key, keyAt)
+	const usualTies = 3
+	return g.breakTie(warm.Rank(g.heads, g.headOf(key)), usualTies, key, keyAt)
 }
 
 // search begins one for the first head that is not below a key's. It finds 0 for a key that lacks the stem.
@@ -75,39 +76,43 @@ func (g *guide) ties(rank int, key []byte, most int) (count int) {
 		return 0
 	}
 	head := g.headOf(key)
-	for count < most && rank+count < len(g.heads) && g.heads[rank+count] == head {
+	for count < most && g.hasHead(rank+count, head) {
 		count++
 	}
 	return count
 }
 
-// rankFrom is rank for a key that begins with the stem, is above all before from, and is probably within so many of it.
-func (g *guide) rankFrom(from, within int, key []byte, keyAt func(int) []byte) (rank int, found bool) {
-	head := g.headOf(key)
+func (g *guide) hasHead(rank int, head uint64) bool {
+	return rank < len(g.heads) && g.heads[rank] == head
+}
+
+// skip returns the first position, from one on, whose head is not below the given one. It is probably within so many.
+func (g *guide) skip(from, within int, head uint64) int {
 	// Unlike the steps of a binary search, those of one stride wait for memory together.
 	for stride := 1 << ((bits.Len(uint(within|1)) - 1) / 3 * 3); stride > 0; stride /= 8 {
 		for from+stride <= len(g.heads) && g.heads[from+stride-1] < head {
 			from += stride
 		}
 	}
-	return g.breakTie(from, key, keyAt)
+	return from
 }
 
-// breakTie starts from the first head that is not below the key's.
-func (g *guide) breakTie(from int, key []byte, keyAt func(int) []byte) (rank int, found bool) {
+// breakTie is rank for a key that is above all before from, and whose head is above none from there on. It is probably within so many.
+func (g *guide) breakTie(from, within int, key []byte, keyAt func(int) []byte) (rank int, found bool) {
 	head := g.headOf(key)
-	if from == len(g.heads) || g.heads[from] > head {
-		return from, false
-	}
-	order := bytes.Compare(keyAt(from), key)
-	if order >= 0 {
-		return from, order == 0
-	}
-	rank, found = sort.Find(len(g.heads)-from, func(i int) int {
-		if g.heads[from+i] > head {
+	compare := func(i int) int {
+		if !g.hasHead(from+i, head) {
 			return -1
 		}
 		return bytes.Compare(key, keyAt(from+i))
-	})
+	}
+	order := compare(0)
+	if order <= 0 {
+		return from, order == 0
+	}
+	for from++; compare(within) > 0; within = 2*within + 1 {
+		from += within + 1
+	}
+	rank, found = sort.Find(within+1, compare)
 	return from + rank, found
 }

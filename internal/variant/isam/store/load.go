@@ -127,7 +127,7 @@ func (l *loader) loadCopy(s *section, a *area) error {
 	if l.pages.err != nil {
 		return l.pages.err
 	}
-	s.pending = s.pending.with(l.changes)
+	l.addTo(s, l.changes)
 	a.outline = outline{}
 	return nil
 }

@@ -72,9 +72,12 @@ func appendRow(body []byte, sharing int, suffix, value []byte) []byte {
 }
 
 func splitRow(body []byte) (sharing int, suffix, value, rest []byte) {
-	sharing, at := lengthAt(body, 0)
-	suffixBytes, at := lengthAt(body, at)
-	valueCode, at := lengthAt(body, at)
+	sharing, suffixBytes, valueCode, at := int(body[0]), int(body[1]), int(body[2]), 3
+	if sharing|suffixBytes|valueCode >= 0x80 {
+		sharing, at = lengthAt(body, 0)
+		suffixBytes, at = lengthAt(body, at)
+		valueCode, at = lengthAt(body, at)
+	}
 	suffix = body[at : at+suffixBytes]
 	at += suffixBytes
 	if valueCode == 0 {

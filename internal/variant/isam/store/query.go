@@ -78,11 +78,11 @@ func (q *Query) sectionOf(key []byte) *section { return &q.edition.from(key)[0] 
 // Get returns a row's value, or nil if there is none.
 func (q *Query) Get(key []byte) []byte {
 	s := q.sectionOf(key)
-	value, found := s.pending.find(key)
+	hash := q.tables.secret.hash(key)
+	value, found := s.pending.find(key, hash)
 	if found {
 		return value
 	}
-	hash := q.tables.secret.hash(key)
 	for _, a := range [...]*area{s.overflow, s.primary} {
 		if a == nil || !a.filter.admits(hash) {
 			continue

@@ -33,7 +33,7 @@ func (s *section) isLittered() bool {
 
 func planRewrite(s *section) rewrite {
 	overflowBytes := s.overflow.bytes() + s.pending.rowBytes()
-	overflowRows := s.overflow.rowCount() + len(s.pending.order)
+	overflowRows := s.overflow.rowCount() + s.pending.rowCount()
 	// Reorganising once the spills have cost as much keeps the sum of both near its least.
 	spent := s.spilledBytes+overflowBytes > s.primary.bytes()
 	crowded := overflowBytes > s.primary.bytes()*3/4 || overflowRows > s.primary.rowCount()*3/4

@@ -67,10 +67,10 @@ func (t *Tables) writeCopies(sections layout) (saved []section, replaced []*area
 			s.pending.savedBytes = 0
 		}
 		b.reset(t, &s)
-		for _, offset := range s.pending.order {
-			if int(offset) >= s.pending.savedBytes {
-				b.add(s.pending.rowAt(offset))
-			}
+		offsets := s.pending.beyond(s.pending.savedBytes)
+		for i, offset := range offsets {
+			s.pending.warmAhead(offsets[i:])
+			b.add(s.pending.rowAt(offset))
 		}
 		b.closePage()
 		a := b.cut(areaID(t.nextArea.Add(1)-1), len(b.pages))

@@ -7,7 +7,8 @@ import "ledgerline/internal/variant/isam/warm"
 type Warmer struct {
 	probes []probe
 	visits []visit
-	// searches has one for each probe, and later for each visit.
+	looks  []look
+	// searches has one for each look, and then one for each visit.
 	searches []warm.Search
 }
 
@@ -20,10 +21,19 @@ type probe struct {
 	likely bool
 }
 
+// look is an order of pending rows that a probe will have to search.
+type look struct {
+	*probe
+	order *order
+	// tied has the first few rows that their heads do not tell from the key.
+	tied []uint32
+}
+
 // visit is an area that a probe will have to search.
 type visit struct {
 	*probe
 	area *area
+	page int
 }
 
 // Add takes a key that the query will get. It must stay as it is until Run returns.
@@ -35,9 +45,10 @@ func (w *Warmer) Add(q *Query, key []byte) {
 
 // Run makes the passes and empties the warmer. It appends the keys of the rows that are probably missing.
 func (w *Warmer) Run(q *Query, missing [][]byte) [][]byte {
-	w.searchPending()
+	w.warmFilters()
 	w.askFilters(q.tables.rowCache)
-	w.findPages(q.tables.rowCache)
+	w.searchHeads(q.tables.rowCache)
+	w.warmRows()
 	for i := range w.probes {
 		if !w.probes[i].likely {
 			missing = append(missing, w.probes[i].key)
@@ -45,21 +56,20 @@ func (w *Warmer) Run(q *Query, missing [][]byte) [][]byte {
 	}
 	clear(w.probes)
 	clear(w.visits)
-	*w = Warmer{w.probes[:0], w.visits[:0], w.searches[:0]}
+	clear(w.looks)
+	*w = Warmer{w.probes[:0], w.visits[:0], w.looks[:0], w.searches[:0]}
 	return missing
 }
 
-func (w *Warmer) searchPending() {
+func (w *Warmer) warmFilters() {
 	for i := range w.probes {
 		p := &w.probes[i]
-		w.searches = append(w.searches, p.section.pending.guide.search(p.key))
+		warm.Object(p.section.pending.sieve.word(p.hash))
 		warm.Object(p.section.overflow)
 		warm.Object(p.section.primary)
 	}
-	warm.Finish(w.searches)
 	for i := range w.probes {
 		p := &w.probes[i]
-		warm.Slice(p.tiedRows(w.searches[i].Rank))
 		for _, a := range [...]*area{p.section.overflow, p.section.primary} {
 			if a != nil && len(a.filter) > 0 {
 				line, _ := a.filter.line(p.hash)
@@ -69,26 +79,21 @@ func (w *Warmer) searchPending() {
 	}
 }
 
-// tiedRows returns the offsets of the first few pending rows that their heads do not tell from the key.
-func (p *probe) tiedRows(rank int) []uint32 {
-	const few = 4
-	rows := &p.section.pending
-	return rows.order[rank:][:rows.guide.ties(rank, p.key, few)]
-}
-
 func (w *Warmer) askFilters(rows *cache) {
 	for i := range w.probes {
 		p := &w.probes[i]
-		for _, offset := range p.tiedRows(w.searches[i].Rank) {
-			p.section.pending.warm(offset)
-			p.likely = true
+		p.likely = p.section.pending.mayHave(p.hash)
+		if p.likely {
+			for _, o := range p.section.pending.orders() {
+				w.looks = append(w.looks, look{probe: p, order: o})
+			}
 		}
 		for _, a := range [...]*area{p.section.overflow, p.section.primary} {
 			if a == nil || !a.filter.admits(p.hash) {
 				continue
 			}
 			p.likely = true
-			w.visits = append(w.visits, visit{p, a})
+			w.visits = append(w.visits, visit{probe: p, area: a})
 			if a.resident == nil {
 				rows.warmSet(a.id, p.hash)
 			}
@@ -96,24 +101,42 @@ func (w *Warmer) askFilters(rows *cache) {
 	}
 }
 
-func (w *Warmer) findPages(rows *cache) {
-	w.searches = w.searches[:0]
+func (w *Warmer) searchHeads(rows *cache) {
+	for _, l := range w.looks {
+		w.searches = append(w.searches, l.order.search(l.key))
+	}
 	for _, v := range w.visits {
 		w.searches = append(w.searches, v.area.guide.search(v.key))
 	}
 	warm.Finish(w.searches)
-	for i, v := range w.visits {
-		page := max(w.searches[i].Rank-1, 0)
-		warm.Slice(v.area.marks[page*markBytes:][:2*markBytes])
+	for i := range w.looks {
+		const few = 4
+		l := &w.looks[i]
+		rank := w.searches[i].Rank
+		l.tied = l.order.offsets[rank:][:l.order.ties(rank, l.key, few)]
+		warm.Slice(l.tied)
+	}
+	for i := range w.visits {
+		v := &w.visits[i]
+		v.page = max(w.searches[len(w.looks)+i].Rank-1, 0)
+		warm.Slice(v.area.marks[v.page*markBytes:][:2*markBytes])
 		if v.area.resident == nil {
 			warm.Slice(v.area.extents)
 			rows.warmEntry(v.area.id, v.hash)
 		}
 	}
-	for i, v := range w.visits {
+}
+
+func (w *Warmer) warmRows() {
+	for _, l := range w.looks {
+		for _, offset := range l.tied {
+			l.section.pending.warm(offset)
+		}
+	}
+	for _, v := range w.visits {
+		// The processor follows by itself, once it sees a page being read in order.
 		if v.area.resident != nil {
-			page := max(w.searches[i].Rank-1, 0)
-			warm.Slice(v.area.resident[v.area.firstBlock(page)*blockBytes:][:blockBytes/4])
+			warm.Slice(v.area.resident[v.area.firstBlock(v.page)*blockBytes:][:blockBytes/4])
 		}
 	}
 }
