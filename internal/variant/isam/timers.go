@@ -18,7 +18,7 @@ const (
 // A timer of the index has fired exactly if it is below cursor and not in owed.
 // Each one that has fired is in repeats, among others that have since ended.
 type timers struct {
-	deadlines *live.Index
+	deadlines *live.Calendar
 	cursor    live.Pair
 	// owed has the timers that began behind the cursor, and those that a decision ended before they had fired.
 	owed    live.Index

@@ -17,7 +17,7 @@ const SharedBit = 1 << 63
 // indexes are named after their major and minor numbers. Those that are sets of numbers have the major number 0.
 type indexes struct {
 	// Deadlines has the deadline and the number of each timer.
-	Deadlines        Index
+	Deadlines        Calendar
 	LeasesBySession  Groups
 	HandlesBySession Groups
 	// LeasesByInode leaves locks out.
@@ -197,15 +197,22 @@ func (t *Tables) SessionsOf(name string, revoked bool) iter.Seq[uint64] {
 }
 
 func (t *Tables) timerChanged(number, before uint64, had bool, after uint64, has bool) {
-	t.Deadlines.follow(Pair{before, number}, had, Pair{after, number}, has)
-	if t.OnTimer == nil || had == has && before == after {
+	if had == has && before == after {
 		return
 	}
 	if had {
-		t.OnTimer(Pair{before, number}, false)
+		t.Deadlines.delete(Pair{before, number})
+		t.tellOfTimer(Pair{before, number}, false)
 	}
 	if has {
-		t.OnTimer(Pair{after, number}, true)
+		t.Deadlines.insert(Pair{after, number})
+		t.tellOfTimer(Pair{after, number}, true)
+	}
+}
+
+func (t *Tables) tellOfTimer(timer Pair, started bool) {
+	if t.OnTimer != nil {
+		t.OnTimer(timer, started)
 	}
 }
 

@@ -51,12 +51,13 @@ func (s *shard[K, V]) probe(key K, tag uint32) uint32 {
 }
 
 // warm asks for a key's home cell and the next, where most searches and removals end.
-func (h *hashed[K, V]) warm(key K) {
+func (h *hashed[K, V]) warm(key K) (tag uint32) {
 	s, tag := h.locate(key)
 	if s.used > 0 {
 		home := int(tag) & (len(s.cells) - 1)
 		warm.Slice(s.cells[home:min(home+2, len(s.cells))])
 	}
+	return tag
 }
 
 // get returns the zero value for a key that is absent.

@@ -3,6 +3,8 @@ package live
 import (
 	"iter"
 	"sort"
+
+	"ledgerline/internal/variant/isam/warm"
 )
 
 const (
@@ -57,6 +59,8 @@ func (h *history[K, V]) remember(epoch Epoch, key K, tag uint32, before, after V
 	h.newest++
 	*h.at(h.newest) = image[K, V]{epoch, *chain, key, before, after}
 	*chain = h.newest
+	// The ring is too long to stay in the processor's caches.
+	warm.Object(h.at(h.newest + leastImages/2))
 }
 
 func (h *history[K, V]) resize(images int) {

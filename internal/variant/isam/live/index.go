@@ -3,8 +3,6 @@ package live
 import (
 	"iter"
 	"slices"
-
-	"ledgerline/internal/variant/isam/warm"
 )
 
 // Pair is a row of an index, which is ordered by Major and then by Minor.
@@ -37,33 +35,27 @@ func above(pairs []Pair, p Pair) int {
 	return low
 }
 
-// aboveInChunk is above for pairs that are seldom in the processor's cache. Stepping through them lets it load many lines at once.
-func aboveInChunk(pairs []Pair, p Pair) (n int) {
+// findInChunk returns where a pair is or belongs. Chunks are seldom in the processor's cache, and stepping through one lets it load many lines at once.
+func findInChunk(pairs []Pair, p Pair) (at int, found bool) {
 	const stride = 8
-	for n+stride <= len(pairs) && !p.Less(pairs[n+stride-1]) {
-		n += stride
+	// New numbers are the highest.
+	if len(pairs) == 0 || pairs[len(pairs)-1].Less(p) {
+		return len(pairs), false
 	}
-	for n < len(pairs) && !p.Less(pairs[n]) {
-		n++
+	for at+stride <= len(pairs) && pairs[at+stride-1].Less(p) {
+		at += stride
 	}
-	return n
+	for pairs[at].Less(p) {
+		at++
+	}
+	return at, pairs[at] == p
 }
 
 // locate returns where a pair is or belongs, in an index that is not empty.
 func (x *Index) locate(p Pair) (chunk, at int, found bool) {
 	chunk = above(x.bounds[1:], p)
-	at = aboveInChunk(x.chunks[chunk], p)
-	if at > 0 && x.chunks[chunk][at-1] == p {
-		return chunk, at - 1, true
-	}
-	return chunk, at, false
-}
-
-// Warm asks for the chunk where a pair is or belongs.
-func (x *Index) Warm(p Pair) {
-	if !x.Empty() {
-		warm.Slice(x.chunks[above(x.bounds[1:], p)])
-	}
+	at, found = findInChunk(x.chunks[chunk], p)
+	return chunk, at, found
 }
 
 // Empty reports whether the index has no pairs.

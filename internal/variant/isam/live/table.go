@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/isam/field"
+	"ledgerline/internal/variant/isam/warm"
 )
 
 // Epoch names the state after a round. That in which a machine starts is 0.
@@ -58,7 +59,12 @@ type form[K, V comparable] struct {
 func (t *Table[K, V]) Get(key K) V { return t.rows.get(key) }
 
 // Warm is for the writer. It makes a row quicker to get for a while.
-func (t *Table[K, V]) Warm(key K) { t.rows.warm(key) }
+func (t *Table[K, V]) Warm(key K) {
+	tag := t.rows.warm(key)
+	if t.history.chains != nil {
+		warm.Object(&t.history.chains[tag%historyChains])
+	}
+}
 
 // At returns a row as of an epoch that has not been forgotten.
 func (t *Table[K, V]) At(epoch Epoch, key K) V {

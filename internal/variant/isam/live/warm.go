@@ -3,6 +3,7 @@ package live
 import (
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant/isam/field"
+	"ledgerline/internal/variant/isam/warm"
 )
 
 // WarmAtOnce is how many changes are warmed together: few enough that their lines stay in the processor's caches.
@@ -14,14 +15,16 @@ func (t *Tables) WarmLease(lease *Lease) {
 		t.holders.warm(lease.Session)
 		t.LeasesBySession.WarmBucket(lease.Session)
 		t.LeasesByInode.WarmBucket(lease.Inode)
+		t.Deadlines.WarmBucket(lease.Deadline)
 	}
 }
 
-// WarmLeasePairs asks for the rest, but for the deadline.
+// WarmLeasePairs asks for the rest.
 func (t *Tables) WarmLeasePairs(lease *Lease) {
 	if lease.Exists() {
 		t.LeasesBySession.WarmPairs(lease.Session)
 		t.LeasesByInode.WarmPairs(lease.Inode)
+		t.Deadlines.WarmTimers(lease.Deadline)
 	}
 }
 
@@ -30,26 +33,40 @@ func (t *Tables) warmChanges(changes []record.Change) {
 		t.byLetter[c.Key[0]].warmRecord(c.Key)
 	}
 	var leases [WarmAtOnce]Lease
-	var openedBy [WarmAtOnce]uint64
+	var sessions [WarmAtOnce]uint64
+	var deadlines [WarmAtOnce][2]uint64
 	for i, c := range changes {
 		switch c.Key[0] {
 		case field.Leases:
-			var number uint64
-			number, leases[i] = t.Leases.eitherRow(c)
+			_, leases[i] = t.Leases.eitherRow(c)
 			t.WarmLease(&leases[i])
-			t.Deadlines.Warm(Pair{leases[i].Deadline, number})
 		case field.Handles:
 			key, handle := t.Handles.eitherRow(c)
-			openedBy[i] = key.Session
+			sessions[i] = key.Session
 			t.holders.warm(key.Session)
 			t.HandlesBySession.WarmBucket(key.Session)
 			t.Openers.Warm(handle.Inode)
+		case field.Retries:
+			sessions[i] = t.Retries.keyOf(c.Key).Session
+			t.holders.warm(sessions[i])
+		case field.Sessions:
+			key, session := t.Sessions.eitherRow(c)
+			deadlines[i] = [2]uint64{t.Sessions.Get(key).Deadline, session.Deadline}
+			t.Deadlines.WarmBucket(deadlines[i][0])
+			t.Deadlines.WarmBucket(deadlines[i][1])
 		}
 	}
-	for i := range changes {
-		t.WarmLeasePairs(&leases[i])
-		if openedBy[i] != 0 {
-			t.HandlesBySession.WarmPairs(openedBy[i])
+	for i, c := range changes {
+		switch c.Key[0] {
+		case field.Leases:
+			t.WarmLeasePairs(&leases[i])
+		case field.Handles:
+			t.HandlesBySession.WarmPairs(sessions[i])
+		case field.Retries:
+			warm.Slice(t.Slots(sessions[i]))
+		case field.Sessions:
+			t.Deadlines.WarmTimers(deadlines[i][0])
+			t.Deadlines.WarmTimers(deadlines[i][1])
 		}
 	}
 }

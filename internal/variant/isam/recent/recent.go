@@ -194,6 +194,13 @@ func (r *Rows) findTouch(key []byte, hash Hash) touchNumber {
 	return number
 }
 
+// Warm makes Get and Write quicker for a while.
+func (r *Rows) Warm(hashes []Hash) {
+	for _, hash := range hashes {
+		warm.Object(&r.chains[hash%touchChains])
+	}
+}
+
 // Get returns a row's value, if the present round has written it.
 func (r *Rows) Get(key []byte, hash Hash) (value []byte, known bool) {
 	number := r.findTouch(key, hash)

@@ -42,14 +42,25 @@ func (r *request) warmWrites(writes []meta.Call, known []foresight, number uint6
 	for i := range writes {
 		r.warmCells(&writes[i], &known[i], number+uint64(i))
 	}
-	var leases [warmAtOnce]live.Lease
+	var likely [warmAtOnce]timing
 	for i := range writes {
-		leases[i] = r.warmBeyondCells(&writes[i], &known[i], number+uint64(i))
+		likely[i] = r.warmBeyondCells(&writes[i], &known[i], number+uint64(i))
 	}
 	for i := range writes {
 		r.sincePlan.WarmRows(r.notes.hashes[known[i].noted.from:known[i].noted.to])
-		r.live.WarmLeasePairs(&leases[i])
+		r.live.WarmLeasePairs(&likely[i].lease)
+		for _, deadline := range likely[i].deadlines {
+			if deadline != 0 {
+				r.live.Deadlines.WarmTimers(deadline)
+			}
+		}
 	}
+}
+
+// timing is about the lease that a write will make, renew or delete, and the further deadlines that it will touch, or zeros.
+type timing struct {
+	lease     live.Lease
+	deadlines [2]uint64
 }
 
 func touchesHandle(call *meta.Call) bool {
@@ -67,6 +78,8 @@ func (r *request) warmCells(call *meta.Call, known *foresight, number uint64) {
 		}
 	}
 	warm.String(call.Value)
+	warm.String(call.Caller.Name)
+	r.changes.Warm(r.notes.hashes[known.noted.from:known.noted.to])
 	r.sincePlan.WarmFilters(r.notes.hashes[known.noted.from:known.noted.to])
 	for _, noted := range r.notes.answers[known.noted.from:known.noted.to] {
 		warm.Slice(noted.key)
@@ -79,11 +92,13 @@ func (r *request) warmCells(call *meta.Call, known *foresight, number uint64) {
 		return
 	}
 	r.live.Sessions.Warm(call.Session)
-	r.live.Retries.Warm(slotOf(call))
+	if call.Op.NeedsID() {
+		r.live.Retries.Warm(slotOf(call))
+		r.live.WarmUse(call.Session)
+	}
 	if touchesHandle(call) {
 		r.live.Handles.Warm(r.likelyHandle(call, number))
 		r.live.HandlesBySession.WarmBucket(call.Session)
-		r.live.WarmUse(call.Session)
 	}
 	if call.Lease != 0 || call.LeaseMode != 0 {
 		r.live.Leases.Warm(cmp.Or(call.Lease, number))
@@ -97,27 +112,44 @@ func (r *request) likelyHandle(call *meta.Call, number uint64) live.HandleKey {
 	return live.HandleKey{Session: call.Session, Handle: r.drawHandle(uint32(number-r.globals.Base), 0)}
 }
 
-// warmBeyondCells returns about the lease that the write will make or delete, if any.
-func (r *request) warmBeyondCells(call *meta.Call, known *foresight, number uint64) (lease live.Lease) {
+func (r *request) warmBeyondCells(call *meta.Call, known *foresight, number uint64) (likely timing) {
 	r.sincePlan.WarmBuckets(r.notes.hashes[known.noted.from:known.noted.to])
+	if call.Session == 0 {
+		return likely
+	}
+	if call.Op.NeedsID() {
+		warm.Slice(r.live.Slots(call.Session))
+	}
 	if touchesHandle(call) {
 		r.live.HandlesBySession.WarmPairs(call.Session)
 	}
-	if call.Op == meta.OpKeepAlive {
-		r.live.Deadlines.Warm(live.Pair{Major: r.live.Sessions.Get(call.Session).Deadline, Minor: call.Session})
-	}
 	if call.Lease != 0 {
-		lease = r.live.Leases.Get(call.Lease)
-		r.live.Deadlines.Warm(live.Pair{Major: lease.Deadline, Minor: call.Lease})
+		likely.lease = r.live.Leases.Get(call.Lease)
 	}
 	if call.LeaseMode != 0 {
-		lease = live.Lease{Inode: cmp.Or(known.inode, number), Session: call.Session, Mode: call.LeaseMode}
+		deadline := r.deadlineFor(uint64(call.TTL))
+		likely.lease = live.Lease{Inode: cmp.Or(known.inode, number), Session: call.Session, Mode: call.LeaseMode, Deadline: deadline}
 	}
-	if call.LeaseMode != 0 || call.Op == meta.OpRenew {
-		r.live.Deadlines.Warm(live.Pair{Major: r.deadlineFor(uint64(call.TTL)), Minor: cmp.Or(call.Lease, number)})
+	r.live.WarmLease(&likely.lease)
+	if call.LeaseMode != 0 || call.Op == meta.OpRenew || call.Op == meta.OpKeepAlive {
+		likely.deadlines = r.warmDeadlines(call)
 	}
-	r.live.WarmLease(&lease)
-	return lease
+	return likely
+}
+
+// warmDeadlines is for a write that may prolong its session.
+func (r *request) warmDeadlines(call *meta.Call) (deadlines [2]uint64) {
+	session := r.live.Sessions.Get(call.Session)
+	wanted := r.deadlineFor(cmp.Or(uint64(call.TTL), session.TTL))
+	if wanted > session.Deadline {
+		deadlines[0] = session.Deadline
+		r.live.Deadlines.WarmBucket(session.Deadline)
+	}
+	if call.LeaseMode == 0 {
+		deadlines[1] = wanted
+		r.live.Deadlines.WarmBucket(wanted)
+	}
+	return deadlines
 }
 
 // warmRetries is for the sessions that the purge is about to visit.
