@@ -18,8 +18,8 @@ func (s Stack) Append(oldest *Generation) Stack {
 	return s
 }
 
-// Get returns a row's value as of an epoch. If it is not known here, the store has the answer.
-func (s Stack) Get(key []byte, hash Hash, epoch live.Epoch) (value []byte, known bool) {
+// Get returns a row's value as of an epoch, and the epoch at which it was written. If it is not known here, the store has the answer.
+func (s Stack) Get(key []byte, hash Hash, epoch live.Epoch) (value []byte, since live.Epoch, known bool) {
 	for i := len(s) - 1; i >= 0; i-- {
 		found := s[i].find(key, hash)
 		if found == nil {
@@ -27,10 +27,10 @@ func (s Stack) Get(key []byte, hash Hash, epoch live.Epoch) (value []byte, known
 		}
 		v := found.at(epoch)
 		if v != nil {
-			return v.value, true
+			return v.value, v.epoch, true
 		}
 	}
-	return nil, false
+	return nil, 0, false
 }
 
 // WarmFilters must come well before WarmBuckets, if that is not to wait.

@@ -115,7 +115,7 @@ func (e *Engine) Backlog() Backlog {
 type plan struct {
 	engine *Engine
 	oldest *recent.Generation
-	// begun is the latest view when the plan was begun. No note is of a row that had been written by then.
+	// begun is the latest view when the plan was begun. Its notes are at least as new.
 	begun *view
 	// rules is a guess at those of the calls.
 	rules meta.Rules
@@ -294,6 +294,7 @@ func (v *view) Read(call *meta.Call, given variant.Plan, index int, dst []byte) 
 	}
 	r := v.engine.reader(p, nil, v)
 	defer v.engine.putBack(r)
+	p.warmReadsAfter(index, r.sincePlan)
 	own := r.out
 	// What the plan has not fetched, the read fetches in batches of its own.
 	for pass, lacks := 1, -1; r.query.Lacks != lacks && r.query.Err == nil; pass++ {

@@ -259,7 +259,10 @@ func (s *search) admit(depth int, way *directory, denial meta.Code) meta.Code {
 // skip goes as far along a path as its plan has, and returns the rest. A refusal on the way is left for single steps to meet.
 func (s *search) skip(path string, planned trail) (rest string) {
 	to := planned.to
-	if to == nil || !s.atlas.holds(to, s.epoch) || s.tooFar(to.depth) != meta.OK || !to.up.searchable(s.user(), s.in.depth) {
+	if to == nil || !s.atlas.holds(to, s.epoch) || s.tooFar(to.depth) != meta.OK {
+		return path
+	}
+	if to.restricted != nil && !to.up.searchable(s.user(), s.in.depth) {
 		return path
 	}
 	s.in = to

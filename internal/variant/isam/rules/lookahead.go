@@ -53,6 +53,9 @@ type passage struct {
 func (a *lookahead) over(r *request, calls []meta.Call, known []foresight) {
 	r.noted = span{}
 	for i := range calls {
+		warm.Object(&calls[i])
+	}
+	for i := range calls {
 		warm.String(calls[i].Path)
 		warm.String(calls[i].ToPath)
 	}

@@ -2,7 +2,6 @@ package rules
 
 import (
 	"bytes"
-	"slices"
 
 	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/live"
@@ -11,11 +10,11 @@ import (
 )
 
 // rows reads the paged tables as of one epoch. A row comes from the recent versions if they have
-// it, or else from the store, whose answer a plan may have noted. Either way it is valid until the query ends.
+// it, or else from the store, and a plan may have noted the answer. Either way it is valid until the query ends.
 type rows struct {
 	epoch  live.Epoch
 	recent recent.Stack
-	// sincePlan is the end of recent. Only it can have a row of which the plan has a note.
+	// sincePlan is the end of recent. Only it can have a later version of a row than the plan's note.
 	sincePlan recent.Stack
 	// written is nil except for the worker, who alone sees what the present round has not yet published.
 	written *recent.Rows
@@ -66,74 +65,23 @@ func (r *rows) get(key []byte) []byte {
 			return value
 		}
 	}
-	noted, isNoted := r.notes.find(r.noted, hash, key)
-	generations := r.recent
-	if isNoted {
-		generations = r.sincePlan
-	}
-	value, known := generations.Get(key, hash, r.epoch)
-	if known {
-		return value
-	}
-	if isNoted {
-		return noted
+	noted := r.notes.find(r.noted, hash, key)
+	if noted != nil && noted.since <= r.epoch {
+		value, _, known := r.sincePlan.Get(key, hash, r.epoch)
+		if known {
+			return value
+		}
+		return noted.value
 	}
 	lacks := r.query.Lacks
-	value = r.query.Get(key)
+	value, since, known := r.recent.Get(key, hash, r.epoch)
+	if !known {
+		value = r.query.Get(key)
+	}
 	if r.planning && r.query.Lacks == lacks {
-		r.noted = r.notes.add(r.noted, hash, key, value)
+		r.noted = r.notes.add(r.noted, hash, answer{since, key, value})
 	}
 	return value
-}
-
-// notes are the store's answers to a plan's questions, which spare the serial stage the store's
-// indexes. Those of one call lie together, so that the worker reads memory in order.
-type notes struct {
-	hashes  []recent.Hash
-	answers []answer
-	text    []byte
-}
-
-type answer struct{ key, value []byte }
-
-// span is the notes of one call.
-type span struct{ from, to int }
-
-func (n *notes) find(within span, hash recent.Hash, key []byte) (value []byte, found bool) {
-	for i := within.from; i < within.to; i++ {
-		if n.hashes[i] == hash && bytes.Equal(n.answers[i].key, key) {
-			return n.answers[i].value, true
-		}
-	}
-	return nil, false
-}
-
-// add moves a call's notes to the end, unless they are there.
-func (n *notes) add(to span, hash recent.Hash, key, value []byte) span {
-	if to.to != len(n.hashes) {
-		from := len(n.hashes)
-		n.hashes = append(n.hashes, n.hashes[to.from:to.to]...)
-		n.answers = append(n.answers, n.answers[to.from:to.to]...)
-		to.from = from
-	}
-	const mostCopiedBytes = 512
-	noted := answer{n.copy(key), value}
-	if len(value) > 0 && len(value) <= mostCopiedBytes {
-		noted.value = n.copy(value)
-	}
-	n.hashes = append(n.hashes, hash)
-	n.answers = append(n.answers, noted)
-	return span{to.from, len(n.hashes)}
-}
-
-func (n *notes) copy(b []byte) []byte {
-	n.text = append(n.text, b...)
-	return slices.Clip(n.text[len(n.text)-len(b):])
-}
-
-func (n *notes) reset() {
-	clear(n.answers)
-	*n = notes{n.hashes[:0], n.answers[:0], n.text[:0]}
 }
 
 // scan visits a range of rows, through the recent versions and the store together.

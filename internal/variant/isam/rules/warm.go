@@ -5,6 +5,7 @@ import (
 
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/isam/live"
+	"ledgerline/internal/variant/isam/recent"
 	"ledgerline/internal/variant/isam/warm"
 	"ledgerline/meta"
 )
@@ -34,10 +35,7 @@ func (r *request) warmWrites(writes []meta.Call, known []foresight, number uint6
 	warm.Slice(known)
 	for i := range writes {
 		warm.Object(&writes[i])
-		warm.Slice(r.notes.hashes[known[i].noted.from:known[i].noted.to])
-		warm.Slice(r.notes.answers[known[i].noted.from:known[i].noted.to])
-		warm.Object(known[i].trails[0].to)
-		warm.Object(known[i].trails[1].to)
+		r.notes.warmForesight(&known[i])
 	}
 	for i := range writes {
 		r.warmCells(&writes[i], &known[i], number+uint64(i))
@@ -47,7 +45,7 @@ func (r *request) warmWrites(writes []meta.Call, known []foresight, number uint6
 		likely[i] = r.warmBeyondCells(&writes[i], &known[i], number+uint64(i))
 	}
 	for i := range writes {
-		r.sincePlan.WarmRows(r.notes.hashes[known[i].noted.from:known[i].noted.to])
+		r.sincePlan.WarmRows(r.notes.hashesOf(known[i].noted))
 		r.live.WarmLeasePairs(&likely[i].lease)
 		for _, deadline := range likely[i].deadlines {
 			if deadline != 0 {
@@ -63,24 +61,53 @@ type timing struct {
 	deadlines [2]uint64
 }
 
+// warmForesight must come well before warmTexts, if that is not to wait.
+func (n *notes) warmForesight(known *foresight) {
+	warm.Slice(n.hashesOf(known.noted))
+	warm.Slice(n.answersOf(known.noted))
+	warm.Object(known.trails[0].to)
+	warm.Object(known.trails[1].to)
+}
+
+func (n *notes) warmTexts(known *foresight) {
+	for _, t := range known.trails {
+		if t.to != nil {
+			warm.Slice(t.to.marks)
+		}
+	}
+	for _, noted := range n.answersOf(known.noted) {
+		warm.Slice(noted.key)
+		warm.Slice(noted.value)
+	}
+}
+
+// warmReadsAfter guesses that a plan's reads are answered in order.
+func (p *plan) warmReadsAfter(index int, sincePlan recent.Stack) {
+	last := len(p.calls) - 1
+	next := &p.calls[min(index+1, last)]
+	p.notes.warmTexts(next)
+	sincePlan.WarmFilters(p.notes.hashesOf(next.noted))
+	p.notes.warmForesight(&p.calls[min(index+2, last)])
+	warm.Object(&p.calls[min(index+3, last)])
+}
+
 func touchesHandle(call *meta.Call) bool {
 	return call.Op == meta.OpOpen || call.Handle != 0 || call.Flags&meta.AndOpen != 0
 }
 
 func (r *request) warmCells(call *meta.Call, known *foresight, number uint64) {
+	r.notes.warmTexts(known)
 	for i, path := range [...]string{call.Path, call.ToPath} {
 		if t := known.trails[i]; t.to != nil {
 			warm.String(path[:1])
 			warm.String(path[t.bytes:])
-			warm.Slice(t.to.marks)
 			warm.String(t.to.name)
-			warm.Object(t.to.up)
 		}
 	}
 	warm.String(call.Value)
 	warm.String(call.Caller.Name)
-	r.changes.Warm(r.notes.hashes[known.noted.from:known.noted.to])
-	r.sincePlan.WarmFilters(r.notes.hashes[known.noted.from:known.noted.to])
+	r.changes.Warm(r.notes.hashesOf(known.noted))
+	r.sincePlan.WarmFilters(r.notes.hashesOf(known.noted))
 	for _, noted := range r.notes.answers[known.noted.from:known.noted.to] {
 		warm.Slice(noted.key)
 		warm.Slice(noted.value)
@@ -113,7 +140,7 @@ func (r *request) likelyHandle(call *meta.Call, number uint64) live.HandleKey {
 }
 
 func (r *request) warmBeyondCells(call *meta.Call, known *foresight, number uint64) (likely timing) {
-	r.sincePlan.WarmBuckets(r.notes.hashes[known.noted.from:known.noted.to])
+	r.sincePlan.WarmBuckets(r.notes.hashesOf(known.noted))
 	if call.Session == 0 {
 		return likely
 	}

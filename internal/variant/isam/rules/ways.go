@@ -13,11 +13,11 @@ import (
 // directory is the way into a directory: what a request needs to know of it and of those above it.
 // Making and removing entries changes none of that, and nothing here changes once it is made.
 type directory struct {
-	// up is nil for the root, for an orphan, and where a near way is cut off. Only then is cutFrom the parent's number, and not 0.
-	up      *directory
-	cutFrom uint64
-	name    string
-	depth   int
+	// up is nil for the root, for an orphan, and where a near way is cut off. parent is 0 for the first two.
+	up     *directory
+	parent uint64
+	name   string
+	depth  int
 	traits
 	isOrphan bool
 
@@ -79,6 +79,7 @@ func (d *directory) hang(up *directory, name string) {
 	d.up, d.name = up, name
 	d.vault, d.held, d.holdNumber = own.ownVault, own.hasHold, own.ownHoldNumber
 	if up != nil {
+		d.parent = up.inode
 		d.depth = up.depth + 1
 		d.top = cmp.Or(up.top, own.inode)
 		d.restricted = up.restricted
@@ -91,12 +92,7 @@ func (d *directory) hang(up *directory, name string) {
 	}
 }
 
-func (d *directory) place() place {
-	if d.up == nil {
-		return place{d.cutFrom, d.name}
-	}
-	return place{d.up.inode, d.name}
-}
+func (d *directory) place() place { return place{d.parent, d.name} }
 
 // searchable reports whether a user may search each directory of the way, from a depth on. A nil way is empty.
 func (d *directory) searchable(user *meta.User, fromDepth int) bool {
@@ -347,7 +343,7 @@ func (r *request) endOfWay(inode uint64) (d *directory) {
 		}
 		d = describe(d, at.name, traitsOf(value))
 		if d.up == nil {
-			d.cutFrom = at.parent
+			d.parent = at.parent
 		}
 	}
 	if !isWhole {

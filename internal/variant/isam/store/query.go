@@ -172,8 +172,10 @@ func (q *Query) page(a *area, page, last, blocks int) []byte {
 		return pageBody(a.resident[a.firstBlock(page)*blockBytes:])
 	}
 	id := pageID{a.id, page}
-	if q.trunk != nil && q.trunk.pages[id] != nil {
-		return q.trunk.pages[id]
+	if q.trunk != nil {
+		if body := q.trunk.pages[id]; body != nil {
+			return body
+		}
 	}
 	if q.pages == nil {
 		q.pages = map[pageID][]byte{}
@@ -188,11 +190,12 @@ func (q *Query) page(a *area, page, last, blocks int) []byte {
 	}
 	if !q.Deferring {
 		q.Fetch()
+		body = q.pages[id]
 	}
-	if q.pages[id] == nil {
+	if body == nil {
 		q.Lacks++
 	}
-	return q.pages[id]
+	return body
 }
 
 func (q *Query) want(r run) {
