@@ -14,6 +14,8 @@ const levels = 8
 // family is the rows whose tables and first numbers hash alike.
 type family struct {
 	youngest atomic.Pointer[row]
+	// owners has a bit for the table and first number of each row, so that few scans sort only the rows of others.
+	owners atomic.Uint64
 	// order is nil until somebody scans the family.
 	order atomic.Pointer[order]
 }
@@ -36,8 +38,9 @@ type rung struct {
 }
 
 // seek returns the rung of the first row that is not below a key, among all that have been written so far.
-func (f *family) seek(key []byte) *rung {
-	if f.youngest.Load() == nil {
+// It may return nil instead if no row has the key's owner, whose bit it is given.
+func (f *family) seek(key []byte, owner uint64) *rung {
+	if f.owners.Load()&owner == 0 {
 		return nil
 	}
 	if f.order.Load() == nil {

@@ -216,9 +216,10 @@ func (r *Rows) Publish() {
 	g := r.Current()
 	for numbers := range slices.Chunk(r.unpublished, publishAtOnce) {
 		var families [publishAtOnce]*family
+		var owners [publishAtOnce]uint64
 		for i, number := range numbers {
 			t := &r.touched[number-1]
-			families[i] = g.family(t.Key)
+			families[i], owners[i] = g.family(t.Key)
 			warm.Object(families[i])
 			warm.Object(g.bucket(t.hash))
 			g.warmFilter(t.hash)
@@ -227,13 +228,13 @@ func (r *Rows) Publish() {
 			g.warmRow(r.touched[number-1].hash)
 		}
 		for i, number := range numbers {
-			r.publish(g, &r.touched[number-1], families[i])
+			r.publish(g, &r.touched[number-1], families[i], owners[i])
 		}
 	}
 	r.unpublished = r.unpublished[:0]
 }
 
-func (r *Rows) publish(g *Generation, t *touch, relatives *family) {
+func (r *Rows) publish(g *Generation, t *touch, relatives *family, owner uint64) {
 	t.unpublished = false
 	g.last = r.epoch
 	written := g.find(t.Key, t.hash)
@@ -247,6 +248,7 @@ func (r *Rows) publish(g *Generation, t *touch, relatives *family) {
 		written.inBucket = g.bucket(t.hash).Load()
 		word, bits := g.filterBits(t.hash)
 		word.Or(bits)
+		relatives.owners.Or(owner)
 		relatives.youngest.Store(written)
 		g.bucket(t.hash).Store(written)
 		g.rows++
@@ -283,8 +285,10 @@ func (g *Generation) bucket(hash Hash) *atomic.Pointer[row] {
 	return &g.buckets[hash&Hash(len(g.buckets)-1)]
 }
 
-func (g *Generation) family(key []byte) *family {
-	return &g.families[HashOf(field.OwnerOf(key))&Hash(len(g.families)-1)]
+// family also returns the bit of the key's owner.
+func (g *Generation) family(key []byte) (f *family, owner uint64) {
+	hash := HashOf(field.OwnerOf(key))
+	return &g.families[hash&Hash(len(g.families)-1)], 1 << (hash >> 58)
 }
 
 func (g *Generation) filterBits(hash Hash) (word *atomic.Uint64, bits uint64) {

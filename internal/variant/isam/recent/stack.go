@@ -73,13 +73,25 @@ type Cursor struct {
 	ahead []*rung
 }
 
+// WarmOpen makes Open quicker for a while.
+func (s Stack) WarmOpen(start []byte) {
+	for _, g := range s {
+		relatives, _ := g.family(start)
+		warm.Object(relatives)
+	}
+}
+
 // Open sets a cursor at the first row from start up to but not including end, which it keeps.
 func (s Stack) Open(c *Cursor, start, end []byte, epoch live.Epoch) {
 	c.end = end
 	c.epoch = epoch
 	c.ahead = c.ahead[:0]
 	for _, g := range s {
-		c.ahead = append(c.ahead, g.family(start).seek(start))
+		relatives, owner := g.family(start)
+		first := relatives.seek(start, owner)
+		if first != nil {
+			c.ahead = append(c.ahead, first)
+		}
 	}
 	c.Key = nil
 	c.Advance()

@@ -70,6 +70,7 @@ type request struct {
 	out        field.Writer
 	replyStart int
 	scratch    field.Writer
+	listing    listing
 }
 
 // moment is what a request knows of its round.

@@ -275,6 +275,7 @@ func entrySections(r *request) {
 	if r.subject.isVault || r.subject.isMember {
 		entry.way = describe(r.subject.way, r.subject.name, r.subject.traits())
 	}
+	r.listing.begin(r.subject.inode)
 	shown := 0
 	stubs := 0
 	for s := range r.entries() {
@@ -305,41 +306,6 @@ func entrySections(r *request) {
 			}
 		}
 	}
-}
-
-// copyPlainEntry makes the section of a regular file that has nothing but contents, as most have, without decoding its node.
-func (r *request) copyPlainEntry(name []byte, node field.Reader) bool {
-	kind := node.Byte()
-	parts := node.Uint()
-	if meta.Type(kind) != meta.TypeFile || parts&^(digestPart|locatorPart|prefixPart) != 0 {
-		return false
-	}
-	inode := node.Numbers(1)
-	version := node.Numbers(1)
-	owners := node.Numbers(3)
-	unread := field.Reader(owners)
-	if r.hidesContents(readOwnership(&unread)) {
-		return false
-	}
-	size := node.Numbers(1)
-	times := node.Numbers(3)
-	w := &r.scratch
-	*w = append((*w)[:0], kind)
-	w.Raw(owners)
-	w.Uint(1) // nlink
-	w.Raw(size)
-	w.Uint(r.subject.inode)
-	w.Raw(version)
-	w.Raw(times)
-	w.Byte(byte(bit(digestExtra, parts&digestPart != 0) | bit(locatorExtra, parts&locatorPart != 0)))
-	w.Raw(node.Raw(bit(uint64(len(meta.Digest{})), parts&digestPart != 0)))
-	if parts&locatorPart != 0 {
-		w.Bytes(node.Bytes())
-	}
-	r.section(entryTag).Bytes(name)
-	r.out.Raw(inode)
-	r.out.Bytes(*w)
-	return true
 }
 
 // fetchEntries asks for the pages that entrySections will probably read. The nodes of stubs are left to the read.

@@ -114,8 +114,9 @@ func (r *rows) scanFrom(which int, key []byte, after bool, expectedRows int) *sc
 }
 
 func (s *scan) open() {
-	s.over.recent.Open(&s.recent, s.start, s.end, s.over.epoch)
+	s.over.recent.WarmOpen(s.start)
 	s.over.query.Open(&s.stored, s.start, s.end, s.expectedRows)
+	s.over.recent.Open(&s.recent, s.start, s.end, s.over.epoch)
 	s.recentSpent = false
 	s.storedSpent = true
 }

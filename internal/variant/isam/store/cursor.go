@@ -74,6 +74,7 @@ func (c *Cursor) Close() {
 func (c *Cursor) enter(start []byte) {
 	s := &c.sections[0]
 	c.leader = nil
+	s.warmRange(start)
 	for i, o := range s.pending.orders() {
 		c.lanes[i].offsets = s.pending.between(o, start, c.end)
 	}
@@ -109,6 +110,10 @@ func (c *Cursor) seek(l *lane, a *area, start []byte) {
 	l.next, l.lastPage, l.aheadBlocks = a.pagesOf(start, c.end, c.sections[0].shareOf(a, c.expectedRows))
 	c.step(l)
 	for l.atRow && bytes.Compare(l.key, start) < 0 {
+		if a.filtered {
+			// These are below start too, and the row after them takes nothing from their keys that this one lacks.
+			l.body = skipRows(l.body, commonPrefix(l.key, start))
+		}
 		c.step(l)
 	}
 }

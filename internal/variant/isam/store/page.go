@@ -134,18 +134,28 @@ func lengthAt(body []byte, at int) (length, next int) {
 	}
 }
 
+// skipRows passes the rows that have more than so many bytes in common with the one before. It is for a table that has filters.
+func skipRows(body []byte, shared int) []byte {
+	at := 0
+	for at < len(body) {
+		sharing, next := lengthAt(body, at)
+		if sharing <= 2*shared {
+			break
+		}
+		suffixBytes, next := lengthAt(body, next)
+		valueCode, next := lengthAt(body, next)
+		at = next + suffixBytes + max(valueCode-1, 0)
+	}
+	return body[at:]
+}
+
 // findRow searches a page without spelling out its keys. A deletion is found, with a nil value.
 func findRow(body, key []byte) (value []byte, found bool) {
 	// The rows so far are below key, and the last has this many bytes in common with it.
 	matched := 0
 	for len(body) > 0 {
 		sharing, suffix, value, rest := splitRow(body)
-		shared := sharing / 2
-		body = rest
-		if shared > matched {
-			continue
-		}
-		if shared < matched {
+		if sharing/2 < matched {
 			break
 		}
 		common := commonPrefix(suffix, key[matched:])
@@ -156,6 +166,7 @@ func findRow(body, key []byte) (value []byte, found bool) {
 		if common < len(suffix) && (matched == len(key) || suffix[common] > key[matched]) {
 			break
 		}
+		body = skipRows(rest, matched)
 	}
 	return nil, false
 }

@@ -155,6 +155,7 @@ func (q *Query) Open(c *Cursor, start, end []byte, expectedRows int) {
 // Expect asks for the pages that such a cursor will probably want, without looking at their rows.
 func (q *Query) Expect(start, end []byte, expectedRows int) {
 	s := q.sectionOf(start)
+	s.warmRange(start)
 	for _, a := range [...]*area{s.overflow, s.primary} {
 		if a == nil {
 			continue

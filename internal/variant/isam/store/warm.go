@@ -140,3 +140,14 @@ func (w *Warmer) warmRows() {
 		}
 	}
 }
+
+// warmRange has the searches for where a range begins wait for memory together.
+func (s *section) warmRange(start []byte) {
+	searches := [4]warm.Search{s.pending.fresh.search(start), s.pending.settled.search(start)}
+	for i, a := range [...]*area{s.overflow, s.primary} {
+		if a != nil {
+			searches[2+i] = a.guide.search(start)
+		}
+	}
+	warm.Finish(searches[:])
+}
