@@ -90,8 +90,10 @@ func (b *bucket) stat(ctx context.Context, locator string) (minio.ObjectInfo, er
 	})
 }
 
-// duplicate fails for an object of over 5 GiB, which one request cannot copy.
-func (b *bucket) duplicate(ctx context.Context, from, to string) error {
+func (b *bucket) duplicate(ctx context.Context, from, to string, size int64) error {
+	if size >= LargeBytes {
+		return b.duplicateInParts(ctx, from, to, size)
+	}
 	return persist(ctx, func(ctx context.Context) error {
 		_, err := b.s3.Client.CopyObject(ctx, minio.CopyDestOptions{Bucket: b.name, Object: b.prefix + to}, minio.CopySrcOptions{Bucket: b.name, Object: b.prefix + from})
 		return err

@@ -39,7 +39,7 @@ type fakeBucket struct {
 func newFakeBucket(t *testing.T) *fakeBucket {
 	b := &fakeBucket{objects: s3mem.New()}
 	must(0, b.objects.CreateBucket("archive"))
-	b.s3 = gofakes3.New(b.objects).Server()
+	b.s3 = copyingParts(gofakes3.New(b.objects).Server())
 	b.serveWith(b.s3.ServeHTTP)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { b.handler.Load().(http.HandlerFunc)(w, r) }))
 	t.Cleanup(server.Close)
@@ -47,6 +47,29 @@ func newFakeBucket(t *testing.T) *fakeBucket {
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	b.where = server.URL + "/archive"
 	return b
+}
+
+// copyingParts adds UploadPartCopy to a server that lacks it.
+func copyingParts(s3 http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		wanted := r.Header.Get("X-Amz-Copy-Source-Range")
+		if wanted == "" {
+			s3.ServeHTTP(w, r)
+			return
+		}
+		get := httptest.NewRequest(http.MethodGet, "/"+r.Header.Get("X-Amz-Copy-Source"), nil)
+		get.Header.Set("Range", wanted)
+		source, stored := httptest.NewRecorder(), httptest.NewRecorder()
+		s3.ServeHTTP(source, get)
+		if source.Code >= http.StatusMultipleChoices {
+			refuse(w, r, source.Code, "NoSuchKey")
+			return
+		}
+		put := httptest.NewRequest(http.MethodPut, r.URL.String(), source.Body)
+		put.Header.Set("Content-Length", strconv.Itoa(source.Body.Len()))
+		s3.ServeHTTP(stored, put)
+		fmt.Fprintf(w, "<CopyPartResult><ETag>%s</ETag></CopyPartResult>", stored.Header().Get("ETag"))
+	}
 }
 
 func (b *fakeBucket) serveWith(handler http.HandlerFunc) { b.handler.Store(handler) }

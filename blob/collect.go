@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -46,7 +47,7 @@ type Collection struct {
 	Unchecked int `json:"unchecked,omitempty"`
 	// Locked blobs are dead, but the bucket keeps their versions, by Object Lock or by its policy.
 	Locked int `json:"locked,omitempty"`
-	// Uploads counts the unfinished ones that were aborted, except in a dry run.
+	// Uploads counts the unfinished ones that were aborted or removed, except in a dry run.
 	Uploads int `json:"uploads,omitempty"`
 	// UploadsRefused is the bucket's answer, if it did not let them be listed or aborted.
 	UploadsRefused string `json:"uploads_refused,omitempty"`
@@ -393,6 +394,9 @@ func (k *collector) findGarbage(ctx context.Context) error {
 		}
 		if t, isTrace := parseTrace(name); isTrace {
 			k.examineTrace(name, t)
+		}
+		if strings.Contains(name, stagedInfix) {
+			group.Go(func() error { return k.removeStaged(ctx, name) })
 		}
 		o, isBlob := k.blobToExamine(ctx, name)
 		if isBlob && k.lineages[meta.CellOf(o.inode)] != nil {

@@ -81,13 +81,17 @@ func copySparse(to *os.File, from io.Reader) (size int64, err error) {
 		err := writeSparse(to, data, size)
 		size += int64(len(data))
 		if size-sent >= writebackBytes {
-			// Otherwise the disk would idle until the last sync. It is only a hint, and that sync reports any error.
-			_ = unix.SyncFileRange(int(to.Fd()), sent, size-sent, unix.SYNC_FILE_RANGE_WRITE)
+			beginWriteback(to, sent, size-sent)
 			sent = size
 		}
 		return err
 	})
 	return size, err
+}
+
+// beginWriteback keeps the disk from idling until the last sync. It is only a hint, and that sync reports any error.
+func beginWriteback(file *os.File, offset, length int64) {
+	_ = unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 }
 
 func writeSparse(to *os.File, data []byte, offset int64) error {

@@ -27,7 +27,7 @@ func (s *Store) Duplicate(ctx context.Context, file, former *meta.Attr) (client.
 	}
 	o := s.newOrigin(ctx, file, hashes != nil)
 	o.key = from.key
-	err = s.duplicate(ctx, from.name, o.name)
+	err = s.duplicate(ctx, from.name, o.name, int64(former.Size))
 	if err != nil {
 		// This also says best what is wrong.
 		return s.PutCopy(ctx, file, client.Content{Size: former.Size, Digest: former.Digest, Locator: former.Locator})

@@ -124,7 +124,7 @@ func (f *folder) put(_ context.Context, locator string, data *io.SectionReader) 
 }
 
 // duplicate makes a hard link, which is as good as a copy since a blob is never changed in place.
-func (f *folder) duplicate(_ context.Context, from, to string) error {
+func (f *folder) duplicate(_ context.Context, from, to string, _ int64) error {
 	top, err := os.Stat(f.path)
 	if err != nil {
 		return err
@@ -154,16 +154,26 @@ func (f *folder) duplicate(_ context.Context, from, to string) error {
 	return nil
 }
 
+// createIn makes an empty blob in a subfolder.
+func createIn(dir *os.File, name string, top fs.FileInfo) (*os.File, error) {
+	file, err := openIn(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, blobMode)
+	if err != nil {
+		return nil, err
+	}
+	err = giveToOwner(file, blobMode, top)
+	if err != nil {
+		return nil, errors.Join(err, file.Close(), removeIn(dir, name))
+	}
+	return file, nil
+}
+
 // writeIn makes a durable file in a subfolder.
 func (f *folder) writeIn(dir *os.File, name string, data *io.SectionReader, top fs.FileInfo) error {
-	file, err := openIn(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, blobMode)
+	file, err := createIn(dir, name, top)
 	if err != nil {
 		return err
 	}
-	err = giveToOwner(file, blobMode, top)
-	if err == nil {
-		_, err = copySparse(file, data)
-	}
+	_, err = copySparse(file, data)
 	err = errors.Join(err, file.Truncate(data.Size()), f.makeDurable(dir, file, top), file.Close())
 	if err != nil {
 		return errors.Join(err, removeIn(dir, name))

@@ -3,8 +3,11 @@ package blob
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"strconv"
 	"strings"
+	"time"
 
 	"ledgerline/meta"
 )
@@ -51,16 +54,73 @@ func (k *collector) isUseless(ctx context.Context, name string) (bool, error) {
 		}
 		return false, err
 	}
-	o, isBlob := parseName(strings.TrimSuffix(name, hashesSuffix))
-	if !isBlob || meta.CellOf(o.inode) >= len(k.status.Cells) {
+	return k.isAbandoned(ctx, name)
+}
+
+// stagedInfix is followed by the lease time at which a stream began.
+const stagedInfix = ".staged-"
+
+// stagedFor is how long a stream is kept even though its file has been given other contents, over which it may yet be laid.
+const stagedFor = 7 * 24 * time.Hour
+
+func stagedName(blobName string, leaseTime uint64) string {
+	return fmt.Sprint(blobName, stagedInfix, leaseTime)
+}
+
+// removeStaged frees what a stream has left, if no writer can still need it.
+func (k *collector) removeStaged(ctx context.Context, name string) error {
+	abandoned, err := k.isAbandoned(ctx, name)
+	if abandoned && !k.DryRun {
+		err = k.purge(ctx, name)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if errors.Is(err, errLocked) {
+		k.result.Locked++
+		return nil
+	}
+	if abandoned && err == nil {
+		k.result.Uploads++
+	}
+	return err
+}
+
+// isAbandoned is for a name that no file points at yet.
+func (k *collector) isAbandoned(ctx context.Context, name string) (abandoned bool, err error) {
+	name, began, isStaged := strings.Cut(strings.TrimSuffix(name, hashesSuffix), stagedInfix)
+	o, isBlob := parseName(name)
+	if !isBlob || meta.CellOf(o.inode) >= min(len(k.status.Cells), len(k.gauges)) {
 		return false, nil
 	}
-	if l := k.lineages[meta.CellOf(o.inode)]; l != nil && !l.isOwn(o.era, 0) && !k.AcceptLoss {
+	l := k.lineages[meta.CellOf(o.inode)]
+	if l == nil && isStaged || l != nil && !l.isOwn(o.era, 0) && !k.AcceptLoss {
 		return false, nil // a clone may be at work on it
 	}
-	dead, err := isDead(ctx, k.admin, o)
+	if isStaged {
+		abandoned, err = k.isStreamOver(ctx, o, began)
+	} else {
+		abandoned, err = isDead(ctx, k.admin, o)
+	}
 	if errors.Is(err, meta.Overloaded) {
 		return false, nil
 	}
-	return dead, err
+	return abandoned, err
+}
+
+// isStreamOver does not go by the writer's session, since a mount keeps its drafts when it loses that.
+// Nor does it go by the file's version, which a rename or a chmod raises.
+func (k *collector) isStreamOver(ctx context.Context, o origin, began string) (bool, error) {
+	reply, err := k.admin.Do(ctx, &meta.Request{Op: meta.OpStat, At: o.inode})
+	switch {
+	case errors.Is(err, meta.NotFound):
+		return true, nil
+	case errors.Is(err, meta.Loop):
+		return false, nil
+	case err != nil:
+		return false, err
+	}
+	saved, isBlob := blobOf(&reply.Attr)
+	since, err := strconv.ParseUint(began, 10, 63)
+	isOld := err == nil && since+uint64(stagedFor.Milliseconds()) <= leaseTimeIn(k.gauges[meta.CellOf(o.inode)])
+	return isOld && isBlob && saved.version >= o.version, nil
 }

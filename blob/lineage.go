@@ -7,6 +7,7 @@ import (
 	"iter"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"ledgerline/client"
@@ -96,7 +97,8 @@ func (s *Store) sight(ctx context.Context, listing iter.Seq2[string, error]) (ma
 			return nil, err
 		}
 		t, found := parseTrace(name)
-		if o, isBlob := parseName(name); isBlob {
+		unstaged, _, _ := strings.Cut(name, stagedInfix)
+		if o, isBlob := parseName(unstaged); isBlob {
 			t, found = trace{cell: meta.CellOf(o.inode), era: o.era}, true
 		}
 		if !found {

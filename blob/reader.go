@@ -16,7 +16,7 @@ import (
 
 const (
 	// cachedPieces bounds the memory that all readers of a store keep.
-	cachedPieces = 256
+	cachedPieces = 128
 	// maxAhead is how many pieces a reader that goes in order fetches before it needs them.
 	maxAhead = 16
 )

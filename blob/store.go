@@ -17,6 +17,7 @@ import (
 	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"ledgerline/client"
 	"ledgerline/meta"
@@ -45,7 +46,8 @@ type backend interface {
 	// replace is put for a blob that may be there, damaged.
 	replace(ctx context.Context, o origin, data *io.SectionReader) error
 	// duplicate is put for data that another blob has. It fails if the store cannot do that by itself.
-	duplicate(ctx context.Context, from, to string) error
+	duplicate(ctx context.Context, from, to string, size int64) error
+	stage(ctx context.Context, locator string) (staging, error)
 	get(ctx context.Context, locator string) (io.ReadCloser, error)
 	// getRange fills a buffer, and fails with ErrCorrupt if the blob ends first.
 	getRange(ctx context.Context, locator string, buffer []byte, offset int64) error
@@ -83,6 +85,8 @@ type Store struct {
 	questions sync.Map
 	hasMarker question[struct{}]
 	cache     pieceCache
+	// streams counts those that are open.
+	streams atomic.Int32
 
 	mu sync.Mutex
 	// eras and tracers are by cell.

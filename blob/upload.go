@@ -18,24 +18,28 @@ const maxParts = 10_000
 // minPartBytes is the size from which an object goes in parts. Only tests change it.
 var minPartBytes int64 = 16 << 20
 
-// put asks that no object be replaced, so that a policy can refuse every write that does not.
-func (b *bucket) put(ctx context.Context, locator string, data *io.SectionReader) (err error) {
+// putOptions ask that no object be replaced, so that a policy can refuse every write that does not.
+func putOptions() minio.PutObjectOptions {
 	// The MD5 has the server check what it received, and every S3 server knows it.
 	options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
+	return options
+}
+
+func (b *bucket) put(ctx context.Context, locator string, data *io.SectionReader) (err error) {
 	if data.Size() < minPartBytes {
 		err = send(ctx, data, func(ctx context.Context, body io.Reader, sum string) error {
-			_, err := b.s3.PutObject(ctx, b.name, b.prefix+locator, body, data.Size(), sum, "", options)
+			_, err := b.s3.PutObject(ctx, b.name, b.prefix+locator, body, data.Size(), sum, "", putOptions())
 			return err
 		})
 	} else {
-		err = b.putInParts(ctx, b.prefix+locator, data, options)
+		err = b.putInParts(ctx, locator, data)
 	}
 	if code := codeOf(err); data.Size() >= minPartBytes && (code == minio.NoSuchUpload || code == conditionalConflict) {
 		// Either an earlier try has completed the upload, or the bucket has dropped it.
 		err = b.find(ctx, locator)
 		if errors.Is(err, fs.ErrNotExist) || codeOf(err) == minio.AccessDenied { // so it says to keys that may not list
-			err = b.putInParts(ctx, b.prefix+locator, data, options)
+			err = b.putInParts(ctx, locator, data)
 		}
 	}
 	if codeOf(err) == minio.PreconditionFailed {
@@ -55,36 +59,14 @@ func send(ctx context.Context, data *io.SectionReader, try func(ctx context.Cont
 	return persist(ctx, func(ctx context.Context) error { return try(ctx, io.NewSectionReader(data, 0, data.Size()), sum) })
 }
 
-// putInParts does what the library would, except that it keeps the options for the step that makes the object.
-func (b *bucket) putInParts(ctx context.Context, object string, data *io.SectionReader, options minio.PutObjectOptions) error {
-	upload, err := persistFor(ctx, func(ctx context.Context) (string, error) {
-		return b.s3.NewMultipartUpload(ctx, b.name, object, minio.PutObjectOptions{})
-	})
-	if err != nil {
-		return err
-	}
-	var parts []minio.CompletePart
+func (b *bucket) putInParts(ctx context.Context, locator string, data *io.SectionReader) error {
 	partBytes := max(minPartBytes, data.Size()/maxParts+1)
-	for offset := int64(0); err == nil && offset < data.Size(); offset += partBytes {
-		part := minio.CompletePart{PartNumber: len(parts) + 1}
-		size := min(partBytes, data.Size()-offset)
-		err = send(ctx, io.NewSectionReader(data, offset, size), func(ctx context.Context, body io.Reader, sum string) error {
-			sent, err := b.s3.PutObjectPart(ctx, b.name, object, upload, part.PartNumber, body, size, minio.PutObjectPartOptions{Md5Base64: sum, DisableContentSha256: true})
-			part.ETag = sent.ETag
-			return err
-		})
-		parts = append(parts, part)
-	}
-	if err == nil {
-		err = persist(ctx, func(ctx context.Context) error {
-			_, err := b.s3.CompleteMultipartUpload(ctx, b.name, object, upload, parts, options)
-			return err
-		})
-	}
-	if err != nil {
-		tidy(ctx, func(ctx context.Context) error { return b.abort(ctx, object, upload) })
-	}
-	return err
+	return b.makeInParts(ctx, locator, func(m *multipart) (err error) {
+		for offset := int64(0); err == nil && offset < data.Size(); offset += partBytes {
+			err = m.sendPart(ctx, int(offset/partBytes), io.NewSectionReader(data, offset, min(partBytes, data.Size()-offset)))
+		}
+		return err
+	})
 }
 
 func (b *bucket) abort(ctx context.Context, object, upload string) error {

@@ -33,6 +33,9 @@ func kernelAttr(attr meta.Attr) fuse.Attr {
 		Ino: attr.Inode, Mode: typeBits[attr.Type] | attr.Mode, Nlink: uint32(attr.Nlink), Rdev: uint32(attr.Device),
 		Owner: fuse.Owner{Uid: attr.UID, Gid: attr.GID}, Size: attr.Size, Blocks: (attr.Size + 511) / 512, Blksize: preferredBytes,
 	}
+	if attr.Type == meta.TypeFile && attr.Size == 0 {
+		out.Blksize = maxTransferBytes // cp goes by its new file's, and a large copy's time goes to the number of writes
+	}
 	atime, mtime, ctime := time.Unix(0, attr.Atime), time.Unix(0, attr.Mtime), time.Unix(0, attr.Ctime)
 	out.SetTimes(&atime, &mtime, &ctime)
 	return out

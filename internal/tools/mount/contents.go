@@ -2,6 +2,8 @@ package mount
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"ledgerline/blob"
 	"ledgerline/internal/tools/mount/contents"
 	"ledgerline/meta"
 )
@@ -97,7 +100,7 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		start := offset
 		if appends {
 			start = d.size
-			count, err = appendTo(n, d, data)
+			count, err = fs.appendTo(n, d, data)
 		} else {
 			count, err = fs.writeAt(h.view, d, data, offset)
 		}
@@ -106,6 +109,9 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	})
 	if err != nil {
 		fs.breakOffDeposit(h, err)
+	}
+	if in.Offset/idleBytes != (in.Offset+uint64(count))/idleBytes {
+		go fs.dropIdlePages(h.view) // it may wait for this write's pages
 	}
 	if displaced && in.Flags&syscall.O_APPEND == 0 {
 		h.view.expectRest(in.Offset + uint64(count))
@@ -155,7 +161,7 @@ func (fs *filesystem) writeAt(v *view, d *draft, data []byte, offset int64) (int
 	if err != nil {
 		return 0, err
 	}
-	count, err := n.scratch.WriteOnce(data, offset)
+	count, err := fs.writeDraft(n, data, offset)
 	if err != nil {
 		return 0, err
 	}
@@ -176,8 +182,8 @@ func (fs *filesystem) prepare(v *view, changed contents.Extent) error {
 }
 
 // appendTo ignores the kernel's idea of the end, which may be older than the open.
-func appendTo(n *node, d *draft, data []byte) (int, error) {
-	count, err := n.scratch.WriteOnce(data, d.size)
+func (fs *filesystem) appendTo(n *node, d *draft, data []byte) (int, error) {
+	count, err := fs.writeDraft(n, data, d.size)
 	if err != nil {
 		return 0, err
 	}
@@ -185,6 +191,16 @@ func appendTo(n *node, d *draft, data []byte) (int, error) {
 	d.blank = false
 	n.edits.Append(int64(count))
 	return count, nil
+}
+
+func (fs *filesystem) writeDraft(n *node, data []byte, offset int64) (int, error) {
+	return n.scratch.Write(data, offset, func() (*blob.Stream, error) {
+		attr := n.stored()
+		if attr.Nlink == 0 { // it is seldom saved, and may be destroyed already
+			return nil, errors.New("a file without a name is not streamed")
+		}
+		return fs.store.Stream(context.Background(), &attr)
+	})
 }
 
 // Fallocate reserves room in the scratch copy, but not in the store.

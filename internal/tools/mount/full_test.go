@@ -13,11 +13,18 @@ import (
 )
 
 // smallScratch puts the scratch copies on a volume of 1 MiB.
-func (r *rig) smallScratch() string {
+func (r *rig) smallScratch() string { return r.scratchOf("1m") }
+
+func (r *rig) scratchOf(size string) string {
+	dir := r.tmpfs(size)
+	r.Setenv("TMPDIR", dir)
+	return dir
+}
+
+func (r *rig) tmpfs(size string) string {
 	mounttest.NeedRoot(r.T, "to mount a tmpfs")
 	dir := mounttest.Dir(r.T)
-	r.ok(syscall.Mount("scratch", dir, "tmpfs", 0, "size=1m"))
-	r.Setenv("TMPDIR", dir)
+	r.ok(syscall.Mount("scratch", dir, "tmpfs", 0, "size="+size))
 	return dir
 }
 

@@ -395,6 +395,7 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 			fs.Log.Error("a file was closed, and its changes could not be stored", "inode", h.node.inode, "error", err)
 		}
 		fs.updateKernel(h.node)
+		fs.dropIdlePages(h.view)
 	}()
 }
 

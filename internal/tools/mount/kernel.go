@@ -112,6 +112,19 @@ func (fs *filesystem) dropPages(v *view) {
 	fs.invalidate(v)
 }
 
+// idleBytes is how much of a file the kernel may keep for nobody. The next open waits while it drops that, about 0.25 s for each GiB.
+const idleBytes = 32 << 20
+
+// dropIdlePages spares the next open that wait, unless somebody is reading the view.
+func (fs *filesystem) dropIdlePages(v *view) {
+	v.node.mu.Lock()
+	isIdle := v.kernelLimit >= idleBytes && !v.has((*handle).reads)
+	v.node.mu.Unlock()
+	if isIdle {
+		fs.dropPages(v)
+	}
+}
+
 // invalidate is dropPages for one who holds telling.
 func (fs *filesystem) invalidate(v *view) fuse.Status {
 	v.hasPages.Store(false)

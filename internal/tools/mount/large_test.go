@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"ledgerline/blob"
+	"ledgerline/meta"
 )
 
 const mebibyte = 1 << 20
@@ -107,4 +108,101 @@ func TestTwoMountsChangeALargeFileWhileAThirdFollowsIt(t *testing.T) {
 	r.holdsLarge(third.path("f"), text)
 	r.ok(os.Truncate(there.path("f"), 9*mebibyte+1))
 	r.holdsLarge(here.path("f"), text[:9*mebibyte+1])
+}
+
+func (r *rig) staged() []string { return must(filepath.Glob(r.storeDir + "/*/*/*.staged-*")) }
+
+func TestAFileThatIsWrittenInOrderNeedNotFitTheTemporaryFolder(t *testing.T) {
+	r, text := newRig(t), largeText(1)
+	here, there := r.mount(), r.mount()
+	r.scratchOf("9m")
+	file := r.open(here.path("f"))
+	must(file.Write(text))
+	r.readsAt(r.openWith(here.path("f"), os.O_RDONLY), len(text)-100, text)
+	r.ok(errors.Join(file.Chmod(0o600), os.Rename(here.path("f"), here.path("g"))))
+	r.collect()
+	must(file.Write(text))
+	r.holdsLarge(there.path("g"), nil)
+	r.ok(file.Sync())
+	r.holdsLarge(there.path("g"), bytes.Repeat(text, 2))
+	r.ok(errors.Join(writing("after a sync")(file), file.Close()))
+	r.appendTo(there.path("g"), ", and an append")
+	r.holdsLarge(here.path("g"), append(bytes.Repeat(text, 2), "after a sync, and an append"...))
+	if left := r.staged(); len(left) > 0 {
+		t.Errorf("the store still has %q", left)
+	}
+}
+
+func TestAStreamedFileTakesAnyOtherChange(t *testing.T) {
+	r, text := newRig(t), largeText(1)
+	here, there, disk := r.mount(), r.mount(), t.TempDir()
+	for name, change := range map[string]func(*os.File) error{
+		"a header":     writingAt("header", 3),
+		"a gap":        writingAt("beyond", len(text)+10),
+		"a shortening": func(f *os.File) error { return f.Truncate(mebibyte + 1) },
+		"an emptying":  func(f *os.File) error { return f.Truncate(0) },
+		"a growth":     func(f *os.File) error { return f.Truncate(int64(len(text) + 100)) },
+		"no growth":    func(f *os.File) error { return f.Truncate(int64(len(text))) },
+		"a hole":       func(f *os.File) error { punch(f, mebibyte); return nil },
+		"a sync":       (*os.File).Sync,
+	} {
+		for _, path := range []string{here.path(name), filepath.Join(disk, name)} {
+			file := r.open(path)
+			must(file.Write(text))
+			if path == here.path(name) && len(r.staged()) != 1 {
+				t.Fatalf("before %s, the store has the streams %q", name, r.staged())
+			}
+			r.ok(errors.Join(change(file), writing("end")(file), file.Close()))
+		}
+		r.holdsLarge(there.path(name), must(os.ReadFile(filepath.Join(disk, name))))
+	}
+}
+
+func TestAStreamedFileMeetsAnotherMountsSave(t *testing.T) {
+	r, text := newRig(t), largeText(1)
+	here, there := r.mount(), r.mount()
+	for flags, want := range map[int]error{os.O_APPEND: nil, 0: syscall.ESTALE} {
+		r.ok(there.write("f", ""))
+		file := r.openWith(here.path("f"), os.O_WRONLY|flags)
+		must(file.Write(text))
+		r.ok(there.write("f", "theirs"))
+		r.collect()
+		r.want(file.Close(), want)
+		if want == nil {
+			r.holdsLarge(there.path("f"), append([]byte("theirs"), text...))
+		} else {
+			r.holds(here.path("f"), "theirs")
+		}
+	}
+}
+
+func TestAStreamOutlastsARefusedSaveAndALostSession(t *testing.T) {
+	r, text := newRig(t), largeText(1)
+	must(r.session.Mkdir(t.Context(), "volume", 0o777))
+	r.ok(r.session.SetQuota(t.Context(), "volume", 10, 100))
+	here, there := r.mount(), r.mount()
+	file := r.open(here.path("volume/f"))
+	must(file.Write(text))
+	r.want(file.Sync(), syscall.ENOSPC)
+	must(r.client.Do(t.Context(), &meta.Request{Op: meta.OpCloseSession, Session: here.fs.cell.adopt(nil).ID()}))
+	r.collect()
+	r.ok(r.session.SetQuota(t.Context(), "volume", 10, 1<<30))
+	r.ok(file.Close())
+	r.holdsLarge(there.path("volume/f"), text)
+}
+
+func TestAStreamOutlastsAFullStore(t *testing.T) {
+	r, text := newRig(t), bytes.Repeat(largeText(1), 2)
+	store := r.tmpfs("64m")
+	r.ok(errors.Join(os.Chmod(store, 0o700), blob.Assign(t.Context(), r.client, store, blob.RequireContents)))
+	r.store = must(blob.Open(t.Context(), r.client, ""))
+	here, there := r.mount(), r.mount()
+	r.ok(os.WriteFile(store+"/filler", make([]byte, 54*mebibyte), 0o600))
+	file := r.open(here.path("f"))
+	count, err := file.Write(text)
+	r.want(err, syscall.ENOSPC)
+	r.ok(os.Remove(store + "/filler"))
+	must(file.Write(text[count:]))
+	r.ok(file.Close())
+	r.holdsLarge(there.path("f"), text)
 }

@@ -2,7 +2,7 @@
 //
 // The kernel's node IDs are the cell's inode numbers, so nearly every call is
 // one request and the mount keeps no tree. What it does keep is the contents of
-// open files: a scratch copy each, stored as a whole when the file is closed or
+// open files (package contents), each stored as a whole when it is closed or
 // synced. A file that another client saves meanwhile gets a further node ID
 // (see view). docs/using/MOUNT.md says what users may rely on.
 package mount

@@ -74,7 +74,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	d := n.draft
 	content := client.Content{Size: uint64(d.size)}
 	if !d.blank {
-		content, err = fs.store.Put(context.Background(), &attr, n.scratch, d.size)
+		content, err = n.scratch.Put(fs.store, &attr)
 		if err != nil {
 			return err
 		}
@@ -97,6 +97,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	if err != nil {
 		return err
 	}
+	n.scratch.Saved(content)
 	n.fetched = content
 	n.failed.Store(false)
 	for _, h := range n.edits.writers {

@@ -13,14 +13,17 @@ import (
 	"ledgerline/meta"
 )
 
-// Copy is a private copy of a file's contents. Large ones stay in the store until they are changed.
+// Copy is a private copy of a file's contents. Large ones stay in the store until they are changed,
+// and go there as they are written if that is from start to end (stream.go).
 type Copy struct {
-	// Exactly one of scratch and stored has the bytes.
+	// Exactly one of scratch and stored has the bytes. The second is a *blob.Stream if they are not saved yet.
 	scratch *os.File
 	stored  client.ContentsReader
 	// last is the last byte of stored.
 	last [1]byte
 	size int64
+	// inOrder says that the scratch file was empty, and has only been appended to since.
+	inOrder bool
 	// sharers counts its owners beyond the first.
 	sharers int
 }
@@ -31,7 +34,7 @@ func Empty() (*Copy, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Copy{scratch: scratch}, nil
+	return &Copy{scratch: scratch, inOrder: true}, nil
 }
 
 // Open returns a copy of what a file points at.
@@ -41,7 +44,7 @@ func Open(store *blob.Store, file *meta.Attr) (*Copy, error) {
 		return nil, err
 	}
 	if scratch, isWhole := reader.(*os.File); isWhole {
-		return &Copy{scratch: scratch, size: int64(file.Size)}, nil
+		return &Copy{scratch: scratch, size: int64(file.Size), inOrder: file.Size == 0}, nil
 	}
 	c := &Copy{stored: reader, size: int64(file.Size)}
 	_, err = reader.ReadAt(c.last[:], c.size-1)
@@ -77,6 +80,9 @@ func (c *Copy) LastByte() ([]byte, error) {
 	return last[:], err
 }
 
+// IsLocal reports whether it needs nothing from the store.
+func (c *Copy) IsLocal() bool { return c.scratch != nil }
+
 // Localize brings all of it into a scratch file, after which it needs no blob. It changes nothing if it fails.
 func (c *Copy) Localize() error {
 	if c.scratch != nil {
@@ -92,7 +98,7 @@ func (c *Copy) localizeAs(size int64) error {
 		return err
 	}
 	c.stored.Close()
-	*c = Copy{scratch: scratch, size: size, sharers: c.sharers}
+	*c = Copy{scratch: scratch, size: size, inOrder: size == 0, sharers: c.sharers}
 	return nil
 }
 
@@ -106,17 +112,22 @@ func (c *Copy) WriteOnce(data []byte, offset int64) (int, error) {
 	if err != nil {
 		return 0, os.NewSyscallError("writing to the scratch copy", err)
 	}
+	c.inOrder = c.inOrder && offset == c.size
 	c.size = max(c.size, offset+int64(count))
 	return count, nil
 }
 
 // Truncate cuts it short, or adds zeros.
 func (c *Copy) Truncate(size int64) error {
+	if _, isStream := c.stored.(*blob.Stream); isStream && size == c.size {
+		return nil // some copiers end so
+	}
 	if c.scratch == nil {
 		return c.localizeAs(size)
 	}
 	err := c.scratch.Truncate(size)
 	if err == nil {
+		c.inOrder = c.inOrder && size == c.size || size == 0
 		c.size = size
 	}
 	return err
@@ -130,6 +141,7 @@ func (c *Copy) Allocate(mode uint32, offset, length int64) error {
 	}
 	err = unix.Fallocate(int(c.scratch.Fd()), mode, offset, length)
 	if err == nil && mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
+		c.inOrder = false
 		c.size = max(c.size, offset+length)
 	}
 	return err

@@ -1,0 +1,70 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path"
+	"sync/atomic"
+)
+
+// folderPartBytes spreads the cost of handing a part between threads. With 2 MiB a copy took half as long again.
+const folderPartBytes = 8 << 20
+
+// stagedFile is a staging in a folder.
+type stagedFile struct {
+	folder *folder
+	name   string
+	file   *os.File
+	// hasFailed says that the disk may lack some bytes. Linux tells of that only once, and NFS perhaps in a later write.
+	hasFailed atomic.Bool
+}
+
+func (f *folder) stage(_ context.Context, name string) (staging, error) {
+	top, err := os.Stat(f.path)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := f.parent(name)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	file, err := createIn(dir, path.Base(name), top)
+	if err != nil {
+		return nil, err
+	}
+	return &stagedFile{folder: f, name: name, file: file}, nil
+}
+
+func (s *stagedFile) note(err error) error {
+	if err != nil {
+		s.hasFailed.Store(true)
+	}
+	return err
+}
+
+func (s *stagedFile) partBytes(int) int { return folderPartBytes }
+
+func (s *stagedFile) putPart(_ context.Context, _ int, offset int64, data []byte) error {
+	defer beginWriteback(s.file, offset, int64(len(data)))
+	return s.note(writeSparse(s.file, data, offset))
+}
+
+func (s *stagedFile) publish(_ context.Context, size int64) error {
+	return s.note(s.file.Truncate(size)) // it may end in a hole
+}
+
+func (s *stagedFile) growsOncePublished() bool { return true }
+
+func (s *stagedFile) saveAs(ctx context.Context, name string, size int64) error {
+	err := s.note(s.file.Sync())
+	if s.hasFailed.Load() {
+		return errors.Join(errors.New("the disk may lack a part of what was staged"), err)
+	}
+	return s.folder.duplicate(ctx, s.name, name, size)
+}
+
+func (s *stagedFile) discard(ctx context.Context) error {
+	return errors.Join(s.file.Close(), s.folder.remove(ctx, s.name))
+}
