@@ -8,10 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
-	"slices"
-	"sync"
 
 	"ledgerline/client"
 	"ledgerline/meta"
@@ -48,62 +45,6 @@ func (s *Store) gaugesForRoots(ctx context.Context, inode uint64) (*meta.Gauges,
 		return nil, fmt.Errorf("asking the cell for its rules: %v", err) // the code must not pass for an answer about the file
 	}
 	return reply.Gauges, nil
-}
-
-// hasher takes contents in order, and finds their digest and perhaps their piece hashes.
-type hasher struct {
-	size  uint64
-	whole hash.Hash
-	// piece is nil unless piece hashes are wanted. finished has those of the full pieces.
-	piece    hash.Hash
-	finished []byte
-}
-
-func newHasher(withPieces bool) *hasher {
-	h := &hasher{whole: sha256.New()}
-	if withPieces {
-		h.piece = sha256.New()
-	}
-	return h
-}
-
-// Write runs the two hashes side by side, since SHA-256 is the slowest step of a copy.
-func (h *hasher) Write(data []byte) (int, error) {
-	var beside sync.WaitGroup
-	if h.piece != nil {
-		beside.Go(func() { h.hashPieces(data) })
-	}
-	h.whole.Write(data)
-	beside.Wait()
-	h.size += uint64(len(data))
-	return len(data), nil
-}
-
-func (h *hasher) hashPieces(data []byte) {
-	for room := pieceBytes - int(h.size%pieceBytes); len(data) >= room; room = pieceBytes {
-		h.piece.Write(data[:room])
-		h.finished = h.piece.Sum(h.finished)
-		h.piece.Reset()
-		data = data[room:]
-	}
-	h.piece.Write(data)
-}
-
-func (h *hasher) digest() meta.Digest { return meta.Digest(h.whole.Sum(nil)) }
-
-// hashes returns nil unless they were wanted.
-func (h *hasher) hashes() []byte {
-	if h.piece == nil || h.size%pieceBytes == 0 {
-		return h.finished
-	}
-	return h.piece.Sum(slices.Clip(h.finished))
-}
-
-func (h *hasher) compare(size uint64, digest meta.Digest) error {
-	if h.size != size || h.digest() != digest {
-		return ErrCorrupt
-	}
-	return nil
 }
 
 // rootOver covers the size and the digest too, so that a root vouches for no file whose size a user has set since.
