@@ -192,12 +192,12 @@ func TestAStreamOutlastsARefusedSaveAndALostSession(t *testing.T) {
 }
 
 func TestAStreamOutlastsAFullStore(t *testing.T) {
-	r, text := newRig(t), bytes.Repeat(largeText(1), 2)
-	store := r.tmpfs("64m")
+	r, text := newRig(t), bytes.Repeat(largeText(1), 5) // more than a stream keeps in memory
+	store := r.tmpfs("128m")
 	r.ok(errors.Join(os.Chmod(store, 0o700), blob.Assign(t.Context(), r.client, store, blob.RequireContents)))
 	r.store = must(blob.Open(t.Context(), r.client, ""))
 	here, there := r.mount(), r.mount()
-	r.ok(os.WriteFile(store+"/filler", make([]byte, 54*mebibyte), 0o600))
+	r.ok(os.WriteFile(store+"/filler", make([]byte, 118*mebibyte), 0o600))
 	file := r.open(here.path("f"))
 	count, err := file.Write(text)
 	r.want(err, syscall.ENOSPC)
