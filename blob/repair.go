@@ -51,7 +51,7 @@ func (s *Store) RemakeHashes(ctx context.Context, file *meta.Attr, meter Meter) 
 	return err
 }
 
-// rehash compares a blob with its file's digest and root, and returns the piece hashes that it has found.
+// rehash compares a blob with its file's digest and root, and returns its piece hashes only if both match.
 func (s *Store) rehash(ctx context.Context, o origin, file *meta.Attr, meter Meter) ([]byte, error) {
 	stored, err := s.get(ctx, o.name)
 	if err != nil {
@@ -67,10 +67,13 @@ func (s *Store) rehash(ctx context.Context, o origin, file *meta.Attr, meter Met
 		return err
 	})
 	err = cmp.Or(err, sum.compare(file.Size, file.Digest))
-	if err == nil && o.root != "" && rootOver(sum.hashes(), file.Size, file.Digest) != o.root {
-		err = fmt.Errorf("%w: the locator's root is that of other contents", ErrCorrupt)
+	if err != nil {
+		return nil, err
 	}
-	return sum.hashes(), err
+	if o.root != "" && rootOver(sum.hashes(), file.Size, file.Digest) != o.root {
+		return nil, fmt.Errorf("%w: the locator's root is that of other contents", ErrCorrupt)
+	}
+	return sum.hashes(), nil
 }
 
 // Reachable fails if the store as a whole is away, as an unmounted folder is. A failure to read a blob then says nothing of the blob.

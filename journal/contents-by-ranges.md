@@ -76,6 +76,8 @@ The last did not help `cp`, which had taken 1.6, 1.6 and 2.6 s before it.
 The slow first `head` was taken for a cold disk, and then for the cell's sync, before it proved to be Linux's own pages. The slow `cp` was blamed on too few parts in flight, on parallel writes to one inode, on the
 garbage collector and on the disk. Twelve parts, a lock, `GOGC=1000` and writing nothing each gained nothing beyond the noise.
 
+The first `undelete` hashed a blob again if its piece hashes were lost, and kept the result even if the blob had proved damaged. The new root then vouched for wrong bytes. No test showed that; reading the code again did.
+
 ## Checks
 
 The mount's older tests were also run with pieces of 5,000 bytes and a threshold of 2, so that nearly every file streamed. Four failed for their own set-up: two take a locator for a path, one expects `ENOSPC`, and one could not open
