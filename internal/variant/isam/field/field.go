@@ -53,6 +53,19 @@ func (w *Writer) Be64(n uint64) { *w = binary.BigEndian.AppendUint64(*w, n) }
 // Raw appends bytes without their length.
 func (w *Writer) Raw(b []byte) { *w = append(*w, b...) }
 
+// Short is Raw for what is seldom more than a few numbers. It saves a call by copying spare
+// capacity too, from b and into the writer, so nobody else may be using either.
+func (w *Writer) Short(b []byte) {
+	const atOnce = 16
+	room := (*w)[len(*w):cap(*w)]
+	if len(b) > atOnce || min(cap(b), len(room)) < atOnce {
+		*w = append(*w, b...)
+		return
+	}
+	*(*[atOnce]byte)(room) = [atOnce]byte(b[:atOnce])
+	*w = (*w)[:len(*w)+len(b)]
+}
+
 // Rest appends a string without its length.
 func (w *Writer) Rest(s string) { *w = append(*w, s...) }
 

@@ -43,10 +43,10 @@ func (r *Reader) Uint() uint64 {
 }
 
 // Int takes a signed number.
-func (r *Reader) Int() int64 {
-	n := r.Uint()
-	return int64(n>>1) ^ -int64(n&1)
-}
+func (r *Reader) Int() int64 { return Signed(r.Uint()) }
+
+// Signed returns the signed number that is written as n.
+func Signed(n uint64) int64 { return int64(n>>1) ^ -int64(n&1) }
 
 // Numbers takes so many numbers, as they are written.
 func (r *Reader) Numbers(count int) []byte {

@@ -255,6 +255,7 @@ func (e *Engine) reader(p *plan, query *store.Query, v *view) *reader {
 	r.use(p, query, v.epoch)
 	r.moment = moment{v.rules, v.now, v.leaseTime, &v.watched, v.leap, v.hasJobs, v.trashFrom}
 	r.planning = false
+	r.sharesPlan = false
 	return r
 }
 
@@ -294,6 +295,7 @@ func (v *view) Read(call *meta.Call, given variant.Plan, index int, dst []byte) 
 	}
 	r := v.engine.reader(p, nil, v)
 	defer v.engine.putBack(r)
+	r.sharesPlan = planned
 	p.warmReadsAfter(index, r.sincePlan)
 	own := r.out
 	// What the plan has not fetched, the read fetches in batches of its own.

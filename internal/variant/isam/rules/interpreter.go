@@ -55,8 +55,9 @@ const (
 type request struct {
 	rows
 	*shared
-	// ways are the plan's, and are added to only while planning.
-	ways *ways
+	// ways are the plan's, and are not added to by a read that shares it with others.
+	ways       *ways
+	sharesPlan bool
 	moment
 	// writer is nil unless this is the worker's request.
 	*writer

@@ -209,7 +209,7 @@ func (r *request) extendBy(up *directory, name string, known entry) *directory {
 }
 
 func (r *request) newDirectory() *directory {
-	if r.planning {
+	if !r.sharesPlan {
 		return r.ways.add()
 	}
 	return new(directory)

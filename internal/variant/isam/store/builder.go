@@ -11,6 +11,7 @@ import (
 type builder struct {
 	secret secret
 	form
+	unpacker
 
 	data    []byte
 	pages   []draftPage
@@ -38,11 +39,12 @@ func (b *builder) reset(t *Tables, of *section) {
 	b.lastKey = b.lastKey[:0]
 }
 
-func (b *builder) add(key, value []byte) {
+// add takes a value that is packed against a model, unless that is nil.
+func (b *builder) add(key, value []byte, from *model) {
 	const mostLengthBytes = 7
 	shared := commonPrefix(b.lastKey, key)
 	sharing, suffix := b.abbreviate(key, shared)
-	packed := b.pack(value)
+	packed := b.pack(value, from)
 	if b.open && len(b.data)-b.page().offset+mostLengthBytes+len(suffix)+len(packed) > b.pageBytes {
 		b.closePage()
 	}
@@ -50,7 +52,7 @@ func (b *builder) add(key, value []byte) {
 		b.data = appendRow(b.data, sharing, suffix, packed)
 	} else {
 		b.openPage(key, shared)
-		b.data = appendRow(b.data, 0, key, b.packFirst(value))
+		b.data = appendRow(b.data, 0, key, b.packFirst(b.unpack(value, from)))
 	}
 	b.page().rows++
 	b.lastKey = append(b.lastKey[:shared], key[shared:]...)
@@ -69,18 +71,22 @@ func (b *builder) abbreviate(key []byte, shared int) (sharing int, suffix []byte
 	return 2*shared + 1, b.suffix
 }
 
-func (b *builder) pack(value []byte) []byte {
-	if b.columns == nil || value == nil {
+func (b *builder) pack(value []byte, from *model) []byte {
+	switch {
+	case b.columns == nil || value == nil:
 		return value
+	case from != nil && b.model.canRepack(value, from):
+		b.packed = b.model.repack(b.packed[:0], value, from)
+	default:
+		b.packed = b.model.pack(b.packed[:0], b.unpack(value, from))
 	}
-	b.packed = b.model.pack(b.packed[:0], value)
 	return b.packed
 }
 
 // packFirst packs a value against nothing, and makes it the model.
 func (b *builder) packFirst(value []byte) []byte {
 	b.model = model{}
-	packed := b.pack(value)
+	packed := b.pack(value, nil)
 	b.firstValue = append(b.firstValue[:0], value...)
 	b.model.set(b.columns, b.firstValue)
 	return packed

@@ -25,21 +25,29 @@ type model struct {
 	// columns are those that the value has.
 	columns []Column
 	texts   [mostColumns][]byte
+	// near has a bit for each Near column, and is 0 unless the value has all the columns.
+	near uint8
+	// numbers has that of each Near column, and the first eight bytes of each other.
 	numbers [mostColumns]uint64
 }
 
 // set keeps the value.
 func (m *model) set(columns []Column, value []byte) {
 	m.columns = columns
+	m.near = 0
 	for i, c := range columns {
 		length := field.Span(value, c.Numbers)
 		if length == 0 {
 			m.columns = columns[:i]
+			m.near = 0
 			return
 		}
 		m.texts[i] = value[:length]
 		if c.Near {
+			m.near |= 1 << i
 			m.numbers[i], _ = field.Number(value)
+		} else {
+			m.numbers[i] = firstBytes(value, length)
 		}
 		value = value[length:]
 	}
@@ -67,7 +75,7 @@ func (m *model) pack(dst field.Writer, value []byte) []byte {
 			dst.Int(int64(number - m.numbers[i]))
 			dst[bitsAt] |= 1 << i
 		} else {
-			dst.Raw(value[:length])
+			dst.Short(value[:length])
 		}
 		value = value[length:]
 	}
@@ -84,12 +92,78 @@ func (m *model) unpack(dst field.Writer, packed field.Reader) []byte {
 	for i := 0; relative>>i != 0; i++ {
 		switch c := m.columns[i]; {
 		case relative>>i&1 == 0:
-			dst.Raw(packed.Numbers(c.Numbers))
+			dst.Short(packed.Numbers(c.Numbers))
 		case c.Near:
 			dst.Uint(m.numbers[i] + uint64(packed.Int()))
 		default:
-			dst.Raw(m.texts[i])
+			dst.Short(m.texts[i])
 		}
 	}
 	return append(dst, packed...)
+}
+
+// canRepack holds for nearly every value: both models are whole, and the value has each Near column as a difference.
+func (m *model) canRepack(packed []byte, from *model) bool {
+	return m.near != 0 && from.near == m.near && packed[0]&m.near == m.near
+}
+
+// repack appends what pack would make of a value that is packed against another model. Most of its bytes stay as they are.
+func (m *model) repack(dst field.Writer, packed []byte, from *model) []byte {
+	bitsAt := len(dst)
+	relative := packed[0]
+	// What lies between these two has yet to be copied.
+	kept, at := 0, 1
+	for i, c := range m.columns {
+		bit := uint8(1) << (i % mostColumns)
+		if c.Near {
+			difference, length := field.Number(packed[at:])
+			dst.Short(packed[kept:at])
+			dst.Int(field.Signed(difference) + int64(from.numbers[i]-m.numbers[i]))
+			at += length
+			kept = at
+			continue
+		}
+		if relative&bit != 0 {
+			if !m.hasSame(i, from) {
+				dst.Short(packed[kept:at])
+				dst.Short(from.texts[i])
+				kept = at
+				relative &^= bit
+			}
+			continue
+		}
+		length := field.Span(packed[at:], c.Numbers)
+		if length == 0 {
+			break
+		}
+		if own := m.texts[i]; packed[at] == own[0] && string(packed[at:at+length]) == string(own) {
+			dst.Short(packed[kept:at])
+			kept = at + length
+			relative |= bit
+		}
+		at += length
+	}
+	dst.Raw(packed[kept:])
+	dst[bitsAt] = relative
+	return dst
+}
+
+func (m *model) hasSame(column int, as *model) bool {
+	own, other := m.texts[column], as.texts[column]
+	return len(own) == len(other) && m.numbers[column] == as.numbers[column] && (len(own) <= 8 || string(own) == string(other))
+}
+
+// unpacker holds one value at a time.
+type unpacker struct{ unpacked []byte }
+
+// unpack takes a value that is packed against a model, unless that is nil. Its result is nil only if the value is.
+func (u *unpacker) unpack(value []byte, from *model) []byte {
+	if from == nil || value == nil {
+		return value
+	}
+	if u.unpacked == nil {
+		u.unpacked = []byte{}
+	}
+	u.unpacked = from.unpack(u.unpacked[:0], value)
+	return u.unpacked
 }

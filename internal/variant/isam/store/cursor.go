@@ -30,9 +30,9 @@ type Cursor struct {
 	// lanes are the two orders of the section's pending rows, its overflow and its primary area.
 	lanes [4]lane
 	// leader, unless nil, is the lane of the present row. Its rows below rival are the cursor's next, and all are if that is nil.
-	leader   *lane
-	rival    []byte
-	unpacked []byte
+	leader *lane
+	rival  []byte
+	unpacker
 }
 
 // lane is a position in one of the parts of a section.
@@ -67,7 +67,7 @@ func (c *Cursor) Stalled() bool { return c.stalled }
 // Close lets go of the layout, which would keep all its rows and outlines in memory. The cursor may be opened again.
 func (c *Cursor) Close() {
 	if c.pager != nil {
-		*c = Cursor{lanes: [4]lane{2: {key: c.lanes[2].key}, 3: {key: c.lanes[3].key}}, unpacked: c.unpacked}
+		*c = Cursor{lanes: [4]lane{2: {key: c.lanes[2].key}, 3: {key: c.lanes[3].key}}, unpacker: c.unpacker}
 	}
 }
 
@@ -153,19 +153,26 @@ func (c *Cursor) stepPending(l *lane) {
 	}
 }
 
-func (c *Cursor) valueOf(l *lane) []byte {
-	if l.value == nil || l.area == nil || l.area.columns == nil {
-		return l.value
+// packing returns the model against which the value is packed, or nil.
+func (l *lane) packing() *model {
+	if l.area == nil || l.area.columns == nil {
+		return nil
 	}
-	if c.unpacked == nil {
-		c.unpacked = []byte{}
-	}
-	c.unpacked = l.model.unpack(c.unpacked[:0], l.value)
-	return c.unpacked
+	return &l.model
 }
 
 // Next moves to the next row, and reports whether there is one. It is not called again once there is none.
 func (c *Cursor) Next() bool {
+	more := c.move()
+	if more {
+		c.Key = c.leader.key
+		c.Value = c.unpack(c.leader.value, c.leader.packing())
+	}
+	return more
+}
+
+// move is Next for a caller who takes the row from the leader.
+func (c *Cursor) move() bool {
 	for {
 		c.advance()
 		switch l := c.leader; {
@@ -177,8 +184,6 @@ func (c *Cursor) Next() bool {
 			c.sections = c.sections[1:]
 			c.enter(c.sections[0].low)
 		case l.value != nil || c.withDeletions:
-			c.Key = l.key
-			c.Value = c.valueOf(l)
 			return true
 		}
 	}

@@ -26,13 +26,14 @@ func newSecret() secret {
 }
 
 func (s secret) hash(key []byte) uint64 {
+	whole := key
 	sum := uint64(len(key))
 	for ; len(key) >= 8; key = key[7:] {
 		sum = s.times(sum) + binary.LittleEndian.Uint64(key)&(1<<56-1)
 	}
-	var tail [8]byte
-	copy(tail[:], key)
-	sum = s.times(s.times(sum) + binary.LittleEndian.Uint64(tail[:]))
+	last := whole[max(len(whole)-8, 0):]
+	tail := firstBytes(last, len(last)) >> (8 * uint(len(last)-len(key)))
+	sum = s.times(s.times(sum) + tail)
 	// Keys that count upwards would otherwise give evenly spaced sums.
 	high, low := bits.Mul64(sum, sum^0x9e3779b97f4a7c15)
 	return high ^ low

@@ -185,3 +185,14 @@ func commonPrefix(a, b []byte) int {
 	}
 	return n
 }
+
+// firstBytes returns so many bytes of a text, or eight if that is fewer, as a little-endian number.
+func firstBytes(text []byte, count int) (word uint64) {
+	if len(text) >= 8 {
+		return binary.LittleEndian.Uint64(text) & (1<<(8*uint(count)) - 1)
+	}
+	for i, b := range text[:count] {
+		word |= uint64(b) << (8 * i)
+	}
+	return word
+}

@@ -254,8 +254,8 @@ func (w *writer) writeAreas(t *Tables, r *rewrite, rows *Cursor) (areas []*area,
 		areas = append(areas, a)
 		return t.file.write(b.image, a)
 	}
-	for err == nil && rows.Next() {
-		b.add(rows.Key, rows.Value)
+	for err == nil && rows.move() {
+		b.add(rows.leader.key, rows.leader.value, rows.leader.packing())
 		// Cutting late leaves no tiny section behind.
 		if r.reorganise && len(b.data) > t.sectionBytes*3/2 && len(b.pages) > 1 {
 			err = cut(len(b.pages) * 2 / 3)

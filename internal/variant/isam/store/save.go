@@ -70,7 +70,8 @@ func (t *Tables) writeCopies(sections layout) (saved []section, replaced []*area
 		offsets := s.pending.beyond(s.pending.savedBytes)
 		for i, offset := range offsets {
 			s.pending.warmAhead(offsets[i:])
-			b.add(s.pending.rowAt(offset))
+			key, value := s.pending.rowAt(offset)
+			b.add(key, value, nil)
 		}
 		b.closePage()
 		a := b.cut(areaID(t.nextArea.Add(1)-1), len(b.pages))
