@@ -8,7 +8,7 @@ import (
 
 const (
 	// shardBits makes shards so small that resizing one does not hold up a round.
-	shardBits  = 9
+	shardBits  = 7
 	leastCells = 4
 )
 

@@ -23,6 +23,9 @@ type lookahead struct {
 	stored store.Warmer
 }
 
+// warmAtOnce is few enough calls that their lines stay in the processor's caches.
+const warmAtOnce = 32
+
 // mostDetours is how many directories of one path may be looked up in the tables. The plan itself goes on from there.
 const mostDetours = 4
 

@@ -10,47 +10,52 @@ import (
 	"ledgerline/meta"
 )
 
-// The worker would spend most of its time waiting for memory, one line after another. So it first asks for what
-// some dozens of writes will need, in passes, each of which follows the pointers that the last has loaded.
-// Nothing here has any effect but on speed.
+// The worker would spend most of its time waiting for memory, one line after another. So before each write it asks for what
+// the next few will need, each at another stage, which follows the pointers that the stage before has asked for.
+// The lines then come while it works. Nothing here has any effect but on speed.
 
-const warmAtOnce = live.WarmAtOnce
-
-func (r *request) warmDecisions(timers []variant.Timer) {
-	for _, timer := range timers {
-		r.live.Leases.Warm(timer.ID)
+// warmDecisionsAfter is called for each index from -decisionsAhead on.
+func (r *request) warmDecisionsAfter(index int, timers []variant.Timer) {
+	if i := index + decisionsAhead; i < len(timers) {
+		r.live.Leases.Warm(timers[i].ID)
 	}
-	var leases [warmAtOnce]live.Lease
-	for i, timer := range timers {
-		leases[i] = r.live.Leases.Get(timer.ID)
-		r.live.WarmLease(&leases[i])
+	if i := index + decisionsAhead*2/3; i >= 0 && i < len(timers) {
+		r.live.WarmLease(new(r.live.Leases.Get(timers[i].ID)))
 	}
-	for i := range timers {
-		r.live.WarmLeasePairs(&leases[i])
+	if i := index + decisionsAhead/3; i >= 0 && i < len(timers) {
+		r.live.WarmLeasePairs(new(r.live.Leases.Get(timers[i].ID)))
 	}
 }
 
-// warmWrites is told the number of the first write.
-func (r *request) warmWrites(writes []meta.Call, known []foresight, number uint64) {
-	warm.Slice(known)
-	for i := range writes {
-		warm.Object(&writes[i])
+// A write takes longer than a line of memory, and two decisions about as long.
+const writesAhead, decisionsAhead = 5, 6
+
+// warmWritesAfter is called for each index from -writesAhead on.
+func (r *request) warmWritesAfter(index int, writes []meta.Call, known []foresight) {
+	if i := index + 1; i >= 0 && i < len(writes) {
+		r.warmPairs(&known[i], &r.likely)
+	}
+	if i := index + 2; i >= 0 && i < len(writes) {
+		r.likely = r.warmBeyondCells(&writes[i], &known[i], r.globals.Base+uint64(i))
+	}
+	if i := index + 3; i >= 0 && i < len(writes) {
+		r.warmCells(&writes[i], &known[i], r.globals.Base+uint64(i))
+	}
+	if i := index + 4; i >= 0 && i < len(writes) {
 		r.notes.warmForesight(&known[i])
 	}
-	for i := range writes {
-		r.warmCells(&writes[i], &known[i], number+uint64(i))
+	if i := index + writesAhead; i < len(writes) {
+		warm.Object(&writes[i])
+		warm.Object(&known[i])
 	}
-	var likely [warmAtOnce]timing
-	for i := range writes {
-		likely[i] = r.warmBeyondCells(&writes[i], &known[i], number+uint64(i))
-	}
-	for i := range writes {
-		r.sincePlan.WarmRows(r.notes.hashesOf(known[i].noted))
-		r.live.WarmLeasePairs(&likely[i].lease)
-		for _, deadline := range likely[i].deadlines {
-			if deadline != 0 {
-				r.live.Deadlines.WarmTimers(deadline)
-			}
+}
+
+func (r *request) warmPairs(known *foresight, likely *timing) {
+	r.sincePlan.WarmRows(r.notes.hashesOf(known.noted))
+	r.live.WarmLeasePairs(&likely.lease)
+	for _, deadline := range likely.deadlines {
+		if deadline != 0 {
+			r.live.Deadlines.WarmTimers(deadline)
 		}
 	}
 }

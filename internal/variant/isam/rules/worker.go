@@ -14,6 +14,8 @@ import (
 // writer is the part of a request that only the worker has.
 type writer struct {
 	changes *recent.Rows
+	// likely passes from one stage of warming to the next.
+	likely timing
 	// trashWaits says that the latest purge may have left lapsed records.
 	trashWaits bool
 
@@ -90,10 +92,11 @@ func (r *request) apply(round *variant.Round, p *plan, out *variant.Results) {
 	if underRules6(r, nil) {
 		r.giveSlots()
 	}
+	for i := -decisionsAhead; i < 0; i++ {
+		r.warmDecisionsAfter(i, round.Decisions)
+	}
 	for i, timer := range round.Decisions {
-		if i%warmAtOnce == 0 {
-			r.warmDecisions(round.Decisions[i:min(i+warmAtOnce, len(round.Decisions))])
-		}
+		r.warmDecisionsAfter(i, round.Decisions)
 		took := r.decide(timer.ID, timer.Deadline)
 		if !took {
 			out.Void = append(out.Void, i)
@@ -103,11 +106,11 @@ func (r *request) apply(round *variant.Round, p *plan, out *variant.Results) {
 		r.begin(&r.ownCall, p.calls[len(round.Writes)])
 		r.run(purgeTasks)
 	}
+	for i := -writesAhead; i < 0; i++ {
+		r.warmWritesAfter(i, round.Writes, p.calls)
+	}
 	for i := 0; i < len(round.Writes) && r.query.Err == nil; i++ {
-		if i%warmAtOnce == 0 {
-			end := min(i+warmAtOnce, len(round.Writes))
-			r.warmWrites(round.Writes[i:end], p.calls[i:end], r.globals.Base+uint64(i))
-		}
+		r.warmWritesAfter(i, round.Writes, p.calls)
 		r.position = uint32(i)
 		r.number = r.globals.Base + uint64(i)
 		r.begin(&round.Writes[i], p.calls[i])
