@@ -53,6 +53,39 @@ func TestIndexIsASortedSet(t *testing.T) {
 	})
 }
 
+// Half of the timers crowd into a few deadlines, and the others have so many that some share a bucket.
+func TestCalendarAgreesWithAnIndex(t *testing.T) {
+	const keys = 20_000
+	var calendar Calendar
+	var want Index
+	timer := func(key uint64) Pair { return Pair{key % [...]uint64{14, 7001}[key%2], key} }
+	add := func(key uint64) {
+		calendar.insert(timer(key))
+		want.Insert(timer(key))
+	}
+	remove := func(key uint64) {
+		calendar.delete(timer(key))
+		want.Delete(timer(key))
+	}
+	churn(keys, add, remove, func() {
+		for _, from := range []Pair{{}, {4, 9000}, {3000, 1 << 40}} {
+			if !slices.Equal(slices.Collect(calendar.From(from)), slices.Collect(want.From(from))) {
+				t.Fatalf("the timers from %v differ", from)
+			}
+		}
+		for key := range uint64(keys) {
+			if calendar.Has(timer(key)) != want.Has(timer(key)) {
+				t.Fatalf("only one of the two has %v", timer(key))
+			}
+		}
+		for deadline := range calendar.deadlines.From(Pair{}) {
+			if len(slices.Collect(want.Under(deadline.Major, 0))) == 0 {
+				t.Fatalf("deadline %d has outlived its timers", deadline.Major)
+			}
+		}
+	})
+}
+
 func TestHashedIsAMap(t *testing.T) {
 	const keys = 100_000
 	var got hashed[uint64, uint64]

@@ -40,6 +40,41 @@ func TestAnyValueSurvivesPacking(t *testing.T) {
 	}
 }
 
+func TestRepackingIsPackingAnew(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	repacked := 0
+	for range 500_000 {
+		var from, to model
+		from.set(testSchema.Columns, awkward(random, 40))
+		to.set(testSchema.Columns, awkward(random, 40))
+		value := awkward(random, 40)
+		packed := from.pack(nil, value)
+		if !to.canRepack(packed, &from) {
+			continue
+		}
+		repacked++
+		got, want := to.repack(nil, packed, &from), to.pack(nil, value)
+		if !bytes.Equal(got, want) {
+			t.Fatalf("%x was repacked as %x, want %x", value, got, want)
+		}
+	}
+	if repacked < 1000 {
+		t.Errorf("only %d values could be repacked", repacked)
+	}
+}
+
+// Filters are on the disk, so their hash is part of the format. The sum is that of release 0.4.0.
+func TestTheFiltersHashHasNotChanged(t *testing.T) {
+	const text, want = "a key that is long enough to end at every position of a word", uint64(9027473382771514206)
+	var sum uint64
+	for length := range len(text) {
+		sum += secret(0x123456789abcdef).hash([]byte(text[:length]))
+	}
+	if sum != want {
+		t.Errorf("the hashes sum to %#x, want %#x", sum, want)
+	}
+}
+
 // These keys repeat their second numbers, and share more than the stems and heads of fences can tell apart.
 func TestKeysOfTwoNumbersSurvivePages(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
