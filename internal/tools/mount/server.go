@@ -30,9 +30,18 @@ type server interface {
 
 // These are of the kernel's protocol.
 const (
-	opRelease = 18
-	opSetLkw  = 33
-	opSyncfs  = 50
+	opLookup     = 1
+	opForget     = 2
+	opGetAttr    = 3
+	opReadlink   = 5
+	opRelease    = 18
+	opGetXattr   = 22
+	opListXattr  = 23
+	opOpenDir    = 27
+	opReadDir    = 28
+	opReleaseDir = 29
+	opSetLkw     = 33
+	opSyncfs     = 50
 
 	notifyInvalidate = 2
 	notifyStore      = 4
@@ -76,6 +85,8 @@ type blockServer struct {
 	protocol  *fuse.ProtocolServer
 	settings  fuse.InitIn
 	working   sync.WaitGroup
+	// streak belongs to the goroutine whose turn it is to read.
+	streak streak
 }
 
 func newBlockServer(fs *filesystem, served fuse.RawFileSystem, options *fuse.MountOptions) (*blockServer, error) {
@@ -159,38 +170,55 @@ func emptyDisk() (*os.File, error) {
 	return nil, err
 }
 
-// Serve takes one request, and leaves the next to another goroutine. The kernel
-// bounds their number by its callers and MaxBackground.
+// Serve takes requests up to one that others must not wait for, and leaves the next to another goroutine.
+// So only one reads at a time. The kernel bounds their number by its callers and MaxBackground.
 func (s *blockServer) Serve() {
 	frame := frames.Get().(*[frameBytes]byte)
 	defer frames.Put(frame)
-	length, err := s.device.Read(frame[:])
-	for errors.Is(err, unix.ENOENT) { // the request was withdrawn
-		length, err = s.device.Read(frame[:])
+	for {
+		length, err := s.device.Read(frame[:])
+		if errors.Is(err, unix.ENOENT) { // the request was withdrawn
+			continue
+		}
+		if err != nil {
+			s.close()
+			s.working.Done()
+			return
+		}
+		stillReads := s.take(frame[:length])
+		if !stillReads {
+			return
+		}
+		s.awaitNext()
 	}
-	if err != nil {
-		s.close()
-		s.working.Done()
-		return
-	}
-	if opcodeOf(frame[:]) != opSetLkw { // a wait for a lock may never end, and must not hold up the mount's
+}
+
+// take answers a request, and reports whether it is still this goroutine's turn to read.
+func (s *blockServer) take(request []byte) (stillReads bool) {
+	if opcodeOf(request) != opSetLkw { // a wait for a lock may never end, and must not hold up the mount's
 		s.working.Add(1)
 		defer s.working.Done()
 	}
-	if opcodeOf(frame[:]) == opRelease {
+	s.streak.count(request)
+	switch {
+	case opcodeOf(request) == opRelease:
 		var release fuse.ReleaseIn
 		// The kernel queues this before the close returns, so no later call may overtake it.
-		_, _ = binary.Decode(frame[:], binary.NativeEndian, &release) // a frame is longer than that
+		_, _ = binary.Decode(request[:frameBytes], binary.NativeEndian, &release) // a frame is longer than that
 		s.fs.Release(nil, &release)
 		go s.Serve()
 		s.send(0, release.Unique, nil)
-		return
+	case s.streak.isLong() && isQuestion(request):
+		return s.answerInPlace(request)
+	default:
+		go s.Serve()
+		s.answer(request)
 	}
-	go s.Serve()
-	s.answer(frame[:length])
+	return false
 }
 
 func opcodeOf(request []byte) uint32 { return binary.NativeEndian.Uint32(request[4:]) }
+func threadOf(request []byte) uint32 { return binary.NativeEndian.Uint32(request[32:]) }
 
 func (s *blockServer) answer(request []byte) {
 	var status fuse.Status
