@@ -138,7 +138,7 @@ func (c *Cache) consult(request *meta.Request, mayFill bool) (*meta.Reply, func(
 	case mayFill && s.unread != nil:
 		c.counts.Fills++
 		return nil, c.readInto(s.unread, s.unreadName)
-	case mayFill && s.unleased != nil && c.isWorthALease(*s.unleased, s.now):
+	case mayFill && s.unleased != nil && c.isWorthALease(*s.unleased, s.now, s.isWalk):
 		return nil, c.takeLease(*s.unleased).awaitGrant
 	}
 	c.counts.Misses++

@@ -142,6 +142,24 @@ func TestADirectoryStaysCachedThroughItsHoldersWrites(t *testing.T) {
 	})
 }
 
+func TestAWalkLeasesASubdirectoryWithoutAMiss(t *testing.T) {
+	ctx, u := t.Context(), join(t, gatewaytest.Start(t, 1), gatewaytest.User, ample)
+	cache := u.client.Cache()
+	must(u.Mkdir(ctx, "d", 0o755))
+	tries := 0
+	// On a machine that stalls, a lease can run out at any time.
+	gatewaytest.Eventually(t, "a subdirectory's first read is a hit", func() bool {
+		tries++
+		fresh := fmt.Sprint("d/", tries)
+		must(cache.Write(ctx, u.Session, &meta.Request{Op: meta.OpMkdir, Path: fresh, Mode: 0o755}))
+		warm(t, cache, "d")
+		must(cache.Names(ctx, &meta.Request{Op: meta.OpList, Path: "d"}))
+		before := cache.Counts().Misses
+		must(cache.Stat(ctx, fresh))
+		return cache.Counts().Misses == before
+	})
+}
+
 func TestNothingIsAnsweredFromMemoryAfterASuspension(t *testing.T) {
 	cell := gatewaytest.Start(t, 1)
 	cache := join(t, cell, gatewaytest.User, ample).client.Cache()

@@ -41,6 +41,8 @@ type cachedDirectory struct {
 	writing bool
 	// hits counts the answers and fills that it has had a part in since its grant or renewal.
 	hits int
+	// walked says that its names have been asked for, as by a program that goes on to each of its subdirectories.
+	walked bool
 
 	attr    meta.Attr
 	inVault bool

@@ -14,7 +14,7 @@ import (
 // A lease costs a write, which is about two reads. These figures keep leases from costing more than they save.
 const (
 	// A directory gets a lease when it is missed twice within missGap, which must be several reads long even if the cell is slow or far.
-	// It keeps it while each renewal saves renewalHits reads.
+	// In a walk, one miss is enough. It keeps it while each renewal saves renewalHits reads.
 	missGap     = cacheTTL
 	renewalHits = 3
 	// maxLeases is half of what one name may have.
@@ -37,7 +37,7 @@ const (
 type interest struct{ missedAt, restingUntil time.Duration }
 
 // isWorthALease counts a miss. It needs the lock.
-func (c *Cache) isWorthALease(id directoryID, now time.Duration) bool {
+func (c *Cache) isWorthALease(id directoryID, now time.Duration, isWalk bool) bool {
 	former, known := c.interests[id]
 	if c.closed || !known && len(c.interests) >= maxInterests || now < c.restingUntil[id.cell] {
 		return false
@@ -46,7 +46,8 @@ func (c *Cache) isWorthALease(id directoryID, now time.Duration) bool {
 	if c.upkeep == nil {
 		c.upkeep = time.AfterFunc(cacheUpkeepEvery, c.keepUp)
 	}
-	return known && now-former.missedAt < missGap && now >= former.restingUntil && len(c.directories) < maxLeases
+	isBusy := isWalk || known && now-former.missedAt < missGap
+	return isBusy && now >= former.restingUntil && len(c.directories) < maxLeases
 }
 
 // takeLease asks for one. It needs the lock.

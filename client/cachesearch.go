@@ -25,6 +25,8 @@ type cacheSearch struct {
 	unleased   *directoryID
 	unread     *cachedDirectory
 	unreadName string
+	// isWalk says that the request is about a subdirectory of one that is walked.
+	isWalk bool
 }
 
 func (c *Cache) newSearch(request *meta.Request) *cacheSearch {
@@ -55,6 +57,7 @@ func (s *cacheSearch) answer() *meta.Reply {
 }
 
 func (s *cacheSearch) page(d *cachedDirectory) *meta.Reply {
+	d.walked = true
 	page := d.page(s.request.Name, int(cmp.Or(s.request.Limit, meta.MaxList)))
 	if page == nil && d.isListed(s.request.Name) {
 		s.wants(d, "")
@@ -88,6 +91,7 @@ func (s *cacheSearch) subject() (*meta.Attr, *cachedDirectory) {
 		if e.kind != meta.TypeDirectory {
 			return e.attr, d
 		}
+		s.isWalk = d.walked
 		d = s.leased(directoryID{d.cell, e.inode})
 	}
 	if d == nil {
