@@ -20,10 +20,10 @@ func stir(n uint64) uint64 {
 // Hash returns a hash of the whole key, which a client cannot predict.
 func (k Key) Hash() uint64 {
 	seed := k.FamilyHash() + k.Minor
-	if k.Name == "" {
+	if k.Name() == "" {
 		return stir(seed)
 	}
-	return xxh3.HashStringSeed(k.Name, seed)
+	return xxh3.HashStringSeed(k.Name(), seed)
 }
 
 // FamilyHash returns a hash of the key's table and major number.

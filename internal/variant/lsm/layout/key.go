@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"math"
 	"strings"
+	"unsafe"
 
 	"ledgerline/meta"
 )
@@ -107,11 +108,46 @@ func (t Table) IsDerived() bool { return t == Writers || t == Holders || t == Lo
 
 // Key is a key taken apart, so that making one allocates nothing. Fields that its table lacks are zero.
 // The keys that share a table and a major number are a family, and no scan leaves its family.
+//
+// It is four words, which is the most that the compiler keeps in registers. A fifth would send every key through the
+// stack, where copying it waits for all earlier stores. So the name is not a string, and Equal takes the place of ==.
 type Key struct {
+	keyShape
 	Major uint64
 	Minor uint64
-	Name  string
-	Table Table
+	name  *byte
+}
+
+// keyShape is the word that a key's table shares with the length of its name.
+type keyShape struct {
+	// This makes the compiler refuse ==, which would compare where the names lie.
+	_         [0]func()
+	nameBytes uint32
+	Table     Table
+}
+
+// Name returns the part of the key that follows its numbers.
+func (k Key) Name() string { return unsafe.String(k.name, k.nameBytes) }
+
+// WithName returns the key that has the same numbers and another name.
+func (k Key) WithName(name string) Key {
+	k.name = unsafe.StringData(name)
+	k.nameBytes = uint32(len(name))
+	return k
+}
+
+// Clone returns an equal key that shares no memory with this one.
+func (k Key) Clone() Key { return k.WithName(strings.Clone(k.Name())) }
+
+// Equal reports whether two keys are the same.
+func (k Key) Equal(other Key) bool {
+	return k.Major == other.Major && k.Minor == other.Minor && k.Table == other.Table && k.Name() == other.Name()
+}
+
+// Encoded returns the key's encoding, by which a map can know it.
+func (k Key) Encoded() string {
+	var buffer [MaxKeyBytes]byte
+	return string(k.Append(buffer[:0]))
 }
 
 // FamilyBytes is the length of the encoded table and major number.
@@ -127,24 +163,23 @@ type Record struct {
 }
 
 // Of returns the key that has only a number, which is also the lowest of that family.
-func (t Table) Of(major uint64) Key { return Key{Table: t, Major: major} }
+func (t Table) Of(major uint64) Key { return t.Pair(major, 0) }
 
 // Pair returns the key that has two numbers.
-func (t Table) Pair(major, minor uint64) Key { return Key{Table: t, Major: major, Minor: minor} }
+func (t Table) Pair(major, minor uint64) Key {
+	return Key{keyShape: keyShape{Table: t}, Major: major, Minor: minor}
+}
 
 // Named returns the key that has a number and a name.
-func (t Table) Named(major uint64, name string) Key { return Key{Table: t, Major: major, Name: name} }
+func (t Table) Named(major uint64, name string) Key { return t.Of(major).WithName(name) }
 
 // Backlink returns the key that leads from a file to a place.
 func Backlink(inode uint64, at Place) Key {
-	return Key{Table: Backlinks, Major: inode, Minor: at.Directory, Name: at.Name}
+	return Backlinks.Pair(inode, at.Directory).WithName(at.Name)
 }
 
 // Successor returns the lowest key above k.
-func (k Key) Successor() Key {
-	k.Name += "\x00"
-	return k
-}
+func (k Key) Successor() Key { return k.WithName(k.Name() + "\x00") }
 
 // SameFamily reports whether two keys share their table and major number.
 func (k Key) SameFamily(other Key) bool { return k.Table == other.Table && k.Major == other.Major }
@@ -170,7 +205,7 @@ func (k Key) Compare(other Key) int {
 	case k.Minor != other.Minor:
 		return cmp.Compare(k.Minor, other.Minor)
 	}
-	return strings.Compare(k.Name, other.Name)
+	return strings.Compare(k.Name(), other.Name())
 }
 
 // Append appends the key's encoding.
@@ -183,14 +218,13 @@ func (k Key) Append(dst []byte) []byte {
 	for i := format.minorBytes - 1; i >= 0; i-- {
 		dst = append(dst, byte(k.Minor>>(8*i)))
 	}
-	return append(dst, k.Name...)
+	return append(dst, k.Name()...)
 }
 
 // ParseKey takes an encoded key apart. The result shares no memory with it.
 func ParseKey(encoded []byte) Key {
 	key, name := SplitKey(encoded)
-	key.Name = string(name)
-	return key
+	return key.WithName(string(name))
 }
 
 // SplitKey is ParseKey for a caller who will copy the name itself.

@@ -42,7 +42,7 @@ func (n *Node) Footprint() uint64 {
 func TrashKey(deadline uint64, at Place, version uint64) Key {
 	var buffer [MaxKeyBytes]byte
 	rest := Writer(binary.BigEndian.AppendUint64(buffer[:0], at.Directory)).RawString(at.Name).Byte(0)
-	return Key{Table: Trash, Minor: deadline, Name: string(binary.BigEndian.AppendUint64(rest, version))}
+	return TrashFrom(deadline).WithName(string(binary.BigEndian.AppendUint64(rest, version)))
 }
 
 // TrashFrom returns a key that is below those of a deadline, and above all earlier ones.
@@ -51,7 +51,7 @@ func TrashFrom(deadline uint64) Key { return Trash.Pair(0, deadline) }
 // TrashPlace returns the place in the key of a trash record.
 func TrashPlace(key Key) Place {
 	const numberBytes = 8
-	return Place{binary.BigEndian.Uint64([]byte(key.Name[:numberBytes])), key.Name[numberBytes : len(key.Name)-1-numberBytes]}
+	return Place{binary.BigEndian.Uint64([]byte(key.Name()[:numberBytes])), key.Name()[numberBytes : len(key.Name())-1-numberBytes]}
 }
 
 // Trashed is the front of a trash record, which a node follows.

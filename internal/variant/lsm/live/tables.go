@@ -106,7 +106,7 @@ func (t *Tables) Get(key layout.Key) []byte {
 	case layout.Leases:
 		return t.leaseOf(key.Major).record
 	case layout.Shares:
-		return t.nameOrBlank(key.Name).shares
+		return t.nameOrBlank(key.Name()).shares
 	case layout.Jobs:
 		return emptyIf(t.jobs.Contains(key.Major))
 	case layout.AnyJob:
@@ -133,7 +133,7 @@ func (t *Tables) Set(key layout.Key, value []byte) {
 	case layout.Jobs:
 		include(&t.jobs, key.Major, value != nil)
 	case layout.Shares:
-		n := t.name(strings.Clone(key.Name))
+		n := t.name(strings.Clone(key.Name()))
 		n.shares = value
 		t.dropIfIdle(n)
 	default:

@@ -172,7 +172,7 @@ func (r *request) listXattr() {
 		names = append(names, string(name))
 	}
 	for large := r.scanSome(layout.Xattrs.Of(subject.Inode), subject.LargeXattrs); large.Valid(); large.Next() {
-		names = append(names, large.Key.Name)
+		names = append(names, large.Key.Name())
 	}
 	names = slices.DeleteFunc(names, r.hidesXattr)
 	slices.Sort(names)

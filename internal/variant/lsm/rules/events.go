@@ -66,7 +66,7 @@ func (r *request) otherPlaces(file *inode, spread int) (others []place, fit bool
 	own := layout.Backlink(file.Inode, file.plain())
 	var w way
 	for backlink := r.scanSome(layout.Backlinks.Of(file.Inode), file.Links); backlink.Valid(); backlink.Next() {
-		if backlink.Key == own {
+		if backlink.Key.Equal(own) {
 			continue
 		}
 		if w.directory() != backlink.Key.Minor {
@@ -76,7 +76,7 @@ func (r *request) otherPlaces(file *inode, spread int) (others []place, fit bool
 		if w == nil || spread < 0 {
 			return nil, false
 		}
-		others = append(others, place{w, backlink.Key.Name})
+		others = append(others, place{w, backlink.Key.Name()})
 	}
 	return others, true
 }

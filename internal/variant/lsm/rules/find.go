@@ -117,7 +117,7 @@ func (r *request) takeBearings(number uint64, hint layout.Place) bearings {
 	if !backlink.Valid() {
 		return bearings{isMissing: true}
 	}
-	return bearings{at: layout.Place{Directory: backlink.Key.Minor, Name: backlink.Key.Name}, lost: true}
+	return bearings{at: layout.Place{Directory: backlink.Key.Minor, Name: backlink.Key.Name()}, lost: true}
 }
 
 func (b bearings) isShort() bool { return strings.HasSuffix(b.at.Name, "/") }

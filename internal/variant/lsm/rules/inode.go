@@ -288,7 +288,7 @@ func (r *request) deleteXattrs(node *layout.Node) {
 	}
 	for large := r.scanSome(layout.Xattrs.Of(node.Inode), node.LargeXattrs); large.Valid(); large.Next() {
 		r.Drop(large.Key)
-		r.Drop(layout.XattrValues.Named(node.Inode, large.Key.Name))
+		r.Drop(layout.XattrValues.Named(node.Inode, large.Key.Name()))
 	}
 }
 

@@ -216,7 +216,7 @@ func (p *purge) advance(key layout.Key, job layout.Job) (steps int) {
 		p.Put(key, layout.Job{Origin: job.Origin, Body: job.Body}.Encode())
 		return 0
 	}
-	job.Position = layout.Place{Directory: backlink.Key.Minor, Name: backlink.Key.Name}
+	job.Position = layout.Place{Directory: backlink.Key.Minor, Name: backlink.Key.Name()}
 	p.Put(key, job.Encode())
 	if job.Position == job.Origin {
 		return 0

@@ -47,7 +47,7 @@ func (r *request) list() {
 	entry := inode{place: place{way: directory.into()}}
 	for listed, stubs := 0, 0; directories.Valid() || files.Valid(); listed++ {
 		next := &files
-		if !files.Valid() || directories.Valid() && directories.Key.Name < files.Key.Name {
+		if !files.Valid() || directories.Valid() && directories.Key.Name() < files.Key.Name() {
 			next = &directories
 		}
 		if layout.IsStub(next.Value) {
@@ -57,10 +57,10 @@ func (r *request) list() {
 			r.replyMore()
 			return
 		}
-		isPlain := r.replyPlainEntry(directory.Inode, next.Key.Name, next.Value)
+		isPlain := r.replyPlainEntry(directory.Inode, next.Key.Name(), next.Value)
 		if !isPlain {
 			entry.Parse(r.behind(next.Value))
-			entry.name = next.Key.Name
+			entry.name = next.Key.Name()
 			r.replyEntry(&entry)
 		}
 		next.Next()
@@ -93,7 +93,7 @@ func (r *request) replyEntry(entry *inode) {
 func (r *request) places() {
 	backlink := r.Scan(layout.Backlink(r.At, r.hint()).Successor(), meta.MaxPlaces+1)
 	for listed := 0; backlink.Valid() && listed < meta.MaxPlaces; listed++ {
-		r.reply = r.reply.Byte(placeTag).Uint(backlink.Key.Minor).String(backlink.Key.Name)
+		r.reply = r.reply.Byte(placeTag).Uint(backlink.Key.Minor).String(backlink.Key.Name())
 		backlink.Next()
 	}
 	if backlink.Valid() {

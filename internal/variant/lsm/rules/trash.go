@@ -164,7 +164,7 @@ func (r *request) trashXattr() {
 	large := r.Scan(layout.Xattrs.Named(r.At, r.Name).Successor(), 1)
 	r.refuse(meta.NoAttribute, !large.Valid())
 	if !r.refused() {
-		r.reply = r.reply.Byte(nameTag).String(large.Key.Name)
-		r.replyValue(r.Must(layout.XattrValues.Named(r.At, large.Key.Name)))
+		r.reply = r.reply.Byte(nameTag).String(large.Key.Name())
+		r.replyValue(r.Must(layout.XattrValues.Named(r.At, large.Key.Name())))
 	}
 }

@@ -107,19 +107,19 @@ func (c fileCache) forget(hash uint64) {
 
 // An item of either cache is a table, a major number, a name and a value.
 func appendItem(dst []byte, key layout.Key, value []byte) []byte {
-	return layout.Writer(dst).Byte(byte(key.Table)).Uint(key.Major).String(key.Name).Bytes(value)
+	return layout.Writer(dst).Byte(byte(key.Table)).Uint(key.Major).String(key.Name()).Bytes(value)
 }
 
 // itemBytes is no less than an item's length.
 func itemBytes(key layout.Key, value []byte) int {
 	const mostHeaderBytes = 16
-	return mostHeaderBytes + len(key.Name) + len(value)
+	return mostHeaderBytes + len(key.Name()) + len(value)
 }
 
 // valueOfItem returns nil if the item is another key's.
 func valueOfItem(item []byte, key layout.Key) []byte {
 	major, name, value, _ := splitItem(item)
-	if item[0] == byte(key.Table) && major == key.Major && string(name) == key.Name {
+	if item[0] == byte(key.Table) && major == key.Major && string(name) == key.Name() {
 		return value
 	}
 	return nil

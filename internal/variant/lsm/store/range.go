@@ -1,7 +1,6 @@
 package store
 
 import (
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -31,7 +30,7 @@ var ranges = sync.Pool{New: func() any { return new(Range) }}
 // FetchRange stops at the limit, or a little after it has enough bytes for a page, or once it has stepped over patience deletions in a row.
 func (s *Store) FetchRange(source lsm.Source, from layout.Key, limit, patience int) (*Range, error) {
 	// The range may outlive the call that the key points into.
-	from.Name = strings.Clone(from.Name)
+	from = from.Clone()
 	r := ranges.Get().(*Range)
 	*r = Range{From: from, Records: r.Records[:0], values: r.values[:0], names: r.names[:0], nameEnds: r.nameEnds[:0]}
 	if r.values == nil {
@@ -68,7 +67,7 @@ func (r *Range) nameRecords() {
 	names := string(r.names)
 	start := 0
 	for i, end := range r.nameEnds {
-		r.Records[i].Key.Name = names[start:end]
+		r.Records[i].Key = r.Records[i].Key.WithName(names[start:end])
 		start = end
 	}
 }

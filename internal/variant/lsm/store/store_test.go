@@ -168,23 +168,23 @@ func TestUpperLevelsCostNoReads(t *testing.T) {
 // TestDirectoryCacheIsNeverWrong gives the cache several times what it can hold.
 func TestDirectoryCacheIsNeverWrong(t *testing.T) {
 	cache := newDirectoryCache(0)
-	truth := map[layout.Key][]byte{}
+	truth := map[string][]byte{}
 	random := rand.New(rand.NewPCG(1, 1))
 	var unknown int
 	for range 400_000 {
 		key := []layout.Table{layout.Directories, layout.Parents}[random.IntN(2)].Of(random.Uint64N(60_000))
 		value, known := cache.find(key, key.Hash())
-		if known && !bytes.Equal(value, truth[key]) {
-			t.Fatalf("%v is %x in the cache, and %x in truth", key, value, truth[key])
+		if known && !bytes.Equal(value, truth[key.Encoded()]) {
+			t.Fatalf("%v is %x in the cache, and %x in truth", key, value, truth[key.Encoded()])
 		}
 		if !known && key.Table == layout.Directories {
 			unknown++
 		}
 		_, err := cache.fill(key, func(layout.Key) ([]byte, error) {
-			stale := truth[key]
+			stale := truth[key.Encoded()]
 			if random.IntN(2) == 0 {
-				truth[key] = slices.Repeat([]byte{byte(random.Uint32())}, 200*random.IntN(4))
-				cache.follow(key, truth[key], random.IntN(2) == 0)
+				truth[key.Encoded()] = slices.Repeat([]byte{byte(random.Uint32())}, 200*random.IntN(4))
+				cache.follow(key, truth[key.Encoded()], random.IntN(2) == 0)
 			}
 			return append([]byte(nil), stale...), nil
 		})
@@ -204,7 +204,7 @@ func BenchmarkStandby(b *testing.B) {
 		var backlinks record.Batch
 		for file := from; file < from+filesInBatch; file++ {
 			key := fileKey(file)
-			backlinks.Put(layout.Backlink(uint64(file), layout.Place{Directory: key.Major, Name: key.Name}).Append(nil), nil)
+			backlinks.Put(layout.Backlink(uint64(file), layout.Place{Directory: key.Major, Name: key.Name()}).Append(nil), nil)
 		}
 		batches = append(batches, entries(from, from+filesInBatch, 1), backlinks)
 	}

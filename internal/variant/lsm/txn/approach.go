@@ -38,7 +38,7 @@ func (r *Round) Approach(coming []*Tx) {
 	}
 	for _, c := range changes {
 		sum += h.bucketOf(c.hash).summary.Load() + uint64(h.recent[c.hash%uint64(len(h.recent))])
-		sum += layout.Glimpse(c.value) + layout.Glimpse(c.old) + layout.Glimpse(c.key.Name)
+		sum += layout.Glimpse(c.value) + layout.Glimpse(c.old) + layout.Glimpse(c.key.Name())
 		if c.shelf != nil {
 			sum += c.shelf.tick.Load()
 		}

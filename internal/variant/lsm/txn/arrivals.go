@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"strings"
 	"sync"
 
 	"ledgerline/internal/variant/lsm/layout"
@@ -13,7 +12,7 @@ import (
 // Nothing in it need be true: a read that comes from here is always checked.
 type arrivals struct {
 	mu       sync.RWMutex
-	expected map[layout.Key]arrival
+	expected map[string]arrival
 }
 
 type arrival struct {
@@ -26,12 +25,12 @@ func (tx *Tx) Foretell(key layout.Key, node []byte) {
 	if !tx.guessing {
 		return
 	}
-	key.Name = strings.Clone(key.Name)
-	tx.foretold = append(tx.foretold, key)
+	encoded := key.Encoded()
+	tx.foretold = append(tx.foretold, encoded)
 	a := &tx.pin.history.arrivals
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.expected[key] = arrival{node, tx}
+	a.expected[encoded] = arrival{node, tx}
 }
 
 // HasForetold reports whether any run since the last reset has moved a directory.
@@ -60,10 +59,10 @@ func (tx *Tx) Foresee(key layout.Key) (node []byte) {
 	}
 	a := &tx.pin.history.arrivals
 	a.mu.RLock()
-	node = a.expected[key].node
+	node = a.expected[key.Encoded()].node
 	a.mu.RUnlock()
 	last := len(tx.reads) - 1
-	if node == nil || last < 0 || tx.reads[last].key != key {
+	if node == nil || last < 0 || !tx.reads[last].key.Equal(key) {
 		tx.strayed = true
 		return nil
 	}

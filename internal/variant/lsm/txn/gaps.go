@@ -3,7 +3,6 @@ package txn
 import (
 	"slices"
 	"sort"
-	"strings"
 
 	"ledgerline/internal/variant/lsm/layout"
 )
@@ -67,7 +66,7 @@ func (o *order) split(s *shelf, key layout.Key) {
 		return
 	}
 	whole := s.gaps[at]
-	key.Name = strings.Clone(key.Name)
+	key = key.Clone()
 	o.replaceGaps(s, at, at+1, gap{whole.first, key, whole.tick}, gap{key.Successor(), whole.end, whole.tick})
 }
 
@@ -77,8 +76,8 @@ func (o *order) addGap(found gap) {
 	if o.gaps.Load() > maxGaps {
 		o.forgetGaps()
 	}
-	found.first.Name = strings.Clone(found.first.Name)
-	found.end.Name = strings.Clone(found.end.Name)
+	found.first = found.first.Clone()
+	found.end = found.end.Clone()
 	s := o.shelfOf(found.first)
 	s.Lock()
 	defer s.Unlock()

@@ -111,7 +111,7 @@ func NewHistory(s *store.Store, memoryBytes int64) (*History, error) {
 		trails:   make(trails, memoryBytes/memoryForTrail+1),
 		ranges:   newSharedRanges(memoryBytes),
 		reshaped: new(reshaped),
-		arrivals: arrivals{expected: map[layout.Key]arrival{}},
+		arrivals: arrivals{expected: map[string]arrival{}},
 		stored:   Snapshot{Base: layout.ParseGlobals(tables.Get(layout.Globals.Of(0))).Base},
 		pins:     map[Tick]int{},
 		untidy:   make(chan struct{}, 1),
@@ -126,15 +126,15 @@ func NewHistory(s *store.Store, memoryBytes int64) (*History, error) {
 func (h *History) Close() {
 	close(h.untidy)
 	h.tidier.Wait()
-	changed := map[layout.Key]bool{}
+	changed := map[string]layout.Key{}
 	for _, r := range h.rounds {
 		for _, c := range r.changes {
 			if r.Tick > h.stored.Tick && c.key.Table.IsLive() && !c.key.Table.IsDerived() {
-				changed[c.key] = true
+				changed[c.key.Encoded()] = c.key
 			}
 		}
 	}
-	h.store.Reclaim(maps.Keys(changed))
+	h.store.Reclaim(maps.Values(changed))
 }
 
 // Live returns the live tables, which only the serial stage may use directly.
@@ -198,7 +198,7 @@ func (h *History) around(key layout.Key, hash uint64, tick Tick) (last, next *ch
 	}
 	for c := b.newest.Load(); c != nil; c = c.older.Load() {
 		switch {
-		case c.hash != hash || c.key != key:
+		case c.hash != hash || !c.key.Equal(key):
 		case c.tick <= tick:
 			return c, next
 		default:
@@ -215,7 +215,7 @@ func (h *History) changedAfter(key layout.Key, hash uint64, tick Tick) bool {
 		return false
 	}
 	for c := b.newest.Load(); c != nil && c.tick > tick; c = c.older.Load() {
-		if c.hash == hash && c.key == key {
+		if c.hash == hash && c.key.Equal(key) {
 			return true
 		}
 	}

@@ -74,7 +74,7 @@ func addedOf(c *change) added {
 		return added{c.key.Major, c.key.Minor, c}
 	}
 	var head [8]byte
-	copy(head[:], c.key.Name)
+	copy(head[:], c.key.Name())
 	return added{c.key.Major, binary.BigEndian.Uint64(head[:]), c}
 }
 
@@ -86,7 +86,7 @@ func byKey(a, b added) int {
 	case a.head != b.head:
 		return cmp.Compare(a.head, b.head)
 	}
-	return cmp.Or(strings.Compare(a.key.Name, b.key.Name), cmp.Compare(a.key.Table, b.key.Table))
+	return cmp.Or(strings.Compare(a.key.Name(), b.key.Name()), cmp.Compare(a.key.Table, b.key.Table))
 }
 
 func (o *order) enqueue(r *round) {

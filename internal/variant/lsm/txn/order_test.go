@@ -17,12 +17,12 @@ func TestOrderMergesItsRuns(t *testing.T) {
 		return layout.Backlink(2+random.Uint64N(2), layout.Place{Directory: 1, Name: fmt.Sprint(random.IntN(2000))})
 	}
 	o := new(order)
-	lastAdded := map[layout.Key]Tick{}
+	lastAdded := map[string]Tick{}
 	for tick := Tick(kept); tick < kept+ticks; tick++ {
 		for range keysInTick {
 			key := draw()
 			o.add(&change{tick: tick, effect: effect{key: key, shelf: o.shelfOf(key)}})
-			lastAdded[key] = tick
+			lastAdded[key.Encoded()] = tick
 		}
 		from := draw()
 		o.shelfOf(from).forget(tick - kept)
@@ -36,7 +36,8 @@ func TestOrderMergesItsRuns(t *testing.T) {
 		}
 
 		var want, got []layout.Key
-		for key, added := range lastAdded {
+		for encoded, added := range lastAdded {
+			key := layout.ParseKey([]byte(encoded))
 			if added > after && key.SameFamily(from) && key.Compare(from) >= 0 && (end == nil || key.Compare(*end) < 0) {
 				want = append(want, key)
 			}
@@ -45,7 +46,7 @@ func TestOrderMergesItsRuns(t *testing.T) {
 		for _, found := range o.from(from, end, limit, after) {
 			got = append(got, found.Key)
 		}
-		if !slices.Equal(got, want[:min(len(want), limit)]) {
+		if !slices.EqualFunc(got, want[:min(len(want), limit)], layout.Key.Equal) {
 			t.Fatalf("at tick %d, %d keys from %v after tick %d: %v", tick, limit, from, after, got)
 		}
 		runs := len(o.shelfOf(from).runs)

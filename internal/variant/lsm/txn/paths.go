@@ -115,8 +115,9 @@ func (p Pin) makeTrails(paths []Path) (sum uint64) {
 	for len(walkers) > 0 {
 		for _, i := range walkers {
 			w := &paths[i]
-			w.key = layout.Directories.Of(w.directory)
-			w.key.Name, w.leading, _ = strings.Cut(w.leading, "/")
+			name, rest, _ := strings.Cut(w.leading, "/")
+			w.key = layout.Directories.Named(w.directory, name)
+			w.leading = rest
 			w.hash = w.key.Hash()
 		}
 		for _, i := range walkers {
@@ -133,7 +134,7 @@ func (p Pin) makeTrails(paths []Path) (sum uint64) {
 				continue
 			}
 			head := layout.ParseHead(node)
-			w.own.add(head, w.key.Name, w.hash, node)
+			w.own.add(head, w.key.Name(), w.hash, node)
 			w.directory = head.Inode
 			if w.leading == "" {
 				w.trail = w.own

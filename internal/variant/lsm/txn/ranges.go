@@ -48,7 +48,7 @@ type rangeSlot struct {
 func (s *rangeSlot) find(from layout.Key, limit int, stored Tick) *store.Range {
 	s.Lock()
 	defer s.Unlock()
-	if s.kept == nil || s.kept.From != from || s.limit < limit || s.stored < stored {
+	if s.kept == nil || !s.kept.From.Equal(from) || s.limit < limit || s.stored < stored {
 		return nil
 	}
 	return s.kept.Share()
@@ -77,7 +77,7 @@ func (s *rangeSlot) offer(fetched *store.Range, hash uint64, limit int, stored T
 
 func (tx *Tx) fetchRange(from layout.Key, limit, patience int) *store.Range {
 	for _, known := range tx.memo.ranges {
-		if known.From == from {
+		if known.From.Equal(from) {
 			return known
 		}
 	}

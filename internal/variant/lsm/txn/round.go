@@ -154,7 +154,7 @@ func (r *Round) End(changes *record.Batch) Snapshot {
 
 	var room int
 	for _, c := range r.changes {
-		room += 2*layout.FamilyBytes + len(c.key.Name) + len(c.value)
+		room += 2*layout.FamilyBytes + len(c.key.Name()) + len(c.value)
 	}
 	*changes = slices.Grow(*changes, room)
 	var buffer [layout.MaxKeyBytes]byte

@@ -163,7 +163,7 @@ func (c *Cursor) refill() {
 	c.noteGap(c.from)
 	first := tx.skipGaps(c.from)
 	c.more = first.SameFamily(c.from)
-	if first != c.from {
+	if !first.Equal(c.from) {
 		c.deadFrom = first
 		c.isAfter = false
 	}

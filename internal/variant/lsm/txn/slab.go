@@ -35,10 +35,10 @@ func Seal(all ...*Tx) {
 	for _, tx := range all {
 		count += len(tx.writes) + len(tx.touches)
 		for i := range tx.writes {
-			nameBytes += len(tx.writes[i].key.Name)
+			nameBytes += len(tx.writes[i].key.Name())
 		}
 		for i := range tx.touches {
-			nameBytes += len(tx.touches[i].key.Name)
+			nameBytes += len(tx.touches[i].key.Name())
 		}
 	}
 	slab := make([]change, count)
@@ -60,6 +60,6 @@ func Seal(all ...*Tx) {
 
 func (c *change) adopt(e *effect, names *strings.Builder) {
 	c.effect = *e
-	names.WriteString(e.key.Name)
-	c.key.Name = names.String()[names.Len()-len(e.key.Name):]
+	names.WriteString(e.key.Name())
+	c.key = e.key.WithName(names.String()[names.Len()-len(e.key.Name()):])
 }

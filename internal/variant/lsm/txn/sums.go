@@ -35,7 +35,7 @@ func (tx *Tx) Touch(key layout.Key, node []byte, entries, subdirectories int) {
 // ShowTouches does to a directory's node, as Get returned it, what the transaction's touches will do when it commits.
 func (tx *Tx) ShowTouches(key layout.Key, node *layout.Node, number uint64, wallTime int64) {
 	for i := range tx.touches {
-		if tx.touches[i].key == key {
+		if tx.touches[i].key.Equal(key) {
 			tx.touches[i].rise.stamp(node, number, wallTime)
 		}
 	}
@@ -142,7 +142,7 @@ func (tx *Tx) Post(watch layout.Key, parts ...[]byte) (length int) {
 
 // HasPosted reports whether the transaction has an event for a feed.
 func (tx *Tx) HasPosted(watch layout.Key) bool {
-	return slices.ContainsFunc(tx.posts, func(p post) bool { return p.watch == watch })
+	return slices.ContainsFunc(tx.posts, func(p post) bool { return p.watch.Equal(watch) })
 }
 
 var feedCapacity = [live.Classes]uint64{meta.SuperuserEvents, meta.OwnerEvents}
@@ -158,7 +158,7 @@ func (r *Round) applyPosts(tx *Tx) {
 		watch := layout.ParseWatch(r.history.live.Get(p.watch))
 		watch.Jump(r.history.live.Settings().Leap)
 		for i, other := range tx.posts {
-			if other.watch == p.watch {
+			if other.watch.Equal(p.watch) {
 				changes[i].effect = r.history.newEffect(layout.Events.Pair(watch.Number, watch.Next), nil, events[other.start:other.end:other.end])
 				watch.Next++
 			}

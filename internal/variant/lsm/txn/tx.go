@@ -54,7 +54,7 @@ type Tx struct {
 	// memo outlasts a run, so that a second run need not wait for the disk.
 	memo memo
 	// foretold, which also outlasts a run, is the keys that it has put in the arrivals.
-	foretold []layout.Key
+	foretold []string
 }
 
 // read is a value that a transaction depends on.
@@ -79,7 +79,7 @@ type memo struct {
 
 func (m *memo) find(key layout.Key, hash uint64) *read {
 	for i := range m.records {
-		if m.records[i].hash == hash && m.records[i].key == key {
+		if m.records[i].hash == hash && m.records[i].key.Equal(key) {
 			return &m.records[i]
 		}
 	}
@@ -224,7 +224,7 @@ func (tx *Tx) Must(key layout.Key) []byte {
 func (tx *Tx) get(key layout.Key, shapeOnly bool) []byte {
 	hash := key.Hash()
 	for i := len(tx.writes) - 1; i >= 0; i-- {
-		if tx.writes[i].hash == hash && tx.writes[i].key == key {
+		if tx.writes[i].hash == hash && tx.writes[i].key.Equal(key) {
 			return tx.writes[i].value
 		}
 	}
@@ -362,7 +362,7 @@ func (tx *Tx) Put(key layout.Key, value []byte) {
 func (tx *Tx) lastRead(key layout.Key) []byte {
 	const farthest = 64
 	for _, r := range slices.Backward(tx.reads[max(len(tx.reads)-farthest, 0):]) {
-		if r.key == key {
+		if r.key.Equal(key) {
 			return r.value
 		}
 	}
