@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/variant/lsm/lsm"
 	"ledgerline/internal/variant/lsm/rules"
 	"ledgerline/internal/variant/lsm/txn"
+	"ledgerline/internal/variant/lsm/warm"
 	"ledgerline/meta"
 )
 
@@ -28,7 +29,10 @@ func (g *guess) release() {
 }
 
 // block is guesses that lie together. Each is reset when it is next used, since that has to load it anyway.
-type block [txn.Lookahead]guess
+type block struct {
+	guesses [txn.Lookahead]guess
+	paths   txn.Paths
+}
 
 // Writes and reads need different buffers, and so do not share blocks.
 var (
@@ -61,6 +65,8 @@ type plan struct {
 	// replies is a copy of the writes' replies, back to back, which the serial stage reads far faster. Reply i lies between bounds i and i+1.
 	replies []byte
 	bounds  []int
+	// isBegun says that the guesses have been reset, and so have nothing of an earlier plan.
+	isBegun bool
 	// purge is the rehearsal of the round's purge, or nil.
 	purge *guess
 }
@@ -70,9 +76,8 @@ func (m *machine) newPlan(calls int, pool *sync.Pool) *plan {
 	for len(p.guesses) < calls {
 		b := pool.Get().(*block)
 		p.blocks = append(p.blocks, b)
-		for i := range min(len(b), calls-len(p.guesses)) {
-			b[i].tx.Reset()
-			p.guesses = append(p.guesses, &b[i])
+		for i := range min(len(b.guesses), calls-len(p.guesses)) {
+			p.guesses = append(p.guesses, &b.guesses[i])
 		}
 	}
 	return p
@@ -124,6 +129,7 @@ func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
 	m.history.AwaitTidier()
 	p := m.newPlan(len(round.Writes), &writeBlocks)
 	err := m.guessWrites(p, round)
+	p.isBegun = true
 	if err == nil {
 		err = m.guessStrays(p, round)
 	}
@@ -150,11 +156,29 @@ func (m *machine) guessWrites(p *plan, round *variant.Round) error {
 	})
 }
 
-// approach is called before each guess, in order, and looks ahead for many at once.
+// approach is called before each guess, in order. It finds the paths of many at once, and asks for the memory of the next two, which comes while this one runs.
 func (p *plan) approach(calls []meta.Call, index int) {
+	const usualReplyBytes = 96
+	b := p.blocks[index/txn.Lookahead]
 	if index%txn.Lookahead == 0 {
-		rules.Approach(p.pin, calls[index:], func(i int) *txn.Tx { return &p.guesses[index+i].tx })
+		warm.ListToWrite(b.guesses[:2])
+		rules.Approach(p.pin, calls[index:], &b.paths)
 	}
+	// Any later guesses belong to another goroutine.
+	coming := p.guesses[index+1 : min(len(calls), index-index%callsInShift+callsInShift)]
+	if len(coming) > 0 {
+		coming[0].tx.WarmBuffers()
+		warm.RoomToWrite(coming[0].Reply, usualReplyBytes)
+		warm.Object(&calls[index+1])
+	}
+	if len(coming) > 1 {
+		warm.ObjectToWrite(coming[1])
+	}
+	tx := &p.guesses[index].tx
+	if !p.isBegun {
+		tx.Reset()
+	}
+	tx.Follow(&b.paths, index%txn.Lookahead)
 }
 
 func (p *plan) guessWrite(round *variant.Round, position int, source lsm.Source) error {

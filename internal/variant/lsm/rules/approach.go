@@ -2,35 +2,33 @@ package rules
 
 import (
 	"cmp"
-	"runtime"
 
-	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/internal/variant/lsm/txn"
+	"ledgerline/internal/variant/lsm/warm"
 	"ledgerline/meta"
 )
 
 // Approach follows the paths of the first txn.Lookahead of some calls side by side, for the transactions that will guess them.
-func Approach(pin txn.Pin, calls []meta.Call, txOf func(int) *txn.Tx) {
+func Approach(pin txn.Pin, calls []meta.Call, paths *txn.Paths) {
 	calls = calls[:min(len(calls), txn.Lookahead)]
-	var sum uint64
 	for i := range calls {
-		sum += layout.GlimpseAll(calls[i].Path) + layout.GlimpseAll(calls[i].ToPath)
+		warm.Text(calls[i].Path)
+		warm.Text(calls[i].ToPath)
 	}
-	runtime.KeepAlive(sum)
-	paths := make([]txn.Path, 0, 2*txn.Lookahead)
+	paths.Reset()
 	for i := range calls {
 		call := &calls[i]
 		leading, last := cutLast(call.Path)
 		switch {
 		case last != "":
-			paths = append(paths, txOf(i).FirstPath(cmp.Or(call.At, meta.Root), leading, last))
+			paths.Add(i, 0, cmp.Or(call.At, meta.Root), leading, last)
 		case call.HintAt != 0:
-			paths = append(paths, txOf(i).FirstPath(call.HintAt, "", call.HintName))
+			paths.Add(i, 0, call.HintAt, "", call.HintName)
 		}
 		if call.ToPath != "" {
 			leading, last = cutLast(call.ToPath)
-			paths = append(paths, txOf(i).SecondPath(cmp.Or(call.ToAt, meta.Root), leading, last))
+			paths.Add(i, 1, cmp.Or(call.ToAt, meta.Root), leading, last)
 		}
 	}
-	pin.ApproachPaths(paths)
+	paths.Approach(pin)
 }

@@ -2,163 +2,194 @@ package txn
 
 import (
 	"math"
-	"runtime"
 	"slices"
 	"strings"
 
 	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/internal/variant/lsm/warm"
 )
 
-// lead is a trail that was found or made for one transaction. It is checked like any other when it is taken.
-type lead struct {
-	// trail is nil, or one that all share, or own.
-	trail *Trail
-	// own points into the call, and is kept for its buffers.
-	own *Trail
+// Paths finds the trails for the calls of up to Lookahead guesses.
+// One lookup is a chain of waits for memory. Here each short loop takes one link of all the chains, so that their waits overlap.
+type Paths struct {
+	// leads has, for each call, the trail to the last directory of either path, or nil. Each is checked like any other when it is taken.
+	leads [Lookahead][2]*Trail
+	paths []path
+	// made has the trails that no other call shares, and steps their steps. They point into the calls.
+	made  []Trail
+	steps []step
 }
 
+// path is a lookup that a guess is about to make. It has come to directory, and goes on through the components of leading to last.
+type path struct {
+	lead          **Trail
+	trail         *Trail
+	directory     uint64
+	leading, last string
+	// trailHash names its trail. Name is that of the directory that it wants next, and hash is of that key, or in the end of the entry's.
+	name            string
+	trailHash, hash uint64
+}
+
+// Reset forgets the paths. No transaction that was given their trails may run again until it has been given others.
+func (all *Paths) Reset() {
+	clear(all.leads[:])
+	all.paths = all.paths[:0]
+	all.steps = all.steps[:0]
+}
+
+// Add adds a call's first path, or as number 1 the target of a link or a rename. The strings must last as long as the trails are used.
+func (all *Paths) Add(call, number int, directory uint64, leading, last string) {
+	p := extend(&all.paths)
+	p.lead = &all.leads[call][number]
+	p.directory = directory
+	p.leading = leading
+	p.last = last
+}
+
+// Follow gives the transaction the trails of a call, until it is reset.
+func (tx *Tx) Follow(all *Paths, call int) { tx.leads = all.leads[call] }
+
 func (tx *Tx) ready(directory uint64, path string) *Trail {
-	for i := range tx.leads {
-		if tx.leads[i].trail.isFor(directory, path) {
-			return tx.leads[i].trail
+	for _, trail := range tx.leads {
+		if trail.isFor(directory, path) {
+			return trail
 		}
 	}
 	return nil
 }
 
-// Path is a lookup that a guess is about to make. It has come to directory, and goes on through the components of leading to last.
-type Path struct {
-	*lead
-	directory     uint64
-	leading, last string
-	// trailHash names its trail. Key is the directory that it wants next, and hash is that of this key, or in the end of the entry's.
-	key             layout.Key
-	trailHash, hash uint64
+// Approach finds each path's trail, if memory knows one, and asks for what finding the entry at its end will need.
+func (all *Paths) Approach(pin Pin) {
+	h := pin.history
+	h.findTrails(all.paths)
+	all.makeTrails(pin)
+	for i := range all.paths {
+		h.store.WarmFile(all.paths[i].hash)
+	}
 }
 
-// FirstPath describes the path of a transaction that has been reset. The strings must last until it is reset again, or is not run any more.
-func (tx *Tx) FirstPath(directory uint64, leading, last string) Path {
-	return Path{lead: &tx.leads[0], directory: directory, leading: leading, last: last}
+// arrive ends a path that has come to its last directory.
+func (h *History) arrive(p *path) {
+	*p.lead = p.trail
+	p.leading = ""
+	p.hash = layout.Entries.Named(p.directory, p.last).Hash()
+	warm.Line(h.bucketOf(p.hash))
+	h.store.WarmFileSet(p.hash)
+	h.warmShape(layout.Directories.Named(p.directory, p.last).Hash())
 }
 
-// SecondPath is FirstPath for the target of a link or a rename.
-func (tx *Tx) SecondPath(directory uint64, leading, last string) Path {
-	return Path{lead: &tx.leads[1], directory: directory, leading: leading, last: last}
-}
-
-// ApproachPaths gives each path's transaction a trail to the last directory, if memory knows one, and loads what finding the entry there will need.
-// One lookup is a chain of waits for memory. Here each short loop takes one link of all the chains, so that their waits overlap.
-func (p Pin) ApproachPaths(paths []Path) {
-	h := p.history
-	sum := h.findTrails(paths)
-	sum += p.makeTrails(paths)
-	for i := range paths {
-		paths[i].hash = layout.Entries.Named(paths[i].directory, paths[i].last).Hash()
-	}
-	for i := range paths {
-		sum += h.bucketOf(paths[i].hash).summary.Load() + h.store.GlimpseFileSet(paths[i].hash)
-	}
-	for i := range paths {
-		sum += h.store.GlimpseFile(paths[i].hash)
-	}
-	runtime.KeepAlive(sum)
+func (h *History) warmShape(hash uint64) {
+	h.store.WarmDirectorySlot(hash)
+	h.reshaped.warm(hash)
 }
 
 // findTrails takes each path whose trail still holds to the end of that.
-func (h *History) findTrails(paths []Path) (sum uint64) {
+func (h *History) findTrails(paths []path) {
 	for i := range paths {
 		paths[i].trailHash = trailHash(paths[i].directory, paths[i].leading)
+		warm.Line(h.trails.slot(paths[i].trailHash))
 	}
 	for i := range paths {
-		paths[i].trail = h.trails.slot(paths[i].trailHash).Load()
+		p := &paths[i]
+		p.trail = h.trails.slot(p.trailHash).find(p.trailHash)
+		if p.trail != nil {
+			warm.Object(p.trail)
+		}
 	}
 	for i := range paths {
 		if paths[i].trail != nil {
-			sum += paths[i].trail.hash
+			warm.Text(paths[i].trail.path)
+			warm.List(paths[i].trail.steps)
 		}
 	}
 	for i := range paths {
-		trail := paths[i].trail
-		if trail == nil || trail.hash != paths[i].trailHash {
-			paths[i].trail = nil
-			continue
-		}
-		sum += layout.GlimpseAll(trail.path)
-		for at := 0; at < len(trail.steps); at += 2 {
-			sum += uint64(trail.steps[at].hash)
+		p := &paths[i]
+		switch {
+		case p.leading == "":
+			h.arrive(p)
+		case p.trail.isFor(p.directory, p.leading) && h.reshaped.hasSpared(p.trail, p.trail.tick):
+			p.directory = p.trail.steps[len(p.trail.steps)-1].head.Inode
+			h.arrive(p)
 		}
 	}
-	for i := range paths {
-		path := &paths[i]
-		if path.leading == "" || !path.trail.isFor(path.directory, path.leading) || !h.reshaped.hasSpared(path.trail, path.trail.tick) {
-			path.trail = nil
-			continue
-		}
-		path.directory = path.trail.steps[len(path.trail.steps)-1].head.Inode
-		path.leading = ""
-	}
-	return sum
 }
 
 // makeTrails walks the other paths side by side. It gives one up at whatever is not the name of a directory in memory, such as a dot or a symlink.
-func (p Pin) makeTrails(paths []Path) (sum uint64) {
-	h := p.history
+func (all *Paths) makeTrails(pin Pin) {
+	h := pin.history
 	tick := h.Latest().Tick
-	// Pointers in place of these positions would move the paths to the heap.
-	walkers := make([]int, 0, 2*Lookahead)
-	for i := range paths {
-		if paths[i].leading != "" && len(paths[i].leading) <= math.MaxUint16 {
-			paths[i].begin(tick)
-			walkers = append(walkers, i)
+	// The paths point to these, so they must not move.
+	all.made = slices.Grow(all.made[:0], len(all.paths))
+	walkers := make([]*path, 0, 2*Lookahead)
+	for i := range all.paths {
+		p := &all.paths[i]
+		if p.leading != "" && len(p.leading) <= math.MaxUint16 {
+			p.trail = all.beginTrail(p, tick)
+			h.face(p)
+			walkers = append(walkers, p)
 		}
 	}
 	for len(walkers) > 0 {
-		for _, i := range walkers {
-			w := &paths[i]
-			name, rest, _ := strings.Cut(w.leading, "/")
-			w.key = layout.Directories.Named(w.directory, name)
-			w.leading = rest
-			w.hash = w.key.Hash()
-		}
-		for _, i := range walkers {
-			sum += h.store.GlimpseDirectorySlot(paths[i].hash) + h.reshaped.glimpse(paths[i].hash)
-		}
-		for _, i := range walkers {
-			sum += h.store.GlimpseDirectory(paths[i].hash)
+		for _, p := range walkers {
+			h.store.WarmDirectory(p.hash, len(p.name))
 		}
 		goingOn := walkers[:0]
-		for _, i := range walkers {
-			w := &paths[i]
-			node := p.knownShape(w.key, w.hash, tick)
-			if node == nil || len(w.own.shapes)+len(node)+len(w.own.steps)*stepBytes > maxTrailBytes {
-				continue
-			}
-			head := layout.ParseHead(node)
-			w.own.add(head, w.key.Name(), w.hash, node)
-			w.directory = head.Inode
-			if w.leading == "" {
-				w.trail = w.own
-				h.trails.offer(w.own, w.trailHash)
-			} else {
-				goingOn = append(goingOn, i)
+		for _, p := range walkers {
+			goesOn := pin.descend(p, tick)
+			if goesOn {
+				goingOn = append(goingOn, p)
 			}
 		}
 		walkers = goingOn
 	}
-	return sum
 }
 
-func (path *Path) begin(tick Tick) {
-	if path.own == nil {
-		path.own = new(Trail)
+func (all *Paths) beginTrail(p *path, tick Tick) *Trail {
+	length := min(strings.Count(p.leading, "/"), maxTrailBytes/stepBytes)
+	first := len(all.steps)
+	all.steps = slices.Grow(all.steps, length)[:first+length]
+	warm.ListToWrite(all.steps[first:])
+	trail := extend(&all.made)
+	trail.directory = p.directory
+	trail.path = p.leading
+	trail.names = p.leading
+	trail.tick = tick
+	trail.steps = all.steps[first:first:len(all.steps)]
+	trail.shapes = trail.shapes[:0]
+	return trail
+}
+
+// face turns a path to its next directory.
+func (h *History) face(p *path) {
+	p.name, p.leading, _ = strings.Cut(p.leading, "/")
+	p.hash = layout.Directories.Named(p.directory, p.name).Hash()
+	h.warmShape(p.hash)
+}
+
+// descend takes a path into the directory that it faces.
+func (pin Pin) descend(p *path, tick Tick) (goesOn bool) {
+	h := pin.history
+	node := pin.knownShape(layout.Directories.Named(p.directory, p.name), p.hash, tick)
+	if node == nil || len(p.trail.shapes)+len(node)+len(p.trail.steps)*stepBytes > maxTrailBytes {
+		return false
 	}
-	*path.own = Trail{directory: path.directory, path: path.leading, names: path.leading, tick: tick, steps: path.own.steps[:0], shapes: path.own.shapes[:0]}
+	head := layout.ParseHead(node)
+	p.trail.add(head, p.name, p.hash, node)
+	p.directory = head.Inode
+	if p.leading != "" {
+		h.face(p)
+		return true
+	}
+	h.trails.offer(p.trail, p.trailHash)
+	h.arrive(p)
+	return false
 }
 
 // knownShape is GetShape as far as memory can answer it. If the store has moved past the tick, reshaped says so when the trail is taken.
-func (p Pin) knownShape(key layout.Key, hash uint64, tick Tick) []byte {
-	h := p.history
-	if h.reshaped.mayHaveChanged(hash, p.stored.Tick) {
+func (pin Pin) knownShape(key layout.Key, hash uint64, tick Tick) []byte {
+	h := pin.history
+	if h.reshaped.mayHaveChanged(hash, pin.stored.Tick) {
 		last, _ := h.around(key, hash, tick)
 		if last != nil {
 			return last.value
@@ -171,9 +202,9 @@ func (p Pin) knownShape(key layout.Key, hash uint64, tick Tick) []byte {
 // offer may keep a copy of a transaction's own trail for all.
 func (t trails) offer(own *Trail, hash uint64) {
 	slot := t.slot(hash)
-	if len(own.path)+len(own.shapes)+len(own.steps)*stepBytes > maxTrailBytes || !admits(slot, hash) {
+	if len(own.path)+len(own.shapes)+len(own.steps)*stepBytes > maxTrailBytes || !slot.admits(hash) {
 		return
 	}
 	path := strings.Clone(own.path)
-	slot.Store(&Trail{hash: hash, directory: own.directory, path: path, names: path, tick: own.tick, steps: slices.Clone(own.steps), shapes: append([]byte(nil), own.shapes...)})
+	slot.keep(hash, &Trail{directory: own.directory, path: path, names: path, tick: own.tick, steps: slices.Clone(own.steps), shapes: append([]byte(nil), own.shapes...)})
 }

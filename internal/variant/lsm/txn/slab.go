@@ -15,17 +15,22 @@ type effect struct {
 	shelf *shelf
 }
 
-func (h *History) newEffect(key layout.Key, old, value []byte) effect {
-	e := effect{key: key, hash: key.Hash(), old: old, value: value}
+func (e *effect) set(h *History, key layout.Key, old, value []byte) {
+	e.hash = key.Hash()
+	e.key = key
+	e.old = old
+	e.value = value
+	e.shelf = nil
 	if key.Table.IsScanned() {
 		e.shelf = h.order.shelfOf(key)
 	}
-	return e
 }
 
 // newChange is for a key that has no name.
 func (h *History) newChange(key layout.Key, old, value []byte) *change {
-	return &change{effect: h.newEffect(key, old, value)}
+	c := new(change)
+	c.set(h, key, old, value)
+	return c
 }
 
 // Seal makes the changes that some transactions will commit, which may then only be committed or run again. The changes

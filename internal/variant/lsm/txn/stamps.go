@@ -3,6 +3,8 @@ package txn
 import (
 	"slices"
 	"sync/atomic"
+
+	"ledgerline/internal/variant/lsm/warm"
 )
 
 // These tables are small enough to stay in a processor's cache, and spare nearly every look at the history. Each has, for
@@ -26,11 +28,14 @@ type reshaped struct {
 	last [reshapedSlots]atomic.Uint64
 	// others is no earlier than any change of a key with another tag. It is stored before last, and loaded after it.
 	others [reshapedSlots]atomic.Uint64
+	// coarse has the tick of the last change in each of far fewer slots. It stays in a processor's cache, and settles most questions about the last few ticks.
+	coarse [coarseSlots]atomic.Uint64
 	latest atomic.Uint64
 }
 
 const (
 	reshapedSlots = 1 << 15
+	coarseSlots   = 1 << 8
 	tagBits       = 16
 )
 
@@ -46,13 +51,17 @@ func (r *reshaped) note(hash uint64, tick Tick) {
 		r.others[slot].Store(last >> tagBits)
 	}
 	r.last[slot].Store(uint64(tick)<<tagBits | uint64(tag))
+	r.coarse[hash%coarseSlots].Store(uint64(tick))
 	r.latest.Store(uint64(tick))
 }
 
-// glimpse loads a hash's slot into the processor's cache. The result means nothing.
-func (r *reshaped) glimpse(hash uint64) uint64 { return r.last[hash%reshapedSlots].Load() }
+// warm asks for a hash's slot.
+func (r *reshaped) warm(hash uint64) { warm.Line(&r.last[hash%reshapedSlots]) }
 
 func (r *reshaped) mayHaveChanged(hash uint64, since Tick) bool {
+	if Tick(r.coarse[hash%coarseSlots].Load()) <= since {
+		return false
+	}
 	slot, tag := slotAndTag(hash)
 	last := r.last[slot].Load()
 	return Tick(last>>tagBits) > since && (uint16(last) == tag || Tick(r.others[slot].Load()) > since)

@@ -29,7 +29,9 @@ func (r rise) stamp(directory *layout.Node, number uint64, wallTime int64) {
 // Touch stamps a directory and adds to its counts, whatever they are when the transaction commits.
 // Node is what GetShape returned for it. The transaction does not see the result.
 func (tx *Tx) Touch(key layout.Key, node []byte, entries, subdirectories int) {
-	tx.touches = append(tx.touches, touch{tx.pin.history.newEffect(key, node, nil), rise{int8(entries), int8(subdirectories)}})
+	t := extend(&tx.touches)
+	t.set(tx.pin.history, key, node, nil)
+	t.rise = rise{int8(entries), int8(subdirectories)}
 }
 
 // ShowTouches does to a directory's node, as Get returned it, what the transaction's touches will do when it commits.
@@ -159,7 +161,7 @@ func (r *Round) applyPosts(tx *Tx) {
 		watch.Jump(r.history.live.Settings().Leap)
 		for i, other := range tx.posts {
 			if other.watch.Equal(p.watch) {
-				changes[i].effect = r.history.newEffect(layout.Events.Pair(watch.Number, watch.Next), nil, events[other.start:other.end:other.end])
+				changes[i].set(r.history, layout.Events.Pair(watch.Number, watch.Next), nil, events[other.start:other.end:other.end])
 				watch.Next++
 			}
 		}

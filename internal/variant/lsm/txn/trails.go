@@ -18,13 +18,30 @@ const (
 )
 
 // trails remembers the directories that paths led through, so that a deep path costs a few waits for memory, and not a few for each step.
-type trails []atomic.Pointer[Trail]
+type trails []trailSlot
+
+type trailSlot struct {
+	// hash is nearly always the trail's trailHash. It only spares a look at the trail of another path.
+	hash  atomic.Uint64
+	trail atomic.Pointer[Trail]
+}
+
+// find returns nil, or a trail that is likely to be the one of a hash.
+func (s *trailSlot) find(hash uint64) *Trail {
+	if s.hash.Load() != hash {
+		return nil
+	}
+	return s.trail.Load()
+}
+
+func (s *trailSlot) keep(hash uint64, trail *Trail) {
+	s.trail.Store(trail)
+	s.hash.Store(hash)
+}
 
 // Trail is the shapes of a chain of directories at one tick. It is named by a directory and a path from there,
 // or with no path by the directory at its end, and then begins at the root. It never changes once it has been left.
 type Trail struct {
-	// hash is the trailHash of a trail that all share.
-	hash      uint64
 	directory uint64
 	path      string
 	tick      Tick
@@ -70,7 +87,7 @@ func trailHash(directory uint64, path string) uint64 {
 	return layout.Directories.Named(directory, path).Hash()
 }
 
-func (t trails) slot(hash uint64) *atomic.Pointer[Trail] {
+func (t trails) slot(hash uint64) *trailSlot {
 	position, _ := bits.Mul64(hash, uint64(len(t)))
 	return &t[position]
 }
@@ -93,7 +110,8 @@ func (tx *Tx) Trail(directory uint64, path string) *Trail {
 	h := tx.pin.history
 	trail := tx.ready(directory, path)
 	if trail == nil {
-		trail = h.trails.slot(trailHash(directory, path)).Load()
+		hash := trailHash(directory, path)
+		trail = h.trails.slot(hash).find(hash)
 	}
 	if !trail.isFor(directory, path) || len(tx.writes) > 0 || !h.reshaped.hasSpared(trail, min(trail.tick, tx.at)) {
 		return nil
@@ -120,10 +138,10 @@ func (t *Trail) Load(i int, into *Waypoint) {
 }
 
 // admits reports whether a slot should take a trail. Making one costs more than a walk, so a path that is seldom used should seldom take the place of another.
-func admits(slot *atomic.Pointer[Trail], hash uint64) bool {
-	const triesToDisplace = 8
-	present := slot.Load()
-	return present == nil || present.hash == hash || rand.IntN(triesToDisplace) == 0
+func (s *trailSlot) admits(hash uint64) bool {
+	const triesToDisplace = 32
+	present := s.hash.Load()
+	return present == 0 || present == hash || rand.IntN(triesToDisplace) == 0
 }
 
 // LeaveTrail offers a chain of so many directories that the transaction has just read, of which the first lies in parent.
@@ -133,7 +151,7 @@ func (tx *Tx) LeaveTrail(directory uint64, path string, parent uint64, length in
 	}
 	hash := trailHash(directory, path)
 	slot := tx.pin.history.trails.slot(hash)
-	if !admits(slot, hash) {
+	if !slot.admits(hash) {
 		return
 	}
 	textBytes := len(path)
@@ -145,7 +163,7 @@ func (tx *Tx) LeaveTrail(directory uint64, path string, parent uint64, length in
 	if textBytes+shapeBytes+length*stepBytes > maxTrailBytes {
 		return
 	}
-	trail := &Trail{hash: hash, directory: directory, tick: tx.at, steps: make([]step, 0, length), shapes: make([]byte, 0, shapeBytes)}
+	trail := &Trail{directory: directory, tick: tx.at, steps: make([]step, 0, length), shapes: make([]byte, 0, shapeBytes)}
 	var text strings.Builder
 	text.Grow(textBytes)
 	text.WriteString(path)
@@ -158,7 +176,7 @@ func (tx *Tx) LeaveTrail(directory uint64, path string, parent uint64, length in
 	}
 	trail.path = text.String()[:len(path)]
 	trail.names = text.String()[len(path):]
-	slot.Store(trail)
+	slot.keep(hash, trail)
 }
 
 func shapeOf(head layout.Head, node []byte) []byte {

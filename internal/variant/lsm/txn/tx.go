@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/variant/lsm/live"
 	"ledgerline/internal/variant/lsm/lsm"
 	"ledgerline/internal/variant/lsm/store"
+	"ledgerline/internal/variant/lsm/warm"
 )
 
 // Tx is one run of one request. It reads a snapshot and its own writes, and changes nothing until it is committed.
@@ -49,8 +50,8 @@ type Tx struct {
 	// sealed has a change for each write and then each touch, from Seal on.
 	sealed []change
 
-	// leads, which outlast a run, are what ApproachPaths found of the way to each of its paths.
-	leads [2]lead
+	// leads, which outlast a run, are what Paths found of the way to each of its paths.
+	leads [2]*Trail
 	// memo outlasts a run, so that a second run need not wait for the disk.
 	memo memo
 	// foretold, which also outlasts a run, is the keys that it has put in the arrivals.
@@ -62,6 +63,12 @@ type read struct {
 	key   layout.Key
 	hash  uint64
 	value []byte
+}
+
+func (r *read) set(key layout.Key, hash uint64, value []byte) {
+	r.key = key
+	r.hash = hash
+	r.value = value
 }
 
 // mark is the low half of the hash of a read's key.
@@ -86,9 +93,9 @@ func (m *memo) find(key layout.Key, hash uint64) *read {
 	return nil
 }
 
-func (m *memo) keep(r read) {
-	if m.find(r.key, r.hash) == nil {
-		m.records = append(m.records, r)
+func (m *memo) keep(key layout.Key, hash uint64, value []byte) {
+	if m.find(key, hash) == nil {
+		extend(&m.records).set(key, hash, value)
 	}
 }
 
@@ -136,8 +143,19 @@ func (tx *Tx) Reset() {
 	tx.Release()
 	tx.restart(Pin{}, 0)
 	empty(&tx.memo.records)
-	tx.leads[0].trail = nil
-	tx.leads[1].trail = nil
+	tx.leads = [2]*Trail{}
+}
+
+// WarmBuffers asks for the memory in which a usual run is recorded. Its last user was probably on another processor.
+func (tx *Tx) WarmBuffers() {
+	warm.RoomToWrite(tx.marks, 1)
+	warm.RoomToWrite(tx.reads, 3)
+	warm.RoomToWrite(tx.passed, 24)
+	warm.RoomToWrite(tx.memo.records, 1)
+	warm.RoomToWrite(tx.writes, 3)
+	warm.RoomToWrite(tx.touches, 1)
+	warm.RoomToWrite(tx.rises, 1)
+	warm.RoomToWrite(tx.assumed.unusual, 1)
 }
 
 // Release gives up what the transaction shares with others, which is usually nothing. It must be reset before another run.
@@ -169,6 +187,16 @@ func empty[T any](list *[]T) {
 		clear(*list)
 		*list = (*list)[:0]
 	}
+}
+
+// extend adds an item to a list, and leaves it to the caller to set every field. Appending
+// a large item would build it on the stack, and copying it from there waits for all earlier stores.
+func extend[T any](list *[]T) *T {
+	if len(*list) == cap(*list) {
+		*list = slices.Grow(*list, 1)
+	}
+	*list = (*list)[:len(*list)+1]
+	return &(*list)[len(*list)-1]
 }
 
 // failure carries an error from a method of Tx to Run.
@@ -240,7 +268,7 @@ func (tx *Tx) get(key layout.Key, shapeOnly bool) []byte {
 		tx.passed = append(tx.passed, uint32(hash))
 	default:
 		tx.marks = append(tx.marks, mark{uint32(hash), shapeOnly})
-		tx.reads = append(tx.reads, read{key, hash, value})
+		extend(&tx.reads).set(key, hash, value)
 	}
 	return value
 }
@@ -254,7 +282,7 @@ func (tx *Tx) findStored(key layout.Key, hash uint64, shapeOnly bool) []byte {
 	switch {
 	case last != nil && last.tick <= tx.pin.stored.Tick && tx.guessing && !shapeOnly:
 		// The change may be forgotten before a second run.
-		tx.memo.keep(read{key, hash, last.value})
+		tx.memo.keep(key, hash, last.value)
 		return last.value
 	case last != nil:
 		return last.value
@@ -276,7 +304,7 @@ func (tx *Tx) Vacant(key layout.Key) {
 	hash := key.Hash()
 	last, _ := tx.pin.history.around(key, hash, tx.at)
 	if last == nil && len(tx.foreseen) == 0 {
-		tx.memo.keep(read{key: key, hash: hash})
+		tx.memo.keep(key, hash, nil)
 	}
 }
 
@@ -337,7 +365,7 @@ func (tx *Tx) fetch(key layout.Key, hash uint64) []byte {
 	tx.countFetch()
 	value, err := tx.pin.history.store.Fetch(tx.source, key)
 	check(err)
-	tx.memo.records = append(tx.memo.records, read{key, hash, value})
+	extend(&tx.memo.records).set(key, hash, value)
 	return value
 }
 
@@ -382,7 +410,7 @@ func (tx *Tx) Remove(key layout.Key, value []byte) { tx.write(key, value, nil) }
 func (tx *Tx) Drop(key layout.Key) { tx.write(key, []byte{}, nil) }
 
 func (tx *Tx) write(key layout.Key, old, value []byte) {
-	tx.writes = append(tx.writes, tx.pin.history.newEffect(key, old, value))
+	extend(&tx.writes).set(tx.pin.history, key, old, value)
 }
 
 func same(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }

@@ -1,0 +1,9 @@
+//go:build !amd64 && !arm64
+
+package warm
+
+import "unsafe"
+
+func toRead(unsafe.Pointer, uintptr) {}
+
+func toWrite(unsafe.Pointer, uintptr) {}
