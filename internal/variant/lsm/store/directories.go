@@ -17,14 +17,15 @@ const (
 // directoryCache holds directory and parent records, so that a step of a path costs one probe and takes no lock.
 // It has a few pointers for each shard, and none for a record.
 type directoryCache struct {
-	shards     [1 << shardBits]shard
+	shards [1 << shardBits]shard
+	// pages has each shard's. They lie apart from the locks, so that they fill few cache lines, which seldom change.
+	pages      [1 << shardBits]atomic.Pointer[page]
 	shardBytes int
 }
 
 // shard is changed under its lock. A reader uses whichever page it finds, since a page that has been replaced never changes again.
 type shard struct {
 	sync.Mutex
-	page atomic.Pointer[page]
 	// checkpoints counts the changes that came from the store's writer, so that a fetch can tell that it may be out of date.
 	checkpoints atomic.Uint64
 }
@@ -34,8 +35,9 @@ type shard struct {
 type page struct {
 	slots []atomic.Uint64
 	items []byte
-	// usedBytes and usedSlots belong to the shard's lock.
-	usedBytes, usedSlots int
+	// usedBytes and usedSlots belong to the shard's lock. The second is short so that a page's head fits one cache line.
+	usedBytes int
+	usedSlots int32
 	// partial says that some directory record of the shard is missing here. Parent records always may be.
 	partial bool
 }
@@ -51,15 +53,19 @@ func newDirectoryCache(bytes int64) *directoryCache {
 	// A fifth is left for the slots.
 	c := &directoryCache{shardBytes: max(int(bytes>>shardBits)*4/5, leastShardBytes)}
 	for i := range c.shards {
-		c.shards[i].page.Store(&page{slots: make([]atomic.Uint64, 1)})
+		c.pages[i].Store(&page{slots: make([]atomic.Uint64, 1)})
 	}
 	return c
 }
 
 func (c *directoryCache) shardOf(hash uint64) *shard { return &c.shards[hash>>(64-shardBits)] }
 
+func (c *directoryCache) pageOf(hash uint64) *atomic.Pointer[page] {
+	return &c.pages[hash>>(64-shardBits)]
+}
+
 func (c *directoryCache) find(key layout.Key, hash uint64) (value []byte, known bool) {
-	p := c.shardOf(hash).page.Load()
+	p := c.pageOf(hash).Load()
 	slot, value := p.probe(key, hash)
 	if value == nil {
 		return nil, key.Table == layout.Directories && !p.partial
@@ -97,7 +103,7 @@ func (c *directoryCache) follow(key layout.Key, value []byte, isInUse bool) {
 	s.Lock()
 	defer s.Unlock()
 	s.checkpoints.Add(1)
-	p := s.page.Load()
+	p := c.pageOf(hash).Load()
 	_, cached := p.probe(key, hash)
 	// Few directories are ever asked for by number, so a parent record comes in only when it is read, or made while a machine runs.
 	if cached != nil || len(value) > 0 && (key.Table == layout.Directories || isInUse) {
@@ -108,21 +114,21 @@ func (c *directoryCache) follow(key layout.Key, value []byte, isInUse bool) {
 // preload takes a directory while the store opens, and reports whether to go on. If not, the rest are taken to be missing.
 func (c *directoryCache) preload(key layout.Key, value []byte, isLast bool) bool {
 	c.follow(key, value, false)
-	if !isLast && !c.shardOf(key.Hash()).page.Load().partial {
+	if !isLast && !c.pageOf(key.Hash()).Load().partial {
 		return true
 	}
 	for i := range c.shards {
-		c.shards[i].page.Load().partial = true
+		c.pages[i].Load().partial = true
 	}
 	return false
 }
 
 func (c *directoryCache) put(s *shard, key layout.Key, hash uint64, value []byte) {
 	room := itemBytes(key, value)
-	p := s.page.Load()
-	if p.usedBytes+room > len(p.items) || 4*(p.usedSlots+1) > 3*len(p.slots) {
+	p := c.pageOf(hash).Load()
+	if p.usedBytes+room > len(p.items) || 4*int(p.usedSlots+1) > 3*len(p.slots) {
 		p = p.rebuild(room, c.shardBytes)
-		s.page.Store(p)
+		c.pageOf(hash).Store(p)
 	}
 	slot, _ := p.probe(key, hash)
 	item := appendItem(p.items[p.usedBytes:p.usedBytes], key, value)

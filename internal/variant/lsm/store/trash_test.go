@@ -24,7 +24,7 @@ func TestTheTrashIsReadFromItsFirstRecord(t *testing.T) {
 		// With no patience, a range ends at the first deletion that it meets.
 		found, err := s.FetchRange(nil, layout.TrashFrom(0), 1, 1)
 		must(t, err)
-		if len(found.Records) != 1 || found.Records[0].Key != keyOf(first) {
+		if len(found.Records) != 1 || !found.Records[0].Key.Equal(keyOf(first)) {
 			t.Errorf("%s: got %v, want record %d", when, found.Records, first)
 		}
 	}

@@ -6,18 +6,21 @@ import (
 	"ledgerline/internal/variant/lsm/warm"
 )
 
-// These ask for what a lookup of a key's hash will need. The second of each pair follows a pointer in what the first has asked for.
+// These ask for what a lookup of a key's hash will need. Each of a kind follows a pointer in what the one before has asked for.
 
-// WarmDirectorySlot asks for where the cache of directories would have a key.
+// WarmDirectoryPage asks for the head of a key's page in the cache of directories.
+func (s *Store) WarmDirectoryPage(hash uint64) { warm.Line(s.directories.pageOf(hash).Load()) }
+
+// WarmDirectorySlot asks for where that page would have a key.
 func (s *Store) WarmDirectorySlot(hash uint64) {
-	p := s.directories.shardOf(hash).page.Load()
+	p := s.directories.pageOf(hash).Load()
 	warm.Line(&p.slots[p.home(hash)])
 }
 
 // WarmDirectory asks for a cached directory whose name has so many bytes.
 func (s *Store) WarmDirectory(hash uint64, nameBytes int) {
 	const usualOtherBytes = 32
-	p := s.directories.shardOf(hash).page.Load()
+	p := s.directories.pageOf(hash).Load()
 	for at := p.home(hash); ; at = p.after(at) {
 		slot := p.slots[at].Load()
 		if slot == 0 {

@@ -29,6 +29,10 @@ type path struct {
 	// trailHash names its trail. Name is that of the directory that it wants next, and hash is of that key, or in the end of the entry's.
 	name            string
 	trailHash, hash uint64
+	// shapeHash is the hash that the entry would have as a directory.
+	shapeHash uint64
+	// turn is its next in a walk, which does nothing if it is below 0.
+	turn int
 }
 
 // Reset forgets the paths. No transaction that was given their trails may run again until it has been given others.
@@ -66,6 +70,7 @@ func (all *Paths) Approach(pin Pin) {
 	all.makeTrails(pin)
 	for i := range all.paths {
 		h.store.WarmFile(all.paths[i].hash)
+		h.warmShape(all.paths[i].shapeHash)
 	}
 }
 
@@ -76,7 +81,8 @@ func (h *History) arrive(p *path) {
 	p.hash = layout.Entries.Named(p.directory, p.last).Hash()
 	warm.Line(h.bucketOf(p.hash))
 	h.store.WarmFileSet(p.hash)
-	h.warmShape(layout.Directories.Named(p.directory, p.last).Hash())
+	p.shapeHash = layout.Directories.Named(p.directory, p.last).Hash()
+	h.store.WarmDirectoryPage(p.shapeHash)
 }
 
 func (h *History) warmShape(hash uint64) {
@@ -126,23 +132,44 @@ func (all *Paths) makeTrails(pin Pin) {
 		p := &all.paths[i]
 		if p.leading != "" && len(p.leading) <= math.MaxUint16 {
 			p.trail = all.beginTrail(p, tick)
+			p.turn = -len(walkers) % turns
 			h.face(p)
 			walkers = append(walkers, p)
 		}
 	}
 	for len(walkers) > 0 {
-		for _, p := range walkers {
-			h.store.WarmDirectory(p.hash, len(p.name))
-		}
 		goingOn := walkers[:0]
 		for _, p := range walkers {
-			goesOn := pin.descend(p, tick)
+			goesOn := pin.advance(p, tick)
 			if goesOn {
 				goingOn = append(goingOn, p)
 			}
 		}
 		walkers = goingOn
 	}
+}
+
+// A step of a walk takes three turns, each of which uses the memory that the one before asked for.
+const (
+	slotTurn = iota
+	itemTurn
+	descentTurn
+	turns
+)
+
+// advance gives a path one turn. The paths are out of step, so that some compute while the memory of the others comes.
+func (pin Pin) advance(p *path, tick Tick) (goesOn bool) {
+	switch p.turn {
+	case slotTurn:
+		pin.history.warmShape(p.hash)
+	case itemTurn:
+		pin.history.store.WarmDirectory(p.hash, len(p.name))
+	case descentTurn:
+		p.turn = slotTurn
+		return pin.descend(p, tick)
+	}
+	p.turn++
+	return true
 }
 
 func (all *Paths) beginTrail(p *path, tick Tick) *Trail {
@@ -164,7 +191,7 @@ func (all *Paths) beginTrail(p *path, tick Tick) *Trail {
 func (h *History) face(p *path) {
 	p.name, p.leading, _ = strings.Cut(p.leading, "/")
 	p.hash = layout.Directories.Named(p.directory, p.name).Hash()
-	h.warmShape(p.hash)
+	h.store.WarmDirectoryPage(p.hash)
 }
 
 // descend takes a path into the directory that it faces.
