@@ -151,6 +151,8 @@ type decoder struct {
 	rest    []byte
 	key     []byte
 	lengths lengths
+	// isSibling says that the key is known to be of the family of the one before.
+	isSibling bool
 	// stored is the current value as the block has it, or nil for a deletion.
 	stored   []byte
 	isPacked bool
@@ -193,6 +195,7 @@ func (d *decoder) decode() {
 	key := d.key[:0]
 	head, rise, own, at := readHead(in, 0, d.lengths)
 	d.lengths = own
+	d.isSibling = rise == 1
 	if rise != 0 {
 		key = d.key[:layout.FamilyBytes+head/sharedUnit]
 	}

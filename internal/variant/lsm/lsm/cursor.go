@@ -171,7 +171,7 @@ func (r *reading) seek(c *cursor) (found bool) {
 
 // top returns the cursor that has the current record, or nil at the end.
 func (r *reading) top() *cursor {
-	if r.err != nil || len(r.order) == 0 || !isBelow(r.order[0].key, r.end) {
+	if r.err != nil || len(r.order) == 0 {
 		return nil
 	}
 	return r.order[0]
@@ -208,6 +208,7 @@ func (r *reading) sink(at int) {
 	}
 }
 
+// advance moves a cursor that is below the end to its next record, and reports whether that is too.
 func (r *reading) advance(c *cursor) (found bool) {
 	if len(c.rest) == 0 {
 		r.open(c)
@@ -216,7 +217,8 @@ func (r *reading) advance(c *cursor) (found bool) {
 		return false
 	}
 	c.decode()
-	return true
+	// An end that is no longer than the name of a family divides none.
+	return c.isSibling && len(r.end) <= layout.FamilyBytes || isBelow(c.key, r.end)
 }
 
 // open gives a cursor the records of its next block, if it has one before the end.

@@ -70,9 +70,11 @@ func (r *request) list() {
 // rehearseScan only fetches what a page will need. A busy directory would have changed before the guess was checked, and the page be made twice.
 func (r *request) rehearseScan(from layout.Key, count uint64) {
 	stubs := 0
-	for _, entry := range r.Rehearse(from, batchFor(count)) {
-		if layout.IsStub(entry.Value) && stubs < meta.MaxStubs {
-			r.Get(layout.SharedFiles.Of(layout.InodeOf(entry.Value)))
+	entries := r.Rehearse(from, batchFor(count))
+	for i := range entries.Len() {
+		entry := entries.Value(i)
+		if layout.IsStub(entry) && stubs < meta.MaxStubs {
+			r.Get(layout.SharedFiles.Of(layout.InodeOf(entry)))
 			stubs++
 		}
 	}

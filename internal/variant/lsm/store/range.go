@@ -3,55 +3,79 @@ package store
 import (
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/internal/variant/lsm/lsm"
 	"ledgerline/meta"
 )
 
-// Range is the first records of a family from a key on. Its keys may be kept, but its values only until Release.
+// Range is the first records of a family from a key on. Their keys and values point into it, and last until Release.
 type Range struct {
-	From    layout.Key
-	Records []layout.Record
+	From layout.Key
 	// More says that others may follow, from Next on. Trailing counts the deletions that were stepped over after the last record.
 	More     bool
 	Next     layout.Key
 	Trailing int
-	values   []byte
-	// names has the records' names back to back while they are being fetched, and nameEnds where each ends.
-	names    []byte
-	nameEnds []int
+	// packed has each record's name and then its value, back to back.
+	packed []byte
+	spans  []span
 	// sharers counts its users but for one.
 	sharers atomic.Int32
 }
 
-var ranges = sync.Pool{New: func() any { return new(Range) }}
+// span is a record's minor number, and where its name and its value begin and end.
+type span struct {
+	minor            uint64
+	name, value, end uint32
+}
+
+// Len returns the number of records, of which a nil range has none.
+func (r *Range) Len() int {
+	if r == nil {
+		return 0
+	}
+	return len(r.spans)
+}
+
+// Key returns that of a record.
+func (r *Range) Key(i int) layout.Key {
+	at := &r.spans[i]
+	name := r.packed[at.name:at.value]
+	return r.From.Table.Pair(r.From.Major, at.minor).WithName(unsafe.String(unsafe.SliceData(name), len(name)))
+}
+
+// Value returns that of a record.
+func (r *Range) Value(i int) []byte {
+	at := &r.spans[i]
+	return r.packed[at.value:at.end:at.end]
+}
+
+func (r *Range) add(encoded, value []byte) {
+	key, name := layout.SplitKey(encoded)
+	start := len(r.packed)
+	r.packed = append(append(r.packed, name...), value...)
+	r.spans = append(r.spans, span{key.Minor, uint32(start), uint32(start + len(name)), uint32(len(r.packed))})
+}
+
+// A new range has room for a usual page. It must have some, since an empty value must not be nil.
+var ranges = sync.Pool{New: func() any { return &Range{packed: make([]byte, 0, 12<<10), spans: make([]span, 0, 112)} }}
 
 // FetchRange stops at the limit, or a little after it has enough bytes for a page, or once it has stepped over patience deletions in a row.
 func (s *Store) FetchRange(source lsm.Source, from layout.Key, limit, patience int) (*Range, error) {
 	// The range may outlive the call that the key points into.
 	from = from.Clone()
 	r := ranges.Get().(*Range)
-	*r = Range{From: from, Records: r.Records[:0], values: r.values[:0], names: r.names[:0], nameEnds: r.nameEnds[:0]}
-	if r.values == nil {
-		// An empty value must not be nil.
-		r.values = []byte{}
-	}
+	*r = Range{From: from, packed: r.packed[:0], spans: r.spans[:0]}
 	err := s.readFamily(source, from, limit, func(encoded, value []byte) bool {
 		if value == nil {
 			r.Trailing++
 			return r.goesOn(encoded, r.Trailing < patience)
 		}
 		r.Trailing = 0
-		key, name := layout.SplitKey(encoded)
-		r.names = append(r.names, name...)
-		r.nameEnds = append(r.nameEnds, len(r.names))
-		start := len(r.values)
-		r.values = append(r.values, value...)
-		r.Records = append(r.Records, layout.Record{Key: key, Value: r.values[start:len(r.values):len(r.values)]})
-		return r.goesOn(encoded, len(r.Records) < limit && len(r.values)+len(r.names) <= meta.PageBytes)
+		r.add(encoded, value)
+		return r.goesOn(encoded, r.Len() < limit && len(r.packed) <= meta.PageBytes)
 	})
-	r.nameRecords()
 	return r, err
 }
 
@@ -60,16 +84,6 @@ func (s *Store) readFamily(source lsm.Source, from layout.Key, expected int, yie
 		return s.trash.read(source, from.Append(nil), expected, yield)
 	}
 	return s.engineOf[from.Table].Family(source, from.Append(nil), from.FamilyEnd(), expected, yield)
-}
-
-// nameRecords gives the keys their names, in one string of just the right size.
-func (r *Range) nameRecords() {
-	names := string(r.names)
-	start := 0
-	for i, end := range r.nameEnds {
-		r.Records[i].Key = r.Records[i].Key.WithName(names[start:end])
-		start = end
-	}
 }
 
 // goesOn ends the range after a key, unless it has room.
@@ -82,10 +96,7 @@ func (r *Range) goesOn(encoded []byte, hasRoom bool) bool {
 }
 
 // Bytes returns about how much memory the range holds.
-func (r *Range) Bytes() int64 {
-	const recordBytes = 72
-	return int64(cap(r.Records)*recordBytes + cap(r.values) + cap(r.names) + len(r.names))
-}
+func (r *Range) Bytes() int64 { return int64(cap(r.spans)*int(unsafe.Sizeof(span{})) + cap(r.packed)) }
 
 // Share adds a user, who must not change the range, and must release it.
 func (r *Range) Share() *Range {

@@ -24,8 +24,8 @@ func TestTheTrashIsReadFromItsFirstRecord(t *testing.T) {
 		// With no patience, a range ends at the first deletion that it meets.
 		found, err := s.FetchRange(nil, layout.TrashFrom(0), 1, 1)
 		must(t, err)
-		if len(found.Records) != 1 || !found.Records[0].Key.Equal(keyOf(first)) {
-			t.Errorf("%s: got %v, want record %d", when, found.Records, first)
+		if found.Len() != 1 || !found.Key(0).Equal(keyOf(first)) {
+			t.Errorf("%s: got %v, want record %d", when, found, first)
 		}
 	}
 	must(t, errors.Join(s.Apply(1, batchOf(0, records, false)), s.Flush(), s.Apply(2, batchOf(0, dropped, true))))

@@ -4,22 +4,27 @@ import (
 	"sort"
 
 	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/internal/variant/lsm/store"
+	"ledgerline/internal/variant/lsm/warm"
 )
 
 // Cursor reads one family in order. It does not see the transaction's own writes. The zero Cursor has no records.
 //
 // It works in windows. Stored is what the store has of the present one, and added what the history has added to it. If more is set, the next begins at from.
 type Cursor struct {
-	tx            *Tx
-	stored, added []layout.Record
-	from          layout.Key
-	more          bool
-	batch         int
+	tx     *Tx
+	stored *store.Range
+	// The window has the records of stored from next up to stop.
+	next, stop int
+	added      []layout.Record
+	from       layout.Key
+	more       bool
+	batch      int
 	// end, unless nil, is the key at which the cursor stops.
 	end *layout.Key
 	// changed says that the store may lack some change to the family.
 	changed bool
-	// The first screened of stored have a bit each in suspects, from the lowest, which is set if the history may have a change of the record.
+	// The next screened of stored have a bit each in suspects, from the lowest, which is set if the history may have a change of the record.
 	screened int
 	suspects uint64
 
@@ -30,6 +35,7 @@ type Cursor struct {
 	isAfter  bool
 
 	// Record is the current record. At the end its value is nil, and no further record is below its key.
+	// Its value lasts until the transaction is released, and so does the key of an entry. Any other key may be kept.
 	layout.Record
 }
 
@@ -64,7 +70,7 @@ func (c *Cursor) Next() {
 	c.Value = nil
 	for c.Value == nil {
 		switch {
-		case len(c.stored) > 0 || len(c.added) > 0:
+		case c.next < c.stop || len(c.added) > 0:
 			c.take()
 		case c.more && c.hasReachedEnd(c.from):
 			c.Key = c.from
@@ -92,16 +98,15 @@ func (c *Cursor) hasReachedEnd(key layout.Key) bool { return c.end != nil && key
 func (c *Cursor) take() {
 	comparison := -1
 	switch {
-	case len(c.stored) == 0:
+	case c.next == c.stop:
 		comparison = +1
 	case len(c.added) > 0:
-		comparison = c.stored[0].Key.Compare(c.added[0].Key)
+		comparison = c.stored.Key(c.next).Compare(c.added[0].Key)
 	}
 	suspect := true
 	if comparison <= 0 {
 		suspect = c.changed && c.suspectNext()
-		c.Record = c.stored[0]
-		c.stored = c.stored[1:]
+		c.takeStored()
 	} else {
 		c.Record = c.added[0]
 	}
@@ -119,14 +124,24 @@ func (c *Cursor) take() {
 	}
 }
 
+func (c *Cursor) takeStored() {
+	c.Key = c.stored.Key(c.next)
+	c.Value = c.stored.Value(c.next)
+	c.next++
+	if c.Key.Table != layout.Entries && c.Key.Table != layout.Directories {
+		c.Key = c.Key.Clone()
+	}
+}
+
 // suspectNext reports whether the history may have a change of the first stored record, which the caller then takes.
 // It looks for many records at once, so that the waits for memory overlap.
 func (c *Cursor) suspectNext() bool {
 	if c.screened == 0 {
 		var hashes [64]uint64
-		c.screened = min(len(c.stored), len(hashes))
+		c.screened = min(c.stop-c.next, len(hashes))
 		for i := range c.screened {
-			hashes[i] = c.stored[i].Key.Hash()
+			hashes[i] = c.stored.Key(c.next + i).Hash()
+			warm.Line(c.tx.pin.history.bucketOf(hashes[i]))
 		}
 		for i, hash := range hashes[:c.screened] {
 			found := c.tx.pin.history.bucketOf(hash).summary.Load() & fingerprint(hash)
@@ -177,7 +192,9 @@ func (c *Cursor) refill() {
 	c.trailing = 0
 	if !tx.isNewerThanStore(first) {
 		fetched := tx.fetchRange(first, batch, max(leastGap, min(c.dead, 4*mostBatch)))
-		c.stored = fetched.Records
+		c.stored = fetched
+		c.next = 0
+		c.stop = fetched.Len()
 		c.from = fetched.Next
 		c.more = fetched.More
 		c.trailing = fetched.Trailing
@@ -200,7 +217,7 @@ func (c *Cursor) addFromHistory(first layout.Key, batch int) {
 	c.from = c.added[batch-1].Key.Successor()
 	c.more = true
 	c.trailing = 0
-	c.stored = c.stored[:sort.Search(len(c.stored), func(i int) bool { return c.stored[i].Key.Compare(c.from) >= 0 })]
+	c.stop = c.next + sort.Search(c.stop-c.next, func(i int) bool { return c.stored.Key(c.next+i).Compare(c.from) >= 0 })
 }
 
 func (tx *Tx) skipGaps(from layout.Key) layout.Key {
@@ -211,11 +228,11 @@ func (tx *Tx) skipGaps(from layout.Key) layout.Key {
 func (tx *Tx) IsGuess() bool { return tx.guessing }
 
 // Rehearse makes a guess fetch the first batch of a scan, which it returns as the store has it. The guess then never holds.
-func (tx *Tx) Rehearse(from layout.Key, expected int) []layout.Record {
+func (tx *Tx) Rehearse(from layout.Key, expected int) *store.Range {
 	tx.unchecked = true
 	first := tx.skipGaps(from)
 	if expected == 0 || tx.isNewerThanStore(from) || !first.SameFamily(from) {
 		return nil
 	}
-	return tx.fetchRange(first, expected, leastGap).Records
+	return tx.fetchRange(first, expected, leastGap)
 }
