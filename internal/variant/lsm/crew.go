@@ -16,7 +16,8 @@ const (
 	// callsInShift is the most calls whose reads go into one batch, and the least that are worth a goroutine.
 	callsInShift = 128
 	maxShifts    = 8
-	maxIdle      = 1024
+	// maxWorkers bounds those that are kept between plans.
+	maxWorkers = 2048
 )
 
 // crew runs the calls of a plan so that their reads of the disk go out together. Each call runs on
@@ -24,8 +25,10 @@ const (
 type crew struct {
 	reader variant.Reader
 	mu     sync.Mutex
-	// idle workers are kept, because growing a stack costs more than a call does.
-	idle []*worker
+	// shifts has all that were ever needed at once. Nearby only suggests one that this processor may still have in its cache.
+	shifts  []*shift
+	nearby  sync.Pool
+	workers atomic.Int64
 }
 
 // task is the work for one call, which must read the disk through the source.
@@ -33,6 +36,11 @@ type task func(index int, source lsm.Source) error
 
 // shift is some calls that one goroutine sees through. Only one of it and its workers runs at a time.
 type shift struct {
+	isTaken atomic.Bool
+	// idle workers are kept, because growing a stack costs more than a call does.
+	idle []*worker
+	desk lsm.Desk
+
 	task      task
 	next, end int
 	err       error
@@ -49,8 +57,6 @@ type worker struct {
 	resume func() (struct{}, bool)
 	stop   func()
 }
-
-var shifts = sync.Pool{New: func() any { return new(shift) }}
 
 // each does the task for every index below calls, and returns one of the errors, if there were any.
 func (c *crew) each(calls int, t task) error {
@@ -75,51 +81,89 @@ func (c *crew) each(calls int, t task) error {
 }
 
 func (c *crew) run(t task, from, to int) error {
-	s := shifts.Get().(*shift)
-	defer shifts.Put(s)
-	*s = shift{task: t, next: from, end: to, waiting: s.waiting[:0], wanted: s.wanted[:0], made: s.made[:0]}
+	s := c.takeShift()
+	defer c.endShift(s)
+	s.task = t
+	s.next = from
+	s.end = to
 	for s.next < s.end {
-		w := c.hire()
+		w := c.hire(s)
 		w.shift = s
-		c.resume(w)
+		s.resume(w)
 	}
 	for resumed := 0; resumed < len(s.waiting); {
 		s.made, s.wanted = s.wanted, s.made[:0]
 		s.readErr = c.reader.Read(s.made)
 		for _, w := range s.waiting[resumed:] {
 			resumed++
-			c.resume(w)
+			s.resume(w)
 		}
 	}
-	s.task = nil
 	return s.err
 }
 
-func (c *crew) hire() *worker {
+func (s *shift) take() (taken bool) {
+	return !s.isTaken.Load() && s.isTaken.CompareAndSwap(false, true)
+}
+
+func (c *crew) takeShift() *shift {
+	s, _ := c.nearby.Get().(*shift)
+	taken := s != nil && s.take()
+	if taken {
+		return s
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.idle) == 0 {
+	for _, s = range c.shifts {
+		taken = s.take()
+		if taken {
+			return s
+		}
+	}
+	s = new(shift)
+	s.isTaken.Store(true)
+	c.shifts = append(c.shifts, s)
+	return s
+}
+
+func (c *crew) endShift(s *shift) {
+	s.task = nil
+	s.err = nil
+	s.waiting = s.waiting[:0]
+	s.desk.Clear()
+	if c.workers.Load() > maxWorkers {
+		c.layOff(s)
+	}
+	s.isTaken.Store(false)
+	c.nearby.Put(s)
+}
+
+func (c *crew) layOff(s *shift) {
+	for _, w := range s.idle {
+		w.stop()
+	}
+	c.workers.Add(-int64(len(s.idle)))
+	s.idle = nil
+	s.desk = lsm.Desk{}
+}
+
+func (c *crew) hire(s *shift) *worker {
+	if len(s.idle) == 0 {
 		w := new(worker)
 		w.resume, w.stop = iter.Pull(w.work)
+		c.workers.Add(1)
 		return w
 	}
-	w := c.idle[len(c.idle)-1]
-	c.idle = c.idle[:len(c.idle)-1]
+	w := s.idle[len(s.idle)-1]
+	s.idle = s.idle[:len(s.idle)-1]
 	return w
 }
 
 // resume runs a worker until it waits for the disk or has no more to do.
-func (c *crew) resume(w *worker) {
+func (s *shift) resume(w *worker) {
 	w.resume()
-	if w.shift != nil {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.idle) < maxIdle {
-		c.idle = append(c.idle, w)
-	} else {
-		w.stop()
+	if w.shift == nil {
+		s.idle = append(s.idle, w)
 	}
 }
 
@@ -146,8 +190,11 @@ func (w *worker) Read(batch []variant.Read) error {
 	return s.readErr
 }
 
+// Desk implements lsm.DeskSource.
+func (w *worker) Desk() *lsm.Desk { return &w.shift.desk }
+
 func (c *crew) dismiss() {
-	for _, w := range c.idle {
-		w.stop()
+	for _, s := range c.shifts {
+		c.layOff(s)
 	}
 }

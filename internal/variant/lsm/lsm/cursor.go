@@ -11,6 +11,10 @@ import (
 
 // reading is one pass over several runs at once, which yields the newest record of each key.
 type reading struct {
+	// desk, unless nil, is where the reading is kept between uses.
+	desk *Desk
+	// held is the version that it has to release, if any.
+	held   heldVersion
 	disk   *Disk
 	source Source
 	end    []byte
@@ -51,7 +55,13 @@ type cursor struct {
 var readings = sync.Pool{New: func() any { return new(reading) }}
 
 func (t *Tree) newReading(source Source, end []byte) *reading {
-	r := readings.Get().(*reading)
+	var r *reading
+	withDesk, hasDesk := source.(DeskSource)
+	if hasDesk {
+		r = withDesk.Desk().takeReading()
+	} else {
+		r = readings.Get().(*reading)
+	}
 	r.disk = t.disk
 	r.source = source
 	if source == nil {
@@ -59,6 +69,16 @@ func (t *Tree) newReading(source Source, end []byte) *reading {
 	}
 	r.end = end
 	return r
+}
+
+// readCurrent is newReading, and returns the tree's present runs, which last until the reading is finished.
+func (t *Tree) readCurrent(source Source, end []byte) (*reading, []*run) {
+	r := t.newReading(source, end)
+	if r.desk != nil {
+		return r, r.desk.hold(t).runs
+	}
+	r.held = heldVersion{t, t.hold()}
+	return r, r.held.version.runs
 }
 
 // finish ends the use of the reading, and returns its error.
@@ -69,14 +89,33 @@ func (r *reading) finish() error {
 			// Nobody wants this window, but its file must stay open until it has been read.
 			_, _ = r.takeComing(c)
 		}
-		r.disk.giveBack(c.buffer)
-		*c = cursor{decoder: decoder{key: c.key, unpacked: c.unpacked}}
+		r.empty(c)
 	}
 	clear(r.sifted)
-	clear(r.batch[:cap(r.batch)])
-	*r = reading{cursors: r.cursors, order: r.order[:0], batch: r.batch[:0], bound: r.bound, sifted: r.sifted[:0]}
-	readings.Put(r)
+	if r.held.version != nil {
+		r.held.tree.release(r.held.version)
+	}
+	*r = reading{desk: r.desk, cursors: r.cursors, order: r.order[:0], batch: r.batch[:0], bound: r.bound, sifted: r.sifted[:0]}
+	if r.desk != nil {
+		r.desk.readings = append(r.desk.readings, r)
+	} else {
+		readings.Put(r)
+	}
 	return err
+}
+
+// empty leaves a cursor nothing of its tables. The first keeps a buffer of one page, which nearly every lookup needs.
+func (r *reading) empty(c *cursor) {
+	if c.buffer != nil && (c.age > 0 || len(*c.buffer) > pageBytes || r.desk == nil) {
+		r.disk.giveBack(c.buffer)
+		c.buffer = nil
+	}
+	c.rest = nil
+	c.stored = nil
+	c.unparsed = nil
+	c.from = nil
+	c.tables = nil
+	c.window = nil
 }
 
 // place adds a cursor that is older than those before it. The first of the tables has a key from the given one on.
@@ -297,5 +336,6 @@ func (r *reading) read() {
 	if r.err == nil {
 		r.err = readAll(r.source, r.batch)
 	}
+	clear(r.batch)
 	r.batch = r.batch[:0]
 }

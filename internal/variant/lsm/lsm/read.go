@@ -4,13 +4,11 @@ import "bytes"
 
 // Get returns a copy of a key's value, or nil. The source may be nil, here and below.
 func (t *Tree) Get(source Source, key []byte) (value []byte, err error) {
-	v := t.hold()
-	defer t.release(v)
-	r := t.newReading(source, nil)
+	r, runs := t.readCurrent(source, nil)
 	r.bound = successor(r.bound[:0], key)
 	r.end = r.bound
 	own := r.bound[:len(key)]
-	for _, run := range r.sift(v.runs, own, t.hash(own)) {
+	for _, run := range r.sift(runs, own, t.hash(own)) {
 		if bytes.Compare(own, run.floor) < 0 {
 			continue
 		}
@@ -30,20 +28,16 @@ func (t *Tree) Get(source Source, key []byte) (value []byte, err error) {
 // Family yields the records from a key up to the end of its family, until yield returns false. It yields deletions too, with a nil value.
 // The arguments are valid only during the call. If the caller takes no more than it expects, each run usually costs one read at most.
 func (t *Tree) Family(source Source, from, end []byte, expected int, yield func(key, value []byte) bool) error {
-	v := t.hold()
-	defer t.release(v)
-	r := t.newReading(source, end)
+	r, runs := t.readCurrent(source, end)
 	// The table that is asked has a key from there on. If that is not of the family, no later table has one that is.
-	r.placeAll(r.sift(v.runs, from, t.familyHash(from)), from, 1)
+	r.placeAll(r.sift(runs, from, t.familyHash(from)), from, 1)
 	return t.readExpected(r, expected, yield)
 }
 
 // Range is Family for keys of any families, for which the filters are of no use.
 func (t *Tree) Range(source Source, from, end []byte, expected int, yield func(key, value []byte) bool) error {
-	v := t.hold()
-	defer t.release(v)
-	r := t.newReading(source, end)
-	r.placeAll(v.runs, from, 1)
+	r, runs := t.readCurrent(source, end)
+	r.placeAll(runs, from, 1)
 	return t.readExpected(r, expected, yield)
 }
 
@@ -103,21 +97,17 @@ func (r *reading) each(yield func(key, value []byte) bool) (deletions int) {
 // Scan yields the records from start up to but not including end (nil: no end), as Family does, but no deletions.
 func (t *Tree) Scan(start, end []byte, yield func(key, value []byte) bool) error {
 	const firstBlocks = 8
-	v := t.hold()
-	defer t.release(v)
-	r := t.newReading(nil, end)
+	r, runs := t.readCurrent(nil, end)
 	r.readsAhead = true
-	r.placeAll(v.runs, start, firstBlocks)
+	r.placeAll(runs, start, firstBlocks)
 	r.each(func(key, value []byte) bool { return value == nil || yield(key, value) })
 	return r.finish()
 }
 
 // isVacant reports whether no run has a record or a deletion from first through last.
 func (t *Tree) isVacant(first, last []byte) (bool, error) {
-	v := t.hold()
-	defer t.release(v)
-	r := t.newReading(nil, successor(nil, last))
-	r.placeAll(v.runs, first, 1)
+	r, runs := t.readCurrent(nil, successor(nil, last))
+	r.placeAll(runs, first, 1)
 	r.begin()
 	vacant := r.top() == nil
 	return vacant, r.finish()
