@@ -62,6 +62,8 @@ type plan struct {
 	readRules meta.Rules
 	// base is the one that the writes were numbered from.
 	base uint64
+	// sealed has the writes' transactions.
+	sealed []*txn.Tx
 	// replies is a copy of the writes' replies, back to back, which the serial stage reads far faster. Reply i lies between bounds i and i+1.
 	replies []byte
 	bounds  []int
@@ -102,11 +104,11 @@ func (p *plan) gatherReplies() {
 }
 
 func (p *plan) seal() {
-	all := make([]*txn.Tx, len(p.guesses))
+	p.sealed = make([]*txn.Tx, len(p.guesses))
 	for i, g := range p.guesses {
-		all[i] = &g.tx
+		p.sealed[i] = &g.tx
 	}
-	txn.Seal(all...)
+	txn.Seal(p.sealed...)
 }
 
 func (p *plan) reply(index int) []byte { return p.replies[p.bounds[index]:p.bounds[index+1]] }

@@ -51,18 +51,15 @@ func (s *serialStage) enter(g *guess) *guess {
 }
 
 func (s *serialStage) decide(tx *txn.Tx) {
-	for i, timer := range s.round.Decisions {
-		if i%txn.Lookahead == 0 {
-			s.ApproachDecisions(s.round.Decisions[i:min(i+txn.Lookahead, len(s.round.Decisions))])
-		}
-		ended, void := rules.Decide(tx, rules.ClockOf(s.round), timer)
+	s.ApproachDecisions(s.round.Decisions, func(i int) {
+		ended, void := rules.Decide(tx, rules.ClockOf(s.round), s.round.Decisions[i])
 		if void {
 			s.out.Void = append(s.out.Void, i)
-			continue
+			return
 		}
 		s.live.Decided(ended)
 		s.Commit(tx, 0)
-	}
+	})
 }
 
 func (s *serialStage) purge() (err error) {
@@ -74,22 +71,12 @@ func (s *serialStage) purge() (err error) {
 	return err
 }
 
-// approach brings the guesses from a position on into the processor's cache.
-func (s *serialStage) approach(from int) {
-	coming := make([]*txn.Tx, 0, txn.Lookahead)
-	for i := from; i < min(from+txn.Lookahead, len(s.plan.guesses)); i++ {
-		coming = append(coming, &s.plan.guesses[i].tx)
-	}
-	s.Approach(coming)
-}
-
 func (s *serialStage) write(base uint64) error {
 	s.out.Ends = slices.Grow(s.out.Ends, len(s.round.Writes))
 	s.out.Replies = slices.Grow(s.out.Replies, len(s.plan.replies))
+	s.ApproachFirst(s.plan.sealed)
 	for i := range s.round.Writes {
-		if i%txn.Lookahead == 0 {
-			s.approach(i)
-		}
+		s.Approach(s.plan.sealed[min(i+1, len(s.plan.sealed)):])
 		g := s.plan.guessFor(i)
 		if g != nil && (s.plan.base == base || !g.Numbered) && s.Holds(&g.tx) {
 			s.commit(g, base+uint64(i), s.plan.reply(i))

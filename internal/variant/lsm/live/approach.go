@@ -2,153 +2,161 @@ package live
 
 import (
 	"ledgerline/internal/variant/lsm/layout"
-	"ledgerline/meta"
+	"ledgerline/internal/variant/lsm/warm"
 )
 
-// Coming is records that the writer is about to set. Its lists may have repeats, and numbers that do not exist.
+// Coming is the live records that one write is about to use. Any of its numbers may be 0, or name nothing, since it leads only to hints.
+//
+// Setting a record follows chains of pointers, and each link is a wait for memory. So the writer calls Warm for every stage
+// in turn, and sets other records in between. Each stage follows what the one before asked for, which has come meanwhile.
 type Coming struct {
-	// leases are changed or deleted, and granted are new. Sessions have any record set, lessees a lease, and inodes a handle or lease.
-	leases, granted, sessions, lessees, inodes []uint64
-	attempts                                   []Attempt
-	handles                                    []layout.Key
-
-	neighbours []uint64
-	timers     []timerID
-	found      []*session
-	values     [][]byte
+	session, inode, lease, handle uint64
+	// spoke is that of a new deadline.
+	spoke       timerID
+	setsSession bool
 }
 
-// Add takes a record and its next value. IsNew may be false if that is not known.
-func (c *Coming) Add(key layout.Key, value []byte, isNew bool) {
+// Stage is one link of the chains.
+type Stage int
+
+// The stages. The first two and the last only find out what a guess already knows from the values that it read.
+const (
+	leaseSlotStage Stage = iota
+	leaseRecordStage
+	SlotsStage
+	OwnersStage
+	ListsStage
+	handleStage
+	stages
+)
+
+// ComingFrom begins with the session of an attempt.
+func ComingFrom(session uint64) Coming { return Coming{session: session} }
+
+// Add adds a record that is to be set. Its old value may be nil if that is not known.
+func (c *Coming) Add(key layout.Key, old, value []byte) {
+	either := value
+	if value == nil {
+		either = old
+	}
 	switch key.Table {
-	case layout.Retries, layout.Sessions:
-		c.sessions = append(c.sessions, key.Major)
+	case layout.Retries:
+		c.session = key.Major
+	case layout.Sessions:
+		c.session = key.Major
+		c.setsSession = true
+		c.spoke = spokeOf(layout.ParseSession(value).Deadline)
 	case layout.Handles:
-		c.sessions = append(c.sessions, key.Major)
-		c.handles = append(c.handles, key)
-		c.inodes = append(c.inodes, layout.ParseUint(value))
+		c.session = key.Major
+		c.handle = key.Minor
+		c.inode = layout.ParseUint(either)
 	case layout.Leases:
-		c.addLease(key.Major, value, isNew)
+		c.lease = key.Major
+		c.addLease(either)
 	}
 }
 
-// AddAttempt takes one that Admits will be asked about.
-func (c *Coming) AddAttempt(attempt Attempt) {
-	if attempt.Session != 0 {
-		c.sessions = append(c.sessions, attempt.Session)
-		c.attempts = append(c.attempts, attempt)
+func (c *Coming) addLease(record []byte) {
+	if record != nil {
+		lease := layout.ParseLease(record)
+		c.session = lease.Session
+		c.inode = lease.Inode
+		c.spoke = spokeOf(lease.Deadline)
 	}
 }
 
-func (c *Coming) addLease(number uint64, value []byte, isNew bool) {
-	if !isNew {
-		c.leases = append(c.leases, number)
-	}
-	if value != nil {
-		lease := layout.ParseLease(value)
-		c.granted = append(c.granted, number)
-		c.inodes = append(c.inodes, lease.Inode)
-		c.lessees = append(c.lessees, lease.Session)
-		c.timers = append(c.timers, spokeOf(lease.Deadline))
-	}
-}
-
-func (c *Coming) reset() {
-	clear(c.found)
-	clear(c.values)
-	*c = Coming{
-		c.leases[:0], c.granted[:0], c.sessions[:0], c.lessees[:0], c.inodes[:0], c.attempts[:0], c.handles[:0],
-		c.neighbours[:0], c.timers[:0], c.found[:0], c.values[:0],
-	}
-}
-
-// Approach loads what setting some records will need, and empties the lists. Each loop follows one more
-// pointer for all of them, so that its waits for memory overlap. The caller must keep the result, which means nothing.
-func (t *Tables) Approach(c *Coming) (sum uint64) {
-	sum += t.approachLeases(c)
-	lessees := len(c.sessions)
-	c.sessions = append(c.sessions, c.lessees...)
-	for _, number := range c.sessions {
-		sum += t.stripe(number).sessions.glimpse(number)
-	}
-	for _, inode := range c.inodes {
-		sum += t.stripe(inode).tenants.glimpse(inode)
-	}
-	sum += t.Wheel.approach(c.timers)
-	for _, number := range c.sessions {
-		c.found = append(c.found, t.sessionOrBlank(number))
-	}
-	for _, inode := range c.inodes {
-		chains := t.tenantsOf(inode).chains
-		c.neighbours = append(c.neighbours, chains[0]|chains[1])
-	}
-	for _, s := range c.found {
-		sum += uint64(len(s.record) + s.use[Watches] + len(s.retries) + s.handles.Len() + len(s.leases.few))
-	}
-	for _, number := range c.neighbours {
-		sum += t.stripe(number).leases.glimpse(number)
-	}
-	for _, s := range c.found[:lessees] {
-		if len(s.retries) > 0 {
-			sum += s.retries[0].number + s.retries[len(s.retries)/2].number
+// Approach calls use for each position below count, in order, having asked for the memory of what describe said of it.
+func (t *Tables) Approach(count int, describe func(int, *Coming), use func(int)) {
+	const ringLength = 8
+	var ring [ringLength]Coming
+	for front := range count + int(stages) {
+		if front < count {
+			ring[front%ringLength] = Coming{}
+			describe(front, &ring[front%ringLength])
+		}
+		for stage := max(front-count+1, 0); stage <= min(front, int(stages)-1); stage++ {
+			t.Warm(&ring[(front-stage)%ringLength], Stage(stage))
+		}
+		if front >= int(stages) {
+			use(front - int(stages))
 		}
 	}
-	for _, s := range c.found[lessees:] {
-		sum += s.leases.glimpse()
-	}
-	sum += t.approachValues(c)
-	c.reset()
-	return sum
 }
 
-// approachValues loads the records that attempts are checked against, and follows the handles that are being closed to their inodes.
-func (t *Tables) approachValues(c *Coming) (sum uint64) {
-	for _, key := range c.handles {
-		value, _ := t.sessionOrBlank(key.Major).handles.Get(key.Minor)
-		c.values = append(c.values, value)
+// Warm asks for the memory of one stage.
+func (t *Tables) Warm(c *Coming, stage Stage) {
+	switch {
+	case stage == SlotsStage:
+		t.warmSlots(c)
+	case stage == OwnersStage:
+		t.warmOwners(c)
+	case stage == ListsStage && c.session != 0:
+		t.warmLists(c)
+	case c.inode != 0:
+	case stage == leaseSlotStage:
+		t.stripe(c.lease).leases.warm(c.lease)
+	case stage == leaseRecordStage && c.lease != 0:
+		warm.List(t.leaseOf(c.lease).record)
+	case stage == handleStage && c.handle != 0:
+		closing := t.sessionOrBlank(c.session).handles.few.find(c.handle)
+		warm.List(closing.value)
+		t.stripe(closing.head).tenants.warm(closing.head)
 	}
-	for _, attempt := range c.attempts {
-		s := t.sessionOrBlank(attempt.Session)
-		c.values = append(c.values, s.record, s.retries.get(attempt.ID%meta.RetrySlots))
-	}
-	for _, value := range c.values {
-		sum += layout.Glimpse(value)
-	}
-	for _, value := range c.values[:len(c.handles)] {
-		inode := layout.ParseUint(value)
-		sum += t.stripe(inode).tenants.glimpse(inode)
-	}
-	return sum
 }
 
-// approachLeases adds to the lists whatever the leases refer to.
-func (t *Tables) approachLeases(c *Coming) (sum uint64) {
-	for _, number := range c.granted {
-		sum += t.stripe(number).leases.glimpse(number)
+func (t *Tables) warmSlots(c *Coming) {
+	if c.lease != 0 && c.inode == 0 {
+		c.addLease(t.leaseOf(c.lease).record)
 	}
-	for _, number := range c.leases {
-		sum += t.stripe(number).leases.glimpse(number)
+	t.stripe(c.session).sessions.warm(c.session)
+	t.stripe(c.inode).tenants.warm(c.inode)
+	t.stripe(c.lease).leases.warm(c.lease)
+	if c.spoke != 0 {
+		warm.ObjectToWrite(t.Wheel.at(c.spoke))
 	}
-	for _, number := range c.leases {
-		sum += layout.Glimpse(t.leaseOf(number).record)
-	}
-	for _, number := range c.leases {
-		held := t.leaseOf(number)
-		record := layout.ParseLease(held.record)
-		c.lessees = append(c.lessees, record.Session)
-		c.inodes = append(c.inodes, record.Inode)
-		c.neighbours = append(c.neighbours, held.previous, held.next)
-		c.timers = append(c.timers, held.timer)
-	}
-	return sum
 }
 
-func (w *Wheel) approach(timers []timerID) (sum uint64) {
-	for _, id := range timers {
-		sum += uint64(w.at(id).next)
+func (t *Tables) warmOwners(c *Coming) {
+	if c.session != 0 {
+		warm.ObjectToWrite(t.sessionOrBlank(c.session))
+		warm.ObjectToWrite(t.lockOf(c.session))
 	}
-	for _, id := range timers {
-		sum += w.at(w.at(id).previous).ID + w.at(w.at(id).next).ID
+	if c.spoke != 0 {
+		warm.ObjectToWrite(t.Wheel.at(t.Wheel.at(c.spoke).previous))
 	}
-	return sum
+	if c.lease == 0 {
+		return
+	}
+	held := t.leaseOf(c.lease)
+	neighbours := [...]uint64{held.previous, held.next}
+	if held.record == nil {
+		neighbours = t.tenantsOf(c.inode).chains
+	} else {
+		warm.ObjectToWrite(t.Wheel.at(held.timer))
+	}
+	for _, number := range neighbours {
+		t.stripe(number).leases.warm(number)
+	}
+}
+
+func (t *Tables) warmLists(c *Coming) {
+	s := t.sessionOrBlank(c.session)
+	s.retries.warm()
+	if c.handle != 0 {
+		s.handles.few.warm()
+	}
+	if c.lease != 0 {
+		warm.RoomToWrite(s.leases.few, len(s.leases.few)+1)
+		t.Wheel.warmNeighbours(t.leaseOf(c.lease).timer)
+	}
+	if c.setsSession {
+		warm.ObjectToWrite(t.Wheel.at(s.timer))
+	}
+}
+
+func (w *Wheel) warmNeighbours(id timerID) {
+	if id != 0 && w.isTurning {
+		warm.ObjectToWrite(w.at(w.at(id).previous))
+		warm.ObjectToWrite(w.at(w.at(id).next))
+	}
 }

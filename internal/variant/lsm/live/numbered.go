@@ -3,6 +3,8 @@ package live
 import (
 	"math/bits"
 	"math/rand/v2"
+
+	"ledgerline/internal/variant/lsm/warm"
 )
 
 // secret keys the hash of numbers, on which a client has some influence.
@@ -46,14 +48,26 @@ func (n *numbered[V]) get(number uint64) (value V) {
 	return n.items[n.find(number)].value
 }
 
-// glimpse loads a number's place into the processor's cache. The result means nothing.
-func (n *numbered[V]) glimpse(number uint64) uint64 {
+// at returns where a number's value is until the table next changes, or blank if it is absent.
+func (n *numbered[V]) at(number uint64, blank *V) *V {
 	if n.count == 0 {
-		return 0
+		return blank
 	}
-	at := n.home(number)
-	return n.items[at].number + n.items[(at+1)&(len(n.items)-1)].number
+	found := &n.items[n.find(number)]
+	if found.number == 0 {
+		return blank
+	}
+	return &found.value
 }
+
+// warm asks for the place of a number other than 0, and for the next.
+func (n *numbered[V]) warm(number uint64) {
+	if number != 0 {
+		n.warmFrom(number)
+	}
+}
+
+func (n *numbered[V]) warmFrom(number uint64) { warm.RoomToWrite(n.items[n.home(number):], 2) }
 
 func (n *numbered[V]) put(number uint64, value V) {
 	if 8*(n.count+1) > 5*len(n.items) {

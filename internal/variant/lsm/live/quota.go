@@ -100,8 +100,11 @@ func OutOf(quota Quota) Standing { return 1 << quota }
 const Overdrawn Standing = 1 << quotas
 
 // Standing returns a caller's standing.
-func (t *Tables) Standing(claimant Claimant) (s Standing) {
-	n := t.nameOrBlank(claimant.Name)
+func (t *Tables) Standing(claimant Claimant) Standing {
+	return t.standingOf(t.nameOrBlank(claimant.Name), claimant)
+}
+
+func (t *Tables) standingOf(n *name, claimant Claimant) (s Standing) {
 	shares := max(layout.ParseUint(n.shares), 1)
 	if claimant.Admin {
 		shares = max(shares, meta.AdminShares)

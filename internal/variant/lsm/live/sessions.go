@@ -4,8 +4,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/meta"
 )
@@ -17,9 +15,12 @@ type session struct {
 	owner  *name
 	use    use
 	timer  timerID
+	// These are of the record, and spare a write the wait for that.
+	isLive          bool
+	deadline, floor uint64
 
 	retries slots
-	handles btree.Map[uint64, []byte]
+	handles handleTable
 	leases  numberSet
 }
 
@@ -58,10 +59,13 @@ func (t *Tables) setSession(number uint64, value []byte) {
 	s := t.session(number)
 	old := s.record
 	s.record = value
-	was := layout.ParseSession(old)
+	wasLive := s.isLive
 	is := layout.ParseSession(value)
+	s.isLive = is.IsLive()
+	s.deadline = is.Deadline
+	s.floor = is.Floor
 	s.timer = t.Wheel.move(s.timer, number, is.Deadline)
-	if was.IsLive() && is.IsLive() && s.owner.text == string(is.Name) {
+	if wasLive && is.IsLive() && s.owner.text == string(is.Name) {
 		return
 	}
 	if old != nil {
@@ -110,7 +114,7 @@ func retryUnits(value []byte) int {
 
 func (t *Tables) setHandle(number, handle uint64, value []byte) {
 	s := t.session(number)
-	old := exchange(&s.handles, handle, value)
+	old := s.handles.exchange(handle, value)
 	t.countHandle(number, old, -1)
 	t.countHandle(number, value, +1)
 	t.charge(number, s, Handles, count(value)-count(old))
@@ -119,20 +123,23 @@ func (t *Tables) setHandle(number, handle uint64, value []byte) {
 // Attempt is a write's session, and its request ID if it needs one.
 type Attempt struct{ Session, ID uint64 }
 
-// Admits reports whether an attempt is new, and meets none of the refusals that are common to writes (§6).
-func (t *Tables) Admits(attempt Attempt, name string, standing Standing) bool {
+// Admits reports whether an attempt is new and meets none of the refusals that are common to writes (§6), and none of the denied facts is true of its claimant.
+func (t *Tables) Admits(attempt Attempt, claimant Claimant, denied Standing) bool {
 	s := t.sessionOrBlank(attempt.Session)
-	record := layout.ParseSession(s.record)
-	if !record.IsLive() || string(record.Name) != name {
+	if !s.isLive || s.owner.text != claimant.Name {
 		return false
 	}
-	if attempt.ID == 0 {
-		return true
+	standing := t.standingOf(s.owner, claimant)
+	if standing&denied != 0 || attempt.ID == 0 {
+		return standing&denied == 0
 	}
-	kept := s.retries.get(attempt.ID % meta.RetrySlots)
-	hasRoom := standing&Overdrawn == 0 && (kept != nil || standing&OutOf(RetryUnits) == 0)
-	return hasRoom && attempt.ID > max(record.Floor, layout.ParseRetry(kept).ID)
+	kept := s.retries.find(attempt.ID % meta.RetrySlots)
+	hasRoom := standing&Overdrawn == 0 && (kept.value != nil || standing&OutOf(RetryUnits) == 0)
+	return hasRoom && attempt.ID > max(s.floor, kept.head)
 }
+
+// DeadlineOf returns a session's deadline.
+func (t *Tables) DeadlineOf(session uint64) uint64 { return t.sessionOrBlank(session).deadline }
 
 // SessionsAbove returns the lowest sessions of any kind above a number.
 func (t *Tables) SessionsAbove(number uint64, limit int) []uint64 {
@@ -156,14 +163,14 @@ func (t *Tables) HasLeases(number uint64) bool { return t.sessionOrBlank(number)
 // Belongings returns the first keys of a session's records in the order of the purge: leases, handles, retry records, and its own.
 func (t *Tables) Belongings(number uint64, limit int) (keys []layout.Key) {
 	s := t.sessionOrBlank(number)
-	keys = make([]layout.Key, 0, min(s.leases.count()+s.handles.Len()+len(s.retries), limit)+1)
+	keys = make([]layout.Key, 0, min(s.leases.count()+s.handles.count()+len(s.retries), limit)+1)
 	for _, lease := range s.leases.lowest(limit) {
 		keys = append(keys, layout.Leases.Of(lease))
 	}
 	if len(keys) == limit {
 		return keys
 	}
-	s.handles.Scan(func(handle uint64, _ []byte) bool {
+	s.handles.scan(func(handle uint64, _ []byte) bool {
 		keys = append(keys, layout.Handles.Pair(number, handle))
 		return len(keys) < limit
 	})

@@ -1,11 +1,14 @@
 package live
 
 import (
-	"cmp"
 	"iter"
 	"slices"
+	"sort"
 
 	"github.com/tidwall/btree"
+
+	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/internal/variant/lsm/warm"
 )
 
 func include(set *btree.Set[uint64], number uint64, included bool) {
@@ -88,42 +91,100 @@ func (s *numberSet) lowest(limit int) []uint64 {
 	return s.few[:min(len(s.few), limit)]
 }
 
-// glimpse loads the list into the processor's cache. The result means nothing.
-func (s *numberSet) glimpse() uint64 {
-	if len(s.few) == 0 {
-		return 0
+// handleTable is a session's handle records. Like a numberSet it is a list while they are few.
+type handleTable struct {
+	few  slots
+	many *btree.Map[uint64, []byte]
+}
+
+const mostFewHandles = 32
+
+func (h *handleTable) count() int {
+	if h.many != nil {
+		return h.many.Len()
 	}
-	return s.few[0] + s.few[len(s.few)/2] + s.few[len(s.few)-1]
+	return len(h.few)
+}
+
+func (h *handleTable) get(number uint64) []byte {
+	if h.many == nil {
+		return h.few.find(number).value
+	}
+	value, _ := h.many.Get(number)
+	return value
+}
+
+// scan yields the records by number.
+func (h *handleTable) scan(yield func(uint64, []byte) bool) {
+	if h.many != nil {
+		h.many.Scan(yield)
+	}
+	for _, kept := range h.few {
+		if !yield(kept.number, kept.value) {
+			return
+		}
+	}
 }
 
 // exchange puts a value, or with nil deletes it, and returns the one that was there.
-func exchange(records *btree.Map[uint64, []byte], number uint64, value []byte) (old []byte) {
-	if value == nil {
-		old, _ = records.Delete(number)
-	} else {
-		old, _ = records.Set(number, value)
+func (h *handleTable) exchange(number uint64, value []byte) (old []byte) {
+	if len(h.few) == mostFewHandles {
+		h.moveTo(handleTable{many: new(btree.Map[uint64, []byte])})
+	}
+	if h.many != nil && h.many.Len() <= mostFewHandles/2 {
+		h.moveTo(handleTable{})
+	}
+	return h.exchangeInPlace(number, value)
+}
+
+func (h *handleTable) moveTo(empty handleTable) {
+	for number, value := range h.scan {
+		empty.exchangeInPlace(number, value)
+	}
+	*h = empty
+}
+
+func (h *handleTable) exchangeInPlace(number uint64, value []byte) (old []byte) {
+	switch {
+	case h.many == nil:
+		old = h.few.exchange(number, value)
+	case value == nil:
+		old, _ = h.many.Delete(number)
+	default:
+		old, _ = h.many.Set(number, value)
 	}
 	return old
 }
 
-// slots is a session's retry records, ascending. Most sessions have very few, and nearly every write changes one.
+// slots is a session's retry records or handles, ascending. Most sessions have very few.
 type slots []slot
 
 type slot struct {
 	number uint64
 	value  []byte
+	// head is the number that the value begins with: a request ID, or an inode.
+	head uint64
 }
 
 func (s slots) search(number uint64) (int, bool) {
-	return slices.BinarySearchFunc(s, number, func(kept slot, number uint64) int { return cmp.Compare(kept.number, number) })
+	at := sort.Search(len(s), func(i int) bool { return s[i].number >= number })
+	return at, at < len(s) && s[at].number == number
 }
 
-func (s slots) get(number uint64) []byte {
+var blankSlot slot
+
+func (s slots) find(number uint64) *slot {
 	at, found := s.search(number)
 	if !found {
-		return nil
+		return &blankSlot
 	}
-	return s[at].value
+	return &s[at]
+}
+
+// warm asks for as many slots as a usual session has.
+func (s slots) warm() {
+	const usualSlots = 4
+	warm.RoomToWrite(s, usualSlots)
 }
 
 func (s *slots) exchange(number uint64, value []byte) (old []byte) {
@@ -134,8 +195,9 @@ func (s *slots) exchange(number uint64, value []byte) (old []byte) {
 	switch {
 	case found && value != nil:
 		(*s)[at].value = value
+		(*s)[at].head = layout.ParseUint(value)
 	case value != nil:
-		*s = slices.Insert(*s, at, slot{number, value})
+		*s = slices.Insert(*s, at, slot{number, value, layout.ParseUint(value)})
 	case found:
 		*s = trimmed(slices.Delete(*s, at, at+1))
 	}
@@ -144,7 +206,8 @@ func (s *slots) exchange(number uint64, value []byte) (old []byte) {
 
 // trimmed gives up the room of a list that has shrunk. Quotas bound the records, but not the room that they once needed.
 func trimmed[List ~[]T, T any](list List) List {
-	if len(list) > cap(list)/4 {
+	const keptRoom = 2
+	if len(list) > cap(list)/4 || cap(list) <= keptRoom {
 		return list
 	}
 	return append(List(nil), list...)

@@ -27,8 +27,10 @@ type Tables struct {
 	sync.RWMutex
 	Wheel Wheel
 
-	stripes  [256]stripe
-	settings atomic.Pointer[Settings]
+	stripes [stripes]stripe
+	// stripeLocks lie apart from the stripes, so that a reader does not take those from the writer's cache.
+	stripeLocks [stripes]sync.Mutex
+	settings    atomic.Pointer[Settings]
 
 	// locks has each inode's locks, ascending by number.
 	locks    map[uint64][]lock
@@ -44,7 +46,6 @@ type Tables struct {
 
 // stripe holds the records of some major numbers. The writer locks it to change them, and Fetch to read them.
 type stripe struct {
-	sync.Mutex
 	sessions numbered[*session]
 	leases   numbered[lease]
 	// plain holds the globals, accounts, gauges, moves, cache records, watch records and ended feeds, and an empty value for each orphan.
@@ -52,10 +53,14 @@ type stripe struct {
 	// tenants needs no lock, since Fetch does not read it by the stripe's.
 	tenants numbered[tenants]
 	// The rest of two cache lines.
-	_ [16]byte
+	_ [24]byte
 }
 
-func (t *Tables) stripe(major uint64) *stripe { return &t.stripes[major%uint64(len(t.stripes))] }
+const stripes = 256
+
+func (t *Tables) stripe(major uint64) *stripe { return &t.stripes[major%stripes] }
+
+func (t *Tables) lockOf(major uint64) *sync.Mutex { return &t.stripeLocks[major%stripes] }
 
 type plainKey struct{ table, major, minor uint64 }
 
@@ -84,7 +89,7 @@ func emptyIf(exists bool) []byte {
 
 // Fetch is Get for any goroutine. It may see part of a round.
 func (t *Tables) Fetch(key layout.Key) []byte {
-	lock := sync.Locker(t.stripe(key.Major))
+	lock := sync.Locker(t.lockOf(key.Major))
 	if key.Table.IsDerived() || key.Table == layout.Jobs || key.Table == layout.Shares {
 		lock = t.RLocker()
 	}
@@ -99,10 +104,9 @@ func (t *Tables) Get(key layout.Key) []byte {
 	case layout.Sessions:
 		return t.sessionOrBlank(key.Major).record
 	case layout.Handles:
-		value, _ := t.sessionOrBlank(key.Major).handles.Get(key.Minor)
-		return value
+		return t.sessionOrBlank(key.Major).handles.get(key.Minor)
 	case layout.Retries:
-		return t.sessionOrBlank(key.Major).retries.get(key.Minor)
+		return t.sessionOrBlank(key.Major).retries.find(key.Minor).value
 	case layout.Leases:
 		return t.leaseOf(key.Major).record
 	case layout.Shares:
@@ -143,8 +147,8 @@ func (t *Tables) Set(key layout.Key, value []byte) {
 
 func (t *Tables) setInStripe(key layout.Key, value []byte) {
 	s := t.stripe(key.Major)
-	s.Lock()
-	defer s.Unlock()
+	t.lockOf(key.Major).Lock()
+	defer t.lockOf(key.Major).Unlock()
 	switch key.Table {
 	case layout.Sessions:
 		t.setSession(key.Major, value)

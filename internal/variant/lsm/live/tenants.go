@@ -37,9 +37,18 @@ type lock struct {
 	layout.Lease
 }
 
-func (t *Tables) leaseOf(number uint64) lease { return t.stripe(number).leases.get(number) }
+var (
+	blankLease   lease
+	blankTenants tenants
+)
 
-func (t *Tables) tenantsOf(inode uint64) tenants { return t.stripe(inode).tenants.get(inode) }
+func (t *Tables) leaseOf(number uint64) *lease {
+	return t.stripe(number).leases.at(number, &blankLease)
+}
+
+func (t *Tables) tenantsOf(inode uint64) *tenants {
+	return t.stripe(inode).tenants.at(inode, &blankTenants)
+}
 
 func (t *Tables) setTenants(inode uint64, on tenants) {
 	putOrRemove(&t.stripe(inode).tenants, inode, on)
@@ -50,7 +59,7 @@ func (t *Tables) countHandle(session uint64, value []byte, rise int32) {
 		return
 	}
 	inode, access := layout.ParseHandleHead(value)
-	on := t.tenantsOf(inode)
+	on := *t.tenantsOf(inode)
 	t.countHolding(inode, &on, session, rise)
 	if access&meta.Write != 0 {
 		on.writers += rise
@@ -59,7 +68,7 @@ func (t *Tables) countHandle(session uint64, value []byte, rise int32) {
 }
 
 func (t *Tables) setLease(number uint64, value []byte) {
-	held := t.leaseOf(number)
+	held := *t.leaseOf(number)
 	old := held.record
 	was := layout.ParseLease(old)
 	is := layout.ParseLease(value)
@@ -78,8 +87,8 @@ func (t *Tables) setLease(number uint64, value []byte) {
 
 func (t *Tables) putLease(number uint64, held lease) {
 	s := t.stripe(number)
-	s.Lock()
-	defer s.Unlock()
+	t.lockOf(number).Lock()
+	defer t.lockOf(number).Unlock()
 	if held.record == nil {
 		s.leases.remove(number)
 	} else {
@@ -97,7 +106,7 @@ func (t *Tables) admit(number uint64, l layout.Lease) (next uint64) {
 		t.locks[l.Inode] = slices.Insert(t.locks[l.Inode], at, lock{number, l})
 		return 0
 	}
-	on := t.tenantsOf(l.Inode)
+	on := *t.tenantsOf(l.Inode)
 	next = *on.chain(l.Mode)
 	t.relink(next, func(follower *lease) { follower.previous = number })
 	*on.chain(l.Mode) = number
@@ -118,7 +127,7 @@ func (t *Tables) evict(number uint64, l layout.Lease, held lease) {
 		}
 		return
 	}
-	on := t.tenantsOf(l.Inode)
+	on := *t.tenantsOf(l.Inode)
 	t.relink(held.previous, func(leader *lease) { leader.next = held.next })
 	t.relink(held.next, func(follower *lease) { follower.previous = held.previous })
 	if held.previous == 0 {
@@ -134,8 +143,8 @@ func (t *Tables) relink(number uint64, change func(*lease)) {
 		return
 	}
 	s := t.stripe(number)
-	s.Lock()
-	defer s.Unlock()
+	t.lockOf(number).Lock()
+	defer t.lockOf(number).Unlock()
 	change(&s.leases.items[s.leases.find(number)].value)
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/lsm/warm"
 )
 
 const (
@@ -41,10 +42,12 @@ type timer struct {
 // Once it has been restarted, no timer on a spoke has a deadline below hand.
 type Wheel struct {
 	// slab grows a page at a time, so that no round pays for copying it. Positions from size on have never been used.
-	slab  []*[pageTimers]timer
+	slab  [][]timer
 	size  timerID
 	spare []timerID
 	hand  uint64
+	// isTurning is false for a standby, whose timers are on no list until Restart.
+	isTurning bool
 }
 
 func newWheel() Wheel {
@@ -52,7 +55,6 @@ func newWheel() Wheel {
 	for w.size <= firedRing {
 		w.grow()
 	}
-	w.Restart(0)
 	return w
 }
 
@@ -60,7 +62,7 @@ func (w *Wheel) at(id timerID) *timer { return &w.slab[id/pageTimers][id%pageTim
 
 func (w *Wheel) grow() timerID {
 	if w.size%pageTimers == 0 {
-		w.slab = append(w.slab, new([pageTimers]timer))
+		w.slab = append(w.slab, make([]timer, pageTimers))
 	}
 	w.size++
 	return w.size - 1
@@ -70,6 +72,7 @@ func spokeOf(deadline uint64) timerID { return timerID(1 + deadline%spokes) }
 
 // Restart forgets what has fired and what is owed, and puts overdue timers under the hand.
 func (w *Wheel) Restart(leaseTime uint64) {
+	w.isTurning = true
 	w.hand = leaseTime
 	for head := timerID(1); head <= firedRing; head++ {
 		*w.at(head) = timer{previous: head, next: head}
@@ -86,7 +89,13 @@ func (w *Wheel) Restart(leaseTime uint64) {
 	}
 }
 
+// Halt says that nothing will be fired before the next Restart.
+func (w *Wheel) Halt() { w.isTurning = false }
+
 func (w *Wheel) link(id, head timerID) {
+	if !w.isTurning {
+		return
+	}
 	last := w.at(head).previous
 	w.at(id).previous = last
 	w.at(id).next = head
@@ -95,6 +104,9 @@ func (w *Wheel) link(id, head timerID) {
 }
 
 func (w *Wheel) unlink(id timerID) {
+	if !w.isTurning {
+		return
+	}
 	t := w.at(id)
 	w.at(t.previous).next = t.next
 	w.at(t.next).previous = t.previous
@@ -122,6 +134,9 @@ func (w *Wheel) move(id timerID, owner, deadline uint64) timerID {
 	}
 	id = w.spare[len(w.spare)-1]
 	w.spare = w.spare[:len(w.spare)-1]
+	if len(w.spare) > 0 {
+		warm.ObjectToWrite(w.at(w.spare[len(w.spare)-1]))
+	}
 	*w.at(id) = timer{Timer: variant.Timer{ID: owner, Deadline: deadline}, state: waiting}
 	w.link(id, spokeOf(deadline))
 	// The hand follows this executor's clock, which can run ahead of lease time.

@@ -49,8 +49,6 @@ type Store struct {
 	lent    bool
 	// broken is set if the live tables could not be put back as they were.
 	broken error
-	// glimpsed keeps the compiler from dropping the loads of Approach.
-	glimpsed uint64
 }
 
 // Open opens or creates a store, and loads the live tables, every filter and index, and as many directories as fit.
@@ -196,25 +194,24 @@ func (s *Store) rememberAll(e *engine, parts []record.Batch) {
 	}
 }
 
-// setLive sets records a few at a time, having loaded what they will need.
+// setLive sets records a few at a time, having asked for what they will need.
 func (s *Store) setLive(parts []record.Batch) {
-	const atOnce = 32
-	var coming live.Coming
+	const atOnce = 256
 	records := make([]layout.Record, 0, atOnce)
 	setAll := func() {
-		s.glimpsed += s.live.Approach(&coming)
-		for _, r := range records {
-			s.live.Set(r.Key, r.Value)
-		}
+		s.live.Approach(len(records),
+			func(i int, coming *live.Coming) { coming.Add(records[i].Key, nil, records[i].Value) },
+			func(i int) { s.live.Set(records[i].Key, records[i].Value) })
 		records = records[:0]
 	}
 	for change := range each(parts) {
-		r := layout.Record{Key: layout.ParseKey(change.Key)}
+		records = records[:len(records)+1]
+		r := &records[len(records)-1]
+		r.Key = layout.ParseKey(change.Key)
+		r.Value = nil
 		if !change.Deleted {
 			r.Value = append([]byte{}, change.Value...)
 		}
-		coming.Add(r.Key, r.Value, false)
-		records = append(records, r)
 		if len(records) == atOnce {
 			setAll()
 		}
@@ -261,6 +258,7 @@ func (s *Store) Reclaim(changed iter.Seq[layout.Key]) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.lent = false
+	s.live.Wheel.Halt()
 	s.files.Store(nil)
 	for key := range changed {
 		value, err := s.Fetch(nil, key)

@@ -3,66 +3,93 @@ package txn
 import (
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/internal/variant/lsm/live"
+	"ledgerline/internal/variant/lsm/warm"
 )
 
-// Lookahead is how many guesses to approach at a time.
+// Lookahead is how many guesses have their paths found at a time.
 const Lookahead = 32
 
-// Approach loads what checking and committing some guesses will need, and changes nothing. They were made on other
-// processors, and the serial stage would wait for each of their cache lines in turn. Here short loops wait for many at once.
+// Approach is called before each of a round's guesses is checked, with those that follow it. They were made on other processors, and
+// the serial stage would wait for each of their cache lines in turn. So it asks for one more link of each chain of pointers as a guess comes nearer.
 func (r *Round) Approach(coming []*Tx) {
-	h := r.history
-	var sum uint64
-	for _, tx := range coming {
-		sum += uint64(tx.at) + uint64(len(tx.marks)+len(tx.writes)+len(tx.posts)) + uint64(tx.assumed.denied) + tx.charge.Account + uint64(len(tx.sealed)+len(tx.scans))
+	for distance, tx := range coming[:min(len(coming), len(approaches))] {
+		approaches[len(approaches)-1-distance](r.history, tx)
 	}
-	changes := make([]*change, 0, 6*Lookahead)
-	for _, tx := range coming {
-		if len(tx.marks) > 0 {
-			sum += uint64(tx.marks[0].hash + tx.marks[len(tx.marks)-1].hash)
+}
+
+// ApproachFirst does for a round's first guesses what no earlier ones did.
+func (r *Round) ApproachFirst(all []*Tx) {
+	for stage, approach := range approaches {
+		for _, tx := range all[:min(len(all), len(approaches)-stage)] {
+			approach(r.history, tx)
 		}
-		if len(tx.passed) > 0 {
-			sum += uint64(tx.passed[0])
-		}
-		if len(tx.rises) > 0 {
-			sum += tx.rises[0].gauge.Kind
-		}
-		for i := range tx.sealed {
-			changes = append(changes, &tx.sealed[i])
-		}
-		h.coming.AddAttempt(tx.assumed.attempt)
-		sum += layout.Glimpse(tx.assumed.claimant.Name)
 	}
-	for _, c := range changes {
-		sum += c.hash + uint64(len(c.value))
+}
+
+var approaches = [...]func(*History, *Tx){(*History).warmGuess, (*History).warmLists, (*History).warmChanges, (*History).warmChains}
+
+func (h *History) warmGuess(tx *Tx) { warm.Object(&tx.trace) }
+
+func (h *History) warmLists(tx *Tx) {
+	warm.List(tx.marks)
+	warm.List(tx.passed)
+	warm.List(tx.rises)
+	warm.List(tx.assumed.unusual)
+	warm.Text(tx.assumed.claimant.Name)
+	warm.ListToWrite(tx.sealed)
+	h.live.Warm(&tx.coming, live.SlotsStage)
+}
+
+func (h *History) warmChanges(tx *Tx) {
+	for _, m := range tx.marks {
+		warm.Line(h.recent.slot(uint64(m.hash)))
 	}
-	for _, c := range changes {
-		sum += h.bucketOf(c.hash).summary.Load() + uint64(h.recent[c.hash%uint64(len(h.recent))])
-		sum += layout.Glimpse(c.value) + layout.Glimpse(c.old) + layout.Glimpse(c.key.Name())
+	for _, condition := range tx.assumed.unusual {
+		warm.Closure(condition)
+	}
+	for i := range tx.sealed {
+		c := &tx.sealed[i]
+		h.warmPlace(c.hash)
+		warm.List(c.value)
+		warm.List(c.old)
+		warm.Text(c.key.Name())
 		if c.shelf != nil {
-			sum += c.shelf.tick.Load()
+			warm.ObjectToWrite(&c.shelf.tick)
 		}
 	}
-	for _, c := range changes {
-		h.coming.Add(c.key, c.value, c.old == nil)
-	}
-	r.glimpsed += sum + h.live.Approach(&h.coming)
+	h.live.Warm(&tx.coming, live.OwnersStage)
 }
 
-// ApproachDecisions is Approach for timers, of which nearly all are those of leases.
-func (r *Round) ApproachDecisions(coming []variant.Timer) {
-	h := r.history
-	hashes := make([]uint64, 0, Lookahead)
-	for _, timer := range coming {
-		h.coming.Add(layout.Leases.Of(timer.ID), nil, false)
-		hashes = append(hashes, layout.Leases.Of(timer.ID).Hash())
+func (h *History) warmChains(tx *Tx) {
+	for i := len(tx.writes); i < len(tx.sealed); i++ {
+		newest := h.bucketOf(tx.sealed[i].hash).newest.Load()
+		if newest != nil {
+			warm.Object(newest)
+		}
 	}
-	r.glimpsed += h.glimpse(hashes) + h.live.Approach(&h.coming)
+	h.live.Warm(&tx.coming, live.ListsStage)
 }
 
-func (h *History) glimpse(hashes []uint64) (sum uint64) {
-	for _, hash := range hashes {
-		sum += h.bucketOf(hash).summary.Load()
-	}
-	return sum
+// warmPlace asks for where a change of a key will be noted.
+func (h *History) warmPlace(hash uint64) {
+	warm.ObjectToWrite(h.bucketOf(hash))
+	warm.ObjectToWrite(h.recent.slot(hash))
+}
+
+// ApproachDecisions calls decide for each timer, having asked for what ending its lease will need. Nearly all are those of leases.
+func (r *Round) ApproachDecisions(timers []variant.Timer, decide func(index int)) {
+	r.history.live.Approach(len(timers), func(i int, coming *live.Coming) {
+		key := layout.Leases.Of(timers[i].ID)
+		coming.Add(key, nil, nil)
+		r.history.warmPlace(key.Hash())
+	}, decide)
+}
+
+// approachWrites applies the many writes of a transaction that was no guess.
+func (r *Round) approachWrites(changes []change) {
+	r.history.live.Approach(len(changes), func(i int, coming *live.Coming) {
+		coming.Add(changes[i].key, nil, changes[i].value)
+		r.history.warmPlace(changes[i].hash)
+	}, func(i int) { r.applyWrite(&changes[i]) })
 }

@@ -25,14 +25,12 @@ type assumptions struct {
 }
 
 func (a *assumptions) hold(tables *live.Tables) bool {
-	var standing live.Standing
-	if a.denied != 0 || a.attempt.ID != 0 {
-		standing = tables.Standing(a.claimant)
-	}
-	if a.settings != nil && a.settings != tables.Settings() || standing&a.denied != 0 || tables.Blocks(&a.disturbed) {
+	switch {
+	case a.settings != nil && a.settings != tables.Settings(), tables.Blocks(&a.disturbed):
 		return false
-	}
-	if a.attempt.Session != 0 && !tables.Admits(a.attempt, a.claimant.Name, standing) {
+	case a.attempt.Session != 0 && !tables.Admits(a.attempt, a.claimant, a.denied):
+		return false
+	case a.attempt.Session == 0 && a.denied != 0 && tables.Standing(a.claimant)&a.denied != 0:
 		return false
 	}
 	return !slices.ContainsFunc(a.unusual, func(isTrue func(*live.Tables) bool) bool { return isTrue(tables) })

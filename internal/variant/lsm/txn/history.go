@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/internal/variant/lsm/live"
 	"ledgerline/internal/variant/lsm/store"
+	"ledgerline/internal/variant/lsm/warm"
 )
 
 // Tick counts the rounds that a machine has applied. At tick 0 the state is the store's, as the machine found it.
@@ -75,9 +76,8 @@ type History struct {
 	trashFront atomic.Pointer[layout.Key]
 	// rises has what the open round adds to each gauge.
 	rises map[layout.Gauge]int64
-	// recent and coming belong to the serial stage.
+	// recent belongs to the serial stage.
 	recent   *recent
-	coming   live.Coming
 	reshaped *reshaped
 	arrivals arrivals
 	trails   trails
@@ -283,7 +283,8 @@ func (h *History) forgetRounds(rounds []*round) {
 	var tidied *shelf
 	for _, r := range rounds {
 		through := rounds[len(rounds)-1].Tick
-		for _, c := range r.changes {
+		for i, c := range r.changes {
+			h.warmForgetting(r.changes[i:])
 			h.forget(c, through)
 			if c.addsScannedKey() && c.shelf != tidied {
 				c.shelf.forget(through)
@@ -291,6 +292,20 @@ func (h *History) forgetRounds(rounds []*round) {
 			}
 		}
 		h.held.Add(-int64(len(r.changes)))
+	}
+}
+
+// warmForgetting asks for a change that is some way ahead, and for what a nearer one points to.
+func (h *History) warmForgetting(coming []*change) {
+	const near, far = 8, 16
+	if len(coming) > far {
+		warm.ObjectToWrite(coming[far])
+	}
+	if len(coming) > near {
+		warm.ObjectToWrite(h.bucketOf(coming[near].hash))
+	}
+	if len(coming) > near && coming[near].addsScannedKey() {
+		warm.ObjectToWrite(coming[near].shelf)
 	}
 }
 

@@ -18,8 +18,6 @@ type Round struct {
 	sorted int
 	// Fetches counts what its transactions asked of the store.
 	Fetches int
-	// glimpsed keeps the compiler from dropping the loads of Approach.
-	glimpsed uint64
 }
 
 // Begin opens the next round. Its transactions read the store under the given pin, which is the one that their guesses had.
@@ -43,18 +41,13 @@ func (r *Round) Commit(tx *Tx, number uint64) {
 	if !tx.guessing {
 		Seal(tx)
 	}
-	if !tx.guessing && len(tx.writes) >= Lookahead/4 {
-		r.Approach([]*Tx{tx})
-	}
-	for i := range tx.writes {
-		c := &tx.sealed[i]
-		switch {
-		case c.key.Table == layout.Directories:
-			r.history.reshaped.note(c.hash, r.Tick)
-		case c.key.Table == layout.Trash && c.value != nil:
-			r.history.lowerTrashFront(c.key)
+	const manyWrites = 8
+	if !tx.guessing && len(tx.writes) >= manyWrites {
+		r.approachWrites(tx.sealed[:len(tx.writes)])
+	} else {
+		for i := range tx.writes {
+			r.applyWrite(&tx.sealed[i])
 		}
-		r.apply(c)
 	}
 	for i := range tx.touches {
 		r.applyTouch(&tx.sealed[len(tx.writes)+i], number)
@@ -78,6 +71,16 @@ func (r *Round) Commit(tx *Tx, number uint64) {
 	if !tx.guessing {
 		tx.Discard()
 	}
+}
+
+func (r *Round) applyWrite(c *change) {
+	switch {
+	case c.key.Table == layout.Directories:
+		r.history.reshaped.note(c.hash, r.Tick)
+	case c.key.Table == layout.Trash && c.value != nil:
+		r.history.lowerTrashFront(c.key)
+	}
+	r.apply(c)
 }
 
 // put is apply for a change that is made here, which is allocated only if it is the key's first of the round.

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/internal/variant/lsm/live"
 )
 
 // effect is one write of a record. Its key may point into the call.
@@ -53,8 +54,10 @@ func Seal(all ...*Tx) {
 		count = len(tx.writes) + len(tx.touches)
 		tx.sealed = slab[:count]
 		slab = slab[count:]
+		tx.coming = live.ComingFrom(tx.assumed.attempt.Session)
 		for i := range tx.writes {
 			tx.sealed[i].adopt(&tx.writes[i], &names)
+			tx.coming.Add(tx.writes[i].key, tx.writes[i].old, tx.writes[i].value)
 		}
 		for i := range tx.touches {
 			tx.sealed[len(tx.writes)+i].adopt(&tx.touches[i].effect, &names)

@@ -13,10 +13,12 @@ import (
 // recent is about every change, and has only the low bits of each tick.
 type recent [1 << 15]uint32
 
-func (r *recent) note(hash uint64, tick Tick) { r[hash%uint64(len(r))] = uint32(tick) }
+func (r *recent) slot(hash uint64) *uint32 { return &r[hash%uint64(len(r))] }
+
+func (r *recent) note(hash uint64, tick Tick) { *r.slot(hash) = uint32(tick) }
 
 func (r *recent) mayHaveChanged(hash uint64, since Tick) bool {
-	return int32(r[hash%uint64(len(r))]-uint32(since)) > 0
+	return int32(*r.slot(hash)-uint32(since)) > 0
 }
 
 // reshaped is about the writes of directories' nodes, and so ignores what their entries do to their tallies.

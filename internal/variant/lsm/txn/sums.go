@@ -105,12 +105,13 @@ type prolonging struct{ session, deadline uint64 }
 func (tx *Tx) Prolong(session, deadline uint64) { tx.prolonged = prolonging{session, deadline} }
 
 func (r *Round) applyProlonging(p prolonging) {
+	if r.history.live.DeadlineOf(p.session) >= p.deadline {
+		return
+	}
 	key := layout.Sessions.Of(p.session)
 	session := layout.ParseSession(r.history.live.Get(key))
-	if session.Deadline < p.deadline {
-		session.Deadline = p.deadline
-		r.put(key, nil, session.Encode())
-	}
+	session.Deadline = p.deadline
+	r.put(key, nil, session.Encode())
 }
 
 // RecordMove gives a directory the next move record when the transaction commits. It reads nothing, so renames do not conflict over the count.
@@ -171,7 +172,7 @@ func (r *Round) applyPosts(tx *Tx) {
 		r.put(p.watch, nil, watch.Encode())
 	}
 	for i := range changes {
-		r.glimpsed += r.history.bucketOf(changes[i].hash).summary.Load()
+		r.history.warmPlace(changes[i].hash)
 	}
 	for i := range changes {
 		r.apply(&changes[i])

@@ -16,15 +16,26 @@ import (
 //
 // Its methods return no errors, so that rules can be written in a straight line. One that fails unwinds to Run.
 type Tx struct {
+	trace
 	pin Pin
-	at  Tick
 	// serial is the round that runs it, or nil. There it sees the latest state, and has nothing to check later.
 	serial *Round
-	// guessing says that it records its reads, and writing that it guesses a write, which will be checked against a state later than any that it can see.
-	guessing, writing bool
 	// source, unless nil, makes its reads of the disk.
 	source lsm.Source
 
+	// leads, which outlast a run, are what Paths found of the way to each of its paths.
+	leads [2]*Trail
+	// memo outlasts a run, so that a second run need not wait for the disk.
+	memo memo
+	// foretold, which also outlasts a run, is the keys that it has put in the arrivals.
+	foretold []string
+}
+
+// trace is what a run leaves for the serial stage to check and commit.
+type trace struct {
+	at Tick
+	// guessing says that it records its reads, and writing that it guesses a write, which will be checked against a state later than any that it can see.
+	guessing, writing bool
 	// marks has a mark for each read. They lie apart because they are usually all that a check looks at.
 	marks []mark
 	reads []read
@@ -49,13 +60,8 @@ type Tx struct {
 	events    []byte
 	// sealed has a change for each write and then each touch, from Seal on.
 	sealed []change
-
-	// leads, which outlast a run, are what Paths found of the way to each of its paths.
-	leads [2]*Trail
-	// memo outlasts a run, so that a second run need not wait for the disk.
-	memo memo
-	// foretold, which also outlasts a run, is the keys that it has put in the arrivals.
-	foretold []string
+	// coming is what those will use of the live tables.
+	coming live.Coming
 }
 
 // read is a value that a transaction depends on.

@@ -38,3 +38,8 @@ func Text(text string) {
 		toRead(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text)))
 	}
 }
+
+// Closure asks for the first of what a condition has captured.
+func Closure[T any](condition func(T) bool) {
+	toRead(*(*unsafe.Pointer)(unsafe.Pointer(&condition)), 1)
+}
