@@ -74,8 +74,9 @@ func (s *serialStage) purge() (err error) {
 func (s *serialStage) write(base uint64) error {
 	s.out.Ends = slices.Grow(s.out.Ends, len(s.round.Writes))
 	s.out.Replies = slices.Grow(s.out.Replies, len(s.plan.replies))
+	s.ApproachFirst(s.plan.sealed)
 	for i := range s.round.Writes {
-		s.Approach(s.plan.sealed, i)
+		s.Approach(s.plan.sealed[min(i+1, len(s.plan.sealed)):])
 		g := s.plan.guessFor(i)
 		if g != nil && (s.plan.base == base || !g.Numbered) && s.Holds(&g.tx) {
 			s.commit(g, base+uint64(i), s.plan.reply(i))

@@ -33,12 +33,6 @@ const (
 // ComingFrom begins with the session of an attempt.
 func ComingFrom(session uint64) Coming { return Coming{session: session} }
 
-// ComingRecord describes one record whose old value is not known.
-func ComingRecord(key layout.Key, value []byte) (c Coming) {
-	c.Add(key, nil, value)
-	return c
-}
-
 // Add adds a record that is to be set. Its old value may be nil if that is not known.
 func (c *Coming) Add(key layout.Key, old, value []byte) {
 	either := value
@@ -72,16 +66,20 @@ func (c *Coming) addLease(record []byte) {
 }
 
 // Approach calls use for each position below count, in order, having asked for the memory of what describe said of it.
-func (t *Tables) Approach(count int, describe func(int) Coming, use func(int)) {
-	var ring [(stages + 2) * warm.Abreast]Coming
-	for position := range count {
-		for stage, item := range warm.Stages(int(stages), position, count) {
-			if stage == 0 {
-				ring[item%len(ring)] = describe(item)
-			}
-			t.Warm(&ring[item%len(ring)], Stage(stage))
+func (t *Tables) Approach(count int, describe func(int, *Coming), use func(int)) {
+	const ringLength = 8
+	var ring [ringLength]Coming
+	for front := range count + int(stages) {
+		if front < count {
+			ring[front%ringLength] = Coming{}
+			describe(front, &ring[front%ringLength])
 		}
-		use(position)
+		for stage := max(front-count+1, 0); stage <= min(front, int(stages)-1); stage++ {
+			t.Warm(&ring[(front-stage)%ringLength], Stage(stage))
+		}
+		if front >= int(stages) {
+			use(front - int(stages))
+		}
 	}
 }
 

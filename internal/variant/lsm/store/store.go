@@ -200,7 +200,7 @@ func (s *Store) setLive(parts []record.Batch) {
 	records := make([]layout.Record, 0, atOnce)
 	setAll := func() {
 		s.live.Approach(len(records),
-			func(i int) live.Coming { return live.ComingRecord(records[i].Key, records[i].Value) },
+			func(i int, coming *live.Coming) { coming.Add(records[i].Key, nil, records[i].Value) },
 			func(i int) { s.live.Set(records[i].Key, records[i].Value) })
 		records = records[:0]
 	}

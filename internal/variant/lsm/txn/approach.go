@@ -10,11 +10,20 @@ import (
 // Lookahead is how many guesses have their paths found at a time.
 const Lookahead = 32
 
-// Approach is called before the guess at each position of a round is checked. Guesses were made on other processors, and the serial
-// stage would wait for each of their cache lines in turn. So it asks for one more link of each chain of pointers as they come nearer.
-func (r *Round) Approach(all []*Tx, position int) {
-	for stage, coming := range warm.Stages(len(approaches), position, len(all)) {
-		approaches[stage](r.history, all[coming])
+// Approach is called before each of a round's guesses is checked, with those that follow it. They were made on other processors, and
+// the serial stage would wait for each of their cache lines in turn. So it asks for one more link of each chain of pointers as a guess comes nearer.
+func (r *Round) Approach(coming []*Tx) {
+	for distance, tx := range coming[:min(len(coming), len(approaches))] {
+		approaches[len(approaches)-1-distance](r.history, tx)
+	}
+}
+
+// ApproachFirst does for a round's first guesses what no earlier ones did.
+func (r *Round) ApproachFirst(all []*Tx) {
+	for stage, approach := range approaches {
+		for _, tx := range all[:min(len(all), len(approaches)-stage)] {
+			approach(r.history, tx)
+		}
 	}
 }
 
@@ -70,17 +79,17 @@ func (h *History) warmPlace(hash uint64) {
 
 // ApproachDecisions calls decide for each timer, having asked for what ending its lease will need. Nearly all are those of leases.
 func (r *Round) ApproachDecisions(timers []variant.Timer, decide func(index int)) {
-	r.history.live.Approach(len(timers), func(i int) live.Coming {
+	r.history.live.Approach(len(timers), func(i int, coming *live.Coming) {
 		key := layout.Leases.Of(timers[i].ID)
+		coming.Add(key, nil, nil)
 		r.history.warmPlace(key.Hash())
-		return live.ComingRecord(key, nil)
 	}, decide)
 }
 
 // approachWrites applies the many writes of a transaction that was no guess.
 func (r *Round) approachWrites(changes []change) {
-	r.history.live.Approach(len(changes), func(i int) live.Coming {
+	r.history.live.Approach(len(changes), func(i int, coming *live.Coming) {
+		coming.Add(changes[i].key, nil, changes[i].value)
 		r.history.warmPlace(changes[i].hash)
-		return live.ComingRecord(changes[i].key, changes[i].value)
 	}, func(i int) { r.applyWrite(&changes[i]) })
 }
