@@ -2,11 +2,10 @@ package lsm
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/lsm/lsm"
@@ -58,26 +57,28 @@ type worker struct {
 	stop   func()
 }
 
-// each does the task for every index below calls, and returns one of the errors, if there were any.
+// each does the task for every index below calls, and returns the errors. The caller
+// works too, and waits for the shifts and not for its helpers, since one that is slow to wake finds nothing left.
 func (c *crew) each(calls int, t task) error {
 	if calls <= callsInShift {
 		return c.run(t, 0, calls)
 	}
+	failures := make([]error, (calls+callsInShift-1)/callsInShift)
 	var taken atomic.Int64
-	var group errgroup.Group
-	for range min((calls+callsInShift-1)/callsInShift, maxShifts) {
-		group.Go(func() (err error) {
-			for err == nil {
-				from := int(taken.Add(callsInShift)) - callsInShift
-				if from >= calls {
-					return nil
-				}
-				err = c.run(t, from, min(from+callsInShift, calls))
-			}
-			return err
-		})
+	var unfinished sync.WaitGroup
+	unfinished.Add(len(failures))
+	work := func() {
+		for i := int(taken.Add(1)) - 1; i < len(failures); i = int(taken.Add(1)) - 1 {
+			failures[i] = c.run(t, i*callsInShift, min((i+1)*callsInShift, calls))
+			unfinished.Done()
+		}
 	}
-	return group.Wait()
+	for range min(len(failures), maxShifts) - 1 {
+		go work()
+	}
+	work()
+	unfinished.Wait()
+	return errors.Join(failures...)
 }
 
 func (c *crew) run(t task, from, to int) error {

@@ -138,21 +138,3 @@ func (w Writer) Raw(b []byte) Writer { return append(w, b...) }
 
 // RawString appends a string with no length.
 func (w Writer) RawString(s string) Writer { return append(w, s...) }
-
-// Glimpse loads both ends of a value into the processor's cache. The caller must keep the result, which means nothing.
-func Glimpse[T string | []byte](value T) uint64 {
-	if len(value) == 0 {
-		return 0
-	}
-	return uint64(value[0] + value[len(value)-1])
-}
-
-// GlimpseAll is Glimpse for every cache line of a text.
-func GlimpseAll[T string | []byte](text T) uint64 {
-	const lineBytes = 64
-	sum := Glimpse(text)
-	for at := lineBytes; at < len(text); at += lineBytes {
-		sum += uint64(text[at])
-	}
-	return sum
-}

@@ -160,3 +160,13 @@ func (w *Wheel) warmNeighbours(id timerID) {
 		warm.ObjectToWrite(w.at(w.at(id).next))
 	}
 }
+
+// WarmRetries is called before each of a list of sessions is given to RetriesOf, with those that follow.
+func (t *Tables) WarmRetries(coming []uint64) {
+	const stride = 4
+	if len(coming) > 3*stride {
+		t.stripe(coming[3*stride]).sessions.warm(coming[3*stride])
+		warm.Object(&t.sessionOrBlank(coming[2*stride]).retries)
+		t.sessionOrBlank(coming[stride]).retries.warm()
+	}
+}

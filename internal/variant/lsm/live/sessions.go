@@ -181,11 +181,14 @@ func (t *Tables) Belongings(number uint64, limit int) (keys []layout.Key) {
 	return keys[:min(len(keys), limit)]
 }
 
+// KeptRetry is a retry record without its reply.
+type KeptRetry struct{ Slot, ID, LeaseTime uint64 }
+
 // RetriesOf yields a session's retry records by slot.
-func (t *Tables) RetriesOf(number uint64) iter.Seq2[uint64, []byte] {
-	return func(yield func(uint64, []byte) bool) {
+func (t *Tables) RetriesOf(number uint64) iter.Seq[KeptRetry] {
+	return func(yield func(KeptRetry) bool) {
 		for _, kept := range t.sessionOrBlank(number).retries {
-			if !yield(kept.number, kept.value) {
+			if !yield(KeptRetry{kept.number, kept.head, kept.leaseTime}) {
 				return
 			}
 		}

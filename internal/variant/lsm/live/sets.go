@@ -162,8 +162,15 @@ type slots []slot
 type slot struct {
 	number uint64
 	value  []byte
-	// head is the number that the value begins with: a request ID, or an inode.
-	head uint64
+	// head is the number that the value begins with: a request ID, or an inode. In a retry record leaseTime follows it.
+	head, leaseTime uint64
+}
+
+func (s *slot) set(value []byte) {
+	front := layout.ParseRetry(value)
+	s.value = value
+	s.head = front.ID
+	s.leaseTime = front.LeaseTime
 }
 
 func (s slots) search(number uint64) (int, bool) {
@@ -184,7 +191,7 @@ func (s slots) find(number uint64) *slot {
 // warm asks for as many slots as a usual session has.
 func (s slots) warm() {
 	const usualSlots = 4
-	warm.RoomToWrite(s, usualSlots)
+	warm.RoomToWrite(s, min(len(s)+1, usualSlots))
 }
 
 func (s *slots) exchange(number uint64, value []byte) (old []byte) {
@@ -194,10 +201,10 @@ func (s *slots) exchange(number uint64, value []byte) (old []byte) {
 	}
 	switch {
 	case found && value != nil:
-		(*s)[at].value = value
-		(*s)[at].head = layout.ParseUint(value)
+		(*s)[at].set(value)
 	case value != nil:
-		*s = slices.Insert(*s, at, slot{number, value, layout.ParseUint(value)})
+		*s = slices.Insert(*s, at, slot{number: number})
+		(*s)[at].set(value)
 	case found:
 		*s = trimmed(slices.Delete(*s, at, at+1))
 	}

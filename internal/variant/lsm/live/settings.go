@@ -24,6 +24,8 @@ type Watcher struct {
 type Settings struct {
 	watchers *btree.Map[uint64, [Classes]*Watcher]
 	accounts *btree.Set[uint64]
+	// EverWatched says that there has been a watch record since the store was opened. So if it is false, no view has one.
+	EverWatched bool
 	// LongestTerm is in seconds.
 	LongestTerm uint64
 	// Leap is the same in every round of a machine, so reads may use it too.
@@ -153,6 +155,7 @@ func (t *Tables) followWatch(key layout.Key, old, value []byte) {
 		t.countByName(watchers[key.Minor].Name, Watches, +1)
 	}
 	t.replaceSettings(func(s *Settings) {
+		s.EverWatched = true
 		s.watchers = s.watchers.Copy()
 		if watchers == [Classes]*Watcher{} {
 			s.watchers.Delete(key.Major)

@@ -52,8 +52,8 @@ type stripe struct {
 	plain map[plainKey][]byte
 	// tenants needs no lock, since Fetch does not read it by the stripe's.
 	tenants numbered[tenants]
-	// The rest of two cache lines.
-	_ [24]byte
+	// plainCounts counts the plain records of each class, and so spares the map most lookups of those that are absent. It fills the rest of two cache lines.
+	plainCounts [6]int32
 }
 
 const stripes = 256
@@ -126,7 +126,7 @@ func (t *Tables) Get(key layout.Key) []byte {
 		}
 		return numbers
 	}
-	return t.stripe(key.Major).plain[plainKeyOf(key)]
+	return t.stripe(key.Major).getPlain(key)
 }
 
 // Set puts a live record, or with nil deletes it. It keeps the value.
@@ -159,17 +159,30 @@ func (t *Tables) setInStripe(key layout.Key, value []byte) {
 	case layout.Orphans:
 		s.setPlain(key, emptyIf(value != nil))
 	default:
-		t.follow(key, s.plain[plainKeyOf(key)], value)
+		t.follow(key, s.getPlain(key), value)
 		s.setPlain(key, value)
 	}
 }
 
+func (s *stripe) plainCount(key layout.Key) *int32 {
+	return &s.plainCounts[(key.Major/stripes+key.Minor+uint64(key.Table))%uint64(len(s.plainCounts))]
+}
+
+func (s *stripe) getPlain(key layout.Key) []byte {
+	if *s.plainCount(key) == 0 {
+		return nil
+	}
+	return s.plain[plainKeyOf(key)]
+}
+
 func (s *stripe) setPlain(key layout.Key, value []byte) {
+	before := len(s.plain)
 	if value == nil {
 		delete(s.plain, plainKeyOf(key))
 	} else {
 		s.plain[plainKeyOf(key)] = value
 	}
+	*s.plainCount(key) += int32(len(s.plain) - before)
 }
 
 // MostDerived is the most keys that AppendDerived appends.

@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/internal/variant/lsm/warm"
 )
 
 // reading is one pass over several runs at once, which yields the newest record of each key.
@@ -31,8 +32,6 @@ type reading struct {
 	batch  []variant.Read
 	bound  []byte
 	sifted []*run
-	// glimpsed keeps the compiler from dropping the loads that are made ahead.
-	glimpsed byte
 }
 
 // cursor reads one run.
@@ -127,9 +126,7 @@ func (r *reading) place(tables []*table, from []byte, ahead int) *cursor {
 	c.age = r.used
 	c.from = from
 	c.tables = tables
-	block, glimpsed := tables[0].blockOf(from)
-	r.glimpsed += glimpsed
-	c.block = block
+	c.block = tables[0].blockOf(from)
 	c.ahead = ahead
 	r.used++
 	return c
@@ -146,7 +143,7 @@ func (r *reading) placeAll(runs []*run, from []byte, ahead int) {
 	}
 }
 
-// sift returns the runs whose first table from a key on may have a hash. The reading must have an end. It loads a line of every filter
+// sift returns the runs whose first table from a key on may have a hash. The reading must have an end. It asks for a line of every filter
 // before it looks at any, so that the waits for memory overlap.
 func (r *reading) sift(runs []*run, from []byte, hash uint64) []*run {
 	type candidate struct {
@@ -162,14 +159,11 @@ func (r *reading) sift(runs []*run, from []byte, hash uint64) []*run {
 		}
 		at := run.search(from, wanted)
 		if at < len(run.filters) {
-			candidates = append(candidates, candidate{run, run.filters[at].item.locate(hash)})
+			probe := run.filters[at].item.locate(hash)
+			warm.Line(probe.line)
+			candidates = append(candidates, candidate{run, probe})
 		}
 	}
-	var glimpsed byte
-	for _, c := range candidates {
-		glimpsed += c.line[0]
-	}
-	r.glimpsed += glimpsed
 	for _, c := range candidates {
 		if c.passes() {
 			r.sifted = append(r.sifted, c.run)
@@ -185,7 +179,7 @@ func (r *reading) begin() {
 	}
 	for _, c := range r.cursors[:r.used] {
 		if c.tables[0].file == nil {
-			r.glimpsed += byte(layout.Glimpse(c.tables[0].blocks[c.block]))
+			c.tables[0].warmBlock(c.block)
 		}
 	}
 	r.read()
@@ -272,7 +266,7 @@ func (r *reading) open(c *cursor) {
 	}
 	if t.file == nil {
 		c.rest = t.blocks[c.block]
-		r.glimpsed += byte(layout.GlimpseAll(c.rest[:min(len(c.rest), memoryBlockBytes)]))
+		t.warmBlock(c.block)
 		c.block++
 		return
 	}

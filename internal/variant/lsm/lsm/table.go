@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/internal/variant/lsm/warm"
 )
 
 // table is sorted records that never change, in memory or in a file. It has at least one.
@@ -91,27 +92,28 @@ func (t *table) raiseFences() {
 
 func (t *table) first() []byte { return t.start(0) }
 
-// blockOf returns the only block that may hold a key. It loads all of the index between two fences at once, and glimpsed is the meaningless result of that.
-func (t *table) blockOf(key []byte) (block int, glimpsed byte) {
-	const marksInLine = 8
+// blockOf returns the only block that may hold a key. It asks for all of the index between two fences at once.
+func (t *table) blockOf(key []byte) int {
 	below, above := tied(t.fences, frontOf(key))
 	fence := max(below-1, 0)
 	low := fence * blocksInFence
 	high := min(above*blocksInFence, t.blockCount())
 	if below != above {
-		return t.search(key, low, high), 0
+		return t.search(key, low, high)
 	}
 	end := uint32(len(t.starts))
 	if above < len(t.fences) {
 		end = t.fences[above].item
 	}
-	for at := low; at <= high; at += marksInLine {
-		glimpsed += byte(t.marks[at].page)
-	}
-	for at := t.fences[fence].item; at < end; at += lineBytes {
-		glimpsed += t.starts[at]
-	}
-	return t.search(key, low, high), glimpsed
+	warm.List(t.marks[low : high+1])
+	warm.List(t.starts[t.fences[fence].item:end])
+	return t.search(key, low, high)
+}
+
+// warmBlock asks for the front of a block in memory.
+func (t *table) warmBlock(block int) {
+	records := t.blocks[block]
+	warm.List(records[:min(len(records), memoryBlockBytes)])
 }
 
 func (t *table) bytes() int64 { return int64(t.dataPages)*pageBytes + t.blockBytes }

@@ -22,6 +22,10 @@ func (r *request) class() uint64 {
 }
 
 func (r *request) isWatched(directory uint64) bool {
+	// A listing asks this of every subdirectory.
+	if r.Op == meta.OpList && !r.IsGuess() && !r.Settings().EverWatched {
+		return false
+	}
 	return r.Get(layout.Watches.Pair(directory, superuserClass)) != nil || r.Get(layout.Watches.Pair(directory, ownerClass)) != nil
 }
 

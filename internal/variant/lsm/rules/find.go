@@ -28,9 +28,9 @@ func (r *request) newSearch(path string) search {
 		s.limit = meta.LightSteps
 		s.uncounted = path
 	}
-	if r.spare.waysUsed < len(r.spare.ways) {
-		s.way = r.spare.ways[r.spare.waysUsed][:0]
-		r.spare.waysUsed++
+	if r.waysUsed < len(r.spare.ways) {
+		s.way = r.spare.ways[r.waysUsed][:0]
+		r.waysUsed++
 	}
 	return s
 }
@@ -75,8 +75,23 @@ func hasComponent(path string) bool { return trimSlashes(path) != "" }
 // cutLast returns the components of a path but for the last, and the last.
 func cutLast(path string) (leading, last string) {
 	path = strings.TrimRight(path, "/")
-	at := strings.LastIndexByte(path, '/') + 1
+	at := afterLastSlash(path)
 	return trimSlashes(path[:at]), path[at:]
+}
+
+// afterLastSlash returns 0 if there is none. Searching forward takes many bytes at a time and searching backward one, so it goes back in long strides.
+func afterLastSlash(path string) (after int) {
+	const stride = 32
+	for end := len(path); end > 0 && after == 0; end -= stride {
+		for from := max(end-stride, 0); ; from = after {
+			found := strings.IndexByte(path[from:end], '/')
+			if found < 0 {
+				break
+			}
+			after = from + found + 1
+		}
+	}
+	return after
 }
 
 // bearings is what an inode's number says of it. At most one flag is set.

@@ -94,9 +94,9 @@ type inode struct {
 
 // newInode returns an inode that lasts as long as the request.
 func (r *request) newInode(node []byte, at place) (i *inode) {
-	if r.spare.inodesUsed < len(r.spare.inodes) {
-		i = &r.spare.inodes[r.spare.inodesUsed]
-		r.spare.inodesUsed++
+	if r.inodesUsed < len(r.spare.inodes) {
+		i = &r.spare.inodes[r.inodesUsed]
+		r.inodesUsed++
 	} else {
 		i = new(inode)
 	}

@@ -145,7 +145,7 @@ func (p *purge) oldRetries() {
 	sessions := txn.Survey(p.Tx, func(t *live.Tables) []uint64 { return t.SessionsAbove(p.globals.RetryCursor, meta.PurgeSessions) })
 	var seen int
 	for visited, number := range sessions {
-		seen += p.expireRetries(number)
+		seen += p.expireRetries(number, sessions[visited+1:])
 		if visited+1 == meta.PurgeSessions || seen >= meta.PurgeRetries {
 			p.globals.RetryCursor = number
 			return
@@ -154,16 +154,16 @@ func (p *purge) oldRetries() {
 	p.globals.RetryCursor = 0
 }
 
-// expireRetries returns how many retry records the session had.
-func (p *purge) expireRetries(number uint64) int {
+// expireRetries returns how many retry records the session had. Coming is the sessions that will be visited next.
+func (p *purge) expireRetries(number uint64, coming []uint64) int {
 	var floor uint64
 	had := txn.Survey(p.Tx, func(t *live.Tables) (had int) {
-		for slot, value := range t.RetriesOf(number) {
+		t.WarmRetries(coming)
+		for kept := range t.RetriesOf(number) {
 			had++
-			kept := layout.ParseRetry(value)
 			if kept.LeaseTime+meta.RetryKeepMillis <= p.LeaseTime {
 				floor = max(floor, kept.ID)
-				p.Delete(layout.Retries.Pair(number, slot))
+				p.Delete(layout.Retries.Pair(number, kept.Slot))
 			}
 		}
 		return had

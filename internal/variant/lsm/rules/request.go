@@ -64,12 +64,12 @@ type request struct {
 	// repeating says that its one event is being announced at further places.
 	repeating bool
 
-	spare *spare
+	spare                *spare
+	waysUsed, inodesUsed int
 }
 
 // spare holds the ways and inodes of a request's two paths, unless they are unusually deep or devious.
 type spare struct {
-	waysUsed, inodesUsed int
 	// path is the longest of the events of one broadcast.
 	path   []byte
 	inodes [2]inode
@@ -80,8 +80,6 @@ var requests = sync.Pool{New: func() any { return &request{spare: new(spare)} }}
 
 func newRequest(tx *txn.Tx, clock Clock, call *meta.Call, buffer []byte) *request {
 	r := requests.Get().(*request)
-	r.spare.waysUsed = 0
-	r.spare.inodesUsed = 0
 	heavy := call.Flags&meta.Heavy != 0 || call.Op == meta.OpPin
 	*r = request{Tx: tx, Clock: clock, Call: call, reply: append(buffer[:0], byte(meta.OK)), heavy: heavy, spare: r.spare}
 	return r

@@ -103,7 +103,8 @@ func (r *request) unusedHandle() layout.Key {
 	for k := uint32(0); ; k++ {
 		drawn := r.random(k)
 		key := layout.Handles.Pair(r.Session, binary.BigEndian.Uint64(drawn[:]))
-		if key.Minor != 0 && r.Get(key) == nil {
+		isTaken := r.Unusually(func(t *live.Tables) bool { return t.Get(key) != nil })
+		if key.Minor != 0 && !isTaken {
 			return key
 		}
 	}
