@@ -15,7 +15,7 @@ const (
 	fileSlotBytes = 192
 )
 
-// fileCache holds records of files that were lately read more than once. A checkpoint only removes from it, since the tree keeps new records in memory for a while.
+// fileCache holds records of files that were lately read. A checkpoint only removes from it, since the tree keeps new records in memory for a while.
 type fileCache []fileSet
 
 // fileSet replaces its records by the clock algorithm. It fills one cache line.
@@ -26,10 +26,9 @@ type fileSet struct {
 	slots *[filesInSet][fileSlotBytes]byte
 	// changes counts those that checkpoints made to its keys, so that a fetch can tell that it may be out of date.
 	changes uint32
-	// strangers has a shorter part for the last few keys that were fetched and not kept. Most files are read once, and keeping one costs about as much as fetching it.
-	strangers [4]uint16
 	// used has a bit for each record that was read since the hand last passed it.
 	used, hand uint8
+	_          [8]byte
 }
 
 func newFileCache(bytes int64) fileCache { return make(fileCache, bytes/(filesInSet*fileSlotBytes)+1) }
@@ -70,12 +69,6 @@ func (s *fileSet) keep(key layout.Key, tag uint32, value []byte, changes uint32)
 	s.Lock()
 	defer s.Unlock()
 	if s.changes != changes || slices.Contains(s.tags[:], tag) {
-		return
-	}
-	stranger := uint16(tag >> 16)
-	if !slices.Contains(s.strangers[:], stranger) {
-		copy(s.strangers[1:], s.strangers[:])
-		s.strangers[0] = stranger
 		return
 	}
 	if s.slots == nil {
