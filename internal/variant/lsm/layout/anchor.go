@@ -44,6 +44,23 @@ func (a *Anchor) Pack(dst, value []byte) (packed []byte, isNode bool) {
 	if !isNode {
 		return dst, false
 	}
+	return a.packFields(dst, &fields, parts), true
+}
+
+// Repack is Pack for a node that another anchor has packed, and spares encoding and parsing all its fields in between.
+func (a *Anchor) Repack(dst, packed []byte, other *Anchor) []byte {
+	fields := *other
+	in := Reader{packed}
+	mask := in.Uint()
+	for i := range fields {
+		if mask&maskBits[i] != 0 {
+			fields[i] += uint64(in.Int())
+		}
+	}
+	return a.packFields(dst, &fields, in.Rest)
+}
+
+func (a *Anchor) packFields(dst []byte, fields *Anchor, parts []byte) []byte {
 	var mask uint64
 	for i := range a {
 		if fields[i] != a[i] {
@@ -56,7 +73,7 @@ func (a *Anchor) Pack(dst, value []byte) (packed []byte, isNode bool) {
 			out = out.Int(int64(fields[i] - a[i]))
 		}
 	}
-	return out.Raw(parts), true
+	return out.Raw(parts)
 }
 
 // Unpack appends the node that Pack was given.

@@ -82,8 +82,8 @@ func (e *encoder) reset() {
 
 func (e *encoder) isEmpty() bool { return len(e.block) == headerBytes }
 
-// add appends a record, where a nil value is a deletion. Previous is nil for the first.
-func (e *encoder) add(previous, key, value []byte) {
+// add appends a record, where a nil value is a deletion. Previous is nil for the first, and packedBy unless the value is packed.
+func (e *encoder) add(previous, key, value []byte, packedBy *layout.Anchor) {
 	rise := step(previous, key)
 	head := min(rise, longStep)
 	if rise != 0 {
@@ -93,7 +93,7 @@ func (e *encoder) add(previous, key, value []byte) {
 	}
 	// Files of one directory are alike, and those of the next get an anchor of their own.
 	e.anchored = e.anchored && rise == 1
-	stored, form := e.pack(value)
+	stored, form := e.pack(value, packedBy)
 	own := lengths{uint64(len(key)), form}
 	if own == e.lengths {
 		head += sameLengths
@@ -109,13 +109,20 @@ func (e *encoder) add(previous, key, value []byte) {
 	e.block = out.Raw(key).Raw(stored)
 }
 
-func (e *encoder) pack(value []byte) (stored []byte, form uint64) {
+func (e *encoder) pack(value []byte, packedBy *layout.Anchor) (stored []byte, form uint64) {
 	if value == nil {
 		return nil, 0
 	}
 	var isPacked bool
-	if e.anchored {
+	switch {
+	case e.anchored && packedBy != nil:
+		e.packed = e.anchor.Repack(e.packed[:0], value, packedBy)
+		isPacked = true
+	case e.anchored:
 		e.packed, isPacked = e.anchor.Pack(e.packed[:0], value)
+	case packedBy != nil:
+		e.packed = packedBy.Unpack(e.packed[:0], value)
+		value = e.packed
 	}
 	if isPacked {
 		return e.packed, 2 + 2*uint64(len(e.packed))
@@ -225,12 +232,20 @@ func (d *decoder) value() []byte {
 	if !d.isPacked {
 		return d.stored
 	}
+	d.unpacked = d.packedBy().Unpack(d.unpacked[:0], d.stored)
+	return d.unpacked
+}
+
+// packedBy returns the anchor of the current value, or nil if that is not packed.
+func (d *decoder) packedBy() *layout.Anchor {
+	if !d.isPacked {
+		return nil
+	}
 	if d.unparsed != nil {
 		d.anchor.Set(d.unparsed)
 		d.unparsed = nil
 	}
-	d.unpacked = d.anchor.Unpack(d.unpacked[:0], d.stored)
-	return d.unpacked
+	return &d.anchor
 }
 
 // skipBelow passes records that are below a key, as the current one is. It stops before the first that is not, and may stop sooner.

@@ -9,8 +9,8 @@ import (
 
 // A run is merged with all the newer ones once those come to so many hundredths of its weight.
 const (
-	// memoryPercent is high, because standbys pay for merges too, and another run in memory costs a reader little.
-	memoryPercent = 300
+	// memoryPercent is high, because another run in memory costs a reader little. A tree that is seldom read has idlePercent instead.
+	memoryPercent, idlePercent = 300, 700
 	// storedPercent is low, because each stored run may cost a listing a read.
 	storedPercent = 80
 	// oldestPercent bounds the space that old values take.
@@ -81,7 +81,7 @@ func (t *Tree) mergeTable(runs []*run, from []byte, to target) (written []*table
 			r.err = errClosing
 			break
 		}
-		w.add(r.order[0].key, r.order[0].value())
+		w.add(r.order[0].key, r.order[0].stored, r.order[0].packedBy())
 		r.next()
 	}
 	if r.top() != nil {
@@ -95,7 +95,11 @@ func (t *Tree) mergeInMemory() {
 	t.tidying.Lock()
 	defer t.tidying.Unlock()
 	v := t.current.Load()
-	runs := due(v.runs[:v.inMemory], memoryPercent, memoryPercent)
+	percent := int64(idlePercent)
+	if t.isBusy.Load() {
+		percent = memoryPercent
+	}
+	runs := due(v.runs[:v.inMemory], percent, percent)
 	if runs == nil {
 		return
 	}

@@ -51,6 +51,9 @@ type Tree struct {
 	// wasted counts the deletions that scans of families have stepped over since the last merge into the oldest run began.
 	wasted atomic.Int64
 
+	// isBusy says that lookups are frequent.
+	isBusy atomic.Bool
+
 	// mu guards changes of current, and the fields through failure. It is never held while the disk is waited for.
 	mu sync.Mutex
 	// The runs have every checkpoint through applied, the stored ones through flushed, and the manifest through synced.
@@ -108,6 +111,9 @@ func (t *Tree) Close() {
 // Bytes returns about how large the tree is.
 func (t *Tree) Bytes() int64 { return weightOf(t.current.Load().runs) }
 
+// SetBusy says whether lookups are frequent, so that it is worth keeping the runs in memory few.
+func (t *Tree) SetBusy(isBusy bool) { t.isBusy.Store(isBusy) }
+
 // Mark returns the last checkpoint that is durable.
 func (t *Tree) Mark() uint64 { return t.synced.Load() }
 
@@ -151,9 +157,9 @@ func (t *Tree) write(parts []record.Batch, to target) ([]*table, error) {
 	for _, part := range parts {
 		for change := range part.All() {
 			if change.Deleted {
-				w.add(change.Key, nil)
+				w.add(change.Key, nil, nil)
 			} else {
-				w.add(change.Key, change.Value)
+				w.add(change.Key, change.Value, nil)
 			}
 		}
 	}

@@ -73,15 +73,15 @@ func (t *Tree) newWriter(to target) *writer {
 	return w
 }
 
-// add takes records in the order of their keys. A nil value is a deletion.
-func (w *writer) add(key, value []byte) {
+// add takes records in the order of their keys. A nil value is a deletion, and packedBy is nil unless the value is packed.
+func (w *writer) add(key, value []byte, packedBy *layout.Anchor) {
 	t := w.table
 	if value == nil && w.isOldest {
 		return
 	}
-	if !w.extendBlock(key, value) {
+	if !w.extendBlock(key, value, packedBy) {
 		w.beginBlock(key)
-		w.encoder.add(nil, key, value)
+		w.encoder.add(nil, key, value, packedBy)
 	}
 	if t.filterBits != 0 {
 		w.noteHashes(key)
@@ -115,7 +115,7 @@ func (t *Tree) hash(key []byte) uint64 {
 }
 
 // extendBlock adds a record to the open block, unless that should end here. It takes another page only if it would otherwise waste much.
-func (w *writer) extendBlock(key, value []byte) (added bool) {
+func (w *writer) extendBlock(key, value []byte, packedBy *layout.Anchor) (added bool) {
 	const wasteShare = 6
 	if w.inMemory && len(w.block) >= memoryBlockBytes {
 		w.endBlock()
@@ -128,7 +128,7 @@ func (w *writer) extendBlock(key, value []byte) (added bool) {
 	if layout.Table(key[0]) == layout.Trash {
 		room = max(room, trashBlockBytes)
 	}
-	w.encoder.add(w.table.last, key, value)
+	w.encoder.add(w.table.last, key, value, packedBy)
 	if w.inMemory || len(w.block) <= room || (room-before)*wasteShare > room {
 		return true
 	}

@@ -239,7 +239,13 @@ func (s *Store) Lend() (*live.Tables, error) {
 	if s.lent {
 		s.fitFileCache()
 	}
+	s.markBusyTrees()
 	return s.live, s.broken
+}
+
+func (s *Store) markBusyTrees() {
+	s.engineOf[layout.Entries].SetBusy(s.lent)
+	s.engineOf[layout.Directories].SetBusy(s.lent)
 }
 
 // fitFileCache sizes the cache of files by the store, and begins it afresh whenever it should be twice as large.
@@ -259,6 +265,7 @@ func (s *Store) Reclaim(changed iter.Seq[layout.Key]) {
 	defer s.writing.Unlock()
 	s.lent = false
 	s.live.Wheel.Halt()
+	s.markBusyTrees()
 	s.files.Store(nil)
 	for key := range changed {
 		value, err := s.Fetch(nil, key)
