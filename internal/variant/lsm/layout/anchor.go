@@ -49,15 +49,9 @@ func (a *Anchor) Pack(dst, value []byte) (packed []byte, isNode bool) {
 
 // Repack is Pack for a node that another anchor has packed, and spares encoding and parsing all its fields in between.
 func (a *Anchor) Repack(dst, packed []byte, other *Anchor) []byte {
-	fields := *other
-	in := Reader{packed}
-	mask := in.Uint()
-	for i := range fields {
-		if mask&maskBits[i] != 0 {
-			fields[i] += uint64(in.Int())
-		}
-	}
-	return a.packFields(dst, &fields, in.Rest)
+	var fields Anchor
+	parts := other.unpackFields(&fields, packed)
+	return a.packFields(dst, &fields, parts)
 }
 
 func (a *Anchor) packFields(dst []byte, fields *Anchor, parts []byte) []byte {
@@ -78,14 +72,24 @@ func (a *Anchor) packFields(dst []byte, fields *Anchor, parts []byte) []byte {
 
 // Unpack appends the node that Pack was given.
 func (a *Anchor) Unpack(dst, packed []byte) []byte {
-	in := Reader{packed}
+	var fields Anchor
+	parts := a.unpackFields(&fields, packed)
 	out := Writer(dst)
-	mask := in.Uint()
-	for i, field := range a {
-		if mask&maskBits[i] != 0 {
-			field += uint64(in.Int())
-		}
+	for _, field := range &fields {
 		out = out.Uint(field)
 	}
-	return out.Raw(in.Rest)
+	return out.Raw(parts)
+}
+
+func (a *Anchor) unpackFields(fields *Anchor, packed []byte) (parts []byte) {
+	mask, at := leadingUint(packed)
+	for i, field := range a {
+		if mask&maskBits[i] != 0 {
+			difference, length := leadingUint(packed[at:])
+			field += uint64(signed(difference))
+			at += length
+		}
+		fields[i] = field
+	}
+	return packed[at:]
 }

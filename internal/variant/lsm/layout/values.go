@@ -112,11 +112,17 @@ type Lease struct {
 
 // ParseLease reads a lease record. One that does not exist has session 0.
 func ParseLease(value []byte) (l Lease) {
+	if value == nil {
+		return l
+	}
 	in := Reader{value}
 	l.Inode = in.Uint()
 	l.Session = in.Uint()
 	l.Mode = meta.LeaseMode(in.Byte())
 	l.Deadline = in.Uint()
+	if len(in.Rest) == 0 {
+		return l
+	}
 	l.Space = meta.LockSpace(in.Byte())
 	l.Start = in.Uint()
 	l.Length = in.Uint()

@@ -54,11 +54,22 @@ func leadingUint(data []byte) (n uint64, length int) {
 	return 0, 0
 }
 
-// Int reads an int.
-func (r *Reader) Int() int64 {
-	n := r.Uint()
-	return int64(n>>1) ^ -int64(n&1)
+// UintAt reads a uint that is known to be whole. It is quicker than a Reader where the lengths of the numbers can be predicted.
+func UintAt(data []byte, at int) (n uint64, next int) {
+	for shift := uint(0); ; shift += 7 {
+		b := data[at]
+		at++
+		n |= uint64(b&0x7f) << (shift & 63)
+		if b < 0x80 {
+			return n, at
+		}
+	}
 }
+
+// Int reads an int.
+func (r *Reader) Int() int64 { return signed(r.Uint()) }
+
+func signed(n uint64) int64 { return int64(n>>1) ^ -int64(n&1) }
 
 // Bytes reads a length and that many bytes, which it does not copy.
 func (r *Reader) Bytes() []byte { return r.take(r.Uint()) }

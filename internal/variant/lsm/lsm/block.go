@@ -158,8 +158,8 @@ type decoder struct {
 	rest    []byte
 	key     []byte
 	lengths lengths
-	// isSibling says that the key is known to be of the family of the one before.
-	isSibling bool
+	// keptBytes is how many of the key's first bytes are known to be those of the one before. It is 0, or covers the family.
+	keptBytes int
 	// stored is the current value as the block has it, or nil for a deletion.
 	stored   []byte
 	isPacked bool
@@ -169,29 +169,18 @@ type decoder struct {
 	unpacked []byte
 }
 
-func uintAt(data []byte, at int) (n uint64, next int) {
-	for shift := uint(0); ; shift += 7 {
-		b := data[at]
-		at++
-		n |= uint64(b&0x7f) << (shift & 63)
-		if b < 0x80 {
-			return n, at
-		}
-	}
-}
-
 // readHead reads a record's fields up to its key.
 func readHead(in []byte, at int, before lengths) (head, rise uint64, own lengths, key int) {
-	head, at = uintAt(in, at)
+	head, at = layout.UintAt(in, at)
 	rise = head & longStep
 	if rise == longStep {
-		rise, at = uintAt(in, at)
+		rise, at = layout.UintAt(in, at)
 		rise += longStep
 	}
 	own = before
 	if head&sameLengths == 0 {
-		own.key, at = uintAt(in, at)
-		own.form, at = uintAt(in, at)
+		own.key, at = layout.UintAt(in, at)
+		own.form, at = layout.UintAt(in, at)
 	}
 	return head, rise, own, at
 }
@@ -202,11 +191,12 @@ func (d *decoder) decode() {
 	key := d.key[:0]
 	head, rise, own, at := readHead(in, 0, d.lengths)
 	d.lengths = own
-	d.isSibling = rise == 1
 	if rise != 0 {
 		key = d.key[:layout.FamilyBytes+head/sharedUnit]
 	}
+	d.keptBytes = len(key)
 	if rise > 1 {
+		d.keptBytes = 0
 		binary.BigEndian.PutUint64(key[1:], majorOf(key)+rise-1)
 	}
 	d.key = append(key, in[at:at+int(d.lengths.key)]...)

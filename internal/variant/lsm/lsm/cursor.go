@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"ledgerline/internal/variant"
-	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/internal/variant/lsm/warm"
 )
 
@@ -28,6 +27,8 @@ type reading struct {
 	used    int
 	// order has the cursors that have a record, by key and then newest first.
 	order []*cursor
+	// decisiveBytes, unless 0, is how many of the first cursor's bytes put its key below the second's.
+	decisiveBytes int
 
 	batch  []variant.Read
 	bound  []byte
@@ -210,16 +211,37 @@ func (r *reading) top() *cursor {
 	return r.order[0]
 }
 
-// next moves to the next key.
+// next moves to the next key. One run usually has most of them, and stays first without a comparison while their decisive bytes stay the same.
 func (r *reading) next() {
-	for len(r.order) > 1 && bytes.Equal(r.order[1].key, r.order[0].key) {
-		r.move(1)
+	for r.decisiveBytes == 0 && len(r.order) > 1 && bytes.Equal(r.order[1].key, r.order[0].key) {
+		r.settle(1, r.advance(r.order[1]))
 	}
-	r.move(0)
+	c := r.order[0]
+	found := r.advance(c)
+	switch {
+	case !found:
+		r.decisiveBytes = 0
+	case len(r.order) == 1:
+		return
+	case r.decisiveBytes == 0 || c.keptBytes < r.decisiveBytes:
+		r.decisiveBytes = decisiveBytes(c.key, r.order[1].key)
+	}
+	if r.decisiveBytes == 0 {
+		r.settle(0, found)
+	}
 }
 
-func (r *reading) move(at int) {
-	found := r.advance(r.order[at])
+// decisiveBytes returns the length of the shortest beginning of a key with which any key is below another, or 0 if there is none.
+func decisiveBytes(key, other []byte) int {
+	at := sharedBytes(key, other)
+	if at < len(key) && at < len(other) && key[at] < other[at] {
+		return at + 1
+	}
+	return 0
+}
+
+// settle puts a cursor that has advanced in its place, or takes it out if it found no record.
+func (r *reading) settle(at int, found bool) {
 	if found {
 		r.sink(at)
 	} else {
@@ -250,8 +272,7 @@ func (r *reading) advance(c *cursor) (found bool) {
 		return false
 	}
 	c.decode()
-	// An end that is no longer than the name of a family divides none.
-	return c.isSibling && len(r.end) <= layout.FamilyBytes || isBelow(c.key, r.end)
+	return len(r.end) <= c.keptBytes || isBelow(c.key, r.end)
 }
 
 // open gives a cursor the records of its next block, if it has one before the end.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"slices"
 	"sync"
@@ -120,14 +119,9 @@ func valueOfItem(item []byte, key layout.Key) []byte {
 
 // splitItem looks at no byte past the item, as a layout.Reader may, since the next item may be being written.
 func splitItem(from []byte) (major uint64, name, value []byte, length int) {
-	major, width := binary.Uvarint(from[1:])
-	name, rest := cutBytes(from[1+width:])
-	value, rest = cutBytes(rest)
-	return major, name, value, len(from) - len(rest)
-}
-
-func cutBytes(from []byte) (field, rest []byte) {
-	length, width := binary.Uvarint(from)
-	end := width + int(length)
-	return from[width:end:end], from[end:]
+	major, at := layout.UintAt(from, 1)
+	nameBytes, nameAt := layout.UintAt(from, at)
+	valueBytes, valueAt := layout.UintAt(from, nameAt+int(nameBytes))
+	length = valueAt + int(valueBytes)
+	return major, from[nameAt : nameAt+int(nameBytes)], from[valueAt:length:length], length
 }

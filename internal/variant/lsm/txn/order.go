@@ -62,20 +62,21 @@ func (o *order) shelfOf(key layout.Key) *shelf {
 
 func (c *change) addsScannedKey() bool { return c.old == nil && c.shelf != nil }
 
-// added is a change with the front of its key, so that few comparisons have to wait for the change itself.
+// added is a change with its tick and the front of its key, so that few comparisons have to wait for the change itself.
 type added struct {
 	// head is the minor number, or if the table has none the first bytes of the name.
 	major, head uint64
+	tick        Tick
 	*change
 }
 
 func addedOf(c *change) added {
 	if c.key.Table.HasMinor() {
-		return added{c.key.Major, c.key.Minor, c}
+		return added{c.key.Major, c.key.Minor, c.tick, c}
 	}
 	var head [8]byte
 	copy(head[:], c.key.Name())
-	return added{c.key.Major, binary.BigEndian.Uint64(head[:]), c}
+	return added{c.key.Major, binary.BigEndian.Uint64(head[:]), c.tick, c}
 }
 
 // byKey keeps the order of the keys of each family. Families that differ only in their table are mixed.
