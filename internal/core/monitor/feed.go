@@ -12,10 +12,9 @@ const (
 	// maxDeliveryBytes bounds one message of rounds.
 	maxDeliveryBytes = 4 << 20
 	maxCertificates  = 256
-	// A seat that is shedTicks behind is sent only settled rounds, whose reads it
-	// may be spared, unless the others have settled nothing for needTicks.
+	// A seat that is shedTicks behind is sent only settled rounds, whose reads it may be spared.
+	// If the others stall, it is no longer behind them by the time that it needs more.
 	shedTicks = 4 * node.Tenth / 10
-	needTicks = 3
 )
 
 // feed is the stream of rounds to one executor.
@@ -72,7 +71,7 @@ func (l *leader) deliver() {
 		if f := l.feeds[seat.Executor]; f != nil && f.next != 0 && f.proof <= l.state.Round {
 			last := l.state.Round
 			var patience node.Ticks
-			if l.judge.Behind(i) > shedTicks && l.judge.Stalled() < needTicks {
+			if l.judge.Behind(i) > shedTicks {
 				last = l.judge.Settled()
 				patience = l.judge.Behind(i) / 2
 			}
