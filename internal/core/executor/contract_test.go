@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +33,7 @@ type stickler struct {
 	plans, calls, views  int
 	mostCalls, mostViews int
 	stops                int
+	unplannedReads       atomic.Int64
 }
 
 type sticklerPlan struct {
@@ -108,6 +110,9 @@ type sticklerView struct {
 func (v *sticklerView) Read(call *meta.Call, plan variant.Plan, index int, dst []byte) ([]byte, error) {
 	own, planned := plan.(*sticklerPlan)
 	v.of.require(!v.released && (!planned || !own.released && call == &own.calls[index]), "read with a view or plan that is released, or another's")
+	if !planned {
+		v.of.unplannedReads.Add(1)
+	}
 	v.of.require(call.Path == pathFor(v.round), "read from the view of another round")
 	return append(dst, byte(meta.OK)), nil
 }

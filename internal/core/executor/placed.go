@@ -49,6 +49,15 @@ type placedRead struct {
 
 func (p *placedReads) busy() bool { return slices.Contains(p.laneBusy[:], true) }
 
+// roomForPlans is how many prepared calls the rounds must leave to the reads: a batch for each lane, and the last round's
+// excess. A read without a plan waits for the disk by itself, so a seat with a backlog would otherwise fall further behind.
+func (p *placedReads) roomForPlans() int {
+	if len(p.views) == 0 || p.views[0].rules < meta.Rules6 {
+		return 0
+	}
+	return int(readLanes*batchWeight + meta.RoundWeight)
+}
+
 // holdsBefore reports whether reads that were placed before a round have yet to be answered.
 func (p *placedReads) holdsBefore(round uint64) bool {
 	return len(p.views) > 0 && p.views[0].round < round

@@ -129,3 +129,16 @@ func TestPlacedReadsDoNotWaitForTheJournal(t *testing.T) {
 		t.Errorf("it has answered only the reads after %v", s.read)
 	}
 }
+
+func TestABacklogOfRoundsLeavesReadsTheirPlans(t *testing.T) {
+	s := newPlacing(t, 0, 200, mostCalls)
+	for s.work() {
+	}
+	s.stalled = "read"
+	s.drain()
+	s.stalled = ""
+	s.drain()
+	if unplanned := s.machine.unplannedReads.Load(); unplanned > 0 || !s.hasReadAll() {
+		t.Errorf("%d reads had no plan, and those after %d rounds were answered", unplanned, len(s.read))
+	}
+}

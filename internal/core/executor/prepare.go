@@ -55,7 +55,7 @@ func (s *seat) startPreparing() {
 func (s *seat) takeToPrepare() (batch []*step, err error) {
 	calls := 0
 	for _, step := range s.toPrepare[:min(len(s.toPrepare), batchRounds)] {
-		if calls >= laneCalls || s.plannedCalls >= variant.MaxPreparedCalls || s.plannedWeight >= maxPlannedWeight {
+		if calls >= laneCalls || s.plannedCalls+s.placed.roomForPlans() >= variant.MaxPreparedCalls || s.plannedWeight >= maxPlannedWeight {
 			break
 		}
 		err = step.unpack()
