@@ -266,7 +266,7 @@ func (t *Tree) rewrite(c *contents) ([]piece, error) {
 	}
 	defer release()
 	p := packer{tree: t}
-	err = whole.each(p.add)
+	err = whole.eachOrRun(p.add, p.addRun)
 	if err != nil {
 		return nil, err
 	}

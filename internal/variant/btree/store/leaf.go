@@ -229,18 +229,25 @@ func (r *row) next(leaf []byte) (rest []byte, found bool) {
 	}
 	whole := leaf
 	leaf = r.fields.read(leaf)
-	kept := int(r.fields[sharedField])
 	suffix := leaf[:r.fields[suffixField]]
 	leaf = leaf[len(suffix):]
-	if r.fields[formField] == echoForm {
-		suffix = suffix[copy(r.key[kept:echoStart], suffix):]
-		kept = echoEnd
-	}
-	r.key = append(r.key[:kept], suffix...)
+	r.takeSuffix(suffix)
 	r.tail = leaf[:r.fields[tailField]]
 	r.following = leaf[len(r.tail):]
 	r.encoded = whole[:len(whole)-len(r.following)]
 	return r.following, true
+}
+
+// takeSuffix turns the key of the record before into that of the one whose fields the row has.
+func (r *row) takeSuffix(suffix []byte) {
+	kept := int(r.fields[sharedField])
+	if r.fields[formField] == echoForm {
+		suffix = suffix[copy(r.key[kept:echoStart], suffix):]
+		kept = echoEnd
+	}
+	// In two steps no pointer is written, which is slow while the collector runs.
+	r.key = r.key[:kept]
+	r.key = append(r.key, suffix...)
 }
 
 // seek is next, for the first record of a whole leaf whose key is not below a given one. It rebuilds no key on the way:

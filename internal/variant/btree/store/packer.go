@@ -60,11 +60,46 @@ func (p *packer) add(r *row) bool {
 		leaf.records = appendRow(leaf.records, nil, &p.last, r)
 	}
 	p.lastKey = append(p.lastKey[:0], r.key...)
-	leaf.count++
-	if isFiltered(r.key) {
-		leaf.hashes = append(leaf.hashes, p.tree.secret.hash(r.key))
-	}
+	p.note(leaf, r.key)
 	return p.err == nil
+}
+
+func (p *packer) note(leaf *draft, key []byte) {
+	leaf.count++
+	if isFiltered(key) {
+		leaf.hashes = append(leaf.hashes, p.tree.secret.hash(key))
+	}
+}
+
+// addRun is given the row that was added last, and the rest of its leaf. It adds in one copy the records that need no
+// encoding, that fit, and that are plainly below a key, if that is not nil. It moves the row past those, and returns the rest.
+func (p *packer) addRun(r *row, rest, until []byte) []byte {
+	if len(p.verbatim) == 0 {
+		return rest
+	}
+	leaf := p.waiting[len(p.waiting)-1]
+	room := leaf.blocks()*blockBytes - frameHeaderBytes - len(leaf.records)
+	matched := sharedBytes(r.key, until)
+	taken := 0
+	for taken < len(rest) {
+		body := r.fields.read(rest[taken:])
+		suffix := body[:r.fields[suffixField]]
+		end := len(rest) - len(body) + len(suffix) + int(r.fields[tailField])
+		shared := int(r.fields[sharedField])
+		isBelow := until == nil || shared > matched || shared == matched && suffix[0] < until[matched]
+		if end > room || !isBelow {
+			r.fields = p.last
+			break
+		}
+		r.takeSuffix(suffix)
+		p.note(leaf, r.key)
+		p.last = r.fields
+		taken = end
+	}
+	leaf.records = append(leaf.records, rest[:taken]...)
+	p.lastKey = append(p.lastKey[:0], r.key...)
+	p.verbatim = rest[taken:]
+	return p.verbatim
 }
 
 // fit adds a record to the last leaf and returns that, unless it would take another block.

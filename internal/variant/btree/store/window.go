@@ -54,7 +54,10 @@ func lesser(a, b []byte) []byte {
 func (w *window) isStale() bool { return w.extent != nil && w.extent.reclaimed.Load() }
 
 // each yields the window's records until yield returns false.
-func (w *window) each(yield func(*row) bool) error {
+func (w *window) each(yield func(*row) bool) error { return w.eachOrRun(yield, nil) }
+
+// eachOrRun is each, but lets takeRun, if that is not nil, take some of what follows a record in its leaf, up to the next change.
+func (w *window) eachOrRun(yield func(*row) bool, takeRun func(r *row, rest, until []byte) []byte) error {
 	changes := w.changes()
 	r := rows.Get().(*row)
 	defer r.release()
@@ -80,6 +83,9 @@ func (w *window) each(yield func(*row) bool) error {
 			}
 			if !more {
 				return nil
+			}
+			if takeRun != nil && !superseded {
+				rest = takeRun(r, rest, changes.upcoming.Key)
 			}
 		}
 	}
