@@ -59,6 +59,9 @@ type plan struct {
 	stocks []stock
 	// stops has the ways that only the stocks use.
 	stops way
+	// The survey's keys and values come from arena, which begins in memory.
+	arena  arena
+	memory []byte
 }
 
 // plans lends out plans, whose stocks would otherwise be most of the garbage.
@@ -193,6 +196,9 @@ func (m *Machine) prepare(calls []meta.Call, purge bool, round uint64) (p *plan,
 	for i := range p.stocks {
 		p.stocks[i].isWanting = false
 	}
+	const bytesACall = 384
+	p.memory = slices.Grow(p.memory, bytesACall*(stocks+2))
+	p.arena = arena{p.memory}
 	p.epoch.plans.Add(1)
 	// The moment is taken after the epoch, so that it is no earlier.
 	fetches, err = m.fillAll(p, calls, m.desk.latest())

@@ -60,6 +60,7 @@ func newSurveyor(m *Machine) *surveyor {
 func (m *Machine) survey(e *errand) (fetches int, err error) {
 	s := m.surveyors.Get().(*surveyor)
 	s.task.moment = e.moment
+	s.task.arena = e.plan.arena
 	for index := range e.plan.stocks {
 		if !e.fills(index) {
 			continue
@@ -78,6 +79,8 @@ func (m *Machine) survey(e *errand) (fetches int, err error) {
 	s.follow(e)
 	fetches = len(s.queries)
 	err = s.fetch(e)
+	e.plan.arena = s.task.arena
+	s.task.arena = arena{}
 	s.task.moment = nil
 	s.task.Call = nil
 	s.task.stock = nil

@@ -255,11 +255,11 @@ func (t *Tree) drainDue() {
 
 // rewrite merges a buffer into its leaves, and writes them as new extents.
 func (t *Tree) rewrite(c *contents) ([]piece, error) {
-	whole := window{contents: c}
+	windows := []window{{contents: c}}
+	whole := &windows[0]
 	if c.extent != nil {
 		whole.end = c.extent.index.leaves()
 	}
-	windows := []*window{&whole}
 	release, err := t.readWindows(windows)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"ledgerline/internal/core/record"
 )
@@ -141,22 +142,25 @@ func (t *Tree) Fetch(queries []*Query) error {
 	return nil
 }
 
+var windowRoom = sync.Pool{New: func() any { return new([fetchBatch]window) }}
+
 func (t *Tree) tryFetch(queries []*Query) (unanswered []*Query, err error) {
 	edition := t.edition.Load()
-	memory := make([]window, len(queries))
-	windows := make([]*window, len(queries))
+	lent := windowRoom.Get().(*[fetchBatch]window)
+	defer windowRoom.Put(lent)
+	windows := lent[:len(queries)]
+	defer clear(windows)
 	for i, q := range queries {
 		if q.End == nil {
-			memory[i].contents = t.branchBy(&q.Hint, q.Key).contents.Load()
+			windows[i].contents = t.branchBy(&q.Hint, q.Key).contents.Load()
 		} else {
-			memory[i] = t.windowFrom(q.Key, q.End, q.Limit)
+			windows[i] = t.windowFrom(q.Key, q.End, q.Limit)
 		}
-		windows[i] = &memory[i]
 	}
-	warmIndexes(memory)
+	warmIndexes(windows)
 	for i, q := range queries {
 		if q.End == nil {
-			memory[i].narrowTo(q.Key)
+			windows[i].narrowTo(q.Key)
 		}
 	}
 	release, err := t.readWindows(windows)
@@ -171,9 +175,9 @@ func (t *Tree) tryFetch(queries []*Query) (unanswered []*Query, err error) {
 		case windows[i].isStale():
 			unanswered = append(unanswered, q)
 		case q.End == nil:
-			err = t.answerKey(q, windows[i], edition, scratch)
+			err = t.answerKey(q, &windows[i], edition, scratch)
 		default:
-			err = q.answerRange(windows[i])
+			err = q.answerRange(&windows[i])
 		}
 		if err != nil {
 			return nil, err
@@ -223,11 +227,11 @@ func (q *Query) answerRange(w *window) error {
 func (t *Tree) Scan(start, end []byte, yield func(key, value []byte) bool) error {
 	const firstRecords, maxWindows = 256, 8
 	for step := 0; end == nil || bytes.Compare(start, end) < 0; step++ {
-		var windows []*window
+		var windows []window
 		low := start
 		for len(windows) < min(1+step/2, maxWindows) {
 			w := t.windowFrom(low, end, firstRecords<<min(4*step, 12))
-			windows = append(windows, &w)
+			windows = append(windows, w)
 			low = w.high
 			if bytes.Equal(low, end) {
 				break
@@ -243,7 +247,7 @@ func (t *Tree) Scan(start, end []byte, yield func(key, value []byte) bool) error
 }
 
 // scanWindows yields the records of adjacent windows, as far as the first that is stale.
-func (t *Tree) scanWindows(windows []*window, yield func(key, value []byte) bool) (reached []byte, more bool, err error) {
+func (t *Tree) scanWindows(windows []window, yield func(key, value []byte) bool) (reached []byte, more bool, err error) {
 	release, err := t.readWindows(windows)
 	if err != nil {
 		return nil, false, err

@@ -146,21 +146,21 @@ func (p *pendingChanges) yieldThrough(key []byte, yield func(*row) bool) (hadKey
 }
 
 // readWindows reads the leaves of all the windows at once. Their memory is lent until release is called.
-func (t *Tree) readWindows(windows []*window) (release func(), err error) {
+func (t *Tree) readWindows(windows []window) (release func(), err error) {
 	reads := make([]variant.Read, 0, len(windows))
-	readers := make([]*window, 0, len(windows))
-	sizes := make([]int, 0, len(windows))
-	for _, w := range windows {
-		if w.first < w.end {
+	readers := make([]int, 0, warmBatch)
+	sizes := make([]int, 0, warmBatch)
+	for i := range windows {
+		if w := &windows[i]; w.first < w.end {
 			offset, blocks := w.extent.read(w.first, w.end)
 			reads = append(reads, variant.Read{Offset: offset})
-			readers = append(readers, w)
+			readers = append(readers, i)
 			sizes = append(sizes, blocks)
 		}
 	}
 	release, err = t.readAll(reads, func(i int) int { return sizes[i] })
-	for i, w := range readers {
-		w.blocks = reads[i].Into[:reads[i].Filled]
+	for i, reader := range readers {
+		windows[reader].blocks = reads[i].Into[:reads[i].Filled]
 	}
 	return release, err
 }
