@@ -211,6 +211,7 @@ func (s *schedule) takeTurns(first, end int) {
 		}
 		s.stocks[position].warm(&m.atlas)
 		m.ledger.announceWrite(t, &s.writes[position], &s.stocks[position], s.base+uint64(position))
+		m.desk.warmBacklinks(&s.writes[position], t.inode)
 	}
 	m.ledger.inTurns(end-first, announce, func(i int) { s.takeTurn(first + i) })
 }

@@ -172,7 +172,9 @@ func (s *stock) warm(a *atlas) {
 		prefetch.Value(&h.way[min(1, len(h.way)-1)].number)
 		prefetch.Slice(h.way[max(len(h.way)-2, 0):])
 		prefetch.String(h.path[h.restStart:][:1])
-		prefetch.Value(&a.reshaped[a.scatter.of(h.end, reshapedBits)].latest)
+		if a.lastChanged.Load() > uint64(h.seen) {
+			prefetch.Value(&a.reshaped[a.scatter.of(h.end, reshapedBits)].latest)
+		}
 	}
 	for i := range s.records {
 		r := &s.records[i]
@@ -200,5 +202,12 @@ func (a *atlas) warm(routes []*route) {
 		for i := len(r.way) / 2; i < len(r.way)-1 && lastReshaped > uint64(r.seen); i++ {
 			prefetch.Value(&a.reshaped[a.scatter.of(r.way[i].number, reshapedBits)].latest)
 		}
+	}
+}
+
+// warmBacklinks asks for their tray, if a write will change any. No plan reads them, so no stock has it.
+func (d *desk) warmBacklinks(write *meta.Call, inode uint64) {
+	if write.Op == meta.OpCreate || write.Op == meta.OpRename || write.Op == meta.OpUnlink {
+		prefetch.Value(d.trayOfGroup(inode))
 	}
 }
