@@ -18,6 +18,12 @@ type page struct {
 // pages takes back those of a plan that is released. Fresh memory for each would cost a listing a fifth of its time.
 var pages = sync.Pool{New: func() any { return new(page) }}
 
+func releasePages(fetched []*page) {
+	for _, p := range fetched {
+		pages.Put(p)
+	}
+}
+
 func (p *page) covers(key []byte) bool {
 	return bytes.Compare(p.Key, key) <= 0 && bytes.Compare(key, p.Reached) < 0
 }
@@ -188,6 +194,8 @@ func (t *task) pageAt(start, end []byte, wanted int) *page {
 	}
 	if t.stage == preparing && t.stock != nil {
 		t.stock.pages = append(t.stock.pages, p)
+	} else if t.stage == reading && len(t.ownPages) < cap(t.ownPages) {
+		t.ownPages = append(t.ownPages, p)
 	}
 	return p
 }

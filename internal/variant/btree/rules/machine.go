@@ -98,7 +98,7 @@ func (m *Machine) newTask(s stage) *task {
 			panic(failure{err})
 		}
 	}
-	return &task{machine: m, ledger: m.ledger, stage: s, fetch: fetch}
+	return &task{machine: m, ledger: m.ledger, stage: s, fetch: fetch, ownPages: make([]*page, 0, 4)}
 }
 
 // Prepare implements variant.Machine.
@@ -278,6 +278,8 @@ func (v *view) Read(call *meta.Call, given variant.Plan, index int, dst []byte) 
 	reply = t.reply
 	t.reply = nil
 	t.moment = nil
+	releasePages(t.ownPages)
+	t.ownPages = t.ownPages[:0]
 	v.machine.readers.Put(t)
 	return reply, nil
 }

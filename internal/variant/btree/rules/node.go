@@ -27,6 +27,9 @@ const (
 	partAnchor
 	partLastPinned
 	partOverwritten
+
+	// plainParts lead to no other record, and protect nothing.
+	plainParts = partDigest | partLocator | partSmallXattrs | partPrefix | partOverwritten
 )
 
 const (

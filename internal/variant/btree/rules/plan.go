@@ -70,9 +70,7 @@ var plans = sync.Pool{New: func() any { return new(plan) }}
 func (p *plan) Release() {
 	p.epoch.plans.Add(-1)
 	for i := range p.stocks {
-		for _, fetched := range p.stocks[i].pages {
-			pages.Put(fetched)
-		}
+		releasePages(p.stocks[i].pages)
 		p.stocks[i].pages = nil
 	}
 	p.stops = p.stops[:0]

@@ -88,7 +88,6 @@ func (e encoder) withLength(start int) encoder {
 // listPlainFile appends the section of a listed entry, if that is a regular file with nothing special, whose contents the caller
 // may see. Otherwise it appends nothing. Attributes have most of a node's numbers in the same form, so it only copies those.
 func (t *task) listPlainFile(directory uint64, name, value []byte) (isPlain bool) {
-	const plainParts = partDigest | partLocator | partSmallXattrs | partPrefix | partOverwritten
 	ends := varint.Ends(value)
 	if bits.OnesCount64(ends) < nodeNumbers || meta.Type(value[0]) != meta.TypeFile {
 		return false

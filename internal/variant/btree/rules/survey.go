@@ -311,22 +311,32 @@ func (s *surveyor) fetch(e *errand) error {
 	return err
 }
 
-// settleFor spares the commonest calls their declaration, if the entry at the end of their path is a plain file.
-// A Stat that has come to the subdirectories has nothing left to look for either.
+// settleFor is given a record at the end of a call's path. It spares the commonest calls
+// their declaration, if that would fetch no more than the survey has asked for.
 func (t *task) settleFor(key, value []byte) {
-	if t.Op == meta.OpStat && key[0] == directoryTable {
-		t.stock.isWanting = false
+	var parts, number uint64
+	isFile := len(value) > 0 && meta.Type(value[0]) == meta.TypeFile
+	if isFile {
+		parts, number = partsAndNumberOf(value)
 	}
-	if len(value) == 0 || meta.Type(value[0]) != meta.TypeFile {
-		return
+	var needsNoMore bool
+	switch t.Op {
+	case meta.OpStat:
+		needsNoMore = isFile || key[0] == directoryTable
+	case meta.OpOpen, meta.OpAcquire:
+		needsNoMore = isFile
+	case meta.OpGetXattr, meta.OpSetXattr, meta.OpSetAttr, meta.OpUnlink:
+		needsNoMore = isFile && parts&^plainParts == 0
+	case meta.OpCreate:
+		needsNoMore = key[0] == entryTable && value == nil && t.isSince6()
 	}
-	parts, number := partsAndNumberOf(value)
-	needsNoMore := t.Op == meta.OpStat || t.Op == meta.OpOpen || t.Op == meta.OpAcquire || t.Op == meta.OpGetXattr && parts&partLargeXattrs == 0
-	if !needsNoMore {
+	if !needsNoMore || t.Cached != 0 {
 		return
 	}
 	t.stock.isWanting = false
-	t.stock.pace = inTurn
 	t.stock.directory = binary.BigEndian.Uint64(key[1:])
 	t.stock.inode = number
+	if t.Op == meta.OpOpen || t.Op == meta.OpAcquire || t.has(meta.AndOpen) || t.Lease != 0 {
+		t.stock.pace = inTurn
+	}
 }

@@ -50,6 +50,8 @@ type task struct {
 	// changeRoom is lent to cursors in the same way.
 	changeRoom  []record.Change
 	changesLent int
+	// ownPages are the first few that a read has fetched by itself, to be given back when it ends.
+	ownPages []*page
 
 	*meta.Call
 	// stock is what was fetched ahead for the call, or nil.
