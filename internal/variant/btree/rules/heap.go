@@ -51,12 +51,12 @@ func (a *agenda) binFresh() {
 	a.fresh = a.fresh[:0]
 }
 
-func (a *agenda) bin(position int) *heap { return a.bins[a.order.deadlines[position]] }
+func (a *agenda) bin(position int) *heap { return a.bins[a.order.timers[position].Deadline] }
 
 // dropIfEmpty is given a position in order.
 func (a *agenda) dropIfEmpty(position int) {
 	if a.bin(position).len() == 0 {
-		delete(a.bins, a.order.deadlines[position])
+		delete(a.bins, a.order.timers[position].Deadline)
 		a.order.remove(position)
 	}
 }
@@ -66,9 +66,9 @@ func (a *agenda) takeDue(due []variant.Timer, leaseTime uint64) []variant.Timer 
 	if a.freshDue <= leaseTime {
 		a.binFresh()
 	}
-	for len(due) < cap(due) && a.order.len() > 0 && a.bin(0).hasDue(leaseTime) {
+	for len(due) < cap(due) && a.order.hasDue(leaseTime/binMillis) && a.bin(0).hasDue(leaseTime) {
 		for first := a.bin(0); len(due) < cap(due) && first.hasDue(leaseTime); a.count-- {
-			due = append(due, first.at(0))
+			due = append(due, first.timers[0])
 			first.remove(0)
 		}
 		a.dropIfEmpty(0)
@@ -78,7 +78,9 @@ func (a *agenda) takeDue(due []variant.Timer, leaseTime uint64) []variant.Timer 
 
 // sweep comes to another timer each time, and removes it unless it is wanted. The agenda is not empty.
 func (a *agenda) sweep(isWanted func(variant.Timer) bool) {
-	a.binFresh()
+	if a.order.len() == 0 {
+		a.binFresh()
+	}
 	// It goes backwards through a bin, so that one which keeps growing does not hold it.
 	if a.swept == 0 || a.sweptBin >= a.order.len() {
 		a.sweptBin = (a.sweptBin + 1) % a.order.len()
@@ -86,55 +88,61 @@ func (a *agenda) sweep(isWanted func(variant.Timer) bool) {
 	}
 	bin := a.bin(a.sweptBin)
 	a.swept = min(a.swept, bin.len()) - 1
-	if !isWanted(bin.at(a.swept)) {
+	if !isWanted(bin.timers[a.swept]) {
 		bin.remove(a.swept)
+		bin.trim()
 		a.count--
 		a.dropIfEmpty(a.sweptBin)
 	}
 }
 
-// A heap has the earliest deadline first. Each timer has eight children, whose deadlines take one cache line or two.
-type heap struct{ deadlines, ids []uint64 }
-
-const heapArity = 8
-
-func (h *heap) len() int { return len(h.ids) }
-
-func (h *heap) at(i int) variant.Timer { return variant.Timer{ID: h.ids[i], Deadline: h.deadlines[i]} }
-
-func (h *heap) set(i int, timer variant.Timer) {
-	h.ids[i] = timer.ID
-	h.deadlines[i] = timer.Deadline
+// A heap has the earliest deadline first, once it is settled. Until then a timer is only appended, which waits for no memory.
+type heap struct {
+	timers []variant.Timer
+	// settled counts those at the front that are in order.
+	settled int
 }
 
-func (h *heap) hasDue(leaseTime uint64) bool { return h.len() > 0 && h.deadlines[0] <= leaseTime }
+const heapArity = 4
 
-func (h *heap) push(timer variant.Timer) {
-	h.ids = append(h.ids, 0)
-	h.deadlines = append(h.deadlines, 0)
-	h.set(h.rise(h.len()-1, timer.Deadline), timer)
+func (h *heap) len() int { return len(h.timers) }
+
+func (h *heap) push(timer variant.Timer) { h.timers = append(h.timers, timer) }
+
+// hasDue settles the heap.
+func (h *heap) hasDue(leaseTime uint64) bool {
+	for ; h.settled < h.len(); h.settled++ {
+		timer := h.timers[h.settled]
+		h.timers[h.rise(h.settled, timer.Deadline)] = timer
+	}
+	return h.len() > 0 && h.timers[0].Deadline <= leaseTime
 }
 
 func (h *heap) remove(i int) {
 	last := h.len() - 1
-	moved := h.at(last)
-	h.ids = h.ids[:last]
-	h.deadlines = h.deadlines[:last]
-	if i < last {
-		h.set(h.rise(h.sink(i, moved.Deadline), moved.Deadline), moved)
+	moved := h.timers[last]
+	h.timers = h.timers[:last]
+	h.settled = min(h.settled, last)
+	if i < h.settled {
+		i = h.rise(h.sink(i, moved.Deadline), moved.Deadline)
 	}
-	// A sweep may leave one timer in each of many bins.
-	if last > 0 && last < cap(h.ids)/4 {
-		h.ids = slices.Clone(h.ids)
-		h.deadlines = slices.Clone(h.deadlines)
+	if i < last {
+		h.timers[i] = moved
+	}
+}
+
+// trim gives back memory, since a sweep may leave one timer in each of many bins.
+func (h *heap) trim() {
+	if h.len() < cap(h.timers)/4 {
+		h.timers = slices.Clone(h.timers)
 	}
 }
 
 // rise moves a vacant position up as far as a deadline belongs, and returns it.
 func (h *heap) rise(i int, deadline uint64) int {
-	for i > 0 && h.deadlines[(i-1)/heapArity] > deadline {
+	for i > 0 && h.timers[(i-1)/heapArity].Deadline > deadline {
 		parent := (i - 1) / heapArity
-		h.set(i, h.at(parent))
+		h.timers[i] = h.timers[parent]
 		i = parent
 	}
 	return i
@@ -142,16 +150,16 @@ func (h *heap) rise(i int, deadline uint64) int {
 
 // sink is rise, but down. It finds the earliest child without a branch, which the processor would often guess wrong.
 func (h *heap) sink(i int, deadline uint64) int {
-	for first := heapArity*i + 1; first < h.len(); first = heapArity*i + 1 {
+	for first := heapArity*i + 1; first < h.settled; first = heapArity*i + 1 {
 		earliest := uint64(math.MaxUint64)
-		for child, due := range h.deadlines[first:min(first+heapArity, h.len())] {
-			earliest = min(earliest, min(due, math.MaxUint64/heapArity)*heapArity+uint64(child))
+		for child, timer := range h.timers[first:min(first+heapArity, h.settled)] {
+			earliest = min(earliest, min(timer.Deadline, math.MaxUint64/heapArity)*heapArity+uint64(child))
 		}
 		child := first + int(earliest%heapArity)
-		if h.deadlines[child] >= deadline {
+		if h.timers[child].Deadline >= deadline {
 			break
 		}
-		h.set(i, h.at(child))
+		h.timers[i] = h.timers[child]
 		i = child
 	}
 	return i
