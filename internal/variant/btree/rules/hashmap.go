@@ -65,7 +65,7 @@ func (m *hashMap[K, V]) warm(key K) {
 	s, tag := m.locate(m.hash(key))
 	if len(s.cells) > 0 {
 		home := s.cells[tag&uint32(len(s.cells)-1):]
-		prefetch.Slice(home[:min(len(home), 2)])
+		prefetch.Slice(home[:min(len(home), 3)])
 	}
 }
 
