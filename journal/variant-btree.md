@@ -230,6 +230,51 @@ A cold `Scan` took 226 to 316 ns a file, and was left alone. The new plan of a l
 Fed faster than the rated load, one checkpoint then waited up to 2.2 s for room. Two hundred million files in 2 GiB have 2.5 times as much buffer a file, so about 4 µs is to be expected there in the long run, where 2 was wanted.
 A drain costs its whole extent, so the cure is a second tier of buffers on disk, and that needs a new format.
 
+## A sixth less, where half was wanted
+
+Six workloads were recorded at a tenth of the rated load, with every term ten times as long, and replayed on one thread: 1.45 million operations each, 2 million files and 1 GiB.
+Two cores of that machine could differ twofold, so the programs that were compared shared one core at the same time. Every version gave the same checksum of all replies and changes.
+These are processor µs an operation, from three such pairs (*busy*). The whole includes the collector and the drains.
+
+| | Whole, before | After | Apply, before | After |
+|---|---|---|---|---|
+| `leases` | 6.50, 6.72, 6.62 | 5.48, 5.76, 5.52 | 1.81, 1.81, 1.76 | 1.61, 1.69, 1.59 |
+| `ingest` | 10.04, 9.44, 9.46 | 8.48, 7.73, 7.70 | 1.91, 1.71, 1.72 | **1.99, 1.75, 1.72** |
+| `browse` | 6.43, 7.74, 8.01 | 5.17, 6.43, 6.70 | 0.51, 0.69, 0.71 | 0.50, 0.68, 0.72 |
+| Draw 300549 | 12.80, 13.45, 14.21 | 10.80, 11.31, 11.70 | 1.65, 1.72, 1.82 | 1.66, 1.74, 1.78 |
+| Draw 71113 | 9.94, 10.04, 10.04 | 8.40, 8.25, 8.18 | 0.91, 0.85, 0.84 | **0.95, 0.87, 0.85** |
+| Draw 52807 | 8.40, 10.79, 11.74 | 6.69, 8.81, 9.59 | 0.71, 1.07, 1.13 | 0.72, 1.07, 1.12 |
+| A standby, `leases` | 1.20, 1.97, 1.62 | 1.05, 1.70, 1.36 | | |
+| A standby, `ingest` | 1.44, 1.27, 1.29 | 1.24, 1.07, 1.13 | | |
+
+**The aim was missed, and Apply gained only under `leases`.** Each change below is against the one before it, in one run.
+
+| Change | Gain by itself |
+|---|---|
+| A leaf's first five fields are read without a branch, and a listing finds all of a node's numbers in one mask | 9.50 to 8.45 on draw 71113, on two cores. A first form, which expected neighbours to differ in time, gave 3%. |
+| Each change to the ledger is announced six ahead, and its memory is asked for by the prefetch instruction | **None in Apply:** 3.09 to 3.08 under `leases`. A standby 1.93 to 1.84. |
+| Timers are in a heap of bins, each ordered only when it is due | Apply 3.08 to 2.96 with bins that were always in order, and about 6% more without. It also ends the copying of one huge heap as it grows. |
+| The overlay is hash chains linked by serial numbers, and a shard is sorted only when it is listed or has 64 waiting | 16.28 to 14.46 under `ingest`, 17.80 to 16.20 on draw 300549 |
+| A rename seldom voids a route that does not pass it, and the atlas hashes with the runtime's keyed hash | Plans 8.89 to 8.26 on draw 300549 |
+| Buffers and caches ask for their memory in batches, and a buffer is searched in eighths | A seat's store 0.89 to 0.67 under `ingest`, and a standby's 1.40 to 1.28 |
+| A full atlas takes one new route in sixteen, and the others live in the plan | **No time:** 18.79 to 19.01 on draw 300549. The heap that the collector scans fell from 163 to 138 MiB. |
+| The survey settles missing names and small xattrs; later, plain writes too | Plans 9.32 to 9.07 on draw 71113; 4.67 to 4.38 under `ingest` |
+| A drain copies a run of records at once | 177, 176, 210 ns a record to 162, 142, 140 |
+| A survey's keys and values are in memory that its plan uses again | 1 to 3% of plans, and 120 to 250 bytes less garbage an operation |
+| The atlas is halved, to a thirty-second of the memory | No time: 18.73 to 18.79 on draw 300549. The live heap fell from 442 to 387 MiB. |
+
+These were not kept. Edits in slabs of 64 took 4% off Apply under `ingest`, but each slab would keep the one before alive for as long as the load is heavy.
+Emptier hash tables together with no prefetch of the call made Apply 3 to 7% slower, and prefetching into the outer cache 15 to 26%.
+
+Three guesses were wrong.
+
+- **That Apply still waited for memory one miss after another.** A miss costs 150 to 190 ns there, and 13 ns among others, which the old loops of loads had already reached. After the prefetches themselves, at 12%, no function of Apply had more than 4%.
+- **That draw 300549 lost its routes to chance collisions.** Half its paths miss the atlas because a directory above them has really moved, and each then takes four steps. Routes keyed by parts of a path would save about 5% there, on paper, and cost elsewhere.
+- **That a recording under overload would do.** Its requests were seconds old, so their paths led nowhere, and plans on that draw took 14 µs instead of 9.
+
+Listings and reads of leaves are now over half of a plan. Only 16 to 37% of listings repeat one of the same quarter second, so pages are not cached. Writing replies straight from a leaf's fields would save about 7%, on paper.
+Nothing here was measured in a cell or beyond memory. In a profile of a cell of 200 million files in 2 GiB, taken before these changes, the collector had nearly a quarter of a seat's time, with 1,300 MiB live. Only the atlas's 100 of those have been cut.
+
 ## What went wrong
 
 The suite passed at the first run, and the gate then made a listing panic. A fence between two directories can be shorter than a key's number,
