@@ -37,7 +37,15 @@ func (l *leader) readClock(monitor int, reading *wire.Reading) {
 // probeClocks advances lease time by the last readings, and asks for the next.
 func (l *leader) probeClocks() {
 	l.clock.Miss(l.env.Missed())
-	serial := l.clock.Tick(l.acceptsRenewals(), l.fitness.Distance().Furthest.Duration())
+	l.askClocks(l.acceptsRenewals())
+}
+
+// hurryClocks is that between two ticks, and so moves no lease time. A new leader can order nothing until
+// it has asked and been answered, and all of the cell's requests would wait two ticks for that.
+func (l *leader) hurryClocks() { l.askClocks(false) }
+
+func (l *leader) askClocks(leaseTimeRuns bool) {
+	serial := l.clock.Tick(leaseTimeRuns, l.fitness.Distance().Furthest.Duration())
 	l.readClock(0, l.answerProbe(l.probeFor(0, serial)))
 	for i, peer := range l.peers() {
 		l.env.Send(peer, &wire.Message{Body: &wire.Message_ClockProbe{ClockProbe: l.probeFor(1+i, serial)}})
@@ -149,11 +157,15 @@ func (l *leader) plods() bool {
 
 // takeReading takes a follower's clock, and hands over to it if this monitor must restart and it need not.
 func (l *leader) takeReading(follower string, reading *wire.Reading) {
+	isFirst := len(l.heardAt) == 0
 	l.heardAt[follower] = l.ticks
 	l.readClock(1+slices.Index(l.peers(), follower), reading)
 	l.check.HearMonitor(follower, reading.Proven)
 	if reading.Vouched {
 		l.check.Vouch()
+	}
+	if isFirst {
+		l.hurryClocks()
 	}
 	if l.relievedBy(follower) {
 		l.replica.handOver(follower)

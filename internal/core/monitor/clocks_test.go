@@ -469,3 +469,21 @@ func (c *cell) expectAWriteProposedAtOnce() {
 		c.t.Error("the leader did not propose the write at once")
 	}
 }
+
+func TestANewLeaderCommitsARoundBeforeItsFirstTick(t *testing.T) {
+	c := newCell(t)
+	inherited := c.seat(0).wanted - 1
+	c.cutOff = c.view.Leader
+	for ticks := node.Ticks(0); c.view.Leader == c.cutOff; ticks++ {
+		if ticks > 2*node.Second {
+			t.Fatal("no other monitor took the lead")
+		}
+		c.run(1)
+	}
+	// A new link brings the gateway a fresh view.
+	c.monitor(c.view.Leader).Link(gateway, true)
+	c.step()
+	if c.view.Round <= inherited {
+		t.Errorf("%s is still at round %d", c.view.Leader, c.view.Round)
+	}
+}

@@ -144,6 +144,7 @@ func newLeader(m *Monitor) *leader {
 	}
 	l.askForHeads()
 	l.gate = flow.NewGate(m.cell.RatedLoad)
+	l.roundDue = true // no read can be placed before it
 	l.announce(true)
 	return l
 }

@@ -364,6 +364,7 @@ func (m *Monitor) followRaft() {
 	if m.leader == nil && m.replica.leads() && m.applied.Term == m.replica.term() {
 		m.env.Log().Info("leading", "term", m.applied.Term, "round", m.state.Round)
 		m.leader = newLeader(m)
+		m.leader.hurryClocks()
 	}
 }
 
