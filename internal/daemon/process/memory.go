@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/hugepage"
 )
@@ -27,6 +28,7 @@ var ballast []byte
 func tuneCollector(memoryBytes int64) {
 	if memoryBytes == 0 {
 		ballast = hugepage.Untouched(maxHeadroomBytes)
+		hugepage.Reserve(trustedHeapBytes())
 		return
 	}
 	ballast = hugepage.Untouched(min(maxHeadroomBytes, memoryBytes/8))
@@ -34,6 +36,16 @@ func tuneCollector(memoryBytes int64) {
 	// A tenth is left for the program's text and what an engine maps for itself.
 	debug.SetMemoryLimit(memoryBytes/10*9 + int64(len(ballast)))
 	go fitGarbage(memoryBytes / 10 * 9)
+}
+
+// trustedHeapBytes is how much of a monitor's or a gateway's heap is on huge pages. Linux frees a killed
+// process's memory before it closes its links, and on small pages that hides a leader's death for 50 ms.
+func trustedHeapBytes() int64 {
+	const atRatedLoad = 1 << 30
+	var machine unix.Sysinfo_t
+	_ = unix.Sysinfo(&machine) // fails only on a bad argument
+	// Linux refuses even an untouched mapping that is larger than its memory.
+	return min(atRatedLoad, int64(machine.Totalram)*int64(machine.Unit)/4)
 }
 
 // fitGarbage collects sooner while a variant holds much memory outside the heap,
