@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"ledgerline/internal/core/knob"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -23,7 +24,9 @@ func (s *seat) startJournaling() {
 		return
 	}
 	s.journaling.Do(func() error {
+		began := s.env.Now()
 		err := s.record(batch)
+		knob.Note("syncMs", (s.env.Now()-began).Seconds()*1000)
 		replies = s.signReplies(answersOf(batch))
 		return err
 	}, func() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/core/knob"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
@@ -11,7 +12,7 @@ import (
 
 const (
 	// readLanes is how many batches of reads may be answered at once, so that one slow fetch holds up no others.
-	readLanes = 3
+	readLanes = 8
 	// batchWeight ends a batch, so that replies keep flowing while a seat catches up.
 	batchWeight = meta.RoundWeight / 4
 	// maxPlacedBytes bounds the reads that wait. The leader's window does so too, but only while rounds are committed.
@@ -106,7 +107,7 @@ func (s *seat) releaseViews() {
 // startPlacedReads gives a batch to every free lane.
 func (s *seat) startPlacedReads() {
 	p := &s.placed
-	for lane := range p.laneBusy {
+	for lane := range knob.Get("lanes", 3) {
 		if p.laneBusy[lane] {
 			continue
 		}
@@ -117,7 +118,9 @@ func (s *seat) startPlacedReads() {
 		p.laneBusy[lane] = true
 		var messages []signedReplies
 		s.readers[lane].Do(func() (err error) {
+			began := s.env.Now()
 			messages, err = s.answerPlaced(batch)
+			knob.Note("readMs", (s.env.Now()-began).Seconds()*1000)
 			return checkpoint.Blame(err)
 		}, func() {
 			p.laneBusy[lane] = false
@@ -153,6 +156,8 @@ func (s *seat) takePlaced() (batch []placedRead) {
 		}
 		// To wait for room could be to wait for rounds that wait for these reads' view.
 		read := placedRead{Bundle: placement.Bundle, view: p.views[placement.Round-first], planned: s.plannedCalls < variant.MaxPreparedCalls}
+		knob.If("unplanned", !read.planned)
+		knob.Note("bundle", int(read.Count))
 		read.view.readers++
 		if read.planned {
 			s.plannedCalls += int(read.Count)

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/knob"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
@@ -125,7 +126,8 @@ func (l *leader) submit(round *wire.Round, reads [][]byte) error {
 func (l *leader) fill(round *wire.Round) (reads [][]byte) {
 	var size int
 	var weight meta.Weight
-	for weight < meta.RoundWeight && size < maxRoundBytes {
+	most := meta.Weight(knob.Get("round", int(meta.RoundWeight)))
+	for weight < most && size < maxRoundBytes {
 		bundle := l.nextToOrder()
 		if bundle == nil {
 			break
@@ -149,7 +151,8 @@ func (l *leader) fill(round *wire.Round) (reads [][]byte) {
 			Relay: bundle.Relay, Cost: bundle.Cost, Count: bundle.Count,
 		})
 	}
-	l.lastFull = weight >= meta.RoundWeight || size >= maxRoundBytes
+	knob.Note("roundW", int(weight))
+	l.lastFull = weight >= most || size >= maxRoundBytes
 	return reads
 }
 
