@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"ledgerline/internal/core/knob"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -24,9 +23,7 @@ func (s *seat) startJournaling() {
 		return
 	}
 	s.journaling.Do(func() error {
-		began := s.env.Now()
 		err := s.record(batch)
-		knob.Note("syncMs", (s.env.Now()-began).Seconds()*1000)
 		replies = s.signReplies(answersOf(batch))
 		return err
 	}, func() {

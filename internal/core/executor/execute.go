@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"ledgerline/internal/core/checkpoint"
-	"ledgerline/internal/core/knob"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/variant"
 )
@@ -125,8 +124,6 @@ func (s *seat) executeSome() error {
 		if err != nil {
 			return checkpoint.Blame(err)
 		}
-		knob.Note("applyMs", (s.env.Now()-now).Seconds()*1000)
-		knob.Note("fetches", step.results.Fetches)
 		calls += len(step.round.Writes) + len(step.round.Decisions)
 		s.toExecute.executed <- step
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/checkpoint"
-	"ledgerline/internal/core/knob"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/variant"
 	"ledgerline/meta"
@@ -12,7 +11,7 @@ import (
 
 const (
 	// readLanes is how many batches of reads may be answered at once, so that one slow fetch holds up no others.
-	readLanes = 8
+	readLanes = 3
 	// batchWeight ends a batch, so that replies keep flowing while a seat catches up.
 	batchWeight = meta.RoundWeight / 4
 	// maxPlacedBytes bounds the reads that wait. The leader's window does so too, but only while rounds are committed.
@@ -107,7 +106,7 @@ func (s *seat) releaseViews() {
 // startPlacedReads gives a batch to every free lane.
 func (s *seat) startPlacedReads() {
 	p := &s.placed
-	for lane := range knob.Get("lanes", 3) {
+	for lane := range p.laneBusy {
 		if p.laneBusy[lane] {
 			continue
 		}
@@ -118,9 +117,7 @@ func (s *seat) startPlacedReads() {
 		p.laneBusy[lane] = true
 		var messages []signedReplies
 		s.readers[lane].Do(func() (err error) {
-			began := s.env.Now()
 			messages, err = s.answerPlaced(batch)
-			knob.Note("readMs", (s.env.Now()-began).Seconds()*1000)
 			return checkpoint.Blame(err)
 		}, func() {
 			p.laneBusy[lane] = false
@@ -156,8 +153,6 @@ func (s *seat) takePlaced() (batch []placedRead) {
 		}
 		// To wait for room could be to wait for rounds that wait for these reads' view.
 		read := placedRead{Bundle: placement.Bundle, view: p.views[placement.Round-first], planned: s.plannedCalls < variant.MaxPreparedCalls}
-		knob.If("unplanned", !read.planned)
-		knob.Note("bundle", int(read.Count))
 		read.view.readers++
 		if read.planned {
 			s.plannedCalls += int(read.Count)

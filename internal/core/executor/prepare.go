@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"ledgerline/internal/core/checkpoint"
-	"ledgerline/internal/core/knob"
 	"ledgerline/internal/variant"
 )
 
@@ -40,11 +39,7 @@ func (s *seat) startPreparing() {
 			return
 		}
 		s.laneBusy[lane] = true
-		s.preparers[lane].Do(func() error {
-			began := s.env.Now()
-			defer func() { knob.Note("planMs", (s.env.Now()-began).Seconds()*1000) }()
-			return checkpoint.Blame(prepare(s.machine, batch))
-		}, func() {
+		s.preparers[lane].Do(func() error { return checkpoint.Blame(prepare(s.machine, batch)) }, func() {
 			s.laneBusy[lane] = false
 			for _, step := range batch {
 				step.prepared = true
@@ -60,7 +55,7 @@ func (s *seat) startPreparing() {
 func (s *seat) takeToPrepare() (batch []*step, err error) {
 	calls := 0
 	for _, step := range s.toPrepare[:min(len(s.toPrepare), batchRounds)] {
-		if calls >= laneCalls || s.plannedCalls >= knob.Get("ahead", variant.MaxPreparedCalls) || s.plannedWeight >= maxPlannedWeight {
+		if calls >= laneCalls || s.plannedCalls+s.placed.roomForPlans() >= variant.MaxPreparedCalls || s.plannedWeight >= maxPlannedWeight {
 			break
 		}
 		err = step.unpack()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"ledgerline/internal/core/knob"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/notice"
 	"ledgerline/internal/core/record"
@@ -172,15 +171,6 @@ func (s *seat) tick() {
 		return
 	}
 	s.pollDue = true
-	knob.Note("qPlan", len(s.toPrepare))
-	knob.Note("planning", len(s.preparing))
-	knob.Note("qView", len(s.toExecute.waiting))
-	knob.Note("qApply", s.toExecute.rounds)
-	knob.Note("qSync", len(s.toJournal.waiting))
-	knob.Note("qRead", len(s.placed.waiting))
-	knob.Note("views", s.views)
-	knob.Note("planned", s.plannedCalls)
-	knob.If("noRoom", !s.hasRoomForResults())
 	s.vote()
 	s.sent.tick(s.ticks)
 	if s.next != 0 && s.ticks-s.reportedAt >= statusTicks {

@@ -9,7 +9,6 @@ import (
 	"math"
 	"time"
 
-	"ledgerline/internal/core/knob"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
@@ -258,7 +257,7 @@ func (g *Gate) inHand(seats Backlogs) float64 { return float64(seats.Second + g.
 
 // trails reports whether the cell waits for every executor, and one needs time to catch up with the two fastest seats.
 func (g *Gate) trails(seats Backlogs) bool {
-	if !g.floor.applies() || knob.Get("nofloor", 0) == 1 {
+	if !g.floor.applies() {
 		return false
 	}
 	return g.isAnyBehind(seats)
@@ -319,21 +318,6 @@ func (g *Gate) Tick(seats Backlogs, progress Progress) (refused []*wire.Bundle) 
 	g.floor.tick(&g.window, progress, g.bearable(seats), g.trails(seats), g.braked, hurt)
 	g.followUsage()
 	g.followRespite()
-	knob.Note("window", g.window.size())
-	knob.Note("pace", g.window.pace)
-	knob.Note("delay", g.window.delay)
-	knob.Note("second", seats.Second)
-	knob.Note("slowest", seats.Slowest)
-	knob.Note("omission", progress.OldestOmission)
-	knob.Note("store", progress.SlowestStore)
-	knob.Note("queued", g.reads.weight+g.writes.weight)
-	knob.Note("tickMs", g.floor.tickLength.Seconds()*1000)
-	knob.If("full", g.full)
-	knob.If("braked", g.braked)
-	knob.If("shortfall", g.floor.shortfall > 0)
-	knob.If("over", g.floor.over > 0)
-	knob.If("twoLag", progress.TwoLag)
-	knob.If("shorthanded", progress.Shorthanded)
 	g.full, g.braked, g.urgentBraked = false, false, false
 	return refused
 }

@@ -1,6 +1,5 @@
 package flow
 
-import "ledgerline/internal/core/knob"
 import "ledgerline/internal/core/node"
 
 const (
@@ -108,9 +107,7 @@ func (s *spell) tick(holds bool) {
 }
 
 // length is the time whose work the window holds.
-func (w *window) length() node.Ticks {
-	return 2*w.delay + node.Ticks(knob.Get("slack", int(slackTicks)))
-}
+func (w *window) length() node.Ticks { return 2*w.delay + slackTicks }
 
 func (w *window) size() float64 { return max(w.pace*float64(w.length()), w.least()) }
 

@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"ledgerline/internal/core/knob"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
@@ -126,8 +125,7 @@ func (l *leader) submit(round *wire.Round, reads [][]byte) error {
 func (l *leader) fill(round *wire.Round) (reads [][]byte) {
 	var size int
 	var weight meta.Weight
-	most := meta.Weight(knob.Get("round", int(meta.RoundWeight)))
-	for weight < most && size < maxRoundBytes {
+	for weight < meta.RoundWeight && size < maxRoundBytes {
 		bundle := l.nextToOrder()
 		if bundle == nil {
 			break
@@ -151,8 +149,7 @@ func (l *leader) fill(round *wire.Round) (reads [][]byte) {
 			Relay: bundle.Relay, Cost: bundle.Cost, Count: bundle.Count,
 		})
 	}
-	knob.Note("roundW", int(weight))
-	l.lastFull = weight >= most || size >= maxRoundBytes
+	l.lastFull = weight >= meta.RoundWeight || size >= maxRoundBytes
 	return reads
 }
 

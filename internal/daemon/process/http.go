@@ -5,14 +5,12 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"ledgerline/internal/core/knob"
 	"ledgerline/internal/daemon/trace"
 )
 
@@ -36,13 +34,6 @@ func newMux(l *loop) *http.ServeMux {
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	mux.HandleFunc("/debug/knob", func(w http.ResponseWriter, r *http.Request) {
-		for name, values := range r.URL.Query() {
-			v, _ := strconv.Atoi(values[0])
-			knob.Set(name, v)
-		}
-		io.WriteString(w, knob.Dump())
-	})
 	return mux
 }
 
