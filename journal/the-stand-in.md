@@ -89,3 +89,61 @@ The lab blamed the cell in 17227. A repeat showed that the lab was wrong: a page
 Which rule or stage holds the cell back while none is saturated: the leader's window, its wait for the slowest executor, or a bound inside the seats?
 Does the fill still overtake healthy executors at the lower default rating? What do 40,000 real connections cost?
 The same cell answers these, with 8 cores for each monitor's machine, so that those are not in doubt.
+
+### With larger machines for the monitors, the same code carried most loads
+
+The code was that of the last row above. The leader's machine used 2.9 to 3.2 cores, two of them in the kernel and its tunnel. So the first set-up's 4 cores, of which the host took up to 2.3,
+**were probably its limit, and the guess about the most starved executor was at best a part of it.** These hosts also withheld less: mostly under 0.6 of a core, and at times 2.5.
+Each row is one run. The ejections are of healthy executors.
+
+| Load, at 120,000 a second | Seconds | Answered | Medians, read; write | Worst window | Ejected |
+|---|---|---|---|---|---|
+| The control, `leases` on a million files | 10 | All | 10; 15 | 44 | |
+| The fill, at 306,000 a second (a) | 700 | | | | |
+| `leases` (a) | 30 | All | 8.6; 13 | 40 | |
+| `leases`, just after a restart | 30 | All | 20; 25 | 128 | `pagelog` |
+| `leases` | 86 | All | 15; 19 | 73 | |
+| `leases`, with four actives killed. Three voted after 120 to 224 ms. | 62 | All | 11; 15 | 94 | |
+| `browse` | 36 | All | 19; 20 | 185 | |
+| `ingest` | 36 | 104,000 | 63; 53 | Infinite | |
+| `ingest`, just after a restart | 56 | All | 19; 23 | 138 | `pagelog` |
+| `browse` with no skew | 36 | 96,000 | 142; 121 | Infinite | |
+| The same, offered 160,000 | 68 | 87,000 | 214; 209 | Infinite | `pagelog`, while the floor was switched off |
+
+(a) By mistake the limit on memory was not in force, so each executor had 32 GiB. The 5,000 disk reads a second gave that away: with the limit, `leases` makes 60,000.
+
+A seat's machine used 4.3 to 6.3 cores. When all nine executors were restarted at once, two or three holders were overtaken while they opened their stores.
+
+### What the seats waited for
+
+The notes and the settings are in "core: note what the gate and the seats wait for" (HASH), which the next commit removes. A setting changed every 8 or 10 s within the runs above.
+
+| Setting | Result |
+|---|---|
+| Eight lanes of reads, for three | Nothing. Each batch took longer, since the processors were the limit. |
+| 24 threads, for 8 | Batches of reads were a little quicker, and the clients' waits the same. |
+| No floor, in the overload | Up to a fifth more answered, and a healthy seat was overtaken. |
+| Half of the prepared calls kept for reads | No read went without a plan. Otherwise a lagging seat had none for a quarter to a half of them. |
+
+Two faults showed in the notes, and both hurt a seat just when it lags.
+
+1. **It was hardly spared any reads.** A seat that was 0.5 s behind had 1,758 bundles waiting, which is all of them. The leader sent it everything whenever the two others had settled no round for 15 ms,
+   and busy seats vote in such fits all the time. That exception was needless: if the others stall, the third is no longer behind them by the time that it wants more. In the simulator it is now spared 90% of its reads, where it was spared 3%.
+2. **Its reads lost their plans**, since the rounds ahead had taken all the prepared calls. Each then waited for the disk by itself. Rounds now leave them room.
+
+These are single alternating pairs with both changes, on a quiet machine of 32 cores, at 120,000 a second on a million files, with one active killed. No run had a refusal or a false ejection.
+The state fits in memory, so the gain should be the first change's. The second was not measured by itself.
+
+| The machine loses | Workload | Before: medians; worst window | After |
+|---|---|---|---|
+| A quarter of each core, in bursts of 2 to 30 ms at real-time priority | Drawn 300549 | 117, 132; 786 | 56, 75; 258 |
+| All cores for 25 ms in each 100. The host took a further 7% in the first run, and 1% in the second. | `leases` | 16, 27; 70 | 11, 17; 54 |
+| What 16 busy loops take | Drawn 219547 | 57, 59; 340 | 37, 43; 185 |
+
+**Not mended:** the `ingest` that failed fell from 120,000 to about 30,000 a second for its last 7 s, after a holder had fallen behind and got two challengers. That is the floor's quarter.
+No note covers those seconds, so it is not known which executor the cell waited for.
+
+## The third question
+
+Do those two changes and the cheaper variants make the cell hold without an ejection? What do a liar, a resync with a second fault, and 40,000 connections cost at that load?
+The cell is the same. The last needs more machines for gateways and generators, since one machine has too few ports and one process too few descriptors.
