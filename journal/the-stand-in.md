@@ -116,7 +116,7 @@ A seat's machine used 4.3 to 6.3 cores. When all nine executors were restarted a
 
 ### What the seats waited for
 
-The notes and the settings are in "core: note what the gate and the seats wait for" (HASH), which the next commit removes. A setting changed every 8 or 10 s within the runs above.
+The notes and the settings are in "core: note what the gate and the seats wait for" (1c413581), which the next commit removes. A setting changed every 8 or 10 s within the runs above.
 
 | Setting | Result |
 |---|---|
