@@ -221,6 +221,51 @@ Wrong guesses:
 - **That directories need more memory.** At 410 MiB an eighth in place of a twelfth changed neither time nor reads.
 - **That four programs on one core could be compared.** Merges are paced by the clock, so they ran four times as long, and hid the gains.
 
+## Hints in place of loads
+
+The aim was again to halve an operation's cost. **It was missed: a seat became 11 to 24% cheaper, `Apply` 14 to 29%, and a standby 4 to 27%.**
+
+The gate's rounds were recorded with its clock slowed four times, so that they had about 270 calls, as at the rated load. Each recording has 1.1 to 1.6 million operations on 2 million files, all in the page cache.
+The old and the new program replayed it at the same time on four shared cores, with 2 GiB each, and with plans, `Apply`, reads and the store on goroutines of their own. Replies and changes had the same checksum.
+Figures are µs of processor time an operation, from `perf`, without page faults, the scheduler and the replay's own work. Only those of one pair can be compared. No step was tuned on 7103 or 7105.
+
+| Before → after, in three pairs | A seat in all | Plans | `Apply` | A standby |
+|---|---|---|---|---|
+| `leases` | 10.0 → 7.8; 9.6 → 7.8; 9.9 → 7.6 | 6.5 → 5.2; 6.3 → 5.2; 6.5 → 5.1 | 2.10 → 1.52; 2.03 → 1.56; 2.12 → 1.50 | 1.57 → 1.14; 1.38 → 1.05; 1.70 → 1.25 |
+| 300549 | 16.8 → 14.0; 14.3 → 12.1; 14.3 → 11.7 | 11.4 → 9.4; 9.3 → 8.0; 9.5 → 7.8 | 1.79 → 1.45; 1.54 → 1.22; 1.60 → 1.21 | 1.45 → 1.26; 1.19 → 1.00; 1.42 → 1.21 |
+| 7103 | 15.2 → 11.9; 12.4 → 10.2; 13.8 → 10.7 | 10.6 → 8.4; 8.6 → 7.1; 9.8 → 7.6 | 1.63 → 1.20; 1.29 → 1.05; 1.37 → 1.10 | not run |
+| 7105 | 12.2 → 9.8; 8.3 → 6.6; 10.6 → 8.8 | 7.4 → 5.9; 5.0 → 4.0; 6.5 → 5.4 | 2.26 → 1.76; 1.52 → 1.15; 1.96 → 1.56 | not run |
+| `ingest` | 13.2 → 11.2; 12.2 → 9.8; 15.5 → 12.4 | 8.7 → 7.3; 8.0 → 6.4; 10.4 → 8.3 | 2.05 → 1.61; 1.87 → 1.42; 2.34 → 1.78 | 1.27 → 1.05; 1.01 → 0.87; 1.28 → 1.11 |
+| `browse` | 8.8 → 7.2; 8.4 → 7.2; 9.3 → 8.1 | 6.4 → 5.3; 6.1 → 5.3; 6.8 → 5.9 | 0.58 → 0.45; 0.57 → 0.43; 0.64 → 0.55 | not run |
+| 300549, 10 million files, 107 MiB | 28.0 → 23.8; 20.7 → 18.4; 27.3 → 24.0 | 20.8 → 17.7; 14.9 → 13.5; 19.7 → 17.6 | 2.16 → 1.63; 1.66 → 1.30; 2.20 → 1.65 | 1.87 → 1.72; 1.93 → 1.76; 2.40 → 2.31 |
+
+**The limit.** On this machine a line that is not in a core's own megabyte takes 150 to 280 ns, and independent loads still take 12 to 19 ns each. A hint of the processor (package `warm`) among other work
+cost nothing within 32 MB, and 60 ns within 512 MB, probably for translating its address. By a count in the code, granting a lease touched about 48 such lines in `Apply`. No function of the variant has as much as 3% of a seat's time on 300549.
+
+| Step | By itself, in one or two runs side by side |
+|---|---|
+| A key is four words. With five it went through the stack, and half of the time in `Hash` itself was one copy that waited for earlier stores. | In all: 14.5 → 14.0 on 300549, and 9.45 → 9.30 on `leases` |
+| A guess asks for the memory of the next two, and is reset only as it begins. A trail's slot has its hash. | Plans: 13.8 → 13.0, and 8.9 → 8.6 |
+| Walks are out of step, so that some compute while others wait. | Plans on 300549: 0 to 3% in three runs |
+| A range is one buffer without pointers. | 300549: 13.7 → 13.5, and 340 fewer bytes allocated |
+| A shift has its own workers, readings and hold on the tables. | Plans on `leases`: 7.8 → 7.5 and 8.9 → 8.7. On 300549, 1% |
+| `Apply` asks for each link of a chain one write before the next. A session has its floor, deadline and request IDs at hand, and its few handles in a list. A standby links no timers. | `leases`: `Apply` 2.39 → 1.99, a standby 1.53 → 1.27 |
+| Counts spare lookups of absent live records, a purge reads no retry record's value, and a planner works beside its helpers. | `leases`: 0 to 2%. They are aimed at waits, which were not measured: in a cell's profile, old retries took about 0.6 ms of each purge. |
+| A file's record is cached at its first fetch, not its second. | Reads: 17% fewer on `leases` and 11% on 300549. Plans: 10.4 → 9.7 and 8.6 → 7.8 on `leases`. With a cache of only 4 MiB, 2 to 3% fewer reads, but plans on `browse` **rose** from 7.9 to 8.3. |
+| A merge repacks a node without unpacking it. A tree that is seldom read merges eight runs in memory, not four. | A standby on 300549: 1.29 → 1.21, and with little memory 2.07 → 1.99 |
+| A merge compares no keys while the deciding bytes stay the same. | 300549: 1 to 2% |
+
+Wrong guesses:
+
+- **That hints would hide the waits.** They hid about a third in `Apply`. The hints themselves then took 0.5 of its 2.0 µs.
+- **That hints in groups would overlap better.** Groups of 4, 8 and 16 writes left `Apply` at 0.28 of the plans' time, against 0.27 one at a time. That is commit 70844e95.
+- **That a profile-guided build would suit so flat a profile.** Trained on two workloads, it took 2% from the plans and from `Apply` on a third, and the build took 30 s.
+- **That a cell reruns many guesses.** In a profile of a seat with 200 million files under `ingest`, second runs were 1% of `Apply`. The reader took 19% of that process, and merges 10%.
+
+With 10 million files in 107 MiB, an operation made 1.2 reads before and after. One count found 0.51 for files, 0.14 for directories that the cache lacked, and 0.41 for listings, which read every run that has some of their directory.
+None of these changes was timed in a cell, with a limited page cache, or for its p99. The gate's lock on a file with the most locks became dearer in four runs of four, from 0.03–0.06 ms to 0.05–0.10.
+Its exchange with 16 events took 32 to 52 µs a weight before and 26 to 51 after, against a limit of 50.
+
 ## What still misses
 
 - The purge and the exchange passed in the last run at 100 million files, but took 0.6 to 2.5 ms, and 65 to 120 µs, in six before it. At 1 million they take 0.5 ms and 29 µs. The gate counts the whole process, and flushes
