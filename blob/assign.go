@@ -102,12 +102,17 @@ func (s *Store) checkMarker(ctx context.Context) error {
 	return err
 }
 
-// checkAssigned asks an inode's own cell whether this is still its store, so that a save needs no other cell.
-func (s *Store) checkAssigned(ctx context.Context, inode uint64) error {
+// askAssignment asks an inode's own cell, so that a save needs no other.
+func (s *Store) askAssignment(ctx context.Context, inode uint64) (assignment, error) {
 	cell := meta.CellOf(inode)
-	a, err := s.questionsFor(cell).assignment.ask(ctx, func(ctx context.Context) (assignment, error) {
+	return s.questionsFor(cell).assignment.ask(ctx, func(ctx context.Context) (assignment, error) {
 		return assignmentOrNone(ctx, s.client, cell)
 	})
+}
+
+// checkAssigned fails unless this is still the store of an inode's cell.
+func (s *Store) checkAssigned(ctx context.Context, inode uint64) error {
+	a, err := s.askAssignment(ctx, inode)
 	switch {
 	case errors.Is(err, meta.NotFound):
 		return nil // the client knows no such cell, so it can point no file there at the blob
@@ -280,7 +285,10 @@ func (s *Store) record(ctx context.Context, k *cell, expected func(*assignment) 
 			return errOvertaken
 		}
 		founding = cmp.Or(a.Founding, rand.Text())
-		*a = assignment{Where: s.where, Cluster: s.cluster, ID: s.id, Founding: founding, Home: k.now}
+		*a = assignment{Where: s.where, Cluster: s.cluster, ID: s.id, Founding: founding, Home: k.now, Salt: a.Salt}
+		if k.hasTrash {
+			a.drawSalt()
+		}
 		return nil
 	})
 	if err != nil {

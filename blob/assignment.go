@@ -40,6 +40,9 @@ type assignment struct {
 	// Moved says that `up` has found itself elsewhere, which only an administrator can see.
 	Moved bool `json:"moved,omitempty"`
 
+	// Salt goes into each root of piece hashes (root.go). It belongs to the files, so it outlasts every store and every restore.
+	Salt string `json:"salt,omitempty"`
+
 	// showsSecret says that the cell has more of the address than Where, which the next update drops.
 	showsSecret bool
 }
@@ -78,14 +81,14 @@ func parseAssignment(c *client.Client, value string, err error) (assignment, err
 	a.Where, a.showsSecret = public, public != a.Where
 	switch {
 	case err != nil || !idForm.MatchString(a.ID+a.Founding):
-		return assignment{}, fmt.Errorf("%w that this program can read", ErrNoStore)
+		return assignment{Salt: a.Salt}, fmt.Errorf("%w that this program can read", ErrNoStore)
 	case a.Cluster != clusterOf(c):
-		return assignment{}, fmt.Errorf("%w, since it was restored from a cluster whose store was %s", ErrNoStore, a.Where)
+		return assignment{Salt: a.Salt}, fmt.Errorf("%w, since it was restored from a cluster whose store was %s", ErrNoStore, a.Where)
 	}
 	return a, nil
 }
 
-// assignmentOrNone is readAssignment, with the zero value for ErrNoStore.
+// assignmentOrNone is readAssignment, with nothing but the salt for ErrNoStore.
 func assignmentOrNone(ctx context.Context, c *client.Client, cell int) (assignment, error) {
 	a, err := readAssignment(ctx, c, cell)
 	if errors.Is(err, ErrNoStore) {

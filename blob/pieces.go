@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -26,35 +24,6 @@ const (
 
 // ErrHashes says that a blob is intact, but can only be read whole until RemakeHashes is called.
 var ErrHashes = errors.New("its piece hashes are missing or damaged")
-
-// takesRoots reports whether this client may give a file a locator with a root. Gateways take one only
-// from an administrator. Release 95de1ea cannot read such a file, so that also waits for rules 6, which end the way back.
-func (s *Store) takesRoots(ctx context.Context, inode uint64) (bool, error) {
-	gauges, err := s.gaugesForRoots(ctx, inode)
-	return gauges != nil, err
-}
-
-// gaugesForRoots returns those of a file's cell if takesRoots holds, and otherwise nil.
-func (s *Store) gaugesForRoots(ctx context.Context, inode uint64) (*meta.Gauges, error) {
-	if !s.client.IsAdmin() {
-		return nil, nil
-	}
-	// Unlike Client.Gauges, this outlasts an overload.
-	reply, err := s.client.Bulk().Do(ctx, &meta.Request{Op: meta.OpUsage, At: rootOf(meta.CellOf(inode)), Flags: meta.WithDetails})
-	if err != nil {
-		return nil, fmt.Errorf("asking the cell for its rules: %v", err) // the code must not pass for an answer about the file
-	}
-	return reply.Gauges, nil
-}
-
-// rootOver covers the size and the digest too, so that a root vouches for no file whose size a user has set since.
-func rootOver(hashes []byte, size uint64, digest meta.Digest) string {
-	root := sha256.New()
-	root.Write(binary.BigEndian.AppendUint64(nil, size))
-	root.Write(digest[:])
-	root.Write(hashes)
-	return hex.EncodeToString(root.Sum(nil))
-}
 
 // hashesOrigin has a key of its own, since one key stream over two texts would give both away.
 func (o origin) hashesOrigin() origin {
@@ -81,8 +50,12 @@ func (s *Store) getHashes(ctx context.Context, o origin, file *meta.Attr) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	if rootOver(hashes, file.Size, file.Digest) != o.root || uint64(len(hashes)) != (file.Size+pieceBytes-1)/pieceBytes*sha256.Size {
+	if uint64(len(hashes)) != (file.Size+pieceBytes-1)/pieceBytes*sha256.Size {
 		return nil, ErrCorrupt
+	}
+	err = s.checkRoot(ctx, o, file, hashes)
+	if err != nil {
+		return nil, err
 	}
 	return hashes, nil
 }
@@ -90,7 +63,9 @@ func (s *Store) getHashes(ctx context.Context, o origin, file *meta.Attr) ([]byt
 // finishPut follows the storing of a new blob. It adds the piece hashes unless they are nil, and returns what to point the file at.
 func (s *Store) finishPut(ctx context.Context, o origin, size uint64, digest meta.Digest, hashes []byte) (_ client.Content, err error) {
 	if hashes != nil {
-		o.root = rootOver(hashes, size, digest)
+		o.root, err = s.rootOver(ctx, o.inode, hashes, size, digest)
+	}
+	if o.root != "" {
 		err = s.put(ctx, o.hashesOrigin().name, o.storedHashes(hashes))
 	}
 	if err == nil {

@@ -67,11 +67,11 @@ func (s *Store) rehash(ctx context.Context, o origin, file *meta.Attr, meter Met
 		return err
 	})
 	err = cmp.Or(err, sum.compare(file.Size, file.Digest))
+	if err == nil && o.root != "" {
+		err = s.checkRoot(ctx, o, file, sum.hashes())
+	}
 	if err != nil {
 		return nil, err
-	}
-	if o.root != "" && rootOver(sum.hashes(), file.Size, file.Digest) != o.root {
-		return nil, fmt.Errorf("%w: the locator's root is that of other contents", ErrCorrupt)
 	}
 	return sum.hashes(), nil
 }

@@ -78,15 +78,20 @@ func (s *Store) Stream(ctx context.Context, file *meta.Attr) (_ *Stream, err err
 	if s.streams.Add(1) > maxStreams {
 		return nil, ErrTooManyStreams
 	}
-	gauges, err := s.gaugesForRoots(ctx, file.Inode)
+	takesRoots, err := s.takesRoots(ctx, file.Inode)
 	if err != nil {
 		return nil, err
 	}
-	if gauges == nil {
+	if !takesRoots {
 		return nil, ErrNoStreams
 	}
+	// Unlike Client.Gauges, this outlasts an overload.
+	usage, err := s.client.Bulk().Do(ctx, &meta.Request{Op: meta.OpUsage, At: rootOf(meta.CellOf(file.Inode)), Flags: meta.WithDetails})
+	if err != nil {
+		return nil, fmt.Errorf("asking the cell for its lease time: %v", err) // the code must not pass for an answer about the file
+	}
 	o := s.newOrigin(ctx, file, false)
-	o.name = stagedName(o.name, gauges.LeaseTime)
+	o.name = stagedName(o.name, leaseTimeIn(usage.Gauges))
 	staging, err := s.stage(ctx, o.name)
 	if err != nil {
 		return nil, fmt.Errorf("storing %s: %w", o.name, err)

@@ -20,7 +20,8 @@ Three things were not in the plan:
 
 - **The root covers the size and the digest.** Any owner can set a size alone, which keeps the locator.
 - **Roots wait for rules 6.** Release 0.4.0 refuses a locator that it cannot parse, so its mounts would have given `EIO` during a rolling upgrade. Its gateways also take a root from anybody.
-  A root that was planted before the upgrade is still believed by readers (M41), though `verify` reports it. Mixing in a value that is drawn at the switch would close that, but it would have to survive imports.
+  At first a root that was planted before the upgrade was believed (M41), so a mount could return bytes that the digest contradicted. A root now covers a salt that is drawn after the switch, which costs one more read for each large file that is opened.
+  Disbelieving roots by their age fails: the version in a locator is the user's to choose, and a `chmod` raises the file's own. Drawing the salt at the first large save was rejected, since a save would then write to the root beside `store set`.
 - **The name says `.large`.** Notes and marks hold names and not locators, and without that sign `collect` would send a second `DELETE` for every small blob.
 
 Hashes that are lost cost only speed: the reader fetches the whole file, and `verify` makes them again.

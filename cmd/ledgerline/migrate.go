@@ -74,6 +74,9 @@ func (m *migration) run() error {
 	}
 	err = m.mend()
 	if err == nil {
+		err = blob.DrawSalt(m.ctx, m.Client, m.index)
+	}
+	if err == nil {
 		err = m.admin.EndMigration(m.ctx, meta.Rules6)
 	}
 	if err != nil {

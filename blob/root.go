@@ -1,0 +1,83 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// A root is an administrator's word that some piece hashes and a digest belong to the same bytes. Gateways take one from
+// nobody else, but those of release 95de1ea took any locator. So a root also covers its cell's salt, which is
+// drawn only under rules 6, when no such gateway is left. The salt is no secret. It only could not be known in time.
+
+// DrawSalt is called once a cell follows rules 6. Large files are saved with piece hashes from then on.
+// A cell without a store gets its salt with that.
+func DrawSalt(ctx context.Context, c *client.Client, cell int) error {
+	_, err := c.Gauges(ctx, cell)
+	if err != nil {
+		return err
+	}
+	err = update(ctx, c, cell, func(a *assignment) error {
+		if a.ID == "" {
+			return ErrNoStore
+		}
+		a.drawSalt()
+		return nil
+	})
+	if errors.Is(err, ErrNoStore) {
+		return nil
+	}
+	return err
+}
+
+func (a *assignment) drawSalt() { a.Salt = cmp.Or(a.Salt, rand.Text()) }
+
+// saltFor returns that of a file's cell, or nothing.
+func (s *Store) saltFor(ctx context.Context, inode uint64) (string, error) {
+	a, err := s.askAssignment(ctx, inode)
+	if err != nil {
+		return "", errors.New(err.Error()) // the code must not pass for an answer about the file
+	}
+	return a.Salt, nil
+}
+
+// takesRoots reports whether this client may give a file a locator with a root, which release 95de1ea could not read.
+func (s *Store) takesRoots(ctx context.Context, inode uint64) (bool, error) {
+	if !s.client.IsAdmin() {
+		return false, nil
+	}
+	salt, err := s.saltFor(ctx, inode)
+	return salt != "", err
+}
+
+// rootOver returns none in a cell without a salt. It covers the size and the
+// digest too, so that a root vouches for no file whose size a user has set since.
+func (s *Store) rootOver(ctx context.Context, inode uint64, hashes []byte, size uint64, digest meta.Digest) (string, error) {
+	salt, err := s.saltFor(ctx, inode)
+	if salt == "" {
+		return "", err
+	}
+	root := sha256.New()
+	root.Write([]byte(salt))
+	root.Write(binary.BigEndian.AppendUint64(nil, size))
+	root.Write(digest[:])
+	root.Write(hashes)
+	return hex.EncodeToString(root.Sum(nil)), nil
+}
+
+// checkRoot is for a blob whose locator has one.
+func (s *Store) checkRoot(ctx context.Context, o origin, file *meta.Attr, hashes []byte) error {
+	root, err := s.rootOver(ctx, o.inode, hashes, file.Size, file.Digest)
+	if err == nil && root != o.root {
+		return fmt.Errorf("%w: the locator's root is that of other contents", ErrCorrupt)
+	}
+	return err
+}
