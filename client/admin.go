@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -118,7 +117,7 @@ func (c *cell) ask(gateway int, call func(api.CellClient) error) error {
 	return call(api.NewCellClient(conn))
 }
 
-// Admin gives an administrator's orders to one cell. Each is sent once, and
+// Admin gives an administrator's orders to one cell. Each but Admit is sent once, and
 // succeeds when the monitor has accepted it.
 type Admin struct {
 	cell *cell
@@ -178,34 +177,6 @@ func (a Admin) ClearQuarantine(ctx context.Context) error {
 	return a.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
 		return to.ClearQuarantine(ctx, new(emptypb.Empty))
 	})
-}
-
-// Admit has monitors that wait for an absent one go on without it. It is the operator's
-// word that none of them has had its disk rolled back.
-func (a Admin) Admit(ctx context.Context) error {
-	admit := func(ctx context.Context, to api.CellClient) (any, error) { return to.Admit(ctx, new(emptypb.Empty)) }
-	heard, first, err := a.cell.survey(ctx)
-	if err != nil {
-		return err
-	}
-	err = a.orderAt(ctx, first, admit)
-	if !heard.Stale {
-		return err
-	}
-	// The monitors that wait may be heard only by another gateway.
-	for gateway := range a.cell.gateways.all() {
-		if err == nil || gateway == first {
-			continue
-		}
-		other := a.orderAt(ctx, gateway, admit)
-		switch {
-		case other == nil:
-			err = nil
-		case !strings.Contains(err.Error(), other.Error()):
-			err = fmt.Errorf("%w; through %s: %v", err, a.cell.gateways.address(gateway), other)
-		}
-	}
-	return err
 }
 
 // SwitchRules has the cell follow newer rules, which every node's program must have.

@@ -37,7 +37,7 @@ A cure would have the successor catch up before the old monitor is barred.
 so they can answer no full path from memory. Now each register has a reader on each mount, one user's readers stand in the lowest directory, and a cut counts only once the mount has answered through it.
 
 **An early `admit` can be taken by one monitor alone.** The run sent it in a loop, and one was accepted just as the first monitor had waited its second. It reported success, and the cell stayed down until the third monitor returned.
-The documents say that it holds only for those that are waiting, so the run now repeats it until there is a leader.
+The run was first made to repeat it. Now the client does that itself, and succeeds only once there is a leader. A gateway cannot tell how many must take it, since a monitor that never restarted needs no word.
 
 **Not run:** caches on several cells, beside a liar, or across a `recover` or `admit` that really loses rounds; and `deploy` with several cells or with partitions.
 

@@ -22,6 +22,8 @@ type Gateway struct {
 	Actor node.Actor
 	// Hung stops its actor, and Deaf keeps the monitor's views from it.
 	Hung, Deaf atomic.Bool
+	// Leaderless has the monitor tell it only that it waits.
+	Leaderless atomic.Bool
 	// Directories tells its latest instance where the gateways now are.
 	Directories chan []string
 	// MostConnections, unless 0, bounds those of its next instance.
@@ -146,6 +148,10 @@ func (l *instance) flush() {
 }
 
 func (l *instance) hearMonitor() {
+	if l.Leaderless.Load() {
+		l.actor.Receive(leader, &wire.Message{Body: &wire.Message_Alarm{Alarm: "m1 waits"}})
+		return
+	}
 	if !l.Deaf.Load() {
 		view, history := l.cell.view()
 		l.actor.Receive(leader, &wire.Message{Body: &wire.Message_View{View: view}})
