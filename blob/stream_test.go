@@ -141,6 +141,7 @@ func TestWhoMayStreamAndHowMuch(t *testing.T) {
 	a, ctx := newArchive(t, t.TempDir()), t.Context()
 	a.cell.Grow(1)
 	a = a.as(gatewaytest.Admin)
+	must(0, blob.Resume(ctx, a.client))
 	must(a.session.MakeVolume(ctx, "v", 0o755, "cell-1"))
 	first, file := a.stream("v/f", "text")
 	_, err := a.as(gatewaytest.User).Stream(ctx, file)
