@@ -272,6 +272,9 @@ func (p *pending) bytesIn(earlier *pending) int {
 
 // beyond returns, in key order, the offsets of the rows that follow so much of log.
 func (p pending) beyond(bytes int) []uint32 {
+	if bytes == len(p.log) {
+		return nil
+	}
 	p.settle()
 	return slices.DeleteFunc(slices.Clone(p.settled.offsets), func(offset uint32) bool { return int(offset) < bytes })
 }
