@@ -222,3 +222,52 @@ The machine's load was about 50, and neither version held the rate: `browse` hel
 
 I expected a cached deep path to get dearer, since it now costs a lookup for each level. In one noisy pair the gate's `stat` 25 deep went from 40.6 µs to 8.9, and one 4 deep from 1.6 to 1.8. Both miss the gate's ratio of 2.
 The gate's other parts were not run, and the larger atlas was not measured in a process whose heap is at its limit.
+
+## Trying to halve the processor time
+
+The aim was half the time for an operation, and 1.3 µs in the serial stage. **Both are missed.** A seat gained about a fifth on one thread, and about a tenth in the gate. No stored format changed.
+
+The gate's rounds and reads were recorded once, about 1.5 million operations for each load, and replayed on one thread with a heap of huge pages and a warm page cache. The old and the new code gave the same checksum of all replies and changes.
+A standby replayed the checkpoints alone. All figures are noisy: old and new ran side by side on shared cores, three times, so compare the figures in the same position. Trees have 2 million files unless it says otherwise.
+
+| µs of processor an operation | A seat, before | After | Its serial stage, before | After | A standby, before | After |
+|---|---|---|---|---|---|---|
+| `leases` | 8.0, 7.7, 6.3 | 6.6, 6.5, 4.8 | 2.4, 2.3, 1.9 | 2.0, 1.9, 1.5 | 1.3, 1.6, 1.6 | 1.1, 1.1, 1.2 |
+| `ingest` | 10.2, 9.0, 7.5 | 8.5, 7.8, 6.2 | 2.6, 2.3, 1.8 | 2.2, 2.0, 1.6 | 1.0, 0.8, 1.2 | 0.9, 1.0, 1.1 |
+| `browse`, 10 million files | 8.2, 8.9, 8.9 | 7.1, 7.2, 6.4 | 0.8, 0.9, 0.9 | 0.7, 0.7, 0.6 | 0.5, 0.5, 0.3 | 0.5, 0.5, 0.3 |
+| seed 300549, 10 million files | 14.2, 16.7, 15.5 | 9.4, 14.4, 12.4 | 2.2, 2.6, 2.5 | 1.6, 2.4, 2.2 | 1.0, 1.4, 1.5 | 0.8, 1.5, 1.2 |
+| seed 48227 | 10.8, 12.8, 10.1 | 7.8, 8.2, 7.7 | 2.0, 2.3, 1.8 | 1.5, 1.5, 1.5 | 1.1, 1.5, 1.0 | 1.0, 1.4, 0.9 |
+| seed 71113 | 9.5, 11.8, 10.7 | 7.0, 9.2, 8.4 | 1.0, 1.4, 1.1 | 0.7, 1.1, 1.0 | 0.4, 0.6, 0.6 | 0.4, 0.6, 0.5 |
+
+In the gate, on four cores with huge pages, seed 300549 at 65,000 a second took 26.3, 26.9 and 26.9 µs in plans, reads and the serial stage before, and 24.1, 22.9 and 24.8 after.
+Without huge pages the whole process took 49.2, 43.0 and 47.9 before, and 43.3, 47.3 and 47.1 after, which is no clear gain. Nor did the gate's p99 change clearly.
+
+Each change was compared once with the code before it. Most pairs shared one core, which makes them agree to about 2%. The last three ran on cores of their own, and are less sure.
+
+| Change | What it gained |
+|---|---|
+| `warm` asks by a prefetch instruction and does not wait. Sections are found in an array of numbers, and searches have no branches. | 4 to 5% of the serial stage, and 0 to 5% of plans |
+| The lookahead makes the ways itself, where it only warmed them for a second walk. It goes past what the atlas lacks, and warms the parent's row and the other table's too. Each generation has a Bloom filter. | 16 to 19% of plans |
+| Pending rows have a small order in front of the large one, so that a checkpoint copies little, and a Bloom filter | 3 to 8% of plans, and 15 to 29% of a seat's `Store.Apply`. Reads lost up to 8%. |
+| Timers are grouped by deadline, and more of a write's cells are warmed | 8% of the serial stage under `leases`, and 2% elsewhere. A standby gained 4% under `leases`, and lost as much under `ingest`. |
+| Plans note recent rows too, and a read warms the next | 4 to 5% of reads, and up to 3% of the serial stage |
+| A listing copies numbers without decoding them, and seeks without spelling keys | 7 to 12% of reads. Their plans lost 4 to 8%. |
+| A rewrite repacks rows without unpacking them | 15% of rewrites with 128 MiB, and 5% in the larger trial below |
+| The worker warms five writes ahead as it goes, and not 32 at a time | 2 to 7% of the serial stage |
+| A live table has 128 shards and not 512, so that their headers stay in the caches | 0 to 12% of the serial stage |
+
+### Opening
+
+With 200 million files the store took 6 to 8 s to open after a kill, since it waited for each area's outline in turn. It now loads sixteen sections at once.
+A store of 40 million files with 512 MiB has about as many sections. With its pending rows in copies and a cold page cache it opened in 2.0, 2.2 and 1.7 s before, and 0.66, 0.63 and 0.70 after, in 17,800 reads.
+That trial has a fifth of the bytes, and 200 million files were not tried again.
+
+### What was guessed wrongly, and what is left
+
+- I expected prefetches among the worker's own work to hide nearly all its waiting. The instruction itself still takes a seventh of the serial stage. My guess is that it waits for page tables, but this machine has no counters to tell.
+- The first single walk gained under a tenth of the plans. Counting showed that a third of the store's lookups were still for keys that nobody had warmed: those beyond a directory that the atlas lacked, and the other table's while a page was lacking.
+- **A standby of a large store gained next to nothing**: 2.0 µs before and 1.9 after, in one long run on the store of 40 million files. Sections there get a few rows from each checkpoint, so two orders save little.
+  Three fifths of its time is rewriting. That follows from the share of the store that pending rows may take, and only more memory or another overflow area would lower it.
+- The slowest rounds took 3 to 12 ms. Eleven of the twelve that I looked at had page faults, from a heap that was still growing into new huge pages.
+- With 200 million files and 2 GiB the live heap was 1.3 GB, where it should be under 1. Outlines and pending rows are most of it, and hold no pointers. The collector took 3% of the processor, so it was left as it is.
+- A cache of pages or of whole paths was not built. By the profiles either might save 5 to 10%, and only on a tree that nearly fits in memory.
