@@ -16,9 +16,19 @@ import (
 
 // Reserve asks for huge pages under the next so many bytes of heap. It grows the
 // heap without touching it, marks those addresses, and frees them for reuse.
+// From then on it fetches those pages just before the heap needs them. A program calls it once.
 func Reserve(bytes int64) {
-	_ = unix.Madvise(Untouched(bytes), unix.MADV_HUGEPAGE) // without them, the heap is only slower
+	start := mark(bytes)
 	debug.FreeOSMemory()
+	r := &reservation{start: start, bytes: bytes, otherBytes: readHeap().heldBytes}
+	go r.keepAhead()
+}
+
+// mark returns an address and no pointer, which would keep the space from being freed.
+func mark(bytes int64) uintptr {
+	space := Untouched(bytes)
+	_ = unix.Madvise(space, unix.MADV_HUGEPAGE) // without them, the heap is only slower
+	return uintptr(unsafe.Pointer(unsafe.SliceData(space)))
 }
 
 // Untouched takes so many bytes of heap, and touches only the first. Nobody may
