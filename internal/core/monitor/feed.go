@@ -15,10 +15,6 @@ const (
 	// A seat that is shedTicks behind is sent only settled rounds, whose reads it may be spared.
 	// If the others stall, it is no longer behind them by the time that it needs more.
 	shedTicks = 4 * node.Tenth / 10
-	// Three replays at full speed take as much processor time as the seats. So each is sent
-	// its rounds in up to replaySteps, one for each status, which spreads it over 1.5 s.
-	replaySteps     = 30
-	leastReplayStep = 32
 )
 
 // feed is the stream of rounds to one executor.
@@ -98,13 +94,7 @@ func (l *leader) deliverReplay(executor string) {
 	if f == nil || f.next == 0 || f.proof > l.state.Round || replayed.GetSerial() != replay.Serial {
 		return
 	}
-	unreplayed := max(min(replayed.Round, replay.LastRound)+1, f.from)
-	last := replay.LastRound
-	// While a third vote is missing, one replay follows another, and they must keep up.
-	if l.judge.Voting() == wire.SeatCount && unreplayed < last {
-		last = min(last, unreplayed+max(leastReplayStep, (last-f.from)/replaySteps))
-	}
-	for l.deliverSome(executor, f, unreplayed, last, 0) {
+	for l.deliverSome(executor, f, max(min(replayed.Round, replay.LastRound)+1, f.from), replay.LastRound, 0) {
 	}
 }
 
