@@ -1,22 +1,48 @@
 package store
 
 import (
+	"math"
 	"slices"
 
+	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/pagelog/keyed"
 	"ledgerline/internal/variant/pagelog/text"
 )
 
-// span is the records of one new page.
+const (
+	// A page fills whole blocks of the disk, since each block that a read touches costs the kernel about as much as the read.
+	// It takes as few as hold leastRecords, which spreads the cost of its label over enough files.
+	leastRecords = 24
+	maxPageBytes = 3 * variant.BlockBytes
+	// mostRecords bounds the work of searching a page, or of rewriting it for one change.
+	mostRecords = 256
+	// growthBytes are left free, so that a few of its records can change without spilling into another block.
+	growthBytes = 48
+)
+
+// span is the records from one bound up to another.
 type span struct {
 	lower, upper string
 	records      []draftRecord
 	// isOld says that the bounds are those of the old page.
 	isOld bool
+}
 
-	// A builder fills these in. The page is valid until it is used again.
-	label label
-	page  page
+// split returns the first so many records, and the others.
+func (s span) split(count int) (head, tail span) {
+	if count == len(s.records) {
+		return s, span{}
+	}
+	next := s.records[count].key
+	bound := next[:text.SharedPrefix(s.records[count-1].key, next)+1]
+	return span{lower: s.lower, upper: bound, records: s.records[:count]}, span{lower: bound, upper: s.upper, records: s.records[count:]}
+}
+
+// builtPage is valid until its builder is used again.
+type builtPage struct {
+	lower, upper string
+	label        label
+	page         page
 }
 
 // pageBuilder encodes pages, for one goroutine at a time.
@@ -25,33 +51,64 @@ type pageBuilder struct {
 	hasher        *keyed.Hasher // nil until it is needed
 	values        text.Arena
 	packed, pages []byte
+	built         []builtPage
 }
 
-// build is given the first of the old pages that the spans replace, and the cursor that has read it. It changes neither.
+// build cuts a span into pages. It is given the first of the old pages that they replace, and the cursor that has read it, and changes neither.
 // It keeps the template of a page that keeps its span, so that only the changed values need packing.
-func (b *pageBuilder) build(of *table, old *oldPage, first *cursor, spans []span) {
+func (b *pageBuilder) build(of *table, old *oldPage, first *cursor, rest span) {
 	b.pages = b.pages[:0]
-	for i := range spans {
-		s := &spans[i]
-		s.label.records = len(s.records)
-		if of.filtered {
-			s.label.filter, s.label.hashed = b.filterFor(old, s)
-		}
-		pattern := first.pattern
-		if of.packed && (!s.isOld || pattern == "") {
-			pattern = b.unpack(first, s.records)
-		}
-		s.page = b.encode(s, pattern)
-		b.values.Reset()
+	b.built = slices.Delete(b.built, 0, len(b.built))
+	leftBytes := sizeOf(rest.records)
+	pattern := first.pattern
+	repacks := of.packed && (!rest.isOld || pattern == "" || fitFor(len(rest.records), leftBytes) != fitAll(len(rest.records)))
+	if repacks {
+		b.unpack(first, rest.records)
 	}
+	for more := true; more; more = len(rest.records) > 0 {
+		f := fitFor(len(rest.records), leftBytes)
+		if repacks {
+			pattern = patternFor(rest.records[:f.expected])
+		}
+		p, count := b.encode(&rest, pattern, f)
+		var head span
+		head, rest = rest.split(count)
+		leftBytes -= sizeOf(head.records)
+		l := label{records: count}
+		if of.filtered {
+			l.filter, l.hashed = b.filterFor(old, &head)
+		}
+		b.built = append(b.built, builtPage{head.lower, head.upper, l, p})
+	}
+	b.values.Reset()
 }
 
-func (b *pageBuilder) encode(s *span, pattern string) page {
+func sizeOf(records []draftRecord) (bytes int) {
+	for i := range records {
+		bytes += records[i].size()
+	}
+	return bytes
+}
+
+func fitAll(count int) fit { return fit{count, math.MaxInt, count} }
+
+// fitFor is for the first page of so many records, which takes them all rather than leave less than half a page.
+func fitFor(count, bytes int) fit {
+	recordBytes := bytes/max(count, 1) + 1
+	limitBytes := int(min(wholeBlocks(int64(leastRecords*recordBytes)), maxPageBytes)) - checksumBytes - growthBytes
+	expected := min(max(limitBytes/recordBytes, 1), mostRecords)
+	if count <= expected*3/2 {
+		return fitAll(count)
+	}
+	return fit{min(count, mostRecords), limitBytes, expected}
+}
+
+func (b *pageBuilder) encode(s *span, pattern string, f fit) (p page, count int) {
 	var t template
 	t.read(pattern)
 	start := len(b.pages)
 	packed := b.packed
-	b.pages = appendPage(b.pages, s.lower, pattern, len(s.records), func(i int) (key, stored string) {
+	b.pages, count = appendPage(b.pages, s.lower, pattern, f, func(i int) (key, stored string) {
 		r := &s.records[i]
 		if pattern == "" || r.isStored {
 			return r.key, r.value
@@ -60,26 +117,29 @@ func (b *pageBuilder) encode(s *span, pattern string) page {
 		return r.key, text.Of(packed)
 	})
 	b.packed = packed
-	return page(text.Of(b.pages[start:]))
+	return page(text.Of(b.pages[start:])), count
 }
 
-// unpack gives records their whole values, and returns a template for them.
-func (b *pageBuilder) unpack(first *cursor, records []draftRecord) (pattern string) {
+// unpack gives records their whole values.
+func (b *pageBuilder) unpack(first *cursor, records []draftRecord) {
 	for i := range records {
 		r := &records[i]
 		if r.isStored {
 			r.value = first.value(r.value, &b.values)
 			r.isStored = false
 		}
-		if pattern != "" {
-			continue
-		}
+	}
+}
+
+// patternFor returns a template for some records that have their whole values.
+func patternFor(records []draftRecord) string {
+	for _, r := range records {
 		rest, ok := new(template).read(r.value)
 		if ok {
-			pattern = r.value[:len(r.value)-len(rest)]
+			return r.value[:len(r.value)-len(rest)]
 		}
 	}
-	return pattern
+	return ""
 }
 
 // filterFor extends the old page's filter if that stays good enough, since hashing every key would be most of the work.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/pagelog/text"
 )
 
@@ -35,7 +36,7 @@ const ticketBytes = 128
 // newChoosyCache returns a cache that takes a page for the sake of one record only if that was read twice in a short time.
 // Most such pages are never wanted again, and keeping one costs as much as reading it.
 func newChoosyCache(capacityBytes int64) *cache {
-	return &cache{spareBytes: capacityBytes, missed: make([]atomic.Uint32, capacityBytes/minPageBytes/2+1)}
+	return &cache{spareBytes: capacityBytes, missed: make([]atomic.Uint32, capacityBytes/variant.BlockBytes/2+1)}
 }
 
 // deserves notes that a page had to be read for one record, and reports whether it should be kept.

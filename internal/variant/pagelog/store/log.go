@@ -16,6 +16,8 @@ const (
 	maxSegmentBytes = 64 << 20
 	// Cleaning keeps replaced pages below this fraction of the current ones.
 	wasteFraction = 10
+	// A page is padded to whole blocks if that takes no more than this fraction of it. Cleaning counts that as waste, and cannot remove it.
+	paddingFraction = 14
 )
 
 // pageLog appends pages to segments, and keeps the index naming the newest page of each span. It is used under Store.logMu.
@@ -40,17 +42,19 @@ type pageLog struct {
 	contents []byte
 	// includes is where the journal ended when the segment before was sealed. Every step since has chosen its deltas after that.
 	includes position
-	// unwritten holds the pages of drafts, which the index does not name yet.
-	unwritten []byte
-	drafts    []draft
-	arena     text.Arena
+	// The index does not name the pages of drafts yet. Those that nearly fill whole blocks are in unwritten, each
+	// from the start of one. The others are in loose, and will follow them back to back.
+	unwritten, loose []byte
+	drafts           []draft
+	arena            text.Arena
 }
 
 type draft struct {
 	lower, upper string
 	label        label
 	// warm says that it should be cached.
-	warm bool
+	warm    bool
+	isLoose bool
 }
 
 type segmentUse struct {
@@ -126,11 +130,35 @@ func (g *pageLog) count(segment fileNumber, liveBytes int64) {
 // draft adds a page. The drafts between two
 // calls of publish are of one table, ascend, and together cover the spans of whole old pages.
 func (g *pageLog) draft(lower, upper string, l label, warm bool, p page) {
-	start := len(g.unwritten)
-	g.unwritten = appendChecksum(append(g.unwritten, p...), start)
-	l.offset = uint32(g.offset) + uint32(start)
-	l.bytes = uint32(len(g.unwritten) - start)
-	g.drafts = append(g.drafts, draft{g.arena.Copy(lower), g.arena.Copy(upper), l, warm})
+	l.bytes = uint32(len(p) + checksumBytes)
+	isLoose := wholeBlocks(int64(l.bytes))-int64(l.bytes) > int64(l.bytes)/paddingFraction
+	if isLoose {
+		l.offset = uint32(len(g.loose))
+		g.loose = appendChecksum(append(g.loose, p...), len(g.loose))
+	} else {
+		l.offset = uint32(len(g.unwritten))
+		g.unwritten = padded(appendChecksum(append(g.unwritten, p...), len(g.unwritten)))
+	}
+	g.drafts = append(g.drafts, draft{g.arena.Copy(lower), g.arena.Copy(upper), l, warm, isLoose})
+}
+
+func padded(data []byte) []byte {
+	return append(data, make([]byte, wholeBlocks(int64(len(data)))-int64(len(data)))...)
+}
+
+// arrange gives the drafts their addresses, and leaves all their pages in unwritten.
+func (g *pageLog) arrange() {
+	for i := range g.drafts {
+		d := &g.drafts[i]
+		d.label.segment = g.number
+		d.label.offset += uint32(g.offset)
+		if d.isLoose {
+			d.label.offset += uint32(len(g.unwritten))
+		}
+	}
+	// No block is written twice, because somebody may be reading it.
+	g.unwritten = padded(append(g.unwritten, g.loose...))
+	g.loose = g.loose[:0]
 }
 
 // publish writes the drafts and puts them into the index in place of some old pages. They are durable once their segment is sealed.
@@ -139,8 +167,7 @@ func (g *pageLog) publish(t *table, olds []oldPage) error {
 	if err != nil {
 		return err
 	}
-	// No block is written twice, because somebody may be reading it.
-	g.unwritten = append(g.unwritten, make([]byte, wholeBlocks(int64(len(g.unwritten)))-int64(len(g.unwritten)))...)
+	g.arrange()
 	err = g.write(g.unwritten)
 	if err != nil {
 		return err
@@ -148,7 +175,6 @@ func (g *pageLog) publish(t *table, olds []oldPage) error {
 	listed := len(g.contents)
 	var item []byte
 	for _, d := range g.drafts {
-		d.label.segment = g.number
 		item = d.label.appendTo(text.AppendString(item[:0], d.upper))
 		g.contents = text.AppendString(text.AppendString(append(g.contents, t.name), d.lower), text.Of(item))
 	}

@@ -130,23 +130,38 @@ func nextRecord(records text.Fields) (form int, suffix, value string, rest text.
 	return form, suffix, value, records
 }
 
-// appendPage appends a page of so many records. Their values need be valid only until the next is asked for.
-func appendPage(dst []byte, lower, pattern string, count int, record func(i int) (key, stored string)) []byte {
+// fit says how many records a page takes: at most count, and after the first only those that keep it within limitBytes.
+type fit struct {
+	count, limitBytes int
+	// expected is about how many that will be, among which the restarts are spread.
+	expected int
+}
+
+// appendPage appends a page, and returns how many records it has. Their values need be valid only until the next is asked for.
+func appendPage(dst []byte, lower, pattern string, f fit, record func(i int) (key, stored string)) (_ []byte, taken int) {
 	start := len(dst)
 	dst = text.AppendString(text.AppendString(dst, lower), pattern)
 	offsets := make([]byte, 0, 2*restarts)
-	stride := count/(restarts+1) + 1
+	stride := f.expected/(restarts+1) + 1
 	previous := ""
-	for i := range count {
-		if i == stride*(len(offsets)/2+1) && len(dst)-start <= math.MaxUint16 {
-			offsets = binary.LittleEndian.AppendUint16(offsets, uint16(len(dst)-start))
+	for ; taken < f.count; taken++ {
+		offset := len(dst) - start
+		restart := len(offsets) < 2*restarts && taken == stride*(len(offsets)/2+1) && offset <= math.MaxUint16
+		if restart {
 			previous = ""
 		}
-		key, stored := record(i)
+		key, stored := record(taken)
 		dst = text.AppendString(appendKey(dst, previous, key), stored)
+		if taken > 0 && len(dst)-start+2*restarts > f.limitBytes {
+			dst = dst[:start+offset]
+			break
+		}
+		if restart {
+			offsets = binary.LittleEndian.AppendUint16(offsets, uint16(offset))
+		}
 		previous = key
 	}
-	return append(dst, offsets[:2*restarts]...)
+	return append(dst, offsets[:2*restarts]...), taken
 }
 
 func appendKey(dst []byte, previous, key string) []byte {

@@ -31,7 +31,8 @@ func TestOpenFindsTheFirstKeyAtOrAboveOne(t *testing.T) {
 		}
 		slices.Sort(keys)
 		keys = slices.Compact(keys)
-		p := page(appendPage(nil, "", "", len(keys), func(i int) (string, string) { return keys[i], keys[i] }))
+		encoded, _ := appendPage(nil, "", "", fitAll(len(keys)), func(i int) (string, string) { return keys[i], keys[i] })
+		p := page(encoded)
 		starts := append([]string{"", "f"}, keys...)
 		for range 30 {
 			starts = append(starts, drawKey())

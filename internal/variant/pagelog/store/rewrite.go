@@ -11,15 +11,10 @@ const (
 	stepPages = 256
 	stepBytes = 2 << 20
 
-	// A page aims at pageRecords, within these sizes. That spreads the cost of its
-	// label over enough files, and lets a listing of a hundred span two or three.
-	pageRecords  = 64
-	minPageBytes = 4 << 10
-	maxPageBytes = 12 << 10
 	// A page that would be smaller than sparseBytes is joined to the next.
 	sparseBytes = 1 << 10
-	// sharedPages are worth waking a goroutine for.
-	sharedPages = 8
+	// sharedBytes of records are worth waking a goroutine for.
+	sharedBytes = 128 << 10
 )
 
 // oldPage is a page that is to be replaced, with the delta that it had when it was chosen.
@@ -73,7 +68,6 @@ type rewriter struct {
 	// keys holds their keys, and values those values that had to be unpacked.
 	keys     []byte
 	values   text.Arena
-	spans    []span
 	builders [2 * maxWorkers]pageBuilder
 	// joined are the pages that were joined without having been chosen.
 	joined []oldPage
@@ -198,44 +192,23 @@ func (w *rewriter) add(key, value string) *draftRecord {
 // size guesses that a key shares its table and most of its first number with the one before.
 func (r *draftRecord) size() int { return max(len(r.key)-8, 1) + len(r.value) + 3 }
 
-// cut drafts the records as pages of about equal size, from the lower bound of an old page on.
+// cut drafts the records as pages, from the lower bound of an old page on. It uses several cores if they come from a large load.
 func (w *rewriter) cut(old *oldPage, upper string) {
-	w.spans = w.spans[:0]
-	lower := w.first.lower
-	records := w.drafted
-	leftBytes := w.draftedBytes
-	aimBytes := min(max(leftBytes/max(len(records), 1)*pageRecords, minPageBytes), maxPageBytes)
-	for {
-		pages := max((leftBytes+aimBytes/2)/aimBytes, 1)
-		count := 0
-		for enough := leftBytes - leftBytes/pages; count < len(records) && leftBytes > enough; count++ {
-			leftBytes -= records[count].size()
-		}
-		if count == len(records) {
-			break
-		}
-		next := records[count].key
-		bound := next[:text.SharedPrefix(records[count-1].key, next)+1]
-		w.spans = append(w.spans, span{lower: lower, upper: bound, records: records[:count]})
-		lower = bound
-		records = records[count:]
-	}
-	w.spans = append(w.spans, span{lower: lower, upper: upper, records: records, isOld: len(w.spans) == 0 && upper == old.upper})
-	w.build(old)
-	for _, s := range w.spans {
-		w.log.draft(s.lower, s.upper, s.label, old.warm, s.page)
-	}
-	clear(w.spans)
-}
-
-// build makes the page of each span, on several cores if they come from a large load.
-func (w *rewriter) build(old *oldPage) {
-	parts := min(len(w.spans)/sharedPages, len(w.builders))
+	whole := span{lower: w.first.lower, upper: upper, records: w.drafted, isOld: upper == old.upper}
+	parts := min(w.draftedBytes/sharedBytes, len(w.drafted), len(w.builders))
 	if old.loaded == nil || parts <= 1 {
-		w.builders[0].build(w.table, old, &w.first, w.spans)
-		return
+		parts = 1
+		w.builders[0].build(w.table, old, &w.first, whole)
+	} else {
+		spans := make([]span, parts)
+		for i := range spans {
+			spans[i], whole = whole.split(len(whole.records) / (parts - i))
+		}
+		inParallel(parts, func(i int) { w.builders[i].build(w.table, old, &w.first, spans[i]) })
 	}
-	inParallel(parts, func(i int) {
-		w.builders[i].build(w.table, old, &w.first, w.spans[i*len(w.spans)/parts:(i+1)*len(w.spans)/parts])
-	})
+	for i := range parts {
+		for _, p := range w.builders[i].built {
+			w.log.draft(p.lower, p.upper, p.label, old.warm, p.page)
+		}
+	}
 }
