@@ -40,7 +40,7 @@ type pageLog struct {
 	number   fileNumber
 	offset   int64
 	contents []byte
-	// includes is where the journal ended when the segment before was sealed. Every step since has chosen its deltas after that.
+	// includes is where the journal ended at some time before the segment's first step. Every step since has chosen its deltas after that.
 	includes position
 	// The index does not name the pages of drafts yet. Those that nearly fill whole blocks are in unwritten, each
 	// from the start of one. The others are in loose, and will follow them back to back.
@@ -280,9 +280,7 @@ func (g *pageLog) seal() error {
 	}
 	g.store.mu.Lock()
 	g.store.standing.segments = kept
-	if g.store.journal != nil {
-		g.includes = position{g.store.journal.number, g.store.journal.bytes}
-	}
+	g.noteJournal()
 	g.store.mu.Unlock()
 	err := g.store.commit()
 	for _, number := range unused {
@@ -293,6 +291,14 @@ func (g *pageLog) seal() error {
 		}
 	}
 	return err
+}
+
+// noteJournal is called between two steps, under Store.mu too.
+func (g *pageLog) noteJournal() {
+	open := g.store.journal
+	if g.file == nil && open != nil {
+		g.includes = position{open.number, open.bytes}
+	}
 }
 
 // tidy leaves the log durable and within its bounds.

@@ -41,6 +41,7 @@ func (s *Store) tend() (worked bool, err error) {
 	s.mu.Lock()
 	bloated := s.bloated
 	s.bloated = nil
+	s.log.noteJournal()
 	due := float64(s.burdenBytes) / float64(s.lapBytes())
 	s.mu.Unlock()
 
