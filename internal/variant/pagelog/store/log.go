@@ -14,8 +14,10 @@ const (
 	segmentFraction = 32
 	minSegmentBytes = 1 << 20
 	maxSegmentBytes = 64 << 20
-	// Cleaning keeps replaced pages below this fraction of the current ones.
-	wasteFraction = 10
+	// Cleaning keeps replaced pages below wasteFraction of the current ones as far as that is cheap, and below mostWasteFraction
+	// at any cost. Where they lie evenly, freeing one byte costs writing five at a tenth, and under two at a quarter.
+	wasteFraction     = 10
+	mostWasteFraction = 4
 	// A page is padded to whole blocks if that takes no more than this fraction of it. Cleaning counts that as waste, and cannot remove it.
 	paddingFraction = 14
 )
@@ -31,7 +33,7 @@ type pageLog struct {
 	uses     map[fileNumber]*segmentUse
 	// liveBytes is the size of the pages in the index. Any goroutine may read it.
 	liveBytes atomic.Int64
-	// slackBytes of replaced pages are borne even beyond wasteFraction, unless they outweigh the current ones.
+	// slackBytes of replaced pages are borne even beyond those fractions, unless they outweigh the current ones.
 	// Otherwise a small log would be cleaned of pages that the lap is about to replace.
 	slackBytes int64
 
@@ -347,8 +349,12 @@ func (g *pageLog) victim() *segmentUse {
 			smallest = use
 		}
 	}
+	fraction := int64(wasteFraction)
+	if emptiest != nil && 2*emptiest.liveBytes > emptiest.contents.start {
+		fraction = mostWasteFraction
+	}
 	switch liveBytes := g.liveBytes.Load(); {
-	case wastedBytes > max(liveBytes/wasteFraction, min(g.slackBytes, liveBytes))+minSegmentBytes:
+	case wastedBytes > max(liveBytes/fraction, min(g.slackBytes, liveBytes))+minSegmentBytes:
 		return emptiest
 	case count > 4*liveBytes/g.segmentBytes()+8:
 		return smallest
