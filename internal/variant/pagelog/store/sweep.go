@@ -13,8 +13,12 @@ const (
 	minLapBytes = 16 << 20
 	// A page is not worth rewriting for a delta below this fraction of it.
 	lightFraction = 4
-	// A lap may carry this fraction of its burden over to the next.
+	// A lap may carry this fraction of what memory allows for deltas over to the next, but no more than its burden.
 	carriedFraction = 3
+	// wholeWeight is the weight of a delta that is as large as its page.
+	wholeWeight = 256
+	// One delta in sampleEvery is weighed to choose which a lap will carry.
+	sampleEvery = 16
 )
 
 // lap is one pass through the keys, which rewrites each page that has a delta, or else carries a light delta over to the open journal.
@@ -27,8 +31,9 @@ type lap struct {
 	from  string
 	// passedBytes are the pages behind it, of about wholeBytes.
 	passedBytes, wholeBytes int64
-	// carryBytes is how much it may still carry.
+	// carryBytes is how much it may still carry, of the deltas that weigh less than heavy.
 	carryBytes int64
+	heavy      int
 }
 
 // lapBytes is the burden that calls for one lap.
@@ -51,7 +56,7 @@ func (s *Store) tend() (worked bool, err error) {
 	case err != nil:
 		return false, err
 	case s.lap == nil && (due >= 1 || pressed):
-		return true, s.beginLap(s.lapBytes() / carriedFraction)
+		return true, s.beginLap(min(s.lapBytes(), s.maxDeltaBytes/carriedFraction))
 	case s.lap != nil && (due >= 1 || pressed || float64(s.lap.passedBytes) < due*float64(s.lap.wholeBytes)):
 		return true, s.advance()
 	}
@@ -67,8 +72,45 @@ func (s *Store) sweep() error {
 	return err
 }
 
+func weightOf(deltaBytes int64, l label) int {
+	return int(deltaBytes * wholeWeight / int64(max(l.bytes, 1)))
+}
+
+// heavyFor returns the weight below which deltas come to about so many bytes. Carrying the lightest spares the most pages.
+func (s *Store) heavyFor(bytes int64) (heavy int) {
+	if bytes == 0 {
+		return 0
+	}
+	var bytesByWeight [wholeWeight / lightFraction]int64
+	deltas := 0
+	for i := range s.tables {
+		s.tables[i].index.Load().each("", func(at slot) bool {
+			if !at.cell().IsSet() {
+				return true
+			}
+			deltas++
+			if deltas%sampleEvery != 0 {
+				return true
+			}
+			_, l := at.read()
+			deltaBytes := int64(len(at.delta()))
+			weight := weightOf(deltaBytes, l)
+			if weight < len(bytesByWeight) {
+				bytesByWeight[weight] += deltaBytes * sampleEvery
+			}
+			return true
+		})
+	}
+	for ; heavy < len(bytesByWeight) && bytes > 0; heavy++ {
+		bytes -= bytesByWeight[heavy]
+	}
+	return heavy
+}
+
 // beginLap closes the open journal.
 func (s *Store) beginLap(carryBytes int64) error {
+	// The rest is for the deltas that will come before the lap reaches their pages.
+	heavy := s.heavyFor(carryBytes / 4 * 3)
 	s.commitMu.Lock()
 	defer s.commitMu.Unlock()
 	s.mu.Lock()
@@ -78,7 +120,7 @@ func (s *Store) beginLap(carryBytes int64) error {
 	if open != nil {
 		s.standing.journals = append(slices.Clip(s.standing.journals), extent{file: open.number, end: open.bytes})
 	}
-	s.lap = &lap{journals: s.standing.journals, wholeBytes: s.log.liveBytes.Load(), carryBytes: carryBytes}
+	s.lap = &lap{journals: s.standing.journals, wholeBytes: s.log.liveBytes.Load(), carryBytes: carryBytes, heavy: heavy}
 	s.mu.Unlock()
 	if open == nil {
 		return nil
@@ -106,7 +148,7 @@ func (s *Store) advance() error {
 		deltaBytes := int64(len(at.delta()))
 		switch {
 		case deltaBytes == 0:
-		case deltaBytes*lightFraction < int64(passed.bytes) && deltaBytes <= l.carryBytes:
+		case weightOf(deltaBytes, passed) < l.heavy && deltaBytes <= l.carryBytes:
 			l.carryBytes -= deltaBytes
 			light = append(light, at)
 		default:
