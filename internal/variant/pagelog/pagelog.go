@@ -52,6 +52,7 @@ func (s *standby) Apply(checkpoint uint64, changes record.Batch) error {
 	if err != nil {
 		return err
 	}
+	defer s.resident.Applied(changes)
 	return s.disk.Apply(checkpoint, changes)
 }
 

@@ -71,6 +71,10 @@ func (m *Mixer) Name(n uint64, name string) uint64 {
 	return fold(sum, m.pad[3])
 }
 
+// Key hashes a record's key. It reads the table's byte apart from the numbers that follow, as they were written,
+// since a load that spans two recent stores waits for every store before them.
+func (m *Mixer) Key(key string) uint64 { return m.Name(uint64(key[0]), key[1:]) }
+
 // tail returns two numbers that tell apart all strings of one length, up to 16 bytes.
 func tail(s string) (first, second uint64) {
 	if len(s) >= 8 {

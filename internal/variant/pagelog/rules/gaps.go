@@ -56,7 +56,7 @@ type void struct {
 
 // passDeleted ends a void at a key that the round in hand has touched, since others may yet see a record there.
 func (r *reader) passDeleted(v *void, key string) {
-	if r.touched != nil && r.touched.find(key, r.cache.mixer.Name(0, key)) != nil {
+	if r.touched != nil && r.touched.find(key, r.cache.mixer.Key(key)) != nil {
 		r.endVoid(v, key)
 		return
 	}

@@ -13,6 +13,7 @@ import (
 
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/pagelog/keyed"
+	"ledgerline/internal/variant/pagelog/recent"
 	"ledgerline/internal/variant/pagelog/store"
 	"ledgerline/meta"
 )
@@ -26,15 +27,20 @@ const (
 	crowdedPurge   = 35 * time.Millisecond
 	idlePurge      = 400 * time.Millisecond
 	crowdedRetries = 50_000
+
+	// The recent records take this share of the memory, up to a size whose table is quick to make.
+	recentShare     = 48
+	mostRecentBytes = 128 << 20
 )
 
-// machine implements variant.Machine. Plans and views share its first four fields with the serial stage.
+// machine implements variant.Machine. Plans and views share its first five fields with the serial stage.
 // Of the writer, a plan for a purge reads the indexes' shelf, lastPurged and trashFloor.
 type machine struct {
 	disk           *store.Store
 	resident       *Resident
 	history        *history
 	cache          *directoryCache
+	recent         *recent.Cache
 	readers, plans sync.Pool
 
 	writer  writer
@@ -50,6 +56,8 @@ func Start(disk *store.Store, resident *Resident, leaseTime uint64, now time.Dur
 		disk: disk, resident: resident, history: newHistory(resident.memoryBytes), cache: newDirectoryCache(resident.memoryBytes, disk.PagedRecords(directories)),
 		entropy: keyed.NewStream(), appliedAt: now, purgedAt: now,
 	}
+	m.recent = recent.New(m.cache.mixer, min(resident.memoryBytes/recentShare, mostRecentBytes))
+	resident.recent.Store(m.recent)
 	w := &m.writer
 	m.equip(&w.reader)
 	w.touched = new(touched)
@@ -77,7 +85,7 @@ func Start(disk *store.Store, resident *Resident, leaseTime uint64, now time.Dur
 }
 
 func (m *machine) equip(r *reader) {
-	*r = reader{history: m.history, resident: m.resident, cache: m.cache, disk: m.disk.NewReader(&r.Arena)}
+	*r = reader{history: m.history, resident: m.resident, cache: m.cache, recent: m.recent, disk: m.disk.NewReader(&r.Arena)}
 }
 
 func (m *machine) borrowReader(at moment) *reader {
@@ -121,7 +129,10 @@ func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
 func (m *machine) PrepareReads(calls []meta.Call) (variant.Plan, error) {
 	var discarded []byte
 	// The view's rules are not known yet. A read needs no more of the disk under older rules than under the newest.
-	return m.makePlan(meta.NewestRules, len(calls), func(r *reader, index int) { discarded = r.answer(discarded[:0], &calls[index]) })
+	return m.makePlan(meta.NewestRules, len(calls), func(r *reader, index int) {
+		r.notes.onlyFinds = calls[index].Op == meta.OpStat
+		discarded = r.answer(discarded[:0], &calls[index])
+	})
 }
 
 func (m *machine) Apply(round *variant.Round, prepared variant.Plan, now time.Duration, out *variant.Results) (variant.View, error) {
@@ -169,6 +180,7 @@ func (m *machine) Entropy(p []byte) { _, _ = io.ReadFull(m.entropy, p) }
 
 func (m *machine) Stop() {
 	m.history.births.stop()
+	m.resident.recent.Store(nil)
 	m.resident.running.Store(false)
 }
 

@@ -5,12 +5,11 @@ import (
 	"slices"
 
 	"ledgerline/internal/variant"
-	"ledgerline/internal/variant/pagelog/store"
 	"ledgerline/internal/variant/pagelog/text"
 	"ledgerline/meta"
 )
 
-// hastyPasses is how often a plan fetches in a batch. A request that is still not done, being very deep
+// hastyPasses is how often a request is rehearsed without waiting. One that is still not done, being very deep
 // and cold, waits for each page by itself, since every pass takes it from its start again.
 const hastyPasses = 12
 
@@ -61,34 +60,30 @@ func (p *plan) notesFor(index int) *notes {
 }
 
 // makePlan rehearses each of some requests without looking up any record but a directory's, looks up
-// all that they asked for together, and does so again with those that asked for anything.
+// all that they asked for together, and does so again with those that asked for anything. It reads the disk only
+// once no request can get further without, so that there are as few batches as possible.
 func (m *machine) makePlan(rules meta.Rules, count int, rehearse func(r *reader, index int)) (variant.Plan, error) {
 	p := m.newPlan(count)
 	r := m.borrowReader(moment{version: newest, last: sequence(m.history.last.Load()), rules: rules})
 	r.whole = version(m.history.whole.Load())
 	r.planning = true
 	r.Arena, p.strings = p.strings, r.Arena
+	epoch := m.recent.Epoch()
 	unfinished := make([]int, count)
 	for i := range unfinished {
 		unfinished[i] = i
 	}
-	for pass := 0; len(unfinished) > 0 && r.disk.Err == nil; pass++ {
-		r.disk.Hasty = pass < hastyPasses
-		missed := unfinished[:0]
-		for _, i := range unfinished {
-			r.disk.Missed = false
-			r.lost = false
-			asked := len(r.asked)
-			r.consult(&p.notes[i])
-			rehearse(r, i)
-			// An earlier request that is unfinished may turn out to rename the directory that is missing.
-			if r.disk.Missed || len(r.asked) > asked || r.lost && len(missed) > 0 {
-				missed = append(missed, i)
+	for len(unfinished) > 0 && r.disk.Err == nil {
+		unfinished = r.rehearseAll(p, unfinished, rehearse)
+		r.answerFromMemory()
+		if !slices.ContainsFunc(unfinished, func(i int) bool { return !p.notes[i].waiting }) {
+			r.answerFromDisk()
+			for _, i := range unfinished {
+				p.notes[i].waiting = false
 			}
 		}
-		unfinished = missed
-		r.answerAsked()
 	}
+	r.shareAnswers(epoch)
 	r.Arena, p.strings = p.strings, r.Arena
 	err := m.returnReader(r)
 	if err != nil {
@@ -98,47 +93,48 @@ func (m *machine) makePlan(rules meta.Rules, count int, rehearse func(r *reader,
 	return p, nil
 }
 
-// question is a note that has yet to be given its value.
-type question struct {
-	notes *notes
-	row   int
-}
-
-func (q question) note() *note { return &q.notes.records[q.row] }
-
-// answerAsked fills in the notes that were asked for, one stage of the lookup at a time.
-func (r *reader) answerAsked() {
-	for _, q := range r.asked {
-		r.history.prefetchLatest(q.note().hash)
-	}
-	lookups := r.lookups[:0]
-	stored := r.asked[:0]
-	for _, q := range r.asked {
-		n := q.note()
-		n.unknown = false
-		c := r.history.find(n.key, n.hash, newest, 0)
-		if c != nil {
-			n.value = c.Value
-			text.Prefetch(c.Value[:min(len(c.Value), maxPrefetchedBytes)])
+// rehearseAll is one pass, and returns the requests that are still unfinished.
+func (r *reader) rehearseAll(p *plan, unfinished []int, rehearse func(r *reader, index int)) []int {
+	left := unfinished[:0]
+	for _, i := range unfinished {
+		n := &p.notes[i]
+		if n.waiting {
+			left = append(left, i)
 			continue
 		}
-		lookups = append(lookups, store.Lookup{Key: n.key})
-		stored = append(stored, q)
+		if n.isComplete() {
+			continue
+		}
+		r.disk.Hasty = n.passes < hastyPasses
+		n.passes++
+		r.disk.Missed = false
+		r.lost = false
+		asked := len(r.asked)
+		r.consult(n)
+		rehearse(r, i)
+		// An earlier request that is unfinished may turn out to rename the directory that is missing.
+		hopeful := r.lost && len(left) > 0 && r.disk.Hasty
+		n.waiting = r.disk.Missed || hopeful
+		if n.waiting || len(r.asked) > asked {
+			left = append(left, i)
+		}
 	}
-	r.disk.Fetch(lookups)
-	for i, q := range stored {
-		q.note().value = lookups[i].Value
-		q.note().stored = true
+	return left
+}
+
+// isComplete reports whether another pass would ask for nothing more, in the case that is by far the most common.
+func (n *notes) isComplete() bool {
+	if !n.onlyFinds || n.trails[firstPath].way == nil || len(n.records) == 0 {
+		return false
 	}
-	clear(lookups)
-	clear(r.asked)
-	r.lookups = lookups
-	r.asked = r.asked[:0]
+	last := &n.records[len(n.records)-1]
+	return last.key[0] == entries && last.value != "" && meta.Type(last.value[0]) == meta.TypeFile
 }
 
 // rehearseWrite reads what a write will, whether or not it is going to be refused.
 func (r *reader) rehearseWrite(round *variant.Round, position int) {
 	c := &round.Writes[position]
+	r.notes.onlyFinds = c.Op == meta.OpAcquire || c.Op == meta.OpOpen
 	if isInSession(c) {
 		r.session(c.Session)
 	}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"ledgerline/internal/variant/pagelog/recent"
 	"ledgerline/internal/variant/pagelog/shelf"
 	"ledgerline/internal/variant/pagelog/store"
 	"ledgerline/internal/variant/pagelog/text"
@@ -40,6 +41,7 @@ type reader struct {
 	history  *history
 	resident *Resident
 	cache    *directoryCache
+	recent   *recent.Cache
 	disk     *store.Reader
 	// touched is nil but in the serial stage.
 	touched *touched
@@ -48,9 +50,7 @@ type reader struct {
 	notes    *notes
 	nextNote int
 	planning bool
-	// asked are the notes that the plan will look up after this pass, and lookups is room for that.
-	asked   []question
-	lookups []store.Lookup
+	inquiry
 	// unknown says that the last record seemed absent only because it was not at hand.
 	unknown bool
 	// lost says that a plan has found no directory where a path needs one.
@@ -71,6 +71,11 @@ type notes struct {
 	since   sequence
 	records []note
 	trails  [2]trail
+	// passes counts the request's rehearsals, and waiting says that the next is of no use until the disk has been read.
+	passes  int
+	waiting bool
+	// onlyFinds says that the request reads nothing once its path has led to a regular file.
+	onlyFinds bool
 }
 
 // note is a record's value, or its absence.
@@ -97,22 +102,20 @@ func (r *reader) value(key string) string {
 	if !r.planning || !r.disk.Hasty {
 		return r.valueNow(key)
 	}
-	hash := r.cache.mixer.Name(0, key)
+	hash := r.cache.mixer.Key(key)
 	known := r.noted(key, hash)
 	r.unknown = known == nil || known.unknown
 	if known != nil {
 		return known.value
 	}
-	text.PrefetchAt(r.history.bucket(hash))
-	r.asked = append(r.asked, question{r.notes, len(r.notes.records)})
-	r.notes.records = append(r.notes.records, note{hash: hash, key: key, unknown: true})
+	r.ask(key, hash)
 	return ""
 }
 
 // valueNow is value for the directories on a way, of which a plan cannot ask for one before it has the last.
 func (r *reader) valueNow(key string) string {
 	r.unknown = false
-	hash := r.cache.mixer.Name(0, key)
+	hash := r.cache.mixer.Key(key)
 	if r.touched != nil {
 		t := r.touched.find(key, hash)
 		if t != nil {
@@ -260,7 +263,7 @@ func takeLowest(stored, born []shelf.Entry) (lowest shelf.Entry, storedRest, bor
 func (r *reader) amendAll(entries []shelf.Entry) {
 	r.hashes = r.hashes[:0]
 	for i := range entries {
-		hash := r.cache.mixer.Name(0, entries[i].Key)
+		hash := r.cache.mixer.Key(entries[i].Key)
 		text.PrefetchAt(r.history.bucket(hash))
 		r.hashes = append(r.hashes, hash)
 	}

@@ -8,6 +8,7 @@ import (
 	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/pagelog/calendar"
 	"ledgerline/internal/variant/pagelog/keyed"
+	"ledgerline/internal/variant/pagelog/recent"
 	"ledgerline/internal/variant/pagelog/roster"
 	"ledgerline/internal/variant/pagelog/shelf"
 	"ledgerline/internal/variant/pagelog/store"
@@ -30,6 +31,8 @@ type Resident struct {
 	standing *standingBy
 	// running says that there is a machine. It may stop at any time.
 	running atomic.Bool
+	// recent is that machine's, or nil.
+	recent atomic.Pointer[recent.Cache]
 }
 
 type standingBy struct {
@@ -114,6 +117,14 @@ func (r *Resident) Follow(changes record.Batch) error {
 		afters = afters[:0]
 	}
 	return r.disk.Err
+}
+
+// Applied takes note of a checkpoint that the store now shows.
+func (r *Resident) Applied(changes record.Batch) {
+	copies := r.recent.Load()
+	if copies != nil {
+		copies.Follow(changes)
+	}
 }
 
 // followLeases takes the first few changes, as far as they are to leases. The roster knows all that matters of what they replace, which spares a lookup in the store.

@@ -212,7 +212,7 @@ func (w *writer) claim(i int) bool {
 	mixer := w.cache.mixer
 	hashes := make([]uint64, 0, 8)
 	if r.retryKeys[i] != "" {
-		hashes = append(hashes, mixer.Name(0, r.retryKeys[i]))
+		hashes = append(hashes, mixer.Key(r.retryKeys[i]))
 	}
 	if r.leases[i] != "" {
 		hashes = append(hashes, mixer.Number(readLease(r.leases[i]).inode))

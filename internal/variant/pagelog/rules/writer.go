@@ -63,7 +63,7 @@ func (w *writer) eraseUnread(key string) { w.set(key, unread, "") }
 
 // change is how every record is written. The caller has read the record, so it need not be looked up again.
 func (w *writer) change(before, after shelf.Entry) {
-	w.touched.add(before, after, w.cache.mixer.Name(0, after.Key))
+	w.touched.add(before, after, w.cache.mixer.Key(after.Key))
 	if before.Deleted && isScanned[after.Key[0]] {
 		w.history.births.note(after.Key, w.version)
 	}

@@ -26,10 +26,23 @@ const (
 
 // Fetch makes some lookups, and brings into the cache the pages that hasty reads have missed. It reads the disk in one batch.
 func (r *Reader) Fetch(lookups []Lookup) {
+	r.Begin(lookups)
+	r.Finish(lookups)
+}
+
+// Begin is the half of Fetch that does not read the disk.
+func (r *Reader) Begin(lookups []Lookup) {
 	for some := range slices.Chunk(lookups, stageLookups) {
 		r.store.locate(some)
 		r.lookInMemory(some)
 	}
+}
+
+// NeedsDisk reports whether Begin has left a lookup without its value.
+func (l *Lookup) NeedsDisk() bool { return l.address != address{} }
+
+// Finish is the other half, for any lookups that were begun. Each gets a value that its record has had since then.
+func (r *Reader) Finish(lookups []Lookup) {
 	kept := len(r.wanted)
 	for i := range lookups {
 		if lookups[i].address != (address{}) {

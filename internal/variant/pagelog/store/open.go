@@ -31,7 +31,7 @@ const (
 	deltaShare    = 4
 	lapShare      = 6
 	favouredShare = 12
-	commonShare   = 24
+	commonShare   = 32
 	// slackShare is of disk. A lap replaces pages in proportion to the deltas that memory holds.
 	slackShare = 4
 )
