@@ -14,27 +14,31 @@ import (
 const (
 	daysInYear  = 1 << 16
 	repeatAfter = 500 * time.Millisecond
+	// A day has several lists, so that firing can wait for the memory of as many timers at once.
+	lanes = 8
+	// aheadReminders is how far prefetching runs ahead.
+	aheadReminders = 8
 )
 
-// row is an index into a calendar's entries. Row 0 stands for none.
-type row = uint32
+// Row is an index into a calendar's entries. Row 0 stands for none.
+type Row = uint32
 
 type status uint8
 
 const (
 	free    status = iota
-	waiting        // in its day's list, and in rows
+	waiting        // in its day's list, and its owner has its row
 	owed           // in its day's list only: it was decided before it fired
-	fired          // in rows only, with one reminder
+	fired          // its owner has its row, and it has one reminder
 )
 
 // Calendar is a set of timers, at most one for each ID but for those that are owed a firing.
-// It holds no pointers, so the collector ignores it.
+// A timer is known by its row, or by its ID if Arm started it. A calendar holds no pointers, so the collector ignores it.
 type Calendar struct {
 	entries   []entry
-	firstFree row // the free rows are chained by next
+	firstFree Row // the free rows are chained by next
 
-	days []row
+	days [][lanes]Row
 	rows keyed.Table
 	// today is at or below the deadline of every timer in a day's list.
 	today uint64
@@ -44,18 +48,19 @@ type Calendar struct {
 
 type entry struct {
 	timer          variant.Timer
-	next, previous row
+	next, previous Row
 	status         status
 }
 
 type reminder struct {
 	timer variant.Timer
+	row   Row
 	at    time.Duration
 }
 
 // New returns an empty calendar.
 func New(mixer *keyed.Mixer) *Calendar {
-	c := &Calendar{days: make([]row, daysInYear), rows: keyed.NewTable(mixer), today: math.MaxUint64}
+	c := &Calendar{days: make([][lanes]Row, daysInYear), rows: keyed.NewTable(mixer), today: math.MaxUint64}
 	c.grow()
 	return c
 }
@@ -76,47 +81,77 @@ func (c *Calendar) Prefetch(id uint64) { c.rows.Prefetch(id) }
 // PrefetchMore goes on with what could not be found before Prefetch.
 func (c *Calendar) PrefetchMore(id uint64) { text.PrefetchAt(&c.entries[c.rows.Get(id)]) }
 
-// Arm starts the timer of an ID that has none.
-func (c *Calendar) Arm(timer variant.Timer) {
+func (c *Calendar) list(timer variant.Timer) *Row {
+	return &c.days[timer.Deadline%daysInYear][timer.ID%lanes]
+}
+
+// PrefetchStart and then PrefetchStartMore load what Start will need.
+func (c *Calendar) PrefetchStart(timer variant.Timer) { text.PrefetchAt(c.list(timer)) }
+
+// PrefetchStartMore follows PrefetchStart.
+func (c *Calendar) PrefetchStartMore(timer variant.Timer) { c.PrefetchRow(*c.list(timer)) }
+
+// PrefetchRow and then PrefetchNeighbours load what Stop will need.
+func (c *Calendar) PrefetchRow(r Row) { text.PrefetchAt(&c.entries[r]) }
+
+// PrefetchNeighbours follows PrefetchRow.
+func (c *Calendar) PrefetchNeighbours(r Row) {
+	if c.entries[r].status == waiting {
+		c.PrefetchRow(c.entries[r].previous)
+		c.PrefetchRow(c.entries[r].next)
+	}
+}
+
+// Start starts a timer, whose row is the caller's until Stop or Settle.
+func (c *Calendar) Start(timer variant.Timer) Row {
 	r := c.firstFree
 	if r == 0 {
 		r = c.grow()
 	}
-	c.firstFree = c.entries[r].next
-	day := &c.days[timer.Deadline%daysInYear]
-	c.entries[r].timer = timer
-	c.entries[r].status = waiting
-	c.entries[r].next = *day
-	c.entries[r].previous = 0
-	c.entries[*day].previous = r
-	*day = r
-	c.rows.Set(timer.ID, r)
+	e := &c.entries[r]
+	c.firstFree = e.next
+	first := c.list(timer)
+	e.timer = timer
+	e.status = waiting
+	e.next = *first
+	e.previous = 0
+	c.entries[*first].previous = r
+	*first = r
 	c.today = min(c.today, timer.Deadline)
+	return r
 }
 
-// Cancel ends an ID's timer, if it has one.
-func (c *Calendar) Cancel(id uint64) {
-	r := c.rows.Get(id)
+// Deadline returns that of a timer.
+func (c *Calendar) Deadline(r Row) uint64 { return c.entries[r].timer.Deadline }
+
+// Stop ends a timer, unless the row is 0.
+func (c *Calendar) Stop(r Row) {
 	if r == 0 {
 		return
 	}
-	c.rows.Set(id, 0)
 	if c.entries[r].status == waiting {
 		c.unlink(r)
 	}
 	c.release(r)
 }
 
-// Decide ends an ID's timer, which still fires once if it never has.
-func (c *Calendar) Decide(id uint64) {
-	r := c.rows.Get(id)
-	if c.entries[r].status != waiting {
-		c.Cancel(id)
+// Settle is Stop, but the timer still fires once if it never has.
+func (c *Calendar) Settle(r Row) {
+	if c.entries[r].status == waiting {
+		c.entries[r].status = owed
 		return
 	}
-	c.rows.Set(id, 0)
-	c.entries[r].status = owed
+	c.Stop(r)
 }
+
+// Arm starts the timer of an ID that has none.
+func (c *Calendar) Arm(timer variant.Timer) { c.rows.Set(timer.ID, c.Start(timer)) }
+
+// Cancel stops an ID's timer, if it has one.
+func (c *Calendar) Cancel(id uint64) { c.Stop(c.rows.Take(id)) }
+
+// Decide settles an ID's timer, if it has one.
+func (c *Calendar) Decide(id uint64) { c.Settle(c.rows.Take(id)) }
 
 // Fire appends at most limit timers: those whose deadline has been reached, and those that are due to fire again.
 func (c *Calendar) Fire(reached uint64, now time.Duration, limit int, dst []variant.Timer) []variant.Timer {
@@ -132,51 +167,62 @@ func (c *Calendar) Fire(reached uint64, now time.Duration, limit int, dst []vari
 		c.today++
 	}
 	for len(dst) < full && len(c.reminders) > 0 && c.reminders[0].at <= now {
-		timer := c.reminders[0].timer
+		c.PrefetchRow(c.reminders[min(aheadReminders, len(c.reminders)-1)].row)
+		timer, r := c.reminders[0].timer, c.reminders[0].row
 		c.reminders = c.reminders[1:]
-		r := c.rows.Get(timer.ID)
 		if c.entries[r].status == fired && c.entries[r].timer == timer {
 			dst = append(dst, timer)
-			c.reminders = append(c.reminders, reminder{timer, now + repeatAfter})
+			c.reminders = append(c.reminders, reminder{timer, r, now + repeatAfter})
 		}
 	}
 	return dst
 }
 
+// fireToday takes one step along each of the day's lists in turn.
 func (c *Calendar) fireToday(reached uint64, now time.Duration, full int, dst []variant.Timer) []variant.Timer {
-	for next := c.days[c.today%daysInYear]; next != 0 && len(dst) < full; {
-		r := next
-		next = c.entries[r].next
-		if c.entries[r].timer.Deadline > reached {
-			continue
+	for next := c.days[c.today%daysInYear]; next != [lanes]Row{}; {
+		current := next
+		for lane, r := range current {
+			next[lane] = c.entries[r].next
 		}
-		dst = append(dst, c.entries[r].timer)
-		c.unlink(r)
-		if c.entries[r].status == owed {
-			c.release(r)
-			continue
+		for _, r := range current {
+			if len(dst) == full {
+				return dst
+			}
+			if r != 0 && c.entries[r].timer.Deadline <= reached {
+				dst = append(dst, c.entries[r].timer)
+				c.fire(r, now)
+			}
 		}
-		c.entries[r].status = fired
-		c.reminders = append(c.reminders, reminder{c.entries[r].timer, now + repeatAfter})
 	}
 	return dst
 }
 
-func (c *Calendar) grow() row {
-	c.entries = append(c.entries, entry{})
-	return row(len(c.entries) - 1)
+func (c *Calendar) fire(r Row, now time.Duration) {
+	c.unlink(r)
+	if c.entries[r].status == owed {
+		c.release(r)
+		return
+	}
+	c.entries[r].status = fired
+	c.reminders = append(c.reminders, reminder{c.entries[r].timer, r, now + repeatAfter})
 }
 
-func (c *Calendar) unlink(r row) {
+func (c *Calendar) grow() Row {
+	c.entries = append(c.entries, entry{})
+	return Row(len(c.entries) - 1)
+}
+
+func (c *Calendar) unlink(r Row) {
 	c.entries[c.entries[r].next].previous = c.entries[r].previous
 	if c.entries[r].previous == 0 {
-		c.days[c.entries[r].timer.Deadline%daysInYear] = c.entries[r].next
+		*c.list(c.entries[r].timer) = c.entries[r].next
 	} else {
 		c.entries[c.entries[r].previous].next = c.entries[r].next
 	}
 }
 
-func (c *Calendar) release(r row) {
+func (c *Calendar) release(r Row) {
 	c.entries[r].status = free
 	c.entries[r].next = c.firstFree
 	c.firstFree = r

@@ -32,8 +32,12 @@ func NewTable(mixer *Mixer) Table {
 
 func (t *Table) hash(key uint64) uint32 { return uint32(t.mixer.Number(key) >> 32) }
 
-// Prefetch starts to load the memory that a key will need.
-func (t *Table) Prefetch(key uint64) { text.PrefetchAt(&t.slots[t.hash(key)>>t.shift]) }
+// Prefetch starts to load the memory that a key will need. A search or a removal often goes on to the next slots.
+func (t *Table) Prefetch(key uint64) {
+	const probed = 3
+	home := min(int(t.hash(key)>>t.shift), len(t.slots)-probed)
+	text.PrefetchAt((*[probed]slot)(t.slots[home:]))
+}
 
 // find returns the slot that has a key, or would take it.
 func (t *Table) find(key uint64, hash uint32) int {
@@ -50,15 +54,19 @@ func (t *Table) Get(key uint64) uint32 { return t.slots[t.find(key, t.hash(key))
 // Set removes a key if the value is 0.
 func (t *Table) Set(key uint64, value uint32) {
 	hash := t.hash(key)
-	i := t.find(key, hash)
+	t.fill(t.find(key, hash), slot{key, value, hash})
+}
+
+// fill is given the slot that find has returned.
+func (t *Table) fill(i int, with slot) {
 	had := t.slots[i].value != 0
 	switch {
-	case value == 0 && had:
+	case with.value == 0 && had:
 		t.vacate(i)
-	case value != 0:
-		t.slots[i] = slot{key, value, hash}
+	case with.value != 0:
+		t.slots[i] = with
 	}
-	if value != 0 && !had {
+	if with.value != 0 && !had {
 		t.count++
 	}
 	if 8*t.count > 5*len(t.slots) {
@@ -66,10 +74,20 @@ func (t *Table) Set(key uint64, value uint32) {
 	}
 }
 
+// Take removes a key, and returns what Get would have.
+func (t *Table) Take(key uint64) uint32 {
+	i := t.find(key, t.hash(key))
+	value := t.slots[i].value
+	t.fill(i, slot{})
+	return value
+}
+
 // Add changes a key's value by some amount.
 func (t *Table) Add(key uint64, amount int) {
 	if amount != 0 {
-		t.Set(key, t.Get(key)+uint32(amount))
+		hash := t.hash(key)
+		i := t.find(key, hash)
+		t.fill(i, slot{key, t.slots[i].value + uint32(amount), hash})
 	}
 }
 

@@ -26,6 +26,8 @@ const (
 type Lease struct {
 	ID, Session, Inode uint64
 	On                 Kind
+	// Timer is for the caller to use.
+	Timer uint32
 }
 
 // row is an index into a roster's entries. Row 0 stands for none.
@@ -61,18 +63,21 @@ func New(mixer *keyed.Mixer) *Roster {
 
 func (r *Roster) link(at row, kind Kind) *link { return &r.entries[at].links[min(kind, 1)] }
 
-// Prefetch starts to load the memory that adding or removing a lease will need.
-func (r *Roster) Prefetch(l Lease) {
-	r.rows.Prefetch(l.ID)
-	r.firsts[OfSession].Prefetch(l.Session)
-	r.firsts[SharedOn].Prefetch(l.Inode)
-	r.firsts[ExclusiveOn].Prefetch(l.Inode)
-}
-
-// PrefetchMore goes on with what could not be found before Prefetch.
-func (r *Roster) PrefetchMore(l Lease) {
-	text.PrefetchAt(&r.entries[r.rows.Get(l.ID)])
-	text.PrefetchAt(&r.entries[r.firsts[OfSession].Get(l.Session)])
+// PrefetchNew starts to load what adding some leases will need, or asking for the holders of their inodes.
+func (r *Roster) PrefetchNew(leases []Lease) {
+	for _, l := range leases {
+		r.firsts[OfSession].Prefetch(l.Session)
+		r.rows.Prefetch(l.ID)
+	}
+	for _, l := range leases {
+		text.PrefetchAt(r.link(r.firsts[OfSession].Get(l.Session), OfSession))
+		r.firsts[SharedOn].Prefetch(l.Inode)
+		r.firsts[ExclusiveOn].Prefetch(l.Inode)
+	}
+	for _, l := range leases {
+		first := r.link(r.firsts[OfSession].Get(l.Session), OfSession)
+		text.PrefetchAt(r.link(first.previous, OfSession))
+	}
 }
 
 // PrefetchListed starts to load what removing some leases will need, when only their numbers are known.
@@ -151,8 +156,7 @@ func (r *Roster) join(at row, kind Kind, owner uint64, next row) {
 
 // Remove takes away a lease that is listed.
 func (r *Roster) Remove(id uint64) {
-	at := r.rows.Get(id)
-	r.rows.Set(id, 0)
+	at := r.rows.Take(id)
 	l := r.entries[at].Lease
 	if r.link(at, OfSession).next == at {
 		delete(r.hints, l.Session)
@@ -180,6 +184,9 @@ func (r *Roster) leave(at row, kind Kind, owner uint64) {
 
 // Get returns a lease, or zeros if it is not listed.
 func (r *Roster) Get(id uint64) Lease { return r.entries[r.rows.Get(id)].Lease }
+
+// SetTimer changes that of a lease which is listed.
+func (r *Roster) SetTimer(id uint64, timer uint32) { r.entries[r.rows.Get(id)].Timer = timer }
 
 // First returns the lowest lease of a session, or 0.
 func (r *Roster) First(session uint64) uint64 { return r.entries[r.firsts[OfSession].Get(session)].ID }

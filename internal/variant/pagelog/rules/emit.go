@@ -98,7 +98,7 @@ func (w *writer) emit(dst []byte, i int) ([]byte, meta.Code) {
 	case meta.OpOpenSession:
 		opened := session{name: c.Caller.Name, ttlMillis: uint64(c.TTL), deadline: w.deadlineFor(uint64(c.TTL))}
 		w.set(w.key(sessions, number), "", encode(&w.scribe, opened))
-		w.census.count(opened.name, sessionQuota, 1)
+		w.census.addSession(number, opened.name)
 		dst = appendNumber(dst, tagSession, number)
 	case meta.OpKeepAlive:
 		w.amendSession(c.Session, func(s *session) { s.deadline = max(bit(s.deadline, !w.isVersion5()), w.deadlineFor(s.ttlMillis)) })

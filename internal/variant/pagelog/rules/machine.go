@@ -113,13 +113,10 @@ func (m *machine) returnReader(r *reader) error {
 }
 
 func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
-	writes, decisions := len(round.Writes), len(round.Decisions)
-	return m.makePlan(round.Rules, writes+decisions+1, func(r *reader, index int) {
+	return m.makePlan(round.Rules, len(round.Writes)+1, func(r *reader, index int) {
 		switch {
-		case index < writes:
+		case index < len(round.Writes):
 			r.rehearseWrite(round, index)
-		case index < writes+decisions:
-			r.rehearseDecision(round.Decisions[index-writes])
 		case round.Purge:
 			r.rehearsePurge(&m.writer, round.LeaseTime)
 		}

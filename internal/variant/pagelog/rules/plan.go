@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"cmp"
 	"slices"
 
 	"ledgerline/internal/variant"
@@ -16,7 +15,7 @@ const hastyPasses = 12
 // notesPerRequest is room for the records of a request whose directories are cached.
 const notesPerRequest = 6
 
-// plan is the notes for each of some requests. A round's are for its writes, then its decisions, then its purge.
+// plan is the notes for each of some requests. A round's are for its writes, and then its purge.
 // Its memory is used again once it is released, so nothing that a round keeps may point into it.
 type plan struct {
 	machine *machine
@@ -184,14 +183,6 @@ func (r *reader) guessMove(from, to place) {
 		var n node
 		n.read(value)
 		r.cache.movingTo(to).Store(r.describe(&n, to))
-	}
-}
-
-// rehearseDecision makes the lease's record its first note.
-func (r *reader) rehearseDecision(timer variant.Timer) {
-	record := r.value(r.key(leases, timer.ID))
-	if !r.unknown {
-		r.session(cmp.Or(readLease(record).session, timer.ID))
 	}
 }
 

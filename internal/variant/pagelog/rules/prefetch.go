@@ -57,8 +57,7 @@ func (w *writer) prefetchWrites(writes []meta.Call, position int, p *plan) {
 // prefetchIndexes comes after a run is resolved.
 func (w *writer) prefetchIndexes() {
 	r := &w.run
-	var room [maxRun]roster.Lease
-	leases := room[:0]
+	coming := w.indexes.coming
 	for i := range r.calls {
 		c := &r.calls[i]
 		inode := r.subjects[i].inode
@@ -70,38 +69,69 @@ func (w *writer) prefetchIndexes() {
 		}
 		switch {
 		case r.leases[i] != "":
-			leases = append(leases, readLease(r.leases[i]).asListed(c.Lease))
+			coming.lease(c.Lease, lease{})
 		case c.LeaseMode != 0:
-			leases = append(leases, roster.Lease{ID: r.number(i), Session: c.Session, Inode: inode})
+			coming.lease(r.number(i), lease{inode: inode, session: c.Session, deadline: w.deadlineFor(uint64(c.TTL))})
 		case c.Op == meta.OpKeepAlive:
-			leases = append(leases, roster.Lease{ID: c.Session})
+			coming.session(c.Session)
 		}
 	}
-	w.indexes.prefetchLeases(leases)
+	w.indexes.prefetch()
 }
 
-// prefetchDecisions is for a run's worth of them, from one on.
-func (w *writer) prefetchDecisions(round *variant.Round, p *plan, first int) {
-	if p == nil {
+// prefetchDecisions is for a run's worth of them.
+func (w *writer) prefetchDecisions(decisions []variant.Timer) {
+	for _, timer := range decisions {
+		w.indexes.coming.lease(timer.ID, lease{})
+	}
+	w.indexes.prefetch()
+	for _, timer := range decisions {
+		w.census.bySession.Prefetch(w.indexes.leases.Get(timer.ID).Session)
+	}
+}
+
+// coming is what is about to change in the indexes.
+type coming struct {
+	granted []roster.Lease
+	// timers has one for each of those.
+	timers          []variant.Timer
+	ended, sessions []uint64
+}
+
+// lease is given zeros for one that ends.
+func (c *coming) lease(id uint64, l lease) {
+	if l.deadline == 0 {
+		c.ended = append(c.ended, id)
 		return
 	}
-	decisions := round.Decisions[first:min(first+maxRun, len(round.Decisions))]
-	planned := p.notes[len(round.Writes)+first:][:len(decisions)]
-	w.prefetchNotes(planned)
-	var leases [maxRun]roster.Lease
-	for i, timer := range decisions {
-		leases[i] = readLease(planned[i].records[0].value).asListed(timer.ID)
-	}
-	w.indexes.prefetchLeases(leases[:len(decisions)])
+	c.granted = append(c.granted, l.asListed(id))
+	c.timers = append(c.timers, variant.Timer{ID: id, Deadline: l.deadline})
 }
 
-func (x indexes) prefetchLeases(leases []roster.Lease) {
-	for _, l := range leases {
-		x.leases.Prefetch(l)
-		x.timers.Prefetch(l.ID)
+func (c *coming) session(id uint64) { c.sessions = append(c.sessions, id) }
+
+// prefetch is for all that is coming, which it then forgets.
+func (x indexes) prefetch() {
+	c := x.coming
+	for _, id := range c.sessions {
+		x.timers.Prefetch(id)
 	}
-	for _, l := range leases {
-		x.leases.PrefetchMore(l)
-		x.timers.PrefetchMore(l.ID)
+	for _, timer := range c.timers {
+		x.timers.PrefetchStart(timer)
 	}
+	x.leases.PrefetchListed(c.ended)
+	for _, id := range c.ended {
+		x.timers.PrefetchRow(x.leases.Get(id).Timer)
+	}
+	x.leases.PrefetchNew(c.granted)
+	for _, id := range c.sessions {
+		x.timers.PrefetchMore(id)
+	}
+	for _, timer := range c.timers {
+		x.timers.PrefetchStartMore(timer)
+	}
+	for _, id := range c.ended {
+		x.timers.PrefetchNeighbours(x.leases.Get(id).Timer)
+	}
+	*c = coming{c.granted[:0], c.timers[:0], c.ended[:0], c.sessions[:0]}
 }

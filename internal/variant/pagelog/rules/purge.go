@@ -67,7 +67,7 @@ func (w *writer) purgeSession(id uint64, left int) int {
 		return 0
 	}
 	w.set(key, record, "")
-	w.census.count(name, sessionQuota, -1)
+	w.census.removeSession(id, name)
 	delete(w.purged, id)
 	return left - 1
 }

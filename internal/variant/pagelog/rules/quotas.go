@@ -3,6 +3,7 @@ package rules
 import (
 	"strings"
 
+	"ledgerline/internal/variant/pagelog/keyed"
 	"ledgerline/internal/variant/pagelog/text"
 	"ledgerline/meta"
 )
@@ -31,12 +32,16 @@ var (
 
 // census is the use by each name that has any, and their total.
 type census struct {
-	byName map[string]*use
-	total  use
+	// byName has a row of uses, and bySession has that of each session's name. Row 0 stays zero, and spare are the others that are.
+	byName    map[string]uint32
+	bySession keyed.Table
+	uses      []use
+	spare     []uint32
+	total     use
 }
 
 func takeCensus(r *Resident) census {
-	c := census{byName: map[string]*use{}}
+	c := census{byName: map[string]uint32{}, bySession: keyed.NewTable(keyed.NewMixer()), uses: make([]use, 1)}
 	// Retry records change too often for a standby to count them, and are quick to pass through. They ascend as
 	// sessions do, and each has its session whenever a machine starts.
 	type holding struct {
@@ -57,7 +62,7 @@ func takeCensus(r *Resident) census {
 			held[retryQuota] = holdings[0].units
 			holdings = holdings[1:]
 		}
-		c.add(readSession(value).name, held)
+		c.bySession.Set(id, c.add(readSession(value).name, held))
 	})
 	r.scan(watches, func(_, value string) { c.count(readWatch(value).name, watchQuota, 1) })
 	r.scan(endedFeeds, func(_, value string) { c.count(readEndedFeed(value).name, watchQuota, 1) })
@@ -72,19 +77,48 @@ func (c *census) count(name string, q quota, change int) {
 	}
 }
 
-func (c *census) add(name string, changes use) {
-	used := c.byName[name]
-	if used == nil {
-		used = new(use)
-		c.byName[strings.Clone(name)] = used
+// add returns the name's row.
+func (c *census) add(name string, changes use) uint32 {
+	row := c.byName[name]
+	if row == 0 {
+		row = c.newRow()
+		c.byName[strings.Clone(name)] = row
 	}
+	used := &c.uses[row]
 	for q, change := range changes {
 		used[q] += change
 		c.total[q] += change
 	}
 	if *used == (use{}) {
 		delete(c.byName, name)
+		c.spare = append(c.spare, row)
 	}
+	return row
+}
+
+func (c *census) newRow() uint32 {
+	if len(c.spare) == 0 {
+		c.uses = append(c.uses, use{})
+		return uint32(len(c.uses) - 1)
+	}
+	row := c.spare[len(c.spare)-1]
+	c.spare = c.spare[:len(c.spare)-1]
+	return row
+}
+
+func (c *census) addSession(id uint64, name string) {
+	c.bySession.Set(id, c.add(name, use{sessionQuota: 1}))
+}
+
+func (c *census) removeSession(id uint64, name string) {
+	c.bySession.Take(id)
+	c.count(name, sessionQuota, -1)
+}
+
+// countOut is for one thing that a session has held. The session still counts, so its name keeps its row.
+func (c *census) countOut(session uint64, q quota) {
+	c.uses[c.bySession.Get(session)][q]--
+	c.total[q]--
 }
 
 // allowance is how much more a caller may take. It is out of whatever has none left.
@@ -103,11 +137,7 @@ func (w *writer) allowanceOf(caller *meta.Caller) (a allowance) {
 		}
 		return a
 	}
-	var used use
-	found := w.census.byName[caller.Name]
-	if found != nil {
-		used = *found
-	}
+	used := w.census.uses[w.census.byName[caller.Name]]
 	count := w.sharesOf(caller)
 	for q := range quotaCount {
 		a.left[q] = min(int64(forUsers[q]-w.census.total[q]), count*int64(forOneShare[q])-int64(used[q]))

@@ -140,16 +140,11 @@ func (r *Resident) followLeases(changes record.Batch) (rest record.Batch) {
 		}
 		changes = rest
 		ids[count], afters[count] = numberIn(text.Of(change.Key), 0), readLease(text.Of(change.Value))
-		b.timers.Prefetch(ids[count])
-		if !change.Deleted {
-			b.leases.Prefetch(afters[count].asListed(ids[count]))
-			b.leasesHeld.Prefetch(afters[count].session)
-		}
+		b.coming.lease(ids[count], afters[count])
 	}
-	b.leases.PrefetchListed(ids[:count])
-	for _, id := range ids[:count] {
-		b.timers.PrefetchMore(id)
-		b.leasesHeld.Prefetch(b.leases.Get(id).Session)
+	b.prefetch()
+	for i, id := range ids[:count] {
+		b.leasesHeld.Prefetch(cmp.Or(afters[i].session, b.leases.Get(id).Session))
 	}
 	for i, id := range ids[:count] {
 		r.followLease(id, afters[i])
@@ -159,21 +154,16 @@ func (r *Resident) followLeases(changes record.Batch) (rest record.Batch) {
 
 func (r *Resident) followLease(id uint64, after lease) {
 	b := r.standing
-	before := b.leases.Get(id)
-	stays := after.mode != 0 && before == after.asListed(id)
-	b.timers.Cancel(id)
-	if before.ID != 0 && !stays {
-		b.leases.Remove(id)
+	before := b.followLease(id, after)
+	if before.ID != 0 {
 		b.leasesHeld.Add(before.Session, -1)
-		if before.On == roster.Lock {
-			r.derived[locks].Remove(r.scribe.key(locks, before.Inode, id))
-		}
 	}
-	if after.mode != 0 && !stays {
-		b.leases.Add(after.asListed(id))
+	if before.On == roster.Lock {
+		r.derived[locks].Remove(r.scribe.key(locks, before.Inode, id))
+	}
+	if after.mode != 0 {
 		b.leasesHeld.Add(after.session, 1)
 	}
-	b.rearm(id, 0, after.deadline)
 	if after.space != 0 {
 		r.derived[locks].Put(r.scribe.lockEntry(id, after))
 	}
@@ -201,21 +191,19 @@ func (r *Resident) followAll(befores []store.Lookup, afters []string) {
 }
 
 func (b *standingBy) followAll(s *scribe, befores []store.Lookup, afters []string) {
-	var room [maxRun]roster.Lease
-	timed := room[:0]
 	for i, before := range befores {
 		switch before.Key[0] {
 		case leases:
-			l := readLease(cmp.Or(afters[i], before.Value))
+			l := readLease(afters[i])
 			b.leasesHeld.Prefetch(l.session)
-			timed = append(timed, l.asListed(numberIn(before.Key, 0)))
+			b.coming.lease(numberIn(before.Key, 0), l)
 		case handles:
 			b.handles.Prefetch(readHandle(cmp.Or(afters[i], before.Value)).inode)
 		case sessions:
-			timed = append(timed, roster.Lease{ID: numberIn(before.Key, 0)})
+			b.coming.session(numberIn(before.Key, 0))
 		}
 	}
-	b.prefetchLeases(timed)
+	b.prefetch()
 	for i, before := range befores {
 		b.follow(s, before.Key, before.Value, afters[i])
 	}
@@ -318,10 +306,11 @@ type indexes struct {
 	handles *keyed.Table
 	timers  *calendar.Calendar
 	leases  *roster.Roster
+	coming  *coming
 }
 
 func newIndexes(mixer *keyed.Mixer) indexes {
-	return indexes{new(shelf.Shelf), new(keyed.NewTable(mixer)), calendar.New(mixer), roster.New(mixer)}
+	return indexes{new(shelf.Shelf), new(keyed.NewTable(mixer)), calendar.New(mixer), roster.New(mixer), new(coming)}
 }
 
 func (x indexes) follow(s *scribe, key, before, after string) {
@@ -331,25 +320,33 @@ func (x indexes) follow(s *scribe, key, before, after string) {
 		x.handles.Add(readHandle(before).inode, -presence(before))
 		x.handles.Add(readHandle(after).inode, presence(after))
 	case leases:
-		x.followLease(numberIn(key, 0), readLease(before), readLease(after))
+		x.followLease(numberIn(key, 0), readLease(after))
 	case sessions:
 		s.rederive(asListedSession, key, before, after, set)
 		x.rearm(numberIn(key, 0), readSession(before).deadline, readSession(after).deadline)
 	}
 }
 
-// followLease is given zeros for no lease.
-func (x indexes) followLease(id uint64, before, after lease) {
-	x.rearm(id, before.deadline, after.deadline)
-	if before.mode == after.mode && before.asListed(id) == after.asListed(id) {
-		return
+// followLease is given zeros for no lease, and returns what was listed before.
+func (x indexes) followLease(id uint64, after lease) (before roster.Lease) {
+	before = x.leases.Get(id)
+	x.timers.Stop(before.Timer)
+	listed := after.asListed(id)
+	if after.deadline != 0 {
+		listed.Timer = x.timers.Start(variant.Timer{ID: id, Deadline: after.deadline})
 	}
-	if before.mode != 0 {
+	before.Timer = listed.Timer
+	if after.mode != 0 && before == listed {
+		x.leases.SetTimer(id, listed.Timer)
+		return before
+	}
+	if before.ID != 0 {
 		x.leases.Remove(id)
 	}
 	if after.mode != 0 {
-		x.leases.Add(after.asListed(id))
+		x.leases.Add(listed)
 	}
+	return before
 }
 
 func (l lease) asListed(id uint64) roster.Lease {

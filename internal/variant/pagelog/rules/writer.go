@@ -5,7 +5,9 @@ import (
 	"sync/atomic"
 
 	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/pagelog/roster"
 	"ledgerline/internal/variant/pagelog/shelf"
+	"ledgerline/internal/variant/pagelog/text"
 	"ledgerline/meta"
 )
 
@@ -63,7 +65,9 @@ func (w *writer) eraseUnread(key string) { w.set(key, unread, "") }
 
 // change is how every record is written. The caller has read the record, so it need not be looked up again.
 func (w *writer) change(before, after shelf.Entry) {
-	w.touched.add(before, after, w.cache.mixer.Key(after.Key))
+	hash := w.cache.mixer.Key(after.Key)
+	text.PrefetchAt(w.history.bucket(hash))
+	w.touched.add(before, after, hash)
 	if before.Deleted && isScanned[after.Key[0]] {
 		w.history.births.note(after.Key, w.version)
 	}
@@ -92,16 +96,14 @@ func (w *writer) apply(round *variant.Round, p *plan, out *variant.Results) {
 	before := w.globals
 	for i, decision := range round.Decisions {
 		if i%maxRun == 0 {
-			w.prefetchDecisions(round, p, i)
+			w.prefetchDecisions(round.Decisions[i:min(i+maxRun, len(round.Decisions))])
 		}
-		w.consult(p.notesFor(len(round.Writes) + i))
 		effective := w.decide(decision)
 		if !effective {
 			out.Void = append(out.Void, i)
 		}
 	}
 	if round.Purge {
-		w.consult(nil)
 		w.purge()
 	}
 	out.Replies = slices.Grow(out.Replies, usualReplyBytes*len(round.Writes))
@@ -139,10 +141,9 @@ func (w *writer) genesis() {
 
 // decide ends the lease, session or cache record that has a timer, and returns false if none has.
 func (w *writer) decide(timer variant.Timer) bool {
-	record := w.value(w.key(leases, timer.ID))
-	if record != "" && readLease(record).deadline == timer.Deadline {
-		w.indexes.timers.Decide(timer.ID)
-		w.deleteLease(timer.ID, record, w.session(readLease(record).session).name)
+	listed := w.indexes.leases.Get(timer.ID)
+	if listed.ID != 0 && w.indexes.timers.Deadline(listed.Timer) == timer.Deadline {
+		w.expire(listed)
 		return true
 	}
 	if timer.Deadline == 0 || w.session(timer.ID).deadline != timer.Deadline {
@@ -151,6 +152,18 @@ func (w *writer) decide(timer variant.Timer) bool {
 	w.indexes.timers.Decide(timer.ID)
 	w.endSession(timer.ID)
 	return true
+}
+
+// expire is deleteLease without the records of the lease and its session, so that a decision needs no plan.
+func (w *writer) expire(l roster.Lease) {
+	w.indexes.timers.Settle(l.Timer)
+	w.indexes.leases.Remove(l.ID)
+	key := w.key(leases, l.ID)
+	w.change(entryOf(key, unread), entryOf(key, ""))
+	if l.On == roster.Lock {
+		w.eraseUnread(w.key(locks, l.Inode, l.ID))
+	}
+	w.census.countOut(l.Session, leaseQuota)
 }
 
 func (w *writer) deleteLease(id uint64, record, holder string) {
