@@ -23,6 +23,9 @@ const (
 	tagBits       = 16
 	// stageChanges is how many changes Follow takes through its stages together.
 	stageChanges = 32
+	// Prefetching runs so far ahead, in the records that are added and in the ring.
+	aheadRecords = 8
+	aheadBytes   = 1 << 10
 )
 
 // Record has an empty value if the store has none with its key. Its hash is the mixer's of the key.
@@ -160,6 +163,7 @@ func (c *Cache) Add(records []Record, read Epoch) {
 		return
 	}
 	for i := range records {
+		c.Prefetch(records[min(i+aheadRecords, len(records)-1)].Hash)
 		r := &records[i]
 		s, _ := c.lookUp(r.Hash, r.Key)
 		switch {
@@ -199,6 +203,7 @@ func (c *Cache) write(s *slot, r *Record) {
 	if *chunk == nil {
 		*chunk = new([chunkBytes]byte)
 	}
+	text.Prefetch(text.Of((*chunk)[min(c.head%chunkBytes+aheadBytes, chunkBytes-bytes):][:bytes]))
 	entry := (*chunk)[c.head%chunkBytes:][:0]
 	entry = binary.LittleEndian.AppendUint16(entry, uint16(len(r.Key)))
 	entry = binary.LittleEndian.AppendUint16(entry, uint16(len(r.Value)))
