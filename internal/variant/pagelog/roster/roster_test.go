@@ -21,7 +21,7 @@ func TestAgainstAMap(t *testing.T) {
 			r.Remove(id)
 			delete(want, id)
 		} else {
-			want[id] = Lease{id, random.Uint64N(owners), random.Uint64N(owners), SharedOn + Kind(random.IntN(3))}
+			want[id] = Lease{id, random.Uint64N(owners), random.Uint64N(owners), SharedOn + Kind(random.IntN(3)), 0}
 			r.Add(want[id])
 		}
 		owner := random.Uint64N(owners)
