@@ -143,7 +143,7 @@ func (c *directoryCache) alter(inode uint64, at version) {
 }
 
 func (c *directoryCache) isCurrent(d *directory, at version) bool {
-	return version(c.altered[d.stripe].Load()) <= min(d.seen, at)
+	return version(c.lastAltered.Load()) <= min(d.seen, at) || version(c.altered[d.stripe].Load()) <= min(d.seen, at)
 }
 
 func (r *reader) sees(d *directory) bool {
@@ -230,14 +230,22 @@ func (r *reader) describe(n *node, p place) *directory {
 	return d
 }
 
-// directoryNumbered returns a directory that has a place, or nil.
-func (r *reader) directoryNumbered(inode uint64) *directory {
+func (r *reader) cachedNumbered(inode uint64) *directory {
 	set := r.cache.setOf(inode)
 	for i := range set {
 		d := set[i].Load()
 		if d != nil && d.inode == inode && r.sees(d) {
 			return d
 		}
+	}
+	return nil
+}
+
+// directoryNumbered returns a directory that has a place, or nil.
+func (r *reader) directoryNumbered(inode uint64) *directory {
+	cached := r.cachedNumbered(inode)
+	if cached != nil {
+		return cached
 	}
 	var p place
 	if inode != meta.Root {
@@ -251,6 +259,6 @@ func (r *reader) directoryNumbered(inode uint64) *directory {
 	if d == nil || d.inode != inode {
 		return nil // only a plan sees this, since rounds pass while it is made
 	}
-	r.cache.add(set, d)
+	r.cache.add(r.cache.setOf(inode), d)
 	return d
 }

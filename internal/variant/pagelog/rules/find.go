@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"ledgerline/internal/variant/pagelog/text"
 	"ledgerline/meta"
 )
 
@@ -138,8 +139,8 @@ type search struct {
 	symlinks  int
 	// straight says that the path has led only downwards, so that its way is all that it has depended on.
 	straight bool
-	// fromRoot says where it starts, and rejoined that it has taken up a trail.
-	fromRoot, rejoined bool
+	// rejoined says that it has taken up a trail.
+	rejoined bool
 	// pathHash covers the start, and the names of the directories entered since.
 	pathHash uint64
 }
@@ -152,6 +153,10 @@ type trail struct {
 	seen  version
 	// youngest is the way's.
 	youngest uint64
+}
+
+func (s *search) trailTo(last string) trail {
+	return trail{s.keep(s.path), s.steps, last, s.whole, s.path.youngest()}
 }
 
 func isLight(c *meta.Call) bool { return c.Flags&meta.Heavy == 0 && c.Op != meta.OpPin }
@@ -316,7 +321,7 @@ func (s *search) walk(f *found, locating bool, t *trail) meta.Code {
 		}
 		component, last := s.next()
 		if last && s.straight && s.planning && !s.rejoined {
-			*t = trail{s.remember(), s.steps, component, s.whole, s.path.youngest()}
+			*t = s.trailTo(component)
 		}
 		refusal := s.permit(s.path.last().permissions, component)
 		if refusal != meta.OK {
@@ -400,46 +405,77 @@ func (s *search) guess(p place) *directory {
 	return d
 }
 
-// hurriedSteps is the most steps that hurry takes at a time.
+// hurriedSteps is the most steps that are foreseen at a time.
 const hurriedSteps = 32
 
-// hurry takes the steps ahead that lead to cached directories and meet no refusal. It goes in passes
-// so that no load waits for the one before, which is most of the cost of a deep path.
-func (s *search) hurry() {
-	var names [hurriedSteps]string
-	var hashes [hurriedSteps]uint64
-	count := 0
-	for rest, hash := s.rest, s.pathHash; count < hurriedSteps; count++ {
+// foreseen is the steps ahead of a search, but for its last, as the path spells them.
+type foreseen struct {
+	count     int
+	nameBytes [hurriedSteps]int32
+	// hashes has the path's hash after each.
+	hashes [hurriedSteps]uint64
+}
+
+// foresee also starts to load the sets in which their directories would be.
+func (s *search) foresee(ahead *foreseen) {
+	ahead.count = 0
+	for rest, hash := s.rest, s.pathHash; ahead.count < hurriedSteps; ahead.count++ {
 		slash := strings.IndexByte(rest, '/')
 		if slash < 0 || slash+1 == len(rest) || rest[slash+1] == '/' {
 			break
 		}
-		names[count] = rest[:slash]
-		hash = s.cache.mixer.Name(hash, names[count])
-		hashes[count] = hash
+		hash = s.cache.mixer.Name(hash, rest[:slash])
+		text.PrefetchAt(s.cache.setAt(hash))
+		ahead.nameBytes[ahead.count] = int32(slash)
+		ahead.hashes[ahead.count] = hash
 		rest = rest[slash+1:]
 	}
-	var newest [hurriedSteps]*directory
-	for i := range count {
-		newest[i] = s.cache.setAt(hashes[i])[0].Load()
-	}
-	var likely [hurriedSteps]bool
-	for i, d := range newest[:count] {
-		likely[i] = d != nil && s.sees(d)
-	}
-	for i, d := range newest[:count] {
-		from := s.path.last()
-		p := place{from.inode, names[i]}
-		if !likely[i] || d.place != p {
-			d = s.cachedAt(s.cache.setAt(hashes[i]), p)
+}
+
+func (c *directoryCache) prefetchDirectories(ahead *foreseen) {
+	for _, hash := range ahead.hashes[:ahead.count] {
+		d := c.setAt(hash)[0].Load()
+		if d != nil {
+			text.PrefetchAt(d)
 		}
+	}
+}
+
+// prefetchNames loads the rest of what telling a directory takes.
+func (c *directoryCache) prefetchNames(ahead *foreseen) {
+	for _, hash := range ahead.hashes[:ahead.count] {
+		d := c.setAt(hash)[0].Load()
+		if d != nil && len(d.place.name) > len(d.short) {
+			text.Prefetch(d.place.name)
+		}
+		if d != nil && version(c.lastAltered.Load()) > d.seen {
+			text.PrefetchAt(&c.altered[d.stripe])
+		}
+	}
+}
+
+// hurry goes in passes so that no load waits for the one before, which is most of the cost of a deep path.
+func (s *search) hurry() {
+	var ahead foreseen
+	s.foresee(&ahead)
+	s.cache.prefetchDirectories(&ahead)
+	s.cache.prefetchNames(&ahead)
+	s.take(&ahead)
+}
+
+// take takes the steps that lead to cached directories and meet no refusal.
+func (s *search) take(ahead *foreseen) {
+	for i, hash := range ahead.hashes[:ahead.count] {
+		from := s.path.last()
+		name := s.rest[:ahead.nameBytes[i]]
+		d := s.cachedAt(s.cache.setAt(hash), place{from.inode, name})
 		if d == nil || !s.allows(s.steps+1) || s.isDiverted() || !from.allow(&s.call.Caller.User, maySearch) {
 			return
 		}
 		s.steps++
 		s.path = append(s.path, d)
-		s.pathHash = hashes[i]
-		s.rest = s.rest[len(names[i])+1:]
+		s.pathHash = hash
+		s.rest = s.rest[len(name)+1:]
 	}
 }
 
@@ -505,10 +541,6 @@ func (r *reader) find(f *found, c *meta.Call, which int, locating bool) {
 	s := r.newSearch(c, path)
 	if s.rest != "" {
 		hint = place{} // whatever it says, a file is refused
-	}
-	s.fromRoot = at <= meta.Root
-	if r.planning && t.way == nil {
-		s.recall(t)
 	}
 	var refusal meta.Code
 	switch {

@@ -23,6 +23,8 @@ func (r *reader) prefetchNotes(planned []notes) {
 		for j := range n.trails {
 			if len(n.trails[j].way) > 0 {
 				text.PrefetchAt(&n.trails[j].way[0])
+				text.PrefetchAt(&n.trails[j].way[len(n.trails[j].way)-1])
+				text.Prefetch(n.trails[j].last)
 			}
 		}
 	}
@@ -51,6 +53,9 @@ func (w *writer) prefetchWrites(writes []meta.Call, position int, p *plan) {
 		text.PrefetchAt(&writes[i])
 	}
 	w.prefetchNotes(p.notes[w.prefetched:end])
+	for i := w.prefetched; i < end; i++ {
+		text.Prefetch(writes[i].Caller.Name)
+	}
 	w.prefetched = end
 }
 

@@ -51,6 +51,9 @@ type reader struct {
 	nextNote int
 	planning bool
 	inquiry
+	// party is the scouts that have yet to be sent, and unremembered counts the routes that they have passed over.
+	party        []scout
+	unremembered int
 	// unknown says that the last record seemed absent only because it was not at hand.
 	unknown bool
 	// lost says that a plan has found no directory where a path needs one.

@@ -1,11 +1,9 @@
 package rules
 
 import (
+	"ledgerline/internal/variant/pagelog/text"
 	"slices"
 	"strings"
-	"sync/atomic"
-
-	"ledgerline/internal/variant/pagelog/text"
 )
 
 const (
@@ -15,6 +13,8 @@ const (
 	maxRouteBytes = 1 << 10
 	// memoryPerRoute is the memory that the process must have for each.
 	memoryPerRoute = 64 << 10
+	// Only one new route in replaceEvery takes the place of another. Most are not wanted again, and a busy one soon has its turn.
+	replaceEvery = 8
 )
 
 // route is the way that a long straight path from the root took to its last component. A plan that
@@ -22,6 +22,7 @@ const (
 type route struct {
 	// prefix is the path without that component.
 	prefix   string
+	hash     uint64
 	way      way
 	youngest uint64
 	// stripes are those of the way's directories, all of which were current at seen or later.
@@ -31,38 +32,54 @@ type route struct {
 	open bool
 }
 
-// routeSlot returns the cache's place for a search's route, or nil if it is to have none.
-func (s *search) routeSlot() (slot *atomic.Pointer[route], prefix string) {
-	if !s.planning || !s.fromRoot || len(s.given) > maxRouteBytes {
-		return nil, ""
+// seekRoute finds the cache's place for the route, unless the path is to have none.
+func (s *scout) seekRoute() {
+	if len(s.given) > maxRouteBytes {
+		return
 	}
-	prefix = s.given[:strings.LastIndexByte(s.given, '/')+1]
-	slashes := strings.Count(prefix, "/")
-	if slashes < minRouteSteps || slashes > maxRouteSteps || prefix == s.given {
-		return nil, ""
+	slashes := strings.Count(s.given, "/")
+	if slashes < minRouteSteps || slashes > maxRouteSteps || strings.HasSuffix(s.given, "/") {
+		return
 	}
-	return &s.cache.routes[s.cache.mixer.Name(0, prefix)%uint64(len(s.cache.routes))], prefix
+	s.prefix = s.given[:strings.LastIndexByte(s.given, '/')+1]
+	s.hash = s.cache.mixer.Name(0, s.prefix)
+	s.slot = &s.cache.routes[s.hash%uint64(len(s.cache.routes))]
+	text.PrefetchAt(s.slot)
 }
 
-// recall sets a trail from the cache, if that has a route which is current and which the caller may take.
-func (s *search) recall(t *trail) {
-	slot, prefix := s.routeSlot()
-	if slot == nil {
+func (s *scout) prefetchRoute() {
+	if s.slot == nil {
 		return
 	}
-	known := slot.Load()
-	if known == nil {
+	s.known = s.slot.Load()
+	if s.known != nil {
+		text.PrefetchAt(s.known)
+	}
+}
+
+// prefetchWay drops a route that is for another path.
+func (s *scout) prefetchWay() {
+	if s.known == nil || s.known.hash != s.hash {
+		s.known = nil
 		return
 	}
-	text.Prefetch(known.prefix)
+	text.Prefetch(s.known.prefix)
+	text.PrefetchAt(&s.known.stripes[0])
+	text.PrefetchAt(&s.known.way[0])
+	text.PrefetchAt(&s.known.way[len(s.known.way)-1])
+}
+
+// recall sets the trail from the cache, if that has a route which is current and which the caller may take.
+func (s *scout) recall() {
+	known := s.known
+	if known == nil || known.prefix != s.prefix || !s.cache.isCurrentRoute(known) {
+		return
+	}
 	text.PrefetchAt(known.way.last())
-	if known.prefix != prefix || !s.cache.isCurrentRoute(known) {
-		return
-	}
 	steps := len(known.way) - 1
 	isBarred := func(d *directory) bool { return !d.allow(&s.call.Caller.User, maySearch) }
 	if known.open || !slices.ContainsFunc(known.way[:steps], isBarred) {
-		*t = trail{known.way, steps, s.given[len(prefix):], known.seen, known.youngest}
+		*s.trail = trail{known.way, steps, s.given[len(s.prefix):], known.seen, known.youngest}
 	}
 }
 
@@ -71,19 +88,22 @@ func (c *directoryCache) isCurrentRoute(r *route) bool {
 	return version(c.lastAltered.Load()) <= r.seen || !slices.ContainsFunc(r.stripes, isAltered)
 }
 
-// remember returns a lasting copy of the path, which has led straight to the last component, and caches it if it is long.
-func (s *search) remember() way {
-	slot, prefix := s.routeSlot()
-	if slot == nil {
-		return s.keep(s.path)
+// remember caches the path, which has led straight to the last component, if it is long.
+func (s *scout) remember() {
+	if s.slot == nil {
+		return
 	}
+	s.unremembered++
+	if s.slot.Load() != nil && s.unremembered < replaceEvery {
+		return
+	}
+	s.unremembered = 0
 	const searchableByAll = 0o111
-	made := &route{prefix: strings.Clone(prefix), way: slices.Clone(s.path), stripes: make([]uint16, len(s.path)), seen: s.whole, open: true}
+	made := &route{prefix: strings.Clone(s.prefix), hash: s.hash, way: slices.Clone(s.path), stripes: make([]uint16, len(s.path)), seen: s.whole, open: true}
 	made.youngest = s.path.youngest()
 	for i, d := range s.path {
 		made.stripes[i] = d.stripe
 		made.open = made.open && d.mode&searchableByAll == searchableByAll
 	}
-	slot.Store(made)
-	return made.way
+	s.slot.Store(made)
 }
