@@ -75,7 +75,7 @@ func (p page) lower() string {
 // keep caches a copy of a page, unless that has been replaced.
 func (t *table) keep(a address, p page) {
 	var copied text.Atomic
-	copied.Store(text.Bytes(string(p)))
+	copied.Store(0, text.Bytes(string(p)))
 	c := t.cache
 	c.mu.Lock()
 	defer c.mu.Unlock()

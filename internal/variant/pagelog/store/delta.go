@@ -10,53 +10,82 @@ import (
 	"ledgerline/internal/variant/pagelog/text"
 )
 
-// delta is the changes that one page lacks, and never changes itself. Unless it is empty, it is how many changes it has, how many of
-// those are deletions, a byte of each key's hash, the offset of each change and of their end, and a sorted batch. Numbers have four bytes.
+// delta is the changes that one page lacks, and never changes itself. Unless it is empty, it is some changes in any order and then their
+// index: the offset of each in the order of their keys, a byte of each key's hash, their size, how many are deletions, and how many
+// there are. Numbers have four bytes. A later delta may extend it, so replaced changes and earlier indexes can lie among the changes.
 type delta string
 
 const (
 	wordBytes = 4
-	tagsAt    = 2 * wordBytes
+	// These are counted back from a delta's end.
+	countAt     = wordBytes
+	deletionsAt = 2 * wordBytes
+	sizeAt      = 3 * wordBytes
 	// maxTagged is the most changes among which tags are quicker than halving.
 	maxTagged = 256
+	// A delta that is copied gets room for so many more merges like the last, within this fraction of its size.
+	roomMerges   = 4
+	roomFraction = 3
 )
 
-func (d delta) word(at int) int {
+func (d delta) word(fromEnd int) int {
 	if d == "" {
 		return 0
 	}
-	return int(binary.LittleEndian.Uint32(text.Bytes(string(d[at:]))))
+	return int(binary.LittleEndian.Uint32(text.Bytes(string(d[len(d)-fromEnd:]))))
 }
 
-func (d delta) count() int { return d.word(0) }
+func (d delta) count() int { return d.word(countAt) }
 
-func (d delta) deletions() int { return d.word(wordBytes) }
+func (d delta) deletions() int { return d.word(deletionsAt) }
 
-// offset is counted from the start of the batch.
-func (d delta) offset(i int) int { return d.word(tagsAt + d.count() + i*wordBytes) }
+// size is the length that it would have if it were copied.
+func (d delta) size() int { return d.word(sizeAt) }
 
-// changes returns those from one up to but not including another.
-func (d delta) changes(from, to int) record.Batch {
-	batch := d[tagsAt+d.count()*(1+wordBytes)+wordBytes:]
-	return text.Bytes(string(batch[d.offset(from):d.offset(to)]))
+// index is for a delta that is not empty.
+func (d delta) index() (offsets []byte, tags string) {
+	count := d.count()
+	index := string(d[len(d)-sizeAt-count*(wordBytes+1) : len(d)-sizeAt])
+	return text.Bytes(index[:count*wordBytes]), index[count*wordBytes:]
+}
+
+func offsetIn(offsets []byte, i int) int {
+	return int(binary.LittleEndian.Uint32(offsets[i*wordBytes:]))
+}
+
+// from returns a batch of which only the first change counts.
+func (d delta) from(i int) record.Batch {
+	offsets, _ := d.index()
+	return text.Bytes(string(d[offsetIn(offsets, i):]))
+}
+
+func firstChange(changes record.Batch) record.Batch {
+	if changes[0]|changes[1] < 0x80 { // nearly always
+		return changes[:1+int(changes[0])+int(max(changes[1], 1))]
+	}
+	_, rest, _ := changes.Next()
+	return changes[:len(changes)-len(rest)]
 }
 
 func (d delta) at(i int) shelf.Entry {
-	change, _, _ := d.changes(i, i+1).Next()
+	change, _, _ := d.from(i).Next()
 	return entryOf(change)
 }
 
-func tagOf(mixer *keyed.Mixer, key string) byte { return byte(mixer.Name(0, key)) }
+func tagOf(mixer *keyed.Mixer, key string) byte { return byte(mixer.Key(key)) }
 
 // prefetch is for the change that get will probably return.
 func (d delta) prefetch(mixer *keyed.Mixer, key string) {
+	const usualValueBytes = 64
 	count := d.count()
 	if count == 0 || count > maxTagged {
 		return
 	}
-	i := strings.IndexByte(string(d[tagsAt:tagsAt+count]), tagOf(mixer, key))
+	_, tags := d.index()
+	i := strings.IndexByte(tags, tagOf(mixer, key))
 	if i >= 0 {
-		text.Prefetch(text.Of(d.changes(i, i+1)))
+		change := d.from(i)
+		text.Prefetch(text.Of(change[:min(len(change), len(key)+usualValueBytes)]))
 	}
 }
 
@@ -71,9 +100,10 @@ func (d delta) get(mixer *keyed.Mixer, key string) (shelf.Entry, bool) {
 		first, _ = d.search(0, key)
 		count = min(count, first+1)
 	}
+	_, tags := d.index()
 	tag := tagOf(mixer, key)
 	for i := first; ; i++ {
-		skipped := strings.IndexByte(string(d[tagsAt+i:tagsAt+count]), tag)
+		skipped := strings.IndexByte(tags[i:count], tag)
 		if skipped < 0 {
 			return shelf.Entry{}, false
 		}
@@ -95,10 +125,11 @@ func (d delta) search(low int, key string) (int, bool) {
 	if low >= count {
 		return low, false
 	}
-	offsets, batch := text.Bytes(string(d[tagsAt+count:])), d.changes(0, count)
+	offsets, _ := d.index()
+	changes := text.Bytes(string(d))
 	for high := count; low < high; {
 		middle := (low + high) / 2
-		switch strings.Compare(firstKey(batch[binary.LittleEndian.Uint32(offsets[middle*wordBytes:]):]), key) {
+		switch strings.Compare(firstKey(changes[offsetIn(offsets, middle):]), key) {
 		case -1:
 			low = middle + 1
 		case 0:
@@ -110,10 +141,10 @@ func (d delta) search(low int, key string) (int, bool) {
 	return low, false
 }
 
-// since returns the changes that an earlier delta of the same page did not have.
-func (d delta) since(earlier delta) (later record.Batch) {
+// appendSince appends, in order, the changes that an earlier delta of the same page did not have.
+func (d delta) appendSince(later record.Batch, earlier delta) record.Batch {
 	if d == earlier {
-		return nil
+		return later
 	}
 	from := 0
 	for i := range d.count() {
@@ -121,7 +152,7 @@ func (d delta) since(earlier delta) (later record.Batch) {
 		var found bool
 		from, found = earlier.search(from, change.Key)
 		if !found || earlier.at(from) != change {
-			later = append(later, d.changes(i, i+1)...)
+			later = append(later, firstChange(d.from(i))...)
 		}
 	}
 	return later
@@ -129,59 +160,81 @@ func (d delta) since(earlier delta) (later record.Batch) {
 
 // deltaBuilder is room in which deltas are made.
 type deltaBuilder struct {
-	mixer *keyed.Mixer
-	// head is all that comes before the offsets.
-	head, offsets, batch []byte
+	mixer                  *keyed.Mixer
+	changes, offsets, tags []byte
+	// addedBytes is for its user to count how much the deltas have grown.
+	addedBytes int64
 }
 
-// merge adds to the delta in a cell a sorted batch.
+// merge adds to the delta in a cell a sorted batch. It copies the old changes only if there is no room after them.
 func (b *deltaBuilder) merge(cell *text.Atomic, changes record.Batch) {
 	old := delta(cell.Load())
-	b.head = append(b.head[:0], make([]byte, tagsAt)...)
-	b.batch = b.batch[:0]
+	size, deletions := b.index(old, changes)
+	var numbers [sizeAt]byte
+	binary.LittleEndian.PutUint32(numbers[:], uint32(size))
+	binary.LittleEndian.PutUint32(numbers[sizeAt-deletionsAt:], uint32(deletions))
+	binary.LittleEndian.PutUint32(numbers[sizeAt-countAt:], uint32(len(b.tags)))
+	extended := cell.Extend(changes, b.offsets, b.tags, numbers[:])
+	if extended {
+		return
+	}
+	b.gather(old, changes)
+	mergeBytes := len(changes) + len(b.offsets) + len(b.tags) + sizeAt + text.TrailerBytes
+	roomBytes := min(roomMerges, size/roomFraction/mergeBytes) * mergeBytes
+	cell.Store(roomBytes, b.changes, b.offsets, b.tags, numbers[:])
+}
+
+// index makes the offsets and tags for a delta that a batch extends.
+func (b *deltaBuilder) index(old delta, changes record.Batch) (size, deletions int) {
 	b.offsets = b.offsets[:0]
-	deletions := old.deletions()
-	copied := 0
-	for len(changes) > 0 {
+	b.tags = b.tags[:0]
+	size, deletions = max(old.size(), sizeAt), old.deletions()
+	kept := 0
+	for offset := len(old) + text.TrailerBytes; len(changes) > 0; {
 		change, after, _ := changes.Next()
-		at, replaces := old.search(copied, text.Of(change.Key))
-		b.copy(old, copied, at)
-		copied = at
+		at, replaces := old.search(kept, text.Of(change.Key))
+		b.keep(old, kept, at)
+		kept = at
 		if replaces {
-			copied++
-		}
-		if replaces && old.at(at).Deleted {
-			deletions--
+			kept++
+			from := old.from(at)
+			replaced, rest, _ := from.Next()
+			size -= len(from) - len(rest) + wordBytes + 1
+			if replaced.Deleted {
+				deletions--
+			}
 		}
 		if change.Deleted {
 			deletions++
 		}
-		b.head = append(b.head, tagOf(b.mixer, text.Of(change.Key)))
-		b.addWord(len(b.batch))
-		b.batch = append(b.batch, changes[:len(changes)-len(after)]...)
+		b.tags = append(b.tags, tagOf(b.mixer, text.Of(change.Key)))
+		b.offsets = binary.LittleEndian.AppendUint32(b.offsets, uint32(offset))
+		offset += len(changes) - len(after)
+		size += len(changes) - len(after) + wordBytes + 1
 		changes = after
 	}
-	b.copy(old, copied, old.count())
-	b.addWord(len(b.batch))
-	binary.LittleEndian.PutUint32(b.head, uint32(len(b.head)-tagsAt))
-	binary.LittleEndian.PutUint32(b.head[wordBytes:], uint32(deletions))
-	cell.Store(b.head, b.offsets, b.batch)
+	b.keep(old, kept, old.count())
+	return size, deletions
 }
 
-func (b *deltaBuilder) addWord(n int) {
-	b.offsets = binary.LittleEndian.AppendUint32(b.offsets, uint32(n))
+func (b *deltaBuilder) keep(old delta, from, to int) {
+	if from < to {
+		offsets, tags := old.index()
+		b.offsets = append(b.offsets, offsets[from*wordBytes:to*wordBytes]...)
+		b.tags = append(b.tags, tags[from:to]...)
+	}
 }
 
-func (b *deltaBuilder) copy(old delta, from, to int) {
-	if from == to {
-		return
+// gather copies the changes that the offsets name, and makes those name the copies.
+func (b *deltaBuilder) gather(old delta, changes record.Batch) {
+	gathered := b.changes[:0]
+	for i := range b.tags {
+		source, offset := text.Bytes(string(old)), offsetIn(b.offsets, i)
+		if offset > len(old) {
+			source, offset = changes, offset-len(old)-text.TrailerBytes
+		}
+		binary.LittleEndian.PutUint32(b.offsets[i*wordBytes:], uint32(len(gathered)))
+		gathered = append(gathered, firstChange(source[offset:])...)
 	}
-	shift := len(b.batch) - old.offset(from)
-	added := len(b.offsets)
-	b.offsets = append(b.offsets, old[tagsAt+old.count():][from*wordBytes:to*wordBytes]...)
-	for words := b.offsets[added:]; shift != 0 && len(words) >= wordBytes; words = words[wordBytes:] {
-		binary.LittleEndian.PutUint32(words, binary.LittleEndian.Uint32(words)+uint32(shift))
-	}
-	b.head = append(b.head, old[tagsAt+from:tagsAt+to]...)
-	b.batch = append(b.batch, old.changes(from, to)...)
+	b.changes = gathered
 }

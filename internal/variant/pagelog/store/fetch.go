@@ -20,8 +20,8 @@ type Lookup struct {
 const (
 	// stageLookups is how many lookups go through the stages together. What they load must stay in the processor's cache.
 	stageLookups = 32
-	// deltaHeadBytes holds the tags and offsets of a usual delta.
-	deltaHeadBytes = 120
+	// deltaIndexBytes holds the tags and offsets of a usual delta.
+	deltaIndexBytes = 120
 )
 
 // Fetch makes some lookups, and brings into the cache the pages that hasty reads have missed. It reads the disk in one batch.
@@ -100,7 +100,7 @@ func (s *Store) locate(lookups []Lookup) {
 // lookInMemory leaves an address in the lookups that need the disk.
 func (r *Reader) lookInMemory(lookups []Lookup) {
 	for i := range lookups {
-		lookups[i].at.cell().Prefetch(deltaHeadBytes)
+		lookups[i].at.cell().Prefetch(deltaIndexBytes)
 	}
 	for i := range lookups {
 		lookups[i].at.delta().prefetch(r.store.mixer, lookups[i].Key)

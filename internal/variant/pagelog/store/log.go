@@ -184,7 +184,7 @@ func (g *pageLog) publish(t *table, olds []oldPage) error {
 	for i, d := range g.drafts {
 		if t.favoured || d.warm {
 			listings[i].cached = new(text.Atomic)
-			listings[i].cached.Store(g.unwritten[int64(d.label.offset)-g.offset:][:d.label.bytes-checksumBytes])
+			listings[i].cached.Store(0, g.unwritten[int64(d.label.offset)-g.offset:][:d.label.bytes-checksumBytes])
 		}
 	}
 	g.install(t, listings, olds)
@@ -204,8 +204,8 @@ func (g *pageLog) install(t *table, listings []listing, olds []oldPage) {
 	root := g.splice(t, listings)
 	for i := range olds {
 		present := olds[i].slot.delta()
-		s.deltaBytes.Add(-int64(len(present)))
-		later := present.since(olds[i].delta)
+		s.deltaBytes.Add(-int64(olds[i].slot.cell().Footprint()))
+		later := present.appendSince(nil, olds[i].delta)
 		for len(later) > 0 {
 			at := root.find(firstKey(later))
 			upper, _ := at.read()

@@ -29,11 +29,18 @@ type oldPage struct {
 	loaded record.Batch
 }
 
-func (o *oldPage) changes() record.Batch {
-	if o.delta == "" {
-		return o.loaded
+// changes yields them in order.
+func (o *oldPage) changes(yield func(shelf.Entry) bool) {
+	for i := range o.delta.count() {
+		if !yield(o.delta.at(i)) {
+			return
+		}
 	}
-	return o.delta.changes(0, o.delta.count())
+	for change := range o.loaded.All() {
+		if !yield(entryOf(change)) {
+			return
+		}
+	}
 }
 
 // step is pages of one table that are rewritten together. They ascend.
@@ -50,7 +57,7 @@ func (s *step) add(at slot) {
 	upper, l := at.read()
 	old := oldPage{slot: at, upper: upper, label: l, delta: at.delta()}
 	s.olds = append(s.olds, old)
-	s.bytes += int(l.bytes) + len(old.delta)
+	s.bytes += int(l.bytes) + old.delta.size()
 }
 
 func (s *step) isFull() bool { return len(s.olds) >= stepPages || s.bytes >= stepBytes }
@@ -121,7 +128,7 @@ func (w *rewriter) read(loan *loan, olds []oldPage) error {
 func (w *rewriter) rewriteFirst(loan *loan, olds []oldPage) ([]oldPage, error) {
 	first := &olds[0]
 	olds = olds[1:]
-	if len(first.changes()) == 0 {
+	if first.delta == "" && first.loaded == nil {
 		// It is only being cleaned.
 		w.log.draft(first.page.lower(), first.upper, first.label, first.warm, first.page)
 		return olds, nil
@@ -156,15 +163,15 @@ func (w *rewriter) rewriteFirst(loan *loan, olds []oldPage) ([]oldPage, error) {
 // merge adds the records of an old page, with its changes made.
 func (w *rewriter) merge(c *cursor, old *oldPage) {
 	c.open(old.page, "")
-	for change, rest, ok := old.changes().Next(); ok; change, rest, ok = rest.Next() {
-		key := text.Of(change.Key)
+	for change := range old.changes {
+		key := change.Key
 		w.keepBelow(c, key)
 		replaces := text.Of(c.key) == key
 		if replaces {
 			c.next()
 		}
 		if !change.Deleted {
-			w.add(key, text.Of(change.Value)).isNew = !replaces
+			w.add(key, change.Value).isNew = !replaces
 		}
 	}
 	w.keepBelow(c, shelf.Top)

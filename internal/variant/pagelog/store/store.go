@@ -68,7 +68,7 @@ type Store struct {
 
 	lastFile atomic.Uint32
 	mark     atomic.Uint64
-	// deltaBytes is the size of all deltas. Apply waits while it is above maxDeltaBytes.
+	// deltaBytes is the memory that all deltas hold. Apply waits while it is above maxDeltaBytes.
 	deltaBytes                 atomic.Int64
 	maxDeltaBytes, maxLapBytes int64
 
@@ -128,9 +128,9 @@ func (s *Store) apply(checkpoint uint64, changes record.Batch) error {
 	if s.failure != nil {
 		return s.failure
 	}
-	before := s.deltaBytes.Load()
+	s.builder.addedBytes = 0
 	s.bloated = append(s.bloated, s.hold(&s.builder, changes, nil)...)
-	s.burdenBytes += max(s.deltaBytes.Load()-before, int64(len(changes))/journalFraction)
+	s.burdenBytes += max(s.builder.addedBytes, int64(len(changes))/journalFraction)
 	s.standing.checkpoint = max(s.standing.checkpoint, checkpoint)
 	signal(s.commitWanted)
 	if len(changes) > 0 {
@@ -264,7 +264,7 @@ func (s *Store) hold(b *deltaBuilder, changes record.Batch, has func(address) bo
 				continue
 			}
 			merged := s.holdInPage(b, next.at, own)
-			if len(merged) > 2*int(l.bytes)+spareDeltaBytes || merged.deletions() > l.records/2+spareDeletions {
+			if merged.size() > 2*int(l.bytes)+spareDeltaBytes || merged.deletions() > l.records/2+spareDeletions {
 				bloated = append(bloated, strings.Clone(next.Key))
 			}
 		}
@@ -305,10 +305,11 @@ func (s *Store) locatePages(lookups []Lookup, changes record.Batch) []Lookup {
 
 // holdInPage adds some of a page's own changes to its delta, and returns that.
 func (s *Store) holdInPage(b *deltaBuilder, at slot, changes record.Batch) delta {
-	old := at.delta()
+	oldSize, oldFootprint := at.delta().size(), at.cell().Footprint()
 	b.merge(at.cell(), changes)
 	merged := at.delta()
-	s.deltaBytes.Add(int64(len(merged) - len(old)))
+	b.addedBytes += int64(merged.size() - oldSize)
+	s.deltaBytes.Add(int64(at.cell().Footprint() - oldFootprint))
 	return merged
 }
 

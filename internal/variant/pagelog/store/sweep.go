@@ -93,7 +93,7 @@ func (s *Store) heavyFor(bytes int64) (heavy int) {
 				return true
 			}
 			_, l := at.read()
-			deltaBytes := int64(len(at.delta()))
+			deltaBytes := int64(at.delta().size())
 			weight := weightOf(deltaBytes, l)
 			if weight < len(bytesByWeight) {
 				bytesByWeight[weight] += deltaBytes * sampleEvery
@@ -145,7 +145,7 @@ func (s *Store) advance() error {
 		upper, passed := at.read()
 		l.from = upper
 		l.passedBytes += int64(passed.bytes)
-		deltaBytes := int64(len(at.delta()))
+		deltaBytes := int64(at.delta().size())
 		switch {
 		case deltaBytes == 0:
 		case weightOf(deltaBytes, passed) < l.heavy && deltaBytes <= l.carryBytes:
@@ -173,8 +173,7 @@ func (s *Store) carry(light []slot) error {
 	defer s.mu.Unlock()
 	var changes record.Batch
 	for _, at := range light {
-		d := at.delta()
-		changes = append(changes, d.changes(0, d.count())...)
+		changes = at.delta().appendSince(changes, "")
 	}
 	if s.failure == nil {
 		s.failure = s.writeJournal(changes)

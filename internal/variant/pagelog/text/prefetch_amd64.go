@@ -1,6 +1,4 @@
 package text
 
 // prefetch reads and writes nothing, so any address is safe.
-//
-//go:noescape
-func prefetch(start *byte, bytes uintptr)
+func prefetch(start, bytes uintptr)

@@ -1,6 +1,6 @@
 #include "textflag.h"
 
-// func prefetch(start *byte, bytes uintptr)
+// func prefetch(start, bytes uintptr)
 TEXT ·prefetch(SB), NOSPLIT, $0-16
 	MOVQ start+0(FP), SI
 	MOVQ bytes+8(FP), DI

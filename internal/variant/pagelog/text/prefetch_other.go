@@ -2,4 +2,4 @@
 
 package text
 
-func prefetch(*byte, uintptr) {}
+func prefetch(uintptr, uintptr) {}

@@ -17,59 +17,96 @@ func Bytes(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) 
 // a thousand instructions, so whoever has many lookups to make takes them one stage at a time, with this in between.
 func Prefetch(s string) {
 	if s != "" {
-		prefetch(unsafe.StringData(s), uintptr(len(s)))
+		prefetch(uintptr(unsafe.Pointer(unsafe.StringData(s))), uintptr(len(s)))
 	}
 }
 
 // PrefetchAt is Prefetch for any value.
-func PrefetchAt[T any](p *T) { prefetch((*byte)(unsafe.Pointer(p)), unsafe.Sizeof(*p)) }
+func PrefetchAt[T any](p *T) { prefetch(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p)) }
 
-// Atomic is a string that can be replaced while others read it. Its zero value is empty. It points at
-// the string's length, which its bytes follow, so it costs one allocation and one load less than a *string.
-type Atomic struct{ start atomic.Pointer[byte] }
+// Atomic is a string that can be replaced or extended while others read it. Its zero value is empty. It points at a trailer that
+// follows the string, with its length and the room after the trailer, so it costs one allocation and one load less than a *string.
+type Atomic struct{ end atomic.Pointer[trailer] }
 
-const lengthBytes = 4
+// TrailerBytes lie between a string and what Extend adds to it.
+const TrailerBytes = 8
+
+type trailer [TrailerBytes]byte
+
+func (t *trailer) length() int { return int(binary.LittleEndian.Uint32(t[:])) }
+
+func (t *trailer) room() int { return int(binary.LittleEndian.Uint32(t[4:])) }
 
 // Load returns the string.
 func (a *Atomic) Load() string {
-	start := a.start.Load()
-	if start == nil {
+	end := a.end.Load()
+	if end == nil {
 		return ""
 	}
-	length := binary.LittleEndian.Uint32(unsafe.Slice(start, lengthBytes))
-	return unsafe.String(start, lengthBytes+int(length))[lengthBytes:]
+	return unsafe.String((*byte)(unsafe.Add(unsafe.Pointer(end), -end.length())), end.length())
 }
 
-// Store joins some parts, which together are shorter than 4 GiB.
-func (a *Atomic) Store(parts ...[]byte) {
-	total := 0
+// Footprint returns the memory that it holds.
+func (a *Atomic) Footprint() int {
+	end := a.end.Load()
+	if end == nil {
+		return 0
+	}
+	return end.length() + TrailerBytes + end.room()
+}
+
+func bytesFor(parts [][]byte) int {
+	total := TrailerBytes
 	for _, part := range parts {
 		total += len(part)
 	}
-	var length [lengthBytes]byte
-	binary.LittleEndian.PutUint32(length[:], uint32(total))
+	return total
+}
+
+// Store joins some parts, and leaves at least so much room to extend them. Together these are shorter than 4 GiB.
+func (a *Atomic) Store(roomBytes int, parts ...[]byte) {
+	// Unlike make, a builder does not clear its memory.
 	var whole strings.Builder
-	whole.Grow(lengthBytes + total)
-	whole.Write(length[:])
-	for _, part := range parts {
-		whole.Write(part)
+	whole.Grow(bytesFor(parts) + roomBytes)
+	whole.WriteByte(0) // an empty string has no address
+	a.fill(unsafe.Slice(unsafe.StringData(whole.String()), whole.Cap()), 0, parts)
+}
+
+// Extend adds some parts if there is room, and reports whether it has. Of those that share a string, only one may ever extend it.
+func (a *Atomic) Extend(parts ...[]byte) bool {
+	end := a.end.Load()
+	if end == nil || end.room() < bytesFor(parts) {
+		return false
 	}
-	a.start.Store(unsafe.StringData(whole.String()))
+	room := unsafe.Slice(&end[0], TrailerBytes+end.room())[TrailerBytes:]
+	a.fill(room, end.length()+TrailerBytes, parts)
+	return true
+}
+
+// fill is given memory that nobody has seen, and how much of the string comes before it.
+func (a *Atomic) fill(room []byte, length int, parts [][]byte) {
+	for _, part := range parts {
+		length += len(part)
+		room = room[copy(room, part):]
+	}
+	binary.LittleEndian.PutUint32(room, uint32(length))
+	binary.LittleEndian.PutUint32(room[4:], uint32(len(room)-TrailerBytes))
+	a.end.Store((*trailer)(room))
 }
 
 // Share gives a the string that another has.
-func (a *Atomic) Share(other *Atomic) { a.start.Store(other.start.Load()) }
+func (a *Atomic) Share(other *Atomic) { a.end.Store(other.end.Load()) }
 
 // IsSet reports whether anything was stored, without touching its memory.
-func (a *Atomic) IsSet() bool { return a.start.Load() != nil }
+func (a *Atomic) IsSet() bool { return a.end.Load() != nil }
 
 // Clear undoes Store.
-func (a *Atomic) Clear() { a.start.Store(nil) }
+func (a *Atomic) Clear() { a.end.Store(nil) }
 
-// Prefetch is for so many bytes at the string's start, which may be more than it has.
+// Prefetch is for so many bytes at the string's end, which may be more than it has.
 func (a *Atomic) Prefetch(bytes int) {
-	start := a.start.Load()
-	if start != nil {
-		prefetch(start, uintptr(lengthBytes+bytes))
+	end := a.end.Load()
+	if end != nil {
+		prefetch(uintptr(unsafe.Pointer(end))-uintptr(bytes), uintptr(bytes+TrailerBytes))
 	}
 }
