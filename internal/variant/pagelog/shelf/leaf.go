@@ -1,7 +1,7 @@
 package shelf
 
 // maxUnsorted is how many slots of a leaf may be out of order.
-const maxUnsorted = 8
+const maxUnsorted = 16
 
 func (n *node) slots() (sorted, count int) {
 	shape := n.shape.Load()

@@ -190,7 +190,7 @@ func (s *Shelf) makeRoom(leaf *node, c *Entry, p *probe, hasSlot bool) {
 	count := len(whole.slots)
 	bytes := whole.bytes()
 	roomy := func(p part, bytes int) *node {
-		return newLeaf(bytes+c.size()+max(bytes/2, min(4*c.size(), 1024)), p)
+		return newLeaf(bytes+c.size()+max(bytes/2, min((nodeSlots-len(p.slots))*c.size(), 1024)), p)
 	}
 	switch {
 	case (hasSlot || count < crowdedSlots) && (bytes <= crowdedBytes || count == 1):
