@@ -113,7 +113,7 @@ func (m *machine) returnReader(r *reader) error {
 }
 
 func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
-	return m.makePlan(round.Rules, len(round.Writes)+1, func(r *reader, index int) {
+	return m.makePlan(round.Rules, round.Writes, len(round.Writes)+1, func(r *reader, index int) {
 		switch {
 		case index < len(round.Writes):
 			r.rehearseWrite(round, index)
@@ -126,7 +126,7 @@ func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
 func (m *machine) PrepareReads(calls []meta.Call) (variant.Plan, error) {
 	var discarded []byte
 	// The view's rules are not known yet. A read needs no more of the disk under older rules than under the newest.
-	return m.makePlan(meta.NewestRules, len(calls), func(r *reader, index int) {
+	return m.makePlan(meta.NewestRules, calls, len(calls), func(r *reader, index int) {
 		r.notes.onlyFinds = calls[index].Op == meta.OpStat
 		discarded = r.answer(discarded[:0], &calls[index])
 	})

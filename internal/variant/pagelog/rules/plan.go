@@ -58,15 +58,16 @@ func (p *plan) notesFor(index int) *notes {
 	return &p.notes[index]
 }
 
-// makePlan rehearses each of some requests without looking up any record but a directory's, looks up
+// makePlan rehearses so many requests, of which the first are some calls, without looking up any record but a directory's, looks up
 // all that they asked for together, and does so again with those that asked for anything. It reads the disk only
 // once no request can get further without, so that there are as few batches as possible.
-func (m *machine) makePlan(rules meta.Rules, count int, rehearse func(r *reader, index int)) (variant.Plan, error) {
+func (m *machine) makePlan(rules meta.Rules, calls []meta.Call, count int, rehearse func(r *reader, index int)) (variant.Plan, error) {
 	p := m.newPlan(count)
 	r := m.borrowReader(moment{version: newest, last: sequence(m.history.last.Load()), rules: rules})
 	r.whole = version(m.history.whole.Load())
 	r.planning = true
 	r.Arena, p.strings = p.strings, r.Arena
+	r.scoutAll(calls, p.notes)
 	epoch := m.recent.Epoch()
 	unfinished := make([]int, count)
 	for i := range unfinished {
