@@ -124,7 +124,10 @@ func (r *reader) answerFromDisk() {
 // learn is for an answer from the store.
 func (r *reader) learn(q question, value string) {
 	q.answer(value, true)
-	r.learnt = append(r.learnt, recent.Record{Hash: q.note().hash, Key: q.note().key, Value: value})
+	// An absent key is seldom asked for again, and a filter has usually answered it.
+	if value != "" {
+		r.learnt = append(r.learnt, recent.Record{Hash: q.note().hash, Key: q.note().key, Value: value})
+	}
 }
 
 func (r *reader) shareAnswers(epoch recent.Epoch) {
