@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/pagelog/column"
 	"ledgerline/internal/variant/pagelog/keyed"
 	"ledgerline/internal/variant/pagelog/text"
 )
@@ -35,7 +36,7 @@ const (
 // Calendar is a set of timers, at most one for each ID but for those that are owed a firing.
 // A timer is known by its row, or by its ID if Arm started it. A calendar holds no pointers, so the collector ignores it.
 type Calendar struct {
-	entries   []entry
+	entries   column.Column[entry]
 	firstFree Row // the free rows are chained by next
 
 	days [][lanes]Row
@@ -61,14 +62,15 @@ type reminder struct {
 // New returns an empty calendar.
 func New(mixer *keyed.Mixer) *Calendar {
 	c := &Calendar{days: make([][lanes]Row, daysInYear), rows: keyed.NewTable(mixer), today: math.MaxUint64}
-	c.grow()
+	c.entries.Grow()
 	return c
 }
 
 // Rewind finds the earliest deadline, in a calendar in which nothing has fired. Fire need not then turn the days since the first was armed.
 func (c *Calendar) Rewind() {
 	c.today = math.MaxUint64
-	for _, e := range c.entries {
+	for r := range c.entries.Len() {
+		e := c.entries.At(r)
 		if e.status != free {
 			c.today = min(c.today, e.timer.Deadline)
 		}
@@ -79,7 +81,7 @@ func (c *Calendar) Rewind() {
 func (c *Calendar) Prefetch(id uint64) { c.rows.Prefetch(id) }
 
 // PrefetchMore goes on with what could not be found before Prefetch.
-func (c *Calendar) PrefetchMore(id uint64) { text.PrefetchAt(&c.entries[c.rows.Get(id)]) }
+func (c *Calendar) PrefetchMore(id uint64) { text.PrefetchAt(c.entries.At(c.rows.Get(id))) }
 
 func (c *Calendar) list(timer variant.Timer) *Row {
 	return &c.days[timer.Deadline%daysInYear][timer.ID%lanes]
@@ -92,13 +94,13 @@ func (c *Calendar) PrefetchStart(timer variant.Timer) { text.PrefetchAt(c.list(t
 func (c *Calendar) PrefetchStartMore(timer variant.Timer) { c.PrefetchRow(*c.list(timer)) }
 
 // PrefetchRow and then PrefetchNeighbours load what Stop will need.
-func (c *Calendar) PrefetchRow(r Row) { text.PrefetchAt(&c.entries[r]) }
+func (c *Calendar) PrefetchRow(r Row) { text.PrefetchAt(c.entries.At(r)) }
 
 // PrefetchNeighbours follows PrefetchRow.
 func (c *Calendar) PrefetchNeighbours(r Row) {
-	if c.entries[r].status == waiting {
-		c.PrefetchRow(c.entries[r].previous)
-		c.PrefetchRow(c.entries[r].next)
+	if c.entries.At(r).status == waiting {
+		c.PrefetchRow(c.entries.At(r).previous)
+		c.PrefetchRow(c.entries.At(r).next)
 	}
 }
 
@@ -106,30 +108,30 @@ func (c *Calendar) PrefetchNeighbours(r Row) {
 func (c *Calendar) Start(timer variant.Timer) Row {
 	r := c.firstFree
 	if r == 0 {
-		r = c.grow()
+		r = c.entries.Grow()
 	}
-	e := &c.entries[r]
+	e := c.entries.At(r)
 	c.firstFree = e.next
 	first := c.list(timer)
 	e.timer = timer
 	e.status = waiting
 	e.next = *first
 	e.previous = 0
-	c.entries[*first].previous = r
+	c.entries.At(*first).previous = r
 	*first = r
 	c.today = min(c.today, timer.Deadline)
 	return r
 }
 
 // Deadline returns that of a timer.
-func (c *Calendar) Deadline(r Row) uint64 { return c.entries[r].timer.Deadline }
+func (c *Calendar) Deadline(r Row) uint64 { return c.entries.At(r).timer.Deadline }
 
 // Stop ends a timer, unless the row is 0.
 func (c *Calendar) Stop(r Row) {
 	if r == 0 {
 		return
 	}
-	if c.entries[r].status == waiting {
+	if c.entries.At(r).status == waiting {
 		c.unlink(r)
 	}
 	c.release(r)
@@ -137,8 +139,8 @@ func (c *Calendar) Stop(r Row) {
 
 // Settle is Stop, but the timer still fires once if it never has.
 func (c *Calendar) Settle(r Row) {
-	if c.entries[r].status == waiting {
-		c.entries[r].status = owed
+	if c.entries.At(r).status == waiting {
+		c.entries.At(r).status = owed
 		return
 	}
 	c.Stop(r)
@@ -170,7 +172,7 @@ func (c *Calendar) Fire(reached uint64, now time.Duration, limit int, dst []vari
 		c.PrefetchRow(c.reminders[min(aheadReminders, len(c.reminders)-1)].row)
 		timer, r := c.reminders[0].timer, c.reminders[0].row
 		c.reminders = c.reminders[1:]
-		if c.entries[r].status == fired && c.entries[r].timer == timer {
+		if c.entries.At(r).status == fired && c.entries.At(r).timer == timer {
 			dst = append(dst, timer)
 			c.reminders = append(c.reminders, reminder{timer, r, now + repeatAfter})
 		}
@@ -183,14 +185,14 @@ func (c *Calendar) fireToday(reached uint64, now time.Duration, full int, dst []
 	for next := c.days[c.today%daysInYear]; next != [lanes]Row{}; {
 		current := next
 		for lane, r := range current {
-			next[lane] = c.entries[r].next
+			next[lane] = c.entries.At(r).next
 		}
 		for _, r := range current {
 			if len(dst) == full {
 				return dst
 			}
-			if r != 0 && c.entries[r].timer.Deadline <= reached {
-				dst = append(dst, c.entries[r].timer)
+			if r != 0 && c.entries.At(r).timer.Deadline <= reached {
+				dst = append(dst, c.entries.At(r).timer)
 				c.fire(r, now)
 			}
 		}
@@ -200,30 +202,25 @@ func (c *Calendar) fireToday(reached uint64, now time.Duration, full int, dst []
 
 func (c *Calendar) fire(r Row, now time.Duration) {
 	c.unlink(r)
-	if c.entries[r].status == owed {
+	if c.entries.At(r).status == owed {
 		c.release(r)
 		return
 	}
-	c.entries[r].status = fired
-	c.reminders = append(c.reminders, reminder{c.entries[r].timer, r, now + repeatAfter})
-}
-
-func (c *Calendar) grow() Row {
-	c.entries = append(c.entries, entry{})
-	return Row(len(c.entries) - 1)
+	c.entries.At(r).status = fired
+	c.reminders = append(c.reminders, reminder{c.entries.At(r).timer, r, now + repeatAfter})
 }
 
 func (c *Calendar) unlink(r Row) {
-	c.entries[c.entries[r].next].previous = c.entries[r].previous
-	if c.entries[r].previous == 0 {
-		*c.list(c.entries[r].timer) = c.entries[r].next
+	c.entries.At(c.entries.At(r).next).previous = c.entries.At(r).previous
+	if c.entries.At(r).previous == 0 {
+		*c.list(c.entries.At(r).timer) = c.entries.At(r).next
 	} else {
-		c.entries[c.entries[r].previous].next = c.entries[r].next
+		c.entries.At(c.entries.At(r).previous).next = c.entries.At(r).next
 	}
 }
 
 func (c *Calendar) release(r Row) {
-	c.entries[r].status = free
-	c.entries[r].next = c.firstFree
+	c.entries.At(r).status = free
+	c.entries.At(r).next = c.firstFree
 	c.firstFree = r
 }

@@ -5,6 +5,7 @@ package roster
 import (
 	"iter"
 
+	"ledgerline/internal/variant/pagelog/column"
 	"ledgerline/internal/variant/pagelog/keyed"
 	"ledgerline/internal/variant/pagelog/text"
 )
@@ -43,7 +44,7 @@ type link struct{ previous, next row }
 
 // Roster is a set of leases.
 type Roster struct {
-	entries   []entry
+	entries   column.Column[entry]
 	firstFree row // the free rows are chained by their first link
 	rows      keyed.Table
 	firsts    [kinds]keyed.Table
@@ -54,14 +55,15 @@ type Roster struct {
 
 // New returns an empty roster.
 func New(mixer *keyed.Mixer) *Roster {
-	r := &Roster{entries: make([]entry, 1), rows: keyed.NewTable(mixer), hints: map[uint64]uint64{}}
+	r := &Roster{rows: keyed.NewTable(mixer), hints: map[uint64]uint64{}}
+	r.entries.Grow()
 	for kind := range r.firsts {
 		r.firsts[kind] = keyed.NewTable(mixer)
 	}
 	return r
 }
 
-func (r *Roster) link(at row, kind Kind) *link { return &r.entries[at].links[min(kind, 1)] }
+func (r *Roster) link(at row, kind Kind) *link { return &r.entries.At(at).links[min(kind, 1)] }
 
 // PrefetchNew starts to load what adding some leases will need, or asking for the holders of their inodes.
 func (r *Roster) PrefetchNew(leases []Lease) {
@@ -86,10 +88,10 @@ func (r *Roster) PrefetchListed(ids []uint64) {
 		r.rows.Prefetch(id)
 	}
 	for _, id := range ids {
-		text.PrefetchAt(&r.entries[r.rows.Get(id)])
+		text.PrefetchAt(r.entries.At(r.rows.Get(id)))
 	}
 	for _, id := range ids {
-		e := &r.entries[r.rows.Get(id)]
+		e := r.entries.At(r.rows.Get(id))
 		if e.ID == 0 {
 			continue
 		}
@@ -106,11 +108,10 @@ func (r *Roster) PrefetchListed(ids []uint64) {
 func (r *Roster) Add(l Lease) {
 	at := r.firstFree
 	if at == 0 {
-		at = row(len(r.entries))
-		r.entries = append(r.entries, entry{})
+		at = r.entries.Grow()
 	}
 	r.firstFree = r.link(at, OfSession).next
-	r.entries[at].Lease = l
+	r.entries.At(at).Lease = l
 	r.rows.Set(l.ID, at)
 	r.highest = max(r.highest, l.ID)
 	r.joinSession(at)
@@ -120,18 +121,18 @@ func (r *Roster) Add(l Lease) {
 }
 
 func (r *Roster) joinSession(at row) {
-	l := r.entries[at].Lease
+	l := r.entries.At(at).Lease
 	first := r.firsts[OfSession].Get(l.Session)
 	// The last lease of a session is a miss of the processor's cache, which a new highest number is spared.
-	if first == 0 || l.ID == r.highest || r.entries[r.link(first, OfSession).previous].ID < l.ID {
+	if first == 0 || l.ID == r.highest || r.entries.At(r.link(first, OfSession).previous).ID < l.ID {
 		r.join(at, OfSession, l.Session, first)
 		return
 	}
 	next := r.rows.Get(r.hints[l.Session])
-	if next == 0 || r.entries[next].Session != l.Session || r.entries[next].ID >= l.ID {
+	if next == 0 || r.entries.At(next).Session != l.Session || r.entries.At(next).ID >= l.ID {
 		next = first
 	}
-	for r.entries[next].ID < l.ID {
+	for r.entries.At(next).ID < l.ID {
 		next = r.link(next, OfSession).next
 	}
 	r.join(at, OfSession, l.Session, next)
@@ -157,7 +158,7 @@ func (r *Roster) join(at row, kind Kind, owner uint64, next row) {
 // Remove takes away a lease that is listed.
 func (r *Roster) Remove(id uint64) {
 	at := r.rows.Take(id)
-	l := r.entries[at].Lease
+	l := r.entries.At(at).Lease
 	if r.link(at, OfSession).next == at {
 		delete(r.hints, l.Session)
 	}
@@ -183,20 +184,22 @@ func (r *Roster) leave(at row, kind Kind, owner uint64) {
 }
 
 // Get returns a lease, or zeros if it is not listed.
-func (r *Roster) Get(id uint64) Lease { return r.entries[r.rows.Get(id)].Lease }
+func (r *Roster) Get(id uint64) Lease { return r.entries.At(r.rows.Get(id)).Lease }
 
 // SetTimer changes that of a lease which is listed.
-func (r *Roster) SetTimer(id uint64, timer uint32) { r.entries[r.rows.Get(id)].Timer = timer }
+func (r *Roster) SetTimer(id uint64, timer uint32) { r.entries.At(r.rows.Get(id)).Timer = timer }
 
 // First returns the lowest lease of a session, or 0.
-func (r *Roster) First(session uint64) uint64 { return r.entries[r.firsts[OfSession].Get(session)].ID }
+func (r *Roster) First(session uint64) uint64 {
+	return r.entries.At(r.firsts[OfSession].Get(session)).ID
+}
 
 // Holders yields the session of each lease of one kind on an inode.
 func (r *Roster) Holders(kind Kind, inode uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		first := r.firsts[kind].Get(inode)
 		for at := first; at != 0; {
-			more := yield(r.entries[at].Session)
+			more := yield(r.entries.At(at).Session)
 			at = r.link(at, kind).next
 			if !more || at == first {
 				return
