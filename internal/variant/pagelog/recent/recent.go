@@ -32,8 +32,8 @@ const (
 type Record struct {
 	Hash       uint64
 	Key, Value string
-	// Found is set by Find.
-	Found bool
+	// Find sets these. An old record will soon be overwritten, unless it is added again.
+	Found, Old bool
 }
 
 // Epoch counts the checkpoints that a cache has followed.
@@ -126,11 +126,11 @@ func (c *Cache) lookUp(hash uint64, key string) (*slot, []byte) {
 	return nil, nil
 }
 
-// Find gives the records that it has their values, as copies in an arena. It appends to renew those
-// that will soon be overwritten unless they are added again.
-func (c *Cache) Find(records []Record, values *text.Arena, renew []Record) []Record {
-	if !c.mu.TryRLock() {
-		return renew
+// Find gives the records that it has their values, as copies in an arena.
+func (c *Cache) Find(records []Record, values *text.Arena) {
+	locked := c.mu.TryRLock()
+	if !locked {
+		return
 	}
 	defer c.mu.RUnlock()
 	for i := range records {
@@ -144,18 +144,16 @@ func (c *Cache) Find(records []Record, values *text.Arena, renew []Record) []Rec
 		}
 		r.Found = true
 		r.Value = values.Copy(text.Of(value))
-		if c.isOld(*s) {
-			renew = append(renew, *r)
-		}
+		r.Old = c.isOld(*s)
 	}
-	return renew
 }
 
 func (c *Cache) isOld(s slot) bool { return c.age(s) > c.ringBytes/2 }
 
 // Add keeps some records, unless a checkpoint has been followed since they were read.
 func (c *Cache) Add(records []Record, read Epoch) {
-	if len(records) == 0 || !c.mu.TryLock() {
+	locked := len(records) > 0 && c.mu.TryLock()
+	if !locked {
 		return
 	}
 	defer c.mu.Unlock()

@@ -80,9 +80,12 @@ func (r *reader) askRecent(questions []question) []question {
 	for _, q := range questions {
 		r.sought = append(r.sought, recent.Record{Hash: q.note().hash, Key: q.note().key})
 	}
-	r.learnt = r.recent.Find(r.sought, &r.Arena, r.learnt)
+	r.recent.Find(r.sought, &r.Arena)
 	open := questions[:0]
 	for i, q := range questions {
+		if r.sought[i].Old {
+			r.learnt = append(r.learnt, r.sought[i])
+		}
 		if r.sought[i].Found {
 			q.answer(r.sought[i].Value, true)
 		} else {

@@ -140,7 +140,7 @@ func (r *reader) valueNow(key string) string {
 	case trusted:
 		return known.value
 	default:
-		value = r.storedValue(key)
+		value = r.storedValue(key, hash)
 	}
 	if r.planning && known == nil && !r.unknown {
 		r.notes.records = append(r.notes.records, note{hash: hash, key: key, value: value, stored: c == nil})
@@ -149,7 +149,15 @@ func (r *reader) valueNow(key string) string {
 }
 
 // storedValue is for a table that is not derived, since those are only scanned.
-func (r *reader) storedValue(key string) string {
+func (r *reader) storedValue(key string, hash uint64) string {
+	// A busy record's page is not cached, so whoever has no plan would otherwise wait for the disk.
+	if !r.planning {
+		sought := [1]recent.Record{{Hash: hash, Key: key}}
+		r.recent.Find(sought[:], &r.Arena)
+		if sought[0].Found {
+			return sought[0].Value
+		}
+	}
 	missed := r.disk.Missed
 	r.disk.Missed = false
 	value := r.disk.Get(key)
