@@ -13,6 +13,8 @@ const (
 
 	// A page that would be smaller than sparseBytes is joined to the next.
 	sparseBytes = 1 << 10
+	// Neighbours are joined too if each has a delta above this fraction of its size.
+	recutFraction = 8
 	// sharedBytes of records are worth waking a goroutine for.
 	sharedBytes = 128 << 10
 )
@@ -138,6 +140,11 @@ func (w *rewriter) rewriteFirst(loan *loan, olds []oldPage) ([]oldPage, error) {
 	w.keys = w.keys[:0]
 	w.merge(&w.first, first)
 	upper := first.upper
+	for w.isWorthRecutting(first) && len(olds) > 0 && w.isWorthRecutting(&olds[0]) && olds[0].page.lower() == upper {
+		w.merge(&w.other, &olds[0])
+		upper = olds[0].upper
+		olds = olds[1:]
+	}
 	for w.draftedBytes < sparseBytes && upper != shelf.Top {
 		var next step
 		next.add(w.table.find(upper))
@@ -158,6 +165,12 @@ func (w *rewriter) rewriteFirst(loan *loan, olds []oldPage) ([]oldPage, error) {
 	clear(w.drafted)
 	w.values.Reset()
 	return olds, nil
+}
+
+// isWorthRecutting reports whether a page should be cut anew together with such neighbours, so that they fill whole blocks again.
+// That means hashing every key, which so large a delta mostly does anyway. Favoured pages are seldom read from the disk.
+func (w *rewriter) isWorthRecutting(old *oldPage) bool {
+	return !w.table.favoured && old.delta.size() > int(old.bytes)/recutFraction
 }
 
 // merge adds the records of an old page, with its changes made.
