@@ -16,8 +16,8 @@ const (
 	maxPageBytes = 3 * variant.BlockBytes
 	// mostRecords bounds the work of searching a page, or of rewriting it for one change.
 	mostRecords = 256
-	// growthBytes are left free, so that a few of its records can change without spilling into another block.
-	growthBytes = 48
+	// growthBytes are left free, so that it can gain a record or two without spilling into another block.
+	growthBytes = 192
 )
 
 // span is the records from one bound up to another.

@@ -19,7 +19,7 @@ const (
 	wasteFraction     = 10
 	mostWasteFraction = 4
 	// A page is padded to whole blocks if that takes no more than this fraction of it. Cleaning counts that as waste, and cannot remove it.
-	paddingFraction = 14
+	paddingFraction = 11
 )
 
 // pageLog appends pages to segments, and keeps the index naming the newest page of each span. It is used under Store.logMu.
