@@ -63,39 +63,22 @@ func appendChange(dst []byte, change, last record.Change) []byte {
 
 // appendDifference writes for each eight compared bytes a mask of those that differ, and those. The rest follows whole.
 func appendDifference(dst, next, last []byte, most int) []byte {
-	const eachByte, lowBits = 0x0101010101010101, 0x7f7f7f7f7f7f7f7f
 	compared := min(len(next), len(last), most)
-	dst = slices.Grow(dst, 2*most)
-	for at := 0; at < compared; at += 8 {
-		word := wordAt(next[:compared], at)
-		differing := word ^ wordAt(last[:compared], at)
-		// Each byte of ones says whether that byte differs, and of places how many before it do.
-		ones := ((differing&lowBits + lowBits) | differing) >> 7 & eachByte
-		places := ones * eachByte << 8
+	for word := 0; word < compared; word += 8 {
 		// Which bytes differ is hard to guess, so each is written, and kept or not without a branch.
-		written := (*[1 + 8]byte)(dst[len(dst):cap(dst)])
-		for range 8 {
-			written[1+places%8] = byte(word)
-			word >>= 8
-			places >>= 8
+		dst = slices.Grow(dst, 1+8)
+		written := dst[len(dst):][:1+8]
+		var mask, kept uint
+		for i, b := range next[word:min(word+8, compared)] {
+			differs := (uint(b^last[word+i]) + 0xff) >> 8
+			written[1+kept%8] = b
+			mask |= differs << (i & 7)
+			kept += differs
 		}
-		const gatherBits = 0x0102040810204080
-		written[0] = byte(ones * gatherBits >> 56)
-		dst = dst[:len(dst)+1+int(ones*eachByte>>56)]
+		written[0] = byte(mask)
+		dst = dst[:len(dst)+1+int(kept)]
 	}
 	return append(dst, next[compared:]...)
-}
-
-// wordAt returns the eight bytes from an offset on, the first lowest, with zeros for those past the end.
-func wordAt(data []byte, at int) (word uint64) {
-	if len(data) >= 8 {
-		start := min(at, len(data)-8)
-		return binary.LittleEndian.Uint64(data[start:]) >> (8 * uint(at-start) % 64)
-	}
-	for i, b := range data {
-		word |= uint64(b) << (8 * i)
-	}
-	return word
 }
 
 // takeDifference undoes appendDifference for a string of some length, and overwrites the last one with it.

@@ -154,7 +154,6 @@ func (s *pageScan) merge(p page, changes delta, start string, yield shelf.Yield)
 	c.open(p, start)
 	if s.expected > 1 {
 		text.Prefetch(string(c.rest))
-		text.Prefetch(string(changes[:min(len(changes), maxPageBytes)]))
 	}
 	i, _ := changes.search(0, start)
 	for ; ; i++ {
