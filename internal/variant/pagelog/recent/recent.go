@@ -163,11 +163,12 @@ func (c *Cache) Add(records []Record, read Epoch) {
 	for i := range records {
 		c.Prefetch(records[min(i+aheadRecords, len(records)-1)].Hash)
 		r := &records[i]
-		s, _ := c.lookUp(r.Hash, r.Key)
+		s, value := c.lookUp(r.Hash, r.Key)
+		// What was found here may be older than the epoch, if Follow had yet to reach it.
 		switch {
-		case s == nil:
+		case s == nil && !r.Found:
 			c.write(c.oldest(c.bucket(r.Hash)), r)
-		case c.isOld(*s):
+		case s != nil && c.isOld(*s) && text.Of(value) == r.Value:
 			c.write(s, r)
 		}
 	}

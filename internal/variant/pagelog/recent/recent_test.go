@@ -46,3 +46,22 @@ func TestFindsOnlyWhatTheStoreHas(t *testing.T) {
 		t.Fatalf("only %d of %d were found", found, turns)
 	}
 }
+
+// A plan may find an old record after Follow has begun a new epoch, and before it has come to that record.
+func TestRenewingUndoesNoChange(t *testing.T) {
+	for _, changed := range []string{"new", strings.Repeat("long", maxEntryBytes)} {
+		mixer := keyed.NewMixer()
+		c := New(mixer, 4*chunkBytes)
+		with := func(value string) []Record { return []Record{{Hash: mixer.Key("e"), Key: "e", Value: value}} }
+		c.Add(with("old"), c.Epoch())
+		c.head += c.ringBytes / 2
+		renewed, after := with(""), with("")
+		c.Find(renewed, new(text.Arena))
+		c.revise(with(changed))
+		c.Add(renewed, c.Epoch())
+		c.Find(after, new(text.Arena))
+		if !renewed[0].Old || after[0].Found && after[0].Value != changed {
+			t.Errorf("after renewing %+v, the cache has %+v", renewed[0], after[0])
+		}
+	}
+}
