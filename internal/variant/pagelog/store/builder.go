@@ -64,6 +64,7 @@ func (b *pageBuilder) build(of *table, old *oldPage, first *cursor, rest span) {
 	repacks := of.packed && (!rest.isOld || pattern == "" || fitFor(len(rest.records), leftBytes) != fitAll(len(rest.records)))
 	if repacks {
 		b.unpack(first, rest.records)
+		leftBytes = sizeOf(rest.records)
 	}
 	for more := true; more; more = len(rest.records) > 0 {
 		f := fitFor(len(rest.records), leftBytes)
