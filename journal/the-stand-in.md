@@ -128,7 +128,9 @@ The notes and the settings are in "core: note what the gate and the seats wait f
 Two faults showed in the notes, and both hurt a seat just when it lags.
 
 1. **It was hardly spared any reads.** A seat that was 0.5 s behind had 1,758 bundles waiting, which is all of them. The leader sent it everything whenever the two others had settled no round for 15 ms,
-   and busy seats vote in such fits all the time. That exception was needless: if the others stall, the third is no longer behind them by the time that it wants more. In the simulator it is now spared 90% of its reads, where it was spared 3%.
+   and busy seats vote in such fits all the time. That exception seemed needless: if the others stall, the third is no longer behind them by the time that it wants more. In the simulator it is now spared 90% of its reads, where it was spared 3%.
+   Without any exception, though, it took its lag twice to stand in for a seat that stopped. In the simulator a lag of 300 ms gave a gap of 0.58 to 0.59 s, where it had been 0.32 to 0.35 s.
+   One of 420 ms gave 0.74 to 0.82 s, and the leader refuses requests after 0.7 s. So the exception is back, after 150 ms. What that costs under real load was not measured.
 2. **Its reads lost their plans**, since the rounds ahead had taken all the prepared calls. Each then waited for the disk by itself. Rounds now leave them room.
 
 These are single alternating pairs with both changes, on a quiet machine of 32 cores, at 120,000 a second on a million files, with one active killed. No run had a refusal or a false ejection.

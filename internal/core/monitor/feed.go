@@ -13,8 +13,10 @@ const (
 	maxDeliveryBytes = 4 << 20
 	maxCertificates  = 256
 	// A seat that is shedTicks behind is sent only settled rounds, whose reads it may be spared.
-	// If the others stall, it is no longer behind them by the time that it needs more.
 	shedTicks = 4 * node.Tenth / 10
+	// It gets all once the others have settled nothing for needTicks, or it would take its lag twice to stand in.
+	// That is longer than busy seats usually pause, and with judge.BehindTicks it stays under deadlockTicks.
+	needTicks = 3 * node.Tenth / 2
 )
 
 // feed is the stream of rounds to one executor.
@@ -71,7 +73,7 @@ func (l *leader) deliver() {
 		if f := l.feeds[seat.Executor]; f != nil && f.next != 0 && f.proof <= l.state.Round {
 			last := l.state.Round
 			var patience node.Ticks
-			if l.judge.Behind(i) > shedTicks {
+			if l.judge.Behind(i) > shedTicks && l.judge.Stalled() < needTicks {
 				last = l.judge.Settled()
 				patience = l.judge.Behind(i) / 2
 			}

@@ -35,3 +35,16 @@ func TestASeatThatLagsIsSparedReadsWhileTheOthersVoteInFits(t *testing.T) {
 		}
 	})
 }
+
+// A seat that is sent only settled rounds takes its lag twice to stand in: once for those, and once for the rest.
+func TestASeatThatLagsStandsInBeforeRequestsAreRefused(t *testing.T) {
+	stage(t, func(c cast) {
+		c.set(fault.Setting{Kind: fault.Lag, Span: 420 * time.Millisecond}, 4*time.Second, c.seats[0])
+		c.runUntil(c.now + 1500*time.Millisecond)
+		c.pauseSeat(c.seats[1])
+		waited := c.longestWait(2 * time.Second)
+		if waited >= 700*time.Millisecond {
+			c.violate(Fair, "nothing was answered for %v", waited)
+		}
+	})
+}
