@@ -9,7 +9,6 @@ package voter
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/node"
@@ -25,11 +24,6 @@ const (
 	leaderTicks = node.Second
 	// doubtTicks is how long it waits after its ballots differ.
 	doubtTicks = node.Tenth
-
-	// While busyCalls are awaiting answers, submissions are at least paceGap apart.
-	// Those answers keep the actor awake, so no timer is needed to end the wait.
-	busyCalls = 64
-	paceGap   = 400 * time.Microsecond
 
 	// maxPendingCalls and maxPendingBytes bound the requests that await an answer.
 	maxPendingCalls = 200_000
@@ -91,7 +85,7 @@ type Voter struct {
 	byAge        []*box
 	pendingCalls int
 	pendingBytes int
-	sentAt       time.Duration
+	pace         pace
 
 	// minorityUntil is how long it takes itself to be short of links after a bundle found only a minority.
 	minorityUntil node.Ticks
@@ -160,10 +154,11 @@ func (v *Voter) Flush() {
 		return
 	}
 	now := v.env.Now()
-	if gap := now - v.sentAt; v.pendingCalls-v.unsentCalls() >= busyCalls && gap > 0 && gap < paceGap {
+	if v.pendingCalls-v.unsentCalls() >= busyCalls && v.pace.left(now) > 0 {
 		return
 	}
-	v.filling, v.sentAt = [classes]*box{}, now
+	v.filling = [classes]*box{}
+	v.pace.sent(now)
 	for boxes := range slices.Chunk(v.unsent, wire.MaxMessageBytes/wire.MaxBundleBytes/2) {
 		submission := new(wire.Submission)
 		for _, b := range boxes {
