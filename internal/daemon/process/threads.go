@@ -25,6 +25,10 @@ const (
 	spareFor = 5 * time.Second
 	// headroom is how many threads a node has for each that it keeps busy.
 	headroom = 1.5
+	// A gateway that is busier than calmGatewayCores has thousands of connections, and gets gatewayHeadroom. The runtime
+	// looks at the network only on a thread with nothing to do, so without one the seats' replies lie unread.
+	calmGatewayCores = 0.8
+	gatewayHeadroom  = 4
 )
 
 func limitThreads() { runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxThreads)) }
@@ -46,19 +50,24 @@ func fitThreads(kind node.Kind) {
 // threadFit gives the most threads that any of the last few periods needed.
 type threadFit struct {
 	least, most int
-	needed      [spareFor / fitEvery]int
-	periods     int
+	// The node keeps to the least until it is busier than calmCores.
+	calmCores, headroom float64
+	needed              [spareFor / fitEvery]int
+	periods             int
 }
 
 func newThreadFit(kind node.Kind, most int) *threadFit {
 	if kind == node.Gateway {
-		return &threadFit{least: minGatewayThreads, most: most}
+		return &threadFit{least: minGatewayThreads, most: most, calmCores: calmGatewayCores, headroom: gatewayHeadroom}
 	}
-	return &threadFit{least: minThreads, most: most}
+	return &threadFit{least: minThreads, most: most, headroom: headroom}
 }
 
 func (f *threadFit) next(busyCores float64) (threads int) {
-	f.needed[f.periods%len(f.needed)] = int(math.Ceil(busyCores * headroom))
+	if busyCores > f.calmCores {
+		threads = int(math.Ceil(busyCores * f.headroom))
+	}
+	f.needed[f.periods%len(f.needed)] = threads
 	f.periods++
 	return min(max(slices.Max(f.needed[:]), f.least), f.most)
 }
