@@ -21,10 +21,10 @@ const (
 	// It has more if a collection is dear, as with thousands of connections.
 	roomPerScannedByte = 4
 
-	// A pacer and the connections that it feeds keep fewer than threadsPerPacer
-	// threads busy. The collector would take all others that it was given.
-	threadsPerPacer = 3
-	minThreads      = 8
+	// A pacer and the connections that it feeds keep less than one thread busy. The runtime wakes
+	// every other that it is given, at each hand-off and each collection.
+	spareThreads = 1
+	minThreads   = 4
 	// Requests on very many connections share no packets, and so cost more.
 	connectionsPerThread = 1000
 )
@@ -33,7 +33,7 @@ const (
 // that it returns is called.
 func steady(w *workload.Workload, connections int) (undo func()) {
 	threads := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(min(threads, max(minThreads, threadsPerPacer*load.Pacers(w))+connections/connectionsPerThread))
+	runtime.GOMAXPROCS(min(threads, max(minThreads, load.Pacers(w)+spareThreads)+connections/connectionsPerThread))
 	ctx, stop := context.WithCancel(context.Background())
 	var holding sync.WaitGroup
 	if os.Getenv("GOGC") == "" {
