@@ -25,10 +25,6 @@ const (
 	spareFor = 5 * time.Second
 	// headroom is how many threads a node has for each that it keeps busy.
 	headroom = 1.5
-	// A gateway that is busier than calmGatewayCores has thousands of connections, and gets gatewayHeadroom. The runtime
-	// looks at the network only on a thread with nothing to do, so without one the seats' replies lie unread.
-	calmGatewayCores = 0.8
-	gatewayHeadroom  = 4
 )
 
 func limitThreads() { runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxThreads)) }
@@ -50,24 +46,19 @@ func fitThreads(kind node.Kind) {
 // threadFit gives the most threads that any of the last few periods needed.
 type threadFit struct {
 	least, most int
-	// The node keeps to the least until it is busier than calmCores.
-	calmCores, headroom float64
-	needed              [spareFor / fitEvery]int
-	periods             int
+	needed      [spareFor / fitEvery]int
+	periods     int
 }
 
 func newThreadFit(kind node.Kind, most int) *threadFit {
 	if kind == node.Gateway {
-		return &threadFit{least: minGatewayThreads, most: most, calmCores: calmGatewayCores, headroom: gatewayHeadroom}
+		return &threadFit{least: minGatewayThreads, most: most}
 	}
-	return &threadFit{least: minThreads, most: most, headroom: headroom}
+	return &threadFit{least: minThreads, most: most}
 }
 
 func (f *threadFit) next(busyCores float64) (threads int) {
-	if busyCores > f.calmCores {
-		threads = int(math.Ceil(busyCores * f.headroom))
-	}
-	f.needed[f.periods%len(f.needed)] = threads
+	f.needed[f.periods%len(f.needed)] = int(math.Ceil(busyCores * headroom))
 	f.periods++
 	return min(max(slices.Max(f.needed[:]), f.least), f.most)
 }
