@@ -227,3 +227,68 @@ A count by cause showed that they were current, but sought under a new hash, sin
 - `Load` misses 350 ns a file, and takes about 640 of processor time. BLAKE3 for the filters is 150 of that, and is part of the format. A cold `Scan` took 256 ns once, and 300 to 333 with the machine overloaded.
 - A standby misses 2 µs under `ingest`, and writes 30 to 40 MB/s. A lap spends what it may carry on the first keys that it meets. Carrying the lightest deltas instead should spare many pages, and was not tried.
 - A listing costs 40 to 70 µs, which is a quarter of `browse`.
+
+## Fewer blocks, batches and writes
+
+In a cell of 200 million files under `leases`, with 4 GiB for the process and its page cache, this was the one seat that lagged, and as a standby it wrote 60 to 100 MB/s.
+The aim was half the processor time. **That is missed**: `leases` costs 15 to 25% less, a tree that fits in memory 0 to 11% less, and `Apply` about the same. What fell is the work for the disk.
+This section replaces what is said above of a page's size, of carrying and of cleaning.
+
+The gate's rounds and reads were recorded, and replayed on one thread with a checkpoint for each 30,000 operations and `MemoryBytes` of 1 GiB. Old and new ran side by side on 4 cores of a crowded machine, three times,
+and every pair gave the same replies and changes. The new program's store was written by `Load`, as after a resync. Times are µs of processor time an operation, and vary twofold with the machine's load, so only a pair can be compared.
+"Cold" drops the store from the page cache at every fourth checkpoint. Nothing here was measured in a cell.
+
+| Load, and million files | In all: old | New | `Apply`: old | New | Blocks read | Batches for 1,000 | Bytes allocated |
+|---|---|---|---|---|---|---|---|
+| `leases`, 30, cold | 19.4, 29.4, 36.8 | 15.2, 22.1, 31.1 | 2.5, 3.1, 4.1 | 2.2, 3.0, 4.1 | 1.31 to 0.55 | 20 to 11 | 1,610 to 1,470 |
+| `leases`, 30 | 14.0, 10.8, 12.3 | 12.0, 8.5, 10.1 | 1.9, 1.9, 2.3 | 1.7, 1.7, 2.1 | 1.35 to 0.58 | 21 to 12 | 1,680 to 1,410 |
+| draw 300549, 2 | 20.6, 21.5, 21.2 | 19.8, 20.8, 21.3 | 2.7, 2.8, 2.8 | 2.7, 2.8, 2.9 | 0.69 to 0.34 | 28 to 21 | 3,220 to 2,520 |
+| draw 771203, 2 | 15.3, 15.5, 15.5 | 15.3, 15.0, 15.1 | 2.5, 2.5, 2.5 | 2.7, 2.6, 2.6 | 0.58 to 0.23 | 20 to 14 | 3,030 to 2,460 |
+| draw 418866, 2 | 12.7, 10.9, 12.0 | 11.4, 10.2, 11.3 | 0.7, 0.6, 0.6 | 0.7, 0.6, 0.7 | 0.78 to 0.34 | 53 to 34 | 1,340 to 1,050 |
+| `ingest`, 5 | 17.2, 17.5, 17.1 | 17.4, 17.4, 17.5 | 3.0, 3.0, 2.9 | 3.2, 3.1, 3.1 | 0.69 to 0.38 | 20 to 11 | 2,870 to 2,410 |
+| `browse`, 5 | 13.5, 12.8, 13.2 | 12.2, 11.9, 11.7 | 0.9, 0.8, 0.8 | 0.9, 0.8, 0.8 | 0.88 to 0.40 | 48 to 27 | 1,390 to 1,180 |
+| A standby, `leases` | 1.50, 1.50, 1.52 | **1.61, 1.60, 1.61** | | | | | 660 to 420 |
+| A standby, `ingest` | 3.41, 3.27, 3.18 | 3.40, 3.19, 3.16 | | | | | 1,610 to 890 |
+
+The live heap rose by 5 to 30 MB. Each figure below is from one run or pair, unless it says otherwise.
+
+### Writing a third as much
+
+With 3 million pages and 8,400 scattered changes a second, a lap rewrote 5 KB for nearly every change, and the cleaner then moved more to free that. A store of a 50th of that size, with every bound and rate scaled alike,
+showed the same 100 MB/s. These are MB/s at full scale, in six stretches of 400 s, without the journal of the live tables (about 6).
+
+| | MB/s | Disk in the end, MB |
+|---|---|---|
+| At first | 51, 92, 100, 103, 103, 105 | 328 |
+| Pages that fill blocks | 55, 101, 111, 113, 116, 115 | 327 |
+| That, and a segment that is over half current is cleaned only at a quarter of waste | 37, 60, 66, 68, 69, 71 | 371 |
+| That, and a lap carries its lightest deltas, up to three times as many bytes | 12, 37, 37, 33, 37, 34 | 375 |
+
+The price is a seventh more disk after long scattered writing, and up to 113 MB more of deltas in memory and in each journal. How much longer that makes `Open` after a crash was not measured.
+
+### Each other change
+
+| Change | By itself |
+|---|---|
+| A page is cut where a block is full, and starts on one | A read touches 1.07 blocks for 2.2. With the store in the page cache, plans took 8.7 µs for 9.4. |
+| Copies of recent records, found by the key's hash; the disk is read only once no request can go on; no second pass for a plain file | Plans took 7.6 for 8.7, with 0.55 reads for 0.59 and 12 batches for 20. Keeping the copies current costs a checkpoint 0.16. |
+| A lease expires from the roster alone, which holds its timer's row | Plans took 7.1 for 7.6, and `Apply` 2.4 for 2.8. |
+| A plan's paths are walked 16 at a time, in stages | Against walking them singly without routes, finding took 1.9 s for 2.25 on `leases` and 2.05 for 2.4 on `ingest`, but 5.3 for 3.85 on draw 300549 in a run that was a sixth slower throughout. A walk that meets an uncached directory is made twice. |
+| A delta is extended in place | No time. A standby allocates 32 to 41% less, and holds 7 to 22 MB more. It is kept for the heap that is at its limit, where that gain was not measured. |
+| A shelf's leaf is rebuilt less often | 0.07 to 0.11 µs of background work. |
+| The tables of leases and timers grow by shards and chunks | The longest `Apply` while 650,000 leases came took 9 ms for 30. The mean rose, from 1.76 to 1.92. |
+
+### Wrong guesses
+
+- Only `Load` filled blocks at first. After the gate's fill a cold `stat` still read 7.0 KiB, for 7.7. Cutting much-changed neighbours anew together made that 5.9, for 0.1 to 0.35 µs of a standby that laps often.
+  Most of the rest were pages just over a block, and leaving 192 bytes free in place of 48 made it 4.7. A page of 100 entries now takes 1.67 reads for 1.13, of 13.4 KiB for 16.1.
+  A page that outgrows its block takes two, as all did before.
+- Caching no page for the sake of one record, now that records are kept, changed nothing.
+- Comparing the journal's bytes a word at a time gained nothing clear. It is ae876cf2.
+- The new pages made `TestReplayLeavesOutWhatPagesHave` fail, with 5 writes against 9. A segment now notes the journal's end just before its first step, and not when the one before was sealed, which gives 3.
+- Renewing an old copy of a record could undo a checkpoint's change to it. Reading the code found that, after the differential test had passed. `TestRenewingUndoesNoChange` has the case.
+
+### What is left
+
+A standby of 200 million files had 1.2 GB live under `ingest`: 460 MB of index, 425 of deltas and 200 of cached pages. That is over half of its 2 GiB, and nothing here lowers those bounds.
+Each delta is an object for the collector. A listing still copies every entry three times.
