@@ -14,8 +14,8 @@ import (
 	"ledgerline/meta"
 )
 
-// Check reads a file's contents back, and tells a Meter of each piece. It fails with ErrCorrupt, fs.ErrNotExist, ErrHashes or
-// ErrForeign, or with whatever kept it from reading. A folder's blob is read from the disk, and not from the kernel's cache.
+// Check reads a file's contents back, and tells a Meter of each piece. It fails with ErrCorrupt, fs.ErrNotExist, ErrHashes,
+// ErrForeign or ErrNoAnswer, or with whatever kept it from reading. A folder's blob is read from the disk, and not from the kernel's cache.
 func (s *Store) Check(ctx context.Context, file *meta.Attr, meter Meter) error {
 	if file.Digest == (meta.Digest{}) {
 		return nil
@@ -29,10 +29,10 @@ func (s *Store) Check(ctx context.Context, file *meta.Attr, meter Meter) error {
 		return err
 	}
 	_, err = s.getHashes(ctx, o, file)
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrNoAnswer) {
 		return fmt.Errorf("%w: %v", ErrHashes, err)
 	}
-	return nil
+	return err
 }
 
 // RemakeHashes replaces a file's piece hashes with those of its blob, if that is intact. The meter may be nil.

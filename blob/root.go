@@ -18,6 +18,9 @@ import (
 // nobody else, but those of release 95de1ea took any locator. So a root also covers its cell's salt, which is
 // drawn only under rules 6, when no such gateway is left. The salt is no secret. It only could not be known in time.
 
+// ErrNoAnswer says that a file's cell did not give its salt. That says nothing of the blob.
+var ErrNoAnswer = errors.New("the file's cell did not answer")
+
 // DrawSalt is called once a cell follows rules 6. Large files are saved with piece hashes from then on.
 // A cell without a store gets its salt with that.
 func DrawSalt(ctx context.Context, c *client.Client, cell int) error {
@@ -44,7 +47,7 @@ func (a *assignment) drawSalt() { a.Salt = cmp.Or(a.Salt, rand.Text()) }
 func (s *Store) saltFor(ctx context.Context, inode uint64) (string, error) {
 	a, err := s.askAssignment(ctx, inode)
 	if err != nil {
-		return "", errors.New(err.Error()) // the code must not pass for an answer about the file
+		return "", fmt.Errorf("%w: %v", ErrNoAnswer, err) // the code must not pass for an answer about the file
 	}
 	return a.Salt, nil
 }

@@ -237,7 +237,7 @@ func (v *verifier) read(ctx context.Context, k *check) {
 	switch {
 	case err == nil:
 		return
-	case ctx.Err() != nil || client.IsOutage(err):
+	case ctx.Err() != nil || client.IsOutage(err) || errors.Is(err, blob.ErrNoAnswer):
 		k.failure = cmp.Or(ctx.Err(), k.entry.About(err))
 		return
 	case errors.Is(err, meta.NotFound):
@@ -272,7 +272,10 @@ func (v *verifier) read(ctx context.Context, k *check) {
 func (v *verifier) remakeHashes(ctx context.Context, k *check, meter blob.Meter) {
 	k.finding = Finding{Condition: Repaired, Detail: "its piece hashes were made again"}
 	err := v.Store.RemakeHashes(ctx, &k.entry.Attr, meter)
-	if err != nil {
+	switch {
+	case errors.Is(err, blob.ErrNoAnswer):
+		k.failure = k.entry.About(err)
+	case err != nil:
 		k.finding = Finding{Condition: Damaged, Detail: "its contents are intact, but its piece hashes could not be made again: " + err.Error()}
 		k.failure = cmp.Or(ctx.Err(), v.Store.Reachable(ctx))
 	}

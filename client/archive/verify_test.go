@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,7 @@ import (
 
 	"ledgerline/blob"
 	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
 
@@ -214,4 +216,32 @@ func TestVerifyMakesAgainThePieceHashesThatPutStored(t *testing.T) {
 	}
 	r.get("/f", "back")
 	r.shell("cmp back f")
+}
+
+// A root is checked with the cell's salt. The store's own client stands for an outage that ends just after one such question.
+func TestACellThatIsAwayIsNotTakenForBadFiles(t *testing.T) {
+	r := newRig(t)
+	r.shell(fmt.Sprintf("yes deed | head -c %d > f", blob.LargeBytes+1))
+	r.put("f", "/f")
+	for answers := range 2 {
+		r.cell.Decide(nil)
+		r.become(gatewaytest.Admin)
+		storesClient, asked := r.client, 0
+		r.dial(gatewaytest.Admin)
+		r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+			if !slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Name == meta.StoreXattr }) {
+				return gatewaytest.Answered
+			}
+			asked++
+			if asked <= answers {
+				return gatewaytest.Answered
+			}
+			go storesClient.Close()
+			return gatewaytest.Unanswered
+		})
+		found, _, err := r.verify(Verification{}, "/")
+		if err == nil || len(found) > 0 || r.knownBad() > 0 {
+			t.Errorf("after %d answers: got %q, %v", answers, found, err)
+		}
+	}
 }
