@@ -29,7 +29,7 @@ var (
 	// ErrChanged says that a local file was written to while it was being read.
 	ErrChanged = errors.New("it changed while it was being read")
 
-	errNeedsOwnPath = errors.New("a file's copy needs a path of its own, with its name at the end")
+	errNeedsOwnPath = errors.New("the target names a directory, so add the file's name to its end")
 	errOtherKind    = errors.New("its copy's name is taken, and only one of the two is a directory")
 	// errLongerThanSize is for the files of /proc, and of some network and FUSE file systems.
 	errLongerThanSize = errors.New("it holds more than its size says; copy it to a disk first")

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
 	"ledgerline/blob"
 	"ledgerline/client"
 	"ledgerline/client/archive"
@@ -80,6 +83,18 @@ func advise(err error) error {
 		return fmt.Errorf("%w; %s", err, advice[code])
 	}
 	return err
+}
+
+// adviseOnFlag names the flag that was meant, if a long one was given one dash as for GNU's find.
+func adviseOnFlag(cmd *cobra.Command, err error) error {
+	unknown, ok := errors.AsType[*pflag.NotExistError](err)
+	if ok {
+		name, _, _ := strings.Cut(unknown.GetSpecifiedShortnames(), "=")
+		if cmd.Flags().Lookup(name) != nil {
+			return fmt.Errorf("-%s needs two dashes: --%s", name, name)
+		}
+	}
+	return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 }
 
 func isOutage(err error) bool { return client.IsOutage(err) }

@@ -40,9 +40,7 @@ func init() {
 		&cobra.Group{ID: archiveGroup, Title: "Retention, leases and changes:"},
 		&cobra.Group{ID: operatorGroup, Title: "The cell:"},
 	)
-	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
-	})
+	root.SetFlagErrorFunc(adviseOnFlag)
 }
 
 // invocation is one run of a client command.

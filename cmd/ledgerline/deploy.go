@@ -78,10 +78,10 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
-	if running == nil && o.watch {
-		return fmt.Errorf("%s holds no cluster to watch: run this without --watch first", o.dir)
+	if running == nil && (o.apply || o.watch) {
+		return fmt.Errorf("%s holds no cluster to change or watch: check --dir, or make a new one without --apply and --watch", o.dir)
 	}
-	if running == nil || !o.apply && !o.watch {
+	if !o.apply && !o.watch {
 		return o.place(command, plan, running)
 	}
 	if o.watch {

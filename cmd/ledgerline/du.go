@@ -27,13 +27,16 @@ A file with several names counts once in each tree.`,
 	root.AddCommand(reading(cmd, func(in *invocation) error {
 		r := newReport(in, cmd, "counted")
 		show := func(u archive.Usage) error {
-			size := fmt.Sprint(u.Bytes)
-			if *human {
-				size = humanize.IBytes(u.Bytes)
-			}
-			return r.record(u, fmt.Sprintf("%s\t%d\t%s", size, u.Files, in.out.name(u.Path)))
+			return r.record(u, fmt.Sprintf("%s\t%d\t%s", sizeText(u.Bytes, *human), u.Files, in.out.name(u.Path)))
 		}
 		measure := archive.Measure{Depth: int(*depth), CountLinks: *countLinks}
 		return r.eachTree(in.args, func(path string) error { return archive.DiskUsage(in.ctx, in.Client, path, measure, r, show) })
 	}))
+}
+
+func sizeText(bytes uint64, human bool) string {
+	if human {
+		return humanize.IBytes(bytes)
+	}
+	return fmt.Sprint(bytes)
 }

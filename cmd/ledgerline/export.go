@@ -23,7 +23,8 @@ FILE appears, or is replaced, only once it is complete.
 
 The contents of files are not in it: copy the blob store too. A mark in the store
 keeps them from collection until "ledgerline store release". See docs/operating/BACKUP.md.`,
-		Args: cobra.ExactArgs(1),
+		SuggestFor: []string{"backup"},
+		Args:       cobra.ExactArgs(1),
 	}
 	o.addScratch(cmd, "FILE's")
 	o.addRate(cmd)

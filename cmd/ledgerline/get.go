@@ -14,6 +14,7 @@ func init() {
 
 A file gets its name only once it matches its voted digest. What is there already is left alone, so
 running the command again resumes it. A tree replaces files that differ only if REMOTE ends with a slash.`,
+		SuggestFor:        []string{"cp", "copy", "download"},
 		GroupID:           namespaceGroup,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeCopy(0),

@@ -49,8 +49,9 @@ For a deployment of several machines, this takes the place of the first "deploy"
 Inode numbers, versions, xattrs, retention, holds, vaults, quotas and feeds are kept. Sessions,
 handles and leases end, and the cluster has a new authority. A backup of the first
 specification is converted, and loses its feeds. See docs/operating/BACKUP.md.`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
+		SuggestFor: []string{"restore"},
+		Args:       cobra.ExactArgs(1),
+		RunE:       func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
 	}
 	o.upOptions.addFlags(cmd)
 	o.machineOptions.addFlags(cmd)

@@ -27,3 +27,21 @@ func TestIssuingFollowsNoLinkInTheClientsFolder(t *testing.T) {
 		t.Errorf("%v; beyond the links is now %q", err, filesBeneath(elsewhere))
 	}
 }
+
+func TestIssuingRenewsAClientsFolderAndTakesNoOthers(t *testing.T) {
+	dir, out := t.TempDir(), t.TempDir()
+	gatewaytest.Must(0, deployOnce(t, dir))
+	folder, expiry := deploy.Folder(dir), time.Now().Add(time.Hour)
+	gatewaytest.Must(folder.Issue(meta.Caller{Name: "ada", User: meta.User{UID: 1000}}, expiry, out))
+	for _, taken := range []string{out, filepath.Join(dir, "admin")} {
+		before := filesBeneath(taken)
+		_, err := folder.Issue(meta.Caller{Name: "ops", Admin: true}, expiry, taken)
+		if err == nil || !maps.Equal(filesBeneath(taken), before) {
+			t.Errorf("ops was issued into %s: %v", taken, err)
+		}
+	}
+	_, err := folder.Issue(meta.Caller{Name: "ada", User: meta.User{UID: 1001}}, expiry, out)
+	if err != nil {
+		t.Errorf("the renewal failed: %v", err)
+	}
+}

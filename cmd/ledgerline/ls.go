@@ -20,8 +20,8 @@ const maxColumnNames = 2000
 // lister is one run of ls.
 type lister struct {
 	*invocation
-	long, all, plain, itself, xattrs, recursive bool
-	report                                      *report
+	long, all, plain, itself, xattrs, recursive, human bool
+	report                                             *report
 	// held are the names that have yet to be set in columns.
 	held    []string
 	started bool
@@ -36,6 +36,8 @@ func init() {
 	cmd.Flags().BoolVarP(&l.itself, "directory", "d", false, "show a directory itself, not its entries")
 	cmd.Flags().BoolVarP(&l.xattrs, "xattrs", "x", false, "as -l, with digests, and with the small extended attributes of a directory's entries")
 	cmd.Flags().BoolVarP(&l.recursive, "recursive", "R", false, "also list every directory beneath")
+	cmd.Flags().BoolVarP(&l.human, "human-readable", "h", false, "with -l, print sizes as in 1.5 GiB")
+	cmd.Flags().Bool("help", false, "help for ls") // cobra's own would take -h
 	progressFlag(cmd)
 	root.AddCommand(reading(cmd, func(in *invocation) error {
 		l.invocation, l.started = in, false
@@ -162,8 +164,8 @@ func (l *lister) print(path, name string, a *meta.Attr) error {
 		if a.Type == meta.TypeSymlink {
 			name += " -> " + l.out.name(a.Text)
 		}
-		return l.out.record(nil, fmt.Sprintf("%s %3d %5d %5d %12d %s %s",
-			permissions(a), a.Nlink, a.UID, a.GID, a.Size, time.Unix(0, a.Mtime).Format("2006-01-02 15:04"), name)+l.details(a))
+		return l.out.record(nil, fmt.Sprintf("%s %3d %5d %5d %12s %s %s",
+			permissions(a), a.Nlink, a.UID, a.GID, sizeText(a.Size, l.human), time.Unix(0, a.Mtime).Format("2006-01-02 15:04"), name)+l.details(a))
 	case l.plain || l.out.width == 0:
 		return l.out.record(nil, name)
 	}

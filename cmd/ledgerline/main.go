@@ -4,9 +4,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -28,7 +30,15 @@ func main() {
 		os.Exit(runMountHelper(ctx))
 	}
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "ledgerline:", err)
+		fmt.Fprintln(os.Stderr, "ledgerline:", inPlainWords(err))
 		os.Exit(1)
 	}
+}
+
+// inPlainWords gives an error's text without Go's name for what a signal does.
+func inPlainWords(err error) string {
+	if !errors.Is(err, context.Canceled) {
+		return err.Error()
+	}
+	return strings.ReplaceAll(err.Error(), context.Canceled.Error(), "interrupted")
 }

@@ -59,7 +59,8 @@ func (m *migration) run() error {
 		return fmt.Errorf("%w: %s has no leader within reach", meta.NoMajority, status.Name)
 	case status.Rules >= meta.Rules6:
 	case status.AttestedRules < meta.Rules6:
-		return fmt.Errorf("no warden attests rules 6 for the running and installed programs of %s", nodesWithout(meta.Rules6, status))
+		return fmt.Errorf("no warden attests rules 6 for the running and installed programs of %s: "+
+			"install this release on their machines, and wait until `ledgerline status` names this command", nodesWithout(meta.Rules6, status))
 	default:
 		err = m.refuseDefaults()
 	}

@@ -18,6 +18,7 @@ func init() {
 
 A file gets its name only once it is whole. What is there already is left alone, so running
 the command again resumes it. A tree replaces files that differ only if LOCAL ends with a slash.`,
+		SuggestFor:        []string{"cp", "copy", "upload"},
 		Example:           "  ledgerline put scans /deeds/1871\n  ledgerline put bag /bags/0042 --manifest bag",
 		GroupID:           namespaceGroup,
 		Args:              cobra.ExactArgs(2),

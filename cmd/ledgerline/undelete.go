@@ -18,9 +18,10 @@ func init() {
 
 For a directory, removed or not, every name beneath it that is missing comes back as it last was.
 What is there already is left alone, so running the command again resumes it.`,
-		Example: "  ledgerline undelete /deeds/1871\n  ledgerline undelete /deeds/index.csv --to /deeds/index.old.csv\n  ledgerline undelete /deeds --since 2h --replace",
-		GroupID: namespaceGroup,
-		Args:    cobra.ExactArgs(1),
+		SuggestFor: []string{"restore"},
+		Example:    "  ledgerline undelete /deeds/1871\n  ledgerline undelete /deeds/index.csv --to /deeds/index.old.csv\n  ledgerline undelete /deeds --since 2h --replace",
+		GroupID:    namespaceGroup,
+		Args:       cobra.ExactArgs(1),
 	}
 	to := cmd.Flags().String("to", "", "bring it back at this `PATH`, and leave its own alone")
 	since := sinceFlag(cmd, "bring back only what was removed or overwritten since a `TIME`, such as 2h or 2026-01-01, and as it was then")

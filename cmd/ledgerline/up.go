@@ -108,7 +108,7 @@ func (o *upOptions) run(command *cobra.Command) error {
 	if err := deploy.WriteClientConfig(o.dir, layout, w.Authority()); err != nil {
 		return err
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "starting %d nodes; their logs are in the folder logs\n", len(layout.Cells)*len(layout.Cells[0].Nodes))
+	fmt.Fprintf(command.ErrOrStderr(), "starting %d nodes; their logs are in %s\n", len(layout.Cells)*len(layout.Cells[0].Nodes), filepath.Join(o.dir, "logs"))
 	if err := o.serveConsole(command); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -89,6 +90,9 @@ func (o *wardenOptions) run(ctx context.Context) error {
 		return err
 	}
 	given, err := orders.Read(o.machine)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; --machine needs a whole copy of machines/NAME, from the folder that `ledgerline deploy` wrote", err)
+	}
 	if err != nil {
 		return err
 	}

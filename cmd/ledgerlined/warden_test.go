@@ -37,3 +37,11 @@ func TestTheWardensHelpListsItsFlags(t *testing.T) {
 		t.Errorf("got %v: %s", err, &help)
 	}
 }
+
+func TestAFolderThatIsNoMachinesIsExplained(t *testing.T) {
+	o := &wardenOptions{machine: t.TempDir(), data: t.TempDir()}
+	err := o.run(t.Context())
+	if err == nil || !strings.Contains(err.Error(), "machines/NAME") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -348,7 +348,7 @@ func (j *joiner) obstacle() string {
 		return fmt.Sprintf("%s hears no majority of the monitors, and waits for %s: one that has moved counts only once a majority without it "+
 			"has recorded that, and if none can return, run `ledgerline recover`", self, missing)
 	case hindrance == rejoin.Minority:
-		return fmt.Sprintf("%s hears no majority of the monitors, and waits for %s", self, missing)
+		return fmt.Sprintf("%s hears no majority of the monitors, and waits for %s: if too few can ever return, see docs/operating/RECOVERY.md", self, missing)
 	case hindrance == rejoin.Superseded && j.waits():
 		return fmt.Sprintf("%s hears only logs from before the cell's last recovery, and waits for a monitor with the new one: if none is left, run `ledgerline recover`. "+
 			"If that recovery was never installed, remove recovered/%s from the deployment's and the machines' folders, and restart the wardens", self, j.m.cell.Name)

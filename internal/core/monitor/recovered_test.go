@@ -189,3 +189,12 @@ func expectRefusedUntilTheLeap(t *testing.T, rules meta.Rules) {
 		t.Errorf("after the leap the snapshot says rules %d", rulesOnDisk())
 	}
 }
+
+func TestAMonitorThatIsAloneSaysWhatToDoIfTheOthersAreLost(t *testing.T) {
+	c := newCell(t)
+	c.cutOff = "m1"
+	c.run(3 * node.Second)
+	if !strings.Contains(strings.Join(c.alarms, ""), "RECOVERY.md") {
+		t.Errorf("the alarms are %q", c.alarms)
+	}
+}

@@ -327,10 +327,14 @@ func TestLostMachinesAreReplacedOnlyWhileAMajorityOfMonitorsStays(t *testing.T) 
 func TestMistakesInAClusterFileAreNamed(t *testing.T) {
 	const machine = "[[machines]]\nhost = '10.0.0.1'\ncores = 4\n"
 	for text, want := range map[string]string{
-		machine + "colour = 1":     "unknown field machines.colour",
-		machine + "roles = ['db']": `unknown role "db"`,
-		machine + machine:          "a host of its own",
-		"[[machines]]\nhost = 'a'": "cores",
+		machine + "colour = 1":                                      "unknown field machines.colour",
+		machine + "roles = ['db']":                                  `unknown role "db"`,
+		machine + machine:                                           "a host of its own",
+		"[[machines]]\nhost = 'a'":                                  "cores",
+		machine + "standbys = 3":                                    "above the first [[machines]]",
+		"[[machines]]\nhost = 'a:7000'":                             "only a name or an IP address",
+		"[[machines]]\nhost = 'root@a'":                             "only a name or an IP address",
+		"[[machines]]\nhost = 'fe80::1%eth0'":                       "cores",
 		machine + "[[machines]]\nhost = 'b'\ncores = 1\nsite = 'x'": "every machine names a site",
 	} {
 		path := filepath.Join(t.TempDir(), "cluster.toml")

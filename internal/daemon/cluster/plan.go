@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -69,6 +70,8 @@ func ReadPlan(path string) (*Plan, error) {
 	case err != nil:
 	case fields.IsDefined("admit_after"):
 		err = errors.New("admit_after could lose confirmed writes, and is no longer a setting: remove it, and run `ledgerline admit` when status asks for that")
+	case len(fields.Undecoded()) > 0 && fields.Undecoded()[0][0] == "machines":
+		err = fmt.Errorf("unknown field %s: check its spelling, and put the whole cluster's settings above the first [[machines]]", fields.Undecoded()[0])
 	case len(fields.Undecoded()) > 0:
 		err = fmt.Errorf("unknown field %s", fields.Undecoded()[0])
 	default:
@@ -104,6 +107,8 @@ func (p *Plan) checkHost(h *Host, addresses map[string]bool) error {
 	switch {
 	case h.Address == "" || addresses[h.Address]:
 		return errors.New("it needs a host of its own")
+	case !isBareHost(h.Address):
+		return errors.New("its host must be only a name or an IP address: ports follow from first_port")
 	case h.Cores < 1:
 		return errors.New("it needs a number of cores")
 	case (h.Site == "") != (p.Hosts[0].Site == ""):
@@ -116,6 +121,12 @@ func (p *Plan) checkHost(h *Host, addresses map[string]bool) error {
 		}
 	}
 	return nil
+}
+
+// isBareHost reports whether a port can be added to an address. The resolver judges the rest.
+func isBareHost(address string) bool {
+	_, err := netip.ParseAddr(address)
+	return err == nil || !strings.ContainsAny(address, ":/@ ")
 }
 
 func nameFor(address string) string {

@@ -121,7 +121,7 @@ func lock(dir string) (*os.File, error) {
 		}
 	}
 	file.Close()
-	return nil, fmt.Errorf("another warden has charge of %s: %w", dir, err)
+	return nil, fmt.Errorf("another warden, or `ledgerline up`, has charge of %s: %w", dir, err)
 }
 
 // A log is cut at logMegabytes, and one older piece is kept.

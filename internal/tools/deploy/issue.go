@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	issuedDir = "issued"
+	issuedDir         = "issued"
+	clientCertificate = "certificate.pem"
 	// revokedName holds the latest time of issue that a revocation has barred.
 	revokedName = "revoked-until"
 )
@@ -77,11 +78,9 @@ func (f Folder) Issue(caller meta.Caller, expiry time.Time, dir string) (*x509.C
 	if err != nil {
 		return nil, err
 	}
-	if _, err := Folder(dir).authority(); err == nil {
-		return nil, fmt.Errorf("%s holds an authority: a client needs a folder of its own", dir)
-	}
-	if Folder(dir).has(layoutName) || Folder(dir).has(LocalLayoutName) && Folder(dir).has("admin") {
-		return nil, fmt.Errorf("%s holds a cluster's layout: a client needs a folder of its own", dir)
+	err = Folder(dir).checkFreeFor(caller.Name)
+	if err != nil {
+		return nil, err
 	}
 	issued, err := authority.IssueClientAt(caller, f.stamp(), expiry)
 	if err != nil {
@@ -90,7 +89,7 @@ func (f Folder) Issue(caller meta.Caller, expiry time.Time, dir string) (*x509.C
 	if err := f.record(issued); err != nil {
 		return nil, err
 	}
-	config.Authority, config.Certificate, config.Key = "authority.pem", "certificate.pem", "key.pem"
+	config.Authority, config.Certificate, config.Key = "authority.pem", clientCertificate, "key.pem"
 	if err := issued.WriteApart(filepath.Join(dir, config.Authority), filepath.Join(dir, config.Certificate), filepath.Join(dir, config.Key)); err != nil {
 		return nil, err
 	}
@@ -99,6 +98,41 @@ func (f Folder) Issue(caller meta.Caller, expiry time.Time, dir string) (*x509.C
 		return nil, err
 	}
 	return issued.Certificate, pki.WritePrivate(filepath.Join(dir, ClientConfigName), text.Bytes())
+}
+
+// checkFreeFor refuses a folder that is a cluster's or another client's. A running
+// client takes up whatever is written to its folder, and would act as the new name.
+func (f Folder) checkFreeFor(name string) error {
+	_, err := f.authority()
+	if err == nil {
+		return fmt.Errorf("%s holds an authority: a client needs a folder of its own", f)
+	}
+	if f.has(layoutName) || f.has(LocalLayoutName) && f.has("admin") {
+		return fmt.Errorf("%s holds a cluster's layout: a client needs a folder of its own", f)
+	}
+	holder := f.clientName()
+	if holder != "" && holder != name {
+		return fmt.Errorf("%s holds the certificate of %q: give %q a folder of its own, or empty this one", f, holder, name)
+	}
+	return nil
+}
+
+// clientName is the name in the folder's certificate, or "" if it has none.
+func (f Folder) clientName() string {
+	// The folder may be a user's, who can leave a link or a pipe there.
+	file, err := os.Lstat(f.path(clientCertificate))
+	if err != nil || !file.Mode().IsRegular() {
+		return ""
+	}
+	certificate, err := pki.ReadCertificate(f.path(clientCertificate))
+	if err != nil {
+		return ""
+	}
+	caller, err := pki.CallerOf(certificate)
+	if err != nil {
+		return ""
+	}
+	return caller.Name
 }
 
 func (f Folder) record(issued *pki.Credentials) error {

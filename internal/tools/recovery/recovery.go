@@ -82,7 +82,7 @@ func readFile[T any](path, heading string) (*T, error) {
 		return nil, err
 	}
 	if !bytes.HasPrefix(data, []byte(heading)) {
-		return nil, fmt.Errorf("%s is not the file that this step needs, which begins %q: run every step with the same release", path, heading)
+		return nil, fmt.Errorf("%s is not the file that this step needs, which begins %q: check its name, and that every step is run with the same release", path, heading)
 	}
 	contents := data[:max(len(data)-sha256.Size, len(heading))]
 	sum := sha256.Sum256(contents)
