@@ -44,12 +44,16 @@ func (b *branch) take(changes record.Batch, s secret, now time.Time) int64 {
 		b.oldest = now
 	}
 	b.newest = now
-	grown := old.buffer.with(changes, s)
+	kept := old.buffer
 	// A drain tells the changes that it has missed by where they lie in the log.
-	if !b.draining && grown.deadBytes > len(grown.log)/2 {
-		grown = grown.compacted()
-		b.spooled = spooling{}
+	if !b.draining && kept.isWorthCompacting(len(changes)) {
+		kept, b.spooled.logBytes = kept.compacted(len(changes), b.spooled.logBytes)
+		// Under a new name little is written twice, and Open is spared all that the spool has under the old.
+		if b.spooled.logBytes < len(kept.log)/2 {
+			b.spooled = spooling{}
+		}
 	}
+	grown := kept.with(changes, s)
 	b.contents.Store(&contents{extent: old.extent, buffer: grown})
 	return grown.memory() - old.buffer.memory()
 }

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant/btree/prefetch"
 )
 
 // A buffer holds the changes that wait for one branch's leaves. It is a value that never changes.
@@ -16,7 +17,7 @@ type buffer struct {
 	log record.Batch
 	// order has each key's latest change, ascending by key.
 	order []entry
-	// stem is a beginning that all the keys share.
+	// stem is a beginning that all the keys share. It points into the log.
 	stem []byte
 	// deadBytes is about how much of the log has been superseded.
 	deadBytes int
@@ -145,7 +146,7 @@ func measure(changes record.Batch) (count int, stem []byte) {
 // adopt returns a buffer whose log is a sorted batch itself.
 func adopt(changes record.Batch) buffer {
 	count, stem := measure(changes)
-	b := buffer{log: slices.Clip(changes), order: make([]entry, 0, count), stem: bytes.Clone(stem)}
+	b := buffer{log: slices.Clip(changes), order: make([]entry, 0, count), stem: stem}
 	for rest := changes; len(rest) > 0; {
 		change, after, _ := rest.Next()
 		b.order = append(b.order, entry{b.leadOf(change.Key), uint32(len(changes) - len(rest))})
@@ -167,12 +168,18 @@ func (b *buffer) shortenStem(length int) {
 	}
 }
 
+// A full log grows by one part in logGrowth. Room that waits to be filled is paid for in drains, and growing in garbage.
+const logGrowth = 5
+
+// newLog has all the capacity that the allocator rounds a size up to, so that this is both used and counted.
+func newLog(bytes int) record.Batch { return slices.Grow(record.Batch(nil), bytes) }
+
 // with returns the buffer's successor, which has a sorted batch too. A buffer may have only one.
 func (b buffer) with(changes record.Batch, s secret) buffer {
 	count, stem := measure(changes)
 	shared := sharedBytes(b.stem, stem)
 	if len(b.order) == 0 {
-		b.stem = bytes.Clone(stem)
+		b.stem = stem
 	} else if shared < len(b.stem) {
 		b.shortenStem(shared)
 	}
@@ -180,10 +187,11 @@ func (b buffer) with(changes record.Batch, s secret) buffer {
 	next.order = make([]entry, 0, len(b.order)+count)
 	needed := len(b.log) + len(changes)
 	if needed > cap(b.log) {
-		// The usual doubling would leave a third of the budget for buffers unused.
-		next.log = append(make([]byte, 0, needed+len(b.log)/2), b.log...)
+		next.log = append(newLog(needed+len(b.log)/logGrowth), b.log...)
 	}
 	next.log = append(next.log, changes...)
+	first, _, _ := next.log.Next()
+	next.stem = first.Key[:len(b.stem)]
 	copied := 0
 	arrivals := make([]arrival, 0, warmBatch/2)
 	for len(changes) > 0 {
@@ -222,18 +230,36 @@ func (b *buffer) filterFrom(logBytes int, s secret) {
 	}
 }
 
-// compacted returns the buffer without what has been superseded, and with room for as much again.
-func (b buffer) compacted() buffer {
-	next := b
-	next.log = make(record.Batch, 0, 2*(len(b.log)-b.deadBytes))
+// isWorthCompacting says that the log must be copied to take so many more bytes, and that much of it need not be.
+func (b *buffer) isWorthCompacting(moreBytes int) bool {
+	return len(b.log)+moreBytes > cap(b.log) && b.deadBytes > len(b.log)/32
+}
+
+// compacted returns the buffer without what has been superseded, and with room for more than so many bytes.
+// The changes that came before the log had a given length stay in front of the others, and it says where they now end.
+func (b buffer) compacted(moreBytes, frontBytes int) (next buffer, frontEnd int) {
+	liveBytes := max(len(b.log)-b.deadBytes, 0)
+	// One whose few records keep changing would otherwise be copied at every checkpoint.
+	roomBytes := max(liveBytes/logGrowth, min(b.deadBytes, liveBytes))
+	next = b
+	next.log = newLog(liveBytes + moreBytes + roomBytes)
 	next.order = make([]entry, len(b.order))
 	next.deadBytes = 0
-	for i, e := range b.order {
-		b.warm(i+changesAhead, usualChangeBytes)
-		next.order[i] = entry{e.lead, uint32(len(next.log))}
-		next.log.Add(b.at(i))
+	next.copyFrom(&b, 0, frontBytes)
+	frontEnd = len(next.log)
+	next.copyFrom(&b, frontBytes, len(b.log))
+	return next, frontEnd
+}
+
+// copyFrom takes the latest changes that lie in a part of another's log, and gives them the same positions in the order.
+func (b *buffer) copyFrom(other *buffer, start, end int) {
+	prefetch.Slice(other.log[start:end])
+	for i, e := range other.order {
+		if start <= int(e.offset) && int(e.offset) < end {
+			b.order[i] = entry{e.lead, uint32(len(b.log))}
+			b.log.Add(other.at(i))
+		}
 	}
-	return next
 }
 
 // appendSince appends, as a sorted batch, the latest changes that came after the log had a given length.

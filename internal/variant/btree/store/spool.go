@@ -99,7 +99,8 @@ func (t *Tree) unspool(saved *root) error {
 	return inParts(saved.branches, func(part []savedBranch) error {
 		for i := range part {
 			b := &part[i]
-			b.buffer = adopt(b.buffer.log.Sorted())
+			// The sorted batch still has room for all that was superseded.
+			b.buffer = adopt(slices.Clone(b.buffer.log.Sorted()))
 			b.spooled.logBytes = len(b.buffer.log)
 		}
 		return nil
