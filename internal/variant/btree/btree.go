@@ -18,7 +18,7 @@ import (
 // Open implements variant.Open.
 func Open(options variant.Options) (variant.Store, error) {
 	return openWith(options, rules.Config{
-		Routes:   int(min(max(options.MemoryBytes>>14, 64), 1<<19)),
+		Routes:   int(min(max(options.MemoryBytes>>15, 64), 1<<19)),
 		Lanes:    min(runtime.GOMAXPROCS(0), 4),
 		MinAhead: 256,
 	})

@@ -30,6 +30,8 @@ type cache struct {
 	evicted atomic.Bool
 	// isInUse is set before putIf first asks its condition. In a standby it never is.
 	isInUse atomic.Bool
+	// memory is that of all the tables.
+	memory atomic.Int64
 }
 
 // A cacheShard is what the writers of a table need.
@@ -84,6 +86,8 @@ func (c *cache) lock(hash uint64) *cacheShard {
 }
 
 func tagOf(hash uint64) uint32 { return uint32(hash) | 1<<31 }
+
+func (t *cacheTable) memory() int64 { return int64(len(t.log) + 8*len(t.slots)) }
 
 func (t *cacheTable) record(slot cacheSlot) (change record.Change, encoded []byte) {
 	from := t.log[slot.offset():]
@@ -203,10 +207,14 @@ func (c *cache) repack(s *cacheShard, old *cacheTable, neededBytes int) *cacheTa
 		keptBytes = c.shardBytes * 7 / 8
 		kept = old.evict(kept, min(usedBytes, keptBytes), max(keptBytes-usedBytes, 0))
 	}
-	t := &cacheTable{
-		slots: make([]atomic.Uint64, 1<<bits.Len(uint(len(kept)*3/2+1))),
-		log:   make(record.Batch, min(keptBytes+keptBytes/2, c.shardBytes+c.shardBytes/4)+neededBytes),
+	// Spare room is memory that the buffers lack, but a shard that evicts will be repacked again and again.
+	roomBytes := keptBytes / 2
+	if c.isWhole() {
+		roomBytes = min(roomBytes, c.shardBytes/8)
 	}
+	log := newLog(min(keptBytes+roomBytes, c.shardBytes+c.shardBytes/4) + neededBytes)
+	t := &cacheTable{slots: make([]atomic.Uint64, 1<<bits.Len(uint(len(kept)*3/2+1))), log: log[:cap(log)]}
+	c.memory.Add(t.memory() - old.memory())
 	s.taken = len(kept)
 	logged := 0
 	for _, slot := range kept {

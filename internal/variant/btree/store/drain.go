@@ -25,6 +25,8 @@ const (
 	bulkBytes = 1 << 20
 	// maxBufferBytes holds back a resync, whose batches can all fall into one branch.
 	maxBufferBytes = 16 << 20
+	// maxBufferedBytes bounds the spool, which Open must read, however much memory there is.
+	maxBufferedBytes = 512 << 20
 	// Drains that have no hurry rewrite the file at most once in rewriteTime, or else write minPaceBytes a second.
 	// Otherwise a bulk deposit's branches, which all go quiet together, would take the whole disk.
 	rewriteTime  = 256 * time.Second
@@ -43,6 +45,13 @@ const (
 	// Only half as many drain while there is no hurry, which leaves the disk to readers.
 	maxDrainers = 4
 )
+
+// bufferLimit gives way to what grows with the number of files, so that the whole stays under half the memory. The rest of that half
+// is for a machine and the other cache. A standby leaves it unused, or else it would have to drain that much just when it is promoted.
+func (t *Tree) bufferLimit() int64 {
+	left := t.memoryBytes/100*35 - t.indexedBytes - t.directories.memory.Load()
+	return min(max(left, t.memoryBytes/10), t.memoryBytes/6, maxBufferedBytes)
+}
 
 // load is the buffer's size as a share of what draining it would cost. Deletions
 // are small, but slow readers down by their number, so that counts too.
@@ -113,7 +122,7 @@ func (t *Tree) plan(now time.Time) (largestBytes int) {
 	}
 	var candidates []candidate
 	t.due = nil
-	excess := t.bufferedBytes - t.bufferLimit
+	excess := t.bufferedBytes - t.bufferLimit()
 	for b := range t.swollen {
 		if b.hasLeft || !b.contents.Load().isSwollen() {
 			delete(t.swollen, b)
@@ -172,12 +181,13 @@ func (t *Tree) startDrainers(wanted int) {
 func (t *Tree) makeRoom() error {
 	for t.failure == nil {
 		largestBytes := t.plan(time.Now())
-		if t.bufferedBytes > t.bufferLimit || largestBytes >= bulkBytes {
+		limit := t.bufferLimit()
+		if t.bufferedBytes > limit || largestBytes >= bulkBytes {
 			t.startDrainers(maxDrainers)
 		} else {
 			t.startDrainers(maxDrainers / 2)
 		}
-		overflowing := func() bool { return t.bufferedBytes > t.bufferLimit+t.bufferLimit/4 }
+		overflowing := func() bool { return t.bufferedBytes > limit+limit/4 }
 		if t.drainers == 0 || !overflowing() && largestBytes <= maxBufferBytes {
 			break
 		}
@@ -278,6 +288,7 @@ func (t *Tree) install(b *branch, merged *contents, pieces []piece) {
 	current := b.contents.Load()
 	missed := current.buffer.appendSince(nil, len(merged.buffer.log))
 	t.bufferedBytes -= current.buffer.memory()
+	t.indexedBytes -= merged.extent.memory()
 	if len(pieces) == 0 && (len(missed) > 0 || len(b.low) == 0) {
 		pieces = []piece{{}}
 	}
@@ -288,6 +299,7 @@ func (t *Tree) install(b *branch, merged *contents, pieces []piece) {
 			p.low = b.low
 		}
 		successors[i] = newBranch(p.low, contents{extent: p.extent}, now)
+		t.indexedBytes += p.extent.memory()
 	}
 	for share := range newLevel(successors).shares(missed) {
 		t.noteGrowth(share.branch, share.branch.take(share.changes, t.secret, now))

@@ -30,6 +30,15 @@ func (e *extent) setIndex(x index) {
 	e.filter = x.filter()
 }
 
+// memory is about what an extent, or nil, keeps alive together with its branch, but for the buffer.
+func (e *extent) memory() int64 {
+	const structBytes = 480
+	if e == nil {
+		return 0
+	}
+	return int64(structBytes + cap(e.index))
+}
+
 func (e *extent) salt(block int) uint32 { return uint32(e.serial)<<8 + uint32(block) }
 
 // read describes the read of the leaves from first up to but not including end, but for its memory.

@@ -22,9 +22,6 @@ import (
 	"ledgerline/internal/variant"
 )
 
-// maxBufferedBytes bounds the spool, which Open must read, however much memory there is.
-const maxBufferedBytes = 512 << 20
-
 // Tree is an open store. Peek, Fetch and Scan may be called at any time from any goroutine.
 // They see each record as it was at some moment during the call.
 type Tree struct {
@@ -34,6 +31,8 @@ type Tree struct {
 	disk   disk
 	space  space
 	secret secret
+	// memoryBytes is the bound of the whole process.
+	memoryBytes int64
 	// serial is the last number given to an extent.
 	serial atomic.Uint64
 	// scratch[i] lends 1<<i blocks of aligned memory.
@@ -59,7 +58,9 @@ type Tree struct {
 	// applied is the checkpoint that the tree shows, and mark that of the root file.
 	applied, mark uint64
 	// bufferedBytes is the memory of all buffers, which drains hold near bufferLimit.
-	bufferedBytes, bufferLimit int64
+	bufferedBytes int64
+	// indexedBytes is that of the branches themselves, and of their extents.
+	indexedBytes int64
 	// due lists the branches to drain, the most rewarding first.
 	due      []*branch
 	drainers int
@@ -100,7 +101,7 @@ func open(options variant.Options, d disk) (*Tree, error) {
 		applied:     saved.mark,
 		mark:        saved.mark,
 		swollen:     map[*branch]bool{},
-		bufferLimit: min(options.MemoryBytes/6, maxBufferedBytes),
+		memoryBytes: options.MemoryBytes,
 	}
 	t.drained.L = &t.mu
 	t.serial.Store(saved.serial)
@@ -145,6 +146,9 @@ func (t *Tree) restore(saved *root) error {
 	})
 	if err != nil {
 		return err
+	}
+	for _, e := range extents {
+		t.indexedBytes += e.memory()
 	}
 	return t.Scan([]byte{directoryTable}, []byte{directoryTable + 1}, func(key, value []byte) bool {
 		t.directories.put(t.secret.hash(key), key, value)
