@@ -210,7 +210,7 @@ func (c *cache) repack(s *cacheShard, old *cacheTable, neededBytes int) *cacheTa
 	// Spare room is memory that the buffers lack, but a shard that evicts will be repacked again and again.
 	roomBytes := keptBytes / 2
 	if c.isWhole() {
-		roomBytes = min(roomBytes, c.shardBytes/8)
+		roomBytes = min(roomBytes, c.shardBytes/16)
 	}
 	log := newLog(min(keptBytes+roomBytes, c.shardBytes+c.shardBytes/4) + neededBytes)
 	t := &cacheTable{slots: make([]atomic.Uint64, 1<<bits.Len(uint(len(kept)*3/2+1))), log: log[:cap(log)]}
