@@ -273,7 +273,41 @@ Three guesses were wrong.
 - **That a recording under overload would do.** Its requests were seconds old, so their paths led nowhere, and plans on that draw took 14 µs instead of 9.
 
 Listings and reads of leaves are now over half of a plan. Only 16 to 37% of listings repeat one of the same quarter second, so pages are not cached. Writing replies straight from a leaf's fields would save about 7%, on paper.
-Nothing here was measured in a cell or beyond memory. In a profile of a cell of 200 million files in 2 GiB, taken before these changes, the collector had nearly a quarter of a seat's time, with 1,300 MiB live. Only the atlas's 100 of those have been cut.
+Nothing here was measured in a cell or beyond memory. In a profile of a cell of 200 million files in 2 GiB, taken before these changes, the collector had nearly a quarter of a seat's time, with 1,300 MiB live.
+
+## Half the memory at 200 million files
+
+In that cell's heap profile the host had about 110 MiB. Buffers had 400, the extents' indexes and their branches 260, directories 175, the other cache 128, the atlas 101, and the ledger, overlay and plans 130.
+The first guess, that something large was full of pointers, was wrong. Four fifths were plain bytes. The collector's work was in 1.65 million small objects, a third of them the atlas's, and it came often because there was little room for garbage.
+
+Each part had a fixed share of the memory, and nobody counted the indexes. Now the buffers get what indexes and directories leave of 35%, but at least a tenth and at most a sixth.
+
+The gate ran `ingest` at a fortieth of that size: 5 million files, 51 MiB and 3,000 operations a second. Its checkpoints were replayed into the store alone, by a made-up clock.
+These are for the last 125 s of 200, from three runs side by side (*busy*). Writes and garbage differed by under 1% between runs. Forty times the first row is 195 MB/s, where the cell wrote 150 to 190.
+
+| Each on top of the one before | Live, MiB | Objects | Written, MiB | Garbage, MiB |
+|---|---|---|---|---|
+| Before | 20.6 to 20.9 | 22,700 | 582 | 552 |
+| A buffer's log grows by a fifth, not a half, and uses the allocator's rounding. It drops what is superseded whenever it is copied, mostly without being spooled anew. Its stem is no object. | 19.9 | 20,500 | 524 | 565 |
+| Buffers give way, and a shard of directories has an eighth of its limit to spare | 18.2 to 18.4 | 20,900 | **620** | 568 |
+| A sixteenth to spare | 18.2 | 20,800 | **600** | **577** |
+
+User time was 3.46, 3.62 and 3.61 s before, and **3.84, 3.68 and 3.79** after, with a collector that had room to spare. So 12% less memory costs the store 3% more writing, as much more reading for drains, and 5% more garbage and time.
+
+The atlas was halved again, to a sixty-fourth of the memory. In 25 s of the gate at 12,000 a second, plans took 7.13, 7.02 and 7.18 s on draw 300549 before, and 6.96, 6.82 and 7.15 after. Under `leases` they took 6.31 and 6.13.
+
+Scaled up, the variant's 1,190 MiB become about 1,010, and the objects about 1.2 million. **That is arithmetic: no cell was run.** It leaves little slack, and a larger ledger would pass the half.
+
+| Not kept | Against the third row, or the atlas as it is |
+|---|---|
+| Logs that grow by a third, or by a tenth | 642 written and 541 of garbage; 596 and 632 |
+| 36% instead of 35% | 587 written, but 20 MiB more in the cell, which passes the half |
+| Ripeness by a buffer's memory, not its live bytes | 619 written |
+| Buffers' filters half as large | No difference |
+| An atlas of a 128th | Plans 6.83, 7.08 and 7.55 s on the draw, and 6.64 under `leases` |
+
+**The writes cannot be cut simply.** Seven eighths of the drains' bytes are for entries, and such a drain rewrites 210 KB for 10 KB of changes on average. So they fall only as the buffers grow.
+A standby could lend them the 160 MiB that only a seat uses, and write a third less, on paper. It would then have to drain all that within seconds of a promotion, so this was not built.
 
 ## What went wrong
 
