@@ -2,28 +2,37 @@ package voter
 
 import "time"
 
-// While busyCalls await answers, submissions are paceGap apart on average, since each costs the leader and
-// every seat more than the calls in it. Up to paceCredit of unused time is kept, so clients that send in
-// frames seldom wait, even if two frames come close together. See journal/where-a-request-waits.md.
+// Each submission costs the leader and every seat more than the calls in it. So while busyCalls await answers,
+// calls that come in a stream are gathered for gatherTime. A stream is bursts that are under streamGap apart on
+// average, as from thousands of connections. Up to paceCredit of longer gaps is remembered, so a few clients
+// that send in frames do not wait, even when their frames meet. See journal/where-a-request-waits.md.
 const (
 	busyCalls  = 64
-	paceGap    = 300 * time.Microsecond
-	paceCredit = 3 * paceGap
+	gatherTime = time.Millisecond
+	streamGap  = 250 * time.Microsecond
+	paceCredit = 8 * streamGap
 )
 
 // pace spaces a voter's submissions.
-type pace struct{ sentAt, nextAt time.Duration }
+type pace struct {
+	sentAt time.Duration
+	// paidAt is when the bursts so far will have had their gaps.
+	paidAt time.Duration
+	// arrived says that the present burst has brought calls.
+	arrived bool
+}
+
+func (p *pace) endBurst(now time.Duration) {
+	if p.arrived {
+		p.arrived = false
+		p.paidAt = min(max(p.paidAt, now-paceCredit)+streamGap, now+gatherTime)
+	}
+}
 
 // left is how long the next submission must wait. A clock that stands still or goes back holds nothing up.
 func (p *pace) left(now time.Duration) time.Duration {
 	if now <= p.sentAt {
 		return 0
 	}
-	return max(p.nextAt-now, 0)
-}
-
-// sent notes a submission. Those that did not have to wait run up no debt.
-func (p *pace) sent(now time.Duration) {
-	p.sentAt = now
-	p.nextAt = min(max(p.nextAt, now-paceCredit), now) + paceGap
+	return max(min(p.paidAt, p.sentAt+gatherTime)-now, 0)
 }

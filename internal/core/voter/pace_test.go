@@ -5,33 +5,29 @@ import (
 	"time"
 )
 
-func TestThePaceHoldsAStreamButNotFramesThatMeet(t *testing.T) {
+func TestThePaceGathersAStreamButNotFramesThatMeet(t *testing.T) {
 	var p pace
 	now := time.Second
-	for range 100 {
-		for _, gap := range []time.Duration{3 * paceGap, time.Microsecond, time.Microsecond} {
-			now += gap
-			if p.left(now) > 0 {
-				t.Fatalf("a frame waits %v", p.left(now))
+	// offer goes through some gaps a thousand times, with a burst after each.
+	offer := func(gaps ...time.Duration) (submissions int) {
+		for i := range 1000 * len(gaps) {
+			now += gaps[i%len(gaps)]
+			p.arrived = true
+			p.endBurst(now)
+			if p.left(now) == 0 {
+				p.sentAt = now
+				submissions++
 			}
-			p.sent(now)
 		}
+		return submissions
 	}
-	sent := 0
-	for end := now + 100*paceGap; now < end; {
-		now += time.Microsecond
-		if p.left(now) == 0 {
-			p.sent(now)
-			sent++
-		}
+	if sent := offer(4*streamGap, time.Microsecond, time.Microsecond); sent != 3000 {
+		t.Errorf("%d of 3,000 frames went at once", sent)
 	}
-	if sent < 100 || sent > 104 {
-		t.Errorf("a stream made %d submissions in a hundred gaps", sent)
+	if sent := offer(gatherTime / 10); sent < 100 || sent > 115 {
+		t.Errorf("a stream made %d submissions in the time for a hundred", sent)
 	}
-	for range 100 {
-		p.sent(now)
-	}
-	if p.left(now+1) > paceGap {
-		t.Errorf("submissions that were not paced hold the next for %v", p.left(now+1))
+	if sent := offer(2 * streamGap); sent < 995 {
+		t.Errorf("after the stream, %d of 1,000 frames went at once", sent)
 	}
 }

@@ -125,6 +125,7 @@ func (v *Voter) Submit(r Request) {
 		v.queue(b)
 	}
 	b.add(r)
+	v.pace.arrived = true
 	if r.Account != nil {
 		r.Account.Sent(r.Weight, class == urgent)
 	}
@@ -154,11 +155,12 @@ func (v *Voter) Flush() {
 		return
 	}
 	now := v.env.Now()
+	v.pace.endBurst(now)
 	if v.pendingCalls-v.unsentCalls() >= busyCalls && v.pace.left(now) > 0 {
 		return
 	}
 	v.filling = [classes]*box{}
-	v.pace.sent(now)
+	v.pace.sentAt = now
 	for boxes := range slices.Chunk(v.unsent, wire.MaxMessageBytes/wire.MaxBundleBytes/2) {
 		submission := new(wire.Submission)
 		for _, b := range boxes {
