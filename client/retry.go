@@ -1,5 +1,7 @@
 package client
 
+import "ledgerline/internal/xp"
+
 import (
 	"errors"
 	"fmt"
@@ -144,7 +146,7 @@ func (c *cell) keepSweeping() {
 	case c.sweeper == nil:
 		c.sweeper = time.AfterFunc(sweepEvery, func() { c.report(c.sweep) })
 	default:
-		c.sweeper.Reset(sweepEvery)
+		c.sweeper.Reset(xp.Pick(12, sweepEvery, 3*sweepEvery))
 	}
 	c.sweeping = true
 }
