@@ -1,7 +1,5 @@
 package client
 
-import "ledgerline/internal/xp"
-
 import (
 	"errors"
 	"fmt"
@@ -146,7 +144,7 @@ func (c *cell) keepSweeping() {
 	case c.sweeper == nil:
 		c.sweeper = time.AfterFunc(sweepEvery, func() { c.report(c.sweep) })
 	default:
-		c.sweeper.Reset(xp.Pick(12, sweepEvery, 3*sweepEvery))
+		c.sweeper.Reset(sweepEvery)
 	}
 	c.sweeping = true
 }

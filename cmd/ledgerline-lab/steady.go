@@ -1,7 +1,5 @@
 package main
 
-import "ledgerline/internal/xp"
-
 import (
 	"context"
 	"os"
@@ -36,8 +34,6 @@ const (
 func steady(w *workload.Workload, connections int) (undo func()) {
 	threads := runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(min(threads, max(minThreads, load.Pacers(w)+spareThreads)+connections/connectionsPerThread))
-	n := runtime.GOMAXPROCS(0)
-	go xp.Each(func() { runtime.GOMAXPROCS(xp.Pick(5, n, 9+connections/1000)) })
 	ctx, stop := context.WithCancel(context.Background())
 	var holding sync.WaitGroup
 	if os.Getenv("GOGC") == "" {

@@ -1,7 +1,5 @@
 package monitor
 
-import "ledgerline/internal/xp"
-
 import (
 	"slices"
 
@@ -57,10 +55,6 @@ func (l *leader) flush() {
 		if err := l.propose(round); err != nil {
 			l.env.Fail(err)
 			return
-		}
-		if xp.On(15) && l.gate.HoldsReads() {
-			l.placeReads()
-			l.deliver()
 		}
 	}
 }

@@ -1,7 +1,5 @@
 package monitor
 
-import "ledgerline/internal/xp"
-
 import (
 	"time"
 
@@ -48,12 +46,12 @@ func (l *leader) spacesRound() bool {
 		cost = roundSpacing.busyCost
 	}
 	waiting := l.gate.HoldsWrites() || l.gate.HoldsReads() && !l.placesReads()
-	return l.holdBack(xp.Pick(2, roundSpacing, spacing{2500 * time.Microsecond, 64}).left(l.env.Now()-l.closedAt, cost), waiting)
+	return l.holdBack(roundSpacing.left(l.env.Now()-l.closedAt, cost), waiting)
 }
 
 // spacesReads reports whether the next batch of reads must wait.
 func (l *leader) spacesReads() bool {
-	return l.holdBack(xp.Pick(3, readSpacing, spacing{1400 * time.Microsecond, 32}).left(l.env.Now()-l.placed.lastAt, uint64(l.placed.owed)), l.gate.HoldsReads())
+	return l.holdBack(readSpacing.left(l.env.Now()-l.placed.lastAt, uint64(l.placed.owed)), l.gate.HoldsReads())
 }
 
 // holdBack reports whether any of a gap is left, and asks for a flush at its end if requests are waiting.

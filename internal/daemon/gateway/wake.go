@@ -1,7 +1,5 @@
 package gateway
 
-import "ledgerline/internal/xp"
-
 import (
 	"time"
 
@@ -41,11 +39,10 @@ func (g *gateway) sendStirred() {
 	if len(g.stirred) == 0 {
 		return
 	}
-	few := len(g.stirred) <= 4 || !xp.On(10)
 	began := time.Now()
 	for _, p := range g.stirred {
 		p.stirred = false
-		if p.bare != nil && few && time.Since(began) < sendTime {
+		if p.bare != nil && time.Since(began) < sendTime {
 			p.bare.sendNow()
 		} else {
 			p.outbox.wake()

@@ -7,8 +7,6 @@
 // and only what the kernel takes without a wait.
 package link
 
-import "ledgerline/internal/xp"
-
 import (
 	"context"
 	"crypto/ed25519"
@@ -171,7 +169,7 @@ func (m *Mesh) Release() {
 			if (c.peer.Kind == node.Monitor) != toMonitors {
 				continue
 			}
-			if time.Since(began) > xp.Pick(16, releaseTime, 8*releaseTime) || !c.writeAtOnce() {
+			if time.Since(began) > releaseTime || !c.writeAtOnce() {
 				signal(c.writable)
 			}
 		}

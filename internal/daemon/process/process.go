@@ -176,7 +176,7 @@ func run(kit *Kit, build Build) error {
 		return err
 	}
 	if self.Kind != node.Executor {
-		go fitThreads(self.Kind, func() bool { return loop.overheard.view.Load().GetLeader() == self.ID })
+		go fitThreads(self.Kind)
 	}
 	return loop.run(actor)
 }

@@ -1,7 +1,5 @@
 package process
 
-import "ledgerline/internal/xp"
-
 import (
 	"math"
 	"runtime"
@@ -35,30 +33,13 @@ func limitThreads() { runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxThreads))
 // an idle one at every hand-off between goroutines, and for a node that passes small
 // messages all day, that costs more than it gains. Executors keep theirs, since their
 // threads also wait for the disk.
-func fitThreads(kind node.Kind, leads func() bool) {
-	usual, former := 2, 2
-	old := &threadFit{least: 1, most: 8, headroom: 1.5}
-	set := func() {
-		n := usual
-		switch {
-		case kind == node.Gateway:
-			n = xp.Pick(6, n, former)
-		case leads():
-			n = xp.Pick(8, n, 5)
-		default:
-			n = xp.Pick(7, n, 1)
-		}
-		runtime.GOMAXPROCS(n)
-	}
-	go xp.Each(set)
+func fitThreads(kind node.Kind) {
 	fit := newThreadFit(kind, runtime.GOMAXPROCS(0))
 	at, used := time.Now(), processorTime()
 	for range time.Tick(fitEvery) {
 		before, usedBefore := at, used
 		at, used = time.Now(), processorTime()
-		busy := float64(used-usedBefore) / float64(at.Sub(before))
-		usual, former = fit.next(busy), old.next(busy)
-		set()
+		runtime.GOMAXPROCS(fit.next(float64(used-usedBefore) / float64(at.Sub(before))))
 	}
 }
 
