@@ -87,3 +87,29 @@ In the same trial all 1,300 got in, and `status` showed the alarm.
 
 Having the gateway close idle connections itself was rejected on paper. It cannot tell a spare from the only connection of a quiet client, nor from one that a write is just setting out on.
 A client without a spare leaves a paused gateway only when that has been silent for a second, and never one that is merely slow.
+
+## 8,000 connections on one machine
+
+These are runs of `leases` at 120,000 a second with `--connections 8000`, on 32 cores. **The aim of a worst window within 1.5 times that of few connections was not reached.**
+
+A request on its own connection costs about 52 µs in the gateway and 65 in the generator, against 15 and 17 in a frame. Nearly half of it is the kernel's, and no other item is large. So the machine uses 25 cores and has no slack.
+
+| | Medians, read and write | Their p99 in the median second | Worst window |
+|---|---|---|---|
+| Few connections, four runs | 4.5 to 5.5; 8.4 to 9.8 | 11 to 14; 16 to 21 | 16 to 21 |
+| 8,000, two runs | 12 and 16; 19 and 24 | 31 and 39; 40 and 50 | 88 and 156 |
+| 8,000, with the switches below drawn each second, on another and very quiet host | 7.5; 12.8 | 16; 24 | 96 |
+| 8,000 with what was kept and a heap of 5 GB for the generator, two runs whose host withheld 4% | 15; 24 | 43 and 51; 54 | 1,507, and 309 with eight threads in each gateway |
+| 8,000 with what was kept, two runs whose host withheld 27 to 29% | The generator fell seconds behind | | |
+
+Each switch by itself, [by regression](where-a-request-waits.md#spacings-and-threads-a-second-time):
+
+| | Gain | |
+|---|---|---|
+| Submissions 1 ms apart, for 0.3 | Medians −7%, the p99 −14%, monitors' cores −7% | Kept, for calls that come in a stream (`voter/pace.go`). The rule that tells a stream came later, and was not timed by itself. |
+| The generator on 12 threads, for 17 | Medians −7%, its cores −5% | Kept |
+| Eight threads for a busy gateway | Nothing, for 5% more of its cores. It halved the waits in one run on a host that withheld 5%. | Not kept. It deserves another trial. |
+| The lanes write all of a large burst's replies | Waits −3%, for 3% more of its cores | Not kept |
+| A client's first sweep after 30 ms, for 10 | The generator's cores −3% | Not kept |
+
+The worst seconds are probably collections. A gateway with 5,300 connections has 80 MB live, and marks it for 25 to 130 ms every 2.3 s. The generator, with 16,000, marks for 130 to 400 ms every 10 to 17 s on the starved host.

@@ -67,10 +67,45 @@ which by its name puts woken threads on busy processors. No other kernel was tri
 | No sync of Raft's log or the journal, only to see | A write's median 0.9 to 1.7 lower, and its p99 the same | 2.6 lower, and the same |
 | The executing worker locked to its thread | It ends an executor, since Go's coroutines forbid a change of locking | The same |
 
-We had guessed that the disk made the calm tail, and the trial without syncs shows that it does not. One thread for standbys is the most promising of these. It was left out because
+We had guessed that the disk made the calm tail, and the trial without syncs shows that it does not. One thread for standbys seemed the most promising of these. It was left out because
 its cost to a resync and to a promotion was not measured.
 
 ## The ceiling
 
 Offered 600,000 a second, a cell answered 156,000 in one run. The leader's loop was 72% busy, as it is at the rated load, and the seats' executing workers 82 to 92%. So `Apply` still sets the ceiling.
 The leader spent 15% of its time writing to sockets, 7% decoding, 7% checking signatures and 5% finding timers in the tally.
+
+## Spacings and threads, a second time
+
+The guess was that the stacked spacings add up to much of the wait. It was wrong: shorter ones gain nothing, since the wake-ups that they add cost as much.
+
+**Method.** Each of a dozen switches was on or off by a hash of the wall clock's second, so every process agreed without a message. A robust regression over 60 to 90 seconds of one run
+then gave each switch's effect by itself. The loads were `leases` and the drawn workload 34980, and a pair of figures is for those two. On a quiet host the standard error was 1% for a median or for cores, and 2 to 3% for a p99.
+The rows marked * are from a host that withheld 5 to 6% of the time, where it was 6 to 10% for a wait. Most of the switches are in "process: try spacings and threads as switches drawn each second", which the next commit removes.
+
+| Kept | Waits | Cores |
+|---|---|---|
+| A gateway spaces its submissions on average, and no longer each from the last. A frame of keepalives had made the next frame wait for a timer. | The same | Gateways −8%, −10% |
+| The generator has 4 threads for 9 at the rated load. | A read's median −8%, −5%; a write's −4%, −2%; the send lag's p99 −25% | Generator −9%, −9%; gateways +3%, +4% |
+
+| Not kept | Waits | Cores |
+|---|---|---|
+| The generator's bursts 0.25 ms apart, for 0.5 * | The same | Generator +10%, gateways +11% |
+| Rounds 1.2 ms apart, for 1.8 * | A write's median 0, +10% | Monitors +3% |
+| Rounds 2.5 ms apart | A write's median +11%, +10% | Monitors −6%, executors −3% |
+| Reads 0.5 ms apart, for 0.9 * | The same | The same |
+| Reads 1.4 ms apart | A read's median +4%, +7% | Monitors −3% |
+| Waiting reads sent with each preview; a gateway on one thread until that is 80% busy | Within 4%, either way | The same |
+| The loop writes to links for 4 ms, for 0.5 | Medians +1 to +4% | The same |
+| The leader on 2 threads *; on 5 | +10%; +2% | Monitors −7%; +5% |
+| Followers on one thread, which a hung sync would hold up | The same | Monitors −5% |
+| Standbys on one thread * | +5%, −3%, so the earlier gain did not come again | The same |
+| No collections in gateways, or in monitors * | The same p99 | The same |
+| Slices of 0.1 ms for all but executors | The p99 −3 to −7% | +1 to +5% |
+| Monitors at nice −10 | A write's median −6%, −5%; its p99 −6%, 0 | Monitors +5% |
+| All but executors at nice −10 * | The p99 −23%, −12%. With 8,000 connections the waits doubled. It needs a privilege. | Monitors +5% |
+| All but executors bound to a few processors each * | The p99 +33% | Theirs −15% |
+
+A profile of the rest is flat. A gateway spends 17% of its time in the scheduler and 23% reading and decoding its links, of which the kernel's part is a third.
+The leader spends 23% writing to links, 16% in the scheduler, 6% on signatures and 3% on the timers' tally. None of these was changed.
+After both changes one run of `leases` had medians of 4.3 and 8.8 ms, and 1.5 cores for gateways, 2.2 for monitors and 1.9 for the generator. Its host withheld 4%.
