@@ -72,6 +72,9 @@ type replica struct {
 	preceded bool
 	// nudged has the followers that have been sent an append without entries since the last heartbeat.
 	nudged map[uint64]bool
+	// catchUps has an entry for each follower. bytesAtTick is the size of all committed rounds at the last tick.
+	catchUps    [rejoin.MaxMonitors + 1]catchUp
+	bytesAtTick uint64
 }
 
 func newReplica(m *Monitor, log *raftlog.Log, storage *raft.MemoryStorage) (*replica, error) {
@@ -95,7 +98,7 @@ func (r *replica) start(term rejoin.Term, vote rejoin.ID) {
 		r.raft, err = raft.NewRawNode(&raft.Config{
 			ID: id, Storage: r.storage, Applied: r.m.applied.Index,
 			HeartbeatTick: int(heartbeatTicks), ElectionTick: int(quorumTicks),
-			MaxSizePerMsg: 4 << 20, MaxInflightMsgs: 1024, MaxInflightBytes: 24 << 20,
+			MaxSizePerMsg: catchUpBytes, MaxCommittedSizePerReady: 4 << 20, MaxInflightMsgs: 1024, MaxInflightBytes: 24 << 20,
 			CheckQuorum: true, PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true,
 			Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(r.m.env.Log().Handler(), slog.LevelDebug)},
 		})
@@ -294,6 +297,7 @@ func (r *replica) tick() {
 	}
 	r.timeDisk()
 	r.tickWatch()
+	r.tickCatchUps()
 	if r.leads() {
 		r.resetTimers()
 		r.abdicate()
@@ -409,19 +413,28 @@ func (r *replica) route(messages ...*raftpb.Message) {
 		if r.withheld(message) || r.needless(message) {
 			continue
 		}
-		data, err := proto.Marshal(message)
-		if err != nil {
-			r.m.env.Fail(err)
-			return
+		if isAppend(message) {
+			r.queueAppend(message)
+		} else {
+			r.send(message)
 		}
-		r.m.env.Send(to, &wire.Message{Body: &wire.Message_Raft{Raft: data}, Instances: r.m.joiner.instances()})
 	}
+}
+
+func (r *replica) send(message *raftpb.Message) {
+	data, err := proto.Marshal(message)
+	if err != nil {
+		r.m.env.Fail(err)
+		return
+	}
+	to := r.m.nameOf(rejoin.ID(message.GetTo()))
+	r.m.env.Send(to, &wire.Message{Body: &wire.Message_Raft{Raft: data}, Instances: r.m.joiner.instances()})
 }
 
 // withheld picks out the entries for a monitor that does not count. Those of a term that has just
 // ended go too, since the log that they were taken from may have shut out another.
 func (r *replica) withheld(message *raftpb.Message) bool {
-	if message.GetType() != raftpb.MsgApp && message.GetType() != raftpb.MsgSnap {
+	if !isAppend(message) {
 		return false
 	}
 	return !r.counts(rejoin.ID(message.GetTo())) || message.GetTerm() != r.term()
