@@ -20,6 +20,8 @@ import (
 type manner struct {
 	wait time.Duration
 	code meta.Code
+	// reading is how long it takes over each request before it reads the next.
+	reading time.Duration
 	// While it is paused or stalled, it holds its replies back.
 	paused, stalled, dead bool
 }
@@ -125,6 +127,7 @@ func (b *bench) dial(_, _ context.Context, gateway int, _ bool) (*link, error) {
 
 func (b *bench) serve(gateway int, conn net.Conn) {
 	frames := api.BareReader{From: conn, MaxBodyBytes: api.MaxFrameBytes}
+	readAt := now()
 	for _, items, err := frames.Next(); err == nil; _, items, err = frames.Next() {
 		var tags []uint64
 		b.mu.Lock()
@@ -135,8 +138,11 @@ func (b *bench) serve(gateway int, conn net.Conn) {
 			b.copies[r.Path]++
 			tags = append(tags, tag)
 		}
+		readAt = max(readAt, now()) + time.Duration(len(tags))*b.manners[gateway].reading
 		b.mu.Unlock()
+		unread := readAt - now()
 		go func() {
+			time.Sleep(unread)
 			m := b.await(gateway, tags == nil)
 			if tags != nil {
 				time.Sleep(m.wait)

@@ -17,6 +17,8 @@ const (
 	// It answers pings however slow its cell is.
 	pingAfter   = 500 * time.Millisecond
 	silentAfter = time.Second
+	// mostGivenUp is far more than the few long requests that can outlast a client's patience.
+	mostGivenUp = 1024
 )
 
 // link is one bare pipeline to one gateway. It has a goroutine that receives, and
@@ -36,6 +38,8 @@ type link struct {
 	// The cell's lock guards the rest.
 	inFlight int
 	sending  bool
+	// givenUp counts the replies that it still owes to calls which waited all their patience for their first.
+	givenUp int
 	// framedAt is when calls were last sent, and heardAt when a frame last came.
 	framedAt, heardAt time.Duration
 	// admin is a gRPC connection to the same gateway, once a status or an order has needed one.
@@ -67,6 +71,11 @@ func newLink(gateway int, conn net.Conn, s *socket) *link {
 }
 
 func (l *link) isSilent() bool { return l.silence >= silentAfter }
+
+// isSwamped reports whether the gateway is still working through requests that nobody waits for. It reads more slowly than
+// it is sent to, so even its refusals come too late, and each new request would only add to that (journal/rare-failures.md).
+// A gateway that has stopped is another matter: only calls make a client leave it.
+func (l *link) isSwamped() bool { return l.givenUp > mostGivenUp && now()-l.heardAt < silentAfter }
 
 func signal(c chan<- struct{}) {
 	select {
@@ -142,6 +151,7 @@ func (c *cell) takeReplies(l *link, items []byte) {
 		case tag == api.RecallTag:
 			c.takeRecall(text[1:])
 		case k == nil:
+			l.givenUp = max(l.givenUp-1, 0)
 		case k.link == l:
 			c.noteWait(l, code, at-k.sentAt)
 			c.answered(k, text)

@@ -164,6 +164,9 @@ func (c *cell) sweep() {
 			if at < k.startedAt+c.patience {
 				break
 			}
+			if k.link != nil && k.attempts == 1 {
+				k.link.givenUp++
+			}
 			c.fail(k, c.excuse(k))
 		}
 	}
