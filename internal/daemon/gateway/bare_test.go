@@ -107,6 +107,8 @@ func TestABareClientThatDoesNotReadIsBoundedAndDelaysNobody(t *testing.T) {
 	m := api.NewMetadataClient(dial(t, cell, gatewaytest.Admin))
 	large := fillPage(t, m)
 	c, executed := dialBare(t, cell, gatewaytest.User), countExecuted(cell)
+	// A slow machine takes longer to make the replies than a client may leave them unread.
+	gatewaytest.Eventually(t, "its connection is kept", func() bool { return gateway.KeepUnread(cell.Gateways[0].Actor) == 1 })
 	c.send(large, asked)
 	gatewaytest.Eventually(t, "all have run", func() bool { return executed.Load() == asked })
 	c.send(meta.Request{Op: meta.OpStat, Path: "missing"}, 1)

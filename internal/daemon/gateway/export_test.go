@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 
+	"golang.org/x/sys/unix"
+
 	"ledgerline/internal/core/node"
 	"ledgerline/meta"
 )
@@ -22,6 +24,19 @@ func Silences(actor node.Actor) (counts []int64) {
 		}
 	}
 	return counts
+}
+
+// KeepUnread stops the kernel from ending the bare connections whose clients read nothing for probeTime. It counts them.
+func KeepUnread(actor node.Actor) (count int) {
+	for _, l := range actor.(*gateway).lanes.all {
+		for _, b := range l.everyone() {
+			err := b.socket.control(func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 0) })
+			if err == nil {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // Indebt overdraws the ration of every user who is connected, for longer than any test.
