@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,8 +14,9 @@ import (
 // and every variant has durable copies on the other machines. The cell must become whole again.
 func TestAMachinesExecutorsDoNotWaitForEachOther(t *testing.T) {
 	for name, cramped := range map[string]bool{"no room": true, "control": false} {
-		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(6) {
+		for seed := range uint64(6) {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
 				w := newWorld(seed, nil)
 				w.deployed = true
 				_, err := w.simulate(staged(func(c cast) {
@@ -34,8 +36,8 @@ func TestAMachinesExecutorsDoNotWaitForEachOther(t *testing.T) {
 						}
 					}
 				}
-			}
-		})
+			})
+		}
 	}
 }
 
