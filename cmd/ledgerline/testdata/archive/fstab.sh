@@ -3,6 +3,10 @@ needs unshare
 if [[ ! ${IS_APART-} ]]; then
 	IS_APART=1 exec unshare --mount bash -c '. "$0/prelude.sh"; . "$0/fstab.sh"' "$0"
 fi
+# The namespace began with a copy of every other test's mounts, which could not end before this script.
+for other in $(awk '$2 ~ /\/Test[A-Z]/ { print $2 }' /proc/self/mounts | tac); do
+	umount -nlcq "$other" || : # its test may have removed the folder
+done
 mkdir sbin rw ro store
 ln -s "$(type -P ledgerline)" sbin/mount.ledgerline
 [[ ! /sbin -ef /bin ]] || { echo "this test needs an /sbin of its own"; exit 77; }
