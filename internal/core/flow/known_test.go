@@ -41,3 +41,23 @@ func TestWorkWaitsLittleAtTheSeatsOfAFullCellWithSlowDisks(t *testing.T) {
 		}
 	}
 }
+
+// The window that a slow sync has opened takes the seats longer than MaxWait, and the leader refuses without regard to names.
+func TestASlowSyncInAFullCellCostsALightNameNothing(t *testing.T) {
+	const capacity = 10
+	offers := []offer{{name: "heavy", weight: 3 * capacity}, {name: "light", weight: 1, gateway: 1}}
+	var refused uint32
+	for before := node.Ticks(0); before < 4*node.Second; before += node.Second / 4 {
+		c := newCell(capacity)
+		c.run(before, offers...)
+		c.commitTicks = 2 * node.Tenth
+		c.latency = 2 * node.Tenth
+		refused += c.run(3*node.Second, offers...).refused["light"]
+		c.commitTicks = 0
+		c.latency = 0
+		refused += c.run(4*node.Second, offers...).refused["light"]
+	}
+	if refused > 0 {
+		t.Errorf("the light name was refused a weight of %d", refused)
+	}
+}
