@@ -81,3 +81,47 @@ Handing the seats on by `rotate` would have been quicker to write, but a small p
 `TestWrongTwiceIsQuarantinedUntilPardoned` failed in one whole run of two. The same executor lied twice within 0.8 s, before the audits had borne out the two that outvoted it the first time.
 So its second ejection only terminated it, as the rule for suspects demands, and the cell was whole again without a quarantine. The log shows the decommissioning and the quarantine 0.5 s later.
 The test read the status once, in between. It now waits for the quarantine, and then demands the same seats and the same variant as before.
+
+## A whole run on an overloaded machine
+
+The whole suite ran at a load average of 300 to 430 on 32 cores, with a busy disk. Ten tests on real processes failed. None gave a wrong answer or lost a write.
+
+### No refusal from a starved cell: cause shown, and mended in the client
+
+In `TestACellThatCannotKeepUpStaysWhole/starved`, 14,171 writes were done, none was refused, and 225,824 had an unknown outcome. The gateway had so little of its core that it read more slowly
+than the client sent. So requests waited in front of it for over the client's 4 s, and even its refusals came too late. That lasts for as long as the load does.
+
+The first guess, that the ration for refusals held the reading back, was wrong: an administrator has no ration. And the gateway cannot mend this, since it lacks the time to read.
+So the client now refuses new calls itself while its gateway still answers, and owes over 1,024 replies to calls that have waited out their patience on a first attempt. Renewals and keepalives pass.
+
+| Writes done / refused / unknown | Before | After |
+|---|---|---|
+| With 24 spinners on the cell's core | 18,001 / 0 / 221,827 and 13,841 / 0 / 226,136: both failed | 17,183 / 36,752 / 292,921 and 19,738 / 17,412 / 202,777: both passed |
+| A pretend gateway that reads 500 of 1,500 a second, for 20 s | none refused | 4,435 / 18,021 / 7,544, of reads and writes |
+
+The gain is modest, since the client learns only after 4 s, and fills the gateway again once that has caught up. (The test's client was starved too, and once overran its 8 s.) A limit from the rate of replies would act sooner.
+It was not built, because it would also refuse calls in an election or a stall that they now ride out. This rule acts only after a thousand calls have failed.
+
+### A light name refused: explained, and open as F4b
+
+In `TestTheHeaviestNameIsRefusedFirst` the light names lost 12 and 16 writes of 240. Syncs took up to 0.47 s, and then one step took every seat a whole second. The window grows with the delay, and the leader
+refuses whatever has waited for 0.8 s, whoever sent it. The model of `flow` does the same. At the test's capacity it refuses the light name nothing after delays of 0.1 s, and 0.08, 0.3 and 0.6 s of its load after delays of 0.2, 0.3 and 0.4 s.
+At four times that capacity it takes 0.5 s.
+
+### The other eight
+
+| Test | What its logs show |
+|---|---|
+| `TestAWardenVouchesForAMonitorThatKeptItsFolder`, `TestALiarCannotVetoItsOwnRebuild`, `TestALiarsSeatGoesToTheUnseatedVariant` | The disk stood still for over 4 s, in all three cells at once. |
+| `TestAWholeMachineIsRolledBack` | The same stall. The old disk was 70 s old when it came back, so an executor on it was rightly stranded. The lab called that a false ejection. |
+| `TestRequestCrashesOneProcess` | The test's own process stood still: calls with 4 s of patience ended after 6.1 s. |
+| `TestRepeatedPoisonLeavesThreeWayVoting` | Writes timed out before any fault, while each sync took 0.5 to 1 s. That is the likely cause. A stall is logged only at twenty times a stage's mean, so the seats' journals showed none. |
+| `TestPoolRefillsAfterEachFault` | The leader stalled 61 times, and named a challenger for a paused seat only after 5.4 s. Meanwhile the cell refused requests, as it does when its leader is starved and a seat trails. That is the likely cause. |
+| `TestMappingGivesTheRightAnswers` | etcd's calls timed out in the minute of the slow syncs. It kept no log. |
+
+### Found by reading
+
+- `TestABareClientThatDoesNotReadIsBoundedAndDelaysNobody` needs 8 processor seconds with the race detector, and the kernel ends a connection whose client has read nothing for 20 s. With a wait of 28 s put in, it failed with `unexpected EOF`.
+  It now lifts that limit for its one connection, and passes with the wait. Whether this was its earlier failure is not known, since that log is lost.
+- The test of `/etc/fstab` ran for seconds in a mount namespace of its own, which kept a copy of every other test's mounts alive. It now drops those first. No failure had come of it.
+- `TestAMachinesExecutorsDoNotWaitForEachOther` was the tail of a run, with 200 processor seconds on one thread. Its twelve cases now run side by side.
