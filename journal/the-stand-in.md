@@ -149,3 +149,45 @@ No note covers those seconds, so it is not known which executor the cell waited 
 
 Do those two changes and the cheaper variants make the cell hold without an ejection? What do a liar, a resync with a second fault, and 40,000 connections cost at that load?
 The cell is the same. The last needs more machines for gateways and generators, since one machine has too few ports and one process too few descriptors.
+
+### It carries the three loads, with too little to spare for faults
+
+The code was 546546cf, brought in by a rolling upgrade after the fill. The hosts withheld up to 2.7 cores of a machine. Each row is one run.
+
+| Load, at 120,000 a second | Seconds | Answered | Medians, read; write | Worst window | Healthy executors ejected |
+|---|---|---|---|---|---|
+| The fill, at 323,000 a second | 660 | | | | None. `lsm` was relieved in the last phase. |
+| `leases` | 30 | All | 11; 15 | 86 | |
+| `browse` | 30 | All | 19; 20 | 249 | |
+| `ingest` | 30 | All | 10; 14 | 78 | |
+| `leases`, with five actives killed | 66 | All | 50; 44 | 831 | `lsm`, in the warm-up |
+| `ingest`, with a liar and 38 s later a kill. Three voted after 390 and 201 ms. | 90 | **91,000** | 236; 236 | Infinite | `pagelog` |
+| `ingest` afterwards, with three copies down | 20 | 105,000 | 101; 81 | Infinite | Both of `pagelog`, as damaged |
+| `browse` with no skew at 100,000, beside two resyncs | 20 | 90,000 | 573; 541 | Infinite | |
+
+No answer was wrong. Stores opened after a kill in 2.9 s (`isam`), 5.1 (`lsm`), 5.0 to 5.9 (`btree`) and 4.2 to 8.1 (`pagelog`).
+
+**The liar's run met the end of the disks.** Each had 24 GB for a store of 19 to 21 GB, which is half of what SCALE.md asks for.
+
+- The liar's rebuild never began in the five minutes that were left. Its disk had no room for a second store, and its first must stay until audits have borne out the two that outvoted it.
+- The other executors' folders grew. When `pagelog`'s two disks had 1.4 GB free, their wardens ended them, and did so again at each start, so that they could free nothing. They were then taken for damaged, deleted and rebuilt.
+- The waits had risen to 0.4 s before any executor was ended, so the disks are not the whole cause. The part of the cold successor, the replays and the hosts was not separated.
+
+Since the cell does not hold through faults, **the run with 2 billion files was not made**.
+
+### 40,000 connections
+
+A new cell had a million files, three machines for monitors and three for executors. Eight generators, with `GOGC=off`, each opened 5,000 connections, and their spares made that 80,000 in all. The load was `leases` at 120,000 a second, for 12 s.
+
+| Machines | Few connections: worst window | 40,000 |
+|---|---|---|
+| Three of 8 cores for six gateways, and four for the generators | 45 | **59,000 to 65,000 answered**, in three runs, with waits of seconds |
+| Eight of 6 or 8 cores for eight gateways, and eight for the generators. Three alternating runs, by the worst generator. | 53, 99, 94 | 45, 55, 65, with no refusal |
+| The same, by the median generator | 52, 47, 41 | 42, 51, 59 |
+
+In the first row the gateways' machines used under 4.1 cores, while up to 250 MB waited in their sockets. In the second, at 15,000 requests a second, each of the two processes of a machine's tunnel took 0.5 to 0.7 of a core.
+So the first probably met the tunnels' limit of packets, and not the gateways'. That was not proved.
+
+## The fourth question
+
+What does a resync cost under `ingest` when no disk fills, and does the last tuning of `btree` and `pagelog` help or harm? `pagelog`'s needs a new fill. The cell is the same.
