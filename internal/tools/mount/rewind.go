@@ -21,11 +21,15 @@ func (h *handle) isOnlyReader() bool {
 
 // noteSizeRequest is called when a thread needs the size of an open file, once the cell has been asked.
 func (fs *filesystem) noteSizeRequest(h *handle, thread uint32) {
+	n, v := h.node, h.view
 	if !h.isOnlyReader() {
+		v.sizeAsked.Store(true) // it may be a seek
 		return
 	}
-	n, v := h.node, h.view
 	offset := callOf(thread).readOffset()
+	if offset < 0 {
+		v.sizeAsked.Store(true)
+	}
 	if offset == 0 && h.finished.Load() && v.keptVersion() != nil {
 		n.work.Lock()
 		n.retireIfReplaced()
@@ -64,6 +68,9 @@ const pollsOfAWaiter = 2
 
 // noteStat moves a view on once all its readers are waiting at its end, as "tail -f" does. Its version will never grow.
 func (fs *filesystem) noteStat(v *view, caller fuse.Caller) {
+	if len(v.readers()) > 0 {
+		v.sizeAsked.Store(true)
+	}
 	kept := v.keptVersion()
 	if kept == nil {
 		return

@@ -29,6 +29,8 @@ type view struct {
 	changing atomic.Int32
 	// hasPages says that the kernel has read or written since its pages were last dropped.
 	hasPages atomic.Bool
+	// sizeAsked says that a reader may have asked for the size since the view was last closed.
+	sizeAsked atomic.Bool
 	// begun says that the kernel has read from it since it was last closed. The node's work lock guards it.
 	begun bool
 
@@ -158,6 +160,7 @@ func (v *view) restIfClosed() {
 	v.left = nil
 	v.formerEnds = nil
 	v.begun = false
+	v.sizeAsked.Store(false)
 }
 
 // attr returns the attributes as the view shows them. It needs mu.
@@ -217,7 +220,6 @@ func (fs *filesystem) source(v *view) (_ *contents.Copy, err error) {
 }
 
 // sourceToRead is source, but goes on to newer contents if those that a view kept were collected before it read any.
-// The kernel then still has the former size. A plain read asks again once it gets there, but a mapping or a splice would end short.
 func (fs *filesystem) sourceToRead(v *view, thread uint32) (*contents.Copy, error) {
 	for {
 		source, err := fs.source(v)
@@ -226,13 +228,23 @@ func (fs *filesystem) sourceToRead(v *view, thread uint32) (*contents.Copy, erro
 			v.begun = v.begun || err == nil
 			return source, err
 		}
-		if v.begun || kept.attr.Size != v.node.stored().Size && !callOf(thread).isPlainRead() {
+		if v.begun || v.reliesOnSize(kept, thread) {
 			fs.Log.Error("a file was replaced while it was open, and its former contents cannot be fetched", "inode", v.node.inode, "error", err)
 			return nil, syscall.ESTALE
 		}
 		v.follow()
 		fs.expireAttributes(v)
 	}
+}
+
+// reliesOnSize reports whether a thread would misread the newest contents by the size of those that were kept. A plain read
+// asks again once it gets there, but a program that was told the size would misplace any bytes. A mapping or a splice would end short.
+func (v *view) reliesOnSize(kept *version, thread uint32) bool {
+	newest := v.node.stored().Size
+	if newest == kept.attr.Size {
+		return false
+	}
+	return newest > 0 && v.sizeAsked.Load() || !callOf(thread).isPlainRead()
 }
 
 // followAppends has a view follow again if the newest contents begin with all that it kept, as a growing log's do.

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -195,6 +197,30 @@ func TestAVersionThatWasCollectedUnreadIsNeverCopiedShort(t *testing.T) {
 		text, err := copyRest(file, file.Name()+".copy", copier)
 		if text != "new and longer" && (err == nil || how == "read") {
 			t.Errorf("%s gave %q, %v", how, text, err)
+		}
+	}
+}
+
+// Many programs ask for the size, and then read just so many bytes.
+func TestAReaderThatKnowsTheSizeGetsNoBytesOfAVersionWithAnother(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for how, sizeOf := range map[string]func(*os.File) int64{
+		"fstat": func(file *os.File) int64 { return must(file.Stat()).Size() },
+		"lseek": func(file *os.File) int64 { return must(file.Seek(0, io.SeekEnd)) },
+	} {
+		for _, newer := range []string{"new and longer", "n"} {
+			name := how + newer
+			r.ok(there.write(name, "old"))
+			file := r.openWith(here.path(name), os.O_RDONLY)
+			text := make([]byte, sizeOf(file))
+			r.ok(there.write(name, newer))
+			r.collect()
+			_, err := file.ReadAt(text, 0)
+			if !errors.Is(err, syscall.ESTALE) && string(text) != "old" {
+				t.Errorf("after %s it read %q, %v", how, text, err)
+			}
+			r.holds(here.path(name), newer)
 		}
 	}
 }
