@@ -7,7 +7,7 @@ what went wrong. Figures from a "shared" or "busy" machine are good for proporti
 | | |
 |---|---|
 | **The shape** | [design-family](design-family.md), [words](words.md), [the-manual](the-manual.md), [ordering-and-reads](ordering-and-reads.md), [time-and-entropy](time-and-entropy.md), [wall-time](wall-time.md), [time-in-doubt](time-in-doubt.md), [stamps-ahead-of-proof](stamps-ahead-of-proof.md), [the-fittest-monitor-leads](the-fittest-monitor-leads.md), [stale-logs](stale-logs.md), [coming-back](coming-back.md), [no-demotion](no-demotion.md), [harmless-elections](harmless-elections.md), [overtaking](overtaking.md), [keeping-the-pace](keeping-the-pace.md), [resync](resync.md), [volumes](volumes.md), [sessions-by-cell](sessions-by-cell.md), [votes-that-last](votes-that-last.md), [absence](absence.md) |
-| **Speed** | [against-the-release](against-the-release.md), [earlier-benchmarks](earlier-benchmarks.md), [one-machine](one-machine.md), [previews](previews.md), [checkpoint-turns](checkpoint-turns.md), [the-seats-host](the-seats-host.md), [wake-ups](wake-ups.md), [paying-for-work](paying-for-work.md), [where-a-request-waits](where-a-request-waits.md), [shared-disk](shared-disk.md), [overload](overload.md), [admission](admission.md), [tail-after-overtaking](tail-after-overtaking.md), [starvation](starvation.md), [waiting-for-the-slowest](waiting-for-the-slowest.md), [hostile-users](hostile-users.md), [memory-outside-the-heap](memory-outside-the-heap.md), [sizing-memory](sizing-memory.md), [the-stand-in](the-stand-in.md), [earlier-scale](earlier-scale.md), [links](links.md), [reading-in-batches](reading-in-batches.md), [the-second-variants-in-a-cell](the-second-variants-in-a-cell.md), [gateway-costs](gateway-costs.md), [many-connections](many-connections.md), [idle-watchers](idle-watchers.md), [leaving-a-gateway](leaving-a-gateway.md), [load-generator](load-generator.md), [etcd-mapping](etcd-mapping.md), [one-flow-controller](one-flow-controller.md), [a-rating-that-is-too-high](a-rating-that-is-too-high.md) |
+| **Speed** | [against-the-release](against-the-release.md), [earlier-benchmarks](earlier-benchmarks.md), [one-machine](one-machine.md), [previews](previews.md), [checkpoint-turns](checkpoint-turns.md), [the-seats-host](the-seats-host.md), [wake-ups](wake-ups.md), [paying-for-work](paying-for-work.md), [where-a-request-waits](where-a-request-waits.md), [what-faults-cost](what-faults-cost.md), [shared-disk](shared-disk.md), [overload](overload.md), [admission](admission.md), [tail-after-overtaking](tail-after-overtaking.md), [starvation](starvation.md), [waiting-for-the-slowest](waiting-for-the-slowest.md), [hostile-users](hostile-users.md), [memory-outside-the-heap](memory-outside-the-heap.md), [sizing-memory](sizing-memory.md), [the-stand-in](the-stand-in.md), [earlier-scale](earlier-scale.md), [links](links.md), [reading-in-batches](reading-in-batches.md), [the-second-variants-in-a-cell](the-second-variants-in-a-cell.md), [gateway-costs](gateway-costs.md), [many-connections](many-connections.md), [idle-watchers](idle-watchers.md), [leaving-a-gateway](leaving-a-gateway.md), [load-generator](load-generator.md), [etcd-mapping](etcd-mapping.md), [one-flow-controller](one-flow-controller.md), [a-rating-that-is-too-high](a-rating-that-is-too-high.md) |
 | **The variants** | [independence](independence.md), [specification](specification.md), [rules-2](rules-2.md), [unlisted-links](unlisted-links.md), [every-link-listed](every-link-listed.md), [specification-2](specification-2.md), [moving-to-specification-2](moving-to-specification-2.md), [moving-to-rules-5](moving-to-rules-5.md), [rules-6](rules-6.md), [following-moves](following-moves.md), [asking before `..`](asking-before-dotdot.md), [mounting from fstab](mounting-from-fstab.md), [moving-to-rules-6](moving-to-rules-6.md), [testing-plans-and-views](testing-plans-and-views.md), [variant-names](variant-names.md), [an LSM tree](variant-lsm.md), [Pebble](first-variant-pebble.md), [bbolt](first-variant-bolt.md), [SQLite](first-variant-sqlite.md), [Badger](first-variant-badger.md), [tables, for the second specification](variant-isam.md), [four-by-default](four-by-default.md), [B+ trees anew](variant-btree.md), [a log of pages](variant-pagelog.md) |
 | **Built both ways** | [standbys](standbys.md), [timer-reports](timer-reports.md), [tallying-timers](tallying-timers.md), [overlapped-sync](overlapped-sync.md), [reads-outside-the-log](reads-outside-the-log.md), [checkpoint-interval](checkpoint-interval.md), [lateness-deadline](lateness-deadline.md) |
 | **Looking for bugs** | [checker](checker.md), [simulator](simulator.md), [whole-machines](whole-machines.md), [separate-machines](separate-machines.md), [rare-failures](rare-failures.md), [ci](ci.md), [long-outages](long-outages.md), [mutants](mutants.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [independent-checks](independent-checks.md), [promise-checks](promise-checks.md), [a-liars-leeway](a-liars-leeway.md), [new-reader](new-reader.md) |
