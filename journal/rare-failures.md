@@ -125,3 +125,7 @@ At four times that capacity it takes 0.5 s.
   It now lifts that limit for its one connection, and passes with the wait. Whether this was its earlier failure is not known, since that log is lost.
 - The test of `/etc/fstab` ran for seconds in a mount namespace of its own, which kept a copy of every other test's mounts alive. It now drops those first. No failure had come of it.
 - `TestAMachinesExecutorsDoNotWaitForEachOther` was the tail of a run, with 200 processor seconds on one thread. Its twelve cases now run side by side.
+
+### Not explained
+
+`TestALyingVariantIsOvertaken` and `TestAWithholderBesideALaggingSeatCostsNoRefusal` have failed on a busy machine, with no proved cause.
