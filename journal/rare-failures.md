@@ -129,3 +129,7 @@ At four times that capacity it takes 0.5 s.
 ### Not explained
 
 `TestALyingVariantIsOvertaken` and `TestAWithholderBesideALaggingSeatCostsNoRefusal` have failed on a busy machine, with no proved cause.
+At a load average of 340 the first passed four runs of four. Two more failed in a minute in which the machine ran out of memory, and the kernel killed their executors.
+
+The second failed its eighth run, beside a compiler, with 399 refusals as `OVERLOADED`. The challenger was named 3.7 s after the fault, as in `TestPoolRefillsAfterEachFault` above.
+That fits the rule for a leader whose ticks are 1.8 times too long: it waits for a seat that trails, and orders a weight of only 1,100 a second. No log says when that rule applies, so this is not proved.
