@@ -2,6 +2,43 @@
 
 Somebody who wrote none of the product checks it against [the frozen list](../test/blackbox/PROMISES.md). Every run is counted, and none was repeated to get a pass.
 
+## 8 January 2027, before the release
+
+This check added eleven promises to the list, and two runs: `contents`, and the rated load while nodes of every kind fail. **It found two wrong answers, and both are mended.**
+
+| Wrong answer | How it was found | Cause and mend |
+|---|---|---|
+| `verify` called an intact large file `unreadable` or `damaged`, which raises an alarm. | On paper. `TestACellThatIsAwayIsNotTakenForBadFiles` showed it. | Since roots have a salt, checking a blob asks the cell. An outage there passed for the store's failure. It now ends the run, as any other outage does. |
+| After `fstat` had given 7.7 MB, reads gave the bytes of a later version of 16 MB. A program that reads just that size would get a short copy and no error. | `contents --seed 4`, in its first whole run. `TestAReaderThatKnowsTheSizeGetsNoBytesOfAVersionWithAnother` shows it. | The reader's mount was cut off between the two calls, and the version was collected. A descriptor that had read nothing then moved on, by design, which is right only for a program that reads to the end. It now gets `ESTALE` if it may know the size. |
+
+| Change | On paper |
+|---|---|
+| A new leader probes the clocks at once | No lease ends early. Such a probe moves neither the stamp nor proven time, and its ceiling is the proven time, so it can only lower a tally. Waits that are counted in probes are two ticks shorter. The first rounds are now usually dated by two clocks and not three, so a slow one can make them late for a tick, within the tolerance. |
+| It proposes an empty round at once | That still waits for the check of the log, for a leap and for the clocks. |
+| A lagging seat gets all rounds after a stall of 150 ms | It gets only committed rounds, within the same window. Only time is at stake. |
+| The salt of roots | We found no way to a valid root before the switch, or to lose the salt by a change of store or an import. But see `verify`, above. The first read of a large file now asks the cell too. |
+| Appends to a returning follower are paced | To Raft that is delay. Each is filtered again as it leaves, the queue is bounded by Raft's own window, and a follower that is needed waits 50 ms at most. |
+| Gateways gather calls, and a swamped client refuses new ones | The refusal comes before anything is sent, so it is true. The count falls with each reply, and every request gets one. |
+
+**One check was wrong, and was replaced.** `archive` damaged the first blob that had a file's bytes, and then blamed `verify` and `get` for finding nothing.
+A killed `put` leaves twins: one that we killed and resumed left 48 blobs for 40 files. That run's store was not kept, so the twin is inferred. The check now goes by the file's locator, and demands the same.
+
+The first runs, before the last two of those changes, shared the machine with a whole test suite, at a load average of 100 to 390.
+
+| Run | Seed | Answers | Result |
+|---|---|---|---|
+| `contents`, before the mends | 3, 4 | 2,482 and 1,731 | Seed 4 met the wrong size. Two trials before them failed on a slip in the script. |
+| `contents --selftest` | 1 | 599 | Caught. |
+| `contents` | 4, 735762 | 2,815 and 4,247 | Held. |
+| `mounts-two-cells`, `clients`, `backups` | 58832, 157523, 266253 | 9,717 | Held. |
+| `archive` | 853100 | 12,927 | The wrong check. With the new one and that seed, it held. |
+| `long`, `door` | 522233, 96719 | 795,970 | Held. |
+| `machines-moves`, `-keys`, `-upgrade` | 915957, 450868, 119110 | 315,368 | Held. |
+| `random-three-variants` | 980263 | 844,391 | Held, until we stopped it to free the machine. |
+| `beyond` | 217128 | 124,000 | 6 of `feed`: the open bug K30e. |
+| `aimed`, `clock-in-doubt` | 435587, 789682 | 549,475 | `wall-pace`, `expiry` and `retention`, only beside the crawling clock: the limit P12. |
+| Both selftests | 292298, 12539 | 61,679 | Caught. |
+
 ## 8 January 2027, commits 96ebafb8 to 87c6b4bb
 
 This check took five changes of protocol that nobody had reviewed, first on paper and then on real processes. Two cells at a time shared eight cores of a busy machine.
