@@ -287,6 +287,8 @@ The price is a seventh more disk after long scattered writing, and up to 113 MB 
 - Comparing the journal's bytes a word at a time gained nothing clear. It is ae876cf2.
 - The new pages made `TestReplayLeavesOutWhatPagesHave` fail, with 5 writes against 9. A segment now notes the journal's end just before its first step, and not when the one before was sealed, which gives 3.
 - Renewing an old copy of a record could undo a checkpoint's change to it. Reading the code found that, after the differential test had passed. `TestRenewingUndoesNoChange` has the case.
+- Once the roster held a timer's row, every `Renew` started the timer anew, even if the deadline stayed. One that had fired then had two reminders, and fired at 210, 500, 710, 1,000 and 1,210 ms, where §9 wants 400 to 700 between two.
+  A second reading found that. The shared tests had passed. `TestARenewalThatKeepsTheDeadlineKeepsTheTimer` has the case.
 
 ### What is left
 

@@ -137,6 +137,18 @@ func (c *Calendar) Stop(r Row) {
 	c.release(r)
 }
 
+// Replace is Stop and then, unless the deadline is 0, Start. It leaves a timer that stays the same, which may have fired already.
+func (c *Calendar) Replace(r Row, timer variant.Timer) Row {
+	if c.entries.At(r).timer == timer {
+		return r
+	}
+	c.Stop(r)
+	if timer.Deadline == 0 {
+		return 0
+	}
+	return c.Start(timer)
+}
+
 // Settle is Stop, but the timer still fires once if it never has.
 func (c *Calendar) Settle(r Row) {
 	if c.entries.At(r).status == waiting {

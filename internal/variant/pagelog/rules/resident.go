@@ -330,11 +330,8 @@ func (x indexes) follow(s *scribe, key, before, after string) {
 // followLease is given zeros for no lease, and returns what was listed before.
 func (x indexes) followLease(id uint64, after lease) (before roster.Lease) {
 	before = x.leases.Get(id)
-	x.timers.Stop(before.Timer)
 	listed := after.asListed(id)
-	if after.deadline != 0 {
-		listed.Timer = x.timers.Start(variant.Timer{ID: id, Deadline: after.deadline})
-	}
+	listed.Timer = x.timers.Replace(before.Timer, variant.Timer{ID: id, Deadline: after.deadline})
 	before.Timer = listed.Timer
 	if after.mode != 0 && before == listed {
 		x.leases.SetTimer(id, listed.Timer)
