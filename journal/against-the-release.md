@@ -39,3 +39,25 @@ Offered 600,000 on a million files, 1557b3e4 answered 178,000, 195,000 and 146,0
 | Median read | 10.6, 10.2, 11.3 | 5.3, 4.8, 4.9 |
 | Median write | 10.5, 10.0, 11.1 | 9.5, 8.8, 8.6 |
 | Cores | 21.0, 19.8, 20.5 | 18.4, 17.8, 17.4 |
+
+## Release 0.5.0 against 0.4.0
+
+0.4.0 is 95de1ea. The machine had 32 AMD EPYC cores. The two ran alternately, each with its own generator, and runs are listed in their order.
+
+`leases` on 10 million files ran for 30 s with its faults, on seeds 7001 to 7003. No run had a refusal, an unknown outcome, a violation or a false ejection.
+
+| | 0.4.0 | 0.5.0 (7ee282eb) |
+|---|---|---|
+| Worst window | 41, 68, 90 | 59, 37, 68 |
+| The worst second's p99 | 45, 82, 106 | 85, 43, 81 |
+| The median second's p99 | 23, 21, 26 | 17, 16, 15 |
+| Median read | 12.0, 10.6, 12.5 | 4.3, 3.9, 3.9 |
+| Median write | 11.9, 10.4, 12.4 | 8.4, 7.6, 7.6 |
+| Cores | 21.2, 19.7, 21.2 | 17.5, 16.0, 16.4 |
+| The executors' part | 14.7, 13.6, 15.0 | 11.7, 10.6, 10.9 |
+| Longest until three votes | 353, 354, 383 | 306, 461, 259 |
+| The fill, thousands a second | 186, 218, 212 | 276, 274, 248 |
+| Time that the host withheld, % | 1.1, 0.1, 0.6 | 0.1, 0.0, 0.0 |
+
+**The worst window has still not been shown to improve**, though an ordinary second's p99 fell by a third. One or two bad seconds decide it. In the first run they came a second after a pause,
+in the second just after the warm-up and 2 s after the kill, and in the third with the lie. Their logs were not kept. Both versions were worse than in the table before, so machines differ by more than versions do.
