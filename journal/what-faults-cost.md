@@ -65,6 +65,15 @@ Each ran once, for its full 60 s on 10 million files. None had a refusal, an unk
 | f8df87d5, which has other gains too | 300549 | As above | 83 | 324 |
 | | 613449 | A holder cut off, a standby wiped, a follower paused | 21 | 2,018 |
 | | 582582 | The leader and a holder paused, a gateway killed | 76 | 127 |
+| 6a9a1e77 | 65910 | A corrupt state, a standby wiped, the leader cut off | 58 | 133 |
+| | 109131 | A corrupt state, early timers, a holder cut off | **189** | 2,033 |
+| | 560893 | A gateway paused, the leader cut off, a holder paused | 76 | 122 |
+| | 4893 | A standby and a holder wiped, the leader paused | 69 | 118 |
+| | 822247 | A holder wiped, a gateway cut off, a lie | 17 | 177 |
+| | 520331, the only one read back | A holder cut off, silent timers, a gateway cut off | 14 | 2,211 |
+
+The first four seeds were picked for their faults. The last eight were drawn at random, and took 13.5 to 21.4 cores. Seven of those met the aim for the window, and five also had three votes within 1 s.
+In 109131 writes waited for three seconds after an ejection, far longer than reads did. That suggests the disk, but it was not traced.
 
 ## What remains
 
