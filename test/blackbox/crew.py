@@ -159,6 +159,7 @@ def run(play, options, scene, cell_flags):
             cut_short = repr(error)
             raise
         finally:
+            stop.set()  # or a run that is cut short would leave its workers behind
             save(options.dir, tally.summary(scene, len(done_faults), cut_short))
             for kept in *cell.root.glob("*.log"), *cell.root.glob("*.json"):
                 shutil.copy(kept, options.dir)
