@@ -39,6 +39,25 @@ The first runs, before the last two of those changes, shared the machine with a 
 | `aimed`, `clock-in-doubt` | 435587, 789682 | 549,475 | `wall-pace`, `expiry` and `retention`, only beside the crawling clock: the limit P12. |
 | Both selftests | 292298, 12539 | 61,679 | Caught. |
 
+The runs on c2954f28 had the machine's 32 cores, with up to six cells side by side. They checked 25,734,856 answers in 400 scenarios and faults, with 205 ejections, none false.
+Of the 148 promises, **72 held, 23 held in part, 2 were broken, 24 were not wholly run and 27 have no check**. The two are FEED1 and FEED3, by the open bug K30e.
+
+| Run | Seed | Answers | Result |
+|---|---|---|---|
+| `lab-load-failures`, with `remote` | 775563 | 18,309,847 | Held: 120,071 operations and 53,388 expiries a second through twelve faults, on 2 million files. Nothing was refused. The longest gap was 81 ms, and three seats voted again within 2.0 s. |
+| `random-power`, `races` | 584545, 743520 | 1,343,311 | Held. |
+| `mounts-one-cell`, `contents`, `caches` | 17505, 81462, 727459 | 254,476 | Held. |
+| `lab-faults-machines-power`, with `remote` | 321844 | 587,451 | Held. The runs up to here are those of `--essential --cells 6`, which took 7 min 24 s. |
+| `random-three-variants`, `long`, `grey`, `lab-faults-power` | 952035, 860626, 734916, 234134 | 4,323,095 | Held. |
+| `mounts-two-cells`, `archive`, `machines-rivals` | 254219, 679873, 978007 | 326,053 | Held. |
+| `large-checkpoints`, and with a kill | 356767, 520050 | 237,988 | Held. |
+| The six attacks | 322195, 802752, 236996, 622152, 778953, 925215 | 25,272 | Held. |
+| `beyond` | 816737 | 240,465 | 6 of `feed`, after three recoveries: K30e. |
+| `many-leases` | 358228 | 86,898 | **No verdict.** With 1.8 million leases the cell took 10,376 MiB, which passed the checker's cap of 10 GiB, after the first of three kills. It ended under that cap in earlier checks, and we did not find out what has grown. |
+
+**Not run on that commit:** `aimed`, `clock-in-doubt`, `door`, `clients`, `backups`, the other changes of machines and the selftests. So P12's promises count as held there only because no clock was made to crawl.
+**Not run at all:** `lab-load`, `random`, `lab-faults`, `lab-faults-machines`, `machines-release`, and contents in a bucket.
+
 ## 8 January 2027, commits 96ebafb8 to 87c6b4bb
 
 This check took five changes of protocol that nobody had reviewed, first on paper and then on real processes. Two cells at a time shared eight cores of a busy machine.
