@@ -61,3 +61,35 @@ Offered 600,000 on a million files, 1557b3e4 answered 178,000, 195,000 and 146,0
 
 **The worst window has still not been shown to improve**, though an ordinary second's p99 fell by a third. One or two bad seconds decide it. In the first run they came a second after a pause,
 in the second just after the warm-up and 2 s after the kill, and in the third with the lie. Their logs were not kept. Both versions were worse than in the table before, so machines differ by more than versions do.
+
+### The ceiling, and a cell at rest
+
+Each run raised the rate every 3 s on a million files: 150, 180, 210, 240 and 440 thousand on `leases`, and 200, 240, 280, 320 and 560 on `browse`. Nobody was ejected, and no answer was wrong.
+A step that short can exceed the ceiling without a refusal, so it is held only if 98% was answered too. 0.5.0 refused nothing before the last step.
+
+| Thousands a second | 0.4.0 | 0.5.0 (c2954f28) |
+|---|---|---|
+| `leases`: the highest step held | 150, 180, none | 180, 240, 240 |
+| Answered in the overload | 148, 147, 162 | 187, 231, 222 |
+| Time that the host withheld, % | 5.6, 0.3, 12.6 | 10.1, 3.9, 0.1 |
+| `browse`: the highest step held | 240, 240, 240 | 280, 280, 280 |
+| Answered in the overload | 182, 232, 226 | 275, 344, 301 |
+| Time that the host withheld, % | 4.5, 0.2, 0.1 | 3.7, 0.2, 0.2 |
+| A lone read, ms | 2.37, 2.24, 2.19 | 1.05, 0.71, 0.82 |
+| A lone write, ms | 2.93, 2.77, 2.72 | 2.70, 1.90, 2.16 |
+| An idle cell's cores, over 3 s | 1.98, 1.84, 1.81 | 0.98, 0.74, 0.79 |
+
+### c2954f28 alone
+
+| At the rated load | Medians, read; write | Worst window | Cores | Withheld, % |
+|---|---|---|---|---|
+| `browse`, 10 million files | 4.5; 6.8 | 18 | 18.6 | 7.8, but at most 1 in any second of the load |
+| `ingest`, 10 million files | 6.7; 12.7 | 87 | 21.7 | 0.6, and 9 in the worst second |
+| `leases`, a million files, every sync 150 ms slower for 8 of 10 s | 11; 635 | 975 | 13.2 | 1.4 |
+| The same again | 20; 664 | 995 | 13.7 | 1.5 |
+
+**`ingest` was worse than in all three runs of 3a4a4d94 above.** One run on another machine cannot say whether the code is the cause, such as the trash, or the disk.
+On that machine `dd` wrote one file at 296, 1,243, 1,596 and 1,752 MiB/s. [The archive's commands](../docs/using/ARCHIVE.md#how-fast) ran there too, with 0.2% withheld or less.
+Earlier, on three busy cores, `put` did 2,100 to 2,800 small files a second, `get` 3,200 to 12,800 and `verify` 17,000 to 22,000. On one file of 1 GiB they did 1,050, 1,140 and 660 MiB/s.
+
+The release was not run beside the first version or etcd.
