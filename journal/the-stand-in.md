@@ -170,7 +170,7 @@ No answer was wrong. Stores opened after a kill in 2.9 s (`isam`), 5.1 (`lsm`), 
 **The liar's run met the end of the disks.** Each had 24 GB for a store of 19 to 21 GB, which is half of what SCALE.md asks for.
 
 - The liar's rebuild never began in the five minutes that were left. Its disk had no room for a second store, and its first must stay until audits have borne out the two that outvoted it.
-- The other executors' folders grew. When `pagelog`'s two disks had 1.4 GB free, their wardens ended them, and did so again at each start, so that they could free nothing. They were then taken for damaged, deleted and rebuilt.
+- The other executors' folders grew. When `pagelog`'s two disks had 1.4 GB free, their wardens ended them, and did so again at each start, so that they could free nothing. They were then taken for damaged and deleted, as SECURITY.md says, and began to rebuild.
 - The waits had risen to 0.4 s before any executor was ended, so the disks are not the whole cause. The part of the cold successor, the replays and the hosts was not separated.
 
 Since the cell does not hold through faults, **the run with 2 billion files was not made**.
