@@ -191,3 +191,18 @@ So the first probably met the tunnels' limit of packets, and not the gateways'. 
 ## The fourth question
 
 What does a resync cost under `ingest` when no disk fills, and does the last tuning of `btree` and `pagelog` help or harm? `pagelog`'s needs a new fill. The cell is the same.
+
+### Every load was worse
+
+The code was c82c5785, on the same machines. This time no executor was restarted after the fill. The hosts withheld up to 1.4 cores. Each row is one run, and had refusals.
+
+| Load | Seconds | Answered | |
+|---|---|---|---|
+| The fill, which had none | 820 | 260,000 | Nobody was ejected. |
+| `leases`; `browse`; `ingest` | 20 each | 106,000; 120,000; 108,000 | Medians of 0.4 to 0.7 s. `browse` had 29,000 refusals, and worked off a queue. |
+| `browse` with no skew, at 100,000 | 20 | 80,000 | |
+| `ingest`, with a resync of `lsm` and a kill | 80 | 104,000 | Three voted after 280 ms. The resync made 3.1 GB in 78 s, or about **320,000 files a second**. A `pagelog` exited, probably ended for its full disk. |
+
+## The fifth question
+
+Was that the code, the hosts, or the lack of a restart? A new fill, and then the same load before and after a restart, and on 546546cf, can tell.
