@@ -297,8 +297,8 @@ func (fs *filesystem) checkSeen(v *view, changed contents.Extent) error {
 	if kept.copy == nil {
 		kept.copy, err = contents.Open(fs.store, &kept.attr)
 	}
-	if err != nil && !v.begun {
-		return nil // as in sourceToRead
+	if err != nil && !v.begun && !v.sizeAsked.Load() {
+		return nil // it knows nothing of that version, and might as well have opened the newer
 	}
 	if err != nil || contents.CheckSame(kept.copy, v.node.scratch, changed) != nil {
 		return syscall.ESTALE

@@ -225,6 +225,23 @@ func TestAReaderThatKnowsTheSizeGetsNoBytesOfAVersionWithAnother(t *testing.T) {
 	}
 }
 
+func TestAWriterThatKnowsTheSizeOfACollectedVersionOverwritesNoNewerBytes(t *testing.T) {
+	const newer = "new and longer"
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("log", "old"))
+	file := r.openWith(here.path("log"), os.O_RDWR)
+	must(file.Seek(0, io.SeekEnd))
+	r.ok(there.write("log", newer))
+	r.collect()
+	_, err := file.WriteString("!!!")
+	err = errors.Join(err, file.Sync())
+	if !errors.Is(err, syscall.ESTALE) {
+		t.Errorf("the write at the former end gave %v", err)
+	}
+	r.holds(there.path("log"), newer)
+}
+
 func TestAReaderThatBeginsAgainGetsTheNewerVersion(t *testing.T) {
 	const size = 1 << 20
 	r := newRig(t)
