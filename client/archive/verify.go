@@ -261,6 +261,10 @@ func (v *verifier) read(ctx context.Context, k *check) {
 		return
 	}
 	err = v.Store.Repair(ctx, file, v.Replica)
+	if errors.Is(err, blob.ErrNoAnswer) {
+		k.failure = k.entry.About(err)
+		return
+	}
 	if err != nil {
 		k.finding.Detail, k.failure = "not repaired: "+err.Error(), ctx.Err()
 		return

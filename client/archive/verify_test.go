@@ -219,6 +219,22 @@ func TestVerifyMakesAgainThePieceHashesThatPutStored(t *testing.T) {
 }
 
 // A root is checked with the cell's salt. The store's own client stands for an outage that ends just after one such question.
+func (r *rig) withholdSaltAfter(answers int) {
+	storesClient, asked := r.client, 0
+	r.dial(gatewaytest.Admin)
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if !slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Name == meta.StoreXattr }) {
+			return gatewaytest.Answered
+		}
+		asked++
+		if asked <= answers {
+			return gatewaytest.Answered
+		}
+		go storesClient.Close()
+		return gatewaytest.Unanswered
+	})
+}
+
 func TestACellThatIsAwayIsNotTakenForBadFiles(t *testing.T) {
 	r := newRig(t)
 	r.shell(fmt.Sprintf("yes deed | head -c %d > f", blob.LargeBytes+1))
@@ -226,22 +242,26 @@ func TestACellThatIsAwayIsNotTakenForBadFiles(t *testing.T) {
 	for answers := range 2 {
 		r.cell.Decide(nil)
 		r.become(gatewaytest.Admin)
-		storesClient, asked := r.client, 0
-		r.dial(gatewaytest.Admin)
-		r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-			if !slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Name == meta.StoreXattr }) {
-				return gatewaytest.Answered
-			}
-			asked++
-			if asked <= answers {
-				return gatewaytest.Answered
-			}
-			go storesClient.Close()
-			return gatewaytest.Unanswered
-		})
+		r.withholdSaltAfter(answers)
 		found, _, err := r.verify(Verification{}, "/")
 		if err == nil || len(found) > 0 || r.knownBad() > 0 {
 			t.Errorf("after %d answers: got %q, %v", answers, found, err)
 		}
+	}
+}
+
+func TestACellThatIsAwayDuringARepairEndsTheRun(t *testing.T) {
+	r := newRig(t)
+	r.shell(fmt.Sprintf("yes deed | head -c %d > f", blob.LargeBytes+1))
+	r.put("f", "/f")
+	r.shell("cp -a " + r.where + " second")
+	name, _, _ := strings.Cut(r.blobOf("/f"), "+")
+	must(0, os.Remove(name))
+	r.become(gatewaytest.Admin)
+	replica := must(r.store.OpenReplica(t.Context(), r.local("second")))
+	r.withholdSaltAfter(0)
+	found, _, err := r.verify(Verification{Replica: replica}, "/")
+	if !errors.Is(err, blob.ErrNoAnswer) || len(found) > 0 {
+		t.Errorf("got %q, %v", found, err)
 	}
 }
