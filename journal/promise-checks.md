@@ -655,3 +655,12 @@ The splits of `links` and `session`, and the later start of `status`, are as str
 
 - The burst of `large-checkpoints*` passed however much of it was refused, which was 6,389 of 16,000 writes in one trial. Refused writes are now sent again, and all must be confirmed.
 - In `limit-links-past-16` no ordinary user read a feed any more. The owner again watches the four directories whose links remain.
+
+### A second reading of those two mends
+
+Each had left a case of its kind, which a test then showed. Both are mended.
+
+- A descriptor that had sought to the end of a version, which was then replaced and collected, wrote over the newer version's bytes with no error. It now gets `ESTALE`.
+- `verify` still reported a file as not repaired when the cell did not give its salt during the repair.
+
+The reader's guess for `many-leases` is the heap pages that nodes now fetch ahead, at an estimated 0.25 to 1.1 GiB for a loaded cell. That was not measured.

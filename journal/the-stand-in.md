@@ -206,3 +206,23 @@ The code was c82c5785, on the same machines. This time no executor was restarted
 ## The fifth question
 
 Was that the code, the hosts, or the lack of a restart? A new fill, and then the same load before and after a restart, and on 546546cf, can tell.
+
+### The cell is at its limit, and the hosts decide
+
+The code was c2954f28, on new machines. The fill made 274,000 files a second, and **a healthy `pagelog` was overtaken** in its last phase. Each row is one run at 120,000 a second.
+
+| Load | Seconds | Answered | Worst window | Most withheld from a seat, in cores |
+|---|---|---|---|---|
+| `leases`, with no restart | 17 | All | 114 | 0.9 |
+| `ingest`, likewise | 17 | 72,000 | Infinite | 3.8 |
+| `leases`, likewise, while it was profiled | 12 | 106,000 | Infinite | 1.7 |
+| `leases`, after a restart of the executors | 13 | All | 45 | 0.7 |
+| The same, with the executors of 546546cf | 13 | All | 614 | 2.3 |
+| The same, with the new again. A healthy `isam` was overtaken. | 13 | 117,000, with no refusal | 475 | 1.4 |
+| The same, with the old again | 13 | All | 231 | 1.3 |
+
+The two versions cannot be told apart, though these runs could hide a loss of a tenth. The results follow what the hosts withheld: a seat needs 4 to 6.7 of its 8 cores, and has too little left when it loses one or two.
+That does not wholly explain the fourth question's runs, where less was withheld.
+
+The heaps are part of it. Without a restart, the seats' were at their limit, with a collection every 0.6 to 1.6 s, and `pagelog`'s collector took 17% of its time. The variants hold up to 1.4 of their 2 GiB, where the contract says half.
+Not tried: a larger share of the memory for the heap, and fewer reads of the disk, at about 25 µs each.
