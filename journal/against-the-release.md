@@ -92,4 +92,19 @@ A step that short can exceed the ceiling without a refusal, so it is held only i
 On that machine `dd` wrote one file at 296, 1,243, 1,596 and 1,752 MiB/s. [The archive's commands](../docs/using/ARCHIVE.md#how-fast) ran there too, with 0.2% withheld or less.
 Earlier, on three busy cores, `put` did 2,100 to 2,800 small files a second, `get` 3,200 to 12,800 and `verify` 17,000 to 22,000. On one file of 1 GiB they did 1,050, 1,140 and 660 MiB/s.
 
-The release was not run beside the first version or etcd.
+The release was not run beside etcd.
+
+## 0.5.0 against the first version
+
+`leases` ran at 120,000 a second on a million files for 16 s, with a pause, a lie and a kill, and was read back. The two alternated on a machine of 32 cores.
+The first machine's host withheld a fifth to two fifths of its time, so the runs were made again on another, which withheld up to 8%.
+
+| | Worst window | Median read | Median write | Cores | To three votes, ms |
+|---|---|---|---|---|---|
+| Starved: 1d15d76 | Infinite, 105, 175 | 688, 25, 22 | 672, 25, 21 | 11.0, 13.7, 13.8 | 11,871, 2,636, 438 |
+| Starved: 6f0502b4 | Infinite, 297, 160 | 532, 38, 16 | 590, 66, 31 | 14.0, 14.5, 15.3 | 5,018, 528, 303 |
+| Quieter: 1d15d76 | 25, 22, 19 | 8.8, 9.0, 8.5 | 8.6, 8.9, 8.4 | 13.4, 13.3, 13.0 | 173, 189, 194 |
+| Quieter: 6f0502b4 | 72, 60, 18 | 4.4, 4.3, 3.6 | 9.0, 8.5, 7.2 | 16.0, 15.6, 14.4 | 207, 190, 174 |
+
+With two fifths withheld, both refused requests (466,000 and 311,000) and **both missed the 5 s**.
+On this small state the release halves a read's wait, but **takes more processor time than the first version, and had the worse window in two pairs of three**. The cause of those two windows was not found.
