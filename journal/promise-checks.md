@@ -664,3 +664,8 @@ Each had left a case of its kind, which a test then showed. Both are mended.
 - `verify` still reported a file as not repaired when the cell did not give its salt during the repair.
 
 The reader's guess for `many-leases` is the heap pages that nodes now fetch ahead, at an estimated 0.25 to 1.1 GiB for a loaded cell. That was not measured.
+
+### After the last mends
+
+`contents`, `archive`, `caches` and both runs of `mounts` were made again on 6f0502b4, with 344,789 answers. None was wrong, and nothing was lost. But **one read gave `ESTALE`**, which the check does not allow
+(`test/blackbox/mounts --cells 1 --seed 807817`). Its file is replaced by `rename` twenty times a second. The logs do not name a cause, and none has been found. The last mend of the mount touches only writes.
