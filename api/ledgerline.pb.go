@@ -549,7 +549,10 @@ type SwitchRulesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rules uint32                 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"`
 	// What an earlier switch to those rules left has been mended, so its alarm ends. "ledgerline switch-rules" does both.
-	Migrated      bool `protobuf:"varint,2,opt,name=migrated,proto3" json:"migrated,omitempty"`
+	Migrated bool `protobuf:"varint,2,opt,name=migrated,proto3" json:"migrated,omitempty"`
+	// The caller knows that rules 6 keep a trash, and has marked the store of contents against the collect of release 0.4.0, or has no store.
+	// A switch to rules 6 is refused without it.
+	StoreMarked   bool `protobuf:"varint,3,opt,name=store_marked,json=storeMarked,proto3" json:"store_marked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,6 +597,13 @@ func (x *SwitchRulesRequest) GetRules() uint32 {
 func (x *SwitchRulesRequest) GetMigrated() bool {
 	if x != nil {
 		return x.Migrated
+	}
+	return false
+}
+
+func (x *SwitchRulesRequest) GetStoreMarked() bool {
+	if x != nil {
+		return x.StoreMarked
 	}
 	return false
 }
@@ -5365,10 +5375,11 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
 	"\tissued_by\x18\x03 \x01(\x03R\bissuedBy\x12\x18\n" +
-	"\aexpires\x18\x04 \x01(\x03R\aexpires\"F\n" +
+	"\aexpires\x18\x04 \x01(\x03R\aexpires\"i\n" +
 	"\x12SwitchRulesRequest\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x1a\n" +
-	"\bmigrated\x18\x02 \x01(\bR\bmigrated\"_\n" +
+	"\bmigrated\x18\x02 \x01(\bR\bmigrated\x12!\n" +
+	"\fstore_marked\x18\x03 \x01(\bR\vstoreMarked\"_\n" +
 	"\x10CopyRangeRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12#\n" +

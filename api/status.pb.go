@@ -1174,7 +1174,9 @@ type LineageReply struct {
 	// The last round that the gateway has heard of.
 	Round uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	// Oldest first, and so ending with the present one. Monitors of older releases keep none.
-	Reigns        []*Reign `protobuf:"bytes,2,rep,name=reigns,proto3" json:"reigns,omitempty"`
+	Reigns []*Reign `protobuf:"bytes,2,rep,name=reigns,proto3" json:"reigns,omitempty"`
+	// The cell's time at that round, in nanoseconds since 1970.
+	Time          int64 `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1221,6 +1223,13 @@ func (x *LineageReply) GetReigns() []*Reign {
 		return x.Reigns
 	}
 	return nil
+}
+
+func (x *LineageReply) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 // Reign is an era: the rounds that one leader of the monitors made.
@@ -1413,10 +1422,11 @@ const file_api_status_proto_rawDesc = "" +
 	"\bup_to_ms\x18\x01 \x01(\x04R\x06upToMs\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"$\n" +
 	"\x0eLineageRequest\x12\x12\n" +
-	"\x04past\x18\x01 \x01(\bR\x04past\"R\n" +
+	"\x04past\x18\x01 \x01(\bR\x04past\"f\n" +
 	"\fLineageReply\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12,\n" +
-	"\x06reigns\x18\x02 \x03(\v2\x14.ledgerline.v1.ReignR\x06reigns\"C\n" +
+	"\x06reigns\x18\x02 \x03(\v2\x14.ledgerline.v1.ReignR\x06reigns\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"C\n" +
 	"\x05Reign\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +

@@ -37,7 +37,7 @@ func markerOf(cluster, id string) string { return cluster + "/store-" + id }
 
 // reach returns the store as it would be at an address. It makes and checks nothing.
 func reach(ctx context.Context, c *client.Client, id, where string) (s *Store, err error) {
-	s = &Store{client: c, cluster: clusterOf(c), id: id, where: where, eras: map[int]era{}, tracers: map[int]*tracer{}}
+	s = &Store{client: c, cluster: clusterOf(c), id: id, where: where, tracers: map[int]*tracer{}, unconfirmed: map[string]*string{}}
 	if bucketForm.MatchString(where) {
 		s.backend, err = openBucket(ctx, where)
 	} else {
@@ -79,13 +79,21 @@ func Open(ctx context.Context, c *client.Client, where string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.open(ctx, c, where)
+	s, err := a.open(ctx, c, where)
+	if err == nil {
+		err = s.announce(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
 }
 
 func (a assignment) open(ctx context.Context, c *client.Client, where string) (*Store, error) {
 	s, err := reach(ctx, c, a.ID, cmp.Or(where, a.Where))
 	if err == nil {
-		err = s.checkMarker(ctx)
+		s.firstEdition = a.Edition
+		err = s.checkMarker(ctx, cmp.Or(a.Edition, a.ID))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; the cluster keeps its contents in %s", err, a.Where)
@@ -93,8 +101,8 @@ func (a assignment) open(ctx context.Context, c *client.Client, where string) (*
 	return s, nil
 }
 
-func (s *Store) checkMarker(ctx context.Context) error {
-	marker := markerOf(s.cluster, s.id)
+func (s *Store) checkMarker(ctx context.Context, id string) error {
+	marker := markerOf(s.cluster, id)
 	err := s.find(ctx, marker)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s %w: it lacks the marker %s", s.where, ErrWrongStore, marker)
@@ -110,19 +118,19 @@ func (s *Store) askAssignment(ctx context.Context, inode uint64) (assignment, er
 	})
 }
 
-// checkAssigned fails unless this is still the store of an inode's cell.
-func (s *Store) checkAssigned(ctx context.Context, inode uint64) error {
+// ownAssignment returns that of an inode's cell, and fails unless this is still its store.
+func (s *Store) ownAssignment(ctx context.Context, inode uint64) (assignment, error) {
 	a, err := s.askAssignment(ctx, inode)
 	switch {
 	case errors.Is(err, meta.NotFound):
-		return nil // the client knows no such cell, so it can point no file there at the blob
+		return a, nil // the client knows no such cell, so it can point no file there at the blob
 	case err != nil:
 		// The code is about the root, and must not pass for an answer about the file.
-		return errors.New(err.Error())
+		return a, fmt.Errorf("%w: %v", ErrNoAnswer, err)
 	case a.ID != "" && a.ID != s.id: // a cell that was added has none until the next Assign
-		return fmt.Errorf("%s %w any longer, which is now %s", s.where, ErrWrongStore, a.Where)
+		return a, fmt.Errorf("%s %w any longer, which is now %s", s.where, ErrWrongStore, a.Where)
 	}
-	return a.checkOpen()
+	return a, nil
 }
 
 // Requirement says what Assign asks of a store.
@@ -136,10 +144,28 @@ const (
 	RequireNothing
 )
 
+// AssignOptions say how AssignWith works.
+type AssignOptions struct {
+	Requirement Requirement
+	// Census visits every file that the cells have at some moment after the call. Without it the tree is walked,
+	// and only a former store within reach shows the files that have no name or are being moved.
+	Census func(ctx context.Context, visit func(*meta.Attr)) error
+	// Warn, unless nil, is told of what could not be checked, and of each bad blob that is accepted because it is as bad in the former store.
+	Warn func(text string)
+}
+
 // Assign makes a folder that exists, or an S3 bucket named as https://HOST/BUCKET[/PREFIX], the
-// cluster's store. It is for administrators, and copies nothing. It is also their word that a
-// cluster which has moved is the only one to use that store.
+// cluster's store. It is for administrators, and copies nothing. It removes nothing from any store,
+// not even a marker, since the cluster may be a copy whose original still uses that.
 func Assign(ctx context.Context, c *client.Client, where string, requirement Requirement) error {
+	return AssignWith(ctx, c, where, AssignOptions{Requirement: requirement})
+}
+
+// AssignWith is Assign with all its options.
+func AssignWith(ctx context.Context, c *client.Client, where string, options AssignOptions) error {
+	if options.Warn == nil {
+		options.Warn = func(string) {}
+	}
 	cells, err := surveyCells(ctx, c)
 	if err != nil {
 		return err
@@ -151,76 +177,89 @@ func Assign(ctx context.Context, c *client.Client, where string, requirement Req
 	if err != nil {
 		return err
 	}
-	// Without a former store within reach, there is no marker to take. That of a copy is the original's.
-	former, _ := cells[0].open(ctx, c, "")
-	if cells[0].ID == "" || slices.ContainsFunc(cells, (*cell).hasMoved) {
-		former = nil
-	}
-	in := &inspection{client: c, next: next, verified: map[string]bool{}, clusters: map[string]bool{next.cluster: true}}
-	if requirement == RequireNothing {
-		err = in.findOriginals(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	if former != nil && former.where == next.where {
-		// It may be a copy that has been put in the former's place, marker and all.
-		if requirement == RequireContents {
-			err = in.checkTree(ctx)
-		}
-		if err != nil {
+	in := &inspection{AssignOptions: options, client: c, next: next, verified: map[string]bool{}, clusters: map[string]bool{next.cluster: true}}
+	former := in.reachFormer(ctx, cells[0].assignment)
+	moved := slices.ContainsFunc(cells, (*cell).hasMoved)
+	// The former store of a copy is the original's, and has gone its own way. One of an older edition is a disk that was replaced.
+	if !moved && former != nil && former.where != next.where {
+		err = former.checkMarker(ctx, cmp.Or(cells[0].Edition, former.id))
+		if err == nil {
+			in.former = former
+		} else if !errors.Is(err, ErrWrongStore) {
 			return err
 		}
-		return errors.Join(in.warnOriginals(ctx, cells), former.enrol(ctx, cells))
 	}
-	in.former = former
-	err = in.replace(ctx, cells, requirement)
-	if err != nil {
-		return err
-	}
-	// A copy of the former store has its marker too.
-	marker := markerOf(next.cluster, cells[0].ID)
-	err = next.remove(ctx, marker)
-	if former != nil {
-		err = errors.Join(err, former.remove(ctx, marker))
-	}
-	if err != nil {
-		return fmt.Errorf("the store is now %s and no longer %s, but: %w", next.where, cells[0].Where, err)
-	}
-	return nil
-}
-
-// replace closes the former store, so that the next can be seen to lack nothing, and then records
-// that. The first cell is closed first and opened last, so a second Assign finds what a first has left.
-func (in *inspection) replace(ctx context.Context, cells []*cell, requirement Requirement) (err error) {
-	next := in.next
-	if requirement == RequireContents {
-		err = in.checkTree(ctx)
-	}
+	err = in.checkFirst(ctx)
 	if err == nil {
 		err = next.prepare(ctx, next.cluster)
 	}
+	switch {
+	case err != nil:
+		return err
+	case !moved && former != nil && former.where == next.where:
+		return in.renew(ctx, former, cells)
+	}
+	return in.replace(ctx, former, cells)
+}
+
+// reachFormer takes any edition. It returns nil for a store that is out of reach, which may be why it is being replaced.
+func (in *inspection) reachFormer(ctx context.Context, a assignment) *Store {
+	if a.ID == "" {
+		return nil
+	}
+	a.Edition = ""
+	former, err := a.open(ctx, in.client, "")
+	if err != nil && a.Where != in.next.where && in.Requirement == RequireContents {
+		in.Warn(fmt.Sprintf("the former store is out of reach, so what only another history of the cluster needs is not checked: %v", err))
+	}
+	return former
+}
+
+// checkFirst does most of the reading before any save is disturbed, and before anything is made in the next store.
+func (in *inspection) checkFirst(ctx context.Context) error {
+	if in.Requirement == RequireNothing {
+		return in.findOriginals(ctx)
+	}
+	err := in.checkTree(ctx)
 	if err != nil {
 		return err
 	}
-	err = in.close(ctx, cells)
-	if err == nil && requirement == RequireContents && cells[0].ID != "" {
-		err = in.checkTree(ctx)
+	return in.checkTrash(ctx)
+}
+
+// renew is for the present address, where a copy may have been put in the store's place. Saves go on, under a new edition.
+func (in *inspection) renew(ctx context.Context, present *Store, cells []*cell) error {
+	edition := in.next.id
+	err := present.mark(ctx, markerOf(present.cluster, edition))
+	if err == nil {
+		err = in.amend(ctx, cells, func(a *assignment) { a.Edition = edition })
 	}
-	if err == nil && requirement == RequireContents {
-		err = in.checkFormer(ctx, len(cells))
-	}
-	if err == nil && len(in.verified) > 0 {
-		err = next.sync()
+	if err == nil && in.Requirement == RequireContents {
+		err = in.checkAll(ctx)
 	}
 	if err == nil {
 		err = in.warnOriginals(ctx, cells)
 	}
+	if err != nil {
+		return errors.Join(err, in.undo(context.WithoutCancel(ctx), cells))
+	}
+	present.firstEdition = edition
+	for _, k := range cells {
+		k.Edition = edition
+	}
+	return present.enrol(ctx, cells)
+}
+
+// replace closes the former store, which may be nil, so that the next can be seen to lack nothing, and then records
+// that. The first cell is closed first and opened last, so a second Assign finds what a first has left.
+func (in *inspection) replace(ctx context.Context, former *Store, cells []*cell) error {
+	next := in.next
+	err := in.amend(ctx, cells, func(a *assignment) { a.Closing = next.id })
 	if err == nil {
-		err = next.mark(ctx, markerOf(next.cluster, next.id))
+		err = in.checkClosed(ctx, former, cells)
 	}
 	if err != nil {
-		return errors.Join(err, in.reopen(context.WithoutCancel(ctx), cells))
+		return errors.Join(err, in.undo(context.WithoutCancel(ctx), cells))
 	}
 	for _, k := range slices.Backward(cells) {
 		err = next.record(ctx, k, func(a *assignment) bool { return a.Closing == next.id })
@@ -231,13 +270,53 @@ func (in *inspection) replace(ctx context.Context, cells []*cell, requirement Re
 	return nil
 }
 
-func (in *inspection) close(ctx context.Context, cells []*cell) error {
+// checkClosed is the part of replace in which nothing is saved.
+func (in *inspection) checkClosed(ctx context.Context, former *Store, cells []*cell) error {
+	next := in.next
+	err := next.mark(ctx, markerOf(next.cluster, next.id))
+	if err != nil {
+		return err
+	}
+	isApart, err := next.isApartFrom(ctx, former)
+	if !isApart {
+		in.former = nil
+	}
+	in.isFinal = true
+	isNew := cells[0].ID == "" && len(in.verified) == 0 && !in.tooDeep.Load()
+	if err == nil && in.Requirement == RequireContents && !isNew {
+		err = in.checkAll(ctx)
+	}
+	if err == nil && !isApart && slices.ContainsFunc(cells, func(k *cell) bool { return k.mayShare(k.now, next.where) }) {
+		in.Warn("the cluster may be a copy whose original still uses " + next.where + ", so collect will spare all that was stored before it started here")
+		err = next.announceCopy(ctx, cells)
+	}
+	if err != nil {
+		return err
+	}
+	return in.warnOriginals(ctx, cells)
+}
+
+// isApartFrom reports whether another store, which may be nil, has its own marker and lacks this one's new one.
+// Addresses cannot tell: a symlink, a bind mount or a second name of a host leads to the same store.
+func (s *Store) isApartFrom(ctx context.Context, other *Store) (bool, error) {
+	if other == nil {
+		return false, nil
+	}
+	err := other.checkMarker(ctx, s.id)
+	if !errors.Is(err, ErrWrongStore) {
+		return false, err
+	}
+	return true, other.Reachable(ctx)
+}
+
+// amend changes the assignment of every cell, until undo or record.
+func (in *inspection) amend(ctx context.Context, cells []*cell, change func(*assignment)) error {
 	for _, k := range cells {
 		err := update(ctx, in.client, k.index, func(a *assignment) error {
 			if a.ID != k.ID {
 				return errOvertaken
 			}
-			a.Closing = in.next.id
+			change(a)
 			a.Founding = cmp.Or(a.Founding, rand.Text())
 			return nil
 		})
@@ -248,11 +327,14 @@ func (in *inspection) close(ctx context.Context, cells []*cell) error {
 	return nil
 }
 
-func (in *inspection) reopen(ctx context.Context, cells []*cell) (err error) {
+func (in *inspection) undo(ctx context.Context, cells []*cell) (err error) {
 	for _, k := range slices.Backward(cells) {
 		err = errors.Join(err, update(ctx, in.client, k.index, func(a *assignment) error {
 			if a.Closing == in.next.id {
 				a.Closing = k.Closing
+			}
+			if a.Edition == in.next.id {
+				a.Edition = k.Edition
 			}
 			return nil
 		}))
@@ -265,7 +347,7 @@ func (s *Store) enrol(ctx context.Context, cells []*cell) error {
 	err := s.prepare(ctx, s.cluster)
 	for _, k := range slices.Backward(cells) {
 		if err == nil {
-			err = s.record(ctx, k, func(a *assignment) bool { return a.ID == k.ID && a.Closing == k.Closing })
+			err = s.record(ctx, k, func(a *assignment) bool { return a.ID == k.ID && a.Edition == k.Edition && a.Closing == k.Closing })
 		}
 	}
 	return err
@@ -285,7 +367,7 @@ func (s *Store) record(ctx context.Context, k *cell, expected func(*assignment) 
 			return errOvertaken
 		}
 		founding = cmp.Or(a.Founding, rand.Text())
-		*a = assignment{Where: s.where, Cluster: s.cluster, ID: s.id, Founding: founding, Home: k.now, Salt: a.Salt}
+		*a = assignment{Where: s.where, Cluster: s.cluster, ID: s.id, Edition: s.firstEdition, Marks: a.Marks, Founding: founding, Home: k.now, Salt: a.Salt}
 		if k.hasTrash {
 			a.drawSalt()
 		}
@@ -323,7 +405,7 @@ func Resume(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	moved := slices.ContainsFunc(cells, (*cell).hasMoved)
-	err = checkAtStart(ctx, c, cells)
+	err = checkAtStart(ctx, c, cells, moved)
 	var unknown []*cell
 	for _, k := range cells {
 		if k.Founding == "" || k.ID == "" {

@@ -30,6 +30,8 @@ type assignment struct {
 	Cluster string `json:"cluster"`
 	// ID is new for each assignment, so that neither a former store nor a copy of one passes for the present one.
 	ID string `json:"id"`
+	// Edition is new each time that the same address is assigned again, where a copy may have taken the store's place (edition.go).
+	Edition string `json:"edition,omitempty"`
 	// Closing is the ID of the assignment that is about to replace this one. Nothing is saved meanwhile.
 	Closing string `json:"closing,omitempty"`
 
@@ -39,6 +41,9 @@ type assignment struct {
 	Home home `json:"home,omitzero"`
 	// Moved says that `up` has found itself elsewhere, which only an administrator can see.
 	Moved bool `json:"moved,omitempty"`
+
+	// Marks is the roll of backups' marks, in the first cell (roll.go).
+	Marks []string `json:"marks,omitempty"`
 
 	// Salt goes into each root of piece hashes (root.go). It belongs to the files, so it outlasts every store and every restore.
 	Salt string `json:"salt,omitempty"`

@@ -84,6 +84,13 @@ func (b *bucket) find(ctx context.Context, locator string) error {
 	return orNotExist(err)
 }
 
+func (b *bucket) ping(ctx context.Context, locator string) error {
+	return newWatchdog().watch(ctx, func(ctx context.Context) error {
+		_, err := b.s3.StatObject(ctx, b.name, b.prefix+locator, minio.StatObjectOptions{})
+		return err
+	})
+}
+
 func (b *bucket) stat(ctx context.Context, locator string) (minio.ObjectInfo, error) {
 	return persistFor(ctx, func(ctx context.Context) (minio.ObjectInfo, error) {
 		return b.s3.StatObject(ctx, b.name, b.prefix+locator, minio.StatObjectOptions{})

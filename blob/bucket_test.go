@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -255,7 +256,8 @@ func TestASecretThatTheLastReleaseStoredIsHiddenAndThenDropped(t *testing.T) {
 			t.Errorf("the store is shown as %s", shown)
 		}
 		must(0, drop())
-		if kept := must(a.client.GetXattr(ctx, "/", meta.StoreXattr)); kept != clean {
+		edition := regexp.MustCompile(`"edition":"[A-Z2-7]+",`) // each `store set` draws one
+		if kept := must(a.client.GetXattr(ctx, "/", meta.StoreXattr)); edition.ReplaceAllString(kept, "") != clean {
 			t.Errorf("%s has left %s", what, kept)
 		}
 	}

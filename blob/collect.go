@@ -97,6 +97,8 @@ type collector struct {
 	CollectOptions
 	admin *client.Client
 	bulk  *client.Bulk
+	// moving, unless nil, wants to know what a collection would keep of a store that is being replaced.
+	moving *inspection
 
 	// gauges are each cell's from when the run began, or nil for one without a trash.
 	gauges []*meta.Gauges
@@ -140,20 +142,25 @@ func (s *Store) CollectAcceptingLoss(ctx context.Context, c *client.Client, dryR
 
 // CollectWith is Collect with all its options. It also drops the trash records that have expired.
 func (s *Store) CollectWith(ctx context.Context, c *client.Client, options CollectOptions) (Collection, error) {
-	if options.Progress == nil {
-		options.Progress = func() {}
-	}
-	k := &collector{
-		Store: s, CollectOptions: options, admin: c, bulk: c.Bulk(),
-		garbage: map[string]bool{}, summaries: map[trace]bool{}, unread: map[int]meta.TrashKey{},
-		gone: map[uint64]ending{}, goneSince: map[string]uint64{},
-	}
+	k := s.newCollector(c, options)
 	err := k.run(ctx)
 	k.result.More = k.result.More || len(k.unread) > 0
 	return k.result, err
 }
 
-func (k *collector) run(ctx context.Context) error {
+func (s *Store) newCollector(c *client.Client, options CollectOptions) *collector {
+	if options.Progress == nil {
+		options.Progress = func() {}
+	}
+	return &collector{
+		Store: s, CollectOptions: options, admin: c, bulk: c.Bulk(),
+		garbage: map[string]bool{}, summaries: map[trace]bool{}, unread: map[int]meta.TrashKey{},
+		gone: map[uint64]ending{}, goneSince: map[string]uint64{},
+	}
+}
+
+// judge leaves in the garbage only blobs that nothing needs. A collection keeps all others, and a new store must have them.
+func (k *collector) judge(ctx context.Context) error {
 	err := checkAdmin(ctx, k.admin)
 	if err == nil {
 		k.gauges, err = trashGauges(ctx, k.admin)
@@ -164,7 +171,7 @@ func (k *collector) run(ctx context.Context) error {
 	if err == nil {
 		err = k.survey(ctx)
 	}
-	if err == nil {
+	if err == nil && k.moving == nil {
 		err = k.abortUploads(ctx)
 	}
 	if err == nil {
@@ -181,22 +188,35 @@ func (k *collector) run(ctx context.Context) error {
 		err = k.spareMarked(ctx)
 	}
 	k.result.Unreferenced = len(k.garbage)
+	return err
+}
+
+func (k *collector) run(ctx context.Context) error {
+	err := k.judge(ctx)
 	if err != nil || k.DryRun {
 		return err
 	}
 	err = k.removeGarbage(ctx)
+	for cell, g := range k.gauges { // after the removals, since it takes room
+		if err == nil && g != nil {
+			err = k.MarkTrash(ctx, cell)
+		}
+	}
 	if err != nil || k.result.More {
 		return err
 	}
 	err = k.leaveNotes(ctx)
+	if err == nil {
+		err = k.dropExpired(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	return k.dropExpired(ctx)
+	return k.adoptMarks(ctx)
 }
 
 // names is a whole listing in a sweep. Otherwise it yields the traces, which show every
-// history that has confirmed a save, and then the candidates.
+// history that has opened the store, and then the candidates.
 func (k *collector) names(ctx context.Context, list func(context.Context, string) iter.Seq2[string, error]) iter.Seq2[string, error] {
 	if !k.result.FromTrash {
 		return list(ctx, k.cluster)
@@ -360,7 +380,8 @@ func (k *collector) isOursAlone(o origin) bool {
 
 func (k *collector) surveyCell(ctx context.Context, index int) error {
 	surveyed, err := surveyCell(ctx, k.admin, k.status, index)
-	if err == nil {
+	_, hasSaved := k.seen[index].latestSave()
+	if err == nil && hasSaved && k.moving == nil {
 		err = k.checkCollectable(ctx, surveyed)
 	}
 	if err != nil {
@@ -385,7 +406,11 @@ func (k *collector) surveyCell(ctx context.Context, index int) error {
 func (k *collector) findGarbage(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(collectWidth)
-	for name, err := range k.names(ctx, k.listAll) {
+	list := k.listAll
+	if k.moving != nil {
+		list = k.moving.listUnverified
+	}
+	for name, err := range k.names(ctx, list) {
 		if err == nil {
 			err = k.checkRoom(ctx)
 		}
@@ -410,14 +435,14 @@ func (k *collector) findGarbage(ctx context.Context) error {
 
 func (k *collector) examineTrace(name string, t trace) {
 	l := k.lineages[t.cell]
-	last := k.seen[t.cell][t.era]
+	last := k.seen[t.cell][sign{t.kind, t.era}]
 	switch {
 	case l == nil:
 	case !l.isOwn(t.era, t.at) && k.AcceptLoss:
 		k.oldTraces = append(k.oldTraces, name)
 	case t.at < last.at && l.isOwn(t.era, last.at):
 		k.oldTraces = append(k.oldTraces, name)
-		k.summaries[trace{t.cell, t.era, last.at}] = true
+		k.summaries[trace{t.kind, t.cell, t.era, last.at}] = true
 	}
 }
 
@@ -488,12 +513,15 @@ func (k *collector) reprieve(ctx context.Context) error {
 		k.Progress()
 		delete(k.garbage, nameOf(e.Attr.Locator))
 		return nil
-	})
+	}, func() {})
 }
 
-// eachEntry visits all in the tree that are not too deep to be listed, until a visit fails.
-func eachEntry(ctx context.Context, c *client.Client, visit func(*walk.Entry) error) error {
+// eachEntry visits all in the tree that are not too deep to be listed, until a visit fails. It calls tooDeep for each directory that is.
+func eachEntry(ctx context.Context, c *client.Client, visit func(*walk.Entry) error, tooDeep func()) error {
 	w := walk.Walker{Bulk: c.Bulk(), Visit: visit, Leave: func(dir *walk.Entry, failure error) error {
+		if errors.Is(failure, meta.Loop) {
+			tooDeep()
+		}
 		if errors.Is(failure, meta.NotFound) || errors.Is(failure, meta.Loop) {
 			return nil
 		}

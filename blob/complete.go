@@ -8,9 +8,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,158 +31,247 @@ const (
 
 // inspection finds out whether a store has all of a cluster's contents.
 type inspection struct {
+	AssignOptions
 	client *client.Client
-	// former is the store that next is to replace, or nil if there is none within reach.
+	// former is the store that next is to replace, or nil if there is no other within reach.
 	next, former *Store
+	// isFinal says that former has been seen to be another store than next. Until then nothing is excused for good.
+	isFinal bool
 
 	mu       sync.Mutex
 	verified map[string]bool
 	// clusters has this one, and those from whose backups it has blobs.
 	clusters map[string]bool
+	// tooDeep says that a walk has passed over a directory.
+	tooDeep atomic.Bool
 }
 
-// checkTree reads the blob of every file that a walk finds, and then those of the trash, to which files may move meanwhile.
-func (in *inspection) checkTree(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(inspectWidth)
-	err := eachEntry(ctx, in.client, func(e *walk.Entry) error {
-		file := &e.Attr
-		o, isBlob := blobOf(file)
-		if isBlob && !in.isVerified(o.name) {
-			group.Go(func() error {
-				return in.verifyFile(ctx, o, file, fmt.Sprintf("%q, inode %d, points at", e.Path(), file.Inode))
-			})
-		}
-		return ctx.Err()
-	})
+// checkAll follows the closing of the former store, or the beginning of an edition, so no save can slip past it.
+// Contents only move on from a file to the trash, and from there to what a mark or another history keeps. So it looks in that order.
+func (in *inspection) checkAll(ctx context.Context) (err error) {
+	if in.Census == nil {
+		err = in.checkTree(ctx)
+	} else {
+		err = in.checkCensus(ctx)
+	}
+	if err == nil && in.Census == nil && in.former == nil && in.tooDeep.Load() {
+		err = fmt.Errorf("%s perhaps %w: a directory lies too deep to be listed", in.next.where, ErrIncomplete)
+	}
 	if err == nil {
 		err = in.checkTrash(ctx)
 	}
-	return cmp.Or(group.Wait(), err)
-}
-
-// checkFormer demands every blob of the former store that is not dead, once no more can be saved there. A walk misses
-// those of files that are moving, too deep or without a name, and those that a request still on its way will point at.
-func (in *inspection) checkFormer(ctx context.Context, cells int) error {
-	if in.former == nil {
-		return nil
+	if err == nil {
+		err = in.checkMarks(ctx)
 	}
-	for _, cluster := range slices.Sorted(maps.Keys(in.clusters)) {
-		err := in.checkBeneath(ctx, cluster, cells)
-		if err != nil {
-			return err
-		}
+	if err == nil && in.former != nil {
+		err = in.checkFormer(ctx)
 	}
-	return in.checkMarks(ctx)
-}
-
-// checkMarks demands the former store's marks, without which a collection would remove what their backups name.
-func (in *inspection) checkMarks(ctx context.Context) error {
-	marks, err := in.former.Marks(ctx)
 	if err != nil {
 		return err
 	}
-	for _, m := range marks {
-		name := in.next.markStart(0, m.ID)
-		err = in.next.find(ctx, name)
-		if errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%s %w: a backup has the mark %s", in.next.where, ErrIncomplete, name)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return in.next.sync()
 }
 
-func (in *inspection) checkBeneath(ctx context.Context, cluster string, cells int) error {
+// checkFiles reads the blob of every file that each visits. The path may be empty.
+func (in *inspection) checkFiles(ctx context.Context, each func(ctx context.Context, visit func(file *meta.Attr, path string)) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inspectWidth)
-	for locator, err := range in.former.list(ctx, cluster) {
+	err := each(ctx, func(file *meta.Attr, path string) {
+		o, isBlob := blobOf(file)
+		if !isBlob || in.isVerified(o.name) {
+			return
+		}
+		whose := fmt.Sprintf("inode %d points at", file.Inode)
+		if path != "" {
+			whose = fmt.Sprintf("%q, inode %d, points at", path, file.Inode)
+		}
+		group.Go(func() error { return in.verifyFile(ctx, o, file, whose) })
+	})
+	return cmp.Or(group.Wait(), err)
+}
+
+// checkTree misses the files that are too deep, have no name or are being moved.
+func (in *inspection) checkTree(ctx context.Context) error {
+	return in.checkFiles(ctx, func(ctx context.Context, visit func(*meta.Attr, string)) error {
+		return eachEntry(ctx, in.client, func(e *walk.Entry) error {
+			visit(&e.Attr, e.Path())
+			return ctx.Err()
+		}, func() { in.tooDeep.Store(true) })
+	})
+}
+
+func (in *inspection) checkCensus(ctx context.Context) error {
+	return in.checkFiles(ctx, func(ctx context.Context, visit func(*meta.Attr, string)) error {
+		return in.Census(ctx, func(file *meta.Attr) { visit(file, "") })
+	})
+}
+
+// checkFormer demands all that a collection would keep of the former store. Beyond the blobs of files, those
+// are what a request still on its way will point at, what a backup or another history may need, and all from before an import.
+func (in *inspection) checkFormer(ctx context.Context) error {
+	k := in.former.newCollector(in.client, CollectOptions{DryRun: true, Sweep: true})
+	k.moving = in
+	err := k.judge(ctx)
+	for _, cluster := range in.knownClusters() {
+		if err == nil {
+			err = in.checkBeneath(ctx, cluster, k.garbage)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	// Without the traces of other histories, a collection of the next store would not spare what they need.
+	for cell, l := range k.lineages {
+		for _, last := range k.seen[cell] {
+			t, isTrace := parseTrace(last.name)
+			if err == nil && isTrace && !l.isOwn(t.era, t.at) {
+				err = in.next.mark(ctx, last.name)
+			}
+		}
+	}
+	return cmp.Or(err, in.former.Reachable(ctx))
+}
+
+// listUnverified lists the former store without the blobs that the next is known to have, and their piece hashes.
+func (in *inspection) listUnverified(ctx context.Context, cluster string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for name, err := range in.former.list(ctx, cluster) {
+			if (err != nil || !in.isVerified(strings.TrimSuffix(name, hashesSuffix))) && !yield(name, err) {
+				return
+			}
+		}
+	}
+}
+
+func (in *inspection) checkBeneath(ctx context.Context, cluster string, garbage map[string]bool) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(inspectWidth)
+	for name, err := range in.listUnverified(ctx, cluster) {
 		err = cmp.Or(err, ctx.Err())
 		if err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
-		o, isBlob := parseName(locator)
-		if !isBlob || meta.CellOf(o.inode) >= cells || in.isVerified(locator) {
+		o, isBlob := parseName(strings.TrimSuffix(name, hashesSuffix))
+		if !isBlob || garbage[o.name] {
 			continue
 		}
+		o.name = name
 		group.Go(func() error {
-			dead, err := isDead(ctx, in.client, o)
-			if dead || err != nil {
-				return err
-			}
-			digest, err := in.former.digestOf(ctx, o)
+			_, digest, err := in.former.measure(ctx, o)
 			if errors.Is(err, fs.ErrNotExist) {
-				return nil // it has died since
+				return in.former.Reachable(ctx) // it has been removed since
 			}
 			if err != nil {
 				return err
 			}
-			return in.verify(ctx, o, digest, "a file may point at")
+			return in.compare(ctx, o, digest, "a save, a backup or another history of the cluster may need")
 		})
 	}
 	return group.Wait()
 }
 
-// verifyFile is verify, and also demands the piece hashes if the former store has them.
+// verifyFile compares a file's blob with its digest, and also demands the piece hashes if the former store has them.
 func (in *inspection) verifyFile(ctx context.Context, o origin, file *meta.Attr, whose string) error {
-	if o.root != "" && in.former != nil && !in.next.hasHashes(ctx, o, file) && in.former.hasHashes(ctx, o, file) {
-		return fmt.Errorf("%s %w: %s %s, and %w", in.next.where, ErrIncomplete, whose, o.name, ErrHashes)
+	if o.root != "" && in.former != nil {
+		has, err := in.next.hasHashes(ctx, o, file)
+		had := false
+		if err == nil && !has {
+			had, err = in.former.hasHashes(ctx, o, file)
+		}
+		if err != nil {
+			return err
+		}
+		if had {
+			return fmt.Errorf("%s %w: %s %s, and %w", in.next.where, ErrIncomplete, whose, o.name, ErrHashes)
+		}
 	}
-	return in.verify(ctx, o, file.Digest, whose)
-}
-
-func (s *Store) hasHashes(ctx context.Context, o origin, file *meta.Attr) bool {
-	_, err := s.getHashes(ctx, o, file)
-	return err == nil
-}
-
-// verify compares a blob of the next store with a digest. Any user can give a file a wrong one,
-// so it is enough if the blob is as it was in the former store.
-func (in *inspection) verify(ctx context.Context, o origin, want meta.Digest, whose string) error {
-	locator := o.name
-	got, err := in.next.digestOf(ctx, o)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s %w: %s %s", in.next.where, ErrIncomplete, whose, locator)
+	err := in.compare(ctx, o, file.Digest, whose)
+	if err == nil {
+		in.noteVerified(o)
 	}
-	if err == nil && got != want && in.former != nil {
-		want, err = in.former.digestOf(ctx, o)
-	}
-	if err != nil {
+	if !errors.Is(err, errAltered) || in.former == nil {
 		return err
 	}
-	if got != want {
-		return fmt.Errorf("%s %w: %s %s, which is cut short or altered", in.next.where, ErrIncomplete, whose, locator)
+	// Any user can give a file a wrong digest, so it is enough if the blob is as it was in the former store.
+	_, digest, failure := in.former.measure(ctx, o)
+	if failure != nil {
+		return fmt.Errorf("%w; in the former store: %v", err, failure)
 	}
+	err = in.compare(ctx, o, digest, whose)
+	if err == nil {
+		in.excuse(o, whose, "differs from its digest in the former store too")
+	}
+	return err
+}
+
+func (s *Store) hasHashes(ctx context.Context, o origin, file *meta.Attr) (bool, error) {
+	_, err := s.getHashes(ctx, o, file)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// compare demands that a blob of the next store has a digest.
+func (in *inspection) compare(ctx context.Context, o origin, want meta.Digest, whose string) error {
+	_, got, err := in.next.measure(ctx, o)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%s %w: %s %s", in.next.where, ErrIncomplete, whose, o.name)
+	case err == nil && got != want:
+		return in.altered(whose, o.name)
+	}
+	return err
+}
+
+var errAltered = errors.New("which is cut short or altered")
+
+func (in *inspection) altered(whose, name string) error {
+	return fmt.Errorf("%s %w: %s %s, %w", in.next.where, ErrIncomplete, whose, name, errAltered)
+}
+
+// excuse accepts a blob that is no better in the former store, and says so.
+func (in *inspection) excuse(o origin, whose, why string) {
+	if !in.isFinal {
+		return
+	}
+	in.noteVerified(o)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.Warn(fmt.Sprintf("%s %s, which %s", whose, o.name, why))
+}
+
+func (in *inspection) noteVerified(o origin) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.clusters[o.cluster] = true
 	if len(in.verified) < maxVerified {
-		in.verified[locator] = true
+		in.verified[o.name] = true
 	}
-	return nil
 }
 
-func (in *inspection) isVerified(locator string) bool {
+func (in *inspection) isVerified(name string) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.verified[locator]
+	return in.verified[name]
 }
 
-func (s *Store) digestOf(ctx context.Context, o origin) (meta.Digest, error) {
-	err := s.find(ctx, o.name)
-	if err != nil {
-		return meta.Digest{}, err
-	}
+func (in *inspection) knownClusters() []string {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return slices.Sorted(maps.Keys(in.clusters))
+}
+
+// measure reads a blob, as it is stored unless the origin has its key.
+func (s *Store) measure(ctx context.Context, o origin) (size uint64, digest meta.Digest, err error) {
 	stored, err := s.get(ctx, o.name)
 	if err != nil {
-		return meta.Digest{}, err
+		return 0, digest, err
 	}
 	defer stored.Close()
 	hash := sha256.New()
-	_, err = io.Copy(hash, o.key.decrypt(stored))
-	return meta.Digest(hash.Sum(nil)), err
+	copied, err := io.Copy(hash, o.key.decrypt(stored))
+	return uint64(copied), meta.Digest(hash.Sum(nil)), err
 }
 
 // findOriginals notes the clusters whose blobs the next store has for this one, as checkTree would, but demands none.
@@ -196,7 +288,7 @@ func (in *inspection) findOriginals(ctx context.Context) error {
 		}
 		in.clusters[o.cluster] = true
 		return err
-	})
+	}, func() {})
 }
 
 // warnOriginals leaves a trace among the blobs of each cluster from whose backup this one has files. If that
@@ -211,13 +303,11 @@ func (in *inspection) warnOriginals(ctx context.Context, cells []*cell) error {
 			return err
 		}
 		for _, k := range cells {
-			// A save may make do with the last era that it heard of, but here no trace means no protection.
-			l, err := askLineage(ctx, in.client, k.index, false, func(l client.Lineage) bool { return len(l.Reigns) > 0 })
+			now, err := askPresent(ctx, in.client, k.index)
 			if err != nil {
 				return err
 			}
-			r := eraOf(l.Reigns[0])
-			err = in.next.putEmpty(ctx, trace{k.index, r, r.began()}.newName(cluster))
+			err = in.next.putEmpty(ctx, now.newName(cluster))
 			if err != nil {
 				return err
 			}

@@ -25,7 +25,10 @@ func (s *Store) Duplicate(ctx context.Context, file, former *meta.Attr) (client.
 	if err != nil {
 		hashes, _ = s.rehash(ctx, from, former, nil) // a damaged blob comes back as it is, for a repair
 	}
-	o := s.newOrigin(ctx, file, hashes != nil)
+	o, err := s.newOrigin(ctx, file, hashes != nil)
+	if err != nil {
+		return client.Content{}, err
+	}
 	o.key = from.key
 	err = s.duplicate(ctx, from.name, o.name, int64(former.Size))
 	if err != nil {

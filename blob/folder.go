@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,6 +26,8 @@ import (
 // So no path beneath the top folder is given to the kernel whole, and no link there is followed.
 type folder struct {
 	path string
+	// found has the clusters' folders in which something was found. If one is missing later, the disk is away and not empty.
+	found sync.Map
 	// syncing counts the blobs that are waiting to be durable, and synced is the sync that a crowd of them shares.
 	syncing atomic.Int32
 	// crowdedAt is when they last were a crowd.
@@ -156,7 +159,7 @@ func (f *folder) duplicate(_ context.Context, from, to string, _ int64) error {
 
 // createIn makes an empty blob in a subfolder.
 func createIn(dir *os.File, name string, top fs.FileInfo) (*os.File, error) {
-	file, err := openIn(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, blobMode)
+	file, err := openIn(dir, name, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL, blobMode)
 	if err != nil {
 		return nil, err
 	}
@@ -224,8 +227,20 @@ func (f *folder) find(_ context.Context, locator string) error {
 	if err != nil {
 		return err
 	}
+	cluster, _, _ := strings.Cut(locator, "/")
+	f.found.LoadOrStore(cluster, true)
 	return file.Close()
 }
+
+// isAway takes the error of opening a name that does not exist.
+func (f *folder) isAway(name string, err error) bool {
+	cluster, _, _ := strings.Cut(name, "/")
+	_, wasFound := f.found.Load(cluster)
+	missing, is := errors.AsType[*fs.PathError](err)
+	return wasFound && is && (missing.Path == f.path || missing.Path == filepath.Join(f.path, cluster))
+}
+
+func (f *folder) ping(ctx context.Context, locator string) error { return f.find(ctx, locator) }
 
 func (f *folder) get(_ context.Context, locator string) (io.ReadCloser, error) {
 	return f.openBlob(locator)
@@ -303,7 +318,7 @@ func (f *folder) listBeneath(name string, descends bool, yield func(string, erro
 		entries, err = dir.ReadDir(-1)
 		dir.Close()
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && (!errors.Is(err, fs.ErrNotExist) || f.isAway(name, err)) {
 		yield("", err)
 		return false
 	}

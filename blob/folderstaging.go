@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path"
 	"sync/atomic"
@@ -62,7 +63,28 @@ func (s *stagedFile) saveAs(ctx context.Context, name string, size int64) error 
 	if s.hasFailed.Load() {
 		return errors.Join(errors.New("the disk may lack a part of what was staged"), err)
 	}
-	return s.folder.duplicate(ctx, s.name, name, size)
+	err = s.folder.duplicate(ctx, s.name, name, size)
+	if err == nil && s.isAt(name) || err != nil && s.isAt(s.name) {
+		return err
+	}
+	// A copy has taken the folder's address, with as much as was staged when it was made.
+	err = s.folder.remove(ctx, name)
+	if err != nil {
+		return err
+	}
+	return s.folder.put(ctx, name, io.NewSectionReader(s.file, 0, size))
+}
+
+// isAt reports whether a name leads to the very file that was written.
+func (s *stagedFile) isAt(name string) bool {
+	found, err := s.folder.openBlob(name)
+	if err != nil {
+		return false
+	}
+	defer found.Close()
+	there, thereErr := found.Stat()
+	written, writtenErr := s.file.Stat()
+	return thereErr == nil && writtenErr == nil && os.SameFile(there, written)
 }
 
 func (s *stagedFile) discard(ctx context.Context) error {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -30,8 +28,6 @@ const (
 	statusPatience = 30 * time.Second
 	statusPause    = 100 * time.Millisecond
 	lineagePause   = 10 * time.Millisecond
-	// eraPatience is how long a save waits to hear the present era.
-	eraPatience = 10 * time.Second
 	// startPatience is how long a start looks through the store.
 	startPatience = 30 * time.Second
 )
@@ -164,21 +160,24 @@ func (s *Store) checkUnmarked(ctx context.Context, k *cell) error {
 
 // checkAtStart tells of a rollback while the later data may still be found. It is only a
 // warning, so a store that cannot be reached or is too large does not hold up the start.
-func checkAtStart(ctx context.Context, c *client.Client, cells []*cell) error {
+func checkAtStart(ctx context.Context, c *client.Client, cells []*cell, moved bool) error {
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	s, err := reach(ctx, c, cells[0].ID, cells[0].Where)
 	if err != nil {
 		return nil
 	}
+	if !moved && s.Reachable(ctx) == nil {
+		_ = s.announce(ctx) // every opening does so again
+	}
 	seen, _ := s.sight(ctx, s.list(ctx, s.cluster))
 	for _, k := range cells {
+		latest, hasSaved := seen[k.index].latestSave()
 		// A recovery forgets its eras, and has told of its losses itself.
-		if len(seen[k.index]) == 0 || k.recovered {
+		if !hasSaved || latest == "" || k.recovered {
 			continue
 		}
-		latest := slices.Max(slices.Collect(maps.Keys(seen[k.index])))
-		last := seen[k.index][latest]
+		last := seen[k.index][sign{saved, latest}]
 		l, _, err := s.traceLineage(ctx, c, k.index)
 		if err == nil && !l.isOwn(latest, last.at) {
 			return fmt.Errorf("%s %w: %s does not know of %s", s.where, ErrOtherFounding, k.name, last.name)

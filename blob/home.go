@@ -70,3 +70,16 @@ func (a assignment) hasMovedTo(now home) bool {
 	}
 	return moved
 }
+
+// mayShare reports whether the cell of an assignment may be a copy, and a store its original's. A folder that
+// was only renamed keeps its inode and its time of birth, and a store inside the folder is the copy's own.
+func (a assignment) mayShare(now home, where string) bool {
+	dir := now.Folders[localMachine]
+	if now.Stamp == "" {
+		return a.hasMovedTo(now)
+	}
+	identity := strings.TrimPrefix(now.Stamp, resolved(dir))
+	then, isSame := strings.CutSuffix(a.Home.Stamp, identity)
+	wasRenamed := isSame && stampOf(then) == "" // a snapshot of the file system has both too
+	return a.hasMovedTo(now) && !wasRenamed && !strings.HasPrefix(resolved(where), resolved(dir)+"/")
+}

@@ -119,8 +119,8 @@ func (k *collector) isStreamOver(ctx context.Context, o origin, began string) (b
 	case err != nil:
 		return false, err
 	}
-	saved, isBlob := blobOf(&reply.Attr)
+	latest, isBlob := blobOf(&reply.Attr)
 	since, err := strconv.ParseUint(began, 10, 63)
 	isOld := err == nil && since+uint64(stagedFor.Milliseconds()) <= leaseTimeIn(k.gauges[meta.CellOf(o.inode)])
-	return isOld && isBlob && saved.version >= o.version, nil
+	return isOld && isBlob && latest.version >= o.version, nil
 }

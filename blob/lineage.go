@@ -52,40 +52,52 @@ func askLineage(ctx context.Context, c *client.Client, cell int, past bool, want
 	}
 }
 
-// presentEra gives the last that was heard if no gateway tells in time, since a wrong
-// one only keeps blobs from being collected. A cell of an older release has none.
-func (s *Store) presentEra(ctx context.Context, cell int) era {
-	r, err := s.questionsFor(cell).era.ask(ctx, func(ctx context.Context) (era, error) { return s.askEra(ctx, cell), nil })
-	if err == nil {
-		return r
+// askPresent returns a cell's present era, and how far that has come. Gateways of older releases tell only the first.
+func askPresent(ctx context.Context, c *client.Client, cell int) (trace, error) {
+	l, err := askLineage(ctx, c, cell, false, func(l client.Lineage) bool { return len(l.Reigns) > 0 })
+	if err != nil {
+		return trace{}, err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.eras[cell]
+	r := eraOf(l.Reigns[0])
+	return trace{kind: saved, cell: cell, era: r, at: max(l.Time, r.began())}, nil
 }
 
-func (s *Store) askEra(ctx context.Context, cell int) era {
-	ctx, cancel := context.WithTimeout(ctx, eraPatience)
-	defer cancel()
-	l, err := askLineage(ctx, s.client, cell, false, func(client.Lineage) bool { return true })
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err == nil && len(l.Reigns) == 0 {
-		delete(s.eras, cell)
-	} else if err == nil {
-		s.eras[cell] = eraOf(l.Reigns[0])
+// presentEra never falls back on one that was heard earlier, which a clone would share with its original.
+func (s *Store) presentEra(ctx context.Context, cell int) (era, error) {
+	if cell >= len(s.client.Cells()) {
+		return "", nil // the client can point no file there at a blob
 	}
-	return s.eras[cell]
+	now, err := s.questionsFor(cell).present.ask(ctx, func(ctx context.Context) (trace, error) { return askPresent(ctx, s.client, cell) })
+	if err != nil {
+		return "", cmp.Or(ctx.Err(), fmt.Errorf("%w: %v", ErrNoAnswer, err))
+	}
+	return now.era, nil
 }
 
-// sighting is the latest sign in the store of one era of one cell.
+// sighting is the latest sign of one kind, in the store, of one era of one cell.
 type sighting struct {
 	at   int64
 	name string
 }
 
+// sign is what a sighting is of. A blob is a sign of a save, and one of an old release has no era.
+type sign struct {
+	kind traceKind
+	era  era
+}
+
 // sightings has those of one cell.
-type sightings map[era]sighting
+type sightings map[sign]sighting
+
+// latestSave returns the last era in which anything was stored.
+func (seen sightings) latestSave() (latest era, found bool) {
+	for s := range seen {
+		if s.kind == saved {
+			latest, found = max(latest, s.era), true
+		}
+	}
+	return latest, found
+}
 
 // sight returns what a listing of the store shows of each cell that has blobs or traces.
 func (s *Store) sight(ctx context.Context, listing iter.Seq2[string, error]) (map[int]sightings, error) {
@@ -99,7 +111,7 @@ func (s *Store) sight(ctx context.Context, listing iter.Seq2[string, error]) (ma
 		t, found := parseTrace(name)
 		unstaged, _, _ := strings.Cut(name, stagedInfix)
 		if o, isBlob := parseName(unstaged); isBlob {
-			t, found = trace{cell: meta.CellOf(o.inode), era: o.era}, true
+			t, found = trace{kind: saved, cell: meta.CellOf(o.inode), era: o.era}, true
 		}
 		if !found {
 			continue
@@ -107,11 +119,11 @@ func (s *Store) sight(ctx context.Context, listing iter.Seq2[string, error]) (ma
 		if byCell[t.cell] == nil {
 			byCell[t.cell] = sightings{}
 		}
-		last, known := byCell[t.cell][t.era]
-		if t.era != "" && (!known || t.at > last.at) {
-			byCell[t.cell][t.era] = sighting{t.at, name}
+		last, known := byCell[t.cell][sign{t.kind, t.era}]
+		if !known || t.at > last.at {
+			byCell[t.cell][sign{t.kind, t.era}] = sighting{t.at, name}
 		}
-		if !known && t.era != "" {
+		if !known {
 			count++
 		}
 		if count > maxErasInStore {
@@ -141,9 +153,12 @@ func (l *lineage) isAloneWith(r era) bool { return l.isOwn(r, 0) && r.began() > 
 
 // compare finds the latest time at which another history may have parted from this one.
 func (l *lineage) compare(seen sightings) {
-	for r, last := range seen {
-		parted := max(r.began(), l.ended[r])
-		if !l.isOwn(r, last.at) && parted > l.parted {
+	for s, last := range seen {
+		if s.era == "" || l.isOwn(s.era, last.at) {
+			continue
+		}
+		parted := max(s.era.began(), l.ended[s.era])
+		if parted > l.parted || parted == l.parted && s.kind == saved {
 			l.parted = parted
 			l.stranger = last.name
 		}

@@ -22,6 +22,8 @@ type origin struct {
 	name string
 	key  key
 	root string
+	// edition is that of the store when a new blob was begun. No locator has it.
+	edition string
 }
 
 // largeSuffix ends the name of a blob that has piece hashes, so that removing any other costs no request for them.
@@ -30,8 +32,12 @@ const largeSuffix = ".large"
 func isLarge(name string) bool { return strings.HasSuffix(name, largeSuffix) }
 
 // newOrigin is for a blob that may replace a file's present version.
-func (s *Store) newOrigin(ctx context.Context, file *meta.Attr, withPieces bool) origin {
-	o := origin{cluster: s.cluster, inode: file.Inode, version: file.Version, era: s.presentEra(ctx, meta.CellOf(file.Inode))}
+func (s *Store) newOrigin(ctx context.Context, file *meta.Attr, withPieces bool) (origin, error) {
+	r, err := s.presentEra(ctx, meta.CellOf(file.Inode))
+	if err != nil {
+		return origin{}, err
+	}
+	o := origin{cluster: s.cluster, inode: file.Inode, version: file.Version, era: r, edition: s.editionFor(file.Inode)}
 	o.name = newName(s.cluster, file, o.era)
 	if withPieces {
 		o.name += largeSuffix
@@ -39,7 +45,7 @@ func (s *Store) newOrigin(ctx context.Context, file *meta.Attr, withPieces bool)
 	if !s.hidesNames() {
 		o.key = newKey()
 	}
-	return o
+	return o, nil
 }
 
 func (o origin) locator() string {
@@ -63,7 +69,7 @@ func newName(cluster string, file *meta.Attr, r era) string {
 
 func parseLocator(text string) (origin, bool) {
 	p, ok := locator.Parse(text)
-	return origin{p.Cluster, p.Inode, p.Version, era(p.Era), nameOf(text), key(p.Key), p.Root}, ok
+	return origin{cluster: p.Cluster, inode: p.Inode, version: p.Version, era: era(p.Era), name: nameOf(text), key: key(p.Key), root: p.Root}, ok
 }
 
 // nameOf leaves out a locator's key, which must reach neither the store nor a log.

@@ -10,26 +10,34 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"ledgerline/meta"
 )
 
 // A mark keeps collections from the blobs that a backup names. It has these parts, all in cellsDir:
 //
 //	CELL-backup-ID    A Mark in JSON, for each cell, stored before the backup reads anything.
 //	backup-ID.blobs   The nameHash of each blob that the backup names.
+//	backup-ID.sums    The same, each followed by its contentsSum. Only Assign reads it, and release 0.5.0 made none.
 //	backup-ID.done    A markRecord in JSON, stored last.
 //
-// The mark exists as long as the first cell's part does, and spares every blob unless the last two are whole.
+// The mark exists as long as the first cell's part does, and spares every blob unless its .blobs and .done are whole.
 // Release 95de1ea knows no marks. It takes CELL-backup-ID for another founding of the cell, and so refuses to collect.
-var markPartForm = regexp.MustCompile(`/(\d+-)?backup-(\d{8}T\d{6}Z-[A-Z2-7]{8})(?:\.blobs|\.done)?$`)
+var markPartForm = regexp.MustCompile(`/(\d+-)?backup-(\d{8}T\d{6}Z-[A-Z2-7]{8})(?:\.blobs|\.sums|\.done)?$`)
 
 // maxMarkBytes bounds what is read of a mark's JSON.
 const maxMarkBytes = 1 << 16
+
+// maxClusters is more than any chain of imports leaves. Any user can give a file a locator that names one more.
+const maxClusters = 256
 
 // ErrNoMark says that a mark was released, or never made.
 var ErrNoMark = errors.New("the store has no such mark")
@@ -44,6 +52,11 @@ type Mark struct {
 	SHA256 string `json:"sha256,omitempty"`
 	// Blobs counts those that the backup names.
 	Blobs int64 `json:"blobs"`
+	// Missing says that the store lacks the mark, though nobody has released it.
+	Missing bool `json:"missing,omitempty"`
+
+	// edition is that of the store when the mark was begun.
+	edition string
 }
 
 // IsFinished reports whether the mark knows its backup's blobs. Until then it spares all.
@@ -52,6 +65,9 @@ func (m Mark) IsFinished() bool { return m.SHA256 != "" }
 type markRecord struct {
 	Mark
 	ListSHA256 string `json:"list_sha256,omitempty"`
+	SumsSHA256 string `json:"sums_sha256,omitempty"`
+	// Clusters are those beneath which the backup's blobs lie.
+	Clusters []string `json:"clusters,omitempty"`
 }
 
 // nameHash stands for a blob in a mark. A collision only spares a dead blob.
@@ -66,6 +82,8 @@ func (s *Store) markStart(cell int, id string) string { return s.foundingMarker(
 
 func (s *Store) markList(id string) string { return cellsDir(s.cluster) + "/backup-" + id + ".blobs" }
 
+func (s *Store) markSums(id string) string { return cellsDir(s.cluster) + "/backup-" + id + ".sums" }
+
 func (s *Store) markEnd(id string) string { return cellsDir(s.cluster) + "/backup-" + id + ".done" }
 
 // BeginMark keeps every collection, even one that is running, from all blobs that are not dead yet. An
@@ -75,12 +93,12 @@ func (s *Store) BeginMark(ctx context.Context, backup string) (Mark, error) {
 	if err != nil {
 		return Mark{}, err
 	}
-	m := Mark{ID: time.Now().UTC().Format("20060102T150405Z-") + rand.Text()[:8], Backup: backup}
+	m := Mark{ID: time.Now().UTC().Format("20060102T150405Z-") + rand.Text()[:8], Backup: backup, edition: s.editionFor(rootOf(0))}
 	for cell := 0; err == nil && cell < len(s.client.Cells()); cell++ {
 		err = s.putMarkRecord(ctx, s.markStart(cell, m.ID), markRecord{Mark: m})
 	}
 	if err == nil {
-		err = s.checkMarked(ctx, m.ID)
+		err = s.checkMarked(ctx, m)
 	}
 	if err != nil {
 		_ = s.AbandonMark(context.WithoutCancel(ctx), m) // the first failure says more, and Marks lists what is left
@@ -92,45 +110,108 @@ func (s *Store) BeginMark(ctx context.Context, backup string) (Mark, error) {
 // FinishMark narrows a mark to the locators that each visits, which are those of the backup with a digest.
 // It fails if the mark has not held throughout.
 func (s *Store) FinishMark(ctx context.Context, m Mark, digest string, each func(visit func(locator string)) error) error {
-	list, err := NewScratch()
-	if err != nil {
-		return err
-	}
-	defer list.Close()
-	hash := sha256.New()
-	buffered := bufio.NewWriter(io.MultiWriter(list, hash))
-	m.SHA256 = digest
-	err = each(func(locator string) {
-		o, isBlob := parseLocator(locator)
-		if isBlob {
-			entry := hashName(o.name)
-			_, _ = buffered.Write(entry[:]) // Flush reports a failure
-			m.Blobs++
-		}
+	return s.FinishMarkOf(ctx, m, digest, func(visit func(*meta.Attr)) error {
+		return each(func(locator string) { visit(&meta.Attr{Locator: locator}) })
 	})
-	err = errors.Join(err, buffered.Flush())
-	if err == nil {
-		err = s.put(ctx, s.markList(m.ID), io.NewSectionReader(list, 0, m.Blobs*int64(len(nameHash{}))))
-	}
-	if err == nil {
-		err = s.putMarkRecord(ctx, s.markEnd(m.ID), markRecord{m, hex.EncodeToString(hash.Sum(nil))})
-	}
-	if err != nil {
-		return err
-	}
-	return s.checkMarked(ctx, m.ID)
 }
 
-// checkMarked fails unless a mark lies in the store that the cluster has now.
-func (s *Store) checkMarked(ctx context.Context, id string) error {
-	err := s.find(ctx, s.markStart(0, id))
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %s was released meanwhile", ErrNoMark, id)
+// FinishMarkOf is FinishMark for the backup's files. Their sizes and digests let Assign check a copy of the store by itself.
+func (s *Store) FinishMarkOf(ctx context.Context, m Mark, digest string, each func(visit func(*meta.Attr)) error) error {
+	list, err := newMarkPart()
+	if err != nil {
+		return err
+	}
+	defer list.file.Close()
+	sums, err := newMarkPart()
+	if err != nil {
+		return err
+	}
+	defer sums.file.Close()
+	r := markRecord{Mark: m}
+	r.SHA256 = digest
+	err = each(func(file *meta.Attr) {
+		o, isBlob := parseLocator(file.Locator)
+		if !isBlob {
+			return
+		}
+		name, sum := hashName(o.name), o.sumFor(file)
+		list.add(name[:])
+		sums.add(slices.Concat(name[:], sum[:]))
+		r.Blobs++
+		if len(r.Clusters) < maxClusters && !slices.Contains(r.Clusters, o.cluster) {
+			r.Clusters = append(r.Clusters, o.cluster)
+		}
+	})
+	if err == nil {
+		r.ListSHA256, err = list.storeAs(ctx, s, s.markList(m.ID))
+	}
+	if err == nil {
+		r.SumsSHA256, err = sums.storeAs(ctx, s, s.markSums(m.ID))
+	}
+	if err == nil {
+		s.finishing.Store(m.ID, true)
+		err = s.putMarkRecord(ctx, s.markEnd(m.ID), r)
+	}
+	if err == nil {
+		err = s.checkMarked(ctx, m)
 	}
 	if err != nil {
 		return err
 	}
-	return s.checkAssigned(ctx, rootOf(0))
+	return update(ctx, s.client, 0, func(a *assignment) error {
+		if a.ID != s.id || a.Edition != m.edition {
+			return errOvertaken
+		}
+		a.addMarks(m.ID)
+		return a.checkOpen()
+	})
+}
+
+// markPart gathers a long part of a mark in a temporary file.
+type markPart struct {
+	file     *os.File
+	hash     hash.Hash
+	buffered *bufio.Writer
+	size     int64
+}
+
+func newMarkPart() (*markPart, error) {
+	file, err := NewScratch()
+	hash := sha256.New()
+	return &markPart{file: file, hash: hash, buffered: bufio.NewWriter(io.MultiWriter(file, hash))}, err
+}
+
+func (p *markPart) add(entry []byte) {
+	_, _ = p.buffered.Write(entry) // Flush reports a failure
+	p.size += int64(len(entry))
+}
+
+// storeAs returns the part's SHA-256.
+func (p *markPart) storeAs(ctx context.Context, s *Store, name string) (string, error) {
+	err := p.buffered.Flush()
+	if err != nil {
+		return "", err
+	}
+	return hex.EncodeToString(p.hash.Sum(nil)), s.put(ctx, name, io.NewSectionReader(p.file, 0, p.size))
+}
+
+// checkMarked fails unless a mark lies in the store that the cluster has now, and has had since the mark was begun.
+func (s *Store) checkMarked(ctx context.Context, m Mark) error {
+	a, err := s.checkPresent(ctx, rootOf(0))
+	if err != nil {
+		return err
+	}
+	if a.Edition != m.edition {
+		return errOvertaken
+	}
+	err = s.find(ctx, s.markStart(0, m.ID))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %s was released meanwhile", ErrNoMark, m.ID)
+	}
+	if err != nil {
+		return err
+	}
+	return a.checkOpen()
 }
 
 // ReleaseMark lets collections remove what only that mark's backup names. It is for administrators.
@@ -139,12 +220,26 @@ func (s *Store) ReleaseMark(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	return s.removeMark(ctx, id)
+	wasOnRoll, err := s.strikeMark(ctx, id)
+	if err == nil {
+		err = s.removeMark(ctx, id)
+	}
+	if err != nil && !(wasOnRoll && errors.Is(err, ErrNoMark)) {
+		return err
+	}
+	_, err = s.strikeMark(ctx, id) // a collection may have adopted it between the two
+	return err
 }
 
-// AbandonMark removes whatever is left of the mark of a backup that failed. It needs no cell, since an outage may be why.
+// AbandonMark removes whatever is left of the mark of a backup that failed. It needs
+// no cell, since an outage may be why, unless the mark came so far that it may be on the roll.
 func (s *Store) AbandonMark(ctx context.Context, m Mark) error {
-	err := s.removeMark(ctx, m.ID)
+	remove := s.removeMark
+	_, mayBeOnRoll := s.finishing.Load(m.ID)
+	if mayBeOnRoll {
+		remove = s.ReleaseMark
+	}
+	err := remove(ctx, m.ID)
 	if errors.Is(err, ErrNoMark) {
 		return nil
 	}
@@ -204,9 +299,18 @@ func (s *Store) Marks(ctx context.Context) (marks []Mark, err error) {
 }
 
 func (s *Store) markRecords(ctx context.Context) (records []markRecord, err error) {
+	a, err := assignmentOrNone(ctx, s.client, 0)
+	if err != nil {
+		return nil, err
+	}
 	parts, err := s.markParts(ctx)
 	if err != nil {
 		return nil, err
+	}
+	for _, id := range a.Marks {
+		if !slices.Contains(parts[id], s.markStart(0, id)) {
+			records = append(records, markRecord{Mark: Mark{ID: id, Missing: true}})
+		}
 	}
 	for id, names := range parts {
 		if !slices.Contains(names, s.markStart(0, id)) {

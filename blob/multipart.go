@@ -37,15 +37,15 @@ func (b *bucket) beginParts(ctx context.Context, name string) (*multipart, error
 	return &multipart{bucket: b, name: name, id: id, parts: map[int]minio.CompletePart{}}, err
 }
 
-// makeInParts does what the library would, except that it asks that no object be replaced.
-func (b *bucket) makeInParts(ctx context.Context, name string, addParts func(*multipart) error) error {
+// makeInParts does what the library would, except that it can ask that no object be replaced.
+func (b *bucket) makeInParts(ctx context.Context, name string, options minio.PutObjectOptions, addParts func(*multipart) error) error {
 	m, err := b.beginParts(ctx, name)
 	if err != nil {
 		return err
 	}
 	err = addParts(m)
 	if err == nil {
-		err = m.complete(ctx)
+		err = m.complete(ctx, options)
 	}
 	if err != nil {
 		tidy(ctx, m.abort)
@@ -83,10 +83,10 @@ func (m *multipart) copyPart(ctx context.Context, index int, from string, offset
 	})
 }
 
-func (m *multipart) complete(ctx context.Context) error {
+func (m *multipart) complete(ctx context.Context, options minio.PutObjectOptions) error {
 	parts := slices.SortedFunc(maps.Values(m.parts), func(a, b minio.CompletePart) int { return a.PartNumber - b.PartNumber })
 	return persist(ctx, func(ctx context.Context) error {
-		_, err := m.bucket.s3.CompleteMultipartUpload(ctx, m.bucket.name, m.object(), m.id, parts, putOptions())
+		_, err := m.bucket.s3.CompleteMultipartUpload(ctx, m.bucket.name, m.object(), m.id, parts, options)
 		return err
 	})
 }
@@ -96,7 +96,7 @@ func (m *multipart) abort(ctx context.Context) error { return m.bucket.abort(ctx
 // duplicateInParts is for an object that one request could not copy, or not in time.
 func (b *bucket) duplicateInParts(ctx context.Context, from, to string, size int64) error {
 	partBytes := max(copiedParts*minPartBytes, size/maxParts+1)
-	err := b.makeInParts(ctx, to, func(m *multipart) error {
+	err := b.makeInParts(ctx, to, putOptions(), func(m *multipart) error {
 		copies, ctx := errgroup.WithContext(ctx)
 		copies.SetLimit(copiesAtOnce)
 		for offset := int64(0); offset < size; offset += partBytes {
@@ -127,7 +127,7 @@ func (m *multipart) putPart(ctx context.Context, index int, _ int64, data []byte
 }
 
 func (m *multipart) publish(ctx context.Context, _ int64) error {
-	err := m.complete(ctx)
+	err := m.complete(ctx, putOptions())
 	switch codeOf(err) {
 	case minio.NoSuchUpload, minio.PreconditionFailed, conditionalConflict:
 		return m.bucket.find(ctx, m.name) // an earlier try may have arrived, and its answer not

@@ -68,17 +68,16 @@ func (s *Store) finishPut(ctx context.Context, o origin, size uint64, digest met
 	if o.root != "" {
 		err = s.put(ctx, o.hashesOrigin().name, o.storedHashes(hashes))
 	}
+	var edition string
 	if err == nil {
-		// The folder may have been unmounted, or the cluster given another store, since Open.
-		err = s.Reachable(ctx)
-	}
-	if err == nil {
-		err = s.checkAssigned(ctx, o.inode)
+		// The folder may have been unmounted or replaced, or the cluster given another store, since the blob was begun.
+		edition, err = s.checkStored(ctx, &meta.Attr{Inode: o.inode, Size: size, Digest: digest, Locator: o.locator()}, &o.edition)
 	}
 	if err != nil {
 		tidy(ctx, func(ctx context.Context) error { return removeBlob(ctx, o.name, s.remove) })
 		return client.Content{}, fmt.Errorf("storing %s: %w", o.name, err)
 	}
+	s.noteUnconfirmed(o.name, edition)
 	return client.Content{Size: size, Digest: digest, Locator: o.locator()}, nil
 }
 

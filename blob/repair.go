@@ -15,7 +15,7 @@ import (
 )
 
 // Check reads a file's contents back, and tells a Meter of each piece. It fails with ErrCorrupt, fs.ErrNotExist, ErrHashes,
-// ErrForeign or ErrNoAnswer, or with whatever kept it from reading. A folder's blob is read from the disk, and not from the kernel's cache.
+// ErrForeign, ErrNoAnswer or ErrAway, or with whatever keeps this one blob from being read. A folder's blob is read from the disk, and not from the kernel's cache.
 func (s *Store) Check(ctx context.Context, file *meta.Attr, meter Meter) error {
 	if file.Digest == (meta.Digest{}) {
 		return nil
@@ -24,12 +24,27 @@ func (s *Store) Check(ctx context.Context, file *meta.Attr, meter Meter) error {
 	if err != nil {
 		return err
 	}
-	_, err = s.rehash(ctx, o, file, meter)
+	_, err = s.checkBlob(ctx, o, file, meter)
 	if err != nil || o.root == "" {
 		return err
 	}
-	_, err = s.getHashes(ctx, o, file)
-	if err != nil && !errors.Is(err, ErrNoAnswer) {
+	return s.checkHashes(ctx, o, file)
+}
+
+func (s *Store) checkBlob(ctx context.Context, o origin, file *meta.Attr, meter Meter) (hashes []byte, err error) {
+	err = s.readOrBlame(ctx, file.Inode, func() (err error) {
+		hashes, err = s.rehash(ctx, o, file, meter)
+		return err
+	})
+	return hashes, err
+}
+
+func (s *Store) checkHashes(ctx context.Context, o origin, file *meta.Attr) error {
+	err := s.readOrBlame(ctx, file.Inode, func() error {
+		_, err := s.getHashes(ctx, o, file)
+		return err
+	})
+	if err != nil && !IsSilence(err) {
 		return fmt.Errorf("%w: %v", ErrHashes, err)
 	}
 	return err
@@ -41,12 +56,12 @@ func (s *Store) RemakeHashes(ctx context.Context, file *meta.Attr, meter Meter) 
 	if err != nil || o.root == "" {
 		return err
 	}
-	hashes, err := s.rehash(ctx, o, file, meter)
+	hashes, err := s.checkBlob(ctx, o, file, meter)
 	if err == nil {
 		err = s.replace(ctx, o.hashesOrigin(), o.storedHashes(hashes))
 	}
 	if err == nil {
-		_, err = s.getHashes(ctx, o, file)
+		err = s.checkHashes(ctx, o, file)
 	}
 	return err
 }
@@ -77,10 +92,7 @@ func (s *Store) rehash(ctx context.Context, o origin, file *meta.Attr, meter Met
 }
 
 // Reachable fails if the store as a whole is away, as an unmounted folder is. A failure to read a blob then says nothing of the blob.
-func (s *Store) Reachable(ctx context.Context) error {
-	_, err := s.hasMarker.ask(ctx, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.checkMarker(ctx) })
-	return err
-}
+func (s *Store) Reachable(ctx context.Context) error { return s.checkMarker(ctx, s.id) }
 
 // Replica is a copy of the store that something else keeps, such as rsync or a bucket's replication. It need not be whole or intact.
 type Replica struct{ store *Store }
@@ -111,7 +123,7 @@ func (s *Store) Repair(ctx context.Context, file *meta.Attr, from *Replica) erro
 	defer good.Close()
 	replace := func() error { return s.replace(ctx, o, o.key.encrypt(good, int64(file.Size))) }
 	err = replace()
-	if errors.Is(err, fs.ErrNotExist) && s.checkMarker(ctx) == nil {
+	if errors.Is(err, fs.ErrNotExist) && s.Reachable(ctx) == nil {
 		err = errors.Join(s.prepare(ctx, o.cluster), replace()) // its whole subfolder was lost
 	}
 	if err != nil {
@@ -122,15 +134,6 @@ func (s *Store) Repair(ctx context.Context, file *meta.Attr, from *Replica) erro
 		return s.RemakeHashes(ctx, file, nil)
 	}
 	return err
-}
-
-// replace removes the damaged object first, since put replaces nothing. A bucket with versions keeps it.
-func (b *bucket) replace(ctx context.Context, o origin, data *io.SectionReader) error {
-	err := b.remove(ctx, o.name)
-	if err != nil {
-		return err
-	}
-	return b.put(ctx, o.name, data)
 }
 
 func (f *folder) replace(_ context.Context, o origin, data *io.SectionReader) error {

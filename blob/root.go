@@ -18,7 +18,7 @@ import (
 // nobody else, but those of release 95de1ea took any locator. So a root also covers its cell's salt, which is
 // drawn only under rules 6, when no such gateway is left. The salt is no secret. It only could not be known in time.
 
-// ErrNoAnswer says that a file's cell did not give its salt. That says nothing of the blob.
+// ErrNoAnswer says that a file's cell did not give its salt, its store or its era. That says nothing of the blob.
 var ErrNoAnswer = errors.New("the file's cell did not answer")
 
 // DrawSalt is called once a cell follows rules 6. Large files are saved with piece hashes from then on.

@@ -60,7 +60,7 @@ func (q *question[T]) serve(ctx context.Context, a *answer[T], put func(context.
 // cellQuestions are those that a save asks of its file's cell.
 type cellQuestions struct {
 	assignment question[assignment]
-	era        question[era]
+	present    question[trace]
 }
 
 func (s *Store) questionsFor(cell int) *cellQuestions {

@@ -13,6 +13,9 @@ import (
 // whole may rightly take hours. The other waits are shares of it. Only tests change it.
 var stallTime = 30 * time.Second
 
+// stoppedAfter is how late a try must end to show that the process was stopped, as by Ctrl-Z.
+const stoppedAfter = time.Second
+
 var errStalled = errors.New("the bucket has stopped answering")
 
 // watchdog ends the tries of one operation when they make no progress.
@@ -28,8 +31,9 @@ type watchdog struct {
 	// moved counts the present try's bytes, and movedAt is when it began or last moved one.
 	moved   int64
 	movedAt time.Time
-	// alarm cancels the present try.
+	// alarm cancels the present try when it is due.
 	alarm *time.Timer
+	due   time.Time
 }
 
 type watchdogKey struct{}
@@ -60,6 +64,7 @@ func (w *watchdog) arm() {
 	if w.tries == 1 {
 		wait = w.limit / 3
 	}
+	w.due = time.Now().Add(wait)
 	w.alarm.Reset(wait)
 }
 
@@ -96,6 +101,9 @@ func (w *watchdog) advance(handOver func()) {
 func (w *watchdog) spent() (tries int, left time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if time.Since(w.due) > stoppedAfter { // the bucket is not to blame for that time
+		w.deadline = time.Now().Add(w.limit)
+	}
 	return w.tries, time.Until(w.deadline)
 }
 

@@ -41,9 +41,11 @@ type backend interface {
 	hidesNames() bool
 	// find fails with fs.ErrNotExist if there is no such blob.
 	find(ctx context.Context, locator string) error
+	// ping is find with one try.
+	ping(ctx context.Context, locator string) error
 	// put returns once the blob is durable. A failure may leave part of it.
 	put(ctx context.Context, locator string, data *io.SectionReader) error
-	// replace is put for a blob that may be there, damaged.
+	// replace is put for a blob that may be there. A failure leaves that as it was.
 	replace(ctx context.Context, o origin, data *io.SectionReader) error
 	// duplicate is put for data that another blob has. It fails if the store cannot do that by itself.
 	duplicate(ctx context.Context, from, to string, size int64) error
@@ -80,25 +82,41 @@ type Store struct {
 	where string
 	// id is that of the assignment. An empty blob that is named after it shows this to be the cluster's store.
 	id string
+	// firstEdition is the one that was opened, and editions has each cell's latest that was found since (edition.go).
+	firstEdition string
+	editions     sync.Map
 
 	// questions has a *cellQuestions for each cell.
 	questions sync.Map
-	hasMarker question[struct{}]
+	// hasMarker has a *question for the ID in each marker's name.
+	hasMarker sync.Map
+	pinged    question[struct{}]
 	cache     pieceCache
+	// finishing has the IDs of the marks that may have been finished through this Store.
+	finishing sync.Map
 	// streams counts those that are open.
 	streams atomic.Int32
 
 	mu sync.Mutex
-	// eras and tracers are by cell.
-	eras    map[int]era
+	// tracers are by cell.
 	tracers map[int]*tracer
+	// unconfirmed has, for each new blob, an edition that is known to hold it.
+	unconfirmed map[string]*string
 }
 
 // Put stores new contents for a file durably. The caller must point the file at
 // them with IfVersion set to file.Version, and Put them again if that fails with
 // meta.VersionMismatch: once the version has moved on, they may be collected.
 // The contents are saved once Confirm has succeeded after that.
-func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size int64) (_ client.Content, err error) {
+func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size int64) (client.Content, error) {
+	content, err := s.putOnce(ctx, file, data, size)
+	if errors.Is(err, errLeftBehind) {
+		return s.putOnce(ctx, file, data, size)
+	}
+	return content, err
+}
+
+func (s *Store) putOnce(ctx context.Context, file *meta.Attr, data io.ReaderAt, size int64) (_ client.Content, err error) {
 	withPieces := false
 	if size >= LargeBytes {
 		withPieces, err = s.takesRoots(ctx, file.Inode)
@@ -106,7 +124,10 @@ func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size
 	if err != nil {
 		return client.Content{}, err
 	}
-	o := s.newOrigin(ctx, file, withPieces)
+	o, err := s.newOrigin(ctx, file, withPieces)
+	if err != nil {
+		return client.Content{}, err
+	}
 	hashing := &digesting{data: data, hasher: newHasher(withPieces)}
 	err = s.put(ctx, o.name, o.key.encrypt(hashing, size))
 	if err == nil {
@@ -119,9 +140,9 @@ func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size
 }
 
 // Confirm is called with the reply that pointed a file at what Put stored. It fails with meta.OutcomeUnknown
-// if the cluster may have been given a store without that meanwhile, or the store cannot take note of the save.
+// if the cluster may have been given a store without that meanwhile, or the save can leave no trace there.
 func (s *Store) Confirm(ctx context.Context, file *meta.Attr) error {
-	err := s.checkAssigned(ctx, file.Inode)
+	err := s.checkStillStored(ctx, file)
 	if err == nil {
 		err = s.leaveTrace(ctx, file)
 	}

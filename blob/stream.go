@@ -90,7 +90,10 @@ func (s *Store) Stream(ctx context.Context, file *meta.Attr) (_ *Stream, err err
 	if err != nil {
 		return nil, fmt.Errorf("asking the cell for its lease time: %v", err) // the code must not pass for an answer about the file
 	}
-	o := s.newOrigin(ctx, file, false)
+	o, err := s.newOrigin(ctx, file, false)
+	if err != nil {
+		return nil, err
+	}
 	o.name = stagedName(o.name, leaseTimeIn(usage.Gauges))
 	staging, err := s.stage(ctx, o.name)
 	if err != nil {
@@ -209,8 +212,11 @@ func (w *Stream) Put(file *meta.Attr) (client.Content, error) {
 	if err != nil {
 		return client.Content{}, err
 	}
-	o := w.store.newOrigin(w.ctx, file, true)
-	o.key = w.origin.key
+	o, err := w.store.newOrigin(w.ctx, file, true)
+	if err != nil {
+		return client.Content{}, err
+	}
+	o.key, o.edition = w.origin.key, w.origin.edition
 	err = w.staging.saveAs(w.ctx, o.name, w.size)
 	if err != nil {
 		return w.store.Put(w.ctx, file, w.reader, w.size) // any store can do that, and it says best what is wrong

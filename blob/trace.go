@@ -13,18 +13,27 @@ import (
 	"ledgerline/meta"
 )
 
-// trace says that a save took effect in an era, at a time of the cell's. A blob's name cannot: it is
+// trace says that a save took effect, or the store was opened, in an era and at a time of the cell's. A blob's name cannot: it is
 // given before the save, and a snapshot may fall between the two. It is kept as an empty blob.
 type trace struct {
+	kind traceKind
 	cell int
 	era  era
 	at   int64
 }
 
-var traceForm = regexp.MustCompile(`^[0-9a-f]{16}/saved-(\d{1,5})-` + eraForm + `-([0-9a-f]{16})-[A-Z2-7]{8}$`)
+type traceKind string
+
+const (
+	saved traceKind = "saved"
+	// opened shows a history as well, but a cell that forgets it has lost no contents.
+	opened traceKind = "opened"
+)
+
+var traceForm = regexp.MustCompile(`^[0-9a-f]{16}/(saved|opened)-(\d{1,5})-` + eraForm + `-([0-9a-f]{16})-[A-Z2-7]{8}$`)
 
 func (t trace) newName(cluster string) string {
-	return fmt.Sprintf("%s/saved-%d-%s-%016x-%s", cluster, t.cell, t.era, uint64(t.at), rand.Text()[:8])
+	return fmt.Sprintf("%s/%s-%d-%s-%016x-%s", cluster, t.kind, t.cell, t.era, uint64(t.at), rand.Text()[:8])
 }
 
 func parseTrace(name string) (t trace, ok bool) {
@@ -32,8 +41,8 @@ func parseTrace(name string) (t trace, ok bool) {
 	if parts == nil {
 		return t, false
 	}
-	cell, _ := strconv.Atoi(parts[1]) // it is five digits at most
-	return trace{cell, era(parts[2]), parseTime(parts[3])}, true
+	cell, _ := strconv.Atoi(parts[2]) // it is five digits at most
+	return trace{traceKind(parts[1]), cell, era(parts[3]), parseTime(parts[4])}, true
 }
 
 const (
@@ -71,9 +80,9 @@ func (s *Store) tracerOf(cell int, r era, at int64) *tracer {
 // leaveTrace returns once the store shows that this history came as far as a file's last change.
 func (s *Store) leaveTrace(ctx context.Context, file *meta.Attr) error {
 	cell := meta.CellOf(file.Inode)
-	r := s.presentEra(ctx, cell)
-	if r == "" {
-		return nil
+	r, err := s.presentEra(ctx, cell)
+	if err != nil {
+		return err
 	}
 	t := s.tracerOf(cell, r, file.Ctime)
 	t.mu.Lock()
@@ -82,8 +91,8 @@ func (s *Store) leaveTrace(ctx context.Context, file *meta.Attr) error {
 		return nil
 	}
 	at := t.wanted.Load()
-	name := trace{cell, r, at}.newName(s.cluster)
-	err := s.putEmpty(ctx, name)
+	name := trace{saved, cell, r, at}.newName(s.cluster)
+	err = s.putEmpty(ctx, name)
 	if err != nil {
 		return err
 	}

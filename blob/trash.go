@@ -17,7 +17,7 @@ import (
 // founding of the cell, and so refuses to collect or to set the store, which would destroy the trash. Its error shows the name.
 const trashMarker = "has-a-trash-so-use-a-newer-ledgerline"
 
-// MarkTrash is called before a cell is switched to rules 6.
+// MarkTrash is called before a cell is switched to rules 6, and again by whatever may find that an older program switched it.
 func (s *Store) MarkTrash(ctx context.Context, cell int) error {
 	err := s.mark(ctx, s.foundingMarker(cell, trashMarker))
 	if errors.Is(err, fs.ErrExist) {
@@ -72,25 +72,48 @@ func leaseTimeIn(g *meta.Gauges) uint64 {
 	return g.LeaseTime
 }
 
-// checkTrash is checkTree for what can still be brought back.
+// checkTrash reads the blobs that can still be brought back.
 func (in *inspection) checkTrash(ctx context.Context) error {
 	gauges, err := trashGauges(ctx, in.client)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(inspectWidth)
-	for cell := 0; err == nil && cell < len(gauges); cell++ {
-		err = eachTrashed(ctx, in.client, cell, leaseTimeIn(gauges[cell]), func(t *meta.Trashed) {
-			// No path leads to an orphan's record, and its blob may have been collected if an operator dropped that of its name.
-			o, isBlob := blobOf(&t.Attr)
-			if !isBlob || t.Name == "" && in.former == nil {
-				return
+	demand := func(t *meta.Trashed) {
+		o, _ := blobOf(&t.Attr)
+		group.Go(func() error {
+			if in.isVerified(o.name) {
+				return nil
 			}
-			group.Go(func() error {
-				if in.isVerified(o.name) || in.former != nil && errors.Is(in.former.find(ctx, o.name), fs.ErrNotExist) {
-					return nil
-				}
-				return in.verifyFile(ctx, o, &t.Attr, fmt.Sprintf("%q in the trash, inode %d, points at", t.Name, t.Attr.Inode))
-			})
+			whose := fmt.Sprintf("%q in the trash, inode %d, points at", t.Name, t.Attr.Inode)
+			err := in.verifyFile(ctx, o, &t.Attr, whose)
+			if errors.Is(err, ErrIncomplete) && in.former != nil && errors.Is(in.former.find(ctx, o.name), fs.ErrNotExist) {
+				in.excuse(o, whose, "the former store lacks too")
+				return in.former.Reachable(ctx)
+			}
+			return err
 		})
+	}
+	for cell := 0; err == nil && cell < len(gauges); cell++ {
+		var ends []*meta.Trashed
+		hasLastName := map[uint64]bool{}
+		err = eachTrashed(ctx, in.client, cell, 0, func(t *meta.Trashed) {
+			if makesOrphan(t) {
+				hasLastName[t.Attr.Inode] = true
+			}
+			_, isBlob := blobOf(&t.Attr)
+			switch {
+			case !isBlob || t.Deadline <= leaseTimeIn(gauges[cell]):
+			case endsOrphan(t):
+				ends = append(ends, t)
+			default:
+				demand(t)
+			}
+		})
+		for _, t := range ends {
+			// An orphan's blob may have been collected if an operator dropped the record of its last name.
+			if hasLastName[t.Attr.Inode] || in.former != nil {
+				demand(t)
+			}
+		}
 	}
 	return cmp.Or(group.Wait(), err)
 }

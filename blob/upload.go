@@ -18,28 +18,44 @@ const maxParts = 10_000
 // minPartBytes is the size from which an object goes in parts. Only tests change it.
 var minPartBytes int64 = 16 << 20
 
-// putOptions ask that no object be replaced, so that a policy can refuse every write that does not.
+// replaceOptions have the server check what it received by its MD5, which every S3 server knows.
+func replaceOptions() minio.PutObjectOptions {
+	return minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true}
+}
+
+// putOptions also ask that no object be replaced, so that a policy can refuse every write that does not.
 func putOptions() minio.PutObjectOptions {
-	// The MD5 has the server check what it received, and every S3 server knows it.
-	options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true}
+	options := replaceOptions()
 	options.SetMatchETagExcept("*")
 	return options
 }
 
-func (b *bucket) put(ctx context.Context, locator string, data *io.SectionReader) (err error) {
-	if data.Size() < minPartBytes {
-		err = send(ctx, data, func(ctx context.Context, body io.Reader, sum string) error {
-			_, err := b.s3.PutObject(ctx, b.name, b.prefix+locator, body, data.Size(), sum, "", putOptions())
-			return err
-		})
-	} else {
-		err = b.putInParts(ctx, locator, data)
+// replace takes effect in one step or not at all, so no failure costs the object that is there.
+func (b *bucket) replace(ctx context.Context, o origin, data *io.SectionReader) error {
+	err := b.upload(ctx, o.name, data, replaceOptions())
+	if codeOf(err) == minio.NoSuchUpload { // an earlier try has completed it, or a collection has aborted it
+		err = b.upload(ctx, o.name, data, replaceOptions())
 	}
+	return err
+}
+
+func (b *bucket) upload(ctx context.Context, locator string, data *io.SectionReader, options minio.PutObjectOptions) error {
+	if data.Size() >= minPartBytes {
+		return b.putInParts(ctx, locator, data, options)
+	}
+	return send(ctx, data, func(ctx context.Context, body io.Reader, sum string) error {
+		_, err := b.s3.PutObject(ctx, b.name, b.prefix+locator, body, data.Size(), sum, "", options)
+		return err
+	})
+}
+
+func (b *bucket) put(ctx context.Context, locator string, data *io.SectionReader) error {
+	err := b.upload(ctx, locator, data, putOptions())
 	if code := codeOf(err); data.Size() >= minPartBytes && (code == minio.NoSuchUpload || code == conditionalConflict) {
 		// Either an earlier try has completed the upload, or the bucket has dropped it.
 		err = b.find(ctx, locator)
 		if errors.Is(err, fs.ErrNotExist) || codeOf(err) == minio.AccessDenied { // so it says to keys that may not list
-			err = b.putInParts(ctx, locator, data)
+			err = b.putInParts(ctx, locator, data, putOptions())
 		}
 	}
 	if codeOf(err) == minio.PreconditionFailed {
@@ -59,9 +75,9 @@ func send(ctx context.Context, data *io.SectionReader, try func(ctx context.Cont
 	return persist(ctx, func(ctx context.Context) error { return try(ctx, io.NewSectionReader(data, 0, data.Size()), sum) })
 }
 
-func (b *bucket) putInParts(ctx context.Context, locator string, data *io.SectionReader) error {
+func (b *bucket) putInParts(ctx context.Context, locator string, data *io.SectionReader, options minio.PutObjectOptions) error {
 	partBytes := max(minPartBytes, data.Size()/maxParts+1)
-	return b.makeInParts(ctx, locator, func(m *multipart) (err error) {
+	return b.makeInParts(ctx, locator, options, func(m *multipart) (err error) {
 		for offset := int64(0); err == nil && offset < data.Size(); offset += partBytes {
 			err = m.sendPart(ctx, int(offset/partBytes), io.NewSectionReader(data, offset, min(partBytes, data.Size()-offset)))
 		}

@@ -181,9 +181,10 @@ func (a Admin) ClearQuarantine(ctx context.Context) error {
 
 // SwitchRules has the cell follow newer rules, which every node's program must have.
 // It cannot be undone, and is safe to repeat after an error.
+// Before a switch to rules 6, the caller must call MarkTrash of the cluster's blob.Store, as "ledgerline switch-rules" does.
 func (a Admin) SwitchRules(ctx context.Context, rules meta.Rules) error {
 	return a.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
-		return to.SwitchRules(ctx, &api.SwitchRulesRequest{Rules: uint32(rules)})
+		return to.SwitchRules(ctx, &api.SwitchRulesRequest{Rules: uint32(rules), StoreMarked: true})
 	})
 }
 

@@ -48,9 +48,15 @@ func (g gateways) all() []string { return *g.addresses.Load() }
 
 func (g gateways) address(index int) string { return g.all()[index] }
 
+// dialGateway makes every connection to a gateway. It heeds no proxy variable, which is set for the web or for a bucket.
+func dialGateway(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
 // open returns a gRPC connection, for the calls that are not pipelined. It is made at its first use.
 func (g gateways) open(index int) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+g.address(index),
+		grpc.WithContextDialer(dialGateway), grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(credentials.NewTLS(g.tls)),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithReadBufferSize(0), // TLS has a buffer already
@@ -81,7 +87,7 @@ func (g gateways) dial(ctx, wanted context.Context, index int, spare bool) (*lin
 }
 
 func (g gateways) link(ctx context.Context, index int, spare bool) (*link, error) {
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", g.address(index))
+	raw, err := dialGateway(ctx, g.address(index))
 	if err != nil {
 		return nil, err
 	}

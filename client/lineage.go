@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"ledgerline/api"
@@ -18,10 +17,12 @@ type Reign struct {
 	Began, Ended int64
 }
 
-// Lineage is a cell's latest eras, oldest first, as of a round. A cell of an older release has none, nor has one that the client has not heard of.
+// Lineage is a cell's latest eras, oldest first, as of a round. A cell that the client has not heard of has none.
 type Lineage struct {
 	Round  uint64
 	Reigns []Reign
+	// Time is the cell's at that round. Gateways of release 0.5.0 and older give 0.
+	Time int64
 }
 
 // Lineage asks a cell's gateways in turn for its present era. An administrator may ask for the past ones too.
@@ -44,8 +45,8 @@ func (c *Client) Lineage(ctx context.Context, index int, past bool) (Lineage, er
 			reply, err = to.Lineage(ctx, &api.LineageRequest{Past: past})
 			return err
 		})
-		if err == nil || status.Code(err) == codes.Unimplemented {
-			return Lineage{Round: reply.GetRound(), Reigns: each(reply.GetReigns(), eraOf)}, nil
+		if err == nil {
+			return Lineage{Round: reply.GetRound(), Reigns: each(reply.GetReigns(), eraOf), Time: reply.GetTime()}, nil
 		}
 	}
 	return Lineage{}, fmt.Errorf("%w in %s (%s)", ErrUnreachable, cell.gateways.cell, status.Convert(err).Message())

@@ -237,7 +237,7 @@ func (v *verifier) read(ctx context.Context, k *check) {
 	switch {
 	case err == nil:
 		return
-	case ctx.Err() != nil || client.IsOutage(err) || errors.Is(err, blob.ErrNoAnswer):
+	case ctx.Err() != nil || client.IsOutage(err) || blob.IsSilence(err):
 		k.failure = cmp.Or(ctx.Err(), k.entry.About(err))
 		return
 	case errors.Is(err, meta.NotFound):
@@ -256,12 +256,11 @@ func (v *verifier) read(ctx context.Context, k *check) {
 	default:
 		k.finding = Finding{Condition: Unreadable, Detail: err.Error()}
 	}
-	k.failure = v.Store.Reachable(ctx)
-	if k.failure != nil || v.Replica == nil {
+	if v.Replica == nil {
 		return
 	}
 	err = v.Store.Repair(ctx, file, v.Replica)
-	if errors.Is(err, blob.ErrNoAnswer) {
+	if blob.IsSilence(err) {
 		k.failure = k.entry.About(err)
 		return
 	}
@@ -277,7 +276,7 @@ func (v *verifier) remakeHashes(ctx context.Context, k *check, meter blob.Meter)
 	k.finding = Finding{Condition: Repaired, Detail: "its piece hashes were made again"}
 	err := v.Store.RemakeHashes(ctx, &k.entry.Attr, meter)
 	switch {
-	case errors.Is(err, blob.ErrNoAnswer):
+	case blob.IsSilence(err):
 		k.failure = k.entry.About(err)
 	case err != nil:
 		k.finding = Finding{Condition: Damaged, Detail: "its contents are intact, but its piece hashes could not be made again: " + err.Error()}

@@ -12,6 +12,7 @@ import (
 
 	"ledgerline/blob"
 	"ledgerline/internal/tools/backup"
+	"ledgerline/meta"
 )
 
 func listMarksCommand() *cobra.Command {
@@ -29,6 +30,9 @@ func listMarksCommand() *cobra.Command {
 		marks, err := store.Marks(in.ctx)
 		for _, m := range marks {
 			state := "unfinished"
+			if m.Missing {
+				state = "missing from the store"
+			}
 			if m.IsFinished() {
 				state = fmt.Sprintf("%d blobs, sha256 %s", m.Blobs, printable(m.SHA256))
 			}
@@ -68,6 +72,8 @@ Release a backup's mark once you have copied the store for it, or no longer want
 func describeSparing(s blob.Sparing) string {
 	text := fmt.Sprintf("mark %s of %s spares %d", s.ID, printable(s.Backup), s.Spared)
 	switch {
+	case s.Missing:
+		return fmt.Sprintf("mark %s spares %d, which is all, since it is missing from the store; copy it there, or release it", s.ID, s.Spared)
 	case s.Damaged:
 		return text + ", which is all, since it is damaged; export again, and then release it"
 	case !s.IsFinished():
@@ -120,8 +126,8 @@ func (m *exportMark) finish(ctx context.Context, job backup.Job, path, digest st
 	if m.store == nil {
 		return nil
 	}
-	return m.store.FinishMark(ctx, m.Mark, digest, func(visit func(string)) error {
-		return withBackup(path, func(file *io.SectionReader) error { return job.Locators(ctx, file, visit) })
+	return m.store.FinishMarkOf(ctx, m.Mark, digest, func(visit func(*meta.Attr)) error {
+		return withBackup(path, func(file *io.SectionReader) error { return job.Contents(ctx, file, visit) })
 	})
 }
 

@@ -64,8 +64,8 @@ func (m *migration) run() error {
 	default:
 		err = m.refuseDefaults()
 	}
-	if err == nil && status.Rules < meta.Rules6 {
-		err = m.markStore()
+	if err == nil {
+		err = m.markStore() // also if an older program has switched the cell
 	}
 	if err == nil {
 		err = m.admin.SwitchRules(m.ctx, meta.Rules6)
@@ -95,7 +95,7 @@ func (m *migration) markStore() error {
 	if err == nil || errors.Is(err, blob.ErrNoStore) {
 		return nil
 	}
-	return fmt.Errorf("nothing was switched, since the store must first be marked against an older collect: %w", err)
+	return fmt.Errorf("nothing was done, since the store must first be marked against an older collect: %w", err)
 }
 
 func nodesWithout(rules meta.Rules, cell client.CellStatus) string {

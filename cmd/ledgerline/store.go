@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,8 +14,11 @@ import (
 
 	"ledgerline/blob"
 	"ledgerline/client"
+	"ledgerline/internal/tools/backup"
+	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/internal/tools/deploy"
 	"ledgerline/internal/tools/mount"
+	"ledgerline/meta"
 )
 
 const (
@@ -24,6 +28,8 @@ const (
 	// localStoreMode keeps other Unix users out, since whoever can read the store
 	// can read every file, whatever its mode. Sharing it is an administrator's choice.
 	localStoreMode fs.FileMode = 0o700
+	// censusRate is the most that is read from a cell's stores each second.
+	censusRate = 16 << 20
 )
 
 func init() {
@@ -47,8 +53,8 @@ func setStoreCommand() *cobra.Command {
 		Short: "Name the store that every mount of the cluster must use",
 		Long: `Name the store that every mount of the cluster must use, as an administrator.
 
-The folder or bucket must exist, and hold the contents of every file that the cluster
-has: nothing is copied, and all of it is read. To move a store, end the mounts, copy it, and run this.`,
+The folder or bucket must exist, and hold all the contents that "ledgerline collect" would
+keep: nothing is copied, and all of it is read. To move a store, end the mounts, copy it, and run this.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
 	}
@@ -57,16 +63,36 @@ has: nothing is copied, and all of it is read. To move a store, end the mounts, 
 	// (journal/bugs/M11-a-half-copied-store.md).
 	incomplete := cmd.Flags().Bool("incomplete", false, "accept a store that lacks some files' contents; reading those gives EIO")
 	return reading(cmd, func(in *invocation) error {
-		requirement := blob.RequireContents
+		options := assignOptions(in.Client, cmd.ErrOrStderr())
 		if *incomplete {
-			requirement = blob.RequireNothing
+			options.Requirement = blob.RequireNothing
 		}
-		err := blob.Assign(in.ctx, in.Client, in.args[0], requirement)
+		err := blob.AssignWith(in.ctx, in.Client, in.args[0], options)
 		if err != nil {
 			return err
 		}
 		return showStore(in)
 	})
+}
+
+// assignOptions have a store checked against a copy of each cell, as fsck makes it.
+func assignOptions(c *client.Client, warnings io.Writer) blob.AssignOptions {
+	o := &backupOptions{rate: censusRate}
+	job := backup.Job{Scratch: spill.Scratch{Dir: os.TempDir()}, BytesPerSecond: censusRate, Progress: func(backup.Progress) {}}
+	return blob.AssignOptions{
+		Warn: func(text string) { fmt.Fprintln(warnings, "warning:", printable(text)) },
+		Census: func(ctx context.Context, visit func(*meta.Attr)) error {
+			return o.withCells(&invocation{Client: c, ctx: ctx}, func(cells []backup.Live) (err error) {
+				for index := 0; err == nil && index < len(cells); index++ {
+					err = job.Census(ctx, cells[index], func(file *meta.Attr) {
+						file.Inode = meta.InCell(index, file.Inode)
+						visit(file)
+					})
+				}
+				return err
+			})
+		},
+	}
 }
 
 // storeFlag adds --store, and returns the way to open the cluster's store.
@@ -95,7 +121,7 @@ func provideStore(ctx context.Context, dir string) error {
 	where := filepath.Join(dir, localStoreName)
 	err = errors.Join(blob.MakeFolder(where, localStoreMode), syncFolder(dir))
 	if err == nil {
-		err = blob.Assign(ctx, c, where, blob.RequireContents)
+		err = blob.AssignWith(ctx, c, where, assignOptions(c, os.Stderr))
 	}
 	if err != nil {
 		return advise(fmt.Errorf("%w: %w", blob.ErrNoStore, err))

@@ -18,7 +18,7 @@ func (s cellService) Lineage(ctx context.Context, request *api.LineageRequest) (
 	if !heard.fresh {
 		return nil, api.StatusError(meta.NoMajority)
 	}
-	reply := &api.LineageReply{Round: heard.view.GetRound()}
+	reply := &api.LineageReply{Round: heard.view.GetRound(), Time: heard.view.GetWallTime()}
 	if heard.view.GetEra() == 0 {
 		return reply, nil
 	}

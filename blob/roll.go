@@ -1,0 +1,66 @@
+package blob
+
+import (
+	"context"
+	"slices"
+)
+
+// A store cannot show what it lacks. So the first cell keeps a roll of the finished marks. A mark is put
+// there after it is whole in the store, and taken off before it leaves the store.
+
+// maxRoll keeps the assignment to half of what an attribute holds. Older marks are kept by the store alone.
+const maxRoll = 1024
+
+func (a *assignment) addMarks(ids ...string) {
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Marks, ids))))
+	a.Marks = all[max(len(all)-maxRoll, 0):]
+}
+
+// strikeMark takes a mark off the roll, and reports whether it was there.
+func (s *Store) strikeMark(ctx context.Context, id string) (wasThere bool, err error) {
+	err = update(ctx, s.client, 0, func(a *assignment) error {
+		wasThere = wasThere || slices.Contains(a.Marks, id)
+		a.Marks = slices.DeleteFunc(a.Marks, func(other string) bool { return other == id })
+		return nil
+	})
+	return wasThere, err
+}
+
+// adoptMarks puts on the roll the finished marks that release 0.5.0 has left, which kept none.
+func (s *Store) adoptMarks(ctx context.Context) error {
+	a, err := assignmentOrNone(ctx, s.client, 0)
+	if err != nil {
+		return err
+	}
+	unknown, err := s.finishedMarksBut(ctx, a.Marks)
+	if err != nil || len(unknown) == 0 {
+		return err
+	}
+	err = update(ctx, s.client, 0, func(a *assignment) error {
+		if a.ID != s.id {
+			return errOvertaken
+		}
+		a.addMarks(unknown...)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	left, err := s.finishedMarksBut(ctx, nil)
+	for _, id := range unknown {
+		if err == nil && !slices.Contains(left, id) { // it was being released
+			_, err = s.strikeMark(ctx, id)
+		}
+	}
+	return err
+}
+
+func (s *Store) finishedMarksBut(ctx context.Context, known []string) (ids []string, err error) {
+	marks, err := s.Marks(ctx)
+	for _, m := range marks {
+		if m.IsFinished() && !slices.Contains(known, m.ID) {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids, err
+}

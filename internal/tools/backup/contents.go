@@ -1,0 +1,48 @@
+package backup
+
+import (
+	"context"
+	"io"
+
+	"ledgerline/internal/core/backup/format"
+	"ledgerline/internal/core/record"
+	"ledgerline/meta"
+)
+
+// Contents visits every file with a locator in a backup that Export has written, and those that its trash can still bring back.
+func (j Job) Contents(ctx context.Context, file *io.SectionReader, visit func(*meta.Attr)) error {
+	_, err := j.read(ctx, file, "marking", func(cell *format.Cell, records record.Batch) error {
+		for c := range records.All() {
+			if c.Key[0] == trashTable && keyNumber(c.Key) > cell.LeaseMillis {
+				visitContents((&decoder{left: c.Value}).trashed().node, visit)
+			} else if holdsNode(c.Key[0], c.Value) {
+				visitContents(c.Value, visit)
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// Census visits every file with a locator in a running cell, as of one checkpoint that is later than the call.
+// Unlike a walk, it meets those that are too deep, have no name or are being moved.
+func (j Job) Census(ctx context.Context, cell Live, visit func(*meta.Attr)) error {
+	s, err := j.snapshot(ctx, cell)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	return s.each(ctx, "reading", func(key, value []byte) error {
+		if holdsNode(key[0], value) {
+			visitContents(value, visit)
+		}
+		return nil
+	})
+}
+
+func visitContents(node []byte, visit func(*meta.Attr)) {
+	n := decodeNode(node)
+	if n.Locator != "" {
+		visit(&n.Attr)
+	}
+}
