@@ -20,8 +20,8 @@ const maxUnconfirmed = 1 << 14
 // errLeftBehind says that a new blob went to a store whose address a copy has taken.
 var errLeftBehind = errors.New("the store was replaced by a copy that lacks it")
 
-// checkPresent fails unless this machine reaches the store and the edition that an inode's cell names now.
-func (s *Store) checkPresent(ctx context.Context, inode uint64) (assignment, error) {
+// checkEdition fails unless this machine reaches the store and the edition that an inode's cell names now.
+func (s *Store) checkEdition(ctx context.Context, inode uint64) (assignment, error) {
 	a, err := s.ownAssignment(ctx, inode)
 	if err != nil {
 		return a, err
@@ -44,7 +44,7 @@ func (s *Store) editionFor(inode uint64) string {
 // checkStored fails unless the cluster's store is open, and has a file's new blob. That is known if its edition
 // is still the one given, which may be nil. It returns the present one.
 func (s *Store) checkStored(ctx context.Context, file *meta.Attr, storedIn *string) (edition string, err error) {
-	a, err := s.checkPresent(ctx, file.Inode)
+	a, err := s.checkEdition(ctx, file.Inode)
 	if err == nil {
 		err = a.checkOpen()
 	}

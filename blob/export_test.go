@@ -62,3 +62,10 @@ func (s *Store) CountNames(ctx context.Context, text string) (count int) {
 	}
 	return count
 }
+
+// AwaitEveryCell keeps an opening from giving up on a slow cell, until the test ends.
+func AwaitEveryCell(t *testing.T) {
+	before := otherCellsPatience
+	t.Cleanup(func() { otherCellsPatience = before })
+	otherCellsPatience = time.Hour
+}

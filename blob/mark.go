@@ -197,7 +197,7 @@ func (p *markPart) storeAs(ctx context.Context, s *Store, name string) (string, 
 
 // checkMarked fails unless a mark lies in the store that the cluster has now, and has had since the mark was begun.
 func (s *Store) checkMarked(ctx context.Context, m Mark) error {
-	a, err := s.checkPresent(ctx, rootOf(0))
+	a, err := s.checkEdition(ctx, rootOf(0))
 	if err != nil {
 		return err
 	}

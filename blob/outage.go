@@ -22,7 +22,7 @@ const (
 func (s *Store) readOrBlame(ctx context.Context, inode uint64, read func() error) error {
 	err := read()
 	for tries, witnessed := 0, false; err != nil && ctx.Err() == nil && !errors.Is(err, ErrNoAnswer); tries++ {
-		_, away := s.checkPresent(ctx, inode)
+		_, away := s.checkEdition(ctx, inode)
 		switch {
 		case errors.Is(away, ErrNoAnswer):
 			return away

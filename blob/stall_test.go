@@ -187,3 +187,17 @@ func TestAListingIsWholeOrFails(t *testing.T) {
 		t.Errorf("a listing that was cancelled between its pages ended with %v", last)
 	}
 }
+
+func TestTheTimeInWhichAProcessWasStoppedIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stop := stallTime + 2*time.Second
+		err := persist(t.Context(), func(ctx context.Context) error {
+			time.Sleep(stop)
+			stop = 0
+			return ctx.Err()
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}

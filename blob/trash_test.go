@@ -156,3 +156,13 @@ func TestASweepSparesAnOrphanThatThePurgeHasYetToRecord(t *testing.T) {
 	must(a.Store.Collect(t.Context(), a.client, false))
 	a.holds(last, "last")
 }
+
+func TestACollectionMarksAStoreThatAnOlderSwitchLeftUnmarked(t *testing.T) {
+	where := t.TempDir()
+	a := newArchive(t, where)
+	marker := must(filepath.Glob(where + "/*/cells/0-has-a-trash-*"))[0]
+	must(0, os.Remove(marker))
+	a.collects(0, "an empty store")
+	_, err := os.Stat(marker)
+	a.fails(err, nil, "looking for the marker")
+}

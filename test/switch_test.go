@@ -48,12 +48,22 @@ func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
 	h.demand(meta.OK, meta.Request{Op: meta.OpClose, Handle: h.draft})
 	h.described = h.describe()
 
-	// The last release's command only switches, just as this one's does if it is killed then.
-	h.old("switch-rules", "6")
+	// The last release's command would only switch, and leave the store open to its own collect.
+	printed, err := h.oldCommand("switch-rules", "6").CombinedOutput()
+	if err == nil || !strings.Contains(string(printed), "too old") {
+		t.Fatalf("the last release's switch-rules gave %v: %s", err, printed)
+	}
+	admin, err := r.client.Admin("")
+	r.must(err)
+	r.must(admin.SwitchRules(r.patiently(), meta.Rules6)) // as it did while gateways let it
 	r.await("an alarm for the migration", isMigrating)
 	h.expectWhole()
 	r.mustCommand("switch-rules", "6")
 	r.await("the alarm to end", func(s cell.Status) bool { return s.Whole() && !isMigrating(s) })
+	printed, err = h.oldCommand("collect").CombinedOutput()
+	if err == nil || !strings.Contains(string(printed), "has-a-trash") {
+		t.Errorf("the last release's collect gave %v: %s", err, printed)
+	}
 	h.expectWhole()
 	h.expectPathsProtected()
 	h.demand(meta.Retained, meta.Request{Op: meta.OpUnlink, Path: "/kept/default/draft"})
