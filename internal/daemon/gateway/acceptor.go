@@ -74,6 +74,9 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 	case listProtocol:
 		go d.gateway.serveList(conn)
 		return nil, nil, credentials.ErrConnDispatched
+	case settingsProtocol:
+		go d.gateway.serveSettings(conn)
+		return nil, nil, credentials.ErrConnDispatched
 	case rootProtocol:
 		go d.gateway.serveRoot(conn)
 		return nil, nil, credentials.ErrConnDispatched

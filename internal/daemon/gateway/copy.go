@@ -208,6 +208,10 @@ func (s cellService) CopyRange(ctx context.Context, in *api.CopyRangeRequest) (*
 	if err := needAdmin(ctx, "copy the cell"); err != nil {
 		return nil, err
 	}
+	return s.copyRange(ctx, in)
+}
+
+func (s cellService) copyRange(ctx context.Context, in *api.CopyRangeRequest) (*api.CopyRangeReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, copyTime)
 	defer cancel()
 	view, err := s.viewAt(ctx, 0)

@@ -76,8 +76,10 @@ type gateway struct {
 	vouchJobs   chan vouchJob
 	// cursorsHaveSlots says that the cell has been seen to follow rules 6.
 	cursorsHaveSlots atomic.Bool
-	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations.
-	awaitsList       atomic.Bool
+	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations and settings.
+	awaitsList atomic.Bool
+	// hasSettings says that this gateway has copied the settings. It belongs to followFirstCell.
+	hasSettings      bool
 	capacity         capacity
 	openConns        *openConns
 	lanes            *lanes
@@ -147,7 +149,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 		gateway: g, accounts: map[string]*account{}, addressThrottle: newAddressThrottle(), handshakes: handshakes{turn: make(chan struct{}, 1)},
 		pass: setting.Credentials.Trust.Pass(), sisters: g.openConns.guard(setting.Credentials.SisterConfig()),
 	}
-	d.sisters.NextProtos = []string{listProtocol, rootProtocol}
+	d.sisters.NextProtos = []string{listProtocol, rootProtocol, settingsProtocol}
 	config.GetConfigForClient = d.hear
 	d.TransportCredentials = credentials.NewTLS(config)
 	server := grpc.NewServer(

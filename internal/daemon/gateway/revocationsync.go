@@ -32,7 +32,7 @@ const (
 	commitsAtOnce = 256
 )
 
-var errNotInherited = errors.New("this cell was added, and serves nobody until it is known to have copied the revocations of the first, whose gateways it must reach")
+var errNotInherited = errors.New("this cell was added, and serves nobody until it is known to have copied the revocations of the first and its settings, for which it must reach that cell's gateways")
 
 // knowsWhoIsBarred is for the actor.
 func (g *gateway) knowsWhoIsBarred() bool {
@@ -75,9 +75,10 @@ func (g *gateway) followFirstCell(ctx context.Context, setting *Setting) {
 	dialer := g.sisterDialer(first[0], listProtocol)
 	for turn := 0; ; turn++ {
 		addresses := strings.Fields(g.cells()[0])[1:]
-		conn, err := dialer.DialContext(ctx, "tcp", addresses[turn%len(addresses)])
+		address := addresses[turn%len(addresses)]
+		conn, err := dialer.DialContext(ctx, "tcp", address)
 		if err == nil {
-			g.followList(ctx, conn)
+			g.followList(ctx, conn, func() error { return g.inheritSettings(ctx, first[0], address) })
 		}
 		select {
 		case <-time.After(listEvery):
@@ -87,7 +88,7 @@ func (g *gateway) followFirstCell(ctx context.Context, setting *Setting) {
 	}
 }
 
-func (g *gateway) followList(ctx context.Context, conn net.Conn) {
+func (g *gateway) followList(ctx context.Context, conn net.Conn, inheritSettings func() error) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	var missing []string
@@ -97,13 +98,28 @@ func (g *gateway) followList(ctx context.Context, conn net.Conn) {
 			continue
 		}
 		err := g.commit(ctx, missing...)
-		if err == nil {
-			missing = nil
+		if err != nil {
+			continue
 		}
-		if err == nil && g.awaitsList.Load() {
+		missing = nil
+		switch {
+		case !g.hasYetToInherit(ctx):
+		case g.hasSettings:
 			_ = g.commit(ctx, revocation.Inherited) // it is tried again after the next empty line
+		default:
+			g.hasSettings = inheritSettings() == nil
+			return // what the connection has brought meanwhile is old
 		}
 	}
+}
+
+// hasYetToInherit tells a new cell from one whose gateway has just started, and has not heard its log.
+func (g *gateway) hasYetToInherit(ctx context.Context) bool {
+	if !g.awaitsList.Load() {
+		return false
+	}
+	heard, err := g.picture(ctx)
+	return err == nil && heard.fresh && heard.history != nil && g.awaitsList.Load()
 }
 
 // commit returns nil once the cell's log has the entries.
