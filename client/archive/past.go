@@ -24,10 +24,14 @@ const pastNames = 500
 // ErrNotInTrash says that nothing can be brought back at a path.
 var ErrNotInTrash = fmt.Errorf("%w: the trash has nothing of it", meta.NotFound)
 
+var errCellAdded = errors.New("its cell was added meanwhile")
+
 // trashed is a record, and the query that found it.
 type trashed struct {
 	*meta.Trashed
 	query client.TrashQuery
+	// isMadeUp says that no cell has it (lostandfound.go).
+	isMadeUp bool
 }
 
 func (t trashed) isRemoval() bool { return t.Kind == meta.Unlinked || t.Kind == meta.Destroyed }
@@ -52,10 +56,14 @@ func pastOf(e *walk.Entry) *past { return e.Note.(*past) }
 // pastReader lists directories together with what the trash has of them.
 type pastReader struct {
 	bulk *client.Bulk
-	// firstDeadline gives, by cell, the lowest that is of interest. A cell is asked only if a path leads there.
+	// firstDeadline gives, by cell, the lowest that has not expired. A cell is asked only if a path leads there.
 	firstDeadline []func() (uint64, error)
+	// withExpired adds the records that cannot be brought back, but still take room.
+	withExpired bool
 	// inPlace says that what is found will be brought back at the same path.
 	inPlace bool
+	// lostDirectories gives what lostAndFound holds. It is nil unless the reader shows that.
+	lostDirectories func() ([]trashed, error)
 }
 
 func newPastReader(ctx context.Context, bulk *client.Bulk) *pastReader {
@@ -69,7 +77,19 @@ func newPastReader(ctx context.Context, bulk *client.Bulk) *pastReader {
 			return gauges.LeaseTime + 1, nil
 		}))
 	}
+	if bulk.Client().IsOperator() {
+		r.lostDirectories = sync.OnceValues(func() ([]trashed, error) { return r.findLost(ctx) })
+	}
 	return r
+}
+
+func (r *pastReader) hasExpired(t *meta.Trashed) (bool, error) {
+	cell := meta.CellOf(t.Attr.Inode)
+	if cell >= len(r.firstDeadline) {
+		return false, errCellAdded
+	}
+	first, err := r.firstDeadline[cell]()
+	return t.Deadline < first, err
 }
 
 // open has the walk go into an entry's live directory, and into the directories among some of its records.
@@ -105,11 +125,16 @@ func (r *pastReader) openAll(_ context.Context, page *walk.Page) error {
 
 // top looks a path up through live and removed directories alike. The caller opens it.
 func (r *pastReader) top(ctx context.Context, whole string) (*walk.Entry, error) {
+	plain, err := r.withoutDotDot(ctx, whole)
+	if err != nil {
+		return nil, walk.About(whole, err)
+	}
+	followsLast := strings.HasSuffix(plain, "/") || strings.HasSuffix(plain, "/.")
 	e := &walk.Entry{Name: "/", Note: &past{live: &meta.Attr{Inode: meta.Root, Type: meta.TypeDirectory}}}
-	names := strings.FieldsFunc(path.Join("/", whole), func(c rune) bool { return c == '/' })
+	names := strings.FieldsFunc(path.Join("/", plain), func(c rune) bool { return c == '/' })
 	for i, name := range names {
 		r.open(e, pastOf(e).records...)
-		p, err := r.lookUp(ctx, e, name, i+1 < len(names) || strings.HasSuffix(whole, "/"))
+		p, err := r.lookUp(ctx, e, name, i+1 < len(names) || followsLast)
 		if err != nil {
 			return nil, walk.About(whole, err)
 		}
@@ -117,6 +142,26 @@ func (r *pastReader) top(ctx context.Context, whole string) (*walk.Entry, error)
 		e = &walk.Entry{Name: path.Join(e.Name, name), Depth: i + 1, Note: p}
 	}
 	return e, nil
+}
+
+// withoutDotDot has the cell resolve a path up to its last "..", since a symlink before that decides where it leads.
+func (r *pastReader) withoutDotDot(ctx context.Context, whole string) (string, error) {
+	const step = "/../"
+	at := strings.LastIndex("/"+whole+"/", step)
+	if at < 0 {
+		return whole, nil
+	}
+	end := at + len("..")
+	c := r.bulk.Client()
+	dir, err := c.Stat(ctx, whole[:end])
+	if errors.Is(err, meta.NotFound) {
+		return "", fmt.Errorf(`%w: ".." can follow only a directory that is still there`, err)
+	}
+	if err != nil {
+		return "", err
+	}
+	reached, err := c.PathOf(ctx, dir.Inode)
+	return reached + "/" + whole[end:], err
 }
 
 func (r *pastReader) lookUp(ctx context.Context, dir *walk.Entry, name string, follows bool) (*past, error) {
@@ -232,7 +277,11 @@ func (r *pastReader) readLive(ctx context.Context, dir *walk.Entry, page *pastPa
 // read adds one directory's records to a page. They are in order of name only within each deadline, so it takes a run of each.
 func (r *pastReader) read(ctx context.Context, q client.TrashQuery, page *pastPage) error {
 	if q.Cell >= len(r.firstDeadline) {
-		return errors.New("its cell was added meanwhile")
+		return errCellAdded
+	}
+	err := r.readLost(q, page)
+	if err != nil || q.Directory == lostAndFoundInode {
+		return err
 	}
 	deadline, err := r.firstDeadline[q.Cell]()
 	if errors.Is(err, client.ErrNoTrash) && q.Directory == meta.Root && len(r.firstDeadline) > 1 {
@@ -240,6 +289,9 @@ func (r *pastReader) read(ctx context.Context, q client.TrashQuery, page *pastPa
 	}
 	if err != nil {
 		return err
+	}
+	if r.withExpired {
+		deadline = 0
 	}
 	run := &pastRun{pastPage: page, query: q}
 	for from := run.begin(deadline); from != nil; {
@@ -287,7 +339,7 @@ func (r *pastRun) add(t *meta.Trashed) {
 	_, _, isForward := forward.Parse(t.Attr.Text)
 	if !isForward || t.Directory != meta.Root {
 		p := r.of(t.Name)
-		p.records = append(p.records, trashed{t, r.query})
+		p.records = append(p.records, trashed{Trashed: t, query: r.query})
 	}
 }
 

@@ -2,7 +2,7 @@ package archive
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -12,9 +12,8 @@ import (
 	"ledgerline/meta"
 )
 
-// walkTrash goes through every directory that has been at or beneath a path.
-func walkTrash(ctx context.Context, bulk *client.Bulk, path string, o Observer, each func(*walk.Entry) error) error {
-	r := newPastReader(ctx, bulk)
+// walkAll goes through every directory that has been at or beneath a path. One that cannot be listed goes to unlisted, and not to each.
+func (r *pastReader) walkAll(ctx context.Context, path string, each func(*walk.Entry) error, unlisted func(*walk.Entry, error) error) error {
 	top, err := r.top(ctx, path)
 	if err != nil {
 		return err
@@ -32,7 +31,7 @@ func walkTrash(ctx context.Context, bulk *client.Bulk, path string, o Observer, 
 	}
 	w.Leave = func(dir *walk.Entry, failure error) error {
 		if failure != nil {
-			return fail(ctx, o, dir, failure)
+			return unlisted(dir, failure)
 		}
 		return each(dir)
 	}
@@ -42,48 +41,19 @@ func walkTrash(ctx context.Context, bulk *client.Bulk, path string, o Observer, 
 // ListTrash visits what can be brought back at or beneath a path, and was removed or overwritten since a time.
 // It goes by name, with a directory after its entries, and through one name's records from the oldest.
 func ListTrash(ctx context.Context, c *client.Client, path string, since time.Time, o Observer, visit func(*walk.Entry, *meta.Trashed) error) error {
-	return walkTrash(ctx, c.Bulk(), path, o, func(e *walk.Entry) (err error) {
+	each := func(e *walk.Entry) (err error) {
 		o.Add(0)
 		for _, t := range pastOf(e).records {
-			if err == nil && t.isSince(since) && !isPartial(e) {
+			if err == nil && t.isSince(since) && !t.isMadeUp && !isPartial(e) {
 				err = visit(e, t.Trashed)
 			}
 		}
 		return err
-	})
+	}
+	return newPastReader(ctx, c.Bulk()).walkAll(ctx, path, each, func(dir *walk.Entry, err error) error { return fail(ctx, o, dir, err) })
 }
 
 func (t trashed) isSince(since time.Time) bool { return !time.Unix(0, t.Time).Before(since) }
-
-// DropTrash drops for good the records at or beneath a path that choose accepts, and tells dropped of each. It is for operators.
-// With the root that includes those which no path leads to, such as the last contents of a file that was removed while it was open.
-func DropTrash(ctx context.Context, c *client.Client, path string, o Observer, choose func(*meta.Trashed) bool, dropped func(*meta.Trashed)) error {
-	if !c.IsOperator() {
-		return meta.NotPermitted
-	}
-	bulk := c.Bulk()
-	top, err := c.Lstat(ctx, path)
-	return bulk.DropTrash(ctx, func(drop func(*meta.Trashed) error) error {
-		offer := func(t *meta.Trashed) error {
-			if !choose(t) {
-				return nil
-			}
-			return drop(t)
-		}
-		if err == nil && top.Inode == meta.Root {
-			return bulk.EachTrashed(ctx, offer)
-		}
-		return walkTrash(ctx, bulk, path, o, func(e *walk.Entry) (err error) {
-			for _, t := range pastOf(e).records {
-				err = errors.Join(err, offer(t.Trashed))
-			}
-			return err
-		})
-	}, func(t *meta.Trashed) {
-		o.Add(0)
-		dropped(t)
-	})
-}
 
 // TrashSum is what one cell's trash holds.
 type TrashSum struct {
@@ -112,4 +82,16 @@ func SumTrash(ctx context.Context, c *client.Client, status *client.Status) []Tr
 	}
 	asking.Wait()
 	return slices.DeleteFunc(sums, func(sum TrashSum) bool { return sum.Cell == "" })
+}
+
+// AddPeriodAlarms gives an alarm to each cell that keeps its trash for less time than another, as after a change that reached only some.
+func AddPeriodAlarms(status *client.Status, sums []TrashSum) {
+	for _, sum := range sums {
+		longer := slices.IndexFunc(sums, func(other TrashSum) bool { return other.PeriodSeconds > sum.PeriodSeconds })
+		own := slices.IndexFunc(status.Cells, func(cell client.CellStatus) bool { return cell.Name == sum.Cell })
+		if longer >= 0 && own >= 0 {
+			alarm := fmt.Sprintf("this cell keeps its trash for less time than %s; `ledgerline trash period PERIOD` sets it in all", sums[longer].Cell)
+			status.Cells[own].Alarms = append(status.Cells[own].Alarms, alarm)
+		}
+	}
 }

@@ -43,6 +43,8 @@ func init() {
 		contents := contentsOf(in, status)
 		trash := <-summed
 		archive.AddAlarm(status, contents)
+		archive.AddPeriodAlarms(status, trash)
+		trash = slices.DeleteFunc(trash, func(sum archive.TrashSum) bool { return sum.Records == 0 })
 		var cells []string
 		for _, cell := range status.Cells {
 			cells = append(cells, describeCell(cell))

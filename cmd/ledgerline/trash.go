@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -230,6 +229,7 @@ func dropTrashCommand() *cobra.Command {
 		Use:   "drop PATH...",
 		Short: "Drop what the trash has at or beneath each path, for good",
 		Long: `Drop what the trash has at or beneath each path, for good. "drop /" empties it.
+A removed directory stays for as long as the trash keeps something that was in it.
 The next "ledgerline collect" removes the contents.`,
 		Args: cobra.MinimumNArgs(1),
 	}
@@ -292,12 +292,12 @@ func describeTrash(t archive.TrashSum) string {
 		printable(t.Cell), commas(t.Records), humanize.IBytes(t.Bytes), periodText(t.PeriodSeconds))
 }
 
-// trashOf is contentsOf for the cells that have something in their trash.
+// trashOf is contentsOf for the trash.
 func trashOf(in *invocation, status *client.Status) []archive.TrashSum {
 	if in.User().UID != 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(in.ctx, contentsTime)
 	defer cancel()
-	return slices.DeleteFunc(archive.SumTrash(ctx, in.Client, status), func(sum archive.TrashSum) bool { return sum.Records == 0 })
+	return archive.SumTrash(ctx, in.Client, status)
 }

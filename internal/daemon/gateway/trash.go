@@ -145,8 +145,9 @@ func (v *trashView) censored(t meta.Trashed) meta.Trashed {
 }
 
 // checkXattrs trusts the recorded mode only if it was the inode's last, as its large xattrs are.
+// It looks for a live inode as the user, so that the executors judge the directories above it.
 func (v *trashView) checkXattrs(t *meta.Trashed) {
-	v.ask(operator, meta.Request{Op: meta.OpStat, At: t.Attr.Inode}, func(live *meta.Reply) {
+	v.ask(v.who.encoded, meta.Request{Op: meta.OpStat, At: t.Attr.Inode}, func(live *meta.Reply) {
 		isGone := live.Code == meta.NotFound
 		switch {
 		case live.Code == meta.OK && v.may(mayRead, &live.Attr) && v.may(mayRead, &t.Attr):

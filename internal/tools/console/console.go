@@ -117,6 +117,7 @@ func (c *console) poll(ctx context.Context, cluster *client.Client) error {
 func (c *console) observe(now time.Time, status *client.Status, traffic []client.Traffic) {
 	next := &state{At: now, Contents: contentsOf(c.verified), Trash: c.trash}
 	archive.AddAlarm(status, c.verified)
+	archive.AddPeriodAlarms(status, c.trash)
 	for _, s := range status.Cells {
 		if c.histories[s.Name] == nil {
 			c.histories[s.Name] = newHistory()
