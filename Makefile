@@ -63,7 +63,7 @@ hunt: RACE ?= 1
 hunt:
 	@$(RUN) -hunt $(FOR) $(PACKAGES)
 
-# The tests of KNOWN_ISSUES.md, which are expected to fail. BUGS is a pattern of their IDs.
+# The tests of the README's known issues, which are expected to fail. BUGS is a pattern of their IDs.
 # The long ones need an idle machine, or over five minutes.
 BUGS ?= .*
 known: build

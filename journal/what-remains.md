@@ -1,6 +1,6 @@
 # What remains
 
-This page lists the known gaps of the second judge and specification, with what has not been tried. The [known issues](../KNOWN_ISSUES.md) list the bugs that have a test,
+This page lists the known gaps of the second judge and specification, with what has not been tried. The [known issues](../README.md#known-issues) list the bugs that have a test,
 and [PROMISES.md](../docs/concepts/PROMISES.md) has the limits that are accepted.
 
 ## Keeping the cell serving

@@ -127,7 +127,7 @@ func TestPackingGivesTheSameBytesFromAnotherFolderWithoutGit(t *testing.T) {
 		"$REPO/packaging/pack" small amd64 first
 		umask 077
 		mkdir "another folder"
-		(cd "$REPO"; cp -r --parents -t "$OLDPWD/another folder" Makefile go.mod go.sum {README,CHANGELOG,KNOWN_ISSUES}.md \
+		(cd "$REPO"; cp -r --parents -t "$OLDPWD/another folder" Makefile go.mod go.sum {README,CHANGELOG}.md \
 			api blob/*.go client/*.go cmd/*/*.go docs examples internal/tools/deploy/*.service journal meta/*.go monitoring packaging scripts spec workloads)
 		touch --date 2001-01-01 small/*
 		TZ=Asia/Tokyo "another folder/packaging/pack" small amd64 second

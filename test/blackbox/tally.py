@@ -6,7 +6,7 @@ import sys
 import tempfile
 import time
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent / "known" / "scripts"))
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent / "known" / "scripts" / "lib"))
 SHOWN_VIOLATIONS = 5
 began = time.monotonic()
 

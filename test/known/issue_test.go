@@ -9,30 +9,36 @@ import (
 	"testing"
 )
 
-func TestTheDocumentAndTheListNameTheSameTests(t *testing.T) {
+func TestEveryKnownIssueHasATestAndEveryTestARow(t *testing.T) {
 	issues, err := parse(list)
 	if err != nil {
 		t.Fatal(err)
 	}
-	document, err := os.ReadFile("../../KNOWN_ISSUES.md")
+	readme, err := os.ReadFile("../../README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	promises, err := os.ReadFile("../../docs/concepts/PROMISES.md")
-	if err != nil {
-		t.Fatal(err)
+	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	var described []string
+	for _, row := range regexp.MustCompile(`(?m)^\| ([A-Z]+\d[^|]*) \|`).FindAllStringSubmatch(section, -1) {
+		bugs := strings.Split(row[1], ", ")
+		described = append(described, bugs...)
+		if !slices.ContainsFunc(issues, func(i issue) bool { return slices.Contains(bugs, i.bug) }) {
+			t.Errorf("issues.txt has no test of %s", row[1])
+		}
 	}
 	for _, i := range issues {
-		if i.isLimit && !strings.Contains(string(document)+string(promises), "`"+i.name+"`") {
-			t.Errorf("neither KNOWN_ISSUES.md nor docs/concepts/PROMISES.md names %s of the limit %s", i.name, i.bug)
-		}
-		if !i.isLimit && !strings.Contains(string(document), "`"+i.name+"`") {
-			t.Errorf("KNOWN_ISSUES.md lacks %s of %s", i.name, i.bug)
+		if !slices.Contains(described, i.bug) {
+			t.Errorf("the README's known issues lack %s", i.bug)
 		}
 	}
-	for _, named := range regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(string(document), -1) {
-		if !slices.ContainsFunc(issues, func(i issue) bool { return i.name == named[1] }) {
-			t.Errorf("issues.txt lacks %s", named[1])
+	scripts, err := os.ReadDir("scripts")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, script := range scripts {
+		if !script.IsDir() && !slices.ContainsFunc(issues, func(i issue) bool { return i.name == script.Name() }) {
+			t.Errorf("issues.txt lacks the script %s", script.Name())
 		}
 	}
 }

@@ -163,8 +163,9 @@ func (r *runner) run(ctx context.Context, i issue, cores lane.Lane) {
 	}
 }
 
+// process gives a script every signal, since some send one that a run in the background would ignore.
 func (r *runner) process(i issue) lane.Process {
-	p := lane.Process{Words: []string{i.script()}, Dir: i.pkg, Env: []string{celltest.ProgramsVariable + "=" + r.dir}, Limit: limit}
+	p := lane.Process{Words: []string{"env", "--default-signal", i.script()}, Dir: i.pkg, Env: []string{celltest.ProgramsVariable + "=" + r.dir}, Limit: limit}
 	if i.pkg != "" {
 		p.Words = []string{r.program(i), "-test.v", "-test.run", "^" + i.name + "$"}
 	}

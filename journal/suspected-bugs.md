@@ -1,0 +1,127 @@
+# Suspected bugs
+
+An independent reading of the manual, the journal and the code of 5b613b91 gave these. Nobody has yet tried to show them on the real programs.
+Each is to end as fixed, as a [known issue](../README.md#known-issues) with its test, or with a file in [bugs/](bugs/) that says why it is no bug. Its row here then goes.
+
+In the last column, **read** means that the mechanism was seen in the named file, and **unconfirmed** that only the source says so. *Inferred* marks a consequence that no source states.
+
+## Lost data
+
+| ID | What may happen | Source |
+|---|---|---|
+| J2 | A machine that is put back with its memory, as from a live snapshot of a virtual machine, is vouched for by its warden and counts as having forgotten nothing. *Inferred:* with the write's other holder away, one such rollback can lose it with no `admit`, which is less than K29 and O2b ask for. | PROMISES.md, last section; coming-back.md, What is left; bugs/K29-silent-witnesses. **read** (`warden/note.go`) |
+| J5 | If the monitors' logs and all three seats' folders are lost, `recover --accept-loss` from standbys loses the writes after their last checkpoint. A rehearsal left 7,708 names wrong. The report warns of it. | RECOVERY.md, Limits; recovery.md, The rehearsal with two folders left. **read** (`recovery/loss.go`) See `TestStandbysAloneMayHaveLostWrites`. |
+| J9 | After two seats have outvoted a sound third, only a tie keeps the log beyond 30 s or 256 MiB. Without one, an operator who recovers from the sound side may lose all writes since. With one, those writes run again, and may get other results than their clients were told. | ALERTS.md, An unresolved dissent; rearguard.md, What remains. **read** (`monitor/certify/dissents.go`) |
+| J10 | A write through a mapping to a file's last byte is undone with no error, if it falls in the microseconds in which the mount tells Linux that another machine has made the file longer. Found on paper. | bugs/M3, What remains. **read** (`mount/kernel.go`) |
+| J14 | A `collect --accept-loss` of 0.4.0 that is already running ignores a new backup's mark, and an old `collect` must end before the switch to rules 6 since it knows no trash. An `export` of 0.4.0 leaves no mark, and can lack a file that moves between cells. | BACKUP.md, Marks and Several cells; UPGRADING.md; backup-marks.md, Release 95de1ea. **unconfirmed** |
+| J15 | In a bucket, a blob's key is only in its locator. So the contents of writes that a rollback, `admit` or `recover` has lost can never be read again, although `collect` spares them. | bugs/M17, Cost; STORE.md, Buckets. **unconfirmed** |
+| J16 | With several cells, `collect` compares different cells' clocks to decide which blobs a clone may share. An election within their difference of the fork can be misjudged. Found on paper. | bugs/R18c, Attacked. **unconfirmed** |
+
+## Wrong answers
+
+| ID | What may happen | Source |
+|---|---|---|
+| J18 | An export or a resync takes a false record with no sign, if one damaged copy and a liar agree on it and no other copy answers. An export waits only half a second for the others. The backup or the rebuilt store then holds the damage. | bugs/L3b, What remains; PROMISES.md, the proviso under Standbys. **read** (`gateway/copy.go`) See `TestHowManyCopiesAnExportNeeds`. |
+| J21 | A client in a virtual machine that is paused with all its clocks still believes in its leases when it wakes. *Inferred:* its cache and its mount then give stale names and attributes for up to 400 ms, and no fencing token guards a read. CACHE.md says that a paused holder has stopped in time. | bugs/C24, Cost; promise-checks.md, What the new scenarios can show. **read** (`client/suspension.go`, `client/cachelease.go`) |
+| J23 | `recover` and `admit` can lose the grant of a cache lease, and nothing then makes writes wait for its holder. Its cache stays right only because those steps take over a second and a lease 400 ms. No stale answer has been seen. | cache-leases.md, Recoveries and elections; promise-checks.md, commits 96ebafb8 to 87c6b4bb. **read** (`monitor/joiner.go`, `spec/SPEC.md`) |
+| J24 | After a mistaken `admit`, inode numbers, fencing tokens and cursors are given out again if a monitor of 0.4.0 leads. So they are if the stale log has a round from over 100 terms after any that the admitted monitor knew. O2b says that none is used twice. | no-demotion.md, Why it is safe ("Not covered"). **read** (`monitor/leap.go`) |
+| J25 | *Inferred:* an import skips 262,144 numbers for each second, but fills have run at 270,000 to 323,000 writes a second. If an imported cluster is filled that fast, a second import of the same backup soon afterwards gives out numbers again, although the clock is right. | BACKUPS.md, An imported cell; the-stand-in.md, the fills. **read** (`numbering/numbering.go`) |
+| J28 | When another machine has made a file shorter, Linux clears the tail of the last page a moment before it drops that page. A lock waits for that and a read does not, so (*inferred*) a reader without a lock can see zeros. | an-inode-for-each-version.md, Attacked. **unconfirmed** |
+| J33 | A reader that takes `cursor` from `watch --json` as a JSON number can have it rounded, since cursors now pass 2^53. Two cells' cursors can also collide after a leap of one of them, with a chance of at most 2^-20. | CHANGELOG.md, In programs; moving-to-rules-6.md, Cursors of different cells. **read** (`meta/cursor.go`) |
+| J35 | With `--cache`, a name can lead to the file that it used to name. SQLite on several machines is then not safe, nor is it in WAL mode on any mount. | MOUNT.md, What you can rely on and Locks. **unconfirmed** |
+| J37 | After the switch, the `fsck` of 0.4.0 reports damage in a sound cell, and its `collect` says that the cluster has forgotten contents. BACKUP.md's advice for a failed `fsck` is to restore an older backup. | UPGRADING.md, From rules 5 to 6; moving-to-rules-6.md, Attacked. **unconfirmed** |
+
+## Security holes
+
+| ID | What may happen | Source |
+|---|---|---|
+| J38 | With several cells, a user can lead clients to a forged directory under a vault's top-level name. That is open after a cell is added, or a vault is made by gRPC, until an operator runs `vault reserve`. Nothing does that by itself. | VAULTS.md, Limits; CELLS.md, After adding a cell; closing-early.md, Vaults. **read** (`client/namespace.go`, `cmd/ledgerline/vault.go`) |
+| J39 | If two monitors' clocks step ahead by up to a day, as one wrong time server can make them, the cell follows with no operator and can never go back. Compliance retentions and certificates end that much early. A cell on one machine needs only its one clock, and nothing bounds the sum of such steps. | wall-time.md; ALERTS.md, When the cell doubts its time. **read** (`monitor/clock/wall.go`) |
+| J41 | An attacker with no certificate can keep out Ledgerline's own clients too, from their address or from thousands, once it has the cluster's pass. That travels in clear in each client's hello, though C6a says that those clients get in. | SECURITY.md, Not covered, Clients. **read** (`pki/tls.go`, `gateway/acceptor.go`) |
+| J42 | While lease time stands still, a cache lease that is not released makes every write in its directory fail after 2 s, an administrator's too. Whoever may search the directory can take one, and a dead mount leaves them behind. | cache-leases.md, Hints and repeats ("The fourth is open"); SECURITY.md, Cache leases; against CACHE3. **read** (`gateway/blocked.go`) |
+| J43 | A few users whose renewals together fill the cell stop lease time for 30 s, again under each new leader, and then slow it to a fifth. Dead clients' locks last that much longer, vaults settle late, and an honest name with many leases can lose some. This is what is left of F5, whose row was removed. | one-flow-controller.md, A bound on that stop; SECURITY.md, Clients; against TIME5. **read** (`flow/renewals.go`) See `TestAFewUsersCannotStopLeaseTimeForGood`. |
+| J44 | While the first cell is down, a new client believes a user's forged volume if that was made before the root was closed. It also believes a voucher that she wrote while the root lacked its sticky bit. | CELLS.md, While a cell is down; bugs/C4, What remains and Attacked. **read** (`client/stray.go`) |
+| J45 | With several cells, `hold -r /` or `retain -r /` can exit 0 and leave a file unlocked, if the root takes more than one page and the owner keeps moving the file between top-level names. Found on paper. | bugs/C12, Attacked. **read** (`cmd/ledgerline/protect.go`) |
+| J46 | If `hold` or `retain` ends with `OUTCOME_UNKNOWN`, the file can show its lock while some of its links' paths are unprotected, until the command is repeated. Another file can be put at those. | VAULTS.md, Outside a vault; rules-6.md, Attacked. **unconfirmed** |
+| J47 | A compromised executor can read all metadata and send it out, by DNS, by UDP or to a link's port on any host. *Inferred:* that includes every locator, and so the key of each blob in a bucket. | SECURITY.md, Containment's gaps; STORE.md, Buckets. **unconfirmed** |
+| J48 | About 36,100 trusted lines can make the service lie. The host and the request decoder are in every executor, so one flaw there wins the vote, though the brief asks for independent implementations. A lying gateway or monitor can stop the cell, and a lying leader can have any executor decommissioned. | SECURITY.md, What is trusted and Judging; independence.md; bugs/O1-stores-ahead-of-the-history. **unconfirmed** |
+| J49 | The supplied systemd unit does not run the warden as root. So a standard installation has S1a, and its executors can learn the names, sizes and times of other files, with no alarm. Before Linux 6.2 the cell runs, with an alarm, without the measure that keeps an executor from other nodes' folders and keys. | SECURITY.md, Containment; packaging.md, The alarm. **read** (`deploy/ledgerline.service`) |
+| J50 | With a bucket, any user who can deposit can destroy retained contents, unless the operator has written the bucket's policy rightly. Nothing checks that policy. Older blobs are not encrypted, and members of a folder store's former group may still know their names. | STORE.md, Folders and Buckets; VAULTS.md, What is locked; bugs/M17, What cannot be enforced. **unconfirmed** |
+| J51 | One user's 2,048 gRPC calls can hold about 0.7 GB of a gateway's memory, and a padded chain of certificates about 0.3 MB for each connection. Both are by arithmetic. A hundred users took one trusted node to 5.2 GiB. | bugs/C2, Fix; bugs/C1, Attacked; hostile-users.md, Measured. **unconfirmed** |
+| J52 | Many users together can fill the tables of sessions, handles, leases and retry records for all other users. About 46 names take every handle, and six readers all the locks that a file's readers may have. | SECURITY.md, Clients; bugs/P6, Cost; bugs/S26a. **unconfirmed** |
+| J53 | A monitor that lacks a revocation, because it lagged or lost its disk, still obeys a revoked administrator's `admit` for its own part. | bugs/S6, Cost; against USER3. **read** (`monitor/monitor.go`) |
+| J54 | A recovery that loses rounds lets in again the certificates that were revoked in them, and only its report says so. A revocation can also miss a cell that is just being added, until that next hears the first. | RECOVERY.md, Afterwards; SECURITY.md, Certificates. **read** (`recovery/loss.go`, for the first case) |
+| J55 | Nodes' certificates never expire, and nothing rotates them by itself. Even after `cert retire`, a client accepts a stolen gateway key until it is given the new `authority.pem`. A generated client that checks neither host nor role accepts an executor as a gateway. | SECURITY.md, Certificates; PROGRAMS.md, Other languages. **unconfirmed** |
+| J56 | A liar that lags on purpose can hold an overloaded cell to a quarter of what it can do, and one whose leader is short of processor time to 1,100 requests a second. | SECURITY.md, Judging; waiting-for-the-slowest.md, What remains. **read** (`flow/floor.go`) |
+| J57 | A user who may write beneath a watched directory can push an unread event out of an auditor's feed, by making many more. The reader gets `CURSOR_EXPIRED`, and the record of who did what is gone. | bugs/S18, Cost; bugs/C9, What is left. **read** (`spec/SPEC.md`) |
+| J59 | A user can keep a directory's owner from renaming it for up to 366 days, by retaining a file beneath it. She can make a volume count as full for everybody at `quota set` or `recount`, by a deep tree or constant writing. And whoever may rename a file can make its owner's saves fail. | SECURITY.md, Clients; QUOTAS.md, Volumes; bugs/S4, Fix. **read** (`spec/SPEC.md`, for the first case) See `TestAVolumeIsFullWhileAPartOfItIsTooDeepToCount`. |
+| J60 | Metrics, profiles and the console of `up` are open to every local user. Nothing on disk is encrypted, an altered backup is accepted unless `--sha256` is given, and the packages are not signed. | SECURITY.md, What is not encrypted; BACKUP.md, Import; INSTALL.md. **read** (`process/http.go`, for the profiles) |
+| J61 | A log's header has only a plain checksum, and its records are not encrypted. A disk that puts another block in the place of a file's first could make a client's bytes pass for a header. Found on paper. | bugs/O1-planted-records, Fix. **read** (`wal/segment.go`) |
+
+## Crashes and hangs
+
+| ID | What may happen | Source |
+|---|---|---|
+| J62 | With three monitors, the whole cell stops if one's machine reboots just after another's move was committed. It stays down with every machine back, until `admit`. A real run stopped so for 77 s, and `deploy --watch` makes such moves unattended. | promise-checks.md ("That stop is not mended"); DEPLOYMENT.md, Monitors. **read** (`monitor/rejoin/roster.go`) |
+| J63 | With one of three monitors away, a reboot of another's machine, or only a restart of its warden, stops the cell until `admit`. No disk need be lost, so O11 does not cover it. Release 0.4.0 went on by itself. | no-demotion.md; CHANGELOG.md, What breaks; BACK4, BACK9. **read** (`warden/note.go`) See `TestOneMachineDoesNotBootAfterAPowerCut`. |
+| J64 | A warden kills an honest executor whose folder is 20 times the free space, and again at each start, so that it can free nothing. After about a minute the sound store counts as damaged, and is deleted. At 200 million files, on disks of half the advised size with 1.4 GB still free, that took both copies of one variant. | the-stand-in.md, The third question; room-held-in-advance.md, What it does not do. **read** (`confine/share.go`, `warden/supervisor.go`) |
+| J65 | The live tables at their limits take 0.9 to 2.2 GB in a variant, and all users' retry records 190 MB, while an executor may be given as little as 256 MiB. So load within the quotas may make executors run out of memory. That was not tried. | bugs/S3, Cost; the last sections of variant-lsm.md, -btree, -isam and -pagelog; memory-outside-the-heap.md. **unconfirmed** |
+| J66 | A round on which all three variants differ is never dropped. So one such request stops the cell until a variant is fixed and upgraded. | ALERTS.md, Seats and voting. **unconfirmed** |
+| J67 | A liar beside one damaged standby can make a tie, which refuses all writes until an operator chooses a side. Reads stop too once the log is full. | rearguard.md, Every round without a third matching vote; ALERTS.md, An unresolved dissent. **read** (`monitor/certify/dissents.go`) |
+| J68 | If a folder store lies on a network share that hangs, calls on the mount hang with no limit, and hold up later opens of that file. Only buckets have the limit of 30 s. | bugs/M18, Cost. **read** (`blob/stall.go`) |
+| J69 | When another program fills two machines' disks, the monitors' reserved room runs out, in about eleven minutes at a light load, and the cell stops. A monitor that restarts on a full disk may not start at all. | room-held-in-advance.md, What it does not do; QUOTAS.md, Full disks; against DISK1. **unconfirmed** |
+| J70 | In a small pool, one absent executor, or a liar that confirms nothing, keeps the log from being trimmed. The cell refuses all requests at 1 GiB of log, or after 2.3 to 8.6 hours if it is quiet, and cannot be exported. | bugs/L1, Cost; ALERTS.md, The monitors' log. **read** (`monitor/loadcontrol.go`, `monitor/certify/pace.go`) See `TestAFullLogSaysSoAndTakesNoIdleRounds`. |
+| J71 | With a round trip of 600 ms between monitors, one lease ended 3.4 s late, and in another simulated run none expired. Syncs of over 1.2 s stretch leases too. TIME5 says "however far apart the monitors are". | bugs/P13, Attacked; bugs/O7, Cost; stamps-ahead-of-proof.md, What remains. **read** (`monitor/clock/clock.go`) |
+| J72 | If a monitor that an election needs takes over about 4 s to sync, the election may never end. | bugs/O12, Cost. **read** (`monitor/replica.go`) |
+| J73 | A recovered cell finds no majority if its newest checkpoint is only on a liar's disk. It may also refuse again when two executors return whose folders were not gathered. Both need a second `recover`. PROMISES.md says that the liar cannot stop the cell afterwards. | RECOVERY.md, Limits; bugs/L15, What remains. **unconfirmed** |
+| J74 | An outvoted executor with no room for a second store stays down for a whole pass of the audit, which is about a day at 200 GB. Each new leader starts that count again. In the large run the liar's rebuild never began. | bugs/L3a, Cost; the-stand-in.md, The third question. **unconfirmed** |
+| J75 | A liar's folder can make `recover` hold up to 2 GiB for each of its executors, and cost a warden a few times 512 MB and minutes of one core. A warden that runs out of memory takes its machine's nodes with it. | bugs/R17, Attacked; bugs/O1-stores-ahead-of-the-history, Attacked. **read** (`recovery/gather.go`, for `recover`) |
+| J76 | An administrator, or five users together, whose small replies suddenly turn large can overflow a link between a seat and a gateway. | PROMISES.md, last section. **read** (`gateway/window.go`) |
+| J77 | With one monitor away, writes stop if another restarts with its clock over a minute ahead. They also stop after the cell was off for over a day. Both last until an operator acts, or in the first case the absent monitor returns. | time-in-doubt.md, Costs and limits; ALERTS.md, When the cell doubts its time. **read** (`monitor/clock/wall.go`, for the second case) See `TestAStepOfMoreThanADayWaitsForAnOperator`. |
+| J78 | After most monitors' machines restart, a silent liar beside one lost seat keeps the cell down 10 s longer. If the silent executors are more than one variant and one machine, it waits for them or for `admit`. | PROMISES.md, last section; bugs/K29-silent-witnesses, Cost. **read** (`monitor/logcheck/check.go`) See `TestHowLongALeaderWaits`. |
+| J79 | While one honest copy is away, a liar can pause an upgrade or a rotation of keys, including the upgrade that would patch it. It can also keep a working executor from being moved or rebuilt. | PROMISES.md, last section; SECURITY.md, Judging; turns.md; against JUDGE10. **read** (`warden/turn.go`) |
+
+## Other broken promises
+
+| ID | What may happen | Source |
+|---|---|---|
+| J80 | In a cell of three variants, a holder that cannot do the load which the other two can falls ever further behind. Only two seats vote for as long as that load lasts. | a-rating-that-is-too-high.md, What remains. **read** (`flow/floor.go`) |
+| J81 | At 200 million files, healthy executors lose their seats: one in three fills, and three under load. Two or three more do whenever all restart, since a store takes 3 to 8 s to open. The promise is "No healthy executor is ejected". | SCALE.md; the-stand-in.md; what-remains.md, Keeping the cell serving. **read** (`monitor/seating/seating.go`, for the opening) |
+| J82 | The brief's 2 billion files have never been held by these variants. That run was dropped because a tenth of the size failed under faults. The 200 million were never read back, and 40,000 connections were tried only on a million files, for 12 s. | SCALE.md; the-stand-in.md; B12. **unconfirmed** |
+| J83 | Three votes can take over 5 s in more ways than F1 says: 5.1 s after overlapping faults, and by reasoning about 6 s in a full cell whose reserve variant lies. The first variants took 7.2 and 14.8 s at 110 million files. `make test` only logs this limit. | waiting-for-the-slowest.md, What remains; PROMISES.md, last sections. **unconfirmed** |
+| J84 | A user's removals are refused as `OVERLOADED` once the disks are down to half their reserve, also through root's mount. TRASH3 says that a removal never fails for want of room, and DISK1 that full disks still answer removals. | QUOTAS.md, Full disks, against TRASH.md, Room. **read** (`gateway/room.go`) See `TestNoWriteOfAUserUsesUpTheReserve`. |
+| J85 | A vault locks the first part of a deposit for its whole period, if the writer dies just after a save or its mount is then cut off. A file can also settle half a second early. The promise is "A vault locks no part of a deposit that broke off". | VAULTS.md, Limits; times-and-failed-saves.md, What no program can tell; bugs/N6. **read** (`monitor/clock/clock.go`, for the half second) See `TestADeadMountsDepositIsLockedUnlessItHadMoreToSave`. |
+| J86 | An overload of a starved gateway ends mostly in `OUTCOME_UNKNOWN`, and not in the promised refusal. After the mend, two runs still had 292,921 and 202,777 unknown writes beside about 18,000 that were done, and the test passed. | rare-failures.md, No refusal from a starved cell; starvation.md, What remains. **unconfirmed** See `TestACellThatCannotKeepUpStaysWhole`. |
+| J87 | A healthy holder also loses its seat if it stays cut off from one gateway, if it restarts just as a gateway falls silent, or to an equal if it is under 4% too slow. By reading, a read that is slow in every variant can hold up earlier votes as N9 did. | PROMISES.md, last section; votes-that-last.md, Overtaking; bugs/N9. **unconfirmed** |
+| J88 | A liar keeps its seat while it runs no timers and only repeats the cell's decisions, leaves some reports out, or stays just under half a second behind. A standby that answers no audits still counts as a copy. The brief has any executor ejected that fails to report. | SECURITY.md, Judging; duties.md, Timer reports; independent-checks.md, Changes to tests since 01824be. **read** (`monitor/obligation/samples.go`, for the reports) |
+| J89 | A gateway's fault is promised to cost about 50 ms. But if a client's gateway and its spare are both cut off, it finds a third only after 5 s, and its calls give up after 4. Without a spare it leaves a paused gateway after a second, and a slow one never. | leaving-a-gateway.md, What it costs; many-connections.md, Spares and descriptors. **unconfirmed** |
+| J90 | One hostile user has raised a bystander's p99 by up to 4.9 times, and by 20 times for one who arrived during the attack. The promise is at most twice. | PROMISES.md, last section; hostile-users.md. **unconfirmed** |
+| J91 | "An upgrade gives clients no error, and ejects nobody." But a write without a session on a restarting gateway ends as `OUTCOME_UNKNOWN`, and restarting a warden ends its executors. After the switch, mounts and programs of 0.4.0 cannot read newly saved files of 8 MiB or more. | UPGRADING.md; versions.md, What is left; CHANGELOG.md, On mounts. **unconfirmed** |
+| J92 | With one monitor away, one clock that has stopped and one that races end leases early, so two clients hold one. Before the fix of P12 they only stopped time. That is one bad clock more than is promised for. | bugs/P12, Attacked. **read** (`monitor/clock/clock.go`) |
+| J93 | With the default four variants and fewer than three standbys, two seats can share a machine for good. The promise is that such seats are moved apart. | four-by-default.md; commit 3e24e4f3. **unconfirmed** |
+| J94 | Two needless `ESTALE`s: locks and changes of attributes give it on an open new file that another client removes within 0.1 s of its first `close`. And `open` with `O_CREAT` can, if it loses a race twice over another user's file in a sticky directory. | MOUNT.md, Open files; bugs/M28, Fix. **read** (`mount/pause.go`, `mount/handle.go`) See `TestAnotherClientRemovesAFileDuringItsPause`. |
+| J95 | `tail -f` does not notice that another machine has truncated or rewritten its file while any other reader on its machine idly holds the same version, or if the mount cannot see it. | an-inode-for-each-version.md, Attacked; MOUNT.md, A reader and a writer. **read** (`mount/rewind.go`) |
+| J96 | `collect` never frees contents from before an import, and frees those from before a `recover` or `admit` only with `--accept-loss`. On MinIO it left a killed mount's unfinished uploads. TRASH4 says that it frees all that nothing needs. | STORE.md, Collection; contents-by-ranges.md, What is worse. **read** (`blob/collect.go`) |
+| J99 | MOUNT.md says that `SetSize` alone leaves the old digest and makes a file unreadable. The rules refuse that request as `INVALID`, so the page is wrong. | MOUNT.md, Other differences. **read** (`spec/SPEC.md`) |
+
+## Unexplained failures, and tests that fail now and then
+
+| ID | What may happen | Source |
+|---|---|---|
+| J100 | Two tests of "an open file outlives its name" pass only on a shared mount. On a user's own they give `ENOENT` and `ESTALE`, which "was not looked into". They are marked as needing root. | ci.md, Not done. **unconfirmed** See `TestAFileThatIsRemovedAsItIsOpenedOutlivesACollection`, `TestAnotherClientRemovesAFileDuringItsPause`. |
+| J101 | After simulated power cuts, 23 nodes found their data damaged. The lab's own unsynced rollbacks are the likely cause, but "this could hide a store that does not survive a power cut". The variants have been rewritten since. | long-outages.md, Left as it is. **unconfirmed** |
+| J102 | The differential test runs out of 32 GB after about 140 seeds, since stopped machines of two variants stay reachable. If the variants hold them, an executor that is often seated leaks. | what-remains.md, The second specification and its variants. **unconfirmed** See `TestDifferential`. |
+| J103 | Eight simulator seeds ended with an executor still `REBUILDING`, and were never traced. They passed later. Two others like them were traced to a bug that is now fixed. | An earlier sweep. **unconfirmed** See the simulator's sweeps. |
+| J104 | At 200 million files, `ingest` fell from 120,000 to 30,000 a second after a holder got two challengers, which is marked "Not mended". On c82c5785 every load had refusals and medians of 0.4 to 0.7 s, and a `pagelog` executor exited. No cause is proved. | the-stand-in.md, What the seats waited for, and the fourth and fifth questions. **unconfirmed** |
+| J105 | With 40,000 connections on three gateway machines, the cell answered half the load, with waits of seconds, in three runs. The virtual network was blamed, without proof. An earlier such collapse did not recover while the load lasted. | the-stand-in.md, 40,000 connections; many-connections.md, The runs. **unconfirmed** |
+| J106 | In the outside check `archive` (seed 853100), `verify` and `get` found nothing wrong after a blob was damaged. The check is thought to have damaged an unused twin, but the store was not kept. | promise-checks.md, before the release. **unconfirmed** |
+| J107 | Three outages of 6, 6 and 12 s without three votes were never explained: "we cannot say that they are cured". The judge and the variants have been replaced since. | bugs/K14, Still open. **unconfirmed** |
+| J108 | In one whole run on an overloaded machine ten tests failed, and the lab called one ejection false. For two the cause is only likely, and one kept no log. Two earlier whole runs on a busy machine had 21 and 3 failures. | rare-failures.md, The other eight. **unconfirmed** See `TestRepeatedPoisonLeavesThreeWayVoting`, `TestPoolRefillsAfterEachFault`, `TestMappingGivesTheRightAnswers`, `TestAWholeMachineIsRolledBack`, `TestTheHeaviestNameIsRefusedFirst`. |
+| J109 | Three cases see refusals or unknown outcomes at a load average of 300 to 440, which were never traced. | what-remains.md, Keeping the cell serving. **unconfirmed** See `TestActiveIsReplaced/withhold_replies`, `TestFaultsOfStoresAndTimersAreFoundInEveryVariant`. |
+| J110 | One run in six failed with the cell on one busy core: a flood of reads of large xattrs had other clients of the same name refused. The cure "is not built". | PROMISES.md, last section; moving-to-specification-2.md, What went wrong. **unconfirmed** See `TestLargeRepliesDisturbNobodyElse`. |
+| J111 | A test of a client that does not read failed once, and its log is lost. A limit of the kernel was then lifted for it, though nobody knows that this was the cause. | rare-failures.md, Found by reading. **unconfirmed** See `TestABareClientThatDoesNotReadIsBoundedAndDelaysNobody`. |
+| J112 | Two failures were mended on a cause that was only inferred: reads refused after 2 s as a new gateway came up, in one run of eight; and saves that crawled, with a failed `collect`, after a leader's pause (R18g). | committed-layouts.md, Checks; bugs/R18g. **unconfirmed** See `TestWatchReplacesTheMachineOfEachGatewayInTurn`. |
+| J113 | Each of these was seen once and not traced: a cell took 85 s of the allowed 90 to become whole; writes waited for three seconds after an ejection (drawn workload 109131); 16,591 requests were unknown or took over 10 s where refusals were due; and a test got `NO_MAJORITY` at a load average of 137. | promise-checks.md, commits b0d8cb95 to 1a9b2105; what-faults-cost.md; leaving-a-gateway.md, Later runs; bugs/collect-walked-the-tree. **unconfirmed** See `TestCollectorNeverTakesMovedForGone`. |
+| J114 | In `btree`, a lane read a value after giving up its lock, while another might replace it. It was found by reading, no test has shown it, and the journal does not say that it was mended. That code has been reworked since. | variant-btree.md, What went wrong. **unconfirmed** |
+| J115 | When the reproductions of an earlier hunt were last run, those of O10, P5, P9 and S15 failed, and those of M18, M24, O2, O13, R3, R4 and R5 gave no verdict. Each was put down to its scene or to a deliberate refusal. | promise-checks.md, The reproductions of the hunt on 01824be. **unconfirmed** |
+| J116 | The last whole check of the 148 promises had 72 held, 23 held in part, 2 broken, 24 not wholly run and 27 with no check. Never run: caches on several cells, beside a liar or across a recovery that loses rounds; `deploy` with several cells or partitions; real S3, systemd or arm64; and a soak at size. Two cures in the resync, and the waking of watchers at a leap, have no test of their own. | promise-checks.md; PROMISES.md, Promises with no test; resync.md; idle-watchers.md; packaging.md. **unconfirmed** |
