@@ -20,7 +20,7 @@ import (
 func (a *archive) dialThroughRelay() (c *client.Client, cutCalls func()) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	a.Cleanup(func() { listener.Close() })
-	calls, cutCalls := context.WithCancel(a.Context())
+	calls, cut := context.WithCancel(a.Context())
 	relay := func(near net.Conn) {
 		defer near.Close()
 		header := make([]byte, 5)
@@ -51,7 +51,7 @@ func (a *archive) dialThroughRelay() (c *client.Client, cutCalls func()) {
 	c = must(client.Dial(a.Context(), config, client.Options{Patience: time.Minute}))
 	a.Cleanup(c.Close)
 	return c, func() {
-		cutCalls()
+		cut()
 		gatewaytest.Eventually(a, "calls fail", func() bool {
 			_, err := c.Lineage(a.Context(), 0, false)
 			return err != nil
