@@ -1,0 +1,23 @@
+# B2. The `switch-rules` of 0.4.0 left the trash open to its `collect`
+
+Found by independent testing of backups and upgrades on 5b613b91.
+
+## How it showed
+
+The old program switched a cell to rules 6, and the new one finished the migration. The old `collect` then removed the blob of a file in the trash.
+
+## Cause
+
+The store was marked only by a command that found the cell under rules 5.
+
+## Fix
+
+Gateways refuse the switch unless the request says that the store is marked. Every run of `switch-rules 6`, and every `collect`, marks it, which mends the cells that were switched already.
+
+## Cost
+
+`SwitchRulesRequest` has a new field. The `switch-rules 6` of 0.5.0 sends the same request as that of 0.4.0, so it is refused too.
+
+## Test
+
+`TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad` and `blob.TestACollectionMarksAStoreThatAnOlderSwitchLeftUnmarked`.
