@@ -48,6 +48,9 @@ const (
 	KindFailure
 	// KindCrowded asks the client to close the connection if it can do without it, now or later.
 	KindCrowded
+	// KindReceipt goes only to a client that has shown a Receipt, and holds a later one.
+	// It is empty if the cell lacks the round that was shown. The gateway then refuses that client's requests.
+	KindReceipt
 )
 
 // SealBare fills in the header for which a frame has left room before its body.

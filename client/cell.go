@@ -55,6 +55,8 @@ type cell struct {
 	listed    []string
 	link      *link
 	dialError error // why there is no link
+	// rolledBack says that a gateway has refused this client's receipt, and none has honoured it since.
+	rolledBack bool
 	// dialTime is how long the first link took to make.
 	dialTime time.Duration
 	choice

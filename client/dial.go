@@ -35,11 +35,14 @@ type gateways struct {
 	cell string
 	// addresses is replaced and never changed. It never gets shorter.
 	addresses *atomic.Pointer[[]string]
-	tls       *tls.Config
+	// receipt is the latest that a gateway has sent. It too is replaced and never changed.
+	receipt *atomic.Pointer[api.Receipt]
+	tls     *tls.Config
 }
 
 func gatewaysAt(addresses []string) gateways {
-	g := gateways{addresses: new(atomic.Pointer[[]string])}
+	g := gateways{addresses: new(atomic.Pointer[[]string]), receipt: new(atomic.Pointer[api.Receipt])}
+	g.receipt.Store(new(api.Receipt))
 	g.addresses.Store(&addresses)
 	return g
 }
@@ -86,7 +89,7 @@ func (g gateways) link(ctx context.Context, index int, spare bool) (*link, error
 		return nil, err
 	}
 	config := g.tls.Clone()
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.ExplainingProtocol, api.BareProtocol}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.ExplainingProtocol, api.BareProtocol, g.receipt.Load().String()}, true
 	if spare {
 		config.NextProtos = append(config.NextProtos, api.SpareMark)
 	}

@@ -120,6 +120,8 @@ func (c *cell) take(l *link, kind api.Kind, body []byte) {
 		l.cutOff = kind == api.KindCutOff
 		c.takeReplies(l, body)
 		c.sweepIfIdle()
+	case api.KindReceipt:
+		c.takeReceipt(body)
 	case api.KindProbe:
 		l.wantPing = true
 		c.wakeSender(l)

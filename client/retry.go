@@ -47,6 +47,8 @@ func (c *cell) answered(k *call, reply string) {
 	case meta.NoMajority, meta.Overloaded:
 		if refusal, explained := meta.RefusalIn(reply); explained {
 			c.retry(k, refusal, refusal.Wait)
+		} else if code == meta.NoMajority && c.rolledBack {
+			c.retry(k, ErrRolledBack, 0)
 		} else {
 			c.retry(k, code, 0)
 		}

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"ledgerline/blob"
+	"ledgerline/client"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/meta"
 )
@@ -30,14 +32,53 @@ func (d *disaster) forgetASave(name string, nodes []cell.Node) *meta.Attr {
 	return file
 }
 
-// A deployment's disks are all put back from snapshots, and its clients carry on. A clone that shares the store is the same to a collection.
+// restartWithNewClient is for a cell that was rolled back, and so refuses the former one.
+func (d *disaster) restartWithNewClient() {
+	d.restart()
+	d.client = d.dialGateway(0)
+}
+
+func TestAClientThatOutlivesARollbackIsRefusedAndRaisesAnAlarm(t *testing.T) {
+	r := start(t, setup{up: []string{"--standbys", "0", "--gateways", "3"}})
+	d := &disaster{rig: r, before: r.awaitWhole()}
+	r.abandon()
+	r.must(blob.Assign(r.patiently(), r.client, t.TempDir(), blob.RequireContents))
+	witness := r.client
+	d.forgetASave("deed", append(executorsOf(d.before), d.monitors()...))
+	d.restartWithNewClient()
+	hasAlarm := func(c *client.Client) bool {
+		status, err := c.Status(r.patiently())
+		return err == nil && strings.Contains(strings.Join(status.Cells[0].Alarms, "\n"), "has been rolled back")
+	}
+	for gateway := range 3 {
+		asker := r.dialGateway(gateway)
+		r.await("a refusal and an alarm", func(cell.Status) bool {
+			_, err := witness.Stat(r.patiently(), "deed")
+			if !errors.Is(err, meta.NoMajority) {
+				t.Fatalf("the client that saved a file is told %v of it", err)
+			}
+			return errors.Is(err, client.ErrRolledBack) && hasAlarm(asker)
+		})
+	}
+
+	d.switchOff()
+	d.lose(d.monitors()...)
+	d.recover([]string{"--accept-loss"})
+	d.restartWithNewClient()
+	r.await("the client to be served once the loss is accepted", func(cell.Status) bool {
+		_, err := witness.Stat(r.patiently(), "kept")
+		return err == nil && !hasAlarm(witness)
+	})
+}
+
+// A deployment's disks are all put back from snapshots. A clone that shares the store is the same to a collection.
 func TestACellThatWasRolledBackCollectsNothingThatItForgot(t *testing.T) {
 	r := start(t, setup{machines: 3, settings: "standbys = 0"})
 	d := &disaster{rig: r, before: r.awaitWhole()}
 	r.abandon()
 	r.must(blob.Assign(r.patiently(), r.client, t.TempDir(), blob.RequireContents))
 	deed := d.forgetASave("deed", append(executorsOf(d.before), d.monitors()...))
-	d.restart()
+	d.restartWithNewClient()
 	for drawn := uint64(0); drawn <= deed.Version; {
 		drawn = r.do(meta.Request{Op: meta.OpSetAttr, Path: "kept", Set: meta.SetMtimeNow}).Attr.Version
 	}
@@ -76,7 +117,7 @@ func TestAForgottenSaveOfAnOldFileIsNotCollected(t *testing.T) {
 		r.must(os.CopyFS(n.Dir, os.DirFS(filepath.Join(old, n.ID))))
 	}
 
-	d.restart()
+	d.restartWithNewClient()
 	store := r.reachContents()
 	_, first := store.Collect(r.patiently(), r.client, false)
 	r.do(meta.Request{Op: meta.OpSetAttr, Path: "deed", Set: meta.SetMtimeNow})

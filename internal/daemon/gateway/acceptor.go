@@ -45,6 +45,7 @@ func (d *acceptor) hear(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, err
 	}
 	h.answer()
+	h.receipt = receiptIn(hello.SupportedProtos)
 	err = d.addressThrottle.await(address)
 	if len(hello.SupportedProtos) == 1 && slices.Contains(d.sisters.NextProtos, hello.SupportedProtos[0]) {
 		return d.sisters, err
@@ -65,6 +66,7 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 	under.handshake = d.handshakes.begin(raw)
 	conn, info, err := d.TransportCredentials.ServerHandshake(under)
 	under.handshake.end()
+	receipt := under.handshake.receipt
 	under.handshake = nil
 	if err != nil {
 		return nil, nil, err
@@ -93,6 +95,7 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		return nil, nil, fmt.Errorf("%s has too many connections", caller.Name)
 	}
 	who := newIdentity(d.gateway, caller, secured, a)
+	who.show(receipt)
 	if err := d.gateway.openConns.admit(who, under); err != nil {
 		d.leave(a)
 		return nil, nil, err

@@ -28,6 +28,8 @@ type bare struct {
 	wakes atomic.Int64
 	// silences counts the calls of checkSilence since a frame came or replies were taken.
 	silences atomic.Int64
+	// receipt is the last that was sent. It belongs to the sender.
+	receipt *receipt
 }
 
 // serveBare takes over a connection that the acceptor has let in.
@@ -173,18 +175,25 @@ func (b *bare) end(err error) {
 
 func (b *bare) writeReplies(items []byte) {
 	b.silences.Store(0)
+	kind := api.KindItems
 	if b.gateway.cutOff.Load() {
-		b.write(api.KindCutOff, items)
-	} else {
-		b.write(api.KindItems, items)
+		kind = api.KindCutOff
 	}
+	var receipt []byte
+	if len(items) > 0 { // the answer to a ping shows nothing of the cell
+		receipt = b.newReceipt()
+	}
+	b.writeAfter(receipt, kind, items)
 }
 
 // write leaves a frame for the sender to flush. It fails only on a connection
 // that has ended, of which the reader hears too.
-func (b *bare) write(kind api.Kind, body []byte) {
+func (b *bare) write(kind api.Kind, body []byte) { b.writeAfter(nil, kind, body) }
+
+// writeAfter puts a whole frame before the new one, in the same record of TLS.
+func (b *bare) writeAfter(first []byte, kind api.Kind, body []byte) {
 	frame := spareFrames.Get().(*[]byte)
-	*frame = api.AppendBare(*frame, kind, body)
+	*frame = api.AppendBare(append(*frame, first...), kind, body)
 	_, _ = b.secure.Write(*frame)
 	recycle(frame)
 }

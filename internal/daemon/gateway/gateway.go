@@ -61,7 +61,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
+// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
 type gateway struct {
 	*voter.Voter
 	id        string
@@ -80,6 +80,7 @@ type gateway struct {
 	awaitsList atomic.Bool
 	// hasSettings says that this gateway has copied the settings. It belongs to followFirstCell.
 	hasSettings      bool
+	receipts         receipts
 	capacity         capacity
 	openConns        *openConns
 	lanes            *lanes
@@ -193,7 +194,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 	if n := m.GetRecalls(); n != nil {
 		g.holders.hear(from, n, g.ticks)
 	}
-	if view, _, _ := g.View(); view != nil && view == m.GetView() {
+	if view, history, _ := g.View(); view != nil && view == m.GetView() {
 		if view.Term != former.GetTerm() {
 			g.holders.recalls.Forget()
 		}
@@ -203,6 +204,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.cursorsHaveSlots.Store(wire.RulesOf(view) >= meta.Rules6)
 		g.openConns.expire(time.Unix(0, view.WallTime))
 		g.queue.See(view, g.id)
+		g.receipts.renew(view, history, g.openConns)
 	}
 	if refusal := m.GetRefusal(); refusal != nil && refusal.Reason != wire.Refusal_NOT_LEADER {
 		g.answering.unheardFor = 0 // no other gateway would fare better
@@ -250,11 +252,13 @@ func (g *gateway) submitNow(who *identity, r voter.Request) {
 // vote refuses a request until the gateway knows who is barred. The voter
 // would hold it, and send it on at the very moment that the gateway found out.
 func (g *gateway) vote(who *identity, r voter.Request) {
-	if !g.knowsWhoIsBarred() || who.barred.Load() || g.missesCells() {
+	view, history, _ := g.View()
+	if !g.knowsWhoIsBarred() || who.barred.Load() || g.missesCells() || g.receipts.mayHaveForgotten(who, view, history) {
 		g.turnedAway++
 		r.To.Deliver(r.Tag, meta.NoMajority.Reply())
 		return
 	}
+	who.wasServed = true
 	r.Account = &who.account.turns.Account
 	g.Submit(r)
 }

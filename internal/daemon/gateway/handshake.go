@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"sync"
+
+	"ledgerline/api"
 )
 
 const (
@@ -43,6 +45,8 @@ type handshake struct {
 	proofBytes int
 	hasTurn    bool
 	hasPass    bool
+	// receipt is what the hello showed, if anything.
+	receipt *api.Receipt
 	// pushedOut is closed when a newer one takes its place.
 	pushedOut chan struct{}
 	pushOut   func()

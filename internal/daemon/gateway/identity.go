@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"ledgerline/api"
+	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
 )
 
@@ -27,10 +28,18 @@ type identity struct {
 	disconnect context.CancelFunc
 	// barred is set once the certificate is revoked or has expired.
 	barred atomic.Bool
+	// shown is the client's receipt, until that is known to be honoured (receipts.go).
+	shown         atomic.Pointer[api.Receipt]
+	takesReceipts bool
+	isForgotten   atomic.Bool
 
 	// These belong to the actor. bulkyBytes is the mean size of its latest bulky replies.
 	window     window
 	bulkyBytes int
+	wasServed  bool
+	// standing is that of shown, as of the view judgedBy.
+	standing standing
+	judgedBy *wire.View
 }
 
 func newIdentity(g *gateway, caller meta.Caller, secured credentials.TLSInfo, a *account) *identity {

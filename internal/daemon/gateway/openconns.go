@@ -85,6 +85,14 @@ func (g *openConns) forget(who *identity) {
 	delete(g.present, who)
 }
 
+func (g *openConns) each(visit func(*identity)) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for who := range g.present {
+		visit(who)
+	}
+}
+
 func (g *openConns) isRevoked(entry string) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()

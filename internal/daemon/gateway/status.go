@@ -51,7 +51,7 @@ func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellSta
 	if identityOf(ctx).admin {
 		status.Alarms = append(heard.monitorAlarms, status.Alarms...)
 	}
-	status.Alarms = slices.Concat(status.Alarms, s.capacity.alarms(s.id))
+	status.Alarms = slices.Concat(status.Alarms, s.capacity.alarms(s.id), s.receipts.alarms(heard))
 	if heard.fresh && s.awaitsList.Load() {
 		status.NotAnswering = true
 		status.Alarms = append(status.Alarms, errNotInherited.Error())
