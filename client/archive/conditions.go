@@ -35,6 +35,7 @@ var Conditions = []Condition{
 	{"retention-ends-after", "it has a retention that ends at or after a `TIME`: a date, or so long from now", byTime(false, 1, retainedUntil)},
 	{"retention-ends-before", "it has a retention that ends, or ended, before a `TIME`", byTime(true, 1, retainedUntil)},
 	{"retention", "the retention in force is of a `MODE`: compliance, governance, any or none", byRetention},
+	{"hold", "it is under the legal hold of that `NAME`", byHold},
 	{"xattr", "it has an extended attribute, given as `NAME` or NAME=VALUE", byXattr},
 }
 
@@ -48,6 +49,11 @@ func byName(ignoreCase bool) func(*Query, string) error {
 		}
 		return err
 	}
+}
+
+func byHold(q *Query, name string) error {
+	q.holds = append(q.holds, name)
+	return nil
 }
 
 var typeLetters = map[string]meta.Type{

@@ -19,6 +19,8 @@ type Query struct {
 	// Held asks for any legal hold, and Hold for the one of that name. Inherited holds count.
 	Held bool
 	Hold string
+	// holds are further names, from Conditions.
+	holds []string
 	// MaxDepth, unless nil, is how many levels beneath the top are searched.
 	MaxDepth *int
 	// WithHolds asks for Match.Inherited, which costs a request for each directory outside vaults.
@@ -96,7 +98,7 @@ func Find(ctx context.Context, c *client.Client, name string, query *Query, o Ob
 	return w.Walk(ctx, top)
 }
 
-func (f *finder) needsHolds() bool { return f.WithHolds || f.Held || f.Hold != "" }
+func (f *finder) needsHolds() bool { return f.WithHolds || f.Held || f.Hold != "" || len(f.holds) > 0 }
 
 // learnHolds finds those that bind a directory's entries. A hold binds only what is in a vault, which no listing shows.
 func (f *finder) learnHolds(ctx context.Context, dir *walk.Entry) (err error) {
@@ -157,8 +159,11 @@ func (f *finder) matches(ctx context.Context, e *walk.Entry, inherited []client.
 	if f.Held && len(e.Attr.Holds)+len(inherited) == 0 {
 		return false, nil
 	}
-	isWanted := func(hold client.InheritedHold) bool { return hold.Name == f.Hold }
-	if f.Hold != "" && !slices.Contains(e.Attr.Holds, f.Hold) && !slices.ContainsFunc(inherited, isWanted) {
+	lacks := func(name string) bool {
+		isWanted := func(hold client.InheritedHold) bool { return hold.Name == name }
+		return !slices.Contains(e.Attr.Holds, name) && !slices.ContainsFunc(inherited, isWanted)
+	}
+	if f.Hold != "" && lacks(f.Hold) || slices.ContainsFunc(f.holds, lacks) {
 		return false, nil
 	}
 	for _, test := range f.Xattrs {

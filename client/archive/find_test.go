@@ -112,3 +112,41 @@ func TestAnInventoryHasTheSumOfAnEmptyFile(t *testing.T) {
 		t.Errorf("it has not:\n%s", &text)
 	}
 }
+
+func TestFindTellsApartBytesThatAreNotUTF8(t *testing.T) {
+	r := newRig(t)
+	for _, name := range []string{"\xea\xee.doc", "\xf3\xf1.doc", "\ufffd\ufffd.doc"} {
+		r.send(meta.Request{Op: meta.OpCreate, Path: name})
+	}
+	r.equal("two bytes", r.find("/", Query{}, "name", "\xea\xee*"), []string{"/\xea\xee.doc"})
+	r.equal("a range, in any case", r.find("/", Query{}, "iname", "[\xf0-\xff]?.DOC"), []string{"/\xf3\xf1.doc"})
+	r.equal("the replacement character", r.find("/", Query{}, "name", "\ufffd*"), []string{"/\ufffd\ufffd.doc"})
+}
+
+func TestFindDemandsEveryHoldThatIsNamed(t *testing.T) {
+	r := newRig(t)
+	for _, name := range []string{"a", "b", "ab"} {
+		r.send(meta.Request{Op: meta.OpCreate, Path: name})
+		for _, hold := range name {
+			must(r.session.Hold(t.Context(), name, string(hold)))
+		}
+	}
+	r.equal("both", r.find("/", Query{}, "hold", "a", "hold", "b"), []string{"/ab"})
+}
+
+func TestFindPrintsPathsThatLeadToWhatItFound(t *testing.T) {
+	r := newRig(t)
+	r.shell("mkdir -p t/year/{scans,drafts} t/drafts; touch t/{year/,}drafts/deed; ln -s year/scans t/current; ln -s drafts t/year/link")
+	r.put("t", "/t")
+	r.equal("after a symlink", r.find("/t/current/../drafts", Query{}, "type", "f"), []string{"/t/year/drafts/deed"})
+	r.equal("a final symlink", r.find("/t/current/../link", Query{}), []string{"/t/year/link"})
+	typed := &walk.Entry{Name: "/t/current/../drafts/"}
+	r.equal("beneath a top as it was typed", typed.Child("deed", new(meta.Attr)).Path(), "/t/current/../drafts/deed")
+}
+
+func TestANameThatIsNotUTF8CarriesNoFormulaIntoTheInventory(t *testing.T) {
+	got, want := textCell("/caf\xe9;=1+1;.txt"), `"/caf\xe9;'=1+1;.txt"`
+	if got != want {
+		t.Errorf("the cell is %s, want %s", got, want)
+	}
+}

@@ -79,11 +79,9 @@ func timeCell(nanos int64) string { return time.Unix(0, nanos).UTC().Format(time
 // lines at semicolons or tabs, and then ignore the quotes, so a formula after one of those is guarded too.
 func textCell(text string) string {
 	if !utf8.ValidString(text) {
-		return strconv.Quote(text)
+		return guardSeparators(strconv.Quote(text))
 	}
-	if strings.ContainsAny(text, ";\t\r\n") {
-		text = formulaAfterSeparator.ReplaceAllString(text, "$1'$2")
-	}
+	text = guardSeparators(text)
 	first, _ := utf8.DecodeRuneInString(text)
 	isPlain := unicode.IsLetter(first) || first == '/' || strings.HasPrefix(text, "./") || strings.HasPrefix(text, "../")
 	if text != "" && !isPlain {
@@ -93,3 +91,10 @@ func textCell(text string) string {
 }
 
 var formulaAfterSeparator = regexp.MustCompile(`([;\t\r\n])([ "]*[=+@'-])`)
+
+func guardSeparators(text string) string {
+	if !strings.ContainsAny(text, ";\t\r\n") {
+		return text
+	}
+	return formulaAfterSeparator.ReplaceAllString(text, "$1'$2")
+}

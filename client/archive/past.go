@@ -125,7 +125,7 @@ func (r *pastReader) openAll(_ context.Context, page *walk.Page) error {
 
 // top looks a path up through live and removed directories alike. The caller opens it.
 func (r *pastReader) top(ctx context.Context, whole string) (*walk.Entry, error) {
-	plain, err := r.withoutDotDot(ctx, whole)
+	plain, err := walk.WithoutDotDot(ctx, r.bulk.Client(), whole)
 	if err != nil {
 		return nil, walk.About(whole, err)
 	}
@@ -142,26 +142,6 @@ func (r *pastReader) top(ctx context.Context, whole string) (*walk.Entry, error)
 		e = &walk.Entry{Name: path.Join(e.Name, name), Depth: i + 1, Note: p}
 	}
 	return e, nil
-}
-
-// withoutDotDot has the cell resolve a path up to its last "..", since a symlink before that decides where it leads.
-func (r *pastReader) withoutDotDot(ctx context.Context, whole string) (string, error) {
-	const step = "/../"
-	at := strings.LastIndex("/"+whole+"/", step)
-	if at < 0 {
-		return whole, nil
-	}
-	end := at + len("..")
-	c := r.bulk.Client()
-	dir, err := c.Stat(ctx, whole[:end])
-	if errors.Is(err, meta.NotFound) {
-		return "", fmt.Errorf(`%w: ".." can follow only a directory that is still there`, err)
-	}
-	if err != nil {
-		return "", err
-	}
-	reached, err := c.PathOf(ctx, dir.Inode)
-	return reached + "/" + whole[end:], err
 }
 
 func (r *pastReader) lookUp(ctx context.Context, dir *walk.Entry, name string, follows bool) (*past, error) {

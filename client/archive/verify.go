@@ -94,7 +94,11 @@ func Verify(ctx context.Context, how *Verification, name string, o Observer) (Re
 	if err != nil {
 		return Result{}, walk.About(name, err)
 	}
-	top := &walk.Entry{Name: wholePath(name), Attr: *attr}
+	whole, err := WholePath(ctx, c, name)
+	if err != nil {
+		return Result{}, err
+	}
+	top := &walk.Entry{Name: whole, Attr: *attr}
 	v.keeps = c.User().UID == 0
 	err = v.begin(ctx, top.Name)
 	if err == nil {
@@ -114,7 +118,11 @@ func Verify(ctx context.Context, how *Verification, name string, o Observer) (Re
 	return v.now.Result, err
 }
 
-func wholePath(name string) string { return path.Clean("/" + name) }
+// WholePath returns the path under which the results for a name are kept.
+func WholePath(ctx context.Context, c *client.Client, name string) (string, error) {
+	plain, err := walk.WithoutDotDot(ctx, c, name)
+	return path.Clean("/" + plain), walk.About(name, err)
+}
 
 func recordOf(records []*record, name string) *record {
 	i := slices.IndexFunc(records, func(r *record) bool { return string(r.Path) == name })
@@ -436,8 +444,12 @@ func Watch(ctx context.Context, c *client.Client, how Verification, name string,
 	if err != nil {
 		return err
 	}
+	whole, err := WholePath(ctx, c, name)
+	if err != nil {
+		return err
+	}
 	var due time.Time
-	if r := recordOf(records, wholePath(name)); r.Unfinished == nil && len(r.Results) > 0 {
+	if r := recordOf(records, whole); r.Unfinished == nil && len(r.Results) > 0 {
 		due = r.Results[0].Began.Add(how.Every)
 	}
 	for {

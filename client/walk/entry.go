@@ -3,6 +3,7 @@ package walk
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"strconv"
@@ -13,6 +14,8 @@ import (
 	"ledgerline/client"
 	"ledgerline/meta"
 )
+
+const dotDot = "/../"
 
 // Entry is a name that a walk has reached. Keeping a directory's costs only its own memory
 // and that of those above it. Any other keeps its whole page.
@@ -42,7 +45,30 @@ func Top(ctx context.Context, c *client.Client, name string) (*Entry, error) {
 	if err != nil {
 		return nil, About(name, err)
 	}
-	return &Entry{Name: "/" + strings.TrimLeft(name, "/"), Attr: *attr}, nil
+	plain, err := WithoutDotDot(ctx, c, name)
+	if err != nil {
+		return nil, About(name, err)
+	}
+	return &Entry{Name: "/" + strings.TrimLeft(plain, "/"), Attr: *attr}, nil
+}
+
+// WithoutDotDot has the cell resolve a path up to its last "..", since a symlink before that decides where it leads.
+// The result can be cleaned as text.
+func WithoutDotDot(ctx context.Context, c *client.Client, whole string) (string, error) {
+	at := strings.LastIndex("/"+whole+"/", dotDot)
+	if at < 0 {
+		return whole, nil
+	}
+	end := at + len("..")
+	dir, err := c.Stat(ctx, whole[:end])
+	if errors.Is(err, meta.NotFound) {
+		return "", fmt.Errorf(`%w: ".." can follow only a directory that is still there`, err)
+	}
+	if err != nil {
+		return "", err
+	}
+	reached, err := c.PathOf(ctx, dir.Inode)
+	return "/" + strings.TrimLeft(reached+whole[end:], "/"), err
 }
 
 // Child returns an entry of a directory, and keeps no part of the reply that the name and attributes came in.
@@ -83,6 +109,9 @@ func (e *Entry) Path() string {
 }
 
 func (e *Entry) appendPath(to []byte) []byte {
+	if e.Parent == nil && strings.Contains("/"+e.Name+"/", dotDot) {
+		return append(to, strings.TrimRight(e.Name, "/")...) // a symlink may come before it
+	}
 	if e.Parent == nil {
 		return append(to, strings.TrimSuffix(path.Clean(e.Name), "/")...)
 	}

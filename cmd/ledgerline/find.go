@@ -27,13 +27,12 @@ A condition may be given several times. Symlinks are not followed.`,
 		flags.Var(&texts[i], condition.Name, condition.Help)
 	}
 	held := flags.Bool("held", false, "it is under any legal hold, its own or one that it inherits in a vault")
-	hold := flags.String("hold", "", "it is under the legal hold of that `NAME`")
 	maxDepth := flags.Uint16("max-depth", 0, "go at most so many `LEVELS` beneath each path")
 	asCSV := flags.Bool("csv", false, "print an inventory")
 	print0 := flags.BoolP("print0", "0", false, "end each path with NUL, and not with a new line")
 	progressFlag(cmd)
 	root.AddCommand(reading(cmd, func(in *invocation) error {
-		query := &archive.Query{Held: *held, Hold: *hold, WithHolds: *asCSV || in.out.json}
+		query := &archive.Query{Held: *held, WithHolds: *asCSV || in.out.json}
 		if flags.Changed("max-depth") {
 			query.MaxDepth = new(int(*maxDepth))
 		}

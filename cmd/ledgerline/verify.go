@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"path"
 	"runtime"
 	"strings"
 	"time"
@@ -184,9 +183,13 @@ func showHistory(in *invocation, only string) error {
 	if in.User().UID != 0 {
 		return fmt.Errorf("%w: only uid 0 is shown the results that are kept", meta.NotPermitted)
 	}
+	whole, err := archive.WholePath(in.ctx, in.Client, only)
+	if err != nil {
+		return err
+	}
 	all, err := archive.History(in.ctx, in.Client)
 	for _, f := range all {
-		if only == "" || f.Path == path.Clean("/"+only) {
+		if only == "" || f.Path == whole {
 			err = cmp.Or(err, in.out.record(f, describeFixity(f, len(f.Results), len(f.Findings))))
 		}
 	}
