@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"ledgerline/meta"
@@ -13,17 +14,27 @@ type Outcome struct {
 	Err   error
 }
 
-// DoPair sends two writes to one cell in one frame, so that the death of this process cannot come between them.
-// It is no transaction: each may fail alone, and a gateway that sends one again may put it after the other.
-// Once they have been sent it waits for both, even if ctx ends.
-func (b *Bulk) DoPair(ctx context.Context, first, second *meta.Request) (outcomes [2]Outcome) {
-	sent := false
-	err := b.persist(ctx, 2, func() error {
+// DoPair is DoTogether for two writes.
+func (b *Bulk) DoPair(ctx context.Context, first, second *meta.Request) [2]Outcome {
+	return [2]Outcome(b.DoTogether(ctx, first, second))
+}
+
+// DoTogether sends a few writes to one cell in one frame, so that the death of this process cannot come between them.
+// It is no transaction: each may fail alone, and a gateway that sends one again may put it after the others.
+// Once they have been sent it waits for all, even if ctx ends.
+func (b *Bulk) DoTogether(ctx context.Context, requests ...*meta.Request) []Outcome {
+	return b.together(ctx, b.session.Go, requests...)
+}
+
+func (b *Bulk) together(ctx context.Context, start func(*meta.Request, func(*meta.Reply, error)), requests ...*meta.Request) []Outcome {
+	var outcomes []Outcome
+	err := b.persist(ctx, len(requests), func() error {
+		outcomes = make([]Outcome, len(requests))
 		var answered sync.WaitGroup
-		answered.Add(2)
+		answered.Add(len(requests))
 		b.client.pairing.Lock()
-		for i, request := range []*meta.Request{first, second} {
-			b.session.Go(request, func(reply *meta.Reply, err error) {
+		for i, request := range requests {
+			start(request, func(reply *meta.Reply, err error) {
 				outcomes[i] = Outcome{Err: err}
 				if err == nil {
 					outcomes[i].Reply = new(*reply)
@@ -33,14 +44,13 @@ func (b *Bulk) DoPair(ctx context.Context, first, second *meta.Request) (outcome
 		}
 		b.client.pairing.Unlock()
 		answered.Wait()
-		sent = true
-		if isRefusal(outcomes[0].Err) && isRefusal(outcomes[1].Err) {
-			return outcomes[0].Err
+		if slices.ContainsFunc(outcomes, func(o Outcome) bool { return !isRefusal(o.Err) }) {
+			return nil
 		}
-		return nil
+		return outcomes[0].Err
 	})
-	if !sent {
-		return [2]Outcome{{Err: err}, {Err: err}}
+	if outcomes == nil {
+		return slices.Repeat([]Outcome{{Err: err}}, len(requests))
 	}
 	return outcomes
 }

@@ -1,18 +1,32 @@
 package archive
 
 import (
+	"errors"
+
 	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
+
+// errNoLink says that a further name must be dealt with as a file of its own.
+var errNoLink = errors.New("it cannot be a link to the copy of its first name")
 
 // firstName is the name by which a copy first met a file that has several.
 type firstName struct {
 	entry *walk.Entry
 	// unmet counts the others.
 	unmet uint64
-	// done is closed once the file has been copied, or has failed. Inode is then the copy's, or 0.
-	done  chan struct{}
-	inode uint64
+	// done is closed once the file has been copied, or has failed.
+	done chan struct{}
+	outcome
+}
+
+// outcome is what became of an entry. An inode's number says little by itself: the file may have changed since
+// the walk met it, or have been removed and left its number to another. So a further name is compared with these.
+type outcome struct {
+	// original is what was really read.
+	original meta.Attr
+	// made is the copy, or nil if there is none to link to. Replaced is what had its name before, or nil.
+	made, replaced *meta.Attr
 }
 
 // linkedFiles remembers each file with several names until all have been met. One goroutine uses it.
@@ -36,15 +50,18 @@ func (l linkedFiles) meet(fileSystem uint64, e *walk.Entry) (first *firstName, i
 	return l[key], true
 }
 
-func (f *firstName) settle(made *meta.Attr) {
-	if made != nil {
-		f.inode = made.Inode
-	}
+func (f *firstName) settle(o outcome) {
+	f.outcome = outcome{original: *detached(&o.original), made: detached(o.made), replaced: detached(o.replaced)}
 	close(f.done)
 }
 
-// wait returns the inode of the copy, or 0 if there is none to link to.
-func (f *firstName) wait() uint64 {
-	<-f.done
-	return f.inode
+// wait returns once the outcome is known.
+func (f *firstName) wait() { <-f.done }
+
+// detached returns a copy that keeps no reply in memory.
+func detached(attr *meta.Attr) *meta.Attr {
+	if attr == nil {
+		return nil
+	}
+	return &new(walk.Entry).Child("", attr).Attr
 }

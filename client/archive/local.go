@@ -42,37 +42,7 @@ func isPartial(e *walk.Entry) bool {
 	return e.Parent != nil && !e.IsDir() && partialPattern.MatchString(e.Name)
 }
 
-// ErrTaken says that a tree's copy has left alone something else that has an entry's name.
-var ErrTaken = errors.New("something else has its name at the target; choose another target, or end the first argument with a slash to replace it")
-
-// replacing decides what a copy may change of what was at its target. A tree's copy has the path that was given, where cp and rsync
-// would put it inside a directory that exists. So their users expect nothing there to be lost, unless the source ends with "/" or "/.".
-type replacing struct {
-	isAsked    bool
-	hasRefused atomic.Bool
-	// refusal takes the place of ErrTaken, unless it is nil.
-	refusal error
-}
-
-func (r *replacing) learn(source string, top *walk.Entry) {
-	_, name := filepath.Split(source)
-	r.isAsked = !top.IsDir() || name == "" || name == "." || name == ".."
-}
-
-// check is for what differs from the original. An empty file has nothing to lose, and a killed run may have left it.
-func (r *replacing) check(found *meta.Attr) error {
-	if found == nil || r.isAsked || found.Type == meta.TypeFile && found.Size == 0 {
-		return nil
-	}
-	r.hasRefused.Store(true)
-	return cmp.Or(r.refusal, ErrTaken)
-}
-
-// sparesTop reports whether a top directory that existed keeps its attributes, since it is more than an earlier run's copy.
-// It takes the numbers of entries, once the copy has been filled.
-func (r *replacing) sparesTop(original, copied uint64) bool {
-	return !r.isAsked && (copied > original || r.hasRefused.Load())
-}
+var errPartialGone = errors.New("its partial file has been removed, as by another run to the same target")
 
 // Totals is the outcome of a copy.
 type Totals struct {
@@ -104,6 +74,41 @@ func inDir(dir *os.File, op string, call func(at int) error) error {
 	return os.NewSyscallError(op, err)
 }
 
+// procPath leads to the very inode of a descriptor, even a symlink's. Few calls take a descriptor that was opened with O_PATH.
+func procPath(file *os.File) string { return fmt.Sprint("/proc/self/fd/", file.Fd()) }
+
+// onInode makes a system call on a file that may have been opened with O_PATH, as a symlink or a device must be.
+func onInode(file *os.File, op string, byDescriptor func(fd int) error, byPath func(path string) error) error {
+	err := inDir(file, op, byDescriptor)
+	if errors.Is(err, unix.EBADF) {
+		return inDir(file, op+" through /proc", func(int) error { return byPath(procPath(file)) })
+	}
+	return err
+}
+
+// eachName visits those of a directory until a visit fails, and leaves the directory's own descriptor where it is.
+func eachName(dir *os.File, visit func(name string) error) error {
+	listing, err := openIn(dir, ".", unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer listing.Close()
+	for {
+		names, err := listing.Readdirnames(namesAtOnce)
+		if err == io.EOF {
+			return nil
+		}
+		for _, name := range names {
+			if err == nil {
+				err = visit(name)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
 // openIn is not held up by a FIFO in a file's place.
 func openIn(dir *os.File, name string, flags int, mode uint32) (*os.File, error) {
 	var fd int
@@ -132,7 +137,7 @@ func openAsOwner(dir *os.File, name string, flags int) (*os.File, error) {
 	if err != nil || found.Mode&unix.S_IRUSR != 0 { // which a symlink always has
 		return nil, refusal
 	}
-	path := fmt.Sprint("/proc/self/fd/", inode.Fd()) // fchmod takes no such descriptor
+	path := procPath(inode)
 	err = unix.Chmod(path, found.Mode|unix.S_IRUSR)
 	if err != nil {
 		return nil, refusal
@@ -154,6 +159,9 @@ func localAttr(stat *unix.Stat_t) meta.Attr {
 		Atime: nanosOf(stat.Atim), Mtime: nanosOf(stat.Mtim), Ctime: nanosOf(stat.Ctim),
 	}
 }
+
+// isSameInode is for local ones.
+func isSameInode(a, b *meta.Attr) bool { return a.Inode == b.Inode && a.Parent == b.Parent }
 
 // nanosOf stops at the years 1677 and 2262, as Sub does, and does not wrap round.
 func nanosOf(t unix.Timespec) int64 { return int64(time.Unix(t.Unix()).Sub(time.Unix(0, 0))) }
@@ -192,18 +200,6 @@ func isAlike(a, b *meta.Attr) bool {
 		return a.Text == b.Text
 	}
 	return a.Device == b.Device
-}
-
-// modeFor leaves out setuid and setgid where a file's copy has another owner or group, whose rights they would lend.
-func modeFor(original *meta.Attr, uid, gid uint32) uint32 {
-	mode := original.Mode
-	if original.Type != meta.TypeDirectory && uid != original.UID {
-		mode &^= unix.S_ISUID
-	}
-	if original.Type != meta.TypeDirectory && gid != original.GID {
-		mode &^= unix.S_ISGID
-	}
-	return mode
 }
 
 // copiesXattr leaves out the system's own, such as ACLs, which mean nothing in the archive, and those that only root may set.

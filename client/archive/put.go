@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 
@@ -51,15 +52,30 @@ type putter struct {
 	tasks *errgroup.Group
 	large chan struct{}
 	links linkedFiles
-	// copyFile makes a regular file, in place of what was found if that is not nil.
-	copyFile func(e *placing, found *meta.Attr) (*meta.Attr, error)
+	// copyFile makes a regular file, and copyOther anything else but a directory, in place of what was found if that is not nil.
+	copyFile, copyOther func(e *placing, found *meta.Attr) (*meta.Attr, error)
+	// isMeant reports whether a user who asks for replacing can have meant what was found.
+	isMeant func(e *placing, found *meta.Attr) bool
+	// isThoughtSound reports whether Verify is known to have found no bad file, anywhere.
+	isThoughtSound func() bool
 }
 
 func newPutter(d *Deposit, o Observer) *putter {
-	p := &putter{Deposit: d, o: o, bulk: d.Session.Bulk(), large: make(chan struct{}, largeAtOnce), links: linkedFiles{}}
+	p := &putter{Deposit: d, bulk: d.Session.Bulk(), large: make(chan struct{}, largeAtOnce), links: linkedFiles{}}
 	p.isRoot = p.bulk.Client().User().UID == 0
-	p.copyFile = p.putFile
+	p.o = noting{o, &p.replacing.hasFailed}
+	p.copyFile, p.copyOther = p.putFile, p.putOther
+	p.isMeant = func(*placing, *meta.Attr) bool { return true }
+	p.isThoughtSound = sync.OnceValue(func() bool {
+		all, err := History(p.ctx, p.bulk.Client())
+		return err == nil && !slices.ContainsFunc(all, func(f Fixity) bool { return f.Bad > 0 })
+	})
 	return p
+}
+
+// mayReplace is for what differs from the original, or is nil.
+func (p *putter) mayReplace(e *placing, found *meta.Attr) bool {
+	return found == nil || isLeftEmpty(found) || p.replacing.isAsked && p.isMeant(e, found)
 }
 
 // run returns once the tasks that begin has started have ended.
@@ -88,8 +104,6 @@ type destination struct {
 	// isNew says that this run has made it, so that no name in it need be looked up.
 	isNew, inVault bool
 	entries        sync.WaitGroup
-	// names counts the local ones.
-	names uint64
 }
 
 // wait returns once the directory has been made and filled, or that has failed.
@@ -106,6 +120,8 @@ type placing struct {
 	localName, name string
 	// partial is its name there until it is whole.
 	partial string
+	// found is what had its name there, or nil.
+	found *meta.Attr
 }
 
 func (p *placing) request(op meta.Op, name string) *meta.Request {
@@ -209,7 +225,7 @@ func (p *putter) startFile(e *placing, origin uint64) {
 		return err
 	}, func() {
 		if isFirst {
-			first.settle(made)
+			first.settle(outcome{original: e.Attr, made: made, replaced: e.found})
 		}
 	})
 }
@@ -220,7 +236,7 @@ func (p *putter) putTree(e *placing) error {
 		return fail(p.ctx, p.o, e.Entry, err)
 	}
 	dir := &destination{local: local, ready: make(chan struct{})}
-	p.start(e, func() error { return p.makeDirectory(e, dir) }, func() { close(dir.ready) })
+	p.start(e, func() error { return p.prepareDirectory(e, dir) }, func() { close(dir.ready) })
 	err = p.putEntries(e.Entry, dir)
 	p.start(e, func() error {
 		dir.wait()
@@ -241,7 +257,6 @@ func (p *putter) putEntries(dir *walk.Entry, to *destination) error {
 		if err != nil {
 			return fail(p.ctx, p.o, dir, err)
 		}
-		to.names += uint64(len(names))
 		for _, name := range names {
 			attr, err := statIn(to.local, name)
 			e := &placing{Entry: dir.Child(name, &attr), in: to, localName: name, name: name}
@@ -258,16 +273,63 @@ func (p *putter) putEntries(dir *walk.Entry, to *destination) error {
 	}
 }
 
-const filling = 0o700
+// prepareDirectory lets nothing into one that could not be closed.
+func (p *putter) prepareDirectory(e *placing, dir *destination) error {
+	err := p.makeDirectory(e, dir)
+	if err == nil && !dir.isNew && p.decidesAccess(e, dir) {
+		err = p.closeDirectory(e, dir)
+	}
+	if err != nil {
+		dir.attr = nil
+	}
+	return err
+}
 
-func fillingMode(original *meta.Attr) uint32 { return original.Mode&0o755 | filling }
+// closeDirectory is for one that existed, and is to get its original's attributes once it has been filled.
+func (p *putter) closeDirectory(e *placing, dir *destination) (err error) {
+	if e.Parent == nil && !p.replacing.isAsked && dir.attr.Size > 0 {
+		p.replacing.isTopShared, err = p.hasOtherNames(dir)
+		if err != nil || p.replacing.isTopShared {
+			return err
+		}
+		p.replacing.doubtedTop = dir.attr
+	}
+	original := e.Attr
+	_, err = readXattrs(dir.local, &original, p.isRoot)
+	if err != nil {
+		return err
+	}
+	mode, uid := closedFor(&original, dir.attr, p.isRoot)
+	return p.setAccess(e, dir.attr, mode, uid)
+}
 
-// makeDirectory leaves it open to its owner until it has been filled.
+// hasOtherNames reports whether a directory has any that its original lacks.
+func (p *putter) hasOtherNames(dir *destination) (bool, error) {
+	list := meta.Request{Op: meta.OpList, At: dir.attr.Inode}
+	for {
+		reply, err := p.bulk.Do(p.ctx, &list)
+		if err != nil {
+			return false, err
+		}
+		for name := range reply.Page.All() {
+			_, err = statIn(dir.local, name)
+			if err != nil && !partialPattern.MatchString(name) {
+				return true, nil
+			}
+		}
+		if !reply.More {
+			return false, nil
+		}
+		list.Name = reply.Page.Last
+	}
+}
+
+// makeDirectory leaves it open to its owner until it has been filled, and a new one to nobody else.
 func (p *putter) makeDirectory(e *placing, dir *destination) (err error) {
 	found, err := p.lookUp(e)
 	if err == nil && found == nil {
 		request := e.request(meta.OpMkdir, e.name)
-		request.Mode = fillingMode(&e.Attr)
+		request.Mode = unfinishedDirectory
 		found, err = p.change(request)
 		dir.isNew = err == nil
 	}
@@ -295,15 +357,19 @@ func (p *putter) makeDirectory(e *placing, dir *destination) (err error) {
 
 func (p *putter) owns(a *meta.Attr) bool { return p.isRoot || a.UID == p.bulk.Client().User().UID }
 
-// finishDirectory leaves alone the attributes of the root, of a vault itself, and of another user's directory.
-// They say who may deposit there, which no local folder should decide.
+// decidesAccess is false for the root, a vault itself, and another user's directory.
+// Their attributes say who may deposit there, which no local folder should decide.
+func (p *putter) decidesAccess(e *placing, dir *destination) bool {
+	return dir.attr.Inode != meta.Root && dir.inVault == e.in.inVault && p.owns(dir.attr)
+}
+
 func (p *putter) finishDirectory(e *placing, dir *destination) error {
 	if dir.attr == nil {
 		return nil
 	}
 	p.o.Add(0)
 	p.directories.Add(1)
-	if dir.attr.Inode == meta.Root || dir.inVault && !e.in.inVault || !p.owns(dir.attr) {
+	if !p.decidesAccess(e, dir) {
 		return nil
 	}
 	now := dir.attr
@@ -311,10 +377,19 @@ func (p *putter) finishDirectory(e *placing, dir *destination) error {
 	if !dir.isNew {
 		now, err = p.change(&meta.Request{Op: meta.OpStat, At: now.Inode, Flags: e.Weight()})
 	}
-	if err != nil || e.Parent == nil && !dir.isNew && p.replacing.sparesTop(dir.names, now.Size) {
+	if err != nil {
 		return err
 	}
-	xattrs, err := p.readXattrs(dir.local, &e.Attr)
+	if e.Parent == nil {
+		spares, former := p.replacing.sparesTop()
+		if former != nil {
+			err = p.setAccess(e, now, former.Mode, former.UID)
+		}
+		if spares {
+			return err
+		}
+	}
+	xattrs, err := readXattrs(dir.local, &e.Attr, p.isRoot)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"ledgerline/blob"
 	"ledgerline/client"
 	"ledgerline/client/walk"
@@ -55,8 +57,7 @@ func Undelete(ctx context.Context, how *Restoration, path, to string, o Observer
 	u := &undeleter{putter: newPutter(&Deposit{Session: how.Session}, o), how: how}
 	u.pastReader = newPastReader(ctx, u.putter.bulk)
 	u.uid = u.putter.bulk.Client().User().UID
-	u.replacing.refusal = errTargetTaken
-	u.copyFile = u.restoreFile
+	u.copyFile, u.copyOther, u.isMeant = u.restoreFile, u.restoreOther, u.wasListed
 	u.openStore = sync.OnceValue(func() (err error) {
 		u.Store, err = how.OpenStore()
 		return err
@@ -80,6 +81,9 @@ func Undelete(ctx context.Context, how *Restoration, path, to string, o Observer
 // choose picks the record of a name that is to come back, if any, and gives the entry its attributes.
 func (u *undeleter) choose(e *walk.Entry) {
 	p := pastOf(e)
+	if isLeftEmpty(p.live) {
+		p.live = nil
+	}
 	replaces := u.how.Replace || e.Parent == nil
 	fitting := slices.DeleteFunc(slices.Clone(p.records), func(t trashed) bool {
 		switch {
@@ -240,7 +244,7 @@ func (u *undeleter) finish(p *past) (err error) {
 	if dir.attr == nil {
 		return nil
 	}
-	isLeftOver := p.chosen != nil && dir.attr.UID == u.uid && dir.attr.Mode&0o777 == fillingMode(&e.Attr)
+	isLeftOver := (p.chosen != nil || !u.inPlace) && dir.attr.UID == u.uid && dir.attr.Mode&^unix.S_ISGID == unfinishedDirectory
 	if !dir.isNew && !isLeftOver {
 		return nil
 	}
@@ -262,15 +266,53 @@ func (u *undeleter) xattrsOf(t *trashed) ([]meta.Xattr, error) {
 	return slices.DeleteFunc(slices.Clone(xattrs), func(x meta.Xattr) bool { return meta.IsPrivilegedXattr(x.Name) && !u.isRoot }), err
 }
 
+// wasListed reports whether a file had its name when a record was chosen for that. One that came later is somebody's new work.
+func (u *undeleter) wasListed(e *placing, found *meta.Attr) bool {
+	live := pastOf(e.Entry).live
+	return !u.inPlace || live != nil && live.Inode == found.Inode
+}
+
+// isLost reports whether a file that may be replaced has a record's digest, and not its contents in the store.
+func (u *undeleter) isLost(e *placing, found *meta.Attr) bool {
+	if !isBlob(e.Attr.Locator) || !u.mayReplace(e, found) {
+		return false
+	}
+	err := u.openStore()
+	if err == nil {
+		err = u.Store.CheckPresent(u.ctx, found)
+	}
+	return err != nil // if the store is at fault, bringing the record back says so
+}
+
+func (u *undeleter) restoreOther(e *placing, found *meta.Attr) (*meta.Attr, error) {
+	isSame, mayReplace := found != nil && isAlike(found, &e.Attr), u.mayReplace(e, found)
+	switch {
+	case isSame && !mayReplace:
+		u.unchanged.Add(1)
+		return found, nil
+	case !mayReplace:
+		return nil, errTargetTaken
+	}
+	xattrs, err := u.xattrsOf(pastOf(e.Entry).chosen)
+	var kept *meta.Attr
+	if err == nil && isSame {
+		kept, err = u.keep(e, found, xattrs)
+	}
+	if kept != nil || err != nil {
+		return kept, err
+	}
+	return u.makeOther(e, found, xattrs)
+}
+
 func (u *undeleter) restoreFile(e *placing, found *meta.Attr) (made *meta.Attr, err error) {
 	t := pastOf(e.Entry).chosen
 	switch {
 	case t.Attr.Digest == meta.HiddenDigest:
 		return nil, fmt.Errorf("%w: only somebody who could read it can bring it back", meta.AccessDenied)
-	case found != nil && isAlike(found, &t.Attr) && found.Digest == t.Attr.Digest:
+	case found != nil && isAlike(found, &t.Attr) && found.Digest == t.Attr.Digest && !isLeftEmpty(found) && !u.isLost(e, found):
 		u.unchanged.Add(1)
 		return found, nil
-	case u.replacing.check(found) != nil:
+	case !u.mayReplace(e, found):
 		return nil, errTargetTaken
 	case found != nil && found.Inode == t.Attr.Inode:
 		made, err = u.restoreContents(e, found)

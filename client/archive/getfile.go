@@ -1,0 +1,258 @@
+package archive
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/client/walk"
+	"ledgerline/meta"
+)
+
+// examiner judges what has an entry's name. It fails if that must stay, and otherwise reports whether it does as the copy.
+type examiner func(found *meta.Attr) (isCopy bool, err error)
+
+// lookUp returns what has a name, or nil. Only for the top, which the user has named, will another spelling do.
+func (g *getter) lookUp(in *target, name string) (*meta.Attr, error) {
+	found, err := statIn(in.file, name)
+	if err != nil {
+		return nil, unlessMissing(err)
+	}
+	if in != g.above {
+		err = in.spellings.check(in.file, name)
+	}
+	return &found, err
+}
+
+// place sees to it that a name has its copy. It has one built if need be, and examines whatever takes the name meanwhile.
+func (g *getter) place(in *target, name string, examine examiner, build func(*draft) error) (outcome, error) {
+	var (
+		found  *meta.Attr
+		isCopy bool
+		err    error
+	)
+	look := func() {
+		found, err = g.lookUp(in, name)
+		if err == nil && found != nil {
+			isCopy, err = examine(found)
+		}
+	}
+	if !in.isNew {
+		removeLeftovers(in, name)
+		look()
+	}
+	if err != nil || isCopy {
+		return g.kept(found, err)
+	}
+	d, err := newDraft(in, name)
+	if err != nil {
+		return outcome{}, err
+	}
+	defer d.close()
+	err = build(d)
+	if err != nil {
+		return outcome{}, err
+	}
+	isFetched := d.entry == d.file.Name()
+	made, err := d.seal()
+	for looks := 1; err == nil && !isCopy; looks++ {
+		err = d.name(name, found, g.replacing.isAsked)
+		if err == nil {
+			g.copied.Add(1)
+			if isFetched {
+				g.bytes.Add(made.Size)
+			}
+			return outcome{made: made, replaced: found}, nil
+		}
+		if errors.Is(err, errOvertaken) && looks < maxLooks {
+			look()
+		}
+	}
+	return g.kept(found, err)
+}
+
+func (g *getter) kept(found *meta.Attr, failure error) (outcome, error) {
+	if failure != nil {
+		return outcome{}, failure
+	}
+	g.unchanged.Add(1)
+	return outcome{made: found}, nil
+}
+
+// getOne copies anything but a directory.
+func (g *getter) getOne(e *walk.Entry, in *target, name string) (outcome, error) {
+	if e.Attr.Size >= largeBytes {
+		g.large <- struct{}{}
+		defer func() { <-g.large }()
+	}
+	build := g.makeOther
+	if e.Attr.Type == meta.TypeFile {
+		build = g.fetch
+	}
+	return g.place(in, name, func(found *meta.Attr) (bool, error) { return g.examine(e, in, name, found) }, func(d *draft) error { return build(e, d) })
+}
+
+// link gives a further name to a file that has been fetched. If it fails, the caller fetches another copy.
+func (g *getter) link(e *walk.Entry, in *target, name string, first *firstName) error {
+	first.wait()
+	if first.made == nil || !isUnchanged(&first.original, &e.Attr) {
+		return errNoLink
+	}
+	is := func(before, now *meta.Attr) bool { return isUnchanged(before, now) && isSameInode(before, now) }
+	examine := func(found *meta.Attr) (bool, error) {
+		isCopy := is(first.made, found)
+		if isCopy || is(first.replaced, found) || g.replacing.isAsked && found.Type != meta.TypeDirectory {
+			return isCopy, nil
+		}
+		return false, errNoLink
+	}
+	_, err := g.place(in, name, examine, func(d *draft) error {
+		from, err := g.reopenParent(first)
+		if err != nil {
+			return err
+		}
+		defer from.Close()
+		err = d.makeCompanion("link", func(at int, name string) error { return unix.Linkat(int(from.Fd()), first.entry.Name, at, name, 0) })
+		if err != nil {
+			return err
+		}
+		linked, err := statIn(in.file, d.entry)
+		if err == nil && !is(first.made, &linked) {
+			return errNoLink
+		}
+		return err
+	})
+	return err
+}
+
+// reopenParent returns the local directory of a first name, which the walk may have left.
+func (g *getter) reopenParent(first *firstName) (*os.File, error) {
+	from, err := openIn(g.above.file, g.topName, unix.O_PATH|unix.O_DIRECTORY, 0)
+	for _, component := range first.entry.Parent.Names() {
+		if err == nil {
+			above := from
+			from, err = openIn(above, component, unix.O_PATH|unix.O_DIRECTORY, 0)
+			above.Close()
+		}
+	}
+	return from, err
+}
+
+// examine is an examiner. It changes the attributes only of a file with one name, since another may lie outside the target.
+func (g *getter) examine(e *walk.Entry, in *target, name string, found *meta.Attr) (bool, error) {
+	switch {
+	case found.Type == meta.TypeDirectory:
+		return false, errOtherKind
+	case !isAlike(found, &e.Attr):
+		return false, g.checkReplaceable(in, name, found)
+	}
+	hasAttributes := found.Mtime == e.Attr.Mtime && found.Mode == modeFor(&e.Attr, found.UID, found.GID) &&
+		(!g.isRoot || found.UID == e.Attr.UID && found.GID == e.Attr.GID)
+	flags := unix.O_PATH
+	if found.Type == meta.TypeFile {
+		flags = unix.O_RDONLY
+	}
+	file, err := openIn(in.file, name, flags, 0)
+	if err != nil && hasAttributes { // it may be an earlier run's copy
+		file, err = openAsOwner(in.file, name, flags)
+	}
+	if err != nil {
+		return false, g.checkReplaceable(in, name, found)
+	}
+	defer file.Close()
+	opened, err := statOpen(file)
+	if err != nil {
+		return false, err
+	}
+	if !isSameInode(found, &opened) {
+		return false, nil // naming a new copy then has the newcomer examined
+	}
+	same := found.Type != meta.TypeFile || g.TrustTimes && found.Mtime == e.Attr.Mtime
+	if !same {
+		same, err = hasContents(g.ctx, file, &e.Attr)
+	}
+	switch {
+	case err != nil:
+		return false, err
+	case !same:
+		return false, g.checkReplaceable(in, name, found)
+	case opened.Nlink > 1:
+		return hasAttributes, nil
+	case !hasAttributes || e.Attr.Xattrs > 0:
+		err = g.setAttributes(e, file, in, name)
+		opened, _ = statOpen(file) // a failure only keeps further names from being links
+		found.Mtime = opened.Mtime
+	}
+	return true, err
+}
+
+// checkReplaceable is for what differs from the original. An empty file has nothing to lose, unless somebody is about to write it.
+func (g *getter) checkReplaceable(in *target, name string, found *meta.Attr) error {
+	if g.replacing.isAsked || isEmptyFile(found) && isClosed(in.file, name) {
+		return nil
+	}
+	return g.replacing.refuse()
+}
+
+func (g *getter) fetch(e *walk.Entry, d *draft) error {
+	file := d.file
+	err := dropInheritedACL(file)
+	if err != nil {
+		return err
+	}
+	meter := func(bytes int) error {
+		g.o.AddBytes(uint64(bytes))
+		return g.ctx.Err()
+	}
+	tried := false
+	err = readCurrent(g.ctx, g.bulk, e, func() error {
+		if tried {
+			err := file.Truncate(0)
+			if err != nil {
+				return err
+			}
+		}
+		tried = true
+		return g.Store.FetchTo(g.ctx, file, &e.Attr, meter)
+	})
+	if err != nil {
+		return err
+	}
+	return g.setAttributes(e, file, d.in, d.entry)
+}
+
+func (g *getter) makeOther(e *walk.Entry, d *draft) error {
+	a := &e.Attr
+	var kind uint32
+	for bits, other := range localTypes {
+		if other == a.Type {
+			kind = bits
+		}
+	}
+	err := d.makeCompanion("create", func(at int, name string) error {
+		if a.Type == meta.TypeSymlink {
+			return unix.Symlinkat(a.Text, at, name)
+		}
+		return unix.Mknodat(at, name, kind|0o600, int(a.Device))
+	})
+	if err != nil {
+		return err
+	}
+	inode, err := openIn(d.in.file, d.entry, unix.O_PATH, 0)
+	if err != nil {
+		return err
+	}
+	defer inode.Close()
+	made, err := statOpen(inode)
+	if err == nil && (made.Type != a.Type || made.Nlink > 1) { // whoever may write the folder has put something else there
+		err = errPartialGone
+	}
+	if err == nil {
+		err = dropInheritedACL(inode)
+	}
+	if err != nil {
+		return err
+	}
+	return g.setAttributes(e, inode, d.in, d.entry)
+}

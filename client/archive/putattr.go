@@ -1,0 +1,114 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"ledgerline/client/walk"
+	"ledgerline/meta"
+)
+
+// attributes returns the request that gives a copy those of its original. Only root can give a file away.
+func (p *putter) attributes(original, made *meta.Attr) *meta.Request {
+	r := &meta.Request{Op: meta.OpSetAttr, Set: meta.SetAtime | meta.SetMtime, Atime: original.Atime, Mtime: original.Mtime, UID: made.UID, GID: made.GID}
+	user := p.bulk.Client().User()
+	if p.isRoot {
+		r.Set, r.UID = r.Set|meta.SetUID, original.UID
+	}
+	if p.isRoot || user.GID == original.GID || slices.Contains(user.Groups, original.GID) {
+		r.Set, r.GID = r.Set|meta.SetGID, original.GID
+	}
+	if original.Type != meta.TypeSymlink {
+		r.Set, r.Mode = r.Set|meta.SetMode, modeFor(original, r.UID, r.GID)
+	}
+	return r
+}
+
+// attributeWrites returns the requests that give a copy some extended attributes, and then one for all its others.
+func (p *putter) attributeWrites(e *placing, made *meta.Attr, xattrs []meta.Xattr) (writes []*meta.Request) {
+	for _, xattr := range xattrs {
+		writes = append(writes, &meta.Request{Op: meta.OpSetXattr, Name: xattr.Name, Value: xattr.Value})
+	}
+	writes = append(writes, p.attributes(&e.Attr, made))
+	for _, write := range writes {
+		write.Flags, write.At, write.HintAt, write.HintName = e.Weight(), made.Inode, e.in.attr.Inode, e.name
+	}
+	return writes
+}
+
+// lacking is attributeWrites for only what differs. A copy that has all may be locked by now.
+func (p *putter) lacking(e *placing, found *meta.Attr, xattrs []meta.Xattr) ([]*meta.Request, error) {
+	place := (&walk.Entry{Attr: *e.in.attr, Depth: e.Depth - 1}).Child(e.name, found)
+	var missing []meta.Xattr
+	for _, xattr := range xattrs {
+		value, has, err := xattrOf(p.ctx, p.bulk, place, xattr.Name)
+		if err != nil {
+			return nil, aboutXattr(xattr.Name, err)
+		}
+		if !has || value != xattr.Value {
+			missing = append(missing, xattr)
+		}
+	}
+	writes := p.attributeWrites(e, found, missing)
+	want := writes[len(missing)]
+	hasMode := want.Set&meta.SetMode == 0 || want.Mode == found.Mode
+	if hasMode && want.Mtime == found.Mtime && want.UID == found.UID && want.GID == found.GID {
+		return writes[:len(missing)], nil
+	}
+	return writes, nil
+}
+
+func aboutXattr(name string, err error) error {
+	return fmt.Errorf("its attribute %s: %w", walk.Printable(name), err)
+}
+
+// apply sends such writes in turn, and returns the copy as they leave it.
+func (p *putter) apply(ctx context.Context, made *meta.Attr, writes []*meta.Request) (*meta.Attr, error) {
+	for _, write := range writes {
+		reply, err := p.bulk.Do(ctx, write)
+		if err != nil && write.Op == meta.OpSetXattr {
+			return made, aboutXattr(write.Name, err)
+		}
+		if err != nil {
+			return made, fmt.Errorf("%w: its mode, owner or time could not be set", err)
+		}
+		made = &reply.Attr
+	}
+	return made, nil
+}
+
+// update gives a directory whatever attributes it lacks.
+func (p *putter) update(e *placing, dir *meta.Attr, xattrs []meta.Xattr, isNew bool) (err error) {
+	writes := p.attributeWrites(e, dir, xattrs)
+	if !isNew {
+		writes, err = p.lacking(e, dir, xattrs)
+	}
+	if err == nil {
+		_, err = p.apply(p.ctx, dir, writes)
+	}
+	return err
+}
+
+// keep is update for any other entry, which has the right contents. It returns nil if that must be made anew
+// instead, because a change would reach its other names, whose originals may be other files by now.
+func (p *putter) keep(e *placing, found *meta.Attr, xattrs []meta.Xattr) (*meta.Attr, error) {
+	writes, err := p.lacking(e, found, xattrs)
+	if err != nil || len(writes) > 0 && found.Nlink > 1 && p.owns(found) {
+		return nil, err
+	}
+	p.unchanged.Add(1)
+	return p.apply(p.ctx, found, writes)
+}
+
+// setAccess changes nothing but a directory's mode and owner, and those only if they differ.
+func (p *putter) setAccess(e *placing, dir *meta.Attr, mode, uid uint32) error {
+	if dir.Mode == mode && dir.UID == uid {
+		return nil
+	}
+	_, err := p.change(&meta.Request{Op: meta.OpSetAttr, At: dir.Inode, Flags: e.Weight(), Set: meta.SetMode | meta.SetUID, Mode: mode, UID: uid})
+	if err != nil {
+		return fmt.Errorf("%w: its copy's mode could not be set", err)
+	}
+	return nil
+}

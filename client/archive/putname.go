@@ -1,0 +1,232 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// This file gives entries their names in the archive. Each is made under a partial name. Only putter.name takes a name
+// from something else, and only from the very thing that was examined. See journal/naming-a-copy.md.
+
+const (
+	// tidyTime is how long a run that has been stopped takes to remove its partial files.
+	tidyTime        = 2 * time.Second
+	maxPartialNames = 8
+
+	// These modes keep what is unfinished private. The sticky bit means nothing in them, and so tells a later run whose it is.
+	unfinishedFile      = unix.S_ISVTX | 0o600
+	unfinishedDirectory = unix.S_ISVTX | filling
+)
+
+var (
+	// errParted says that a file got its name without its contents, and has been removed again.
+	errParted    = errors.New("its contents and its name were not set together")
+	errLeftEmpty = errors.New("an empty file is left under its name")
+)
+
+// isLeftEmpty reports whether a killed run gave a file its name and not its contents.
+// Any other empty file may be one that a mount is writing, which the cell cannot tell.
+func isLeftEmpty(found *meta.Attr) bool {
+	return found != nil && isEmptyFile(found) && found.Mode == unfinishedFile
+}
+
+// makePartial sends a request that makes an entry's partial name, which it fills in. It first removes what a killed run has left
+// there. It takes another name if that has been locked, as by a hold that came between its last two writes, or is bound to another cell.
+func (p *putter) makePartial(e *placing, request *meta.Request, name *string) (reply *meta.Reply, err error) {
+	e.partial = partialName(e.name)
+	for tries := 1; ; tries++ {
+		*name = e.partial
+		reply, err = p.makeBeside(e, request)
+		if err == nil || tries == maxPartialNames {
+			return reply, err
+		}
+		isBarred := errors.Is(err, meta.CrossVolume)
+		if errors.Is(err, meta.Exists) {
+			err = p.unlink(p.ctx, e, e.partial, 0)
+			isBarred = errors.Is(err, meta.Retained)
+		}
+		if isBarred {
+			e.partial = partialName(e.partial)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// makeBeside makes a partial entry in the cell of the name that it is to get. Only top-level names can differ in that.
+func (p *putter) makeBeside(e *placing, request *meta.Request) (*meta.Reply, error) {
+	if e.in.attr.Inode == meta.Root {
+		err := p.bulk.MoveBeside(p.ctx, e.partial, e.name)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return p.bulk.Do(p.ctx, request)
+}
+
+func (p *putter) unlink(ctx context.Context, e *placing, name string, inode uint64) error {
+	request := e.request(meta.OpUnlink, name)
+	request.IfInode = inode
+	_, err := p.bulk.Do(ctx, request)
+	return unlessGone(err)
+}
+
+// tidy removes a partial entry after a failure, if there was one. Otherwise the next run will.
+func (p *putter) tidy(e *placing, made *meta.Reply, failure error) {
+	if failure == nil || client.IsOutage(failure) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(p.ctx), tidyTime)
+	defer cancel()
+	err := p.unlink(ctx, e, e.partial, made.Attr.Inode)
+	// Closing an empty file that is still there would have a vault lock it. The session's end does not.
+	if err == nil && made.Handle != 0 && !errors.Is(failure, errLeftEmpty) {
+		_, _ = p.bulk.Do(ctx, &meta.Request{Op: meta.OpClose, Handle: made.Handle}) // it may be closed already
+	}
+}
+
+// renameOf returns the request that gives a partial entry its name, if that is free.
+func renameOf(e *placing, inode uint64) *meta.Request {
+	rename := e.request(meta.OpRename, e.partial)
+	rename.ToAt, rename.ToPath, rename.IfInode = rename.At, e.name, inode
+	rename.Flags |= meta.NoReplace
+	return rename
+}
+
+func (p *putter) rename(ctx context.Context, request *meta.Request) error {
+	_, err := p.bulk.Do(ctx, request)
+	if errors.Is(err, meta.Exists) {
+		return errOvertaken
+	}
+	return err
+}
+
+// finishRename repeats a rename that has failed beside a write which took effect. It may only have come first, or been
+// refused. Half of such a step must not stay, so this goes on though the run has been stopped.
+func (p *putter) finishRename(e *placing, inode uint64, named client.Outcome) error {
+	if named.Err == nil || errors.Is(named.Err, meta.OutcomeUnknown) {
+		return named.Err
+	}
+	return p.rename(context.WithoutCancel(p.ctx), renameOf(e, inode))
+}
+
+// name gives a whole entry its own name, if that is free or still has what was examined, which may be nil.
+func (p *putter) name(e *placing, inode uint64, examined *meta.Attr) error {
+	if examined == nil {
+		return p.rename(p.ctx, renameOf(e, inode))
+	}
+	for range maxLooks {
+		now, err := p.change(e.request(meta.OpStat, e.name))
+		switch {
+		case errors.Is(err, meta.NotFound):
+			return p.name(e, inode, nil)
+		case err != nil:
+			return err
+		case !isUnchanged(examined, now):
+			return errOvertaken
+		}
+		err = p.replace(e, inode, now)
+		if err != errOvertaken {
+			return err
+		}
+	}
+	return errOvertaken
+}
+
+// replace puts an entry in place of one that has just been seen. It returns errOvertaken itself only if it has changed nothing.
+func (p *putter) replace(e *placing, inode uint64, old *meta.Attr) error {
+	if p.replacing.isAsked {
+		// Whoever asks for this counts on the name's never being free, which only one write ensures.
+		rename := renameOf(e, inode)
+		rename.Flags &^= meta.NoReplace
+		err := p.rename(p.ctx, rename)
+		if !errors.Is(err, meta.CrossVolume) { // among several cells, nothing is renamed over a top-level file
+			return err
+		}
+	}
+	partial, err := p.change(e.request(meta.OpStat, e.partial))
+	if err != nil || partial.Inode != inode {
+		return cmp.Or(unlessGone(err), errPartialGone)
+	}
+	unlink := e.request(meta.OpUnlink, e.name)
+	unlink.IfInode, unlink.IfVersion = old.Inode, old.Version
+	outcomes := p.bulk.RemoveAndRename(p.ctx, unlink, renameOf(e, inode))
+	removed, named := outcomes[0], outcomes[1]
+	switch {
+	case named.Err == nil:
+		return nil
+	case errors.Is(removed.Err, meta.VersionMismatch), errors.Is(removed.Err, meta.NotFound):
+		return errOvertaken
+	case removed.Err != nil:
+		return removed.Err
+	}
+	err = p.finishRename(e, inode, named)
+	if err != nil {
+		return fmt.Errorf("%w; what had its name before is in the trash", err)
+	}
+	return nil
+}
+
+// saveAndName gives a file its contents and a free name in one frame, since a vault would lock it between the two.
+// The rename takes effect even if the save fails.
+func (p *putter) saveAndName(e *placing, save *meta.Request, inode uint64) (*meta.Attr, error) {
+	outcomes := p.bulk.DoPair(p.ctx, save, renameOf(e, inode))
+	saved, named := outcomes[0], outcomes[1]
+	switch {
+	case saved.Err == nil:
+		return &saved.Reply.Attr, p.finishRename(e, inode, named)
+	case named.Err != nil || errors.Is(saved.Err, meta.OutcomeUnknown):
+		return nil, saved.Err
+	}
+	err := p.unlink(context.WithoutCancel(p.ctx), e, e.name, inode)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", err, errLeftEmpty)
+	case errors.Is(saved.Err, meta.VersionMismatch) || client.IsOutage(saved.Err):
+		return nil, errParted
+	}
+	return nil, saved.Err
+}
+
+// makeAndName is saveAndName for an entry without contents, which no handle keeps a vault from locking. Its making is in
+// the frame too. No guard can name an inode that is yet to be made, so its partial name is one that nothing else can have.
+func (p *putter) makeAndName(e *placing, create *meta.Request, xattrs []meta.Xattr) (*meta.Attr, error) {
+	e.partial = partialName(rand.Text())
+	create.Path = e.partial
+	user := p.bulk.Client().User()
+	expected := &meta.Attr{UID: user.UID, GID: user.GID}
+	if e.in.attr.Mode&unix.S_ISGID != 0 {
+		expected.GID = e.in.attr.GID
+	}
+	writes := p.attributeWrites(e, expected, xattrs)
+	for _, write := range writes {
+		write.At, write.Path = create.At, e.partial
+	}
+	outcomes := p.bulk.DoTogether(p.ctx, slices.Concat([]*meta.Request{create}, writes, []*meta.Request{renameOf(e, 0)})...)
+	made, named := outcomes[0], outcomes[len(outcomes)-1]
+	if made.Err != nil {
+		return nil, made.Err
+	}
+	entry, ctx := &made.Reply.Attr, context.WithoutCancel(p.ctx)
+	var err error
+	if slices.ContainsFunc(outcomes[:len(outcomes)-1], func(o client.Outcome) bool { return o.Err != nil }) {
+		_, err = p.apply(ctx, entry, p.attributeWrites(e, entry, xattrs))
+	}
+	if err == nil {
+		err = p.finishRename(e, entry.Inode, named)
+	} else if named.Err == nil {
+		return nil, cmp.Or(p.unlink(ctx, e, e.name, entry.Inode), err)
+	}
+	p.tidy(e, made.Reply, err)
+	return entry, err
+}
