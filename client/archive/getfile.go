@@ -152,6 +152,8 @@ func (g *getter) examine(e *walk.Entry, in *target, name string, found *meta.Att
 	flags := unix.O_PATH
 	if found.Type == meta.TypeFile {
 		flags = unix.O_RDONLY
+	} else if !hasAttributes {
+		return false, nil // it may be another user's, and has no contents to lose
 	}
 	file, err := openIn(in.file, name, flags, 0)
 	if err != nil && hasAttributes { // it may be an earlier run's copy

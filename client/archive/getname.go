@@ -217,8 +217,13 @@ func (d *draft) rename(name string, flags uint) error {
 	})
 }
 
+// probing keeps isClosed from counting its own descriptor for another name of the file.
+var probing sync.Mutex
+
 // isClosed reports whether it can be shown that nobody has a file open. Only then does the kernel grant a write lease.
 func isClosed(dir *os.File, name string) bool {
+	probing.Lock()
+	defer probing.Unlock()
 	file, err := openIn(dir, name, unix.O_RDONLY, 0)
 	if err != nil {
 		return false

@@ -196,7 +196,9 @@ func TestPutStoresAgainWhatTheStoreCannotGiveBack(t *testing.T) {
 		must(0, os.Remove(r.where+"/"+blobName))
 		a := r.lstat("/t/external")
 		r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t/external", Set: meta.SetContent | meta.SetMtime, Size: a.Size, Digest: a.Digest, Mtime: a.Mtime, Value: "tape:7"})
+		r.send(meta.Request{Op: meta.OpSetXattr, Path: "/t/external", Name: "user.shelf", Value: "7"})
 		r.equal("the absent", putAgain(), uint64(3))
+		r.equal("what only the copy had", must(r.client.GetXattr(t.Context(), "/t/external", "user.shelf")), "7")
 		r.damage("/t/damaged")
 		found, _, _ := r.verify(Verification{}, "/t")
 		r.equal("findings", len(found), 1)
@@ -271,4 +273,16 @@ func TestAnInterruptedPutLeavesNoUnfinishedSymlinkOrFIFO(t *testing.T) {
 		}
 	}
 	r.equal("leftovers", r.find("/vault", Query{}, "name", PartialPrefix+"*"), []string(nil))
+}
+
+func TestAllOfAFilesManyNamesFollowItsNewCopy(t *testing.T) {
+	r := newRig(t)
+	r.shell("mkdir t; : > t/f; for i in {1..60}; do ln t/f t/$i; done")
+	for _, mode := range []string{"644", "600"} {
+		r.shell("chmod " + mode + " t/f")
+		r.put("t", "/t")
+		r.get("/t", "back")
+		r.failed(nil)
+		r.sameTrees("t", "back")
+	}
 }

@@ -52,6 +52,8 @@ type putter struct {
 	tasks *errgroup.Group
 	large chan struct{}
 	links linkedFiles
+	// turns are taken, by inode, to replace the names of one file. Each changes the version that guards the next.
+	turns [61]sync.Mutex
 	// copyFile makes a regular file, and copyOther anything else but a directory, in place of what was found if that is not nil.
 	copyFile, copyOther func(e *placing, found *meta.Attr) (*meta.Attr, error)
 	// isMeant reports whether a user who asks for replacing can have meant what was found.

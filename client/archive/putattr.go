@@ -39,7 +39,7 @@ func (p *putter) attributeWrites(e *placing, made *meta.Attr, xattrs []meta.Xatt
 
 // lacking is attributeWrites for only what differs. A copy that has all may be locked by now.
 func (p *putter) lacking(e *placing, found *meta.Attr, xattrs []meta.Xattr) ([]*meta.Request, error) {
-	place := (&walk.Entry{Attr: *e.in.attr, Depth: e.Depth - 1}).Child(e.name, found)
+	place := e.entryOf(found)
 	var missing []meta.Xattr
 	for _, xattr := range xattrs {
 		value, has, err := xattrOf(p.ctx, p.bulk, place, xattr.Name)
@@ -57,6 +57,33 @@ func (p *putter) lacking(e *placing, found *meta.Attr, xattrs []meta.Xattr) ([]*
 		return writes[:len(missing)], nil
 	}
 	return writes, nil
+}
+
+// entryOf returns the archive's entry for what was found under the name.
+func (p *placing) entryOf(found *meta.Attr) *walk.Entry {
+	return (&walk.Entry{Attr: *p.in.attr, Depth: p.Depth - 1}).Child(p.name, found)
+}
+
+// withXattrsOf adds those that only a copy has, such as a catalogue's, to those of an original with which it is made anew.
+func (p *putter) withXattrsOf(e *placing, found *meta.Attr, xattrs []meta.Xattr) ([]meta.Xattr, error) {
+	place := e.entryOf(found)
+	listed, err := p.bulk.Do(p.ctx, place.Request(meta.OpListXattr))
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range listed.Names {
+		if meta.IsPrivilegedXattr(name) && !p.isRoot || slices.ContainsFunc(xattrs, func(x meta.Xattr) bool { return x.Name == name }) {
+			continue
+		}
+		value, has, err := xattrOf(p.ctx, p.bulk, place, name)
+		if err != nil {
+			return nil, aboutXattr(name, err)
+		}
+		if has {
+			xattrs = append(xattrs, meta.Xattr{Name: name, Value: value})
+		}
+	}
+	return xattrs, nil
 }
 
 func aboutXattr(name string, err error) error {

@@ -241,7 +241,10 @@ func (p *putter) examine(s *source, found *meta.Attr) (kept *meta.Attr, err erro
 		return kept, err
 	case len(found.Holds) > 0 || found.RetainMode != 0 && found.RetainUntil > time.Now().UnixNano():
 		return nil, fmt.Errorf("%w: %s", meta.Retained, why)
-	case !matches && !p.mayReplace(s.placing, found):
+	case matches:
+		s.xattrs, err = p.withXattrsOf(s.placing, found, s.xattrs)
+		return nil, err
+	case !p.mayReplace(s.placing, found):
 		return nil, p.replacing.refuse()
 	}
 	return nil, nil

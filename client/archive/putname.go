@@ -125,6 +125,11 @@ func (p *putter) name(e *placing, inode uint64, examined *meta.Attr) error {
 	if examined == nil {
 		return p.rename(p.ctx, renameOf(e, inode))
 	}
+	if examined.Nlink > 1 {
+		turn := &p.turns[examined.Inode%uint64(len(p.turns))]
+		turn.Lock()
+		defer turn.Unlock()
+	}
 	for range maxLooks {
 		now, err := p.change(e.request(meta.OpStat, e.name))
 		switch {
