@@ -99,6 +99,9 @@ func entriesOf(in *api.RevokeRequest) ([]string, error) {
 
 // SwitchRules returns only once the switch is committed, which this gateway learns from a view.
 func (s cellService) SwitchRules(ctx context.Context, in *api.SwitchRulesRequest) (*emptypb.Empty, error) {
+	if err := s.checkStoreMarked(ctx, in); err != nil {
+		return nil, err
+	}
 	if _, err := s.order(ctx, &wire.Command{Kind: wire.Command_SWITCH_RULES, Rules: in.Rules, Migrated: in.Migrated}); err != nil {
 		return nil, err
 	}

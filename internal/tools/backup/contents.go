@@ -46,3 +46,7 @@ func visitContents(node []byte, visit func(*meta.Attr)) {
 		visit(&n.Attr)
 	}
 }
+
+func holdsNode(table byte, value []byte) bool {
+	return table == sharedTable || table == orphanTable || table == entryTable && !isStub(value)
+}
