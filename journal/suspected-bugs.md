@@ -14,8 +14,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 | J9 | After two seats have outvoted a sound third, only a tie keeps the log beyond 30 s or 256 MiB. Without one, an operator who recovers from the sound side may lose all writes since. With one, those writes run again, and may get other results than their clients were told. | ALERTS.md, An unresolved dissent; rearguard.md, What remains. **read** (`monitor/certify/dissents.go`) |
 | J10 | A write through a mapping to a file's last byte is undone with no error, if it falls in the microseconds in which the mount tells Linux that another machine has made the file longer. Found on paper. | bugs/M3, What remains. **read** (`mount/kernel.go`) |
 | J14 | A `collect --accept-loss` of 0.4.0 that is already running ignores a new backup's mark, and an old `collect` must end before the switch to rules 6 since it knows no trash. An `export` of 0.4.0 leaves no mark, and can lack a file that moves between cells. | BACKUP.md, Marks and Several cells; UPGRADING.md; backup-marks.md, Release 95de1ea. **unconfirmed** |
-| J15 | In a bucket, a blob's key is only in its locator. So the contents of writes that a rollback, `admit` or `recover` has lost can never be read again, although `collect` spares them. | bugs/M17, Cost; STORE.md, Buckets. **unconfirmed** |
-| J16 | With several cells, `collect` compares different cells' clocks to decide which blobs a clone may share. An election within their difference of the fork can be misjudged. Found on paper. | bugs/R18c, Attacked. **unconfirmed** |
 
 ## Wrong answers
 
