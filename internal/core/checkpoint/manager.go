@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 
-	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/core/wire"
@@ -45,9 +44,10 @@ type Manager struct {
 	// Ranges and checkpoints travel in pieces of these sizes.
 	rangeBytes, partBytes int
 
-	// open and store belong to the storing worker, and checkpointLog to the logging one.
+	// open, store and standing belong to the storing worker, and checkpointLog to the logging one.
 	open          func() (variant.Store, error)
 	store         variant.Store
+	standing      standing
 	checkpointLog *checkpointLog
 	storing       node.Worker
 	logging       node.Worker
@@ -92,7 +92,7 @@ type Manager struct {
 	resync   *resync
 	// stranded is set while the store waits for its warden to set it aside.
 	stranded bool
-	// offChain is set from the refusal of a certificate until a checkpoint is next applied. The folder keeps it in offChainFile.
+	// offChain is set from the refusal of a certificate until a checkpoint is next applied. The folder keeps it in standingFile.
 	offChain bool
 	// durability is the last DURABILITY statement that was signed.
 	durability *wire.Statement
@@ -252,19 +252,12 @@ func (mgr *Manager) certify(certificates []*wire.Certificate) {
 // an operator may then have it rebuilt, since it may be the log that is wrong.
 func (mgr *Manager) NoteOffChain() { mgr.setOffChain(true) }
 
-// offChainFile is not empty while offChain is set. After a restart the monitors may have forgotten the certificate that showed it.
-const offChainFile = "off-chain"
-
 func (mgr *Manager) setOffChain(off bool) {
 	if mgr.offChain == off {
 		return
 	}
 	mgr.offChain = off
-	var text []byte
-	if off {
-		text = []byte("This store holds a round that the monitors' log contradicts.\n")
-	}
-	mgr.onStore(func() error { return disk.Replace(mgr.env.Disk(), offChainFile, text) }, nil)
+	mgr.onStore(func() error { return mgr.amendStanding(standing{whole: mgr.standing.whole, offChain: off}) }, nil)
 }
 
 // contradicted reports whether a certificate is from another history than those that are known.

@@ -11,7 +11,7 @@ import (
 )
 
 // missingFile lists the spans that the store lacks: a digest, and then the start
-// and end of each. It is empty when the store is whole.
+// and end of each. There is none when the store is whole.
 const missingFile = "resync"
 
 // ResyncFormat is the version of that file. A later one keeps the digest, and after it has
@@ -26,11 +26,8 @@ func writeMissing(fs disk.FS, spans []span) error {
 	for _, s := range spans {
 		list = wire.AppendItem(wire.AppendItem(list, s.start), s.end)
 	}
-	if len(list) > 0 {
-		digest := wire.Hash(list)
-		list = append(digest[:], list...)
-	}
-	return disk.Replace(fs, missingFile, list)
+	digest := wire.Hash(list)
+	return disk.Replace(fs, missingFile, append(digest[:], list...))
 }
 
 func readMissing(fs disk.FS) (spans []span, err error) {
@@ -52,20 +49,6 @@ func readMissing(fs disk.FS) (spans []span, err error) {
 		spans = append(spans, span{pair[0], pair[1]})
 	}
 	return spans, nil
-}
-
-// HoldsStore reports whether an executor's folder has a store that is not being
-// rebuilt, or a backup to make one from. It does not open the store.
-func HoldsStore(fs disk.FS) (bool, error) {
-	names, err := fs.List(".")
-	if err != nil {
-		return false, err
-	}
-	missing, err := readMissing(fs)
-	if err != nil {
-		return false, err
-	}
-	return slices.Contains(names, SeedFile) || slices.Contains(names, storeDir) && len(missing) == 0, nil
 }
 
 // ascend reports whether the bounds of spans are in order. Only the last may be no end.

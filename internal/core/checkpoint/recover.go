@@ -6,7 +6,6 @@ import (
 	"maps"
 	"sync/atomic"
 
-	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
@@ -21,7 +20,7 @@ type recovered struct {
 	keptAfter      uint64
 	hasUnread      bool
 	applied        uint64
-	offChain       []byte
+	offChain       bool
 	copied         tally
 	opening        opening
 }
@@ -59,17 +58,15 @@ func (mgr *Manager) recover(imported bool) {
 		if err := checkRules(mgr.checkpointLog.unclaimed); err != nil {
 			return err
 		}
-		if found.missing, err = readMissing(mgr.env.Disk()); err != nil {
+		folder, err := adoptFolder(mgr.env.Disk())
+		if err != nil {
 			return err
 		}
+		mgr.standing, found.missing, found.offChain = folder.standing, folder.missing, folder.offChain
 		if len(found.missing) > 0 {
 			if found.copied, err = readTally(mgr.env.Disk()); err != nil {
 				return err
 			}
-		}
-		found.offChain, err = disk.ReadFile(mgr.env.Disk(), offChainFile)
-		if err != nil {
-			return err
 		}
 		if mgr.store, err = mgr.open(); err != nil {
 			return err
@@ -86,7 +83,7 @@ func (mgr *Manager) recover(imported bool) {
 		mgr.certificates, mgr.held, mgr.keptAfter = found.certificates, found.held, found.keptAfter
 		mgr.oldest, mgr.tornUntil, mgr.auditAfter = found.oldest, found.newest, mgr.view.GetCertified()
 		mgr.logged, mgr.queued, mgr.applied, mgr.ready = found.applied, found.applied, found.applied, true
-		mgr.offChain = mgr.offChain || len(found.offChain) > 0
+		mgr.offChain = mgr.offChain || found.offChain
 		if len(found.missing) > 0 {
 			mgr.resync = newResync(found.missing, mgr.ticks, true)
 			mgr.resync.meter = newMeter(found.copied, mgr.ticks)

@@ -145,7 +145,7 @@ func (mgr *Manager) startResync() {
 	mgr.ready, mgr.server.ranges, mgr.hasUnread = false, nil, false
 	mgr.fetcher.abandon("")
 	mgr.onStore(func() (err error) {
-		if err = errors.Join(writeMissing(mgr.env.Disk(), everything), mgr.env.Disk().Remove(tallyFile), mgr.store.Close()); err == nil {
+		if err = errors.Join(mgr.recordMissing(everything), mgr.env.Disk().Remove(tallyFile), mgr.store.Close()); err == nil {
 			err = mgr.env.Disk().Remove(storeDir)
 		}
 		if err == nil {
@@ -399,7 +399,7 @@ func (mgr *Manager) saveWatermark() {
 	missing, copied := r.watermarks[durable].missing, r.watermarks[durable].copied
 	r.watermarks = r.watermarks[durable+1:]
 	mgr.onStore(func() error {
-		return errors.Join(writeMissing(mgr.env.Disk(), missing), writeTally(mgr.env.Disk(), copied))
+		return errors.Join(mgr.recordMissing(missing), writeTally(mgr.env.Disk(), copied))
 	}, func() {
 		if len(missing) == 0 && mgr.resync == r {
 			mgr.resync = nil

@@ -50,6 +50,9 @@ func (mgr *Manager) plantSeed() error {
 	} else if err != nil {
 		return err
 	}
+	if _, err := adoptFolder(folder); err != nil {
+		return err
+	}
 	return folder.Remove(SeedFile)
 }
 

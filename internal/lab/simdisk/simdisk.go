@@ -69,7 +69,7 @@ func (d *Disk) Open(name string) (disk.File, error) {
 // List implements disk.FS.
 func (d *Disk) List(dir string) (names []string, err error) {
 	for name := range d.files {
-		if rest, ok := strings.CutPrefix(name, dir+"/"); ok {
+		if rest, ok := strings.CutPrefix(name, dir+"/"); ok || dir == "." {
 			first, _, _ := strings.Cut(rest, "/")
 			names = append(names, first)
 		}
