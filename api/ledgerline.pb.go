@@ -317,7 +317,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{36, 0}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Frame is one message of a Pipeline. A gateway answers an empty frame with
@@ -666,7 +666,8 @@ type CopyRangeReply struct {
 	Checkpoint uint64 `protobuf:"varint,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Records    []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
 	// The first key that did not fit; empty if the range reached its end.
-	Next          []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	Next          []byte  `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	AsOf          *Moment `protobuf:"bytes,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +723,67 @@ func (x *CopyRangeReply) GetNext() []byte {
 	return nil
 }
 
+func (x *CopyRangeReply) GetAsOf() *Moment {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
+// Moment names a round by which a piece's checkpoint was certified. The piece belongs to every history that has that round.
+type Moment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Reign.
+	Era           uint64 `protobuf:"fixed64,1,opt,name=era,proto3" json:"era,omitempty"`
+	WallTime      int64  `protobuf:"varint,2,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moment) Reset() {
+	*x = Moment{}
+	mi := &file_api_ledgerline_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moment) ProtoMessage() {}
+
+func (x *Moment) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moment.ProtoReflect.Descriptor instead.
+func (*Moment) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Moment) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Moment) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
+}
+
 // CopyChangesRequest asks for a piece of one checkpoint's changes, and waits a little for it to be certified.
 type CopyChangesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -733,7 +795,7 @@ type CopyChangesRequest struct {
 
 func (x *CopyChangesRequest) Reset() {
 	*x = CopyChangesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[7]
+	mi := &file_api_ledgerline_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +807,7 @@ func (x *CopyChangesRequest) String() string {
 func (*CopyChangesRequest) ProtoMessage() {}
 
 func (x *CopyChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[7]
+	mi := &file_api_ledgerline_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +820,7 @@ func (x *CopyChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyChangesRequest.ProtoReflect.Descriptor instead.
 func (*CopyChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{7}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CopyChangesRequest) GetCheckpoint() uint64 {
@@ -779,14 +841,15 @@ type CopyChangesReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Piece []byte                 `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`
 	// The size of all the checkpoint's changes.
-	Size          uint64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Size          uint64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	AsOf          *Moment `protobuf:"bytes,3,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyChangesReply) Reset() {
 	*x = CopyChangesReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[8]
+	mi := &file_api_ledgerline_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +861,7 @@ func (x *CopyChangesReply) String() string {
 func (*CopyChangesReply) ProtoMessage() {}
 
 func (x *CopyChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[8]
+	mi := &file_api_ledgerline_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +874,7 @@ func (x *CopyChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyChangesReply.ProtoReflect.Descriptor instead.
 func (*CopyChangesReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{8}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CopyChangesReply) GetPiece() []byte {
@@ -828,6 +891,13 @@ func (x *CopyChangesReply) GetSize() uint64 {
 	return 0
 }
 
+func (x *CopyChangesReply) GetAsOf() *Moment {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type PauseWritesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The longest that the pause may last, from 1 to 1500.
@@ -838,7 +908,7 @@ type PauseWritesRequest struct {
 
 func (x *PauseWritesRequest) Reset() {
 	*x = PauseWritesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[9]
+	mi := &file_api_ledgerline_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +920,7 @@ func (x *PauseWritesRequest) String() string {
 func (*PauseWritesRequest) ProtoMessage() {}
 
 func (x *PauseWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[9]
+	mi := &file_api_ledgerline_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +933,7 @@ func (x *PauseWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWritesRequest.ProtoReflect.Descriptor instead.
 func (*PauseWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{9}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PauseWritesRequest) GetLimitMs() uint32 {
@@ -883,7 +953,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_api_ledgerline_proto_msgTypes[10]
+	mi := &file_api_ledgerline_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +965,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[10]
+	mi := &file_api_ledgerline_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +978,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{10}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pause) GetCheckpoint() uint64 {
@@ -929,7 +999,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_api_ledgerline_proto_msgTypes[11]
+	mi := &file_api_ledgerline_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1011,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[11]
+	mi := &file_api_ledgerline_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1024,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{11}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *User) GetUid() uint32 {
@@ -1012,7 +1082,7 @@ type Attr struct {
 
 func (x *Attr) Reset() {
 	*x = Attr{}
-	mi := &file_api_ledgerline_proto_msgTypes[12]
+	mi := &file_api_ledgerline_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1094,7 @@ func (x *Attr) String() string {
 func (*Attr) ProtoMessage() {}
 
 func (x *Attr) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[12]
+	mi := &file_api_ledgerline_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1107,7 @@ func (x *Attr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attr.ProtoReflect.Descriptor instead.
 func (*Attr) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{12}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Attr) GetInode() uint64 {
@@ -1215,7 +1285,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_api_ledgerline_proto_msgTypes[13]
+	mi := &file_api_ledgerline_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1297,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[13]
+	mi := &file_api_ledgerline_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1310,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{13}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lease) GetLease() uint64 {
@@ -1285,7 +1355,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[14]
+	mi := &file_api_ledgerline_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1367,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[14]
+	mi := &file_api_ledgerline_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1380,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{14}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PathRequest) GetPath() string {
@@ -1364,7 +1434,7 @@ type ReadlinkReply struct {
 
 func (x *ReadlinkReply) Reset() {
 	*x = ReadlinkReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[15]
+	mi := &file_api_ledgerline_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1446,7 @@ func (x *ReadlinkReply) String() string {
 func (*ReadlinkReply) ProtoMessage() {}
 
 func (x *ReadlinkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[15]
+	mi := &file_api_ledgerline_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1459,7 @@ func (x *ReadlinkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadlinkReply.ProtoReflect.Descriptor instead.
 func (*ReadlinkReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{15}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadlinkReply) GetTarget() string {
@@ -1419,7 +1489,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[16]
+	mi := &file_api_ledgerline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1501,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[16]
+	mi := &file_api_ledgerline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1514,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{16}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -1521,7 +1591,7 @@ type ListReply struct {
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[17]
+	mi := &file_api_ledgerline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1603,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[17]
+	mi := &file_api_ledgerline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1616,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{17}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListReply) GetEntries() []*Entry {
@@ -1575,7 +1645,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_ledgerline_proto_msgTypes[18]
+	mi := &file_api_ledgerline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1657,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[18]
+	mi := &file_api_ledgerline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1670,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{18}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Entry) GetName() string {
@@ -1634,7 +1704,7 @@ type Xattr struct {
 
 func (x *Xattr) Reset() {
 	*x = Xattr{}
-	mi := &file_api_ledgerline_proto_msgTypes[19]
+	mi := &file_api_ledgerline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1716,7 @@ func (x *Xattr) String() string {
 func (*Xattr) ProtoMessage() {}
 
 func (x *Xattr) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[19]
+	mi := &file_api_ledgerline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1729,7 @@ func (x *Xattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Xattr.ProtoReflect.Descriptor instead.
 func (*Xattr) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{19}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Xattr) GetName() string {
@@ -1691,7 +1761,7 @@ type GetXattrRequest struct {
 
 func (x *GetXattrRequest) Reset() {
 	*x = GetXattrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[20]
+	mi := &file_api_ledgerline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1773,7 @@ func (x *GetXattrRequest) String() string {
 func (*GetXattrRequest) ProtoMessage() {}
 
 func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[20]
+	mi := &file_api_ledgerline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1786,7 @@ func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattrRequest.ProtoReflect.Descriptor instead.
 func (*GetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{20}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetXattrRequest) GetPath() string {
@@ -1777,7 +1847,7 @@ type ValueReply struct {
 
 func (x *ValueReply) Reset() {
 	*x = ValueReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[21]
+	mi := &file_api_ledgerline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1859,7 @@ func (x *ValueReply) String() string {
 func (*ValueReply) ProtoMessage() {}
 
 func (x *ValueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[21]
+	mi := &file_api_ledgerline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1872,7 @@ func (x *ValueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueReply.ProtoReflect.Descriptor instead.
 func (*ValueReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{21}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ValueReply) GetValue() []byte {
@@ -1821,7 +1891,7 @@ type ListXattrReply struct {
 
 func (x *ListXattrReply) Reset() {
 	*x = ListXattrReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[22]
+	mi := &file_api_ledgerline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1903,7 @@ func (x *ListXattrReply) String() string {
 func (*ListXattrReply) ProtoMessage() {}
 
 func (x *ListXattrReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[22]
+	mi := &file_api_ledgerline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1916,7 @@ func (x *ListXattrReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattrReply.ProtoReflect.Descriptor instead.
 func (*ListXattrReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{22}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListXattrReply) GetNames() []string {
@@ -1878,7 +1948,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[23]
+	mi := &file_api_ledgerline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1960,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[23]
+	mi := &file_api_ledgerline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1973,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{23}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateRequest) GetPath() string {
@@ -2008,7 +2078,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[24]
+	mi := &file_api_ledgerline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2090,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[24]
+	mi := &file_api_ledgerline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2103,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{24}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MkdirRequest) GetPath() string {
@@ -2119,7 +2189,7 @@ type MknodRequest struct {
 
 func (x *MknodRequest) Reset() {
 	*x = MknodRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[25]
+	mi := &file_api_ledgerline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2201,7 @@ func (x *MknodRequest) String() string {
 func (*MknodRequest) ProtoMessage() {}
 
 func (x *MknodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[25]
+	mi := &file_api_ledgerline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2214,7 @@ func (x *MknodRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MknodRequest.ProtoReflect.Descriptor instead.
 func (*MknodRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{25}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MknodRequest) GetPath() string {
@@ -2241,7 +2311,7 @@ type SymlinkRequest struct {
 
 func (x *SymlinkRequest) Reset() {
 	*x = SymlinkRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[26]
+	mi := &file_api_ledgerline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2323,7 @@ func (x *SymlinkRequest) String() string {
 func (*SymlinkRequest) ProtoMessage() {}
 
 func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[26]
+	mi := &file_api_ledgerline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2336,7 @@ func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SymlinkRequest.ProtoReflect.Descriptor instead.
 func (*SymlinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{26}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SymlinkRequest) GetPath() string {
@@ -2353,7 +2423,7 @@ type LinkRequest struct {
 
 func (x *LinkRequest) Reset() {
 	*x = LinkRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[27]
+	mi := &file_api_ledgerline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2435,7 @@ func (x *LinkRequest) String() string {
 func (*LinkRequest) ProtoMessage() {}
 
 func (x *LinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[27]
+	mi := &file_api_ledgerline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2448,7 @@ func (x *LinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRequest.ProtoReflect.Descriptor instead.
 func (*LinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{27}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LinkRequest) GetPath() string {
@@ -2489,7 +2559,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[28]
+	mi := &file_api_ledgerline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2571,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[28]
+	mi := &file_api_ledgerline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2584,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{28}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RemoveRequest) GetPath() string {
@@ -2601,7 +2671,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[29]
+	mi := &file_api_ledgerline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2683,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[29]
+	mi := &file_api_ledgerline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2696,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{29}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RenameRequest) GetPath() string {
@@ -2751,7 +2821,7 @@ type SetAttrRequest struct {
 
 func (x *SetAttrRequest) Reset() {
 	*x = SetAttrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[30]
+	mi := &file_api_ledgerline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2833,7 @@ func (x *SetAttrRequest) String() string {
 func (*SetAttrRequest) ProtoMessage() {}
 
 func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[30]
+	mi := &file_api_ledgerline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2846,7 @@ func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrRequest.ProtoReflect.Descriptor instead.
 func (*SetAttrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{30}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetAttrRequest) GetPath() string {
@@ -2949,7 +3019,7 @@ type SetXattrRequest struct {
 
 func (x *SetXattrRequest) Reset() {
 	*x = SetXattrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[31]
+	mi := &file_api_ledgerline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3031,7 @@ func (x *SetXattrRequest) String() string {
 func (*SetXattrRequest) ProtoMessage() {}
 
 func (x *SetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[31]
+	mi := &file_api_ledgerline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3044,7 @@ func (x *SetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattrRequest.ProtoReflect.Descriptor instead.
 func (*SetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{31}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetXattrRequest) GetPath() string {
@@ -3103,7 +3173,7 @@ type NameRequest struct {
 
 func (x *NameRequest) Reset() {
 	*x = NameRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[32]
+	mi := &file_api_ledgerline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3185,7 @@ func (x *NameRequest) String() string {
 func (*NameRequest) ProtoMessage() {}
 
 func (x *NameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[32]
+	mi := &file_api_ledgerline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3198,7 @@ func (x *NameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRequest.ProtoReflect.Descriptor instead.
 func (*NameRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{32}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NameRequest) GetPath() string {
@@ -3239,7 +3309,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[33]
+	mi := &file_api_ledgerline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3321,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[33]
+	mi := &file_api_ledgerline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3334,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{33}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RetainRequest) GetPath() string {
@@ -3388,7 +3458,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[34]
+	mi := &file_api_ledgerline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3470,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[34]
+	mi := &file_api_ledgerline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3483,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{34}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ChangesRequest) GetPath() string {
@@ -3484,7 +3554,7 @@ type ChangesReply struct {
 
 func (x *ChangesReply) Reset() {
 	*x = ChangesReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[35]
+	mi := &file_api_ledgerline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +3566,7 @@ func (x *ChangesReply) String() string {
 func (*ChangesReply) ProtoMessage() {}
 
 func (x *ChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[35]
+	mi := &file_api_ledgerline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3509,7 +3579,7 @@ func (x *ChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesReply.ProtoReflect.Descriptor instead.
 func (*ChangesReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{35}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChangesReply) GetEvents() []*Event {
@@ -3565,7 +3635,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_ledgerline_proto_msgTypes[36]
+	mi := &file_api_ledgerline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3577,7 +3647,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[36]
+	mi := &file_api_ledgerline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3660,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{36}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -3728,7 +3798,7 @@ type UsageReply struct {
 
 func (x *UsageReply) Reset() {
 	*x = UsageReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[37]
+	mi := &file_api_ledgerline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3740,7 +3810,7 @@ func (x *UsageReply) String() string {
 func (*UsageReply) ProtoMessage() {}
 
 func (x *UsageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[37]
+	mi := &file_api_ledgerline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3753,7 +3823,7 @@ func (x *UsageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
 func (*UsageReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{37}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UsageReply) GetAccount() uint64 {
@@ -3810,7 +3880,7 @@ type Vault struct {
 
 func (x *Vault) Reset() {
 	*x = Vault{}
-	mi := &file_api_ledgerline_proto_msgTypes[38]
+	mi := &file_api_ledgerline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +3892,7 @@ func (x *Vault) String() string {
 func (*Vault) ProtoMessage() {}
 
 func (x *Vault) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[38]
+	mi := &file_api_ledgerline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +3905,7 @@ func (x *Vault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vault.ProtoReflect.Descriptor instead.
 func (*Vault) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{38}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Vault) GetInode() uint64 {
@@ -3887,7 +3957,7 @@ type MakeVaultRequest struct {
 
 func (x *MakeVaultRequest) Reset() {
 	*x = MakeVaultRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[39]
+	mi := &file_api_ledgerline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +3969,7 @@ func (x *MakeVaultRequest) String() string {
 func (*MakeVaultRequest) ProtoMessage() {}
 
 func (x *MakeVaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[39]
+	mi := &file_api_ledgerline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +3982,7 @@ func (x *MakeVaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeVaultRequest.ProtoReflect.Descriptor instead.
 func (*MakeVaultRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{39}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MakeVaultRequest) GetPath() string {
@@ -4015,7 +4085,7 @@ type FiguresRequest struct {
 
 func (x *FiguresRequest) Reset() {
 	*x = FiguresRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[40]
+	mi := &file_api_ledgerline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4097,7 @@ func (x *FiguresRequest) String() string {
 func (*FiguresRequest) ProtoMessage() {}
 
 func (x *FiguresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[40]
+	mi := &file_api_ledgerline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4040,7 +4110,7 @@ func (x *FiguresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FiguresRequest.ProtoReflect.Descriptor instead.
 func (*FiguresRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{40}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FiguresRequest) GetPath() string {
@@ -4103,7 +4173,7 @@ type SetSharesRequest struct {
 
 func (x *SetSharesRequest) Reset() {
 	*x = SetSharesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[41]
+	mi := &file_api_ledgerline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4185,7 @@ func (x *SetSharesRequest) String() string {
 func (*SetSharesRequest) ProtoMessage() {}
 
 func (x *SetSharesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[41]
+	mi := &file_api_ledgerline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4198,7 @@ func (x *SetSharesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSharesRequest.ProtoReflect.Descriptor instead.
 func (*SetSharesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{41}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetSharesRequest) GetName() string {
@@ -4154,7 +4224,7 @@ type SetLongestTermRequest struct {
 
 func (x *SetLongestTermRequest) Reset() {
 	*x = SetLongestTermRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[42]
+	mi := &file_api_ledgerline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4166,7 +4236,7 @@ func (x *SetLongestTermRequest) String() string {
 func (*SetLongestTermRequest) ProtoMessage() {}
 
 func (x *SetLongestTermRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[42]
+	mi := &file_api_ledgerline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4179,7 +4249,7 @@ func (x *SetLongestTermRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLongestTermRequest.ProtoReflect.Descriptor instead.
 func (*SetLongestTermRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{42}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetLongestTermRequest) GetPeriodS() uint64 {
@@ -4201,7 +4271,7 @@ type EndSessionsRequest struct {
 
 func (x *EndSessionsRequest) Reset() {
 	*x = EndSessionsRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[43]
+	mi := &file_api_ledgerline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4283,7 @@ func (x *EndSessionsRequest) String() string {
 func (*EndSessionsRequest) ProtoMessage() {}
 
 func (x *EndSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[43]
+	mi := &file_api_ledgerline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4296,7 @@ func (x *EndSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionsRequest.ProtoReflect.Descriptor instead.
 func (*EndSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{43}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *EndSessionsRequest) GetName() string {
@@ -4252,7 +4322,7 @@ type EndSessionsReply struct {
 
 func (x *EndSessionsReply) Reset() {
 	*x = EndSessionsReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[44]
+	mi := &file_api_ledgerline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4264,7 +4334,7 @@ func (x *EndSessionsReply) String() string {
 func (*EndSessionsReply) ProtoMessage() {}
 
 func (x *EndSessionsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[44]
+	mi := &file_api_ledgerline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4347,7 @@ func (x *EndSessionsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionsReply.ProtoReflect.Descriptor instead.
 func (*EndSessionsReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{44}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EndSessionsReply) GetMore() bool {
@@ -4296,7 +4366,7 @@ type OpenSessionRequest struct {
 
 func (x *OpenSessionRequest) Reset() {
 	*x = OpenSessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[45]
+	mi := &file_api_ledgerline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +4378,7 @@ func (x *OpenSessionRequest) String() string {
 func (*OpenSessionRequest) ProtoMessage() {}
 
 func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[45]
+	mi := &file_api_ledgerline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4321,7 +4391,7 @@ func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionRequest.ProtoReflect.Descriptor instead.
 func (*OpenSessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{45}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OpenSessionRequest) GetTtlMs() uint32 {
@@ -4340,7 +4410,7 @@ type OpenSessionReply struct {
 
 func (x *OpenSessionReply) Reset() {
 	*x = OpenSessionReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[46]
+	mi := &file_api_ledgerline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4352,7 +4422,7 @@ func (x *OpenSessionReply) String() string {
 func (*OpenSessionReply) ProtoMessage() {}
 
 func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[46]
+	mi := &file_api_ledgerline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4365,7 +4435,7 @@ func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionReply.ProtoReflect.Descriptor instead.
 func (*OpenSessionReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{46}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *OpenSessionReply) GetSession() uint64 {
@@ -4384,7 +4454,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[47]
+	mi := &file_api_ledgerline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4396,7 +4466,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[47]
+	mi := &file_api_ledgerline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4409,7 +4479,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{47}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SessionRequest) GetSession() uint64 {
@@ -4443,7 +4513,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[48]
+	mi := &file_api_ledgerline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4455,7 +4525,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[48]
+	mi := &file_api_ledgerline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4468,7 +4538,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{48}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *OpenRequest) GetPath() string {
@@ -4589,7 +4659,7 @@ type OpenReply struct {
 
 func (x *OpenReply) Reset() {
 	*x = OpenReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[49]
+	mi := &file_api_ledgerline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4601,7 +4671,7 @@ func (x *OpenReply) String() string {
 func (*OpenReply) ProtoMessage() {}
 
 func (x *OpenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[49]
+	mi := &file_api_ledgerline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4614,7 +4684,7 @@ func (x *OpenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenReply.ProtoReflect.Descriptor instead.
 func (*OpenReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{49}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *OpenReply) GetAttr() *Attr {
@@ -4667,7 +4737,7 @@ type CreateOpenRequest struct {
 
 func (x *CreateOpenRequest) Reset() {
 	*x = CreateOpenRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[50]
+	mi := &file_api_ledgerline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4679,7 +4749,7 @@ func (x *CreateOpenRequest) String() string {
 func (*CreateOpenRequest) ProtoMessage() {}
 
 func (x *CreateOpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[50]
+	mi := &file_api_ledgerline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4692,7 +4762,7 @@ func (x *CreateOpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateOpenRequest.ProtoReflect.Descriptor instead.
 func (*CreateOpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{50}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CreateOpenRequest) GetPath() string {
@@ -4799,7 +4869,7 @@ type CloseRequest struct {
 
 func (x *CloseRequest) Reset() {
 	*x = CloseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[51]
+	mi := &file_api_ledgerline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4811,7 +4881,7 @@ func (x *CloseRequest) String() string {
 func (*CloseRequest) ProtoMessage() {}
 
 func (x *CloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[51]
+	mi := &file_api_ledgerline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4824,7 +4894,7 @@ func (x *CloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
 func (*CloseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{51}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CloseRequest) GetHandle() uint64 {
@@ -4865,7 +4935,7 @@ type NonceRequest struct {
 
 func (x *NonceRequest) Reset() {
 	*x = NonceRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[52]
+	mi := &file_api_ledgerline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4877,7 +4947,7 @@ func (x *NonceRequest) String() string {
 func (*NonceRequest) ProtoMessage() {}
 
 func (x *NonceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[52]
+	mi := &file_api_ledgerline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +4960,7 @@ func (x *NonceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceRequest.ProtoReflect.Descriptor instead.
 func (*NonceRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{52}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *NonceRequest) GetSession() uint64 {
@@ -4931,7 +5001,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[53]
+	mi := &file_api_ledgerline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4943,7 +5013,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[53]
+	mi := &file_api_ledgerline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4956,7 +5026,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{53}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AcquireRequest) GetPath() string {
@@ -5069,7 +5139,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[54]
+	mi := &file_api_ledgerline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5081,7 +5151,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[54]
+	mi := &file_api_ledgerline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5094,7 +5164,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{54}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RenewRequest) GetLease() uint64 {
@@ -5136,7 +5206,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[55]
+	mi := &file_api_ledgerline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5148,7 +5218,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[55]
+	mi := &file_api_ledgerline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5161,7 +5231,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{55}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ReleaseRequest) GetLease() uint64 {
@@ -5202,7 +5272,7 @@ type GetLeaseRequest struct {
 
 func (x *GetLeaseRequest) Reset() {
 	*x = GetLeaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[56]
+	mi := &file_api_ledgerline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5214,7 +5284,7 @@ func (x *GetLeaseRequest) String() string {
 func (*GetLeaseRequest) ProtoMessage() {}
 
 func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[56]
+	mi := &file_api_ledgerline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5227,7 +5297,7 @@ func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseRequest.ProtoReflect.Descriptor instead.
 func (*GetLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{56}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetLeaseRequest) GetLease() uint64 {
@@ -5292,7 +5362,7 @@ type GetLeaseReply struct {
 
 func (x *GetLeaseReply) Reset() {
 	*x = GetLeaseReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[57]
+	mi := &file_api_ledgerline_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5304,7 +5374,7 @@ func (x *GetLeaseReply) String() string {
 func (*GetLeaseReply) ProtoMessage() {}
 
 func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[57]
+	mi := &file_api_ledgerline_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5317,7 +5387,7 @@ func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseReply.ProtoReflect.Descriptor instead.
 func (*GetLeaseReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{57}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetLeaseReply) GetLease() *Lease {
@@ -5372,21 +5442,26 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x10CopyRangeRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12#\n" +
-	"\revery_variant\x18\x03 \x01(\bR\feveryVariant\"^\n" +
+	"\revery_variant\x18\x03 \x01(\bR\feveryVariant\"\x8a\x01\n" +
 	"\x0eCopyRangeReply\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\x04R\n" +
 	"checkpoint\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\"L\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\x12*\n" +
+	"\x05as_of\x18\x04 \x01(\v2\x15.ledgerline.v1.MomentR\x04asOf\"7\n" +
+	"\x06Moment\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x06R\x03era\x12\x1b\n" +
+	"\twall_time\x18\x02 \x01(\x03R\bwallTime\"L\n" +
 	"\x12CopyChangesRequest\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\x04R\n" +
 	"checkpoint\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"<\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"h\n" +
 	"\x10CopyChangesReply\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\fR\x05piece\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"/\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12*\n" +
+	"\x05as_of\x18\x03 \x01(\v2\x15.ledgerline.v1.MomentR\x04asOf\"/\n" +
 	"\x12PauseWritesRequest\x12\x19\n" +
 	"\blimit_ms\x18\x01 \x01(\rR\alimitMs\"'\n" +
 	"\x05Pause\x12\x1e\n" +
@@ -5973,7 +6048,7 @@ func file_api_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_api_ledgerline_proto_goTypes = []any{
 	(Type)(0),                     // 0: ledgerline.v1.Type
 	(LeaseMode)(0),                // 1: ledgerline.v1.LeaseMode
@@ -5987,237 +6062,240 @@ var file_api_ledgerline_proto_goTypes = []any{
 	(*SwitchRulesRequest)(nil),    // 9: ledgerline.v1.SwitchRulesRequest
 	(*CopyRangeRequest)(nil),      // 10: ledgerline.v1.CopyRangeRequest
 	(*CopyRangeReply)(nil),        // 11: ledgerline.v1.CopyRangeReply
-	(*CopyChangesRequest)(nil),    // 12: ledgerline.v1.CopyChangesRequest
-	(*CopyChangesReply)(nil),      // 13: ledgerline.v1.CopyChangesReply
-	(*PauseWritesRequest)(nil),    // 14: ledgerline.v1.PauseWritesRequest
-	(*Pause)(nil),                 // 15: ledgerline.v1.Pause
-	(*User)(nil),                  // 16: ledgerline.v1.User
-	(*Attr)(nil),                  // 17: ledgerline.v1.Attr
-	(*Lease)(nil),                 // 18: ledgerline.v1.Lease
-	(*PathRequest)(nil),           // 19: ledgerline.v1.PathRequest
-	(*ReadlinkReply)(nil),         // 20: ledgerline.v1.ReadlinkReply
-	(*ListRequest)(nil),           // 21: ledgerline.v1.ListRequest
-	(*ListReply)(nil),             // 22: ledgerline.v1.ListReply
-	(*Entry)(nil),                 // 23: ledgerline.v1.Entry
-	(*Xattr)(nil),                 // 24: ledgerline.v1.Xattr
-	(*GetXattrRequest)(nil),       // 25: ledgerline.v1.GetXattrRequest
-	(*ValueReply)(nil),            // 26: ledgerline.v1.ValueReply
-	(*ListXattrReply)(nil),        // 27: ledgerline.v1.ListXattrReply
-	(*CreateRequest)(nil),         // 28: ledgerline.v1.CreateRequest
-	(*MkdirRequest)(nil),          // 29: ledgerline.v1.MkdirRequest
-	(*MknodRequest)(nil),          // 30: ledgerline.v1.MknodRequest
-	(*SymlinkRequest)(nil),        // 31: ledgerline.v1.SymlinkRequest
-	(*LinkRequest)(nil),           // 32: ledgerline.v1.LinkRequest
-	(*RemoveRequest)(nil),         // 33: ledgerline.v1.RemoveRequest
-	(*RenameRequest)(nil),         // 34: ledgerline.v1.RenameRequest
-	(*SetAttrRequest)(nil),        // 35: ledgerline.v1.SetAttrRequest
-	(*SetXattrRequest)(nil),       // 36: ledgerline.v1.SetXattrRequest
-	(*NameRequest)(nil),           // 37: ledgerline.v1.NameRequest
-	(*RetainRequest)(nil),         // 38: ledgerline.v1.RetainRequest
-	(*ChangesRequest)(nil),        // 39: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),          // 40: ledgerline.v1.ChangesReply
-	(*Event)(nil),                 // 41: ledgerline.v1.Event
-	(*UsageReply)(nil),            // 42: ledgerline.v1.UsageReply
-	(*Vault)(nil),                 // 43: ledgerline.v1.Vault
-	(*MakeVaultRequest)(nil),      // 44: ledgerline.v1.MakeVaultRequest
-	(*FiguresRequest)(nil),        // 45: ledgerline.v1.FiguresRequest
-	(*SetSharesRequest)(nil),      // 46: ledgerline.v1.SetSharesRequest
-	(*SetLongestTermRequest)(nil), // 47: ledgerline.v1.SetLongestTermRequest
-	(*EndSessionsRequest)(nil),    // 48: ledgerline.v1.EndSessionsRequest
-	(*EndSessionsReply)(nil),      // 49: ledgerline.v1.EndSessionsReply
-	(*OpenSessionRequest)(nil),    // 50: ledgerline.v1.OpenSessionRequest
-	(*OpenSessionReply)(nil),      // 51: ledgerline.v1.OpenSessionReply
-	(*SessionRequest)(nil),        // 52: ledgerline.v1.SessionRequest
-	(*OpenRequest)(nil),           // 53: ledgerline.v1.OpenRequest
-	(*OpenReply)(nil),             // 54: ledgerline.v1.OpenReply
-	(*CreateOpenRequest)(nil),     // 55: ledgerline.v1.CreateOpenRequest
-	(*CloseRequest)(nil),          // 56: ledgerline.v1.CloseRequest
-	(*NonceRequest)(nil),          // 57: ledgerline.v1.NonceRequest
-	(*AcquireRequest)(nil),        // 58: ledgerline.v1.AcquireRequest
-	(*RenewRequest)(nil),          // 59: ledgerline.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 60: ledgerline.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),       // 61: ledgerline.v1.GetLeaseRequest
-	(*GetLeaseReply)(nil),         // 62: ledgerline.v1.GetLeaseReply
-	(*timestamppb.Timestamp)(nil), // 63: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 64: google.protobuf.Empty
-	(*LineageRequest)(nil),        // 65: ledgerline.v1.LineageRequest
-	(*CellStatus)(nil),            // 66: ledgerline.v1.CellStatus
-	(*LineageReply)(nil),          // 67: ledgerline.v1.LineageReply
+	(*Moment)(nil),                // 12: ledgerline.v1.Moment
+	(*CopyChangesRequest)(nil),    // 13: ledgerline.v1.CopyChangesRequest
+	(*CopyChangesReply)(nil),      // 14: ledgerline.v1.CopyChangesReply
+	(*PauseWritesRequest)(nil),    // 15: ledgerline.v1.PauseWritesRequest
+	(*Pause)(nil),                 // 16: ledgerline.v1.Pause
+	(*User)(nil),                  // 17: ledgerline.v1.User
+	(*Attr)(nil),                  // 18: ledgerline.v1.Attr
+	(*Lease)(nil),                 // 19: ledgerline.v1.Lease
+	(*PathRequest)(nil),           // 20: ledgerline.v1.PathRequest
+	(*ReadlinkReply)(nil),         // 21: ledgerline.v1.ReadlinkReply
+	(*ListRequest)(nil),           // 22: ledgerline.v1.ListRequest
+	(*ListReply)(nil),             // 23: ledgerline.v1.ListReply
+	(*Entry)(nil),                 // 24: ledgerline.v1.Entry
+	(*Xattr)(nil),                 // 25: ledgerline.v1.Xattr
+	(*GetXattrRequest)(nil),       // 26: ledgerline.v1.GetXattrRequest
+	(*ValueReply)(nil),            // 27: ledgerline.v1.ValueReply
+	(*ListXattrReply)(nil),        // 28: ledgerline.v1.ListXattrReply
+	(*CreateRequest)(nil),         // 29: ledgerline.v1.CreateRequest
+	(*MkdirRequest)(nil),          // 30: ledgerline.v1.MkdirRequest
+	(*MknodRequest)(nil),          // 31: ledgerline.v1.MknodRequest
+	(*SymlinkRequest)(nil),        // 32: ledgerline.v1.SymlinkRequest
+	(*LinkRequest)(nil),           // 33: ledgerline.v1.LinkRequest
+	(*RemoveRequest)(nil),         // 34: ledgerline.v1.RemoveRequest
+	(*RenameRequest)(nil),         // 35: ledgerline.v1.RenameRequest
+	(*SetAttrRequest)(nil),        // 36: ledgerline.v1.SetAttrRequest
+	(*SetXattrRequest)(nil),       // 37: ledgerline.v1.SetXattrRequest
+	(*NameRequest)(nil),           // 38: ledgerline.v1.NameRequest
+	(*RetainRequest)(nil),         // 39: ledgerline.v1.RetainRequest
+	(*ChangesRequest)(nil),        // 40: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),          // 41: ledgerline.v1.ChangesReply
+	(*Event)(nil),                 // 42: ledgerline.v1.Event
+	(*UsageReply)(nil),            // 43: ledgerline.v1.UsageReply
+	(*Vault)(nil),                 // 44: ledgerline.v1.Vault
+	(*MakeVaultRequest)(nil),      // 45: ledgerline.v1.MakeVaultRequest
+	(*FiguresRequest)(nil),        // 46: ledgerline.v1.FiguresRequest
+	(*SetSharesRequest)(nil),      // 47: ledgerline.v1.SetSharesRequest
+	(*SetLongestTermRequest)(nil), // 48: ledgerline.v1.SetLongestTermRequest
+	(*EndSessionsRequest)(nil),    // 49: ledgerline.v1.EndSessionsRequest
+	(*EndSessionsReply)(nil),      // 50: ledgerline.v1.EndSessionsReply
+	(*OpenSessionRequest)(nil),    // 51: ledgerline.v1.OpenSessionRequest
+	(*OpenSessionReply)(nil),      // 52: ledgerline.v1.OpenSessionReply
+	(*SessionRequest)(nil),        // 53: ledgerline.v1.SessionRequest
+	(*OpenRequest)(nil),           // 54: ledgerline.v1.OpenRequest
+	(*OpenReply)(nil),             // 55: ledgerline.v1.OpenReply
+	(*CreateOpenRequest)(nil),     // 56: ledgerline.v1.CreateOpenRequest
+	(*CloseRequest)(nil),          // 57: ledgerline.v1.CloseRequest
+	(*NonceRequest)(nil),          // 58: ledgerline.v1.NonceRequest
+	(*AcquireRequest)(nil),        // 59: ledgerline.v1.AcquireRequest
+	(*RenewRequest)(nil),          // 60: ledgerline.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 61: ledgerline.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),       // 62: ledgerline.v1.GetLeaseRequest
+	(*GetLeaseReply)(nil),         // 63: ledgerline.v1.GetLeaseReply
+	(*timestamppb.Timestamp)(nil), // 64: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 65: google.protobuf.Empty
+	(*LineageRequest)(nil),        // 66: ledgerline.v1.LineageRequest
+	(*CellStatus)(nil),            // 67: ledgerline.v1.CellStatus
+	(*LineageReply)(nil),          // 68: ledgerline.v1.LineageReply
 }
 var file_api_ledgerline_proto_depIdxs = []int32{
-	0,   // 0: ledgerline.v1.Attr.type:type_name -> ledgerline.v1.Type
-	63,  // 1: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
-	63,  // 2: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
-	63,  // 3: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
-	3,   // 4: ledgerline.v1.Attr.retain_mode:type_name -> ledgerline.v1.RetainMode
-	63,  // 5: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
-	3,   // 6: ledgerline.v1.Attr.default_mode:type_name -> ledgerline.v1.RetainMode
-	1,   // 7: ledgerline.v1.Lease.mode:type_name -> ledgerline.v1.LeaseMode
-	16,  // 8: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
-	16,  // 9: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
-	23,  // 10: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
-	17,  // 11: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
-	24,  // 12: ledgerline.v1.Entry.xattrs:type_name -> ledgerline.v1.Xattr
-	16,  // 13: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
-	16,  // 14: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
-	16,  // 15: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
-	0,   // 16: ledgerline.v1.MknodRequest.type:type_name -> ledgerline.v1.Type
-	16,  // 17: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
-	16,  // 18: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
-	16,  // 19: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
-	16,  // 20: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
-	16,  // 21: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
-	63,  // 22: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
-	63,  // 23: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
-	16,  // 24: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
-	16,  // 25: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
-	16,  // 26: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
-	3,   // 27: ledgerline.v1.RetainRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
-	63,  // 28: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
-	16,  // 29: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
-	16,  // 30: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
-	41,  // 31: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
-	4,   // 32: ledgerline.v1.Event.kind:type_name -> ledgerline.v1.Event.Kind
-	63,  // 33: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
-	3,   // 34: ledgerline.v1.Event.retain_mode:type_name -> ledgerline.v1.RetainMode
-	63,  // 35: ledgerline.v1.Event.until:type_name -> google.protobuf.Timestamp
-	43,  // 36: ledgerline.v1.UsageReply.vault:type_name -> ledgerline.v1.Vault
-	3,   // 37: ledgerline.v1.Vault.retain_mode:type_name -> ledgerline.v1.RetainMode
-	3,   // 38: ledgerline.v1.MakeVaultRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
-	1,   // 39: ledgerline.v1.OpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	16,  // 40: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
-	17,  // 41: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
-	18,  // 42: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
-	43,  // 43: ledgerline.v1.OpenReply.vault:type_name -> ledgerline.v1.Vault
-	1,   // 44: ledgerline.v1.CreateOpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	16,  // 45: ledgerline.v1.CreateOpenRequest.as:type_name -> ledgerline.v1.User
-	1,   // 46: ledgerline.v1.AcquireRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	16,  // 47: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
-	2,   // 48: ledgerline.v1.AcquireRequest.lock_space:type_name -> ledgerline.v1.LockSpace
-	2,   // 49: ledgerline.v1.GetLeaseRequest.lock_space:type_name -> ledgerline.v1.LockSpace
-	1,   // 50: ledgerline.v1.GetLeaseRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	18,  // 51: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
-	19,  // 52: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
-	19,  // 53: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
-	21,  // 54: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
-	25,  // 55: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
-	19,  // 56: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
-	28,  // 57: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
-	29,  // 58: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
-	30,  // 59: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
-	31,  // 60: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
-	32,  // 61: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
-	33,  // 62: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
-	33,  // 63: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
-	34,  // 64: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
-	35,  // 65: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
-	36,  // 66: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
-	37,  // 67: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
-	38,  // 68: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
-	37,  // 69: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
-	37,  // 70: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
-	19,  // 71: ledgerline.v1.Metadata.Usage:input_type -> ledgerline.v1.PathRequest
-	44,  // 72: ledgerline.v1.Metadata.MakeVault:input_type -> ledgerline.v1.MakeVaultRequest
-	45,  // 73: ledgerline.v1.Metadata.SetQuota:input_type -> ledgerline.v1.FiguresRequest
-	45,  // 74: ledgerline.v1.Metadata.SetUsage:input_type -> ledgerline.v1.FiguresRequest
-	46,  // 75: ledgerline.v1.Metadata.SetShares:input_type -> ledgerline.v1.SetSharesRequest
-	47,  // 76: ledgerline.v1.Metadata.SetLongestTerm:input_type -> ledgerline.v1.SetLongestTermRequest
-	48,  // 77: ledgerline.v1.Metadata.EndSessions:input_type -> ledgerline.v1.EndSessionsRequest
-	39,  // 78: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
-	39,  // 79: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
-	19,  // 80: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
-	50,  // 81: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
-	52,  // 82: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
-	52,  // 83: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
-	53,  // 84: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
-	56,  // 85: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
-	55,  // 86: ledgerline.v1.Metadata.CreateOpen:input_type -> ledgerline.v1.CreateOpenRequest
-	35,  // 87: ledgerline.v1.Metadata.SetAttrClose:input_type -> ledgerline.v1.SetAttrRequest
-	57,  // 88: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
-	58,  // 89: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
-	59,  // 90: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
-	60,  // 91: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
-	61,  // 92: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
-	5,   // 93: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
-	64,  // 94: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
-	65,  // 95: ledgerline.v1.Cell.Lineage:input_type -> ledgerline.v1.LineageRequest
-	6,   // 96: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
-	6,   // 97: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
-	6,   // 98: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
-	6,   // 99: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
-	64,  // 100: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
-	64,  // 101: ledgerline.v1.Cell.AcceptClocks:input_type -> google.protobuf.Empty
-	7,   // 102: ledgerline.v1.Cell.FollowClock:input_type -> ledgerline.v1.FollowClockRequest
-	64,  // 103: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
-	8,   // 104: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
-	9,   // 105: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
-	10,  // 106: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
-	12,  // 107: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
-	14,  // 108: ledgerline.v1.Cell.PauseWrites:input_type -> ledgerline.v1.PauseWritesRequest
-	15,  // 109: ledgerline.v1.Cell.ResumeWrites:input_type -> ledgerline.v1.Pause
-	17,  // 110: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
-	20,  // 111: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
-	22,  // 112: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
-	26,  // 113: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
-	27,  // 114: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
-	17,  // 115: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
-	17,  // 116: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
-	17,  // 117: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
-	17,  // 118: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
-	17,  // 119: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
-	64,  // 120: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
-	64,  // 121: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
-	64,  // 122: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
-	17,  // 123: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
-	17,  // 124: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
-	17,  // 125: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
-	17,  // 126: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
-	17,  // 127: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
-	17,  // 128: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
-	42,  // 129: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
-	17,  // 130: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
-	64,  // 131: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
-	64,  // 132: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
-	64,  // 133: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
-	64,  // 134: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
-	49,  // 135: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
-	40,  // 136: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
-	40,  // 137: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
-	64,  // 138: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
-	51,  // 139: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
-	64,  // 140: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
-	64,  // 141: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
-	54,  // 142: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
-	64,  // 143: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
-	54,  // 144: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
-	17,  // 145: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
-	26,  // 146: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
-	18,  // 147: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
-	18,  // 148: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
-	64,  // 149: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
-	62,  // 150: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
-	5,   // 151: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
-	66,  // 152: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
-	67,  // 153: ledgerline.v1.Cell.Lineage:output_type -> ledgerline.v1.LineageReply
-	64,  // 154: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
-	64,  // 155: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
-	64,  // 156: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
-	64,  // 157: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
-	64,  // 158: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
-	64,  // 159: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
-	64,  // 160: ledgerline.v1.Cell.FollowClock:output_type -> google.protobuf.Empty
-	64,  // 161: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
-	64,  // 162: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
-	64,  // 163: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
-	11,  // 164: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
-	13,  // 165: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
-	15,  // 166: ledgerline.v1.Cell.PauseWrites:output_type -> ledgerline.v1.Pause
-	64,  // 167: ledgerline.v1.Cell.ResumeWrites:output_type -> google.protobuf.Empty
-	110, // [110:168] is the sub-list for method output_type
-	52,  // [52:110] is the sub-list for method input_type
-	52,  // [52:52] is the sub-list for extension type_name
-	52,  // [52:52] is the sub-list for extension extendee
-	0,   // [0:52] is the sub-list for field type_name
+	12,  // 0: ledgerline.v1.CopyRangeReply.as_of:type_name -> ledgerline.v1.Moment
+	12,  // 1: ledgerline.v1.CopyChangesReply.as_of:type_name -> ledgerline.v1.Moment
+	0,   // 2: ledgerline.v1.Attr.type:type_name -> ledgerline.v1.Type
+	64,  // 3: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
+	64,  // 4: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
+	64,  // 5: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
+	3,   // 6: ledgerline.v1.Attr.retain_mode:type_name -> ledgerline.v1.RetainMode
+	64,  // 7: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
+	3,   // 8: ledgerline.v1.Attr.default_mode:type_name -> ledgerline.v1.RetainMode
+	1,   // 9: ledgerline.v1.Lease.mode:type_name -> ledgerline.v1.LeaseMode
+	17,  // 10: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
+	17,  // 11: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
+	24,  // 12: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
+	18,  // 13: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
+	25,  // 14: ledgerline.v1.Entry.xattrs:type_name -> ledgerline.v1.Xattr
+	17,  // 15: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
+	17,  // 16: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
+	17,  // 17: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
+	0,   // 18: ledgerline.v1.MknodRequest.type:type_name -> ledgerline.v1.Type
+	17,  // 19: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
+	17,  // 20: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
+	17,  // 21: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
+	17,  // 22: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
+	17,  // 23: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
+	64,  // 24: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
+	64,  // 25: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
+	17,  // 26: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
+	17,  // 27: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
+	17,  // 28: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
+	3,   // 29: ledgerline.v1.RetainRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
+	64,  // 30: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
+	17,  // 31: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
+	17,  // 32: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
+	42,  // 33: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
+	4,   // 34: ledgerline.v1.Event.kind:type_name -> ledgerline.v1.Event.Kind
+	64,  // 35: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
+	3,   // 36: ledgerline.v1.Event.retain_mode:type_name -> ledgerline.v1.RetainMode
+	64,  // 37: ledgerline.v1.Event.until:type_name -> google.protobuf.Timestamp
+	44,  // 38: ledgerline.v1.UsageReply.vault:type_name -> ledgerline.v1.Vault
+	3,   // 39: ledgerline.v1.Vault.retain_mode:type_name -> ledgerline.v1.RetainMode
+	3,   // 40: ledgerline.v1.MakeVaultRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
+	1,   // 41: ledgerline.v1.OpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	17,  // 42: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
+	18,  // 43: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
+	19,  // 44: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
+	44,  // 45: ledgerline.v1.OpenReply.vault:type_name -> ledgerline.v1.Vault
+	1,   // 46: ledgerline.v1.CreateOpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	17,  // 47: ledgerline.v1.CreateOpenRequest.as:type_name -> ledgerline.v1.User
+	1,   // 48: ledgerline.v1.AcquireRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	17,  // 49: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
+	2,   // 50: ledgerline.v1.AcquireRequest.lock_space:type_name -> ledgerline.v1.LockSpace
+	2,   // 51: ledgerline.v1.GetLeaseRequest.lock_space:type_name -> ledgerline.v1.LockSpace
+	1,   // 52: ledgerline.v1.GetLeaseRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	19,  // 53: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
+	20,  // 54: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
+	20,  // 55: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
+	22,  // 56: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
+	26,  // 57: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
+	20,  // 58: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
+	29,  // 59: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
+	30,  // 60: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
+	31,  // 61: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
+	32,  // 62: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
+	33,  // 63: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
+	34,  // 64: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
+	34,  // 65: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
+	35,  // 66: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
+	36,  // 67: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
+	37,  // 68: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
+	38,  // 69: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
+	39,  // 70: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
+	38,  // 71: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
+	38,  // 72: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
+	20,  // 73: ledgerline.v1.Metadata.Usage:input_type -> ledgerline.v1.PathRequest
+	45,  // 74: ledgerline.v1.Metadata.MakeVault:input_type -> ledgerline.v1.MakeVaultRequest
+	46,  // 75: ledgerline.v1.Metadata.SetQuota:input_type -> ledgerline.v1.FiguresRequest
+	46,  // 76: ledgerline.v1.Metadata.SetUsage:input_type -> ledgerline.v1.FiguresRequest
+	47,  // 77: ledgerline.v1.Metadata.SetShares:input_type -> ledgerline.v1.SetSharesRequest
+	48,  // 78: ledgerline.v1.Metadata.SetLongestTerm:input_type -> ledgerline.v1.SetLongestTermRequest
+	49,  // 79: ledgerline.v1.Metadata.EndSessions:input_type -> ledgerline.v1.EndSessionsRequest
+	40,  // 80: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
+	40,  // 81: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
+	20,  // 82: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
+	51,  // 83: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
+	53,  // 84: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
+	53,  // 85: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
+	54,  // 86: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
+	57,  // 87: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
+	56,  // 88: ledgerline.v1.Metadata.CreateOpen:input_type -> ledgerline.v1.CreateOpenRequest
+	36,  // 89: ledgerline.v1.Metadata.SetAttrClose:input_type -> ledgerline.v1.SetAttrRequest
+	58,  // 90: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
+	59,  // 91: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
+	60,  // 92: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
+	61,  // 93: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
+	62,  // 94: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
+	5,   // 95: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
+	65,  // 96: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
+	66,  // 97: ledgerline.v1.Cell.Lineage:input_type -> ledgerline.v1.LineageRequest
+	6,   // 98: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 99: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 100: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 101: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
+	65,  // 102: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
+	65,  // 103: ledgerline.v1.Cell.AcceptClocks:input_type -> google.protobuf.Empty
+	7,   // 104: ledgerline.v1.Cell.FollowClock:input_type -> ledgerline.v1.FollowClockRequest
+	65,  // 105: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
+	8,   // 106: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
+	9,   // 107: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
+	10,  // 108: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
+	13,  // 109: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
+	15,  // 110: ledgerline.v1.Cell.PauseWrites:input_type -> ledgerline.v1.PauseWritesRequest
+	16,  // 111: ledgerline.v1.Cell.ResumeWrites:input_type -> ledgerline.v1.Pause
+	18,  // 112: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
+	21,  // 113: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
+	23,  // 114: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
+	27,  // 115: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
+	28,  // 116: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
+	18,  // 117: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
+	18,  // 118: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
+	18,  // 119: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
+	18,  // 120: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
+	18,  // 121: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
+	65,  // 122: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
+	65,  // 123: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
+	65,  // 124: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
+	18,  // 125: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
+	18,  // 126: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
+	18,  // 127: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
+	18,  // 128: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
+	18,  // 129: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
+	18,  // 130: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
+	43,  // 131: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
+	18,  // 132: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
+	65,  // 133: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
+	65,  // 134: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
+	65,  // 135: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
+	65,  // 136: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
+	50,  // 137: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
+	41,  // 138: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
+	41,  // 139: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
+	65,  // 140: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
+	52,  // 141: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
+	65,  // 142: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
+	65,  // 143: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
+	55,  // 144: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
+	65,  // 145: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
+	55,  // 146: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
+	18,  // 147: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
+	27,  // 148: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
+	19,  // 149: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
+	19,  // 150: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
+	65,  // 151: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
+	63,  // 152: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
+	5,   // 153: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
+	67,  // 154: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
+	68,  // 155: ledgerline.v1.Cell.Lineage:output_type -> ledgerline.v1.LineageReply
+	65,  // 156: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
+	65,  // 157: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
+	65,  // 158: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
+	65,  // 159: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
+	65,  // 160: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
+	65,  // 161: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
+	65,  // 162: ledgerline.v1.Cell.FollowClock:output_type -> google.protobuf.Empty
+	65,  // 163: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
+	65,  // 164: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
+	65,  // 165: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
+	11,  // 166: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
+	14,  // 167: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
+	16,  // 168: ledgerline.v1.Cell.PauseWrites:output_type -> ledgerline.v1.Pause
+	65,  // 169: ledgerline.v1.Cell.ResumeWrites:output_type -> google.protobuf.Empty
+	112, // [112:170] is the sub-list for method output_type
+	54,  // [54:112] is the sub-list for method input_type
+	54,  // [54:54] is the sub-list for extension type_name
+	54,  // [54:54] is the sub-list for extension extendee
+	0,   // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_ledgerline_proto_init() }
@@ -6226,18 +6304,18 @@ func file_api_ledgerline_proto_init() {
 		return
 	}
 	file_api_status_proto_init()
-	file_api_ledgerline_proto_msgTypes[23].OneofWrappers = []any{}
 	file_api_ledgerline_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_ledgerline_proto_msgTypes[25].OneofWrappers = []any{}
-	file_api_ledgerline_proto_msgTypes[30].OneofWrappers = []any{}
-	file_api_ledgerline_proto_msgTypes[50].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ledgerline_proto_rawDesc), len(file_api_ledgerline_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

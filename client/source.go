@@ -26,6 +26,8 @@ type Source struct {
 	// gateways are connections of its own, so that no request queues behind a range.
 	gateways []*grpc.ClientConn
 	turn     atomic.Uint64
+
+	provenance provenance
 }
 
 // Cells returns the names of the cluster's cells, in order.
@@ -97,12 +99,16 @@ func (s *Source) statusAfter(ctx context.Context, checkpoint uint64) (*api.CellS
 
 // Range returns the first records of a span of keys, as of a checkpoint that the gateway chooses.
 func (s *Source) Range(ctx context.Context, request *api.CopyRangeRequest) (*api.CopyRangeReply, error) {
-	return attempt(ctx, s, api.CellClient.CopyRange, request)
+	reply, err := attempt(ctx, s, api.CellClient.CopyRange, request)
+	s.provenance.notePiece(reply.GetAsOf())
+	return reply, err
 }
 
 // Changes returns a piece of one checkpoint's changes.
 func (s *Source) Changes(ctx context.Context, request *api.CopyChangesRequest) (*api.CopyChangesReply, error) {
-	return attempt(ctx, s, api.CellClient.CopyChanges, request)
+	reply, err := attempt(ctx, s, api.CellClient.CopyChanges, request)
+	s.provenance.notePiece(reply.GetAsOf())
+	return reply, err
 }
 
 // PauseWrites cuts a checkpoint, and has later writes wait until ResumeWrites or until the limit has passed.

@@ -46,3 +46,25 @@ func TestAResyncDoesNotWaitForAnotherVariant(t *testing.T) {
 	c.executors[2].away = true
 	c.awaitCurrent(c.add("b2", habit{flushEvery: 1}))
 }
+
+// One of the two variants that are away is honest, so to wait for them gives no liar a veto.
+func TestAResyncWaitsForAWitnessWhileTwoVariantsAreAway(t *testing.T) {
+	for _, rotten := range []bool{true, false} {
+		c := newCell(t, "a1", "b1", "c1", "d1")
+		c.forgetThePast()
+		if rotten {
+			alter(t, c.executors[0], key(tables[0], numbers))
+			alter(t, c.executors[1], key(tables[0], numbers))
+		}
+		c.executors[2].away, c.executors[3].away = true, true
+		newcomer := c.add("e1", habit{flushEvery: 1})
+		c.churn(100)
+		if !newcomer.status().AwaitsFellow {
+			t.Error("it does not say what it waits for")
+		}
+		if !rotten {
+			c.executors[2].away = false
+			c.awaitCurrent(newcomer)
+		}
+	}
+}

@@ -4,9 +4,6 @@ import "ledgerline/internal/core/wire"
 
 // The leader holds some standbys back, so that they can replay rounds whose certified result is disputed.
 
-// busyLag is how far behind one that is held back still serves ranges. Whoever asks waits for it, and would take it for a dawdler.
-const busyLag = 2
-
 // heldBack reports whether the store may not take its next checkpoint. That stays off
 // the checkpoint log too, since a restart applies all that is there.
 func (mgr *Manager) heldBack() bool {
@@ -16,7 +13,7 @@ func (mgr *Manager) heldBack() bool {
 
 // refuseRangesIfHeld lets those who wait for this store ask another.
 func (mgr *Manager) refuseRangesIfHeld() {
-	if len(mgr.server.ranges) == 0 || !mgr.heldBack() || mgr.certified <= mgr.logged+busyLag {
+	if len(mgr.server.ranges) == 0 || !mgr.heldBack() || mgr.certified <= mgr.logged+wire.BusyLag {
 		return
 	}
 	for _, order := range mgr.server.ranges {
@@ -27,7 +24,7 @@ func (mgr *Manager) refuseRangesIfHeld() {
 
 // keepsWaiting reports whether a peer is held so far back that it would refuse a range, or never reach it.
 func (mgr *Manager) keepsWaiting(peer *wire.Member) bool {
-	return peer.HeldAt != nil && (*peer.HeldAt+busyLag < mgr.certified || *peer.HeldAt < mgr.certified && mgr.cellHasStopped())
+	return peer.HeldAt != nil && (*peer.HeldAt+wire.BusyLag < mgr.certified || *peer.HeldAt < mgr.certified && mgr.cellHasStopped())
 }
 
 // IsAt reports whether a checkpoint is the last that the store has been given.

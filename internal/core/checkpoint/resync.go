@@ -77,7 +77,7 @@ type doubt struct {
 	suspect  string
 	outvoted bool
 	attempts int
-	// awaitsFellow is set if the last attempt lacked only a copy of this executor's own variant that is away.
+	// awaitsFellow is set if the last attempt lacked only an honest witness: a copy of this executor's own variant, or of either of two others.
 	awaitsFellow bool
 }
 
@@ -108,7 +108,7 @@ func (r *resync) missing() (spans []span) {
 	return spans
 }
 
-// awaitsFellow reports whether it has stopped for want of a copy of this executor's own variant.
+// awaitsFellow reports whether it has stopped for want of an honest witness.
 func (r *resync) awaitsFellow(now node.Ticks) bool {
 	stopped := now-r.meter.advancedAt > 2*node.Second
 	return stopped && slices.ContainsFunc(r.lanes, func(l *lane) bool { return l.doubt != nil && l.doubt.awaitsFellow })

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"maps"
 	"math"
 	"slices"
 
@@ -157,7 +158,7 @@ func (mgr *Manager) attested(l *lane) bool {
 		return mgr.settleDoubt(l, &poll)
 	case poll.Unanimous():
 		l.doubt = nil
-		if len(l.sources) > 1 && !mgr.corroborated(l) && (len(l.dropped) > 0 || mgr.nextWitness(l) != nil || mgr.fellowCouldTell(l)) {
+		if len(l.sources) > 1 && !mgr.corroborated(l) && (len(l.dropped) > 0 || mgr.nextWitness(l) != nil || mgr.fellowCouldTell(l) || mgr.honestCouldTell(l)) {
 			l.doubt = new(doubt)
 		}
 		return l.doubt == nil
@@ -189,6 +190,10 @@ func (mgr *Manager) settleDoubt(l *lane, poll *quorum.Poll[struct{}]) bool {
 	}
 	if poll.Unanimous() && !mgr.corroborated(l) && mgr.fellowCouldTell(l) {
 		l.doubt.awaitsFellow = slices.ContainsFunc(mgr.view.Members, mgr.isAbsentFellow)
+		return false
+	}
+	if !quorum.Corroborated(poll.Vouching(verdict), mgr.self.Variant) && mgr.honestCouldTell(l) {
+		l.doubt.awaitsFellow = true
 		return false
 	}
 	for _, claim := range poll.Claims() {
@@ -244,10 +249,16 @@ func (mgr *Manager) fellowCouldTell(l *lane) bool {
 	return slices.ContainsFunc(mgr.view.Members, mgr.isAbsentFellow) || slices.ContainsFunc(mgr.wholePeers(0), unheard)
 }
 
+// honestCouldTell reports whether the copies that are not among a lane's sources include one that is sure to be honest.
+func (mgr *Manager) honestCouldTell(l *lane) bool {
+	unheard := mgr.view.Witnesses()
+	maps.DeleteFunc(unheard, func(id, _ string) bool { return id == mgr.self.ID || includes(l.sources, id) })
+	return quorum.IncludesHonest(maps.Values(unheard))
+}
+
 // isAbsentFellow leaves out those that will come back with nothing.
 func (mgr *Manager) isAbsentFellow(m *wire.Member) bool {
-	lost := m.Process.GetDamaged() || m.Decommissioned > 0 && m.Process.GetIncarnation() <= m.Decommissioned
-	return m.Variant == mgr.self.Variant && m.Id != mgr.self.ID && m.Status == nil && !lost
+	return m.Variant == mgr.self.Variant && m.Id != mgr.self.ID && m.Status == nil && !m.ComesBackEmpty()
 }
 
 func includes(sources []*source, peer string) bool {

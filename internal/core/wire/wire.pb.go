@@ -5497,7 +5497,7 @@ type Status struct {
 	Stranded bool `protobuf:"varint,71,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// It holds a round that the certificates contradict, and may be the only one to.
 	OffChain bool `protobuf:"varint,72,opt,name=off_chain,json=offChain,proto3" json:"off_chain,omitempty"`
-	// Its resync waits for another copy of its variant, since too few vouch for a range.
+	// Its resync waits for another copy, since too few vouch for a range.
 	AwaitsFellow bool `protobuf:"varint,360,opt,name=awaits_fellow,json=awaitsFellow,proto3" json:"awaits_fellow,omitempty"`
 	// Present from its start until its store has been opened and mended.
 	Opening *Opening `protobuf:"bytes,930,opt,name=opening,proto3" json:"opening,omitempty"`

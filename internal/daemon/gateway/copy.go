@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -26,7 +28,7 @@ const (
 	copyLag = 8
 	// copyTime bounds one call, so that its caller can try again while checkpoints are kept.
 	copyTime = 3 * time.Second
-	// witnessTime is how long a range that two variants agree on waits for the copies that could corroborate it.
+	// witnessTime is how long a range that two variants agree on waits for copies that could corroborate it, and could all be a liar's.
 	witnessTime = 500 * time.Millisecond
 	// maxInquiries bounds the pieces under way at one gateway, for all administrators.
 	maxInquiries = 32
@@ -44,6 +46,8 @@ type inquiry struct {
 	proof proof
 	// questions are by executor, and each is deleted once it is answered.
 	questions map[string]*wire.Message
+	// unheard has the variant of each witness that has vouched for nothing yet, whether or not it was asked. It belongs to the caller.
+	unheard map[string]string
 	// answers has room for all.
 	answers chan testimony
 }
@@ -52,7 +56,7 @@ type inquiry struct {
 type proof int
 
 const (
-	// With everyCopy asked, an answer that none can corroborate needs their verdict.
+	// With everyCopy asked, an answer that none can corroborate needs their verdict, and that no honest witness is sure to be unheard.
 	everyCopy proof = iota
 	// Of fewCopies, only a corroborated answer will do.
 	fewCopies
@@ -61,7 +65,7 @@ const (
 )
 
 type testimony struct {
-	variant string
+	executor, variant string
 	*wire.Message
 }
 
@@ -69,7 +73,7 @@ func (c *copier) hear(from *node.Peer, m *wire.Message) {
 	for _, q := range c.inquiries {
 		if answers(m, q.questions[from.ID]) {
 			delete(q.questions, from.ID)
-			q.answers <- testimony{from.Variant, m}
+			q.answers <- testimony{from.ID, from.Variant, m}
 		}
 	}
 }
@@ -113,8 +117,8 @@ func (q *inquiry) verdict(ctx context.Context, asked int) (*wire.Message, error)
 		if backed {
 			backing[string(digest)] = t.Message
 		}
-		// Each executor is heard once, so a number will do for its name.
-		claim := quorum.Claim[struct{}]{Executor: fmt.Sprint(asked), Variant: t.variant, Answer: digest}
+		delete(q.unheard, t.executor)
+		claim := quorum.Claim[struct{}]{Executor: t.executor, Variant: t.variant, Answer: digest}
 		poll.Add(claim)
 		vouching := poll.Vouching(claim)
 		seconded := slices.ContainsFunc(vouching, func(variant string) bool { return variant != t.variant })
@@ -123,7 +127,7 @@ func (q *inquiry) verdict(ctx context.Context, asked int) (*wire.Message, error)
 		case answer == nil || !seconded:
 		case q.proof == twoVariants || quorum.Corroborated(vouching, ""):
 			return answer, nil
-		case overdue == nil:
+		case overdue == nil && !q.awaitsHonest():
 			overdue = time.After(witnessTime)
 		}
 	}
@@ -132,8 +136,13 @@ func (q *inquiry) verdict(ctx context.Context, asked int) (*wire.Message, error)
 	if q.proof != everyCopy || !found || answer == nil {
 		return nil, fmt.Errorf("%w: too few variants served the same records", meta.Overloaded)
 	}
+	if q.awaitsHonest() {
+		return nil, fmt.Errorf("%w: too few copies vouch for the records, and these did not answer: %s", meta.NoMajority, strings.Join(slices.Sorted(maps.Keys(q.unheard)), ", "))
+	}
 	return answer, nil
 }
+
+func (q *inquiry) awaitsHonest() bool { return quorum.IncludesHonest(maps.Values(q.unheard)) }
 
 func (q *inquiry) next(ctx context.Context, overdue <-chan time.Time) (t testimony, heard bool) {
 	select {
@@ -145,12 +154,12 @@ func (q *inquiry) next(ctx context.Context, overdue <-chan time.Time) (t testimo
 	return t, false
 }
 
-func (s cellService) inquire(ctx context.Context, questions map[string]*wire.Message, needed proof) (*wire.Message, error) {
+func (s cellService) inquire(ctx context.Context, view *wire.View, questions map[string]*wire.Message, needed proof) (*wire.Message, error) {
 	asked := len(questions)
 	if asked < 2 {
 		return nil, fmt.Errorf("%w: fewer than two variants can serve the records", meta.NoMajority)
 	}
-	q := &inquiry{proof: needed, questions: questions, answers: make(chan testimony, asked)}
+	q := &inquiry{proof: needed, questions: questions, unheard: view.Witnesses(), answers: make(chan testimony, asked)}
 	defer s.post(func() { s.inquiries = slices.DeleteFunc(s.inquiries, func(other *inquiry) bool { return other == q }) })
 	opened, _ := await(ctx, s.gateway, func(answer func(bool)) {
 		room := len(s.inquiries) < maxInquiries
@@ -225,11 +234,22 @@ func (s cellService) CopyRange(ctx context.Context, in *api.CopyRangeRequest) (*
 			Checkpoint: checkpoint, Start: in.Start, End: in.End, LimitBytes: copyRangeBytes, DigestOnly: i >= senders,
 		}}}
 	}
-	answer, err := s.inquire(ctx, questions, needed)
+	answer, err := s.inquire(ctx, view, questions, needed)
 	if err != nil {
 		return nil, api.StatusError(err)
 	}
-	return &api.CopyRangeReply{Checkpoint: checkpoint, Records: answer.GetRange().GetRecords(), Next: answer.GetRange().GetNext()}, nil
+	certified, err := s.viewAt(ctx, checkpoint)
+	if err == nil && certified.Era != view.Era {
+		err = fmt.Errorf("%w: the leader changed while the records were read", meta.NoMajority)
+	}
+	if err != nil {
+		return nil, api.StatusError(err)
+	}
+	return &api.CopyRangeReply{Checkpoint: checkpoint, Records: answer.GetRange().GetRecords(), Next: answer.GetRange().GetNext(), AsOf: momentOf(certified)}, nil
+}
+
+func momentOf(view *wire.View) *api.Moment {
+	return &api.Moment{Era: view.Era, WallTime: view.WallTime}
 }
 
 // CopyChanges always asks every variant: a copy that waited for a silent one would fall behind.
@@ -253,11 +273,11 @@ func (s cellService) CopyChanges(ctx context.Context, in *api.CopyChangesRequest
 	if len(questions) < 2 && in.Checkpoint <= view.Forgotten {
 		return nil, api.StatusError(fmt.Errorf("%w: checkpoint %d is no longer kept", meta.CursorExpired, in.Checkpoint))
 	}
-	answer, err := s.inquire(ctx, questions, twoVariants)
+	answer, err := s.inquire(ctx, view, questions, twoVariants)
 	if err != nil {
 		return nil, api.StatusError(err)
 	}
-	return &api.CopyChangesReply{Piece: answer.GetCheckpointPart().GetData(), Size: answer.GetCheckpointPart().GetSize()}, nil
+	return &api.CopyChangesReply{Piece: answer.GetCheckpointPart().GetData(), Size: answer.GetCheckpointPart().GetSize(), AsOf: momentOf(view)}, nil
 }
 
 func (s cellService) PauseWrites(ctx context.Context, in *api.PauseWritesRequest) (*api.Pause, error) {

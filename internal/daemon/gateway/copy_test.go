@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+	"crypto/rand"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -13,14 +15,14 @@ func TestCopyNeedsTwoVariantsAndTheirBytes(t *testing.T) {
 	// ranged signs one thing and sends another.
 	ranged := func(variant, signed, sent string) testimony {
 		statement := &wire.Statement{Digests: (&wire.Range{Records: []byte(signed)}).Digest()}
-		return testimony{variant, &wire.Message{Body: &wire.Message_Range{Range: &wire.Range{Records: []byte(sent), Statement: statement}}}}
+		return testimony{rand.Text(), variant, &wire.Message{Body: &wire.Message_Range{Range: &wire.Range{Records: []byte(sent), Statement: statement}}}}
 	}
 	part := func(variant, data string, size uint64) testimony {
 		sent := &wire.CheckpointPart{Data: []byte(data), Size: size, Statement: new(wire.Statement)}
-		return testimony{variant, &wire.Message{Body: &wire.Message_CheckpointPart{CheckpointPart: sent}}}
+		return testimony{rand.Text(), variant, &wire.Message{Body: &wire.Message_CheckpointPart{CheckpointPart: sent}}}
 	}
 	refusal := func(variant string) testimony {
-		return testimony{variant, &wire.Message{Body: &wire.Message_Range{Range: new(wire.Range)}}}
+		return testimony{rand.Text(), variant, &wire.Message{Body: &wire.Message_Range{Range: new(wire.Range)}}}
 	}
 	for name, c := range map[string]struct {
 		heard []testimony
@@ -53,7 +55,7 @@ func TestARottenCopyAndALiarCannotMisleadAnExport(t *testing.T) {
 	for _, s := range served {
 		r := &wire.Range{Records: []byte(s.records)}
 		r.Statement = &wire.Statement{Digests: r.Digest()}
-		q.answers <- testimony{s.variant, &wire.Message{Body: &wire.Message_Range{Range: r}}}
+		q.answers <- testimony{rand.Text(), s.variant, &wire.Message{Body: &wire.Message_Range{Range: r}}}
 	}
 	answer, err := q.verdict(t.Context(), len(served))
 	if err == nil && string(answer.GetRange().GetRecords()) != "sound" {
@@ -83,12 +85,37 @@ func TestHowManyCopiesAnExportNeeds(t *testing.T) {
 			for answer := range strings.FieldsSeq(c.heard) {
 				r := &wire.Range{Records: []byte(answer[len("a="):])}
 				r.Statement = &wire.Statement{Digests: r.Digest()}
-				q.answers <- testimony{answer[:1], &wire.Message{Body: &wire.Message_Range{Range: r}}}
+				q.answers <- testimony{rand.Text(), answer[:1], &wire.Message{Body: &wire.Message_Range{Range: r}}}
 			}
 			began := time.Now()
 			m, _ := q.verdict(t.Context(), asked)
 			if got := string(m.GetRange().GetRecords()); got != c.want || (time.Since(began) > 0) != c.waits {
 				t.Errorf("of %s, it took %q after %v", c.heard, got, time.Since(began))
+			}
+		})
+	}
+}
+
+// Copy a1 has rotted, and b1 sides with it. The others are of two variants, so one of them is honest.
+func TestAnExportTakesNothingFromTwoCopiesWhileAnHonestOneIsUnheard(t *testing.T) {
+	serve := func(q *inquiry, executor, records string) {
+		r := &wire.Range{Records: []byte(records)}
+		r.Statement = &wire.Statement{Digests: r.Digest()}
+		q.answers <- testimony{executor, executor[:1], &wire.Message{Body: &wire.Message_Range{Range: r}}}
+	}
+	for _, c := range []struct{ first, late, want string }{{"rotten", "", ""}, {"rotten", "sound", ""}, {"sound", "sound", "sound"}} {
+		synctest.Test(t, func(t *testing.T) {
+			q := &inquiry{answers: make(chan testimony, 5), unheard: map[string]string{"a1": "a", "a2": "a", "b1": "b", "c1": "c", "d1": "d"}}
+			serve(q, "a1", c.first)
+			serve(q, "b1", c.first)
+			if c.late != "" {
+				defer time.AfterFunc(2*witnessTime, func() { serve(q, "c1", c.late) }).Stop()
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), copyTime)
+			defer cancel()
+			m, _ := q.verdict(ctx, 5)
+			if got := string(m.GetRange().GetRecords()); got != c.want {
+				t.Errorf("%+v: it took %q", c, got)
 			}
 		})
 	}

@@ -81,6 +81,8 @@ func (c *movingCell) write(change record.Change) {
 
 func (c *movingCell) Draw(context.Context) (uint64, error) { return 0, nil }
 
+func (c *movingCell) CheckHistory(context.Context) error { return nil }
+
 func (c *movingCell) Standing(context.Context, uint64) (meta.Rules, uint64, error) {
 	return meta.NewestRules, 0, nil
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ledgerline/api"
+	"ledgerline/client"
 	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/tools/backup/spill"
@@ -32,6 +34,8 @@ const (
 	// One piece is tried every retryGap, for patience.
 	retryGap = 100 * time.Millisecond
 	patience = time.Minute
+	// A gateway that has yet to hear of a new leader denies its era. None does so historyTries times.
+	historyTries = 30
 	// After a range that failed or took slowRange, every variant is asked for waryFor, so that two can do without the third.
 	slowRange = 1500 * time.Millisecond
 	waryFor   = 30 * time.Second
@@ -44,6 +48,7 @@ type Source interface {
 	Announced(ctx context.Context, checkpoint uint64) (cells int, err error)
 	Range(context.Context, *api.CopyRangeRequest) (*api.CopyRangeReply, error)
 	Changes(context.Context, *api.CopyChangesRequest) (*api.CopyChangesReply, error)
+	CheckHistory(context.Context) error
 	PauseWrites(ctx context.Context, limit time.Duration) (checkpoint uint64, err error)
 	ResumeWrites(ctx context.Context, checkpoint uint64) error
 }
@@ -171,9 +176,9 @@ func (s *snapshot) each(ctx context.Context, stage string, visit func(key, value
 }
 
 // take copies every cell's ranges, and follows every cell's changes until a cut that comes after them all.
-func take(ctx context.Context, all []*snapshot) error {
+func take(whole context.Context, all []*snapshot) error {
 	var end cut
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(whole)
 	group.Go(func() error {
 		copying, copyCtx := errgroup.WithContext(ctx)
 		for _, s := range all {
@@ -199,8 +204,29 @@ func take(ctx context.Context, all []*snapshot) error {
 			return s.explain(errors.New("its checkpoints went back, as after a recovery; run it again"))
 		}
 		s.last = s.followed
+		if err := s.checkHistory(whole); err != nil {
+			return s.explain(err)
+		}
 	}
 	return nil
+}
+
+// checkHistory makes sure that all pieces so far are of one history. Checkpoints' numbers cannot show that, since a recovery uses them again.
+func (s *snapshot) checkHistory(ctx context.Context) error {
+	var changed error
+	denials := 0
+	err := persist(ctx, func(bool) error {
+		err := s.CheckHistory(ctx)
+		if errors.Is(err, client.ErrHistoryChanged) {
+			denials++
+		}
+		if denials < historyTries {
+			return err
+		}
+		changed = err
+		return nil
+	})
+	return cmp.Or(changed, err)
 }
 
 func (s *snapshot) copyRanges(ctx context.Context) error {
@@ -215,6 +241,9 @@ func (s *snapshot) copyRanges(ctx context.Context) error {
 // begin copies the globals, at a checkpoint that holds every write acknowledged so far.
 func (s *snapshot) begin(ctx context.Context) error {
 	drawn, err := s.Draw(ctx)
+	if err == nil {
+		err = s.checkHistory(ctx)
+	}
 	for err == nil {
 		var globals *api.CopyRangeReply
 		if globals, err = s.fetchRange(ctx, wholeTable(globalsTable)); err != nil {

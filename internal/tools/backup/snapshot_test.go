@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"ledgerline/api"
+	"ledgerline/client"
 	"ledgerline/internal/core/record"
 	"ledgerline/meta"
 )
@@ -52,6 +54,8 @@ func (c *churningCell) advance() {
 
 // Draw's write is only in checkpoint 20.
 func (c *churningCell) Draw(context.Context) (uint64, error) { return 20 * countPerCheckpoint, nil }
+
+func (c *churningCell) CheckHistory(context.Context) error { return nil }
 
 func (c *churningCell) Standing(context.Context, uint64) (meta.Rules, uint64, error) {
 	return meta.OldestRules, 0, nil
@@ -113,6 +117,25 @@ func TestSnapshotFailsRatherThanSkipChanges(t *testing.T) {
 	if _, err := testJob(t).snapshot(t.Context(), Live{"cell-0", cell}); err == nil || !strings.Contains(err.Error(), "fell behind") {
 		t.Error(err)
 	}
+}
+
+// recoveredCell changes its history once it has served a piece. Its checkpoints' numbers go on as before.
+type recoveredCell struct{ *churningCell }
+
+func (c recoveredCell) CheckHistory(context.Context) error {
+	if len(c.states) > 1 {
+		return client.ErrHistoryChanged
+	}
+	return nil
+}
+
+func TestACopyAcrossARecoveryFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := testJob(t).snapshot(t.Context(), Live{"cell-0", recoveredCell{newChurningCell(1)}})
+		if !errors.Is(err, client.ErrHistoryChanged) {
+			t.Errorf("the copy ended with %v", err)
+		}
+	})
 }
 
 // dawdlingCell takes nearly all the time that a gateway allows over a range,
