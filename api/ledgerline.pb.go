@@ -6016,7 +6016,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05Renew\x12\x1b.ledgerline.v1.RenewRequest\x1a\x14.ledgerline.v1.Lease\x12@\n" +
 	"\aRelease\x12\x1d.ledgerline.v1.ReleaseRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\bGetLease\x12\x1e.ledgerline.v1.GetLeaseRequest\x1a\x1c.ledgerline.v1.GetLeaseReply\x12:\n" +
-	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\xc7\b\n" +
+	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\x8d\t\n" +
 	"\x04Cell\x12;\n" +
 	"\x06Status\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.v1.CellStatus\x12E\n" +
 	"\aLineage\x12\x1d.ledgerline.v1.LineageRequest\x1a\x1b.ledgerline.v1.LineageReply\x12?\n" +
@@ -6027,7 +6027,8 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x0fClearQuarantine\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12>\n" +
 	"\fAcceptClocks\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\vFollowClock\x12!.ledgerline.v1.FollowClockRequest\x1a\x16.google.protobuf.Empty\x127\n" +
-	"\x05Admit\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12>\n" +
+	"\x05Admit\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12D\n" +
+	"\x12AdmitAcceptingLoss\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12>\n" +
 	"\x06Revoke\x12\x1c.ledgerline.v1.RevokeRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\vSwitchRules\x12!.ledgerline.v1.SwitchRulesRequest\x1a\x16.google.protobuf.Empty\x12K\n" +
 	"\tCopyRange\x12\x1f.ledgerline.v1.CopyRangeRequest\x1a\x1d.ledgerline.v1.CopyRangeReply\x12Q\n" +
@@ -6227,72 +6228,74 @@ var file_api_ledgerline_proto_depIdxs = []int32{
 	65,  // 103: ledgerline.v1.Cell.AcceptClocks:input_type -> google.protobuf.Empty
 	7,   // 104: ledgerline.v1.Cell.FollowClock:input_type -> ledgerline.v1.FollowClockRequest
 	65,  // 105: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
-	8,   // 106: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
-	9,   // 107: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
-	10,  // 108: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
-	13,  // 109: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
-	15,  // 110: ledgerline.v1.Cell.PauseWrites:input_type -> ledgerline.v1.PauseWritesRequest
-	16,  // 111: ledgerline.v1.Cell.ResumeWrites:input_type -> ledgerline.v1.Pause
-	18,  // 112: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
-	21,  // 113: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
-	23,  // 114: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
-	27,  // 115: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
-	28,  // 116: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
-	18,  // 117: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
-	18,  // 118: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
-	18,  // 119: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
-	18,  // 120: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
-	18,  // 121: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
-	65,  // 122: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
-	65,  // 123: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
-	65,  // 124: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
-	18,  // 125: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
-	18,  // 126: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
-	18,  // 127: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
-	18,  // 128: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
-	18,  // 129: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
-	18,  // 130: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
-	43,  // 131: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
-	18,  // 132: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
-	65,  // 133: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
-	65,  // 134: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
-	65,  // 135: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
-	65,  // 136: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
-	50,  // 137: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
-	41,  // 138: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
-	41,  // 139: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
-	65,  // 140: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
-	52,  // 141: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
-	65,  // 142: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
-	65,  // 143: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
-	55,  // 144: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
-	65,  // 145: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
-	55,  // 146: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
-	18,  // 147: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
-	27,  // 148: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
-	19,  // 149: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
-	19,  // 150: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
-	65,  // 151: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
-	63,  // 152: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
-	5,   // 153: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
-	67,  // 154: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
-	68,  // 155: ledgerline.v1.Cell.Lineage:output_type -> ledgerline.v1.LineageReply
-	65,  // 156: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
-	65,  // 157: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
-	65,  // 158: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
-	65,  // 159: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
-	65,  // 160: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
-	65,  // 161: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
-	65,  // 162: ledgerline.v1.Cell.FollowClock:output_type -> google.protobuf.Empty
-	65,  // 163: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
-	65,  // 164: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
-	65,  // 165: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
-	11,  // 166: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
-	14,  // 167: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
-	16,  // 168: ledgerline.v1.Cell.PauseWrites:output_type -> ledgerline.v1.Pause
-	65,  // 169: ledgerline.v1.Cell.ResumeWrites:output_type -> google.protobuf.Empty
-	112, // [112:170] is the sub-list for method output_type
-	54,  // [54:112] is the sub-list for method input_type
+	65,  // 106: ledgerline.v1.Cell.AdmitAcceptingLoss:input_type -> google.protobuf.Empty
+	8,   // 107: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
+	9,   // 108: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
+	10,  // 109: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
+	13,  // 110: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
+	15,  // 111: ledgerline.v1.Cell.PauseWrites:input_type -> ledgerline.v1.PauseWritesRequest
+	16,  // 112: ledgerline.v1.Cell.ResumeWrites:input_type -> ledgerline.v1.Pause
+	18,  // 113: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
+	21,  // 114: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
+	23,  // 115: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
+	27,  // 116: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
+	28,  // 117: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
+	18,  // 118: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
+	18,  // 119: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
+	18,  // 120: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
+	18,  // 121: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
+	18,  // 122: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
+	65,  // 123: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
+	65,  // 124: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
+	65,  // 125: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
+	18,  // 126: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
+	18,  // 127: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
+	18,  // 128: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
+	18,  // 129: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
+	18,  // 130: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
+	18,  // 131: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
+	43,  // 132: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
+	18,  // 133: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
+	65,  // 134: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
+	65,  // 135: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
+	65,  // 136: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
+	65,  // 137: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
+	50,  // 138: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
+	41,  // 139: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
+	41,  // 140: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
+	65,  // 141: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
+	52,  // 142: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
+	65,  // 143: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
+	65,  // 144: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
+	55,  // 145: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
+	65,  // 146: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
+	55,  // 147: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
+	18,  // 148: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
+	27,  // 149: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
+	19,  // 150: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
+	19,  // 151: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
+	65,  // 152: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
+	63,  // 153: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
+	5,   // 154: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
+	67,  // 155: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
+	68,  // 156: ledgerline.v1.Cell.Lineage:output_type -> ledgerline.v1.LineageReply
+	65,  // 157: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
+	65,  // 158: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
+	65,  // 159: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
+	65,  // 160: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
+	65,  // 161: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
+	65,  // 162: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
+	65,  // 163: ledgerline.v1.Cell.FollowClock:output_type -> google.protobuf.Empty
+	65,  // 164: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
+	65,  // 165: ledgerline.v1.Cell.AdmitAcceptingLoss:output_type -> google.protobuf.Empty
+	65,  // 166: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
+	65,  // 167: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
+	11,  // 168: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
+	14,  // 169: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
+	16,  // 170: ledgerline.v1.Cell.PauseWrites:output_type -> ledgerline.v1.Pause
+	65,  // 171: ledgerline.v1.Cell.ResumeWrites:output_type -> google.protobuf.Empty
+	113, // [113:172] is the sub-list for method output_type
+	54,  // [54:113] is the sub-list for method input_type
 	54,  // [54:54] is the sub-list for extension type_name
 	54,  // [54:54] is the sub-list for extension extendee
 	0,   // [0:54] is the sub-list for field type_name

@@ -1733,22 +1733,23 @@ var Metadata_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Cell_Status_FullMethodName          = "/ledgerline.v1.Cell/Status"
-	Cell_Lineage_FullMethodName         = "/ledgerline.v1.Cell/Lineage"
-	Cell_Eject_FullMethodName           = "/ledgerline.v1.Cell/Eject"
-	Cell_Rebuild_FullMethodName         = "/ledgerline.v1.Cell/Rebuild"
-	Cell_Trust_FullMethodName           = "/ledgerline.v1.Cell/Trust"
-	Cell_Rotate_FullMethodName          = "/ledgerline.v1.Cell/Rotate"
-	Cell_ClearQuarantine_FullMethodName = "/ledgerline.v1.Cell/ClearQuarantine"
-	Cell_AcceptClocks_FullMethodName    = "/ledgerline.v1.Cell/AcceptClocks"
-	Cell_FollowClock_FullMethodName     = "/ledgerline.v1.Cell/FollowClock"
-	Cell_Admit_FullMethodName           = "/ledgerline.v1.Cell/Admit"
-	Cell_Revoke_FullMethodName          = "/ledgerline.v1.Cell/Revoke"
-	Cell_SwitchRules_FullMethodName     = "/ledgerline.v1.Cell/SwitchRules"
-	Cell_CopyRange_FullMethodName       = "/ledgerline.v1.Cell/CopyRange"
-	Cell_CopyChanges_FullMethodName     = "/ledgerline.v1.Cell/CopyChanges"
-	Cell_PauseWrites_FullMethodName     = "/ledgerline.v1.Cell/PauseWrites"
-	Cell_ResumeWrites_FullMethodName    = "/ledgerline.v1.Cell/ResumeWrites"
+	Cell_Status_FullMethodName             = "/ledgerline.v1.Cell/Status"
+	Cell_Lineage_FullMethodName            = "/ledgerline.v1.Cell/Lineage"
+	Cell_Eject_FullMethodName              = "/ledgerline.v1.Cell/Eject"
+	Cell_Rebuild_FullMethodName            = "/ledgerline.v1.Cell/Rebuild"
+	Cell_Trust_FullMethodName              = "/ledgerline.v1.Cell/Trust"
+	Cell_Rotate_FullMethodName             = "/ledgerline.v1.Cell/Rotate"
+	Cell_ClearQuarantine_FullMethodName    = "/ledgerline.v1.Cell/ClearQuarantine"
+	Cell_AcceptClocks_FullMethodName       = "/ledgerline.v1.Cell/AcceptClocks"
+	Cell_FollowClock_FullMethodName        = "/ledgerline.v1.Cell/FollowClock"
+	Cell_Admit_FullMethodName              = "/ledgerline.v1.Cell/Admit"
+	Cell_AdmitAcceptingLoss_FullMethodName = "/ledgerline.v1.Cell/AdmitAcceptingLoss"
+	Cell_Revoke_FullMethodName             = "/ledgerline.v1.Cell/Revoke"
+	Cell_SwitchRules_FullMethodName        = "/ledgerline.v1.Cell/SwitchRules"
+	Cell_CopyRange_FullMethodName          = "/ledgerline.v1.Cell/CopyRange"
+	Cell_CopyChanges_FullMethodName        = "/ledgerline.v1.Cell/CopyChanges"
+	Cell_PauseWrites_FullMethodName        = "/ledgerline.v1.Cell/PauseWrites"
+	Cell_ResumeWrites_FullMethodName       = "/ledgerline.v1.Cell/ResumeWrites"
 )
 
 // CellClient is the client API for Cell service.
@@ -1774,8 +1775,10 @@ type CellClient interface {
 	AcceptClocks(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// FollowClock names the monitor whose clock is right, while the cell refuses writes because its time is in doubt.
 	FollowClock(ctx context.Context, in *FollowClockRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
-	// Admit has monitors that wait for an absent one go on without it.
+	// Admit has monitors that wait for an absent one go on without it, if they can show that they have forgotten nothing.
 	Admit(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// AdmitAcceptingLoss has them go on even if they cannot.
+	AdmitAcceptingLoss(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
@@ -1900,6 +1903,16 @@ func (c *cellClient) Admit(ctx context.Context, in *emptypb.Empty, opts ...grpc.
 	return out, nil
 }
 
+func (c *cellClient) AdmitAcceptingLoss(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cell_AdmitAcceptingLoss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *cellClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
@@ -1983,8 +1996,10 @@ type CellServer interface {
 	AcceptClocks(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
 	// FollowClock names the monitor whose clock is right, while the cell refuses writes because its time is in doubt.
 	FollowClock(context.Context, *FollowClockRequest) (*emptypb.Empty, error)
-	// Admit has monitors that wait for an absent one go on without it.
+	// Admit has monitors that wait for an absent one go on without it, if they can show that they have forgotten nothing.
 	Admit(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
+	// AdmitAcceptingLoss has them go on even if they cannot.
+	AdmitAcceptingLoss(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
 	Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error)
 	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
@@ -2038,6 +2053,9 @@ func (UnimplementedCellServer) FollowClock(context.Context, *FollowClockRequest)
 }
 func (UnimplementedCellServer) Admit(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Admit not implemented")
+}
+func (UnimplementedCellServer) AdmitAcceptingLoss(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdmitAcceptingLoss not implemented")
 }
 func (UnimplementedCellServer) Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
@@ -2258,6 +2276,24 @@ func _Cell_Admit_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cell_AdmitAcceptingLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellServer).AdmitAcceptingLoss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cell_AdmitAcceptingLoss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellServer).AdmitAcceptingLoss(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cell_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeRequest)
 	if err := dec(in); err != nil {
@@ -2412,6 +2448,10 @@ var Cell_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Admit",
 			Handler:    _Cell_Admit_Handler,
+		},
+		{
+			MethodName: "AdmitAcceptingLoss",
+			Handler:    _Cell_AdmitAcceptingLoss_Handler,
 		},
 		{
 			MethodName: "Revoke",

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"ledgerline/api"
@@ -15,12 +16,34 @@ import (
 const (
 	// electionPatience is far longer than admitted monitors take to elect a leader.
 	electionPatience = 30 * time.Second
-	admitPause       = 250 * time.Millisecond
+	// consentPatience lets the monitors that have taken the word elect one, if they are enough without one that refuses.
+	consentPatience = 3 * time.Second
+	admitPause      = 250 * time.Millisecond
 )
 
-// Admit has monitors that wait for an absent one go on without it. It is the operator's
-// word that none of them has had its disk rolled back. It succeeds once the cell has a leader.
+// Admit has monitors that wait for an absent one go on without it. It succeeds once the cell has a leader.
+// It fails if one of them cannot show that its disk holds all that it has acknowledged.
 func (a Admin) Admit(ctx context.Context) error {
+	return admission{a, api.CellClient.Admit}.give(ctx)
+}
+
+// AdmitAcceptingLoss is Admit without that proof. If a disk was rolled back, confirmed writes may be lost.
+func (a Admin) AdmitAcceptingLoss(ctx context.Context) error {
+	return admission{a, api.CellClient.AdmitAcceptingLoss}.give(ctx)
+}
+
+// admission is an operator's word, of either kind.
+type admission struct {
+	Admin
+	call func(api.CellClient, context.Context, *emptypb.Empty, ...grpc.CallOption) (*emptypb.Empty, error)
+}
+
+// asksForConsent reports whether a refusal is one that only AdmitAcceptingLoss overcomes.
+func asksForConsent(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "--accept-loss")
+}
+
+func (a admission) give(ctx context.Context) error {
 	heard, first, err := a.cell.survey(ctx)
 	if err != nil {
 		return err
@@ -36,9 +59,10 @@ func (a Admin) Admit(ctx context.Context) error {
 }
 
 // admitUntilLed repeats the word. A monitor takes it only once it has waited a second, so one may have been alone in that.
-func (a Admin) admitUntilLed(ctx context.Context) error {
+func (a admission) admitUntilLed(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, electionPatience)
 	defer cancel()
+	began := time.Now()
 	for {
 		select {
 		case <-ctx.Done():
@@ -49,12 +73,15 @@ func (a Admin) admitUntilLed(ctx context.Context) error {
 		if err == nil && !heard.Stale {
 			return nil
 		}
-		_ = a.admitAnywhere(ctx, first) // those that have it already refuse
+		err = a.admitAnywhere(ctx, first) // those that have it already refuse
+		if asksForConsent(err) && time.Since(began) > consentPatience {
+			return err
+		}
 	}
 }
 
 // admitAnywhere succeeds if any monitor takes the word. Each gateway may hear others.
-func (a Admin) admitAnywhere(ctx context.Context, first int) error {
+func (a admission) admitAnywhere(ctx context.Context, first int) error {
 	err := a.admitAt(ctx, first)
 	for gateway := range a.cell.gateways.all() {
 		if err == nil || gateway == first {
@@ -71,8 +98,8 @@ func (a Admin) admitAnywhere(ctx context.Context, first int) error {
 	return err
 }
 
-func (a Admin) admitAt(ctx context.Context, gateway int) error {
+func (a admission) admitAt(ctx context.Context, gateway int) error {
 	return a.orderAt(ctx, gateway, func(ctx context.Context, to api.CellClient) (any, error) {
-		return to.Admit(ctx, new(emptypb.Empty))
+		return a.call(to, ctx, new(emptypb.Empty))
 	})
 }

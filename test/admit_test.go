@@ -34,7 +34,7 @@ func TestAFalseAdmissionDrawsNoNumberAgain(t *testing.T) {
 	r.heal(rollbacks...)
 	r.heal(off...)
 	r.awaitWaiting(2, monitors[2].Machine, "`ledgerline admit`")
-	r.admit()
+	r.admit("--accept-loss")
 
 	after := r.await("two seats to vote", func(s cell.Status) bool { return !s.Stale && s.Voting >= 2 })
 	if next, _ := r.drawNumbers("lost"); next <= lost || after.LostBelow <= lost {
@@ -67,7 +67,7 @@ func TestACollectionAfterAFalseAdmissionSparesOnlyOlderContents(t *testing.T) {
 	r.heal(rollbacks...)
 	r.heal(off...)
 	r.awaitWaiting(2, monitors[2].Machine, "`ledgerline admit`")
-	r.admit()
+	r.admit("--accept-loss")
 	r.await("two seats to vote", func(s cell.Status) bool { return !s.Stale && s.Voting >= 2 })
 
 	r.do(meta.Request{Op: meta.OpUnlink, Path: "deed"})

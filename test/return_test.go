@@ -86,14 +86,14 @@ func (r *rig) expectNoLeader() {
 	}
 }
 
-func (r *rig) tryAdmit() (printed string, err error) {
-	output, err := exec.Command(filepath.Join(programs, "ledgerline"), "--config", r.Config(), "admit").CombinedOutput()
+func (r *rig) tryAdmit(flags ...string) (printed string, err error) {
+	output, err := exec.Command(filepath.Join(programs, "ledgerline"), append([]string{"--config", r.Config(), "admit"}, flags...)...).CombinedOutput()
 	return string(output), err
 }
 
-func (r *rig) admit() {
+func (r *rig) admit(flags ...string) {
 	r.Helper()
-	printed, err := r.tryAdmit()
+	printed, err := r.tryAdmit(flags...)
 	if err != nil {
 		r.Fatalf("admit: %v: %s", err, printed)
 	}

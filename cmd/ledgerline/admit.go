@@ -9,17 +9,29 @@ import (
 )
 
 func init() {
-	root.AddCommand(ordering(&cobra.Command{
+	var acceptLoss bool
+	cmd := ordering(&cobra.Command{
 		Use:   "admit",
 		Short: "Go on without a monitor that the others are waiting for",
 		Long: `Go on without a monitor that the others are waiting for. Status names it and its machine.
 A majority of the monitors must be running, and none of them refilling a lost disk.
 A leader that waits for executors to confirm its log goes on without them too.
 
-This is your word that none of those monitors has had its disk lost, restored or rolled back.
-If one has, writes that only it and the absent monitor held can be lost. So the cell skips the
-numbers that they may have drawn, and "collect" spares older contents, as after a recovery.`,
+If one of those monitors has had its disk restored or rolled back, writes that only it and the
+absent monitor held can be lost. A monitor can rule that out only if its machine has not booted
+since it last served. Otherwise the command is refused until you add --accept-loss.
+Either way the cell skips the numbers that lost writes may have drawn, and "collect" spares
+older contents, as after a recovery.`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
-	}, func(admin client.Admin, ctx context.Context, _ string) error { return admin.Admit(ctx) }))
+	}, func(admin client.Admin, ctx context.Context, _ string) error {
+		if acceptLoss {
+			return admin.AdmitAcceptingLoss(ctx)
+		}
+		return admin.Admit(ctx)
+	})
+	// This gains a cell that serves before the absent machine is back. It is off because confirmed writes may then be lost.
+	// Turn it on if no disk was rolled back, or that machine is gone for good (journal/high-water-marks.md).
+	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "go on although nothing shows that every confirmed write is kept")
+	root.AddCommand(cmd)
 }

@@ -6,6 +6,7 @@ import (
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/gateway"
+	"ledgerline/internal/daemon/highwater"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/process"
 )
@@ -23,10 +24,15 @@ func runNode(kind string) error {
 
 func buildMonitor(kit *process.Kit) (node.Actor, error) {
 	kit.Config.Cell.Authority = pki.AuthorityKey(kit.Config.Credentials.Trust)
-	return monitor.New(kit.Env, &kit.Config.Cell, kit.Note)
+	return monitor.NewMarked(kit.Env, &kit.Config.Cell, kit.Note, highwater.Read(kit.Config.Dir), highwater.NewKeeper(kit.Config.Dir).Keep)
 }
 
 func buildGateway(kit *process.Kit) (node.Actor, error) {
 	c := kit.Config
-	return gateway.New(kit.Env, kit.Post, kit.Clients, &gateway.Setting{Credentials: c.Credentials, Cell: c.Cell.Name, Cells: c.Cells, Directories: kit.Directories, Added: c.Cell.Added, Loop: kit.Loop})
+	actor, err := gateway.New(kit.Env, kit.Post, kit.Clients, &gateway.Setting{Credentials: c.Credentials, Cell: c.Cell.Name, Cells: c.Cells, Directories: kit.Directories, Added: c.Cell.Added, Loop: kit.Loop})
+	if err != nil {
+		return nil, err
+	}
+	gateway.KeepHighWater(actor, c.Dir)
+	return actor, nil
 }

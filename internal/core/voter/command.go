@@ -3,6 +3,7 @@ package voter
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -15,7 +16,9 @@ type command struct {
 	deadline node.Ticks
 	// awaited counts the monitors that have yet to answer. One that accepts is enough.
 	awaited int
-	done    func(*wire.Outcome, error)
+	// refusals are the reasons of those that have answered.
+	refusals []string
+	done     func(*wire.Outcome, error)
 }
 
 // Command passes an administrator's order to the monitors that it is for, and calls done once.
@@ -64,13 +67,14 @@ func (v *Voter) concluded(outcome *wire.Outcome) {
 		return
 	}
 	v.commands[i].awaited--
+	v.commands[i].refusals = append(v.commands[i].refusals, outcome.Error)
 	if outcome.Error != "" && v.commands[i].awaited > 0 {
 		return
 	}
-	done := v.commands[i].done
+	done, refusals := v.commands[i].done, v.commands[i].refusals
 	v.commands = slices.Delete(v.commands, i, i+1)
 	if outcome.Error != "" {
-		done(nil, errors.New(outcome.Error))
+		done(nil, errors.New(strings.Join(slices.Compact(refusals), "; ")))
 	} else {
 		done(outcome, nil)
 	}

@@ -127,6 +127,9 @@ func (v *Voter) countHolders(b *box) {
 	if found {
 		v.agree(b, first, second)
 		if b.mayRelease(first.Reply) {
+			if !b.class.reads() {
+				v.highWater.raise(Confirmed{Term: v.view.Term, Round: first.Round})
+			}
 			v.release(b, first.Replies)
 		}
 		return

@@ -97,6 +97,8 @@ type Voter struct {
 	commands []command
 	alarms   []alarm
 	traffic  Traffic
+
+	highWater highWater
 }
 
 // New returns a voter that knows no leader yet.
@@ -290,6 +292,7 @@ func (v *Voter) Link(peer *node.Peer, up bool) {
 // Tick gives up on the bundles whose time has run out.
 func (v *Voter) Tick() {
 	v.ticks++
+	v.beginHighWater()
 	v.tickLinks()
 	v.byAge = slices.DeleteFunc(v.byAge, func(b *box) bool {
 		v.noteShortage(b)

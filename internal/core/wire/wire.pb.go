@@ -7907,6 +7907,8 @@ type Command struct {
 	Migrated bool   `protobuf:"varint,82,opt,name=migrated,proto3" json:"migrated,omitempty"`
 	// With REBUILD: the operator takes the executor's variant for the one that lies.
 	Distrust bool `protobuf:"varint,180,opt,name=distrust,proto3" json:"distrust,omitempty"`
+	// With ADMIT: go on even if nothing shows that no write is lost.
+	AcceptLoss bool `protobuf:"varint,65,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	// The serial of the administrator's own certificate, and its expiry in seconds since 1970.
 	// A gateway that has heard no leader does not know who is barred.
 	Issuer        string `protobuf:"bytes,61,opt,name=issuer,proto3" json:"issuer,omitempty"`
@@ -7999,6 +8001,13 @@ func (x *Command) GetMigrated() bool {
 func (x *Command) GetDistrust() bool {
 	if x != nil {
 		return x.Distrust
+	}
+	return false
+}
+
+func (x *Command) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
 	}
 	return false
 }
@@ -9179,7 +9188,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
 	"\arevoked\x18\x02 \x03(\tR\arevoked\x12)\n" +
-	"\x04eras\x18\x9c\x04 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\"\xf0\x04\n" +
+	"\x04eras\x18\x9c\x04 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\"\x91\x05\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
@@ -9187,7 +9196,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06serial\x18\x04 \x01(\tR\x06serial\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12\x1a\n" +
 	"\bmigrated\x18R \x01(\bR\bmigrated\x12\x1b\n" +
-	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\x12\x16\n" +
+	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\x12\x1f\n" +
+	"\vaccept_loss\x18A \x01(\bR\n" +
+	"acceptLoss\x12\x16\n" +
 	"\x06issuer\x18= \x01(\tR\x06issuer\x12%\n" +
 	"\x0eissuer_expires\x18> \x01(\x03R\rissuerExpires\x12\x1f\n" +
 	"\vissuer_name\x18? \x01(\tR\n" +

@@ -57,6 +57,10 @@ func (s cellService) Admit(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empt
 	return s.order(ctx, &wire.Command{Kind: wire.Command_ADMIT})
 }
 
+func (s cellService) AdmitAcceptingLoss(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {
+	return s.order(ctx, &wire.Command{Kind: wire.Command_ADMIT, AcceptLoss: true})
+}
+
 // Revoke returns only once the revocation is committed, and once two seats have
 // journaled it, so that it outlives the monitors' disks as a write does.
 func (s cellService) Revoke(ctx context.Context, in *api.RevokeRequest) (*emptypb.Empty, error) {

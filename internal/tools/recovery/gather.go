@@ -18,6 +18,7 @@ import (
 	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/voter"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/osdisk"
@@ -29,6 +30,8 @@ type Gathered struct {
 	Origin  Origin
 	Machine string
 	Folders []*Folder
+	// Confirmed has the high-water mark of each gateway that has one.
+	Confirmed map[string]voter.Confirmed
 }
 
 // Folder is what was read in one folder of a monitor or an executor. Its
@@ -78,7 +81,7 @@ func isAsideOf(executor, name string) bool { return strings.HasPrefix(name, exec
 // Gather reads the folders that a machine has of a cell's monitors and executors,
 // and those that were set aside or left by a node that moved. It changes nothing.
 func Gather(m Machine) *Gathered {
-	g := &Gathered{Origin: m.origin(), Machine: m.Name}
+	g := &Gathered{Origin: m.origin(), Machine: m.Name, Confirmed: gatherConfirmed(m)}
 	for _, n := range m.Cell.Nodes {
 		if n.Kind == node.Gateway {
 			continue

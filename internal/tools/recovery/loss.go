@@ -31,7 +31,7 @@ func (p *Plan) doubts() (lines []string) {
 			lines = append(lines, fmt.Sprintf("The log of %s goes on to round %d, and the rounds that lead there were not found.", f.Name, f.LastRound))
 		}
 	}
-	return lines
+	return append(lines, p.gatewaysDoubts()...)
 }
 
 // unseenStandbys names the executors, other than the last known seats, whose folders do not show what they
@@ -87,7 +87,7 @@ func (p *Plan) losses() []string {
 	if len(reasons) == 0 {
 		return []string{
 			fmt.Sprintf("Nothing. Every confirmed write is in the journals of two seats. Those of all the last seats (%s) are here, and the other executors' folders show that none of them took over.", list(p.seats)),
-			"That holds even if one variant lies. It does not if the folders are old copies, so check the time at which the log ends.",
+			"That holds even if one variant lies. The gateways' notes show that they confirmed no write after the log's last round.",
 		}
 	}
 	return append(reasons,

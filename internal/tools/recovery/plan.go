@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/voter"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/pki"
@@ -35,6 +37,8 @@ type Plan struct {
 	unheardMachines              []string
 	// restored holds, by executor, the folder that the operator has chosen for it.
 	restored map[string]*Folder
+	// confirmed is as in Gathered, for all machines.
+	confirmed map[string]voter.Confirmed
 
 	prover  *prover
 	history *history
@@ -99,6 +103,7 @@ func (p *Plan) firstState() *state.State { return state.First(new(p.cell.Describ
 
 func (p *Plan) takeFolders(gathered []*Gathered) error {
 	heard := map[string]bool{}
+	p.confirmed = map[string]voter.Confirmed{}
 	for _, g := range gathered {
 		if g.Origin != p.origin {
 			return fmt.Errorf("what was gathered on %s is not of this cluster's %s", g.Machine, p.cell.Name)
@@ -108,6 +113,7 @@ func (p *Plan) takeFolders(gathered []*Gathered) error {
 		}
 		heard[g.Machine] = true
 		p.folders = append(p.folders, g.Folders...)
+		maps.Copy(p.confirmed, g.Confirmed)
 	}
 	for _, n := range p.cell.Nodes {
 		if n.Kind != node.Gateway && !heard[n.Machine] && !slices.Contains(p.unheardMachines, n.Machine) {

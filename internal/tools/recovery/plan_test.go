@@ -13,6 +13,7 @@ import (
 
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/monitor/state"
+	"ledgerline/internal/core/voter"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/osdisk"
@@ -23,6 +24,7 @@ import (
 
 // past is a cell's history as its leader made it. Every tenth round cuts a checkpoint, and the next certifies it.
 type past struct {
+	confirmed map[string]voter.Confirmed
 	t         *testing.T
 	cell      *cluster.Cell
 	authority *pki.Authority
@@ -44,6 +46,10 @@ func newPast(t *testing.T) *past {
 	p := &past{t: t, cell: &layout.Cells[0], state: state.Genesis()}
 	p.authority = must(pki.OpenAuthority(filepath.Join(t.TempDir(), "authority.pem")))
 	p.leader = p.keyOf("m1")
+	p.confirmed = map[string]voter.Confirmed{}
+	for _, id := range p.cell.Describe().Gateways {
+		p.confirmed[id] = voter.Confirmed{}
+	}
 	control := new(wire.Control)
 	for i, id := range []string{"e1", "e2", "e3"} {
 		control.Seatings = append(control.Seatings, &wire.Seating{Index: uint32(i), Seat: &wire.Seat{Executor: id}})
@@ -128,7 +134,7 @@ func (p *past) decide(choices Choices, folders ...*Folder) (log *Log, report str
 }
 
 func (p *past) decideOnOnly(choices Choices, folders ...*Folder) (log *Log, report string) {
-	gathered := &Gathered{Origin: p.machine("").origin(), Machine: "local", Folders: folders}
+	gathered := &Gathered{Origin: p.machine("").origin(), Machine: "local", Folders: folders, Confirmed: p.confirmed}
 	plan := must(Decide(p.cell, p.authority.Trust(), []*Gathered{gathered}, choices))
 	log, _ = plan.Log(time.Now())
 	return log, plan.Report().String()

@@ -1,0 +1,50 @@
+package voter
+
+import (
+	"cmp"
+	"encoding/binary"
+)
+
+// Confirmed names the last round from which a gateway has answered a write. It is a gateway's
+// high-water mark, by which a recovery tells the executors' last folders from older copies.
+type Confirmed struct{ Term, Round uint64 }
+
+// Encode returns the mark.
+func (c Confirmed) Encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.Term), c.Round)
+}
+
+// DecodeConfirmed reports whether there is a mark.
+func DecodeConfirmed(mark []byte) (c Confirmed, ok bool) {
+	_, err := binary.Decode(mark, binary.BigEndian, &c)
+	return c, err == nil
+}
+
+// highWater is what a voter knows of its mark.
+type highWater struct {
+	Confirmed
+	// valid is false until there is one. keep is nil if none is wanted.
+	valid bool
+	keep  func(mark []byte)
+}
+
+// KeepHighWater has the voter go on from an earlier instance's mark, which may be nil.
+func (v *Voter) KeepHighWater(earlier []byte, keep func(mark []byte)) {
+	v.highWater.Confirmed, v.highWater.valid = DecodeConfirmed(earlier)
+	v.highWater.keep = keep
+}
+
+func (h *highWater) raise(to Confirmed) {
+	if h.keep == nil || h.valid && cmp.Or(cmp.Compare(to.Term, h.Term), cmp.Compare(to.Round, h.Round)) <= 0 {
+		return
+	}
+	h.Confirmed, h.valid = to, true
+	h.keep(to.Encode())
+}
+
+// beginHighWater gives a mark to a gateway that has none, but only once the cell serves: till then its log may be stale.
+func (v *Voter) beginHighWater() {
+	if v.view.GetVoting() >= 2 {
+		v.highWater.raise(Confirmed{})
+	}
+}

@@ -1,0 +1,50 @@
+package recovery
+
+import (
+	"fmt"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/voter"
+	"ledgerline/internal/daemon/highwater"
+	"ledgerline/internal/daemon/warden"
+)
+
+// Old copies of the executors' folders look just like the last ones. The gateways know better, since
+// every write was confirmed by one of them (journal/high-water-marks.md).
+
+// gatherConfirmed reads the high-water marks of a machine's gateways.
+func gatherConfirmed(m Machine) map[string]voter.Confirmed {
+	marks := map[string]voter.Confirmed{}
+	for _, n := range m.Cell.Nodes {
+		if n.Kind != node.Gateway || n.Machine != m.Name {
+			continue
+		}
+		mark, ok := voter.DecodeConfirmed(highwater.Read(warden.DataDir(m.Dir, m.Cell.Name, n.ID)))
+		if ok {
+			marks[n.ID] = mark
+		}
+	}
+	return marks
+}
+
+// gatewaysDoubts is empty if every gateway shows that it confirmed no write after the new log's last round.
+func (p *Plan) gatewaysDoubts() (lines []string) {
+	end, _ := p.history.end()
+	var unknown []string
+	for _, n := range p.cell.Nodes {
+		mark, known := p.confirmed[n.ID]
+		switch {
+		case n.Kind != node.Gateway:
+		case !known:
+			unknown = append(unknown, n.ID)
+		case mark.Term < p.kept.GetRecoveredAt(): // an earlier recovery has answered for that history
+		case mark.Round > end:
+			lines = append(lines, fmt.Sprintf("Writes ARE lost: %s confirmed one in round %d, and the folders end with round %d.", n.ID, mark.Round, end))
+		}
+	}
+	if len(unknown) > 0 {
+		lines = append(lines, fmt.Sprintf("Nothing shows how far %s confirmed writes, so the folders could be old copies. "+
+			"A gateway's note of that holds only in its own folder, until its machine boots.", list(unknown)))
+	}
+	return lines
+}
