@@ -29,12 +29,14 @@ type Note interface {
 	io.WriterAt
 }
 
-// noted is what a Note holds. The last release reads and writes only its first field.
+// noted is what a Note holds. Earlier releases read and write only its first fields.
 type noted struct {
 	rejoin.Note
 	// ProvenAt is the note's folder again if the monitor was proven. It is no mere flag,
 	// since an instance of the last release would leave that standing.
 	ProvenAt rejoin.Folder
+	// Stints has that in which the monitor was last admitted, and the latest of its peers.
+	Stints rejoin.Stints
 }
 
 // joiner carries out package rejoin's rules: it asks the peers where they stand, answers
@@ -43,9 +45,11 @@ type joiner struct {
 	m        *Monitor
 	gate     rejoin.Gate
 	starts   rejoin.Starts
+	stints   stints
 	instance rejoin.Nonce
-	// note is nil if the warden keeps none.
+	// note is nil if the warden keeps none, and word is what it held when this instance began, or nil.
 	note Note
+	word *noted
 	// vouchable is what the note says of this instance's folder, once it has been admitted.
 	vouchable *rejoin.Note
 	refilling bool
@@ -71,16 +75,22 @@ type inquirer struct {
 func newJoiner(m *Monitor, note Note) *joiner {
 	monitors := len(m.cell.Monitors)
 	return &joiner{
-		m: m, note: note, instance: rejoin.Nonce(node.Draw(m.env) | 1),
+		m: m, note: note, instance: newInstance(m.env),
 		gate: rejoin.NewGate(m.self(), generationOf(m.env.Self()), monitors), starts: rejoin.NewStarts(monitors),
 	}
 }
+
+func newInstance(env node.Env) rejoin.Nonce { return rejoin.Nonce(node.Draw(env) | 1) }
 
 // begin looks at what the folder and the warden say of earlier instances. A loss is
 // put on record before anything can be written that would hide it.
 func (j *joiner) begin() error {
 	j.gate.KnowOfRecovery(rejoin.Term(j.m.cell.RecoveredAt))
 	refuted := j.takeWardensWord()
+	err := j.beginStint()
+	if err != nil {
+		return err
+	}
 	marks, err := j.m.env.Disk().List(refillingDir)
 	if err != nil {
 		return err
@@ -108,16 +118,19 @@ func (j *joiner) takeWardensWord() (refuted bool) {
 	if err != nil {
 		return false // no instance has been admitted since the warden started
 	}
+	// What an earlier release did not write stays zero.
+	_ = binary.Read(reader, binary.BigEndian, &noted.ProvenAt)
+	_ = binary.Read(reader, binary.BigEndian, &noted.Stints)
+	j.word = &noted
 	if !j.gate.Vouch(noted.Note, j.m.replica.folder) {
 		j.m.env.Log().Warn("the folder is older than the warden's note", "folder", j.m.replica.folder, "noted", noted.Folder)
 		return true
 	}
 	j.m.env.Log().Info("admitted on the warden's word")
 	j.vouchable = &noted.Note
-	err = binary.Read(reader, binary.BigEndian, &noted.ProvenAt)
 	// A log that ends in a later term may have been written by an instance that had lost the proof with its disk.
 	sameLog := j.m.replica.folder.Last.Term == noted.Folder.Last.Term
-	if err == nil && noted.ProvenAt == noted.Folder && sameLog {
+	if noted.ProvenAt == noted.Folder && sameLog {
 		j.m.proof.Inherit()
 	}
 	j.m.replica.start(j.m.replica.folder.Term, j.m.replica.folder.Vote)
@@ -153,12 +166,19 @@ func (j *joiner) hearProbe(probe *wire.ClockProbe) {
 }
 
 func (j *joiner) writeNote() error {
-	if j.note == nil || j.vouchable == nil {
+	noted := noted{Stints: j.stints.known}
+	switch {
+	case j.note != nil && j.vouchable != nil:
+		noted.Note = *j.vouchable
+		if j.m.proof.Proven() {
+			noted.ProvenAt = noted.Folder
+		}
+	case j.word != nil:
+		// The folder that was noted may yet come back, without what this instance has learned of its peers.
+		noted.Note, noted.ProvenAt = j.word.Note, j.word.ProvenAt
+		noted.Stints[j.m.self()] = j.word.Stints[j.m.self()]
+	default:
 		return nil
-	}
-	noted := noted{Note: *j.vouchable}
-	if j.m.proof.Proven() {
-		noted.ProvenAt = noted.Folder
 	}
 	return binary.Write(io.NewOffsetWriter(j.note, 0), binary.BigEndian, &noted)
 }
@@ -186,7 +206,7 @@ func (j *joiner) ask() {
 	inquiry.Repeated = j.gate.Repeats(j.m.replica.standing())
 	for _, peer := range j.m.peers() {
 		if j.gate.Asks(j.m.idOf(peer), j.m.replica.folder.Last) || j.leaderless > alarmTicks/2 {
-			j.m.env.Send(peer, &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}})
+			j.m.env.Send(peer, &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}, Stints: j.stints.encoded})
 		}
 	}
 }
@@ -211,20 +231,22 @@ func (j *joiner) told(peer rejoin.ID, encoded []uint64) {
 	}
 }
 
-// instances returns what must go with each of Raft's messages.
-func (j *joiner) instances() (encoded []uint64) {
+// stamp adds what must go with each message that counts towards a majority.
+func (j *joiner) stamp(message *wire.Message) *wire.Message {
+	message.Stints = j.stints.encoded
 	if !j.starts.Relays() {
-		return nil
+		return message
 	}
 	for _, instance := range j.starts.Answered() {
-		encoded = append(encoded, uint64(instance))
+		message.Instances = append(message.Instances, uint64(instance))
 	}
-	return encoded
+	return message
 }
 
 // answer must be called when Raft has nothing ready. A leader sends entries before it has
 // saved them, so an answer from the disk alone could leave out one that the asker acknowledged.
 func (j *joiner) answer() {
+	j.saveStints()
 	for id := range j.peers {
 		peer := &j.peers[id]
 		if peer.waiting == nil || peer.answering {
@@ -239,7 +261,7 @@ func (j *joiner) answer() {
 		peer.answering = true
 		j.m.replica.afterSave(func() {
 			peer.answering = false
-			j.m.env.Send(j.m.nameOf(rejoin.ID(id)), &wire.Message{Body: &wire.Message_Standing{Standing: standing}})
+			j.m.env.Send(j.m.nameOf(rejoin.ID(id)), &wire.Message{Body: &wire.Message_Standing{Standing: standing}, Stints: j.stints.encoded})
 		})
 	}
 }

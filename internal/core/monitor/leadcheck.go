@@ -54,7 +54,7 @@ func (l *leader) checkLead() {
 	}
 	c.wanted = false
 	c.sent++
-	check := &wire.Message{Body: &wire.Message_LeadCheck{LeadCheck: &wire.LeadCheck{Term: l.term, Nonce: c.sent}}, Instances: l.joiner.instances()}
+	check := l.joiner.stamp(&wire.Message{Body: &wire.Message_LeadCheck{LeadCheck: &wire.LeadCheck{Term: l.term, Nonce: c.sent}}})
 	for _, follower := range asked {
 		l.env.Send(follower, check)
 	}
@@ -73,7 +73,7 @@ func (m *Monitor) answerCheck(leader string, message *wire.Message) {
 		return
 	}
 	answer := &wire.LeadAnswer{Term: check.Term, Nonce: check.Nonce, WallTime: m.env.Wall().UnixNano()}
-	m.env.Send(leader, &wire.Message{Body: &wire.Message_LeadAnswer{LeadAnswer: answer}, Instances: m.joiner.instances()})
+	m.env.Send(leader, m.joiner.stamp(&wire.Message{Body: &wire.Message_LeadAnswer{LeadAnswer: answer}}))
 }
 
 // takeAnswer may end this monitor's lead, as any of Raft's messages may.

@@ -202,6 +202,13 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	if from.Kind == node.Monitor && !m.replica.meet(from) {
 		return
 	}
+	switch message.Body.(type) {
+	case *wire.Message_Raft, *wire.Message_LeadCheck, *wire.Message_LeadAnswer, *wire.Message_Inquiry, *wire.Message_Standing:
+		heeds := m.joiner.hearStints(from, message)
+		if !heeds {
+			return
+		}
+	}
 	switch body := message.Body.(type) {
 	case *wire.Message_Raft:
 		m.joiner.told(m.idOf(from.ID), message.Instances)

@@ -428,7 +428,7 @@ func (r *replica) send(message *raftpb.Message) {
 		return
 	}
 	to := r.m.nameOf(rejoin.ID(message.GetTo()))
-	r.m.env.Send(to, &wire.Message{Body: &wire.Message_Raft{Raft: data}, Instances: r.m.joiner.instances()})
+	r.m.env.Send(to, r.m.joiner.stamp(&wire.Message{Body: &wire.Message_Raft{Raft: data}}))
 }
 
 // withheld picks out the entries for a monitor that does not count. Those of a term that has just

@@ -36,6 +36,8 @@ type Peer struct {
 	Incarnation uint64
 	Key         Key
 	Certificate []byte // DER, followed by its deputy's if it has one
+	// Unplaced says that the peer called, and that nobody has answered at its address. So it may be a twin.
+	Unplaced bool
 }
 
 // Cell is what every node knows of its cell from the start.

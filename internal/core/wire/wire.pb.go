@@ -546,7 +546,9 @@ type Message struct {
 	//	*Message_Echo
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// With raft, lead_check and lead_answer, among five monitors: the last instance of each that the sender has answered (rejoin.Instances).
-	Instances     []uint64 `protobuf:"fixed64,63,rep,packed,name=instances,proto3" json:"instances,omitempty"`
+	Instances []uint64 `protobuf:"fixed64,63,rep,packed,name=instances,proto3" json:"instances,omitempty"`
+	// With those, inquiry and standing: the rank and the draw of each monitor's stint (rejoin.Stints). Earlier releases send none.
+	Stints        []uint64 `protobuf:"fixed64,1500,rep,packed,name=stints,proto3" json:"stints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,6 +944,13 @@ func (x *Message) GetEcho() *Echo {
 func (x *Message) GetInstances() []uint64 {
 	if x != nil {
 		return x.Instances
+	}
+	return nil
+}
+
+func (x *Message) GetStints() []uint64 {
+	if x != nil {
+		return x.Stints
 	}
 	return nil
 }
@@ -8436,7 +8445,7 @@ var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xca\x11\n" +
+	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xe3\x11\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
 	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
@@ -8486,7 +8495,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x04head\x18e \x01(\v2\x15.ledgerline.wire.HeadH\x00R\x04head\x12,\n" +
 	"\x04ping\x18\xaa\x01 \x01(\v2\x15.ledgerline.wire.PingH\x00R\x04ping\x12,\n" +
 	"\x04echo\x18\xab\x01 \x01(\v2\x15.ledgerline.wire.EchoH\x00R\x04echo\x12\x1c\n" +
-	"\tinstances\x18? \x03(\x06R\tinstancesB\x06\n" +
+	"\tinstances\x18? \x03(\x06R\tinstances\x12\x17\n" +
+	"\x06stints\x18\xdc\v \x03(\x06R\x06stintsB\x06\n" +
 	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xe7\x01\n" +
 	"\x06Bundle\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +

@@ -195,7 +195,7 @@ func (l *Layout) Addresses(c *Cell, self string) (addresses []link.Address) {
 		addresses = append(addresses, link.Address{ID: n.ID, Kind: n.Kind, HostPort: n.Links, Incarnation: n.Identity(c.Name).Incarnation})
 	}
 	for _, m := range l.Machines {
-		addresses = append(addresses, link.Address{ID: m.Warden, Kind: node.Warden})
+		addresses = append(addresses, link.Address{ID: m.Warden, Kind: node.Warden, HostPort: l.WardenAddress(m)})
 	}
 	for i := range addresses {
 		addresses[i].Pass = l.pass(c.Name, self, addresses[i].ID)

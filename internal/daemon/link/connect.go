@@ -66,7 +66,7 @@ func (m *Mesh) dial(ctx context.Context, p *peer) (c *conn, err error) {
 	secure := tls.Client(socket, config)
 	spoken, err := greet(secure)
 	if err == nil {
-		c, err = m.establish(ctx, socket, secure, spoken)
+		c, err = m.establish(ctx, socket, secure, spoken, true)
 	}
 	if err != nil {
 		raw.Close()
@@ -87,7 +87,7 @@ func (m *Mesh) configFor(expected func(*peer) bool) *tls.Config {
 }
 
 // establish makes a secured socket its peer's connection, which lasts until ctx ends.
-func (m *Mesh) establish(ctx context.Context, socket *socket, secure *tls.Conn, spoken protocol) (*conn, error) {
+func (m *Mesh) establish(ctx context.Context, socket *socket, secure *tls.Conn, spoken protocol, placed bool) (*conn, error) {
 	if err := socket.finishGreeting(); err != nil {
 		return nil, err
 	}
@@ -99,6 +99,7 @@ func (m *Mesh) establish(ctx context.Context, socket *socket, secure *tls.Conn, 
 	for _, issuer := range chain[1:] {
 		identity.Certificate = slices.Concat(identity.Certificate, issuer.Raw)
 	}
+	identity.Unplaced = !placed
 	p := m.peer(identity.ID)
 	c := newConn(ctx, m, identity, p.meters, socket, secure, spoken)
 	if err := p.adopt(c); err != nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -109,11 +110,13 @@ func (m *Mesh) answer(ctx context.Context, from *caller) {
 	greeting, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
 	keep := context.AfterFunc(greeting, func() { reset(from.raw) })
+	knocks := false
 	secure := tls.Server(from, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		knocks = slices.Contains(hello.SupportedProtos, knockProtocol)
 		here := Address{ID: m.self.ID, Kind: m.self.Kind}
 		return m.configFor(func(p *peer) bool { return dials(p.at(), here) }), from.await(greeting, m.rationFor(hello.ServerName))
 	}})
-	spoken, err := greet(secure)
+	spoken, placed, err := m.welcome(ctx, secure)
 	if keep(); from.socket == nil {
 		callersTurnedAway.Inc()
 		from.heard()
@@ -122,16 +125,28 @@ func (m *Mesh) answer(ctx context.Context, from *caller) {
 	}
 	var c *conn
 	if err == nil {
-		c, err = m.establish(ctx, from.socket, secure, spoken)
+		c, err = m.establish(ctx, from.socket, secure, spoken, placed)
 	}
 	if err == nil {
 		m.serve(c)
 		return
 	}
 	from.raw.Close()
-	if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
+	if !knocks && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
 		m.log.Warn("refused a link", "from", from.raw.RemoteAddr(), "error", err)
 	}
+}
+
+// welcome greets a caller only once it is known to be no twin, since the greeting tells it that it has a link.
+func (m *Mesh) welcome(ctx context.Context, secure *tls.Conn) (spoken protocol, placed bool, err error) {
+	err = secure.Handshake()
+	if err == nil {
+		placed, err = m.checkResidence(ctx, secure.ConnectionState().PeerCertificates[0])
+	}
+	if err == nil {
+		spoken, err = greet(secure)
+	}
+	return spoken, placed, err
 }
 
 // rationFor returns one ration for all who have no pass, such as an operator's tools.

@@ -26,7 +26,7 @@ import (
 	"ledgerline/internal/daemon/pki"
 )
 
-// Address says where a node of the cell listens. Wardens do not.
+// Address says where a node of the cell listens. A warden's is never dialed for a link, and may be empty.
 type Address struct {
 	ID       string
 	Kind     node.Kind
@@ -84,6 +84,8 @@ type peer struct {
 	newest  *conn // kept once closed, to remember the highest incarnation
 	// decommissioned is the highest incarnation that a view has called so.
 	decommissioned uint64
+	// resident is the mark of whoever last answered a knock at the address, or "".
+	resident string
 }
 
 // Start links a node to those among nodes that it talks to, until ctx ends.

@@ -38,10 +38,14 @@ func (p *peer) relocate(to Address) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.address.Pass = to.Pass // a new pass is no reason to end a link, which it never vouched for
-	if to != p.address && p.newest != nil {
+	if to == p.address {
+		return
+	}
+	if p.newest != nil {
 		p.newest.close(errMoved)
 	}
 	p.address = to
+	p.resident = ""
 }
 
 func (p *peer) at() Address {

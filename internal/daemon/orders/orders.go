@@ -70,7 +70,11 @@ func assemble(dir string, layout *cluster.Layout, deputy *pki.Authority) (*Order
 
 // Obey runs a warden until ctx ends, and has it follow the folder that the orders are from.
 func (o *Orders) Obey(ctx context.Context, w *warden.Warden, programs warden.Programs, announcer *Announcer) error {
-	err := w.NoteFoundingsIn(o.Dir)
+	err := w.CheckIdentity(ctx, o.Layout, o.Machine)
+	if err != nil {
+		return err
+	}
+	err = w.NoteFoundingsIn(o.Dir)
 	if err != nil {
 		fmt.Fprintln(announcer.Warnings, "warning:", err)
 	}

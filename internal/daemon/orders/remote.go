@@ -127,7 +127,7 @@ func (s *server) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, errors.New("too many handshakes")
 	}
 	cell := o.Layout.Cells[0].Name
-	credentials, err := o.Deputy.IssueNode(o.Machine.Identity(cell))
+	credentials, err := s.warden.Marking(o.Deputy).IssueNode(o.Machine.Identity(cell))
 	if err != nil {
 		return nil, err
 	}

@@ -32,6 +32,8 @@ func NeverExpires(certificate *x509.Certificate) bool {
 // Authority signs a cluster's certificates.
 type Authority struct {
 	own *Credentials
+	// marks has the one that Marking gave it, if any.
+	marks []string
 }
 
 // NewAuthority makes the authority of a new cluster.
@@ -40,7 +42,7 @@ func NewAuthority() (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{own}, nil
+	return &Authority{own: own}, nil
 }
 
 // authorityTemplate leaves room below for a successor and its deputy.
@@ -61,7 +63,7 @@ func isAuthority(certificate *x509.Certificate) bool {
 func OpenAuthority(path string) (*Authority, error) {
 	own, err := ReadCredentials(path)
 	if err == nil {
-		return &Authority{own}, nil
+		return &Authority{own: own}, nil
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -76,7 +78,12 @@ func OpenAuthority(path string) (*Authority, error) {
 // IssueNode makes a key and a certificate for a node. The hosts serve only
 // tools that insist on checking a gateway's address, such as grpcurl.
 func (a *Authority) IssueNode(n Node, hosts ...string) (*Credentials, error) {
+	return certify(a.nodeTemplate(n, hosts), a.own)
+}
+
+func (a *Authority) nodeTemplate(n Node, hosts []string) *x509.Certificate {
 	template := leaf(n.ID, n.uri(), x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth)
+	template.Subject.Locality = a.marks
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
@@ -84,7 +91,7 @@ func (a *Authority) IssueNode(n Node, hosts ...string) (*Credentials, error) {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return certify(template, a.own)
+	return template
 }
 
 // IssueClient makes a key for a client, and a certificate that never expires.
@@ -123,6 +130,10 @@ func certify(template *x509.Certificate, issuer *Credentials) (*Credentials, err
 	if err != nil {
 		return nil, err
 	}
+	return certifyKey(template, key, issuer)
+}
+
+func certifyKey(template *x509.Certificate, key ed25519.PrivateKey, issuer *Credentials) (_ *Credentials, err error) {
 	c := &Credentials{Certificate: template, Key: key}
 	if issuer == nil {
 		c.Certificate, err = sign(template, key, c)

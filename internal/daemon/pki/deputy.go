@@ -31,11 +31,11 @@ func ReadAuthority(path string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{own}, nil
+	return &Authority{own: own}, nil
 }
 
 // AsAuthority is for the credentials that IssueDeputy made.
-func (c *Credentials) AsAuthority() *Authority { return &Authority{c} }
+func (c *Credentials) AsAuthority() *Authority { return &Authority{own: c} }
 
 // Machine is the name of a deputy's machine.
 func (a *Authority) Machine() string { return a.own.Certificate.Subject.CommonName }

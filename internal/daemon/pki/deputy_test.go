@@ -28,7 +28,7 @@ func TestADeputyVouchesOnlyForItsOwnNodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	own := Node{Cell: "cell-0", ID: "e1", Kind: "executor", Variant: "btree", Incarnation: incarnation.Generation + 1}
-	deputy := &Authority{issued(root.IssueDeputy("a", []Node{own}))}
+	deputy := &Authority{own: issued(root.IssueDeputy("a", []Node{own}))}
 	with := func(change func(*Node)) *Credentials {
 		n := own
 		change(&n)

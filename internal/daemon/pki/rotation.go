@@ -14,7 +14,7 @@ import (
 func (a *Authority) RotateKeys() *Authority {
 	next := *a.own
 	next.Trust.Series.Newest++
-	return &Authority{&next}
+	return &Authority{own: &next}
 }
 
 // RotateAuthority returns a successor, which begins the next series too. The old
@@ -35,7 +35,7 @@ func (a *Authority) RotateAuthority() (*Authority, error) {
 	}
 	trust.Authorities = []*x509.Certificate{next.Certificate, a.own.Certificate}
 	next.Trust, next.Chain = trust, []*x509.Certificate{endorsement}
-	return &Authority{next}, nil
+	return &Authority{own: next}, nil
 }
 
 // Retire returns the authority as it is once it accepts nothing from before the rotation.
@@ -45,7 +45,7 @@ func (a *Authority) Retire() *Authority {
 		Authorities: t.Authorities[:1], Retired: slices.Concat(t.Authorities[1:], t.Retired),
 		Series: Series{Newest: t.Series.Newest, Oldest: t.Series.Newest},
 	}
-	return &Authority{&next}
+	return &Authority{own: &next}
 }
 
 // Trust is what the authority tells those whom it certifies to accept.

@@ -28,8 +28,8 @@ func holdersOf(t *testing.T, a *Authority) (h holders) {
 	kept := func(c *Credentials) *Credentials {
 		return must(ReadCredentials(must(in("one"), c.Write(in("one")))))
 	}
-	a = &Authority{kept(a.own)}
-	h.deputy = &Authority{kept(must(a.IssueDeputy("a", []Node{sampleGateway})))}
+	a = &Authority{own: kept(a.own)}
+	h.deputy = &Authority{own: kept(must(a.IssueDeputy("a", []Node{sampleGateway})))}
 	h.node, h.deputed = kept(must(a.IssueNode(sampleGateway))), kept(must(h.deputy.IssueNode(sampleGateway)))
 	err := must(a.IssueClient(meta.Caller{Name: "ada"})).WriteApart(in("a"), in("c"), in("k"))
 	h.client, h.trust = must(ReadCredentials(must(in("a"), err), in("c"), in("k"))), must(ReadTrust(in("a")))

@@ -52,6 +52,17 @@ func (c *Credentials) NodeConfig(cell string, accept func(peer Node) error) *tls
 	return c.config(c.unchanged, nodesOf(cell, accept))
 }
 
+// KnockConfig is for seeing who answers at an address. It accepts an ID in any cell, since a warden answers for all of them at one.
+func (c *Credentials) KnockConfig(id string) *tls.Config {
+	return c.config(c.unchanged, func(certificate *x509.Certificate) error {
+		peer, err := NodeOf(certificate)
+		if err == nil && peer.ID != id {
+			err = fmt.Errorf("%s answers in the place of %s", peer.ID, id)
+		}
+		return err
+	})
+}
+
 func (c *Credentials) unchanged() *Credentials { return c }
 
 func nodesOf(cell string, accept func(peer Node) error) func(*x509.Certificate) error {

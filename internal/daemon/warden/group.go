@@ -99,7 +99,7 @@ func (g *cellGroup) run(ctx context.Context) error {
 // Their key is on no disk, since a warden has no incarnation to remember.
 func (g *cellGroup) attend(ctx context.Context) error {
 	first := g.config.Load()
-	credentials, err := first.authority.IssueNode(first.machine.Identity(g.name))
+	credentials, err := g.warden.Marking(first.authority).IssueNode(first.machine.Identity(g.name))
 	if err != nil {
 		return err
 	}

@@ -14,18 +14,21 @@ import (
 // incarnation that it is given.
 func (w *Warden) keyOf(n pki.Node, hosts ...string) (_ *pki.Credentials, incarnation uint64, err error) {
 	credentials, err := pki.ReadCredentials(w.keyPath(n))
+	if err == nil && !w.Authority().Trust().SameCluster(credentials.Trust) {
+		return nil, 0, fmt.Errorf("%s belongs to another cluster: give this one a data folder of its own", w.keyPath(n))
+	}
 	if errors.Is(err, fs.ErrNotExist) || err == nil && predates(credentials, n) {
 		credentials, err = w.rekey(w.Authority(), n, hosts...)
 	}
 	if err != nil {
 		return nil, 0, err
 	}
-	if !w.Authority().Trust().SameCluster(credentials.Trust) {
-		return nil, 0, fmt.Errorf("%s belongs to another cluster: give this one a data folder of its own", w.keyPath(n))
-	}
 	stated, err := pki.NodeOf(credentials.Certificate)
 	if n.Incarnation = stated.Incarnation; err == nil && stated != n {
 		err = fmt.Errorf("%s was made for %+v, but the layout now says %+v", w.keyPath(n), stated, n)
+	}
+	if err == nil {
+		credentials, err = w.Marking(w.Authority()).Remark(credentials, hosts...)
 	}
 	return credentials, n.Incarnation, err
 }
@@ -41,7 +44,7 @@ func (w *Warden) rekey(authority *pki.Authority, n pki.Node, hosts ...string) (*
 	if !authority.Covers(n) {
 		return nil, fmt.Errorf("the machine's folder is for a layout in which %s runs elsewhere: run `ledgerline deploy --apply`", n.ID)
 	}
-	credentials, err := authority.IssueNode(n, hosts...)
+	credentials, err := w.Marking(authority).IssueNode(n, hosts...)
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ package warden
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -51,7 +52,9 @@ type Warden struct {
 	ordersDir string
 	lock      *os.File
 	// charge is as in chargeOf.
-	charge  string
+	charge string
+	// mark is as in pki.MarkOf.
+	mark    string
 	log     *slog.Logger
 	logFile io.Closer
 }
@@ -76,7 +79,7 @@ func OpenWith(dir string, deputy *pki.Authority) (*Warden, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Warden{dir: dir, orders: make(chan orders)}
+	w := &Warden{dir: dir, orders: make(chan orders), mark: rand.Text()}
 	w.authority.Store(deputy)
 	if w.lock, err = lock(dir); err != nil {
 		return nil, err
