@@ -59,6 +59,8 @@ type CellStatus struct {
 	// 0 unless a recovery or an admission may have lost writes. Their versions and inodes were then below
 	// this, in the cell's own numbers. This release gives the highest number, since no lower bound is sure.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
+	// Oldest first.
+	Unchecked []*UncheckedRounds `protobuf:"bytes,703,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// How much of the cell's capacity is in use: of its pace when it was last full, or else of its rated load.
 	LoadPercent uint32 `protobuf:"varint,840,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
 	// About how much the median executor's disk has free beyond its reserve. Absent if that is not known.
@@ -242,6 +244,13 @@ func (x *CellStatus) GetLostBelow() uint64 {
 		return x.LostBelow
 	}
 	return 0
+}
+
+func (x *CellStatus) GetUnchecked() []*UncheckedRounds {
+	if x != nil {
+		return x.Unchecked
+	}
+	return nil
 }
 
 func (x *CellStatus) GetLoadPercent() uint32 {
@@ -1285,11 +1294,81 @@ func (x *Reign) GetEnded() int64 {
 	return 0
 }
 
+// UncheckedRounds rest on two seats alone: no third vote or replay corroborated them in time.
+type UncheckedRounds struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstRound uint64                 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	LastRound  uint64                 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	// Times that enclose them. The first may be unknown.
+	Began         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=began,proto3" json:"began,omitempty"`
+	Ended         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UncheckedRounds) Reset() {
+	*x = UncheckedRounds{}
+	mi := &file_api_status_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UncheckedRounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UncheckedRounds) ProtoMessage() {}
+
+func (x *UncheckedRounds) ProtoReflect() protoreflect.Message {
+	mi := &file_api_status_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UncheckedRounds.ProtoReflect.Descriptor instead.
+func (*UncheckedRounds) Descriptor() ([]byte, []int) {
+	return file_api_status_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *UncheckedRounds) GetFirstRound() uint64 {
+	if x != nil {
+		return x.FirstRound
+	}
+	return 0
+}
+
+func (x *UncheckedRounds) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
+func (x *UncheckedRounds) GetBegan() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Began
+	}
+	return nil
+}
+
+func (x *UncheckedRounds) GetEnded() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 var File_api_status_proto protoreflect.FileDescriptor
 
 const file_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb6\x06\n" +
+	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf5\x06\n" +
 	"\n" +
 	"CellStatus\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
@@ -1316,7 +1395,8 @@ const file_api_status_proto_rawDesc = "" +
 	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x12$\n" +
 	"\rnot_answering\x18\xaa\x01 \x01(\bR\fnotAnswering\x12\x1e\n" +
 	"\n" +
-	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\"\n" +
+	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12=\n" +
+	"\tunchecked\x18\xbf\x05 \x03(\v2\x1e.ledgerline.v1.UncheckedRoundsR\tunchecked\x12\"\n" +
 	"\fload_percent\x18\xc8\x06 \x01(\rR\vloadPercent\x12#\n" +
 	"\n" +
 	"room_bytes\x18\xee\n" +
@@ -1420,7 +1500,14 @@ const file_api_status_proto_rawDesc = "" +
 	"\x05Reign\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
-	"\x05ended\x18\x03 \x01(\x03R\x05endedB\x10Z\x0eledgerline/apib\x06proto3"
+	"\x05ended\x18\x03 \x01(\x03R\x05ended\"\xb5\x01\n" +
+	"\x0fUncheckedRounds\x12\x1f\n" +
+	"\vfirst_round\x18\x01 \x01(\x04R\n" +
+	"firstRound\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x02 \x01(\x04R\tlastRound\x120\n" +
+	"\x05began\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\x120\n" +
+	"\x05ended\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05endedB\x10Z\x0eledgerline/apib\x06proto3"
 
 var (
 	file_api_status_proto_rawDescOnce sync.Once
@@ -1434,7 +1521,7 @@ func file_api_status_proto_rawDescGZIP() []byte {
 	return file_api_status_proto_rawDescData
 }
 
-var file_api_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_status_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_status_proto_goTypes = []any{
 	(*CellStatus)(nil),            // 0: ledgerline.v1.CellStatus
 	(*Traffic)(nil),               // 1: ledgerline.v1.Traffic
@@ -1449,27 +1536,31 @@ var file_api_status_proto_goTypes = []any{
 	(*LineageRequest)(nil),        // 10: ledgerline.v1.LineageRequest
 	(*LineageReply)(nil),          // 11: ledgerline.v1.LineageReply
 	(*Reign)(nil),                 // 12: ledgerline.v1.Reign
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*UncheckedRounds)(nil),       // 13: ledgerline.v1.UncheckedRounds
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
 }
 var file_api_status_proto_depIdxs = []int32{
 	3,  // 0: ledgerline.v1.CellStatus.nodes:type_name -> ledgerline.v1.Node
 	6,  // 1: ledgerline.v1.CellStatus.ejections:type_name -> ledgerline.v1.Ejection
 	8,  // 2: ledgerline.v1.CellStatus.counters:type_name -> ledgerline.v1.Counters
-	13, // 3: ledgerline.v1.CellStatus.wall_time:type_name -> google.protobuf.Timestamp
+	14, // 3: ledgerline.v1.CellStatus.wall_time:type_name -> google.protobuf.Timestamp
 	1,  // 4: ledgerline.v1.CellStatus.traffic:type_name -> ledgerline.v1.Traffic
-	2,  // 5: ledgerline.v1.Traffic.read_waits:type_name -> ledgerline.v1.Wait
-	2,  // 6: ledgerline.v1.Traffic.write_waits:type_name -> ledgerline.v1.Wait
-	5,  // 7: ledgerline.v1.Node.resync:type_name -> ledgerline.v1.Resync
-	4,  // 8: ledgerline.v1.Node.opening:type_name -> ledgerline.v1.Opening
-	13, // 9: ledgerline.v1.Ejection.at:type_name -> google.protobuf.Timestamp
-	7,  // 10: ledgerline.v1.Ejection.evidence:type_name -> ledgerline.v1.Evidence
-	9,  // 11: ledgerline.v1.Counters.lateness:type_name -> ledgerline.v1.Bucket
-	12, // 12: ledgerline.v1.LineageReply.reigns:type_name -> ledgerline.v1.Reign
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 5: ledgerline.v1.CellStatus.unchecked:type_name -> ledgerline.v1.UncheckedRounds
+	2,  // 6: ledgerline.v1.Traffic.read_waits:type_name -> ledgerline.v1.Wait
+	2,  // 7: ledgerline.v1.Traffic.write_waits:type_name -> ledgerline.v1.Wait
+	5,  // 8: ledgerline.v1.Node.resync:type_name -> ledgerline.v1.Resync
+	4,  // 9: ledgerline.v1.Node.opening:type_name -> ledgerline.v1.Opening
+	14, // 10: ledgerline.v1.Ejection.at:type_name -> google.protobuf.Timestamp
+	7,  // 11: ledgerline.v1.Ejection.evidence:type_name -> ledgerline.v1.Evidence
+	9,  // 12: ledgerline.v1.Counters.lateness:type_name -> ledgerline.v1.Bucket
+	12, // 13: ledgerline.v1.LineageReply.reigns:type_name -> ledgerline.v1.Reign
+	14, // 14: ledgerline.v1.UncheckedRounds.began:type_name -> google.protobuf.Timestamp
+	14, // 15: ledgerline.v1.UncheckedRounds.ended:type_name -> google.protobuf.Timestamp
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_status_proto_init() }
@@ -1485,7 +1576,7 @@ func file_api_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_status_proto_rawDesc), len(file_api_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

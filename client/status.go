@@ -45,10 +45,28 @@ type CellStatus struct {
 	// LostBelow is 0 until the cell is recovered. The versions and inodes of any writes that were lost were below it, in the cell's own numbers.
 	// This release gives meta.MaxNumber, since no lower bound is sure.
 	LostBelow uint64 `json:"lost_below,omitempty"`
+	// Unchecked are the rounds that rest on two seats alone, oldest first.
+	Unchecked []UncheckedRounds `json:"unchecked,omitempty"`
 	// Rules is the version of the specification that the cell follows. It is 0 until the first round, and never falls.
 	Rules meta.Rules `json:"rules"`
 	// AttestedRules is the newest that every node's program has. The cell can be switched to it.
 	AttestedRules meta.Rules `json:"attested_rules"`
+}
+
+// UncheckedRounds are some that no third vote or replay corroborated in time. Began is zero if it is not known.
+type UncheckedRounds struct {
+	FirstRound uint64    `json:"first_round"`
+	LastRound  uint64    `json:"last_round"`
+	Began      time.Time `json:"began,omitzero"`
+	Ended      time.Time `json:"ended"`
+}
+
+func uncheckedOf(u *api.UncheckedRounds) UncheckedRounds {
+	rounds := UncheckedRounds{FirstRound: u.FirstRound, LastRound: u.LastRound, Ended: u.Ended.AsTime()}
+	if u.Began != nil {
+		rounds.Began = u.Began.AsTime()
+	}
+	return rounds
 }
 
 // Node is one process of a cell. Only administrators see where it runs.
@@ -167,7 +185,7 @@ func cellStatusOf(name string, s *api.CellStatus) CellStatus {
 		Checkpoint: s.Checkpoint, LeaseTimeMS: s.LeaseTimeMs, Alarms: append([]string{}, s.Alarms...),
 		Trusted: s.Trusted, Quarantined: s.Quarantined, LostBelow: s.LostBelow, LoadPercent: int(s.LoadPercent),
 		Rules: meta.Rules(s.Rules), AttestedRules: meta.Rules(s.AttestedRules),
-		Nodes: each(s.Nodes, nodeOf), Ejections: each(s.Ejections, ejectionOf),
+		Nodes: each(s.Nodes, nodeOf), Ejections: each(s.Ejections, ejectionOf), Unchecked: each(s.Unchecked, uncheckedOf),
 		Counters: Counters{
 			Reads: counters.GetReads(), Writes: counters.GetWrites(), Decisions: counters.GetDecisions(),
 			Voided: counters.GetVoided(), Rotations: counters.GetRotations(),

@@ -78,6 +78,7 @@ func (mgr *Manager) pickSources(peers []*wire.Member, variants int, first string
 }
 
 // everySource returns one copy of each variant, and all others that have not lately failed this executor; or as pickSources does.
+// A range that lacks an honest witness is asked of those too, since one of them may only have been away.
 func (mgr *Manager) everySource(d *doubt) []*source {
 	first := d.suspect
 	if d.attempts > suspectAttempts || mgr.avoided(first) > avoidTicks {
@@ -90,7 +91,7 @@ func (mgr *Manager) everySource(d *doubt) []*source {
 	}
 	for _, m := range peers {
 		picked := slices.ContainsFunc(sources, func(s *source) bool { return s.id == m.Id })
-		if !picked && !mgr.failed(m.Id) {
+		if !picked && (!mgr.failed(m.Id) || d.awaitsFellow) {
 			sources = append(sources, &source{id: m.Id, variant: m.Variant})
 		}
 	}
@@ -184,6 +185,7 @@ func (mgr *Manager) settleDoubt(l *lane, poll *quorum.Poll[struct{}]) bool {
 		absent = append(absent, s.variant)
 	}
 	verdict, _, found := poll.Verdict(absent)
+	wasNeeded := l.doubt.awaitsFellow
 	l.doubt.awaitsFellow = false
 	if !found {
 		return false
@@ -199,6 +201,8 @@ func (mgr *Manager) settleDoubt(l *lane, poll *quorum.Poll[struct{}]) bool {
 	for _, claim := range poll.Claims() {
 		if !claim.Agrees(verdict) {
 			mgr.avoid(claim.Executor, cheatTicks)
+		} else if wasNeeded && mgr.failed(claim.Executor) {
+			mgr.fetcher.doubted[claim.Executor] = true
 		}
 	}
 	if poll.Unanimous() && l.doubt.outvoted && !mgr.failed(l.doubt.suspect) {

@@ -129,7 +129,7 @@ func (x Dissent_Check_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Dissent_Check_Outcome.Descriptor instead.
 func (Dissent_Check_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25, 0, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26, 0, 0}
 }
 
 type Ejection_Reason int32
@@ -193,7 +193,7 @@ func (x Ejection_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ejection_Reason.Descriptor instead.
 func (Ejection_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type Statement_Kind int32
@@ -258,7 +258,7 @@ func (x Statement_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Statement_Kind.Descriptor instead.
 func (Statement_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48, 0}
 }
 
 type Status_Phase int32
@@ -308,7 +308,7 @@ func (x Status_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status_Phase.Descriptor instead.
 func (Status_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52, 0}
 }
 
 type Membership_Step int32
@@ -358,7 +358,7 @@ func (x Membership_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_Step.Descriptor instead.
 func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70, 0}
 }
 
 type Member_Role int32
@@ -419,7 +419,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{77, 0}
 }
 
 type Command_Kind int32
@@ -497,7 +497,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{78, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{79, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -2454,7 +2454,9 @@ type Control struct {
 	// Each is new, or replaces the one with its serial.
 	Dissents []*Dissent `protobuf:"bytes,701,rep,name=dissents,proto3" json:"dissents,omitempty"`
 	// The serials of the dissents that end.
-	Closed        []uint64 `protobuf:"varint,702,rep,packed,name=closed,proto3" json:"closed,omitempty"`
+	Closed []uint64 `protobuf:"varint,702,rep,packed,name=closed,proto3" json:"closed,omitempty"`
+	// These are added to State.unchecked.
+	Unchecked     []*Unchecked `protobuf:"bytes,703,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2650,6 +2652,83 @@ func (x *Control) GetClosed() []uint64 {
 	return nil
 }
 
+func (x *Control) GetUnchecked() []*Unchecked {
+	if x != nil {
+		return x.Unchecked
+	}
+	return nil
+}
+
+// Unchecked is a span of rounds that two seats agreed on, and that no third vote or replay corroborated in time.
+type Unchecked struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstRound uint64                 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	LastRound  uint64                 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	// Wall times that enclose them. The first is 0 if it is not known.
+	Began         int64 `protobuf:"varint,3,opt,name=began,proto3" json:"began,omitempty"`
+	Ended         int64 `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unchecked) Reset() {
+	*x = Unchecked{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unchecked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unchecked) ProtoMessage() {}
+
+func (x *Unchecked) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unchecked.ProtoReflect.Descriptor instead.
+func (*Unchecked) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Unchecked) GetFirstRound() uint64 {
+	if x != nil {
+		return x.FirstRound
+	}
+	return 0
+}
+
+func (x *Unchecked) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
+func (x *Unchecked) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Unchecked) GetEnded() int64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
 // Promotion moves a challenger into a vacant seat. Its tenure, and so its machine, runs on.
 type Promotion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2661,7 +2740,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2752,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[17]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2765,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Promotion) GetSeat() uint32 {
@@ -2715,7 +2794,7 @@ type Seating struct {
 
 func (x *Seating) Reset() {
 	*x = Seating{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2806,7 @@ func (x *Seating) String() string {
 func (*Seating) ProtoMessage() {}
 
 func (x *Seating) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[18]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2819,7 @@ func (x *Seating) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seating.ProtoReflect.Descriptor instead.
 func (*Seating) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Seating) GetIndex() uint32 {
@@ -2778,7 +2857,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2869,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[19]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2882,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Seat) GetExecutor() string {
@@ -2888,7 +2967,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2979,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[20]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +2992,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Certificate) GetNumber() uint64 {
@@ -3009,7 +3088,7 @@ type Certificates struct {
 
 func (x *Certificates) Reset() {
 	*x = Certificates{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3100,7 @@ func (x *Certificates) String() string {
 func (*Certificates) ProtoMessage() {}
 
 func (x *Certificates) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[21]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3113,7 @@ func (x *Certificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificates.ProtoReflect.Descriptor instead.
 func (*Certificates) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Certificates) GetCertificates() []*Certificate {
@@ -3057,7 +3136,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3148,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[22]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3161,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Audit) GetStart() []byte {
@@ -3118,7 +3197,7 @@ type Tie struct {
 
 func (x *Tie) Reset() {
 	*x = Tie{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3209,7 @@ func (x *Tie) String() string {
 func (*Tie) ProtoMessage() {}
 
 func (x *Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[23]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3143,7 +3222,7 @@ func (x *Tie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tie.ProtoReflect.Descriptor instead.
 func (*Tie) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Tie) GetCheckpoint() uint64 {
@@ -3179,7 +3258,7 @@ type Suspect struct {
 
 func (x *Suspect) Reset() {
 	*x = Suspect{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3270,7 @@ func (x *Suspect) String() string {
 func (*Suspect) ProtoMessage() {}
 
 func (x *Suspect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[24]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3283,7 @@ func (x *Suspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
 func (*Suspect) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Suspect) GetExecutor() string {
@@ -3259,7 +3338,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3350,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[25]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3363,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Dissent) GetSerial() uint64 {
@@ -3393,7 +3472,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3484,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[26]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3497,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Replay) GetSerial() uint64 {
@@ -3471,7 +3550,7 @@ type Replayed struct {
 
 func (x *Replayed) Reset() {
 	*x = Replayed{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3562,7 @@ func (x *Replayed) String() string {
 func (*Replayed) ProtoMessage() {}
 
 func (x *Replayed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[27]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3575,7 @@ func (x *Replayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replayed.ProtoReflect.Descriptor instead.
 func (*Replayed) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Replayed) GetSerial() uint64 {
@@ -3543,7 +3622,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +3634,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[28]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +3647,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Order) GetKind() Command_Kind {
@@ -3633,7 +3712,7 @@ type Ejection struct {
 
 func (x *Ejection) Reset() {
 	*x = Ejection{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3724,7 @@ func (x *Ejection) String() string {
 func (*Ejection) ProtoMessage() {}
 
 func (x *Ejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[29]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3737,7 @@ func (x *Ejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ejection.ProtoReflect.Descriptor instead.
 func (*Ejection) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Ejection) GetExecutor() string {
@@ -3771,7 +3850,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3862,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[30]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3875,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Evidence) GetStatement() *Statement {
@@ -3823,7 +3902,7 @@ type Restoration struct {
 
 func (x *Restoration) Reset() {
 	*x = Restoration{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +3914,7 @@ func (x *Restoration) String() string {
 func (*Restoration) ProtoMessage() {}
 
 func (x *Restoration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[31]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3848,7 +3927,7 @@ func (x *Restoration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
 func (*Restoration) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Restoration) GetSerial() uint64 {
@@ -3919,6 +3998,8 @@ type State struct {
 	Agreed uint64 `protobuf:"varint,700,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	// Oldest first.
 	Dissents []*Dissent `protobuf:"bytes,701,rep,name=dissents,proto3" json:"dissents,omitempty"`
+	// Oldest first. No round ever leaves it.
+	Unchecked []*Unchecked `protobuf:"bytes,703,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// The last that was committed. There is none under `up`, or just after a recovery.
 	Layout        *CellLayout `protobuf:"bytes,910,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3927,7 +4008,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4020,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[32]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4033,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *State) GetRound() uint64 {
@@ -4172,6 +4253,13 @@ func (x *State) GetDissents() []*Dissent {
 	return nil
 }
 
+func (x *State) GetUnchecked() []*Unchecked {
+	if x != nil {
+		return x.Unchecked
+	}
+	return nil
+}
+
 func (x *State) GetLayout() *CellLayout {
 	if x != nil {
 		return x.Layout
@@ -4195,7 +4283,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4295,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[33]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4308,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Era) GetTerm() uint64 {
@@ -4265,7 +4353,7 @@ type StateCopy struct {
 
 func (x *StateCopy) Reset() {
 	*x = StateCopy{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4277,7 +4365,7 @@ func (x *StateCopy) String() string {
 func (*StateCopy) ProtoMessage() {}
 
 func (x *StateCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[34]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4290,7 +4378,7 @@ func (x *StateCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateCopy.ProtoReflect.Descriptor instead.
 func (*StateCopy) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StateCopy) GetState() []byte {
@@ -4319,7 +4407,7 @@ type KeptState struct {
 
 func (x *KeptState) Reset() {
 	*x = KeptState{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4331,7 +4419,7 @@ func (x *KeptState) String() string {
 func (*KeptState) ProtoMessage() {}
 
 func (x *KeptState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[35]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4344,7 +4432,7 @@ func (x *KeptState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptState.ProtoReflect.Descriptor instead.
 func (*KeptState) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *KeptState) GetCopy() *StateCopy {
@@ -4388,7 +4476,7 @@ type Directive struct {
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4488,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[36]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4501,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Directive) GetId() string {
@@ -4503,7 +4591,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4515,7 +4603,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[37]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4528,7 +4616,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Counters) GetReads() uint64 {
@@ -4594,7 +4682,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4606,7 +4694,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[38]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4619,7 +4707,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Delivery) GetNumber() uint64 {
@@ -4691,7 +4779,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4703,7 +4791,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[39]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4716,7 +4804,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Preview) GetNumber() uint64 {
@@ -4751,7 +4839,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +4851,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[40]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4776,7 +4864,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Placement) GetRound() uint64 {
@@ -4808,7 +4896,7 @@ type Deliveries struct {
 
 func (x *Deliveries) Reset() {
 	*x = Deliveries{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4820,7 +4908,7 @@ func (x *Deliveries) String() string {
 func (*Deliveries) ProtoMessage() {}
 
 func (x *Deliveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[41]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4833,7 +4921,7 @@ func (x *Deliveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliveries.ProtoReflect.Descriptor instead.
 func (*Deliveries) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Deliveries) GetDeliveries() []*Delivery {
@@ -4882,7 +4970,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4894,7 +4982,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[42]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4907,7 +4995,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -4940,7 +5028,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4952,7 +5040,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[43]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4965,7 +5053,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Reply) GetBundle() uint64 {
@@ -5015,7 +5103,7 @@ type Replies struct {
 
 func (x *Replies) Reset() {
 	*x = Replies{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5027,7 +5115,7 @@ func (x *Replies) String() string {
 func (*Replies) ProtoMessage() {}
 
 func (x *Replies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[44]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5040,7 +5128,7 @@ func (x *Replies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replies.ProtoReflect.Descriptor instead.
 func (*Replies) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Replies) GetGateway() string {
@@ -5077,7 +5165,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5089,7 +5177,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[45]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5102,7 +5190,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Relay) GetExecutor() string {
@@ -5149,7 +5237,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5161,7 +5249,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[46]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5174,7 +5262,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Dispute) GetRound() uint64 {
@@ -5229,7 +5317,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5241,7 +5329,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[47]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5254,7 +5342,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Statement) GetKind() Statement_Kind {
@@ -5318,7 +5406,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5330,7 +5418,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[48]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5343,7 +5431,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Vote) GetStatement() *Statement {
@@ -5376,7 +5464,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5388,7 +5476,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[49]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5401,7 +5489,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Reports) GetTimers() []uint64 {
@@ -5446,7 +5534,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5458,7 +5546,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[50]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5471,7 +5559,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Complaint) GetStatements() []*Statement {
@@ -5529,7 +5617,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5541,7 +5629,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[51]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5554,7 +5642,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Status) GetPhase() Status_Phase {
@@ -5682,7 +5770,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5694,7 +5782,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[52]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5707,7 +5795,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{52}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Progress) GetShare() float64 {
@@ -5750,7 +5838,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5762,7 +5850,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[53]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5775,7 +5863,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{53}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Opening) GetSeconds() uint32 {
@@ -5809,7 +5897,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5821,7 +5909,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[54]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5834,7 +5922,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{54}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CheckpointRequest) GetNumber() uint64 {
@@ -5865,7 +5953,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5877,7 +5965,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[55]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5890,7 +5978,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{55}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CheckpointPart) GetNumber() uint64 {
@@ -5943,7 +6031,7 @@ type RangeRequest struct {
 
 func (x *RangeRequest) Reset() {
 	*x = RangeRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5955,7 +6043,7 @@ func (x *RangeRequest) String() string {
 func (*RangeRequest) ProtoMessage() {}
 
 func (x *RangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[56]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5968,7 +6056,7 @@ func (x *RangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRequest.ProtoReflect.Descriptor instead.
 func (*RangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{56}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RangeRequest) GetCheckpoint() uint64 {
@@ -6020,7 +6108,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6032,7 +6120,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[57]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6045,7 +6133,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{57}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Range) GetRequest() *RangeRequest {
@@ -6086,7 +6174,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6098,7 +6186,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[58]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6111,7 +6199,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{58}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *HeadRequest) GetNonce() uint64 {
@@ -6135,7 +6223,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6147,7 +6235,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[59]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6160,7 +6248,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{59}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Head) GetNonce() uint64 {
@@ -6203,7 +6291,7 @@ type LeadCheck struct {
 
 func (x *LeadCheck) Reset() {
 	*x = LeadCheck{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6215,7 +6303,7 @@ func (x *LeadCheck) String() string {
 func (*LeadCheck) ProtoMessage() {}
 
 func (x *LeadCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[60]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6228,7 +6316,7 @@ func (x *LeadCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadCheck.ProtoReflect.Descriptor instead.
 func (*LeadCheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{60}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *LeadCheck) GetTerm() uint64 {
@@ -6258,7 +6346,7 @@ type LeadAnswer struct {
 
 func (x *LeadAnswer) Reset() {
 	*x = LeadAnswer{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6270,7 +6358,7 @@ func (x *LeadAnswer) String() string {
 func (*LeadAnswer) ProtoMessage() {}
 
 func (x *LeadAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[61]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6283,7 +6371,7 @@ func (x *LeadAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadAnswer.ProtoReflect.Descriptor instead.
 func (*LeadAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{61}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LeadAnswer) GetTerm() uint64 {
@@ -6324,7 +6412,7 @@ type ClockProbe struct {
 
 func (x *ClockProbe) Reset() {
 	*x = ClockProbe{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6336,7 +6424,7 @@ func (x *ClockProbe) String() string {
 func (*ClockProbe) ProtoMessage() {}
 
 func (x *ClockProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[62]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6349,7 +6437,7 @@ func (x *ClockProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockProbe.ProtoReflect.Descriptor instead.
 func (*ClockProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{62}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ClockProbe) GetSerial() uint64 {
@@ -6405,7 +6493,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6417,7 +6505,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[63]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6430,7 +6518,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{63}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Reading) GetSerial() uint64 {
@@ -6495,7 +6583,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6507,7 +6595,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[64]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6520,7 +6608,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{64}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Ping) GetSentAt() int64 {
@@ -6547,7 +6635,7 @@ type Echo struct {
 
 func (x *Echo) Reset() {
 	*x = Echo{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6559,7 +6647,7 @@ func (x *Echo) String() string {
 func (*Echo) ProtoMessage() {}
 
 func (x *Echo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[65]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6572,7 +6660,7 @@ func (x *Echo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Echo.ProtoReflect.Descriptor instead.
 func (*Echo) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{65}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Echo) GetSentAt() int64 {
@@ -6595,7 +6683,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6607,7 +6695,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[66]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6620,7 +6708,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{66}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Fitness) GetReaches() []string {
@@ -6652,7 +6740,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6664,7 +6752,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[67]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6677,7 +6765,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{67}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Inquiry) GetInstance() uint64 {
@@ -6721,7 +6809,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6733,7 +6821,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6746,7 +6834,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Standing) GetInstance() uint64 {
@@ -6827,7 +6915,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6839,7 +6927,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6852,7 +6940,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Membership) GetStep() Membership_Step {
@@ -6899,7 +6987,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6911,7 +6999,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6924,7 +7012,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -6977,7 +7065,7 @@ type DisposalReport struct {
 
 func (x *DisposalReport) Reset() {
 	*x = DisposalReport{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6989,7 +7077,7 @@ func (x *DisposalReport) String() string {
 func (*DisposalReport) ProtoMessage() {}
 
 func (x *DisposalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7002,7 +7090,7 @@ func (x *DisposalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisposalReport.ProtoReflect.Descriptor instead.
 func (*DisposalReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *DisposalReport) GetAskedAt() int64 {
@@ -7073,7 +7161,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7085,7 +7173,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7098,7 +7186,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Silence) GetNode() string {
@@ -7133,7 +7221,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7145,7 +7233,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7158,7 +7246,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Reach) GetCertified() uint64 {
@@ -7224,7 +7312,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7236,7 +7324,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7249,7 +7337,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Process) GetId() string {
@@ -7462,6 +7550,8 @@ type View struct {
 	Budget *Budget `protobuf:"bytes,840,opt,name=budget,proto3" json:"budget,omitempty"`
 	// The highest number once a recovery or an admission may have lost rounds, and otherwise 0.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
+	// As in State.
+	Unchecked []*Unchecked `protobuf:"bytes,703,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// The id of the last round's era.
 	Era uint64 `protobuf:"fixed64,540,opt,name=era,proto3" json:"era,omitempty"`
 	// This leader heeds Submission.term, and answers Unresolved. The last release's does not.
@@ -7472,7 +7562,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7484,7 +7574,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7497,7 +7587,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -7689,6 +7779,13 @@ func (x *View) GetLostBelow() uint64 {
 	return 0
 }
 
+func (x *View) GetUnchecked() []*Unchecked {
+	if x != nil {
+		return x.Unchecked
+	}
+	return nil
+}
+
 func (x *View) GetEra() uint64 {
 	if x != nil {
 		return x.Era
@@ -7728,7 +7825,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7740,7 +7837,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7753,7 +7850,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Member) GetId() string {
@@ -7854,7 +7951,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7866,7 +7963,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7879,7 +7976,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{77}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -7937,7 +8034,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7949,7 +8046,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7962,7 +8059,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{78}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Command) GetId() uint64 {
@@ -8083,7 +8180,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8095,7 +8192,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8108,7 +8205,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{79}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -8151,7 +8248,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8163,7 +8260,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8176,7 +8273,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{80}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -8245,7 +8342,7 @@ type CellLayout_Node struct {
 
 func (x *CellLayout_Node) Reset() {
 	*x = CellLayout_Node{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[81]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8257,7 +8354,7 @@ func (x *CellLayout_Node) String() string {
 func (*CellLayout_Node) ProtoMessage() {}
 
 func (x *CellLayout_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[81]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8340,7 +8437,7 @@ type Tie_Claim struct {
 
 func (x *Tie_Claim) Reset() {
 	*x = Tie_Claim{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[82]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8352,7 +8449,7 @@ func (x *Tie_Claim) String() string {
 func (*Tie_Claim) ProtoMessage() {}
 
 func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[82]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8365,7 +8462,7 @@ func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tie_Claim.ProtoReflect.Descriptor instead.
 func (*Tie_Claim) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *Tie_Claim) GetExecutor() string {
@@ -8401,7 +8498,7 @@ type Dissent_Check struct {
 
 func (x *Dissent_Check) Reset() {
 	*x = Dissent_Check{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[83]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8413,7 +8510,7 @@ func (x *Dissent_Check) String() string {
 func (*Dissent_Check) ProtoMessage() {}
 
 func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[83]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8426,7 +8523,7 @@ func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent_Check.ProtoReflect.Descriptor instead.
 func (*Dissent_Check) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *Dissent_Check) GetExecutor() string {
@@ -8624,7 +8721,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05moves\x18\x05 \x01(\x04R\x05moves\x12\x14\n" +
 	"\x05links\x18\x06 \x01(\tR\x05links\x12\x18\n" +
 	"\aclients\x18\a \x01(\tR\aclients\x12\x18\n" +
-	"\ametrics\x18\b \x01(\tR\ametrics\"\xf7\x06\n" +
+	"\ametrics\x18\b \x01(\tR\ametrics\"\xb2\a\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -8651,10 +8748,18 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06orders\x18\xe9\x02 \x03(\v2\x16.ledgerline.wire.OrderR\x06orders\x12\x17\n" +
 	"\x06agreed\x18\xbc\x05 \x01(\x04R\x06agreed\x125\n" +
 	"\bdissents\x18\xbd\x05 \x03(\v2\x18.ledgerline.wire.DissentR\bdissents\x12\x17\n" +
-	"\x06closed\x18\xbe\x05 \x03(\x04R\x06closedB\n" +
+	"\x06closed\x18\xbe\x05 \x03(\x04R\x06closed\x129\n" +
+	"\tunchecked\x18\xbf\x05 \x03(\v2\x1a.ledgerline.wire.UncheckedR\tuncheckedB\n" +
 	"\n" +
 	"\b_trustedB\x0e\n" +
-	"\f_quarantined\";\n" +
+	"\f_quarantined\"w\n" +
+	"\tUnchecked\x12\x1f\n" +
+	"\vfirst_round\x18\x01 \x01(\x04R\n" +
+	"firstRound\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x02 \x01(\x04R\tlastRound\x12\x14\n" +
+	"\x05began\x18\x03 \x01(\x03R\x05began\x12\x14\n" +
+	"\x05ended\x18\x04 \x01(\x03R\x05ended\";\n" +
 	"\tPromotion\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x1a\n" +
 	"\bexecutor\x18\x02 \x01(\tR\bexecutor\"J\n" +
@@ -8787,7 +8892,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xcf\t\n" +
+	"restoredMs\"\x8a\n" +
+	"\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -8827,7 +8933,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06orders\x18\xe9\x02 \x03(\v2\x16.ledgerline.wire.OrderR\x06orders\x12)\n" +
 	"\x04eras\x18\x9c\x04 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\x12\x17\n" +
 	"\x06agreed\x18\xbc\x05 \x01(\x04R\x06agreed\x125\n" +
-	"\bdissents\x18\xbd\x05 \x03(\v2\x18.ledgerline.wire.DissentR\bdissents\x124\n" +
+	"\bdissents\x18\xbd\x05 \x03(\v2\x18.ledgerline.wire.DissentR\bdissents\x129\n" +
+	"\tunchecked\x18\xbf\x05 \x03(\v2\x1a.ledgerline.wire.UncheckedR\tunchecked\x124\n" +
 	"\x06layout\x18\x8e\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layoutJ\x06\b\xe7\x01\x10\xe8\x01\"U\n" +
 	"\x03Era\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
@@ -9128,7 +9235,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
 	"keep_bytes\x18\xa2\a \x01(\x04H\x01R\tkeepBytes\x88\x01\x01B\r\n" +
 	"\v_room_bytesB\r\n" +
-	"\v_keep_bytes\"\x97\a\n" +
+	"\v_keep_bytes\"\xd2\a\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -9161,7 +9268,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\astarved\x18\xa5\x02 \x01(\bR\astarved\x120\n" +
 	"\x06budget\x18\xc8\x06 \x01(\v2\x17.ledgerline.wire.BudgetR\x06budget\x12\x1e\n" +
 	"\n" +
-	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\x11\n" +
+	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x129\n" +
+	"\tunchecked\x18\xbf\x05 \x03(\v2\x1a.ledgerline.wire.UncheckedR\tunchecked\x12\x11\n" +
 	"\x03era\x18\x9c\x04 \x01(\x06R\x03era\x12 \n" +
 	"\vbinds_terms\x18\xb4\x06 \x01(\bR\n" +
 	"bindsTerms\"\x9d\x04\n" +
@@ -9262,7 +9370,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),        // 0: ledgerline.wire.Refusal.Reason
 	(Dissent_Check_Outcome)(0), // 1: ledgerline.wire.Dissent.Check.Outcome
@@ -9289,112 +9397,113 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Round)(nil),              // 22: ledgerline.wire.Round
 	(*CellLayout)(nil),         // 23: ledgerline.wire.CellLayout
 	(*Control)(nil),            // 24: ledgerline.wire.Control
-	(*Promotion)(nil),          // 25: ledgerline.wire.Promotion
-	(*Seating)(nil),            // 26: ledgerline.wire.Seating
-	(*Seat)(nil),               // 27: ledgerline.wire.Seat
-	(*Certificate)(nil),        // 28: ledgerline.wire.Certificate
-	(*Certificates)(nil),       // 29: ledgerline.wire.Certificates
-	(*Audit)(nil),              // 30: ledgerline.wire.Audit
-	(*Tie)(nil),                // 31: ledgerline.wire.Tie
-	(*Suspect)(nil),            // 32: ledgerline.wire.Suspect
-	(*Dissent)(nil),            // 33: ledgerline.wire.Dissent
-	(*Replay)(nil),             // 34: ledgerline.wire.Replay
-	(*Replayed)(nil),           // 35: ledgerline.wire.Replayed
-	(*Order)(nil),              // 36: ledgerline.wire.Order
-	(*Ejection)(nil),           // 37: ledgerline.wire.Ejection
-	(*Evidence)(nil),           // 38: ledgerline.wire.Evidence
-	(*Restoration)(nil),        // 39: ledgerline.wire.Restoration
-	(*State)(nil),              // 40: ledgerline.wire.State
-	(*Era)(nil),                // 41: ledgerline.wire.Era
-	(*StateCopy)(nil),          // 42: ledgerline.wire.StateCopy
-	(*KeptState)(nil),          // 43: ledgerline.wire.KeptState
-	(*Directive)(nil),          // 44: ledgerline.wire.Directive
-	(*Counters)(nil),           // 45: ledgerline.wire.Counters
-	(*Delivery)(nil),           // 46: ledgerline.wire.Delivery
-	(*Preview)(nil),            // 47: ledgerline.wire.Preview
-	(*Placement)(nil),          // 48: ledgerline.wire.Placement
-	(*Deliveries)(nil),         // 49: ledgerline.wire.Deliveries
-	(*Position)(nil),           // 50: ledgerline.wire.Position
-	(*Reply)(nil),              // 51: ledgerline.wire.Reply
-	(*Replies)(nil),            // 52: ledgerline.wire.Replies
-	(*Relay)(nil),              // 53: ledgerline.wire.Relay
-	(*Dispute)(nil),            // 54: ledgerline.wire.Dispute
-	(*Statement)(nil),          // 55: ledgerline.wire.Statement
-	(*Vote)(nil),               // 56: ledgerline.wire.Vote
-	(*Reports)(nil),            // 57: ledgerline.wire.Reports
-	(*Complaint)(nil),          // 58: ledgerline.wire.Complaint
-	(*Status)(nil),             // 59: ledgerline.wire.Status
-	(*Progress)(nil),           // 60: ledgerline.wire.Progress
-	(*Opening)(nil),            // 61: ledgerline.wire.Opening
-	(*CheckpointRequest)(nil),  // 62: ledgerline.wire.CheckpointRequest
-	(*CheckpointPart)(nil),     // 63: ledgerline.wire.CheckpointPart
-	(*RangeRequest)(nil),       // 64: ledgerline.wire.RangeRequest
-	(*Range)(nil),              // 65: ledgerline.wire.Range
-	(*HeadRequest)(nil),        // 66: ledgerline.wire.HeadRequest
-	(*Head)(nil),               // 67: ledgerline.wire.Head
-	(*LeadCheck)(nil),          // 68: ledgerline.wire.LeadCheck
-	(*LeadAnswer)(nil),         // 69: ledgerline.wire.LeadAnswer
-	(*ClockProbe)(nil),         // 70: ledgerline.wire.ClockProbe
-	(*Reading)(nil),            // 71: ledgerline.wire.Reading
-	(*Ping)(nil),               // 72: ledgerline.wire.Ping
-	(*Echo)(nil),               // 73: ledgerline.wire.Echo
-	(*Fitness)(nil),            // 74: ledgerline.wire.Fitness
-	(*Inquiry)(nil),            // 75: ledgerline.wire.Inquiry
-	(*Standing)(nil),           // 76: ledgerline.wire.Standing
-	(*Membership)(nil),         // 77: ledgerline.wire.Membership
-	(*Processes)(nil),          // 78: ledgerline.wire.Processes
-	(*DisposalReport)(nil),     // 79: ledgerline.wire.DisposalReport
-	(*Silence)(nil),            // 80: ledgerline.wire.Silence
-	(*Reach)(nil),              // 81: ledgerline.wire.Reach
-	(*Process)(nil),            // 82: ledgerline.wire.Process
-	(*View)(nil),               // 83: ledgerline.wire.View
-	(*Member)(nil),             // 84: ledgerline.wire.Member
-	(*History)(nil),            // 85: ledgerline.wire.History
-	(*Command)(nil),            // 86: ledgerline.wire.Command
-	(*Outcome)(nil),            // 87: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),       // 88: ledgerline.wire.JournalEntry
-	(*CellLayout_Node)(nil),    // 89: ledgerline.wire.CellLayout.Node
-	(*Tie_Claim)(nil),          // 90: ledgerline.wire.Tie.Claim
-	(*Dissent_Check)(nil),      // 91: ledgerline.wire.Dissent.Check
+	(*Unchecked)(nil),          // 25: ledgerline.wire.Unchecked
+	(*Promotion)(nil),          // 26: ledgerline.wire.Promotion
+	(*Seating)(nil),            // 27: ledgerline.wire.Seating
+	(*Seat)(nil),               // 28: ledgerline.wire.Seat
+	(*Certificate)(nil),        // 29: ledgerline.wire.Certificate
+	(*Certificates)(nil),       // 30: ledgerline.wire.Certificates
+	(*Audit)(nil),              // 31: ledgerline.wire.Audit
+	(*Tie)(nil),                // 32: ledgerline.wire.Tie
+	(*Suspect)(nil),            // 33: ledgerline.wire.Suspect
+	(*Dissent)(nil),            // 34: ledgerline.wire.Dissent
+	(*Replay)(nil),             // 35: ledgerline.wire.Replay
+	(*Replayed)(nil),           // 36: ledgerline.wire.Replayed
+	(*Order)(nil),              // 37: ledgerline.wire.Order
+	(*Ejection)(nil),           // 38: ledgerline.wire.Ejection
+	(*Evidence)(nil),           // 39: ledgerline.wire.Evidence
+	(*Restoration)(nil),        // 40: ledgerline.wire.Restoration
+	(*State)(nil),              // 41: ledgerline.wire.State
+	(*Era)(nil),                // 42: ledgerline.wire.Era
+	(*StateCopy)(nil),          // 43: ledgerline.wire.StateCopy
+	(*KeptState)(nil),          // 44: ledgerline.wire.KeptState
+	(*Directive)(nil),          // 45: ledgerline.wire.Directive
+	(*Counters)(nil),           // 46: ledgerline.wire.Counters
+	(*Delivery)(nil),           // 47: ledgerline.wire.Delivery
+	(*Preview)(nil),            // 48: ledgerline.wire.Preview
+	(*Placement)(nil),          // 49: ledgerline.wire.Placement
+	(*Deliveries)(nil),         // 50: ledgerline.wire.Deliveries
+	(*Position)(nil),           // 51: ledgerline.wire.Position
+	(*Reply)(nil),              // 52: ledgerline.wire.Reply
+	(*Replies)(nil),            // 53: ledgerline.wire.Replies
+	(*Relay)(nil),              // 54: ledgerline.wire.Relay
+	(*Dispute)(nil),            // 55: ledgerline.wire.Dispute
+	(*Statement)(nil),          // 56: ledgerline.wire.Statement
+	(*Vote)(nil),               // 57: ledgerline.wire.Vote
+	(*Reports)(nil),            // 58: ledgerline.wire.Reports
+	(*Complaint)(nil),          // 59: ledgerline.wire.Complaint
+	(*Status)(nil),             // 60: ledgerline.wire.Status
+	(*Progress)(nil),           // 61: ledgerline.wire.Progress
+	(*Opening)(nil),            // 62: ledgerline.wire.Opening
+	(*CheckpointRequest)(nil),  // 63: ledgerline.wire.CheckpointRequest
+	(*CheckpointPart)(nil),     // 64: ledgerline.wire.CheckpointPart
+	(*RangeRequest)(nil),       // 65: ledgerline.wire.RangeRequest
+	(*Range)(nil),              // 66: ledgerline.wire.Range
+	(*HeadRequest)(nil),        // 67: ledgerline.wire.HeadRequest
+	(*Head)(nil),               // 68: ledgerline.wire.Head
+	(*LeadCheck)(nil),          // 69: ledgerline.wire.LeadCheck
+	(*LeadAnswer)(nil),         // 70: ledgerline.wire.LeadAnswer
+	(*ClockProbe)(nil),         // 71: ledgerline.wire.ClockProbe
+	(*Reading)(nil),            // 72: ledgerline.wire.Reading
+	(*Ping)(nil),               // 73: ledgerline.wire.Ping
+	(*Echo)(nil),               // 74: ledgerline.wire.Echo
+	(*Fitness)(nil),            // 75: ledgerline.wire.Fitness
+	(*Inquiry)(nil),            // 76: ledgerline.wire.Inquiry
+	(*Standing)(nil),           // 77: ledgerline.wire.Standing
+	(*Membership)(nil),         // 78: ledgerline.wire.Membership
+	(*Processes)(nil),          // 79: ledgerline.wire.Processes
+	(*DisposalReport)(nil),     // 80: ledgerline.wire.DisposalReport
+	(*Silence)(nil),            // 81: ledgerline.wire.Silence
+	(*Reach)(nil),              // 82: ledgerline.wire.Reach
+	(*Process)(nil),            // 83: ledgerline.wire.Process
+	(*View)(nil),               // 84: ledgerline.wire.View
+	(*Member)(nil),             // 85: ledgerline.wire.Member
+	(*History)(nil),            // 86: ledgerline.wire.History
+	(*Command)(nil),            // 87: ledgerline.wire.Command
+	(*Outcome)(nil),            // 88: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),       // 89: ledgerline.wire.JournalEntry
+	(*CellLayout_Node)(nil),    // 90: ledgerline.wire.CellLayout.Node
+	(*Tie_Claim)(nil),          // 91: ledgerline.wire.Tie.Claim
+	(*Dissent_Check)(nil),      // 92: ledgerline.wire.Dissent.Check
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
-	70,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
-	71,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	75,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	76,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
-	68,  // 4: ledgerline.wire.Message.lead_check:type_name -> ledgerline.wire.LeadCheck
-	69,  // 5: ledgerline.wire.Message.lead_answer:type_name -> ledgerline.wire.LeadAnswer
+	71,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
+	72,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
+	76,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	77,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	69,  // 4: ledgerline.wire.Message.lead_check:type_name -> ledgerline.wire.LeadCheck
+	70,  // 5: ledgerline.wire.Message.lead_answer:type_name -> ledgerline.wire.LeadAnswer
 	10,  // 6: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
-	54,  // 7: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	86,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	83,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	85,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	55,  // 7: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
+	87,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	84,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	86,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
 	21,  // 11: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
-	53,  // 12: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	87,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
-	49,  // 14: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
-	29,  // 15: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
-	42,  // 16: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
+	54,  // 12: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
+	88,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	50,  // 14: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
+	30,  // 15: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
+	43,  // 16: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
 	19,  // 17: ledgerline.wire.Message.spared:type_name -> ledgerline.wire.Spared
 	20,  // 18: ledgerline.wire.Message.confirmation:type_name -> ledgerline.wire.Confirmation
-	59,  // 19: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
-	56,  // 20: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
-	55,  // 21: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
-	57,  // 22: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
-	58,  // 23: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
-	52,  // 24: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
+	60,  // 19: ledgerline.wire.Message.status:type_name -> ledgerline.wire.Status
+	57,  // 20: ledgerline.wire.Message.vote:type_name -> ledgerline.wire.Vote
+	56,  // 21: ledgerline.wire.Message.statement:type_name -> ledgerline.wire.Statement
+	58,  // 22: ledgerline.wire.Message.reports:type_name -> ledgerline.wire.Reports
+	59,  // 23: ledgerline.wire.Message.complaint:type_name -> ledgerline.wire.Complaint
+	53,  // 24: ledgerline.wire.Message.replies:type_name -> ledgerline.wire.Replies
 	18,  // 25: ledgerline.wire.Message.notice:type_name -> ledgerline.wire.Notice
 	18,  // 26: ledgerline.wire.Message.recalls:type_name -> ledgerline.wire.Notice
-	62,  // 27: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
-	63,  // 28: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
-	64,  // 29: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
-	65,  // 30: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	78,  // 31: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	79,  // 32: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
-	66,  // 33: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
-	67,  // 34: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
-	72,  // 35: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
-	73,  // 36: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
+	63,  // 27: ledgerline.wire.Message.checkpoint_request:type_name -> ledgerline.wire.CheckpointRequest
+	64,  // 28: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
+	65,  // 29: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
+	66,  // 30: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
+	79,  // 31: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	80,  // 32: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
+	67,  // 33: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
+	68,  // 34: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
+	73,  // 35: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
+	74,  // 36: ledgerline.wire.Message.echo:type_name -> ledgerline.wire.Echo
 	9,   // 37: ledgerline.wire.Submission.bundles:type_name -> ledgerline.wire.Bundle
 	15,  // 38: ledgerline.wire.Submission.receipt:type_name -> ledgerline.wire.Receipt
 	14,  // 39: ledgerline.wire.Submission.callers:type_name -> ledgerline.wire.Callers
@@ -9406,94 +9515,97 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	9,   // 45: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
 	24,  // 46: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
 	23,  // 47: ledgerline.wire.Round.layout:type_name -> ledgerline.wire.CellLayout
-	89,  // 48: ledgerline.wire.CellLayout.nodes:type_name -> ledgerline.wire.CellLayout.Node
-	28,  // 49: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
-	37,  // 50: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
-	30,  // 51: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
-	26,  // 52: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
-	39,  // 53: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
-	25,  // 54: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
-	31,  // 55: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
-	36,  // 56: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
-	33,  // 57: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
-	27,  // 58: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	30,  // 59: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	28,  // 60: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	90,  // 61: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	91,  // 62: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
-	7,   // 63: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
-	2,   // 64: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	38,  // 65: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	32,  // 66: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
-	55,  // 67: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	27,  // 68: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	44,  // 69: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
-	28,  // 70: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	37,  // 71: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	45,  // 72: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	77,  // 73: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	31,  // 74: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
-	32,  // 75: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
-	36,  // 76: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
-	41,  // 77: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
-	33,  // 78: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
-	23,  // 79: ledgerline.wire.State.layout:type_name -> ledgerline.wire.CellLayout
-	42,  // 80: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	50,  // 81: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	9,   // 82: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
-	46,  // 83: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	47,  // 84: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	17,  // 85: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	48,  // 86: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
-	51,  // 87: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	55,  // 88: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	51,  // 89: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	55,  // 90: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	55,  // 91: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	3,   // 92: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	55,  // 93: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	55,  // 94: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	55,  // 95: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	64,  // 96: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
-	4,   // 97: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	55,  // 98: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
-	61,  // 99: ledgerline.wire.Status.opening:type_name -> ledgerline.wire.Opening
-	60,  // 100: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	35,  // 101: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
-	55,  // 102: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	64,  // 103: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	55,  // 104: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	74,  // 105: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	50,  // 106: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	50,  // 107: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	77,  // 108: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	5,   // 109: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	82,  // 110: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	23,  // 111: ledgerline.wire.Processes.offers:type_name -> ledgerline.wire.CellLayout
-	44,  // 112: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
-	38,  // 113: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
-	81,  // 114: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
-	23,  // 115: ledgerline.wire.DisposalReport.layout:type_name -> ledgerline.wire.CellLayout
-	80,  // 116: ledgerline.wire.DisposalReport.silences:type_name -> ledgerline.wire.Silence
-	27,  // 117: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	84,  // 118: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	45,  // 119: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	14,  // 120: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	13,  // 121: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
-	6,   // 122: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	82,  // 123: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	59,  // 124: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	34,  // 125: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
-	37,  // 126: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	41,  // 127: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
-	7,   // 128: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	50,  // 129: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	1,   // 130: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
-	131, // [131:131] is the sub-list for method output_type
-	131, // [131:131] is the sub-list for method input_type
-	131, // [131:131] is the sub-list for extension type_name
-	131, // [131:131] is the sub-list for extension extendee
-	0,   // [0:131] is the sub-list for field type_name
+	90,  // 48: ledgerline.wire.CellLayout.nodes:type_name -> ledgerline.wire.CellLayout.Node
+	29,  // 49: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
+	38,  // 50: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
+	31,  // 51: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
+	27,  // 52: ledgerline.wire.Control.seatings:type_name -> ledgerline.wire.Seating
+	40,  // 53: ledgerline.wire.Control.restorations:type_name -> ledgerline.wire.Restoration
+	26,  // 54: ledgerline.wire.Control.promotions:type_name -> ledgerline.wire.Promotion
+	32,  // 55: ledgerline.wire.Control.tie:type_name -> ledgerline.wire.Tie
+	37,  // 56: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
+	34,  // 57: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
+	25,  // 58: ledgerline.wire.Control.unchecked:type_name -> ledgerline.wire.Unchecked
+	28,  // 59: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	31,  // 60: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	29,  // 61: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	91,  // 62: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	92,  // 63: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
+	7,   // 64: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
+	2,   // 65: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	39,  // 66: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	33,  // 67: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
+	56,  // 68: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	28,  // 69: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	45,  // 70: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
+	29,  // 71: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	38,  // 72: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	46,  // 73: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	78,  // 74: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	32,  // 75: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
+	33,  // 76: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
+	37,  // 77: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
+	42,  // 78: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
+	34,  // 79: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
+	25,  // 80: ledgerline.wire.State.unchecked:type_name -> ledgerline.wire.Unchecked
+	23,  // 81: ledgerline.wire.State.layout:type_name -> ledgerline.wire.CellLayout
+	43,  // 82: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	51,  // 83: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	9,   // 84: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
+	47,  // 85: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	48,  // 86: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	17,  // 87: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	49,  // 88: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
+	52,  // 89: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	56,  // 90: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	52,  // 91: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	56,  // 92: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	56,  // 93: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	3,   // 94: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	56,  // 95: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	56,  // 96: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	56,  // 97: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	65,  // 98: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	4,   // 99: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	56,  // 100: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
+	62,  // 101: ledgerline.wire.Status.opening:type_name -> ledgerline.wire.Opening
+	61,  // 102: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	36,  // 103: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
+	56,  // 104: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	65,  // 105: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	56,  // 106: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	75,  // 107: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	51,  // 108: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	51,  // 109: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	78,  // 110: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	5,   // 111: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	83,  // 112: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	23,  // 113: ledgerline.wire.Processes.offers:type_name -> ledgerline.wire.CellLayout
+	45,  // 114: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
+	39,  // 115: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
+	82,  // 116: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
+	23,  // 117: ledgerline.wire.DisposalReport.layout:type_name -> ledgerline.wire.CellLayout
+	81,  // 118: ledgerline.wire.DisposalReport.silences:type_name -> ledgerline.wire.Silence
+	28,  // 119: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	85,  // 120: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	46,  // 121: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	14,  // 122: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	13,  // 123: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
+	25,  // 124: ledgerline.wire.View.unchecked:type_name -> ledgerline.wire.Unchecked
+	6,   // 125: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	83,  // 126: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	60,  // 127: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	35,  // 128: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
+	38,  // 129: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	42,  // 130: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
+	7,   // 131: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	51,  // 132: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	1,   // 133: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
+	134, // [134:134] is the sub-list for method output_type
+	134, // [134:134] is the sub-list for method input_type
+	134, // [134:134] is the sub-list for extension type_name
+	134, // [134:134] is the sub-list for extension extendee
+	0,   // [0:134] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -9543,16 +9655,16 @@ func file_internal_core_wire_wire_proto_init() {
 		(*Message_Echo)(nil),
 	}
 	file_internal_core_wire_wire_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[29].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[74].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[76].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[75].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[77].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   84,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,6 +69,9 @@ func (p picture) describe(s *api.CellStatus, admin bool) {
 	s.Alarms, s.Trusted, s.Quarantined = v.Alarms, v.Trusted, v.Quarantined
 	s.WallTime, s.LeaseTimeMs, s.Counters = timestamp(v.WallTime), v.LeaseTime, countersOf(v.Counters)
 	s.LostBelow = v.LostBelow
+	for _, u := range v.Unchecked {
+		s.Unchecked = append(s.Unchecked, &api.UncheckedRounds{FirstRound: u.FirstRound, LastRound: u.LastRound, Began: timestamp(u.Began), Ended: timestamp(u.Ended)})
+	}
 	s.LoadPercent = v.Budget.GetUsedPercent()
 	if room, known := v.RoomBytes(); known {
 		s.RoomBytes = &room

@@ -23,7 +23,7 @@ import (
 //  2. A dissent is tied only if two variants contradict the seats, which one liar cannot arrange.
 //  3. One that needs proof ends only when a sound copy must be among those that reached the certified history, on an order,
 //     or when an earlier store of its executor is kept in its stead.
-//  4. The log reaches back to the base of each dissent that is being replayed, or is tied.
+//  4. The log reaches back to the base of each dissent that is being replayed or is tied, and while there is room of each that needs proof.
 //  5. The entry that lets the rearguards pass a round without a third vote, or an earlier one, asks them to replay it first.
 const (
 	// A replay waits so many checkpoints for three seats to vote again, which is the 5 s that they may take.
@@ -65,6 +65,7 @@ func (c *Certifier) decideDissents(entry *wire.Control) {
 		case slices.Contains(entry.Closed, d.Serial):
 		case c.state.Redundant(old), c.weighDissent(d):
 			entry.Closed = append(entry.Closed, d.Serial)
+			c.noteUnchecked(entry, d)
 		case !proto.Equal(d, old):
 			entry.Dissents = append(entry.Dissents, d)
 		}
@@ -75,6 +76,8 @@ func (c *Certifier) decideDissents(entry *wire.Control) {
 		d.Checks = c.chooseReplayers(d, entry)
 		if d.NeedsProof || len(c.state.Dissents) < maxDissents && (d.Outvoted() || c.awaitsReplay(d)) {
 			entry.Dissents = append(entry.Dissents, d)
+		} else {
+			c.noteUnchecked(entry, d)
 		}
 	}
 }
@@ -226,12 +229,17 @@ func (c *Certifier) weighDissent(d *wire.Dissent) (ends bool) {
 			d.Witnesses = append(d.Witnesses, voter)
 		}
 	}
-	agreeing := slices.Concat(d.Witnesses, replayers(d, wire.Dissent_Check_AGREES))
+	agreeing := agreeing(d)
 	// A liar may back a copy that has rotted. That must stop no write while replays that are under way could outweigh the two.
 	underWay := slices.DeleteFunc(replayers(d, wire.Dissent_Check_PENDING), func(executor string) bool { return !c.judge.Present(executor) })
 	against := slices.Compact(c.variantsOf(slices.Concat(d.Dissenters(), c.outvotedWithin(d))))
 	d.Tied = len(against) >= 2 && !c.corroborated(slices.Concat(agreeing, underWay))
 	return c.corroborated(agreeing) || !d.NeedsProof && !c.awaitsReplay(d)
+}
+
+// agreeing lists those that have reached the certified history.
+func agreeing(d *wire.Dissent) []string {
+	return slices.Concat(d.Witnesses, replayers(d, wire.Dissent_Check_AGREES))
 }
 
 // outvotedWithin lists those whose late answers have contradicted the seats on the rounds of a dissent that a replay has contradicted too.
@@ -284,7 +292,7 @@ func (c *Certifier) AwaitsOperator(d *wire.Dissent) bool {
 func (c *Certifier) replayableFrom(added ...*wire.Dissent) uint64 {
 	from := c.state.Certified
 	for _, d := range slices.Concat(c.state.Dissents, added) {
-		if d.Tied || c.awaitsReplay(d) {
+		if d.Tied || c.awaitsReplay(d) || c.keepsLogFor(d) {
 			from = min(from, d.Base)
 		}
 	}

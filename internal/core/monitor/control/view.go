@@ -20,7 +20,7 @@ func (c *Control) View() *wire.View {
 		Round: s.Round, Epoch: s.Epoch, Seats: slices.Clone(s.Seats), WallTime: s.WallTime, LeaseTime: s.LeaseTime,
 		Certified: s.Certified, Trimmed: s.Trimmed, Forgotten: s.Forgotten(),
 		Trusted: s.Trusted, Quarantined: s.Quarantined, Counters: proto.CloneOf(s.Counters),
-		Voting: c.Judge.Voting(), Alarms: c.alarmsRaised(),
+		Voting: c.Judge.Voting(), Alarms: c.alarmsRaised(), Unchecked: s.Unchecked,
 	}
 	for _, id := range c.cell.Gateways {
 		member := &wire.Member{Id: id, Process: c.census.Of(id).Process}
@@ -98,7 +98,7 @@ func (c *Control) alarmsRaised() (raised []string) {
 		}
 		raise(waiting != "", "the rebuild of %s waits: %s", executor.ID, waiting)
 		raise(c.Judge.Present(executor.ID) && c.census.Of(executor.ID).Status.AwaitsFellow,
-			"the resync of %s waits for another copy of %s, since too few copies vouch for the records: bring that back, or name a copy to trust", executor.ID, executor.Variant)
+			"the resync of %s waits for another copy, since too few vouch for the records: bring back the executors that are away, or name a copy to trust", executor.ID)
 		raise(c.Judge.Present(executor.ID) && c.census.Of(executor.ID).Status.OffChain,
 			"%s holds a round that contradicts the log, and may be right: keep its folder, and read docs/operating/ALERTS.md before you rebuild it", executor.ID)
 	}

@@ -68,6 +68,7 @@ func (s *State) StoreWaitsFor(executor string) bool {
 }
 
 func (s *State) noteDissents(c *wire.Control) {
+	s.noteUnchecked(c.Unchecked)
 	s.Agreed = max(s.Agreed, c.Agreed)
 	for _, seating := range c.Seatings {
 		if !seating.Seat.Empty() {

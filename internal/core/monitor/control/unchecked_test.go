@@ -1,0 +1,52 @@
+package control
+
+import (
+	"slices"
+	"testing"
+
+	"ledgerline/internal/core/wire"
+)
+
+func TestRoundsThatNobodyCouldCheckStayOnRecord(t *testing.T) {
+	for _, executors := range []string{"a1 b1 c1", "a1 b1 c1 c2"} {
+		c := cellOf(t, executors)
+		if len(c.state.Unchecked) > 0 {
+			t.Fatalf("three seats have voted on all rounds, and %v are unchecked", c.state.Unchecked)
+		}
+		if executors != "a1 b1 c1" {
+			c.obey(t, "c2: become lying")
+		}
+		c.obey(t, "b1: become hung", "a1 c1: become lying", "run 200ms", "a1 c1: become honest", "b1: crash", "run 40s", "elect", "b1: restart", "run 10s")
+		names := func(u *wire.Unchecked) bool { return u.FirstRound <= c.damagedIn && c.damagedIn <= u.LastRound }
+		if !slices.ContainsFunc(c.state.Unchecked, names) {
+			t.Errorf("among %s, the false round %d is not in %v: %s", executors, c.damagedIn, c.state.Unchecked, c.status())
+		}
+	}
+}
+
+func TestRoundsThatWereReplayedAreNotOnRecord(t *testing.T) {
+	for _, executors := range []string{threeVariants, fourVariants} {
+		c := cellOf(t, executors, "b1: become hung", "run 1s", "b1: crash", "run 10s", "b1: restart", "run 40s")
+		if len(c.state.Unchecked) > 0 {
+			t.Errorf("among %s, %v are unchecked", executors, c.state.Unchecked)
+		}
+	}
+}
+
+func TestTheLogWaitsForAnOperatorToChooseASideWhileItHasRoom(t *testing.T) {
+	c := cellOf(t, "a1 b1 c1", "a1 c1: become lying", "run 200ms", "a1 c1: become honest", "b1: restart", "run 120s")
+	if len(c.state.Dissents) == 0 || c.state.HistoryIsTied() {
+		t.Fatalf("want a dissent without a tie: %s", c.status())
+	}
+	base := c.state.Dissents[0].Base
+	if c.state.Trimmed > base {
+		t.Errorf("a recovery from the sound store would lose writes: %s", c.status())
+	}
+	c.control.Certifier.NoteLogBytes(512 << 20)
+	c.obey(t, "run 5s")
+	c.control.Certifier.NoteLogBytes(0)
+	c.obey(t, "run 20s")
+	if c.state.Trimmed+40 < c.state.Certified {
+		t.Errorf("one dissent fills the log: %s", c.status())
+	}
+}
