@@ -51,10 +51,11 @@ func rollBackAll(t *testing.T) (d *disaster, deed *meta.Attr, lost uint64) {
 	return d, deed, lost
 }
 
-// Nothing shows that the folders are old, so the operator is not asked to accept a loss.
+// The executors' folders show no loss. Only the gateways do.
 func TestARecoveryThatSeesNoLossStillSparesTheContentsOfLostWrites(t *testing.T) {
 	d, deed, _ := rollBackAll(t)
-	d.recover(nil)
+	d.expectObstacle(nil, "Writes ARE lost", "--accept-loss")
+	d.recover([]string{"--accept-loss"})
 	d.restart()
 	store := d.reachContents()
 	collected, err := store.Collect(d.patiently(), d.client, false)

@@ -82,7 +82,7 @@ func TestACursorFromRoundsThatARecoveryDidNotMissSkipsNoEvent(t *testing.T) {
 		d.lose(n)
 		d.must(os.CopyFS(n.Dir, os.DirFS(filepath.Join(old, n.ID))))
 	}
-	d.recover(nil)
+	d.recover([]string{"--accept-loss"})
 	d.restart()
 	if path, err := d.resumeAfterChanges(watcher.Cursor()); !errors.Is(err, meta.CursorExpired) && path != "new0" {
 		t.Errorf("the reader went on at %q (%v), and was not told of the gap", path, err)

@@ -247,7 +247,7 @@ func TestTwoEmptyMonitorsDoNotAdmitEachOther(t *testing.T) {
 		return strings.Count(strings.Join(s.Alarms, "\n"), "has an empty log") == 2
 	})
 	r.expectNoLeader()
-	r.admit() // the leader's log is current
+	r.admit("--accept-loss") // the leader's log is current
 	r.serve()
 }
 

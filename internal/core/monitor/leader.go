@@ -233,7 +233,6 @@ func (l *leader) tick() {
 	l.ticks++
 	l.dating.read(l.env.Self().ID, l.env.Wall().UnixNano())
 	l.tickCheck()
-	l.control.Certifier.NoteLogBytes(l.past.size())
 	if (!l.stalled() || l.plods()) && l.check.Passed() {
 		l.control.Tick(l.obligations, judge.Strain{Waits: l.gate.Waits(), Starved: l.gate.Starved()})
 	}

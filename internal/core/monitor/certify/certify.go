@@ -45,8 +45,6 @@ type Certifier struct {
 	waits map[uint64]replayWait
 	// asked is the checkpoint through which this leader has asked for the replay of all rounds that lack a third vote.
 	asked uint64
-	// logBytes is the size of the monitors' log.
-	logBytes uint64
 
 	straggler      string
 	stragglerUntil node.Ticks

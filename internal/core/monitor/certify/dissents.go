@@ -23,7 +23,7 @@ import (
 //  2. A dissent is tied only if two variants contradict the seats, which one liar cannot arrange.
 //  3. One that needs proof ends only when a sound copy must be among those that reached the certified history, on an order,
 //     or when an earlier store of its executor is kept in its stead.
-//  4. The log reaches back to the base of each dissent that is being replayed or is tied, and while there is room of each that needs proof.
+//  4. The log reaches back to the base of each dissent that is being replayed, or is tied.
 //  5. The entry that lets the rearguards pass a round without a third vote, or an earlier one, asks them to replay it first.
 const (
 	// A replay waits so many checkpoints for three seats to vote again, which is the 5 s that they may take.
@@ -292,7 +292,7 @@ func (c *Certifier) AwaitsOperator(d *wire.Dissent) bool {
 func (c *Certifier) replayableFrom(added ...*wire.Dissent) uint64 {
 	from := c.state.Certified
 	for _, d := range slices.Concat(c.state.Dissents, added) {
-		if d.Tied || c.awaitsReplay(d) || c.keepsLogFor(d) {
+		if d.Tied || c.awaitsReplay(d) {
 			from = min(from, d.Base)
 		}
 	}
