@@ -83,8 +83,7 @@ func describeCell(cell client.CellStatus) string {
 		fmt.Fprintf(&text, "  ! %s\n", alarm)
 	}
 	for _, u := range cell.Unchecked {
-		fmt.Fprintf(&text, "  unchecked: rounds %d to %d, until %s, rest on two seats alone
-", u.FirstRound, u.LastRound, u.Ended.Format(time.RFC3339))
+		fmt.Fprintf(&text, "  unchecked: rounds %d to %d, until %s, rest on two seats alone\n", u.FirstRound, u.LastRound, u.Ended.Format(time.RFC3339))
 	}
 	counters := cell.Counters
 	fmt.Fprintf(&text, "  epoch %d, round %s, checkpoint %s; %s reads, %s writes, %s expiries; %d%% of capacity in use\n",

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -66,6 +67,11 @@ func (m *marked) Receive(from *node.Peer, message *wire.Message) {
 	if command.GetKind() == wire.Command_ADMIT && !command.AcceptLoss && !m.bars(command) {
 		if doubt := m.doubt(); doubt != "" {
 			m.conclude(from.ID, command, fmt.Errorf("%s, so confirmed writes may be lost: bring back what is away, or go on with `ledgerline admit --accept-loss`", doubt))
+			return
+		}
+		if m.leader == nil && m.proof.Vouched() {
+			// A gateway reports the first acceptance, so a repeated one would hide another monitor's doubt.
+			m.conclude(from.ID, command, cmp.Or(m.waive(), fmt.Errorf("%s has already taken the command", m.describe(m.self()))))
 			return
 		}
 	}
