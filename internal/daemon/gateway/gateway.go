@@ -61,7 +61,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
+// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
 type gateway struct {
 	*voter.Voter
 	id        string
@@ -76,8 +76,11 @@ type gateway struct {
 	vouchJobs   chan vouchJob
 	// cursorsHaveSlots says that the cell has been seen to follow rules 6.
 	cursorsHaveSlots atomic.Bool
-	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations.
-	awaitsList       atomic.Bool
+	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations and settings.
+	awaitsList atomic.Bool
+	// hasSettings says that this gateway has copied the settings. It belongs to followFirstCell.
+	hasSettings      bool
+	receipts         receipts
 	capacity         capacity
 	openConns        *openConns
 	lanes            *lanes
@@ -147,7 +150,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 		gateway: g, accounts: map[string]*account{}, addressThrottle: newAddressThrottle(), handshakes: handshakes{turn: make(chan struct{}, 1)},
 		pass: setting.Credentials.Trust.Pass(), sisters: g.openConns.guard(setting.Credentials.SisterConfig()),
 	}
-	d.sisters.NextProtos = []string{listProtocol, rootProtocol}
+	d.sisters.NextProtos = []string{listProtocol, rootProtocol, settingsProtocol}
 	config.GetConfigForClient = d.hear
 	d.TransportCredentials = credentials.NewTLS(config)
 	server := grpc.NewServer(
@@ -191,7 +194,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 	if n := m.GetRecalls(); n != nil {
 		g.holders.hear(from, n, g.ticks)
 	}
-	if view, _, _ := g.View(); view != nil && view == m.GetView() {
+	if view, history, _ := g.View(); view != nil && view == m.GetView() {
 		if view.Term != former.GetTerm() {
 			g.holders.recalls.Forget()
 		}
@@ -201,6 +204,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.cursorsHaveSlots.Store(wire.RulesOf(view) >= meta.Rules6)
 		g.openConns.expire(time.Unix(0, view.WallTime))
 		g.queue.See(view, g.id)
+		g.receipts.renew(view, history, g.openConns)
 	}
 	if refusal := m.GetRefusal(); refusal != nil && refusal.Reason != wire.Refusal_NOT_LEADER {
 		g.answering.unheardFor = 0 // no other gateway would fare better
@@ -248,11 +252,13 @@ func (g *gateway) submitNow(who *identity, r voter.Request) {
 // vote refuses a request until the gateway knows who is barred. The voter
 // would hold it, and send it on at the very moment that the gateway found out.
 func (g *gateway) vote(who *identity, r voter.Request) {
-	if !g.knowsWhoIsBarred() || who.barred.Load() || g.missesCells() {
+	view, history, _ := g.View()
+	if !g.knowsWhoIsBarred() || who.barred.Load() || g.missesCells() || g.receipts.mayHaveForgotten(who, view, history) {
 		g.turnedAway++
 		r.To.Deliver(r.Tag, meta.NoMajority.Reply())
 		return
 	}
+	who.wasServed = true
 	r.Account = &who.account.turns.Account
 	g.Submit(r)
 }
