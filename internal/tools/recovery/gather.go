@@ -78,6 +78,14 @@ func (f *Folder) canBeRestored() bool {
 
 func isAsideOf(executor, name string) bool { return strings.HasPrefix(name, executor+warden.AsideMark) }
 
+// folderName is what a report calls a node's own folder on a machine.
+func folderName(m Machine, n cluster.Node) string {
+	if n.Machine != m.Name {
+		return n.ID + "@" + m.Name
+	}
+	return n.ID
+}
+
 // Gather reads the folders that a machine has of a cell's monitors and executors,
 // and those that were set aside or left by a node that moved. It changes nothing.
 func Gather(m Machine) *Gathered {
@@ -86,10 +94,7 @@ func Gather(m Machine) *Gathered {
 		if n.Kind == node.Gateway {
 			continue
 		}
-		name := n.ID
-		if n.Machine != m.Name {
-			name += "@" + m.Name
-		}
+		name := folderName(m, n)
 		dir := warden.PlaceOf(warden.DataDir(m.Dir, m.Cell.Name, n.ID))
 		g.add(m, n, name, dir)
 		beside, _ := os.ReadDir(filepath.Dir(dir)) // if that fails, so did the node's own folder

@@ -12,9 +12,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/warden"
 )
@@ -81,6 +83,14 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 	for _, n := range m.Cell.Nodes {
 		dir := warden.PlaceOf(warden.DataDir(m.Dir, m.Cell.Name, n.ID))
 		restored := slices.IndexFunc(log.Restored, func(name string) bool { return isAsideOf(n.ID, name) })
+		for _, suffix := range leftOutAsides(m, n, log) {
+			to := dir + "." + aside + suffix
+			err = rescue(dir+suffix, to)
+			if err != nil {
+				return steps, fmt.Errorf("keeping %s%s: %w", n.ID, suffix, err)
+			}
+			steps = append(steps, fmt.Sprintf("%s%s is kept as %s", n.ID, suffix, to))
+		}
 		switch {
 		case n.Machine != m.Name:
 		case n.Kind == node.Monitor && installed[n.ID] == first.RecoveredAt:
@@ -109,6 +119,26 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 		}
 	}
 	return steps, nil
+}
+
+// leftOutAsides returns the endings of the names of a node's folders on this machine that were set aside, and are left out.
+func leftOutAsides(m Machine, n cluster.Node, log *Log) (suffixes []string) {
+	own := folderName(m, n)
+	for _, name := range log.LeftOut {
+		if isAsideOf(own, name) {
+			suffixes = append(suffixes, strings.TrimPrefix(name, own))
+		}
+	}
+	return suffixes
+}
+
+// rescue renames a folder that its warden would delete, unless that has been done.
+func rescue(aside, to string) error {
+	_, err := os.Lstat(aside)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return osdisk.Dir(filepath.Dir(aside)).Rename(filepath.Base(aside), filepath.Base(to))
 }
 
 // replaceLog works within the monitor's folder, which may be a disk of its own. A crash
@@ -183,12 +213,18 @@ func moveAside(dir, to string) error {
 
 // putBack makes a folder that was set aside its executor's own again, unless that has been done.
 func putBack(aside, dir, to string) error {
+	// A later log has another time, and so only this note tells it that the folder is back.
+	note := dir + ".restored-from"
 	_, err := os.Lstat(aside)
 	if errors.Is(err, fs.ErrNotExist) {
 		_, displacedErr := os.Lstat(to)
-		if displacedErr == nil {
+		restored, _ := os.ReadFile(note) // without it, the missing folder is reported
+		if displacedErr == nil || string(restored) == filepath.Base(aside) {
 			return nil
 		}
+	}
+	if err == nil {
+		err = disk.Replace(osdisk.Dir(filepath.Dir(dir)), filepath.Base(note), []byte(filepath.Base(aside)))
 	}
 	if err != nil {
 		return err

@@ -42,6 +42,8 @@ type Plan struct {
 
 	prover  *prover
 	history *history
+	// hasBegun says that some folder proves a checkpoint, or is left out with one.
+	hasBegun bool
 	// fork is nil unless the folders hold two histories. Then nothing below is known.
 	fork *fork
 	// kept is the newest copy of the monitors' state, or nil if no folder has one.
@@ -63,11 +65,12 @@ func Decide(cell *cluster.Cell, trust pki.Trust, gathered []*Gathered, choices C
 	p.prover = newProver(trust, cell.Name, p.executors, choices.Trust)
 	certificates := provenCertificates(p.executors, p.prover)
 	p.fork = findFork(certificates)
+	p.hasBegun = len(certificates) > 0 || slices.ContainsFunc(p.folders, func(f *Folder) bool { return p.leavesOut(f) && len(f.Certificates) > 0 })
 	p.takeCopies()
 	// The log must begin at a checkpoint whose changes a running executor can serve.
 	// One whose store is half built may forget them all when it starts.
 	certificates = slices.DeleteFunc(certificates, func(c held[*wire.Certificate]) bool {
-		return !p.staysInUse(c.folder) || !c.folder.HoldsStore
+		return !p.staysInUse(c.folder) || !p.holdsState(c.folder)
 	})
 	p.traceHistory(certificates)
 	p.bridgeGap(certificates)
@@ -283,12 +286,17 @@ func roundsIn(f *Folder) (first, last uint64) {
 	return first, last
 }
 
+// holdsState tells a copy of the cell's state from the store that an executor makes itself in an empty folder.
+func (p *Plan) holdsState(f *Folder) bool {
+	return f.HoldsStore && (len(f.Certificates) > 0 || !p.hasBegun)
+}
+
 // checkpointOf is the newest that a folder claims to hold.
 func (p *Plan) checkpointOf(f *Folder) (number uint64) {
 	for _, c := range f.Certificates {
 		number = max(number, c.Number)
 	}
-	if number == 0 && f.HoldsStore {
+	if number == 0 && p.holdsState(f) {
 		return p.firstState().Certified
 	}
 	return number
@@ -296,7 +304,7 @@ func (p *Plan) checkpointOf(f *Folder) (number uint64) {
 
 // keepsStore reports whether an executor can go on from its store, by the kept checkpoints.
 func (p *Plan) keepsStore(f *Folder) bool {
-	return p.staysInUse(f) && f.HoldsStore && p.checkpointOf(f) >= p.history.certificates[0].Number && p.surplusOf(f).none()
+	return p.staysInUse(f) && p.holdsState(f) && p.checkpointOf(f) >= p.history.certificates[0].Number && p.surplusOf(f).none()
 }
 
 // surplus is what an executor's folder holds that the new log would not.

@@ -180,6 +180,9 @@ func (p *Plan) obstacles() (lines []string) {
 		switch {
 		case s.none():
 		case s.proven > 0 && len(variants) == 0: // there is no log yet for them to follow
+		case s.proven > 0 && f.canBeRestored() && !p.staysInUse(f):
+			lines = append(lines, fmt.Sprintf("%s holds %s. Some were committed, but do not follow the log's last round. "+
+				"Put its store back with --restore %[1]s, find the folders with the rounds between, or give them up with --without %[1]s.", f.Name, s))
 		case s.proven > 0:
 			lines = append(lines, fmt.Sprintf("%s holds %s. Some were committed, but do not follow the log's last round. "+
 				"Find the folders with the rounds between, or give them up with --without %[1]s.", f.Name, s))
@@ -211,7 +214,7 @@ func (p *Plan) obstacles() (lines []string) {
 // restorable names the whole stores that no executor would run on.
 func (p *Plan) restorable() (names []string) {
 	for _, f := range p.executors {
-		if f.canBeRestored() && !p.staysInUse(f) && p.restored[f.Node] == nil {
+		if f.canBeRestored() && p.holdsState(f) && !p.staysInUse(f) && p.restored[f.Node] == nil {
 			names = append(names, f.Name)
 		}
 	}
