@@ -65,7 +65,8 @@ func Decide(cell *cluster.Cell, trust pki.Trust, gathered []*Gathered, choices C
 	p.prover = newProver(trust, cell.Name, p.executors, choices.Trust)
 	certificates := provenCertificates(p.executors, p.prover)
 	p.fork = findFork(certificates)
-	p.hasBegun = len(certificates) > 0 || slices.ContainsFunc(p.folders, func(f *Folder) bool { return p.leavesOut(f) && len(f.Certificates) > 0 })
+	p.hasBegun = len(certificates) > 0 && certificates[len(certificates)-1].item.Round > 0 ||
+		slices.ContainsFunc(p.folders, func(f *Folder) bool { return p.leavesOut(f) && len(f.Certificates) > 0 })
 	p.takeCopies()
 	// The log must begin at a checkpoint whose changes a running executor can serve.
 	// One whose store is half built may forget them all when it starts.

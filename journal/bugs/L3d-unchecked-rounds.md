@@ -1,0 +1,17 @@
+# L3d, J9: rounds that nobody could check left no sign
+
+**Found by** a review of the known limits on 5b613b91.
+
+**How it showed.** If no third variant voted on a round or replayed it in time, a false write of a rotten seat and a liar reached every store with no sign.
+
+**Cause.** A dissent without a dissenter was closed, or never opened, when too few could replay it.
+
+**Fix.** Its rounds and times now go on a list in the monitors' state, which `status` shows for good. The list is not among the alarms. A plain crash in a small pool adds to it and no action can clear it, so it would leave such cells `DEGRADED` for ever and hide real alarms.
+
+**Cost.** At most 16 spans in the state and in each view. A monitor of an earlier release keeps no list.
+
+**Test.** `control.TestRoundsThatNobodyCouldCheckStayOnRecord`, `TestRoundsThatWereReplayedAreNotOnRecord` and `state.TestNoUncheckedRoundLeavesTheRecord`.
+
+**What remains.** The false write itself. Two seats that agree beside a silent third send the same messages whether both are sound or both are false, and the cell must serve in the first case. Only a fourth seat would part the two.
+
+J9 is open. Without a tie the log is trimmed after 30 s, so a recovery from the dissenter's store loses the later writes. It says so, and needs `--accept-loss`. Commit d0e45250 kept the log for such a dissent for up to 68 minutes or 256 MiB, and its test passed. But one liar could then hold the log, the journals and the kept checkpoints that long, which `TestAStoreStaysUntilAnOrderIfOnlyTheLiarReplaysItsDissent` and `TestThreeSeatsVoteAgainAfterLiesThatNobodyCouldReplay` forbid. It was taken back. Any bound only moves the loss, and no bound lets one liar stop the cell. With a tie, writes that met the damage must get other results when they run again, since their first results were the false ones.
