@@ -53,9 +53,11 @@ type invocation struct {
 	session *client.Session
 }
 
+func configPath() string { return cmp.Or(clientConfigPath, os.Getenv(configVariable)) }
+
 // loadConfig reads the configuration that --config or the environment names.
 func loadConfig() (config *client.Config, path string, err error) {
-	if path = cmp.Or(clientConfigPath, os.Getenv(configVariable)); path == "" {
+	if path = configPath(); path == "" {
 		return nil, "", errors.New("no cell is named; pass --config or set " + configVariable + " to the client.toml that `ledgerline up` wrote")
 	}
 	config, err = client.LoadConfig(path)
@@ -71,7 +73,11 @@ func connectWithPatience(ctx context.Context, patience time.Duration) (*client.C
 	if err != nil {
 		return nil, err
 	}
-	return client.Dial(ctx, config, client.Options{Gateway: rand.Int(), Patience: patience})
+	c, err := client.Dial(ctx, config, client.Options{Gateway: rand.Int(), Patience: patience})
+	if err == nil {
+		noteFoundings(ctx, c)
+	}
+	return c, err
 }
 
 func jsonFlag(cmd *cobra.Command) *bool {
@@ -106,6 +112,9 @@ func reading(cmd *cobra.Command, run func(*invocation) error) *cobra.Command {
 		defer c.Close()
 		out := newPrinter(cmd.OutOrStdout(), *asJSON)
 		err = run(&invocation{Client: c, ctx: cmd.Context(), args: args, out: out})
+		if err == nil {
+			noteFoundings(cmd.Context(), c) // a cell may have begun while the command waited for it
+		}
 		return cmp.Or(advise(err), out.Flush())
 	}
 	return cmd

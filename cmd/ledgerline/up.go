@@ -96,6 +96,10 @@ func (o *upOptions) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	err = renewPermits(o.dir, kept)
+	if err != nil {
+		return err
+	}
 	w, err := warden.Open(o.dir)
 	if err != nil {
 		return err
@@ -121,6 +125,20 @@ func (o *upOptions) run(command *cobra.Command) error {
 	}
 	programs := warden.Programs{Daemon: o.daemon, ExecutorDir: cmp.Or(o.programs, filepath.Dir(o.daemon)), EqualShares: o.equalShares}
 	return deploy.Folder(o.dir).LocalOrders(layout, w.Authority()).Obey(command.Context(), w, programs, announcer)
+}
+
+// renewPermits lets the cells of a layout, which may be nil, begin however long ago an import or a start that failed laid them out.
+// The folder is not copied to machines, so a permit that it still has was never used.
+func renewPermits(dir string, layout *cluster.Layout) (err error) {
+	if layout == nil {
+		return nil
+	}
+	for _, cell := range layout.Cells {
+		if !warden.PermittedUntil(dir, cell.Name).IsZero() || !warden.HasAuthority(dir) {
+			err = errors.Join(err, warden.Permit(dir, cell.Name, time.Now().Add(warden.PermitLasts)))
+		}
+	}
+	return err
 }
 
 // renewAdministrator keeps the folder's certificate good, however long the cluster runs.
@@ -161,7 +179,9 @@ func (o *upOptions) layOut(command *cobra.Command, path string) (*cluster.Layout
 	} else if err == nil {
 		err = o.checkShape(layout)
 	}
+	old := 0
 	if err == nil && !fresh {
+		old = len(layout.Cells)
 		layout.Grow(o.shape.Cells)
 		layout.Secret = cmp.Or(layout.Secret, rand.Text())
 	}
@@ -181,6 +201,11 @@ func (o *upOptions) layOut(command *cobra.Command, path string) (*cluster.Layout
 		}
 	}
 	err = awaitPorts(command, layout)
+	for _, cell := range layout.Cells[old:] {
+		if err == nil {
+			err = warden.Permit(filepath.Dir(path), cell.Name, time.Now().Add(warden.PermitLasts))
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

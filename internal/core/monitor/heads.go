@@ -67,12 +67,15 @@ func (l *leader) tickCheck() {
 
 // refusing reports whether the log is in too much doubt for requests to wait.
 func (l *leader) refusing() bool {
-	return l.check.Refuted() || (!l.check.Passed() || l.awaitsClocks()) && l.ticks >= checkTicks
+	return l.check.Refuted() || (!l.check.Passed() || l.awaitsClocks() || l.awaitedNotes() != nil) && l.ticks >= checkTicks
 }
 
 func (l *leader) whyRefusing() string {
 	if !l.check.Passed() {
 		return l.check.Alarm(l.state.Round)
+	}
+	if awaited := l.awaitedNotes(); awaited != nil {
+		return "the cell is new, and waits for the wardens of " + l.describe(awaited...) + " to note that it begins: let each write in its machine's folder"
 	}
 	return "no two monitors' clocks agree, so the cell cannot tell which numbers it may have given out before its recovery or admission. " +
 		"Requests are refused: set the wrong clock, bring back the absent monitor, or name the one whose clock is right with `ledgerline accept-clocks MONITOR`"

@@ -362,8 +362,8 @@ func (j *joiner) obstacle() string {
 	case j.m.replica.contradiction != "":
 		return fmt.Sprintf("%s stays out and keeps its log, which contradicts the leader's (%s): see `ledgerline recover`", self, j.m.replica.contradiction)
 	case j.missing() == nil && j.gate.Bereft(own):
-		return self + " and every other monitor have empty logs, but the cell has begun before: mount their data folders, " +
-			"or run `ledgerline recover` if those are lost. If the cell is new, let each warden write in its machine's folder"
+		return self + " and every other monitor have empty logs, but the cell has begun before, or lacks a permit to begin: mount their data folders, " +
+			"or run `ledgerline recover` if those are lost. If the cell is new, run `ledgerline begin` on each machine's folder, and let its warden write there"
 	case j.missing() == nil && !j.present().Member(j.m.self(), own):
 		return self + " has moved or been replaced, and counts only once a majority of the others has recorded it as the monitor"
 	case hindrance == rejoin.Minority && outsiders != nil:

@@ -68,6 +68,8 @@ type Cell struct {
 	Added bool
 	// Founded tells a monitor that the cell may have begun already, so that empty logs mean a loss.
 	Founded bool
+	// NotesFounding tells a monitor that wardens will say when they have noted the cell's beginning.
+	NotesFounding bool
 	// RecoveredAt tells a monitor of the cell's last recovery, which its own disk may have forgotten. It is 0 if none is known.
 	RecoveredAt uint64
 	// LayoutSerial is that of the layout which all this is from. A monitor keeps its Cell up to date with later ones.

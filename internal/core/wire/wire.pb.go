@@ -7217,9 +7217,11 @@ type Process struct {
 	// About how much that disk has free beyond its reserve.
 	RoomBytes *uint64 `protobuf:"varint,1390,opt,name=room_bytes,json=roomBytes,proto3,oneof" json:"room_bytes,omitempty"`
 	// How much of its disk an executor may fill with checkpoints for others. The last release's warden does not say.
-	KeepBytes     *uint64 `protobuf:"varint,930,opt,name=keep_bytes,json=keepBytes,proto3,oneof" json:"keep_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepBytes *uint64 `protobuf:"varint,930,opt,name=keep_bytes,json=keepBytes,proto3,oneof" json:"keep_bytes,omitempty"`
+	// Its warden has yet to note, in the machine's folder, that the cell has begun.
+	FoundingUnnoted bool `protobuf:"varint,1501,opt,name=founding_unnoted,json=foundingUnnoted,proto3" json:"founding_unnoted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Process) Reset() {
@@ -7418,6 +7420,13 @@ func (x *Process) GetKeepBytes() uint64 {
 		return *x.KeepBytes
 	}
 	return 0
+}
+
+func (x *Process) GetFoundingUnnoted() bool {
+	if x != nil {
+		return x.FoundingUnnoted
+	}
+	return false
 }
 
 // View is the leader's picture of the cell. Its seats are committed state.
@@ -9084,7 +9093,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06millis\x18\x03 \x01(\x04R\x06millis\"H\n" +
 	"\x05Reach\x12\x1c\n" +
 	"\tcertified\x18\x01 \x01(\x04R\tcertified\x12!\n" +
-	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\xd5\x05\n" +
+	"\frecovered_at\x18\x02 \x01(\x04R\vrecoveredAt\"\x81\x06\n" +
 	"\aProcess\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x10\n" +
@@ -9117,7 +9126,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"room_bytes\x18\xee\n" +
 	" \x01(\x04H\x00R\troomBytes\x88\x01\x01\x12#\n" +
 	"\n" +
-	"keep_bytes\x18\xa2\a \x01(\x04H\x01R\tkeepBytes\x88\x01\x01B\r\n" +
+	"keep_bytes\x18\xa2\a \x01(\x04H\x01R\tkeepBytes\x88\x01\x01\x12*\n" +
+	"\x10founding_unnoted\x18\xdd\v \x01(\bR\x0ffoundingUnnotedB\r\n" +
 	"\v_room_bytesB\r\n" +
 	"\v_keep_bytes\"\x97\a\n" +
 	"\x04View\x12\x12\n" +

@@ -22,6 +22,8 @@ type Delivery struct {
 	Deputy *pki.Credentials
 	// Recoveries has the time of each cell's last recovery, or 0.
 	Recoveries map[string]uint64
+	// Beginnings says of each cell whether it has begun, or may.
+	Beginnings map[string]warden.Beginning
 }
 
 func (d *Delivery) orders(dir string) (*Orders, error) {
@@ -57,6 +59,13 @@ func (d *Delivery) accept(present *Orders) error {
 
 // Write puts the delivery in a machine's folder. Wherever it is interrupted, Read finds the old orders or the new.
 func (d *Delivery) Write(dir string) error {
+	err := os.MkdirAll(dir, 0o700)
+	for cell, beginning := range d.Beginnings {
+		err = errors.Join(err, beginning.Write(dir, cell))
+	}
+	if err != nil {
+		return err
+	}
 	for cell, recoveredAt := range d.Recoveries {
 		noted, _ := warden.LastRecovery(dir, cell) // a damaged note is replaced
 		err := warden.NoteRecovery(dir, cell, max(noted, recoveredAt))

@@ -42,6 +42,8 @@ func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, instanc
 	switch sv.node.Kind {
 	case node.Monitor:
 		first.Cell.Founded = sv.group.founding.past()
+		first.Cell.NotesFounding = sv.group.founding.dir != ""
+		sv.update(func(s *state) { s.lacksPermit = first.Cell.Founded })
 		recoveredAt, err := LastRecovery(sv.group.founding.dir, cfg.cell.Name)
 		if err != nil {
 			return nil, err

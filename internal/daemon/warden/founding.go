@@ -11,9 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ledgerline/internal/core/disk"
 	"ledgerline/internal/daemon/cluster"
-	"ledgerline/internal/daemon/osdisk"
 )
 
 // A cell is founded once. Empty disks cannot show whether that has happened, since they may
@@ -48,7 +46,8 @@ func canNoteIn(dir string) error {
 type founding struct {
 	// dir is that of the orders, or empty if the warden keeps no notes.
 	dir, cell string
-	seen      atomic.Bool
+	// seen is set once the cell has had a leader, and noted once the folder says so.
+	seen, noted atomic.Bool
 	// notedAt and failing belong to the caller of note.
 	notedAt time.Time
 	failing bool
@@ -56,14 +55,19 @@ type founding struct {
 
 func (f *founding) path() string { return filepath.Join(f.dir, FoundedDir, f.cell) }
 
-// past reports whether the cell may have begun. It is false only if a note would show that.
+// past reports whether the cell may have begun. It is false only on a permit, and if a note would show otherwise.
 func (f *founding) past() bool {
 	if f.dir == "" {
 		return false
 	}
+	if f.seen.Load() || !time.Now().Before(PermittedUntil(f.dir, f.cell)) {
+		return true
+	}
 	_, err := os.Lstat(f.path())
-	return f.seen.Load() || !errors.Is(err, fs.ErrNotExist) || canNoteIn(f.dir) != nil
+	return !errors.Is(err, fs.ErrNotExist) || canNoteIn(f.dir) != nil
 }
+
+func (f *founding) unnoted() bool { return f.dir != "" && !f.noted.Load() }
 
 // note takes the news that the cell has a leader. Of several failures in a row it returns the first.
 func (f *founding) note() error {
@@ -72,7 +76,8 @@ func (f *founding) note() error {
 	}
 	f.seen.Store(true)
 	f.notedAt = time.Now()
-	err := f.write()
+	err := NoteFounding(f.dir, f.cell)
+	f.noted.Store(err == nil)
 	known := f.failing
 	f.failing = err != nil
 	if known {
@@ -81,31 +86,23 @@ func (f *founding) note() error {
 	return err
 }
 
-func (f *founding) write() error {
-	_, err := os.Lstat(f.path())
-	if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	// A folder that is just being replaced must not be made again.
-	_, err = os.Stat(f.dir)
-	if err != nil {
-		return err
-	}
-	return disk.Replace(osdisk.Dir(f.dir), FoundedDir+"/"+f.cell, nil)
-}
-
-// CheckData refuses the folder of a whole cluster in which a cell that has begun has no data at all.
+// CheckData refuses the folder of a whole cluster in which a cell that may not begin has no data at all.
 func CheckData(dir string, layout *cluster.Layout) error {
 	for _, cell := range layout.Cells {
-		note := filepath.Join(dir, FoundedDir, cell.Name)
-		_, err := os.Lstat(note)
-		if err == nil && !hasData(dir, cell) {
+		b := BeginningIn(dir, cell.Name)
+		if (b.Founded || b.PermittedUntil.IsZero() && HasAuthority(dir)) && !hasData(dir, cell) {
 			return fmt.Errorf("the data of %s is missing from %s: mount its disk, or put the folder back. "+
-				"If it is lost, import a backup into a new folder; or remove %s, and the cell begins again, empty",
-				cell.Name, DataDir(dir, cell.Name, ""), note)
+				"If it is lost, import a backup into a new folder; or run `ledgerline begin %s --dir %s`, and the cell begins again, empty",
+				cell.Name, DataDir(dir, cell.Name, ""), cell.Name, dir)
 		}
 	}
 	return nil
+}
+
+// HasAuthority reports whether the folder of a whole cluster has one. Until then nothing can have run there.
+func HasAuthority(dir string) bool {
+	_, err := os.Lstat(filepath.Join(dir, "keys", "authority.pem"))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // hasData also counts a store that was set aside, which a recovery can use.

@@ -231,7 +231,11 @@ func (g *cellGroup) Receive(from *node.Peer, m *wire.Message) {
 	if view != nil && view.Supersedes(g.view) {
 		g.view, g.silence = view, 0
 		g.shownView.Store(&dated[wire.View]{view, time.Now()})
+		unnoted := g.founding.unnoted()
 		err := g.founding.note()
+		if unnoted != g.founding.unnoted() {
+			signal(g.changed)
+		}
 		if err != nil {
 			g.log.Error("cannot note that the cell has begun", "error", err)
 		}

@@ -15,7 +15,7 @@ import (
 func (w *Warden) keyOf(n pki.Node, hosts ...string) (_ *pki.Credentials, incarnation uint64, err error) {
 	credentials, err := pki.ReadCredentials(w.keyPath(n))
 	if err == nil && !w.Authority().Trust().SameCluster(credentials.Trust) {
-		return nil, 0, fmt.Errorf("%s belongs to another cluster: give this one a data folder of its own", w.keyPath(n))
+		return nil, 0, errOtherCluster(w.keyPath(n))
 	}
 	if errors.Is(err, fs.ErrNotExist) || err == nil && predates(credentials, n) {
 		credentials, err = w.rekey(w.Authority(), n, hosts...)

@@ -52,6 +52,11 @@ func (sv *supervisor) review(view *wire.View) {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	s := &sv.state
+	if s.lacksPermit && s.pid != 0 && !sv.group.founding.past() {
+		// The permit has come since. A cell that has not begun has no turns to wait for.
+		s.renewed = s.instance
+		signal(sv.newDirective)
+	}
 	s.versions.installed = wanted.program
 	if view != nil {
 		s.versions.rules = meta.Rules(view.Rules)

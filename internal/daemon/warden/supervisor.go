@@ -84,6 +84,8 @@ type state struct {
 	outdated bool
 	renewed  uint64
 	versions versions
+	// lacksPermit says that the instance is a monitor's, and was told not to begin the cell.
+	lacksPermit bool
 }
 
 func newSupervisor(w *Warden, g *cellGroup, n cluster.Node, programs Programs) (sv *supervisor, err error) {
@@ -140,7 +142,7 @@ func (sv *supervisor) describe() *wire.Process {
 		Site: sv.group.config.Load().machine.Site, Cells: uint32(s.cells), Outdated: s.outdated, Unconfined: s.unconfined,
 		SetAside: s.setAside, Waiting: s.waiting, ShortOfSpace: s.shortOfSpace, NearlyFull: s.nearlyFull, RoomBytes: s.roomBytes,
 		KeepBytes: cmp.Or(s.keepBytes, new(uint64(maxKeepBytes))),
-		KeySeries: series.Newest, OldestSeries: series.Oldest,
+		KeySeries: series.Newest, OldestSeries: series.Oldest, FoundingUnnoted: sv.group.founding.unnoted(),
 		Release: s.build.program.stamp.Name, NewestRules: uint32(s.attestedRules()), Unfit: s.versions.unfit(),
 	}
 }

@@ -78,5 +78,5 @@ func withoutEntries(_ *process, m *wire.Message) *wire.Message {
 	}
 	message.Entries = nil
 	data, _ := proto.Marshal(message)
-	return &wire.Message{Body: &wire.Message_Raft{Raft: data}, Instances: m.Instances}
+	return &wire.Message{Body: &wire.Message_Raft{Raft: data}, Instances: m.Instances, Stints: m.Stints}
 }

@@ -139,7 +139,9 @@ func (w *world) addSuccessor(old *site) {
 	m.warden = w.addSite(node.Warden, len(w.machines), "", m)
 	w.machines = append(w.machines, m)
 	s := w.addSite(node.Monitor, slices.Index(w.cell.Monitors, old.ID), "", m)
-	s.rekey(incarnation.Generation + 1)
+	if !w.replaces {
+		s.rekey(incarnation.Generation + 1)
+	}
 	s.outages++
 	old.successor = s
 	w.byID[old.ID] = old

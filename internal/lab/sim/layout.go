@@ -66,7 +66,7 @@ func (d *warden) withLayouts(p *wire.Processes, monitor string) *wire.Processes 
 // checkSingle is called as a site starts.
 func (w *world) checkSingle(s *site) {
 	for _, other := range w.sites {
-		if other != s && other.ID == s.ID && other.generation() == s.generation() && other.instance > 0 {
+		if other != s && other.ID == s.ID && other.generation() == s.generation() && other.instance > 0 && !w.replaces {
 			w.violate(Single, "generation %d of %s has run on %s and on %s", s.generation(), s.ID, other.machine.warden.ID, s.machine.warden.ID)
 		}
 	}

@@ -77,6 +77,8 @@ type world struct {
 	moves bool
 	// movesTwo gives the first two monitors one each instead.
 	movesTwo bool
+	// replaces gives the successor the generation of the old copy, as when a new machine takes the name of another.
+	replaces bool
 	// hasRivals gives the first monitor two successors of one generation.
 	hasRivals bool
 	// hasLayouts lets the monitors commit layouts.

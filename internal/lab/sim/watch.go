@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -192,6 +193,8 @@ func (s *site) troubled(from, to time.Duration) bool {
 func (o *oracle) failed(s *site, err error) {
 	s.stopped = append(s.stopped, s.instance)
 	provoked := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) || s.lied || s.diskHarmed && errors.Is(err, node.ErrDamaged)
+	hasTwin := slices.ContainsFunc(o.w.sites, func(other *site) bool { return other != s && other.ID == s.ID && other.instance > 0 })
+	provoked = provoked || hasTwin && errors.Is(err, monitor.ErrSuperseded)
 	if !provoked {
 		o.w.violate(Steady, "%s failed: %v", s.ID, err)
 	}

@@ -7,11 +7,14 @@
 //	client.toml, admin/  an administrator's configuration and key
 //	change.json          the moves of an Apply that has not ended
 //	recovered/CELL       the time of a cell's last recovery, if it has had one
+//	may-begin/CELL       a new cell's permit to begin
+//	founded/CELL         the note that takes its place once the cell is seen to have begun
 //	machines/NAME/       all that one machine needs:
 //	  layout.toml
 //	  deputy.pem           the authority for its own nodes
 //	  ledgerline.service   its systemd unit
-//	  founded/CELL         the warden's note, on the machine, that a cell has begun
+//	  may-begin/CELL
+//	  founded/CELL
 //	  recovered/CELL
 package deploy
 
@@ -65,6 +68,10 @@ func (f Folder) Write(layout *cluster.Layout) error {
 	if err != nil {
 		return err
 	}
+	err = f.permitNewCells(layout)
+	if err != nil {
+		return err
+	}
 	layout.Sign(authority)
 	// The layout goes first, so that no machine can hold a later one.
 	if err := layout.Write(f.path(layoutName)); err != nil {
@@ -90,8 +97,9 @@ func (f Folder) Write(layout *cluster.Layout) error {
 
 func (f Folder) deliveryFor(authority *pki.Authority, layout *cluster.Layout, m cluster.Machine) (*orders.Delivery, error) {
 	deputy, err := authority.IssueDeputy(m.Name, layout.Identities(m))
-	d := &orders.Delivery{Layout: string(layout.Text()), Deputy: deputy, Recoveries: map[string]uint64{}}
+	d := &orders.Delivery{Layout: string(layout.Text()), Deputy: deputy, Recoveries: map[string]uint64{}, Beginnings: map[string]warden.Beginning{}}
 	for _, cell := range layout.Cells {
+		d.Beginnings[cell.Name] = warden.BeginningIn(string(f), cell.Name)
 		if err == nil {
 			d.Recoveries[cell.Name], err = warden.LastRecovery(string(f), cell.Name)
 		}

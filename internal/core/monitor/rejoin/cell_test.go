@@ -5,7 +5,7 @@ import (
 	"math/bits"
 )
 
-// This file is the model: the real Gate, Roster and Starts, driven as package monitor
+// This file is the model: the real Gate, Roster, Starts and Stints, driven as package monitor
 // drives them, over a small Raft.
 //
 // A request and its answer are one move, and no move is ever forced. So every partition,
@@ -97,6 +97,8 @@ type monitor struct {
 	instance Nonce
 	gate     Gate
 	starts   Starts
+	// stints is zero unless the model has a twin.
+	stints Stints
 	// note is zero if the warden has none.
 	note Note
 }
@@ -164,8 +166,17 @@ func (m *monitor) propose(k kind, change Change) {
 	m.unsaved = true
 }
 
+// hearsStints reports whether a message is heeded. A copy that is outbid takes no part until it restarts.
+func (m *monitor) hearsStints(from *monitor) bool {
+	m.stints.Learn(from.stints, &m.gate)
+	return !m.stints[m.id].Before(from.stints[m.id]) && m.stints.Heeds(from.id, from.stints)
+}
+
 // receives reports whether a message of Raft's from a peer gets as far as Raft.
 func (m *monitor) receives(from *monitor) bool {
+	if !m.hearsStints(from) {
+		return false
+	}
 	if m.starts.Relays() {
 		startOver := m.starts.Told(from.id, from.starts.Answered())
 		if startOver {
@@ -340,6 +351,9 @@ func (c *cell) commit(l *monitor) {
 }
 
 func (c *cell) inquire(asker, peer *monitor) {
+	if !peer.hearsStints(asker) {
+		return
+	}
 	var acknowledged Position
 	if matched := peer.matched[asker.id]; matched > 0 {
 		acknowledged = Position{peer.term, GenesisIndex + Index(matched)}
@@ -352,7 +366,11 @@ func (c *cell) inquire(asker, peer *monitor) {
 		peer.save()
 		c.commit(peer)
 	}
-	asker.gate.Hear(peer.id, peer.standing(), asker.gate.Repeats(asker.standing()))
+	repeated := asker.gate.Repeats(asker.standing())
+	if !asker.hearsStints(peer) {
+		return
+	}
+	asker.gate.Hear(peer.id, peer.standing(), repeated)
 	asker.join(asker.gate.Decide(asker.standing()))
 }
 
@@ -399,6 +417,13 @@ func (c *cell) restart(m *monitor, on *disk, wardenStays bool) {
 		next.refilling = next.refilling || !vouched
 	}
 	next.refilling = next.refilling || next.log.length == 0
+	if on == nil || next.note != (Note{}) {
+		next.stints = m.stints
+	}
+	if next.note == (Note{}) && m.stints != (Stints{}) {
+		// What is left of the budget serves as the clock.
+		next.stints[m.id] = Stint{Rank: uint64(100 - c.left.rollbacks - c.left.crashes)}
+	}
 	*m = next
 }
 

@@ -41,6 +41,8 @@ var models = []model{
 	{"three-admitting-after-a-demotion", false, 3, afterDemotion, budget{elections: 1, rollbacks: 1, crashes: 1, admissions: 2}},
 	{"three-moving", false, 3, duringMove, budget{elections: 1, writes: 1, changes: 1}},
 	{"three-after-a-move", false, 3, afterMove, budget{elections: 1, writes: 1, rollbacks: 1}},
+	{"three-replacing", false, 3, replacing, budget{elections: 1, writes: 1}},
+	{"three-after-a-replacement", false, 3, afterReplacement, budget{elections: 1, rollbacks: 1}},
 	{"four", false, 4, serving, budget{elections: 1, writes: 1, rollbacks: 1, backups: 1}},
 	{"five", false, 5, serving, budget{elections: 1, rollbacks: 1, backups: 1}},
 	{"five-after-a-crash", false, 5, afterForgetting, budget{elections: 1}},
@@ -62,6 +64,10 @@ var models = []model{
 	{"deep-three-moving-with-a-rollback", true, 3, beforeMove, budget{elections: 1, rollbacks: 1}},
 	{"deep-three-moving-after-a-demotion", true, 3, moving(3, afterDemotion), budget{elections: 1, changes: 2}},
 	{"deep-four-moving", true, 4, moving(3, serving), budget{elections: 1, changes: 1}},
+	{"deep-three-replacing-with-two-elections", true, 3, replacing, budget{elections: 2}},
+	{"deep-three-after-a-replacement-with-a-crash", true, 3, afterReplacement, budget{elections: 1, writes: 1, crashes: 1}},
+	{"deep-four-replacing", true, 4, replacing, budget{elections: 1, writes: 1}},
+	{"deep-five-replacing", true, 5, replacing, budget{elections: 1}},
 	{"deep-five-admitting", true, 5, serving, budget{elections: 1, rollbacks: 1, admissions: 1}},
 	{"deep-four", true, 4, serving, budget{elections: 2, rollbacks: 1, backups: 1}},
 	{"deep-four-with-two-rollbacks", true, 4, serving, budget{elections: 1, writes: 1, rollbacks: 2, backups: 1}},
@@ -159,6 +165,36 @@ func afterMove(c *cell, l *monitor) {
 	}
 	c.inquire(l, successor)
 	c.replicate(l, successor, l.log.length, true)
+}
+
+// replacing starts a twin of the third monitor on a copy of its disk, while that runs on.
+func replacing(c *cell, l *monitor) {
+	serving(c, l)
+	twin := newMonitor(3, 0, c.size)
+	twin.instance += 100
+	twin.disk = c.monitors[3].disk
+	c.monitors[c.size+1] = twin
+	for _, m := range c.all() {
+		for id := 1; id <= c.size; id++ {
+			m.stints[id].Rank = 1
+		}
+	}
+	twin.stints[3].Rank = 2
+}
+
+// afterReplacement goes on until the twin and the forgetful monitor have committed a write that the others lack.
+func afterReplacement(c *cell, _ *monitor) {
+	l := c.monitors[forgetful]
+	replacing(c, l)
+	twin := c.monitors[4]
+	for range 2 {
+		c.inquire(twin, l)
+		c.inquire(twin, c.monitors[2])
+	}
+	c.inquire(l, twin)
+	l.propose(write, Change{})
+	l.save()
+	c.replicate(l, twin, l.log.length, true)
 }
 
 // afterForgetting goes on until the forgetful monitor has lost a write that only it and the

@@ -6,8 +6,9 @@
 // A Gate decides when a monitor that has started is admitted to Raft. A Roster is how
 // a monitor that has moved takes the place of the copy that it left behind.
 // Starts tells a leader or candidate when what it has counted may have been forgotten.
+// Stints shuts out a copy that runs on after another machine has been admitted in its place.
 //
-// All three are plain values without I/O, and model_test.go explores them exhaustively.
+// All four are plain values without I/O, and model_test.go explores them exhaustively.
 package rejoin
 
 // MaxMonitors is the most that a cell has. The least is three.

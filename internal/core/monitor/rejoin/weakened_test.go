@@ -46,6 +46,8 @@ var weakenings = []struct{ name, file, rule, weaker, model, violation string }{
 	{"a succession holds at once", "roster.go", " && !(r.Pending && r.Last.Succeeded == monitor)", "", "deep-three-moving-with-two-elections", lost + "|" + twoLeaders},
 	{"an old copy is a witness", "gate.go", "listed && latest == generation", "listed && latest >= generation", "three-after-a-move", lost},
 	{"a successor is a witness before it has joined", "gate.go", "return listed && latest == generation", "return listed || latest <= generation", "deep-three-moving-with-a-rollback", lost},
+	{"any stint is heeded", "stints.go", "return !told[sender].Before(s[sender])", "return true", "three-after-a-replacement", lost + "|" + twoLeaders},
+	{"an earlier stint stays a witness", "stints.go", "g.Forget(ID(id))", "", "three-after-a-replacement", lost},
 	{"a leader keeps what was forgotten", "starts.go", "acknowledged.Index > 0 && last.Before(acknowledged)", "false", "three", forgotten},
 	{"five monitors pass on no instances", "starts.go", "return s.monitors == MaxMonitors", "return false", "deep-five", lost + "|" + twoLeaders},
 	{"a peer's start is no news", "starts.go", "news := s.Relays() &&", "news := false &&", "five-after-a-crash", lost + "|" + twoLeaders},
