@@ -22,7 +22,7 @@ func TestAWardenRefusesANeighboursFolder(t *testing.T) {
 	f.lose("c")
 	expectRefusal("b", "c", "has the data of machine c")
 	f.boot("c")
-	f.serve()
+	f.awaitSeatsApart()
 }
 
 // Each machine has its folder and its data on one disk, and is set up anew from the deployment's folder.

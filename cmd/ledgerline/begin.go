@@ -59,7 +59,7 @@ func noteFoundings(ctx context.Context, c *client.Client) {
 		return // the next command tries again
 	}
 	for _, cell := range status.Cells {
-		if cell.Round > 0 {
+		if cell.Leader != "" {
 			err = errors.Join(err, folder.NoteFounding(cell.Name))
 		}
 	}

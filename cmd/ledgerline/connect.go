@@ -112,9 +112,7 @@ func reading(cmd *cobra.Command, run func(*invocation) error) *cobra.Command {
 		defer c.Close()
 		out := newPrinter(cmd.OutOrStdout(), *asJSON)
 		err = run(&invocation{Client: c, ctx: cmd.Context(), args: args, out: out})
-		if err == nil {
-			noteFoundings(cmd.Context(), c) // a cell may have begun while the command waited for it
-		}
+		noteFoundings(cmd.Context(), c) // a cell may have begun while the command waited for it
 		return cmp.Or(advise(err), out.Flush())
 	}
 	return cmd

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 
 	"ledgerline/internal/core/monitor/rejoin"
@@ -183,6 +184,13 @@ func (j *joiner) writeNote() error {
 	return binary.Write(io.NewOffsetWriter(j.note, 0), binary.BigEndian, &noted)
 }
 
+// endUnvouched ends an instance that has turned out to lack what the monitor acknowledged. No folder satisfies
+// the note that it leaves, so the next is refilling, and only its peers can admit it.
+func (j *joiner) endUnvouched(reason error) {
+	j.vouchable = &rejoin.Note{Folder: rejoin.Folder{Term: math.MaxUint64}}
+	j.m.env.Fail(errors.Join(reason, j.writeNote()))
+}
+
 func (j *joiner) tick() {
 	j.ticks++
 	j.leaderless++
@@ -202,16 +210,36 @@ func (j *joiner) tick() {
 }
 
 func (j *joiner) ask() {
-	inquiry := &wire.Inquiry{Instance: uint64(j.instance), Last: encodePosition(j.m.replica.folder.Last)}
-	inquiry.Repeated = j.gate.Repeats(j.m.replica.standing())
 	for _, peer := range j.m.peers() {
 		if j.gate.Asks(j.m.idOf(peer), j.m.replica.folder.Last) || j.leaderless > alarmTicks/2 {
-			j.m.env.Send(peer, &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}, Stints: j.stints.encoded})
+			j.inquireOf(peer)
 		}
 	}
 }
 
+func (j *joiner) inquireOf(peer string) {
+	inquiry := &wire.Inquiry{Instance: uint64(j.instance), Last: encodePosition(j.m.replica.folder.Last)}
+	inquiry.Repeated = j.gate.Repeats(j.m.replica.standing())
+	j.m.env.Send(peer, &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}, Stints: j.stints.encoded})
+}
+
+// relinked tells a peer where this log ends before anything else. A machine that is put back with
+// its memory keeps no link, so a leader learns of that before it counts this monitor again.
+func (j *joiner) relinked(peer string) {
+	if j.gate.Admitted() && j.gate.Heard(j.m.idOf(peer)) {
+		j.inquireOf(peer)
+	}
+}
+
+// ErrForgotten ends a leader that lacks entries which it made itself.
+var ErrForgotten = errors.New("a follower has entries of this leader's that it has forgotten: its machine was put back to a snapshot")
+
 func (j *joiner) asked(peer rejoin.ID, inquiry *wire.Inquiry) {
+	r := j.m.replica
+	if r.leads() && inquiry.Last.GetTerm() == r.term() && r.tail.last.Before(positionOf(inquiry.Last)) {
+		j.endUnvouched(ErrForgotten)
+		return
+	}
 	startOver := j.starts.Asked(peer, rejoin.Nonce(inquiry.Instance), positionOf(inquiry.Last), j.m.replica.acknowledgedBy(peer))
 	if startOver {
 		j.m.replica.startOver()

@@ -323,6 +323,7 @@ func (m *Monitor) conclude(gateway string, command *wire.Command, err error) {
 func (m *Monitor) Link(peer *node.Peer, up bool) {
 	if peer.Kind == node.Monitor && up {
 		m.replica.meet(peer) // before anything is sent to it
+		m.joiner.relinked(peer.ID)
 	}
 	m.census.Link(peer, up)
 	switch {

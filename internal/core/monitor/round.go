@@ -34,7 +34,10 @@ type proposal struct {
 // flush closes rounds while there is work and room, and feeds the seats.
 func (l *leader) flush() {
 	l.flushIn = 0
-	if !l.check.Passed() || l.awaitedNotes() != nil {
+	if !l.check.Passed() {
+		return
+	}
+	if l.awaitedNotes() != nil {
 		return
 	}
 	if !l.spacesReads() {

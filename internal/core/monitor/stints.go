@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"errors"
-	"math"
 
 	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/node"
@@ -108,9 +107,7 @@ func (j *joiner) hearStints(from *node.Peer, message *wire.Message) bool {
 // lacks as if it had been rolled back, so it must be admitted from the beginning.
 func (j *joiner) giveWayTo(later rejoin.Stint) {
 	if j.gate.Admitted() {
-		// No folder satisfies this note.
-		j.vouchable = &rejoin.Note{Folder: rejoin.Folder{Term: math.MaxUint64}}
-		j.m.env.Fail(errors.Join(ErrSuperseded, j.writeNote()))
+		j.endUnvouched(ErrSuperseded)
 		return
 	}
 	for _, peer := range j.m.peers() {

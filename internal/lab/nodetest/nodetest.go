@@ -26,6 +26,8 @@ type Env struct {
 	Suspended, WallStep time.Duration
 	// OnSend, unless nil, sees each message at the moment that it is sent.
 	OnSend func(Letter)
+	// OnFail, unless nil, takes the error that ends the node, which otherwise fails the test.
+	OnFail func(error)
 
 	t        testing.TB
 	self     *node.Peer
@@ -149,7 +151,12 @@ func (e *Env) NewWorker(string) node.Worker { return e }
 func (e *Env) Do(do func() error, done func()) { e.jobs = append(e.jobs, job{do, done}) }
 
 // Fail implements node.Env. It ends the test.
-func (e *Env) Fail(err error) { e.t.Fatalf("%s failed: %v", e.self.ID, err) }
+func (e *Env) Fail(err error) {
+	if e.OnFail == nil {
+		e.t.Fatalf("%s failed: %v", e.self.ID, err)
+	}
+	e.OnFail(err)
+}
 
 // Log implements node.Env.
 func (e *Env) Log() *slog.Logger { return slog.New(slog.DiscardHandler) }

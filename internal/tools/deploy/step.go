@@ -119,7 +119,7 @@ func (r *run) look(ctx context.Context) error {
 		if s.Overtaken(r.layout, c) {
 			c.Set(s.committed(c.Name))
 		}
-		if s.view(c.Name).GetRound() > 0 {
+		if s.view(c.Name) != nil {
 			err = r.folder.NoteFounding(c.Name)
 			if err != nil {
 				return err
