@@ -22,10 +22,12 @@ import (
 )
 
 // winner returns the entry that keeps the name, or nil if there are only forwards.
-// The path of a vault or a hold is locked, so it comes first, and then what a client would have found.
+// A locked path that clients reach comes first, then that of any vault or hold, and then what a client would have found.
 func (t tangle) winner() *top {
 	vault := slices.IndexFunc(t.entries, func(e *top) bool { return e.isVault || e.pins > 0 })
 	switch {
+	case t.reached != nil && t.reached.isLocked():
+		return t.reached
 	case vault >= 0:
 		return t.entries[vault]
 	case t.reached != nil:
@@ -181,7 +183,7 @@ func (m *mender) reserve(t tangle, winner *top) {
 				n.Text = forward.Target(t.name, winner.cell, 0)
 				n.Size = uint64(len(n.Text))
 			}
-			m.put(cell, encoder{entryTable}.place(inRoot(t.name)), n.encode())
+			m.put(cell, here.forwardKey(t.name), n.encode())
 		default:
 			m.addForward(cell, t.name, retainedForGood(m.newForward(cell, t.name, winner)))
 		}
@@ -230,7 +232,7 @@ func (m *mender) redirect(t tangle, target string) {
 	n := t.first.node
 	n.Text = target
 	n.Size = uint64(len(target))
-	m.put(0, encoder{entryTable}.place(inRoot(t.name)), n.encode())
+	m.put(0, t.first.forwardKey(t.name), n.encode())
 }
 
 // newForward gives it the entry's owner, who may then move the name again.

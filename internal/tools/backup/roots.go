@@ -27,7 +27,7 @@ type top struct {
 	cell  int
 	table byte
 	value []byte
-	// node has only the number if the entry is a stub.
+	// node has only the number if the entry is a stub, but for a forward's, whose table is then the shared one.
 	node
 }
 
@@ -51,11 +51,26 @@ func (r *roots) close() { r.byName.Close() }
 func (r *roots) before(put func(key, value []byte) error) func(key, value []byte) error {
 	cell := uint64(r.cells)
 	r.cells++
+	note := func(name string, table byte, value []byte) {
+		// The sorter keeps a failure for Each, and of two values for one key the later.
+		_ = r.byName.Put(encoder(name).byte(0).be64(cell), slices.Concat([]byte{table}, value))
+	}
+	// A forward that was ever linked is a stub, and its inode comes later.
+	stubs := map[uint64][]string{}
 	return func(key, value []byte) error {
 		isEntry := key[0] == directoryTable || key[0] == entryTable
-		if isEntry && len(key) > numberedKeyBytes && keyNumber(key) == meta.Root {
-			// The sorter keeps a failure for Each.
-			_ = r.byName.Put(encoder(slices.Clone(key[numberedKeyBytes:])).byte(0).be64(cell), slices.Concat(key[:1], value))
+		switch {
+		case isEntry && len(key) > numberedKeyBytes && keyNumber(key) == meta.Root:
+			name := string(key[numberedKeyBytes:])
+			note(name, key[0], value)
+			if isStub(value) {
+				inode := newTop(0, key[0], value).Inode
+				stubs[inode] = append(stubs[inode], name)
+			}
+		case key[0] == sharedTable && stubs[keyNumber(key)] != nil && newTop(0, key[0], value).isForward():
+			for _, name := range stubs[keyNumber(key)] {
+				note(name, sharedTable, value)
+			}
 		}
 		return put(key, value)
 	}
@@ -111,6 +126,19 @@ func newTop(cell int, table byte, value []byte) *top {
 
 // number is the inode's as clients see it.
 func (t *top) number() uint64 { return meta.InCell(t.cell, t.Inode) }
+
+// forwardKey is that of the record which holds a forward's inode.
+func (t *top) forwardKey(name string) []byte {
+	if t.table == sharedTable {
+		return numberedKey(sharedTable, t.Inode)
+	}
+	return encoder{entryTable}.place(inRoot(name))
+}
+
+// isLocked reports whether a vault, a hold or a retention may rest on its path.
+func (t *top) isLocked() bool {
+	return t.isVault || t.pins > 0 || t.anchor != (anchor{}) || t.holdNumber != 0 || t.RetainUntil != 0
+}
 
 func (t *top) isForward() bool {
 	_, _, ok := forward.Parse(t.Text)

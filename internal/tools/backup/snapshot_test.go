@@ -130,12 +130,10 @@ func (c recoveredCell) CheckHistory(context.Context) error {
 }
 
 func TestACopyAcrossARecoveryFails(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, err := testJob(t).snapshot(t.Context(), Live{"cell-0", recoveredCell{newChurningCell(1)}})
-		if !errors.Is(err, client.ErrHistoryChanged) {
-			t.Errorf("the copy ended with %v", err)
-		}
-	})
+	_, err := testJob(t).snapshot(t.Context(), Live{"cell-0", recoveredCell{newChurningCell(1)}})
+	if !errors.Is(err, client.ErrHistoryChanged) {
+		t.Errorf("the copy ended with %v", err)
+	}
 }
 
 // dawdlingCell takes nearly all the time that a gateway allows over a range,
