@@ -37,6 +37,9 @@ func (l *leader) flush() {
 	if !l.check.Passed() {
 		return
 	}
+	if l.awaitedNotes() != nil {
+		return
+	}
 	if !l.spacesReads() {
 		l.placeReads()
 	}
