@@ -79,17 +79,9 @@ func (v *view) expectRest(end uint64) {
 	v.noteFormerEnd(end)
 }
 
-// hasPassedEnds reports whether forgetEndsBelow may have anything to do.
-func (v *view) hasPassedEnds() bool {
+// forgetPassedEnds is for a change. The kernel makes one at a time, so the next goes by the size that it is known to have reached.
+func (v *view) forgetPassedEnds() {
 	v.node.mu.Lock()
 	defer v.node.mu.Unlock()
-	return slices.ContainsFunc(v.formerEnds, func(end uint64) bool { return end < v.kernelSize })
-}
-
-// forgetEndsBelow is for a change that has seen the kernel told a size. The kernel makes
-// one change at a time, so the next goes by that size.
-func (v *view) forgetEndsBelow(size uint64) {
-	v.node.mu.Lock()
-	defer v.node.mu.Unlock()
-	v.formerEnds = slices.DeleteFunc(v.formerEnds, func(end uint64) bool { return end < size })
+	v.formerEnds = slices.DeleteFunc(v.formerEnds, func(end uint64) bool { return end < v.kernelSize })
 }

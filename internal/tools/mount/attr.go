@@ -61,7 +61,9 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 		out.Attr = v.show()
 		return fuse.OK
 	}
-	if in.Flags()&fuse.FUSE_GETATTR_FH == 0 {
+	notices := v.notices.Load()
+	byHandle := in.Flags()&fuse.FUSE_GETATTR_FH != 0 // as a read or a seek asks, and no stat
+	if !byHandle {
 		fs.collectBeside(n, nil) // they count for the times, and the close must not change those
 	}
 	suspected := fs.tree.suspicionOf(n.inode)
@@ -79,13 +81,14 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 		return fs.status(err)
 	}
 	fs.followAppends(v)
-	if h := fs.handles.get(in.Fh()); h != nil && in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+	if h := fs.handles.get(in.Fh()); h != nil && byHandle {
 		fs.noteSizeRequest(h, in.Pid)
 	} else {
 		fs.noteStat(v, in.Caller)
 	}
-	if v.isOutdated(everything) {
-		fs.updateView(v) // a larger size would show the zeros that follow the former end in its page
+	err = fs.readyForSize(v, in.Pid, byHandle, notices)
+	if err != nil {
+		return fs.status(err)
 	}
 	out.Attr = v.show()
 	out.SetTimeout(fs.Cache)
@@ -103,6 +106,8 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	var err error
 	if resize {
 		request.Set &^= meta.SetMtimeNow // the new contents bring their own
+		v.truncating.Store(true)
+		defer v.truncating.Store(false)
 	}
 	if request.Set&setsMtime != 0 && !resize {
 		fs.collectBeside(n, nil) // they came first, and must not undo it later

@@ -61,6 +61,8 @@ type handle struct {
 	finished atomic.Bool
 	// opener is the caller that opened it, or else is zero.
 	opener fuse.Caller
+	// thread is the latest to have opened, written or synced it, and so is likely to have a descriptor of it.
+	thread atomic.Uint32
 	// polls counts its calls of fstat at the end of a replaced version, since that was last read. The work lock guards it.
 	polls int
 	// failure says why what was written through the handle is lost. The work lock guards it too.
@@ -147,6 +149,7 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	h.id = reply.Handle
 	h.lost = fs.cell.watch(h.session, reply)
 	h.made = true
+	h.thread.Store(in.Pid)
 	h.owner = reply.Attr.UID
 	inVault := reply.Vault.Inode != 0
 	h.node.vaulted.Store(&inVault)
@@ -184,6 +187,7 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		err = fs.resize(h, 0, byName)
 	} else if err == nil {
 		err = fs.startFromNewest(h, in.Pid)
+		err = cmp.Or(err, fs.updateKernelForOpen(h, in))
 	}
 	if err != nil {
 		return fs.status(cmp.Or(err, fs.release(h)))
@@ -192,16 +196,16 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	return fuse.OK
 }
 
-// startFromNewest has a new handle see all that was saved, or written on this machine, before its open began.
+// startFromNewest has a new handle see all that was saved, or written on this machine, before its open began,
+// once updateKernelForOpen has followed.
 func (fs *filesystem) startFromNewest(h *handle, thread uint32) error {
 	n := h.node
 	fs.collectBeside(n, h.view)
-	defer fs.updateKernelFor(h)
 	n.work.Lock()
 	defer n.work.Unlock()
 	err := fs.admit(h.view, thread)
 	if err == nil {
-		err = fs.catchUp(h.view)
+		err = fs.catchUp(n)
 	}
 	if err != nil || h.session != nil {
 		return err
@@ -227,6 +231,7 @@ func (fs *filesystem) handOver(h *handle) uint64 {
 func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*handle, error) {
 	n := v.node
 	h := &handle{node: n, view: v, access: access, user: fs.as(caller), opener: caller, place: n.placeFor(caller.Pid)}
+	h.thread.Store(caller.Pid)
 	if h.writes() {
 		err := fs.refuseDefaultRetention(n)
 		if err != nil {
@@ -367,8 +372,11 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
 	fs.collectBeside(h.node, h.view) // the kernel has sent those of this view
-	defer fs.updateKernelFor(h)
-	return fs.status(fs.save(h, nil))
+	h.thread.Store(in.Pid)
+	err := fs.save(h, nil)
+	fs.updateKernel(h.node)
+	h.setLeastEnd(h.view.leastKernelSize()) // the kernel has locked the inode, so no write is under way
+	return fs.status(err)
 }
 
 // Release answers at once. Nobody waits for its answer, but until then it holds one

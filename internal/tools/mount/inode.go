@@ -7,6 +7,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,7 +22,9 @@ import (
 const (
 	// findTime bounds a lookup of viewName. A call that has locked the root may be waiting for the read that needs it.
 	findTime = 5 * time.Second
-	// lockSeen answers the request of awaitWrites. Nothing in the kernel gives it before that is sent.
+	// maxUsersSearched bounds the threads among whose descriptors a view is looked for.
+	maxUsersSearched = 4
+	// lockSeen answers the request of withInodeLocked. Nothing in the kernel gives it before that is sent.
 	lockSeen = syscall.EALREADY
 )
 
@@ -30,8 +34,30 @@ var viewName = ".ledgerline-" + rand.Text()
 // kernelInode is an O_PATH descriptor of a view. Closing it causes no request.
 type kernelInode struct{ *os.File }
 
-// findKernelInode fails only if /proc hides the calling thread, and the mount cannot reach its own root either.
+// findKernelInode fails only if /proc hides the calling thread and the view's users, and the mount cannot reach its own root either.
 func (fs *filesystem) findKernelInode(v *view, thread uint32) (_ kernelInode, found bool) {
+	for _, user := range v.likelyUsers(thread) {
+		k, found := fs.findInThread(v, user)
+		if found {
+			return k, true
+		}
+	}
+	return fs.lookUpView(v)
+}
+
+// likelyUsers returns a few threads that may have the view open, beginning with one that is given.
+func (v *view) likelyUsers(first uint32) []uint32 {
+	threads := []uint32{first}
+	for _, h := range v.node.openHandles() {
+		thread := h.thread.Load()
+		if h.view == v && len(threads) < maxUsersSearched && !slices.Contains(threads, thread) {
+			threads = append(threads, thread)
+		}
+	}
+	return threads
+}
+
+func (fs *filesystem) findInThread(v *view, thread uint32) (_ kernelInode, found bool) {
 	for _, list := range []string{"fd", "map_files"} {
 		dir := fmt.Sprintf("/proc/%d/%s/", thread, list)
 		entries, _ := os.ReadDir(dir) // the thread may be hidden from the mount
@@ -43,7 +69,7 @@ func (fs *filesystem) findKernelInode(v *view, thread uint32) (_ kernelInode, fo
 			}
 		}
 	}
-	return fs.lookUpView(v)
+	return kernelInode{}, false
 }
 
 // openView opens a link in /proc, if that leads to a view.
@@ -101,21 +127,39 @@ func (fs *filesystem) enterSought(header *fuse.InHeader, name string, out *fuse.
 	fs.nodes.retain(v)
 	out.NodeId, out.Attr = v.id, v.show()
 	// This has the kernel ignore the reply's size. Otherwise it would wait for the page of the read that is waiting for it.
-	fs.server.InodeNotify(v.id, -1, 0)
+	fs.notify(v, -1, 0)
 	return true
 }
 
-// awaitWrites waits for every write through a view that has begun, and reports whether it could. The
-// kernel locks the inode from choosing a write's offset until it has the reply, and for a change of an extended attribute.
-func (fs *filesystem) awaitWrites(v *view, thread uint32) (done bool) {
+// withInodeLocked runs something while no write through a view is under way, and reports whether it could. The kernel locks
+// the inode from choosing a write's offset until it has the reply to its last part, and for a change of an extended attribute.
+func (fs *filesystem) withInodeLocked(v *view, thread uint32, run func()) bool {
 	k, found := fs.findKernelInode(v, thread)
 	if !found {
 		return false
 	}
 	defer k.Close()
-	// In this namespace the kernel asks for no right, which the mount's user may have lost since the file was opened.
-	k.callApart(func(path string) { done = unix.Removexattr(path, "system."+viewName) == lockSeen })
-	return done
+	var ran atomic.Bool
+	k.callApart(func(path string) {
+		apart := uint32(unix.Gettid())
+		fs.whileLocked.Store(apart, func() {
+			run()
+			ran.Store(true)
+		})
+		defer fs.whileLocked.Delete(apart)
+		// In this namespace the kernel asks for no right, which the mount's user may have lost since the file was opened.
+		_ = unix.Removexattr(path, "system."+viewName)
+	})
+	return ran.Load()
+}
+
+// runWhileLocked answers the request of withInodeLocked.
+func (fs *filesystem) runWhileLocked(thread uint32) fuse.Status {
+	task, _ := fs.whileLocked.Load(thread)
+	if run, isDue := task.(func()); isDue {
+		run()
+	}
+	return fuse.Status(lockSeen)
 }
 
 // callApart makes a call that causes a request.

@@ -68,20 +68,20 @@ func (v *view) isOutdated(pages contents.Extent) bool {
 	return v.pagesDroppedAt < v.outdatings && pages.Overlaps(v.outdated)
 }
 
-// outgrewKernel reports whether the kernel may take the file for shorter than it is.
-func (v *view) outgrewKernel() bool {
-	v.node.mu.Lock()
-	defer v.node.mu.Unlock()
-	return v.attr().Size > v.kernelSize
-}
-
 func (v *view) needsUpdate() bool { return v.isOutdated(everything) || v.outgrewKernel() }
 
 // expireAttributes keeps a cached size from cutting new contents short. It never blocks.
 func (fs *filesystem) expireAttributes(v *view) {
 	if fs.Cache > 0 && !v.mayShowZeros() {
-		fs.server.InodeNotify(v.id, -1, 0)
+		fs.notify(v, -1, 0)
 	}
+}
+
+// notify has the kernel write back and forget some of a view's pages: none if the offset is negative, and all
+// from there on if the length is 0. In any case it then ignores the attributes in the replies that are on their way.
+func (fs *filesystem) notify(v *view, offset, length int64) fuse.Status {
+	v.notices.Add(1)
+	return fs.server.InodeNotify(v.id, offset, length)
 }
 
 // collectMappedWrites has the kernel hand over what was written through mappings.
@@ -128,16 +128,16 @@ func (fs *filesystem) dropIdlePages(v *view) {
 // invalidate is dropPages for one who holds telling.
 func (fs *filesystem) invalidate(v *view) fuse.Status {
 	v.hasPages.Store(false)
-	return fs.server.InodeNotify(v.id, 0, 0)
+	return fs.notify(v, 0, 0)
 }
 
-// await runs something that needs a view's pages, for a call on the view own, and reports whether it has ended.
+// await runs something that needs a view's pages, for a call on the view own.
 // The kernel may keep a page locked until a change is answered, so one change waits for another, or for itself, only for
 // pageTime. The kernel does not read from such a page, and the ones before it go first. Own is nil if the call is no change.
-func (v *view) await(own *view, tell func()) bool {
+func (v *view) await(own *view, tell func()) {
 	if own == nil {
 		tell()
-		return true
+		return
 	}
 	done := make(chan struct{})
 	go func() {
@@ -147,11 +147,11 @@ func (v *view) await(own *view, tell func()) bool {
 	for {
 		select {
 		case <-done:
-			return true
+			return
 		case <-time.After(pageTime):
 		}
 		if v.changing.Load() > 0 && own.changing.Load() > 0 {
-			return false
+			return
 		}
 	}
 }
@@ -163,20 +163,37 @@ func (fs *filesystem) updateKernel(n *node) {
 	}
 }
 
-// updateKernelFor is updateKernel in a call after which a handle's writes go by the present size.
-// None of them may be under way, as in an open, or an fsync, for which the kernel locks the inode.
-func (fs *filesystem) updateKernelFor(h *handle) {
-	fs.updateKernel(h.node)
-	h.setLeastEnd(fs.updateView(h.view))
+// updateKernelForOpen is updateKernel for a new handle, none of whose writes can be under way.
+func (fs *filesystem) updateKernelForOpen(h *handle, in *fuse.OpenIn) (err error) {
+	if in.Opcode == opCreate {
+		// Its reply has the size, and it has locked a directory that may lie on the way to the view.
+		fs.dropOutdatedPages(h.view)
+		go fs.updateKernel(h.node)
+	} else {
+		fs.updateKernel(h.node)
+		if h.view.outgrewKernel() {
+			err = fs.insistOnSize(h.view, in.Pid)
+		}
+	}
+	h.setLeastEnd(h.view.leastKernelSize())
+	return err
 }
 
-// updateKernelForLock is updateKernelFor in a call beside which another thread may have begun to append at a former end.
-func (fs *filesystem) updateKernelForLock(h *handle, process uint32) {
+// updateKernelForLock is updateKernel for a process that has taken a lock, for which any writer on this machine may be
+// working. Another thread may have begun to append at a former end.
+func (fs *filesystem) updateKernelForLock(h *handle, process uint32) error {
 	fs.updateKernel(h.node)
-	size := fs.updateView(h.view)
-	if !h.mayAppendBelow(size) || fs.awaitWrites(h.view, process) {
+	for _, v := range h.node.viewsWith(func(other *handle) bool { return other == h || other.writes() && !other.released.Load() }) {
+		err := fs.insistOnSize(v, process)
+		if err != nil && v.outgrewKernel() { // reads, seeks and appends each guard against a size that is too large
+			return err
+		}
+	}
+	size := h.view.leastKernelSize()
+	if !h.mayAppendBelow(size) || fs.withInodeLocked(h.view, process, func() {}) {
 		h.setLeastEnd(size)
 	}
+	return nil
 }
 
 // updateKernelInChange is updateKernel in a call that has changed the file through a view, or was refused.
@@ -187,32 +204,33 @@ func (fs *filesystem) updateKernelInChange(own *view) {
 			v.await(own, func() { fs.updateView(v) })
 		}
 	}
-	if !own.needsUpdate() && !own.hasPassedEnds() {
+	own.forgetPassedEnds()
+	if own.outgrewKernel() && !own.truncating.Load() { // the reply to a truncation has the size
+		fs.giveSizeAfterChange(own)
+	}
+	if own.isOutdated(everything) {
+		own.await(own, func() { fs.dropOutdatedPages(own) })
+	}
+}
+
+// updateView leaves a size that cannot be given to the next call that needs it.
+func (fs *filesystem) updateView(v *view) {
+	fs.dropOutdatedPages(v) // first, since the page of the former end has zeros after that
+	if !v.outgrewKernel() {
 		return
 	}
-	var size uint64
-	told := own.await(own, func() { size = fs.updateView(own) })
-	if told {
-		own.forgetEndsBelow(size)
+	err := fs.giveSize(v, 0)
+	if err != nil && err != errOutOfReach {
+		fs.giveSizeAfterChange(v)
 	}
 }
 
-// updateView returns a size that the kernel's has reached.
-func (fs *filesystem) updateView(v *view) uint64 {
-	n := v.node
+func (fs *filesystem) dropOutdatedPages(v *view) {
+	if !v.isOutdated(everything) {
+		return
+	}
 	v.telling.Lock()
 	defer v.telling.Unlock()
-	if v.outgrewKernel() {
-		fs.growKernel(v)
-	}
-	fs.dropOutdatedPages(v)
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return v.kernelSize
-}
-
-// dropOutdatedPages needs telling.
-func (fs *filesystem) dropOutdatedPages(v *view) {
 	n := v.node
 	n.mu.Lock()
 	outdatings, needed := v.outdatings, v.pagesDroppedAt < v.outdatings
@@ -229,41 +247,6 @@ func (fs *filesystem) dropOutdatedPages(v *view) {
 		v.left.close()
 		v.left = nil
 	}
-}
-
-// growKernel puts the file's last byte in the kernel's cache, which is the only way to give it a size unasked.
-func (fs *filesystem) growKernel(v *view) {
-	fs.invalidate(v) // a mapping may have changed that byte
-	offset, last := fs.lastByte(v)
-	if last == nil {
-		return
-	}
-	fs.server.InodeNotifyStoreCache(v.id, offset, last)
-	fs.invalidate(v) // a write may have changed it meanwhile
-}
-
-// lastByte counts the byte as given to the kernel, so that a later truncation can lower
-// that count. It returns nil if there is none, or if reads and writes would fail too.
-func (fs *filesystem) lastByte(v *view) (offset int64, last []byte) {
-	n := v.node
-	n.work.Lock()
-	defer n.work.Unlock()
-	if len(n.handles) == 0 {
-		return 0, nil
-	}
-	source, err := fs.source(v)
-	if err != nil {
-		return 0, nil
-	}
-	last, err = source.LastByte()
-	if err != nil {
-		return 0, nil
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	v.showSize(max(v.shownSize, uint64(source.Size())))
-	v.kernelSize = max(v.kernelSize, uint64(source.Size()))
-	return source.Size() - 1, last
 }
 
 // effect is what a change did to a draft.

@@ -137,6 +137,7 @@ func (fs *filesystem) setLock(request lock) error {
 		fs.collectMappedWrites(n)
 	}
 	n.work.Lock()
+	held := n.locks.of(request.owner)
 	err := fs.changeLocks(n, request)
 	n.work.Unlock()
 	if err != nil {
@@ -146,10 +147,21 @@ func (fs *filesystem) setLock(request lock) error {
 		fs.updateKernel(n)
 		return err
 	}
-	fs.updateKernelForLock(request.handle, request.pid)
-	fs.lowerSizeFor(request.handle.view, request.pid)
+	err = fs.updateKernelForLock(request.handle, request.pid)
+	if err != nil {
+		fs.takeBack(request, held)
+		return err
+	}
 	fs.expireAttributes(request.handle.view)
 	return nil
+}
+
+// takeBack gives up a lock whose call fails after all, unless it has taken the place of one that its owner held, and still relies on.
+func (fs *filesystem) takeBack(request lock, held locks) {
+	if !held.any(func(l lock) bool { return l.overlaps(request.span) }) {
+		request.mode = unlocked
+		_ = fs.setLock(request) // an unlock takes effect even if it fails
+	}
 }
 
 // changeLocks saves the file before a lock is given up, and refreshes it once
@@ -179,7 +191,7 @@ func (fs *filesystem) changeLocks(n *node, request lock) error {
 		err = fs.refresh(n)
 		if err == nil {
 			n.followEverywhere()
-			err = fs.catchUp(request.handle.view)
+			err = fs.catchUp(n)
 		}
 	}
 	if err != nil {

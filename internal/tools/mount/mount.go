@@ -88,6 +88,8 @@ type filesystem struct {
 
 	// sought has the *view that each thread in lookUpView wants.
 	sought sync.Map
+	// whileLocked has the func() that each thread in withInodeLocked wants run.
+	whileLocked sync.Map
 
 	turnedBack turnedBack
 	// outdatedOpens has the file's version for each open that admit has refused, until it is tried again.

@@ -121,8 +121,7 @@ func (fs *filesystem) abandon(n *node, why error) error {
 
 // catchUp makes what is read next through a view that follows start from the contents that
 // the cell last showed, once updateKernel has followed. It needs the work lock.
-func (fs *filesystem) catchUp(v *view) (err error) {
-	n := v.node
+func (fs *filesystem) catchUp(n *node) (err error) {
 	fs.dropIfLocked(n)
 	n.retireIfReplaced()
 	if n.draft != nil {
@@ -130,9 +129,6 @@ func (fs *filesystem) catchUp(v *view) (err error) {
 		if n.draft == nil {
 			err = nil // the failure is its writers'
 		}
-	}
-	if err == nil && v.outgrewKernel() {
-		return fs.load(n) // updateKernel will need the last byte, and cannot fail the call
 	}
 	return err
 }

@@ -25,7 +25,6 @@ type server interface {
 	Unmount() error
 	KernelSettings() *fuse.InitIn
 	InodeNotify(id uint64, offset, length int64) fuse.Status
-	InodeNotifyStoreCache(id uint64, offset int64, data []byte) fuse.Status
 }
 
 // These are of the kernel's protocol.
@@ -41,10 +40,10 @@ const (
 	opReadDir    = 28
 	opReleaseDir = 29
 	opSetLkw     = 33
+	opCreate     = 35
 	opSyncfs     = 50
 
 	notifyInvalidate = 2
-	notifyStore      = 4
 )
 
 const (
@@ -266,10 +265,6 @@ func encoded(fixedSize any) []byte {
 
 func (s *blockServer) InodeNotify(id uint64, offset, length int64) fuse.Status {
 	return s.send(notifyInvalidate, 0, encoded(fuse.NotifyInvalInodeOut{Ino: id, Off: offset, Length: length}))
-}
-
-func (s *blockServer) InodeNotifyStoreCache(id uint64, offset int64, data []byte) fuse.Status {
-	return s.send(notifyStore, 0, append(encoded(fuse.NotifyStoreOut{Nodeid: id, Offset: uint64(offset), Size: uint32(len(data))}), data...))
 }
 
 func (s *blockServer) KernelSettings() *fuse.InitIn { return &s.settings }

@@ -59,18 +59,6 @@ func (fs *filesystem) askForSize(k kernelInode) {
 	})
 }
 
-// lowerSizeFor is for a process that has taken a lock, and whose next write would otherwise go by the former size.
-func (fs *filesystem) lowerSizeFor(v *view, process uint32) {
-	if !v.mayShowZeros() {
-		return
-	}
-	k, found := fs.findKernelInode(v, process)
-	if found {
-		defer k.Close()
-		fs.askForSize(k)
-	}
-}
-
 // lowerSizeTo makes one try for a thread's read that came short, and reports whether that may be answered. The work lock must be free.
 func (fs *filesystem) lowerSizeTo(v *view, end uint64, thread uint32) (bool, error) {
 	k, found := fs.findKernelInode(v, thread)

@@ -23,10 +23,18 @@ type view struct {
 	id uint64
 	// lookups is guarded by the lock of nodes.
 	lookups uint64
-	// telling is held, before the node's work lock, to change the kernel's pages or size. That blocks a thread while a page is in use.
+	// telling is held, before the node's work lock, to drop the kernel's pages. That blocks a thread while a page is in use.
 	telling sync.Mutex
 	// changing counts the calls that are changing the file through this view.
 	changing atomic.Int32
+	// truncating says that one of them is a truncation, whose reply will give the kernel the size.
+	truncating atomic.Bool
+	// notices counts the notifications that the kernel has been sent about it.
+	notices atomic.Uint64
+	// sizeComing is there while giveSizeAfterChange is at work, and is closed after that.
+	sizeComing atomic.Pointer[chan struct{}]
+	// outOfReach says that the last try to give the kernel its size found no way to it.
+	outOfReach atomic.Bool
 	// hasPages says that the kernel has read or written since its pages were last dropped.
 	hasPages atomic.Bool
 	// sizeAsked says that a reader may have asked for the size since the view was last closed.
@@ -77,6 +85,12 @@ func (v *view) has(wanted func(*handle) bool) bool {
 
 func anyHandle(*handle) bool { return true }
 
+func (v *view) isOpen() bool {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	return v.has(anyHandle)
+}
+
 // viewsWith returns the views that have a handle of some kind.
 func (n *node) viewsWith(wanted func(*handle) bool) []*view {
 	n.mu.Lock()
@@ -90,7 +104,7 @@ func (n *node) viewForNames() (idle *view) {
 	locked := n.frozen.Load() || showsLock(&n.attr)
 	for _, v := range n.views {
 		switch {
-		case v.kept != nil, v.isTooLong(), locked && v.has((*handle).writes):
+		case v.kept != nil, v.isTooLong(), v.outOfReach.Load() && v.isTooShort(), locked && v.has((*handle).writes):
 		case v.has(anyHandle):
 			return v
 		case idle == nil:

@@ -78,7 +78,7 @@ func (fs *filesystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name stri
 
 func (fs *filesystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	if isApart(header.Pid) {
-		return fuse.Status(lockSeen)
+		return fs.runWhileLocked(header.Pid)
 	}
 	return fs.changeXattr(header, meta.Request{Op: meta.OpRemoveXattr, Name: name})
 }

@@ -19,9 +19,7 @@ type Copy struct {
 	// Exactly one of scratch and stored has the bytes. The second is a *blob.Stream if they are not saved yet.
 	scratch *os.File
 	stored  client.ContentsReader
-	// last is the last byte of stored.
-	last [1]byte
-	size int64
+	size    int64
 	// inOrder says that the scratch file was empty, and has only been appended to since.
 	inOrder bool
 	// sharers counts its owners beyond the first.
@@ -47,7 +45,7 @@ func Open(store *blob.Store, file *meta.Attr) (*Copy, error) {
 		return &Copy{scratch: scratch, size: int64(file.Size), inOrder: file.Size == 0}, nil
 	}
 	c := &Copy{stored: reader, size: int64(file.Size)}
-	_, err = reader.ReadAt(c.last[:], c.size-1)
+	_, err = reader.ReadAt(make([]byte, 1), c.size-1) // contents that have been collected must fail here, while newer ones can still stand in
 	if err != nil {
 		reader.Close()
 		return nil, err
@@ -68,16 +66,6 @@ func (c *Copy) reader() client.ContentsReader {
 // ReadAt is that of io.ReaderAt. Like every method that needs bytes from the store, it may fail with blob.ErrPiece.
 func (c *Copy) ReadAt(buffer []byte, offset int64) (int, error) {
 	return c.reader().ReadAt(buffer, offset)
-}
-
-// LastByte never needs the store. It fails for an empty copy.
-func (c *Copy) LastByte() ([]byte, error) {
-	last := c.last
-	if c.scratch == nil {
-		return last[:], nil
-	}
-	_, err := c.scratch.ReadAt(last[:], c.size-1)
-	return last[:], err
 }
 
 // IsLocal reports whether it needs nothing from the store.

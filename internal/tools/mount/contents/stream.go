@@ -42,16 +42,11 @@ func (c *Copy) Write(data []byte, offset int64, beginStream func() (*blob.Stream
 		return 0, err
 	}
 	c.size += int64(count)
-	c.last[0] = data[count-1]
 	return count, nil
 }
 
 // moveToStream changes nothing if it fails.
 func (c *Copy) moveToStream(beginStream func() (*blob.Stream, error)) error {
-	last, err := c.LastByte()
-	if err != nil {
-		return err
-	}
 	stream, err := beginStream()
 	if err != nil {
 		return err
@@ -62,7 +57,7 @@ func (c *Copy) moveToStream(beginStream func() (*blob.Stream, error)) error {
 		return err
 	}
 	c.reader().Close()
-	*c = Copy{stored: stream, last: [1]byte(last), size: c.size}
+	*c = Copy{stored: stream, size: c.size}
 	return nil
 }
 
