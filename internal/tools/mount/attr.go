@@ -98,6 +98,7 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	v := fs.nodes.view(in.NodeId)
 	n := v.node
+	v.endWriting() // the kernel has locked the inode
 	if n.stored().Type == meta.TypeDirectory {
 		fs.resumeAll() // its new mode may shut the way to a file that is open
 	}
@@ -108,6 +109,8 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 		request.Set &^= meta.SetMtimeNow // the new contents bring their own
 		v.truncating.Store(true)
 		defer v.truncating.Store(false)
+		v.changing.Add(1) // the kernel writes back no page until it has the reply
+		defer v.changing.Add(-1)
 	}
 	if request.Set&setsMtime != 0 && !resize {
 		fs.collectBeside(n, nil) // they came first, and must not undo it later

@@ -92,17 +92,28 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	var count int
 	var displaced bool
 	defer h.view.hasPages.Store(true)
-	err := fs.edit(h, in.Offset+uint64(len(data)), func(n *node, d *draft) (effect, error) {
+	h.beginPart(in)
+	lock := func(*node) { fs.lockToWrite(h.view) }
+	err := fs.edit(h, in.Offset+uint64(len(data)), lock, func(n *node, d *draft) (effect, error) {
 		appends, err := h.isAppend(in, d)
 		if err != nil {
 			return effect{}, err
 		}
 		start := offset
-		if appends {
+		switch before := h.view.latestPart(); {
+		case !appends:
+			count, err = fs.writeAt(h.view, d, data, offset)
+		case !before.cut:
 			start = d.size
 			count, err = fs.appendTo(n, d, data)
-		} else {
-			count, err = fs.writeAt(h.view, d, data, offset)
+		case before.end == d.size: // its beginning may be saved, so it must not move
+			start = d.size
+			count, err = fs.writeAt(h.view, d, data, start)
+		default:
+			err = fs.abandon(n, contents.ErrConflict)
+		}
+		if err == nil {
+			h.view.endPart(part{handle: h, thread: in.Pid, next: in.Offset + uint64(count), end: start + int64(count)})
 		}
 		displaced = start != offset
 		return effect{changed: contents.Extent{Start: start, End: start + int64(count)}, end: in.Offset + uint64(count), displaced: displaced}, err
@@ -207,7 +218,8 @@ func (fs *filesystem) writeDraft(n *node, data []byte, offset int64) (int, error
 func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	end := in.Offset + in.Length
 	h := fs.handles.get(in.Fh)
-	return fs.status(fs.edit(h, end, func(n *node, d *draft) (effect, error) {
+	h.view.endWriting()
+	return fs.status(fs.edit(h, end, fs.lockBetweenWrites, func(n *node, d *draft) (effect, error) {
 		var zeroed contents.Extent
 		if in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
 			zeroed = contents.Extent{Start: int64(in.Offset), End: min(int64(end), d.size)}
@@ -253,7 +265,7 @@ const (
 )
 
 func (fs *filesystem) resize(h *handle, size int64, from origin) error {
-	return fs.edit(h, uint64(size), func(n *node, d *draft) (effect, error) {
+	return fs.edit(h, uint64(size), fs.lockBetweenWrites, func(n *node, d *draft) (effect, error) {
 		if from == byDescriptor && size < d.size && h.view.behindDraft() != nil {
 			return effect{}, syscall.ESTALE // it would cut off what it has not seen
 		}
@@ -306,13 +318,13 @@ func (fs *filesystem) withdraw(h *handle, why error) error {
 type change func(*node, *draft) (effect, error)
 
 // edit applies a change that reaches up to the offset end to the draft, which
-// it starts if need be. A change that ends at 0 needs none of the old contents.
-func (fs *filesystem) edit(h *handle, end uint64, apply change) error {
+// it starts if need be. A change that ends at 0 needs none of the old contents. Lock takes the work lock.
+func (fs *filesystem) edit(h *handle, end uint64, lock func(*node), apply change) error {
 	h.view.changing.Add(1)
 	defer h.view.changing.Add(-1)
 	fs.collectBeside(h.node, h.view)
 	defer fs.updateKernelInChange(h.view)
-	h.node.work.Lock()
+	lock(h.node)
 	defer h.node.work.Unlock()
 	err := fs.editLocked(h, end, apply)
 	if err != nil {

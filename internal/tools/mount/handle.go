@@ -360,6 +360,7 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		return fuse.OK // it only gives up its copy of a descriptor of this process
 	}
 	h := fs.handles.get(in.Fh)
+	h.view.endWritingBy(in.Pid)
 	var err error
 	if h.writes() {
 		err = fs.save(h, h)
@@ -371,11 +372,12 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 
 func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
+	h.view.endWriting()              // the kernel has locked the inode
 	fs.collectBeside(h.node, h.view) // the kernel has sent those of this view
 	h.thread.Store(in.Pid)
 	err := fs.save(h, nil)
 	fs.updateKernel(h.node)
-	h.setLeastEnd(h.view.leastKernelSize()) // the kernel has locked the inode, so no write is under way
+	h.setLeastEnd(h.view.leastKernelSize())
 	return fs.status(err)
 }
 
@@ -394,6 +396,7 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 		return
 	}
 	h.released.Store(true)
+	h.view.endWritingIf(func(latest part) bool { return latest.handle == h })
 	fs.nodes.retain(h.view) // a new node for the file would know nothing of its locks and its draft
 	go func() {
 		defer finish()
@@ -423,7 +426,7 @@ func (fs *filesystem) release(h *handle) error {
 // If that fails, the draft passes to another writer or else is lost.
 func (fs *filesystem) detach(h *handle) (err error) {
 	n := h.node
-	n.work.Lock()
+	fs.lockToSaveIf(n, h.writes())
 	defer n.work.Unlock()
 	n.removeHandle(h)
 	h.view.restIfClosed()

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"math"
+	"os"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -15,6 +16,8 @@ import (
 
 // pageTime is how long a change waits for the kernel to drop pages, one of which a change may hold.
 const pageTime = 20 * time.Millisecond
+
+var pageBytes = int64(os.Getpagesize())
 
 var everything = contents.Extent{Start: 0, End: math.MaxInt64}
 
@@ -131,14 +134,10 @@ func (fs *filesystem) invalidate(v *view) fuse.Status {
 	return fs.notify(v, 0, 0)
 }
 
-// await runs something that needs a view's pages, for a call on the view own.
-// The kernel may keep a page locked until a change is answered, so one change waits for another, or for itself, only for
-// pageTime. The kernel does not read from such a page, and the ones before it go first. Own is nil if the call is no change.
+// await runs something that needs a view's pages, for a call on the view own. The kernel may keep a page locked until a change
+// is answered, so one change waits for another, or for itself, only for pageTime. The kernel does not read from such a page, and the
+// ones before it go first. Own is nil for a call about attributes, whose caller may hold the lock that awaitWriting needs.
 func (v *view) await(own *view, tell func()) {
-	if own == nil {
-		tell()
-		return
-	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -150,10 +149,19 @@ func (v *view) await(own *view, tell func()) {
 			return
 		case <-time.After(pageTime):
 		}
-		if v.changing.Load() > 0 && own.changing.Load() > 0 {
+		if v.changing.Load() > 0 && v.mayWaitFor(own) {
 			return
 		}
 	}
+}
+
+// mayWaitFor reports whether a change through the view may be waiting for a call on own, which is as for await.
+func (v *view) mayWaitFor(own *view) bool {
+	if own != nil {
+		return own.changing.Load() > 0
+	}
+	w := v.node.currentWriting()
+	return w != nil && w.view != v
 }
 
 // updateKernel follows whatever may have changed the contents behind the kernel's back.

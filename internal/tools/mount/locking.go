@@ -69,6 +69,7 @@ func (fs *filesystem) findRival(request lock) (lock, error) {
 
 func (fs *filesystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	request := fs.lockOf(in)
+	request.handle.view.endWritingBy(in.Pid)
 	var patience time.Duration
 	if request.owner.space == meta.Flock {
 		patience = closingTime
@@ -81,7 +82,9 @@ func (fs *filesystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
 
 // SetLkw is the one call that a signal interrupts. Between two tries it has had no effect.
 func (fs *filesystem) SetLkw(interrupted <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	err := fs.awaitLock(fs.lockOf(in), interrupted)
+	request := fs.lockOf(in)
+	request.handle.view.endWritingBy(in.Pid)
+	err := fs.awaitLock(request, interrupted)
 	if errors.Is(err, meta.Conflict) {
 		return fuse.EINTR
 	}
@@ -133,10 +136,11 @@ func (fs *filesystem) unlockAll(h *handle, owner lockOwner) error {
 // setLock makes one try to take, change or give up a lock.
 func (fs *filesystem) setLock(request lock) error {
 	n := request.handle.node
-	if n.heldLocks().weakenedBy(request).any(lock.guardsWrites) {
+	saves := n.heldLocks().weakenedBy(request).any(lock.guardsWrites)
+	if saves {
 		fs.collectMappedWrites(n)
 	}
-	n.work.Lock()
+	fs.lockToSaveIf(n, saves)
 	held := n.locks.of(request.owner)
 	err := fs.changeLocks(n, request)
 	n.work.Unlock()
@@ -270,7 +274,7 @@ func (fs *filesystem) unlockHandle(h *handle) error {
 		fs.collectMappedWrites(n)
 	}
 	defer fs.forgetLostLeases()
-	n.work.Lock()
+	fs.lockToSaveIf(n, own.any(lock.guardsWrites))
 	defer n.work.Unlock()
 	unsaved := fs.saveUnder(n, own)
 	held := n.locks

@@ -237,7 +237,11 @@ func (m *Mount) Run(ctx context.Context) error {
 	}
 	// The kernel drops the releases that it had not yet sent.
 	var err error
-	for _, h := range m.fs.handles.drain() {
+	open := m.fs.handles.drain()
+	for _, h := range open {
+		h.view.endWriting()
+	}
+	for _, h := range open {
 		err = errors.Join(err, m.fs.release(h))
 	}
 	return err

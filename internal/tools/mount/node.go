@@ -28,6 +28,8 @@ type node struct {
 	// depositor is the process that made the file in a vault, until it opens it again. Otherwise it is 0.
 	depositor atomic.Uint32
 
+	// queue is held, before work, to wait for a write to end.
+	queue sync.Mutex
 	// work is held, before mu, for all that touches the contents, which may be slow.
 	work sync.Mutex
 	// scratch holds the draft if there is one, and otherwise the contents named by fetched.
@@ -43,6 +45,8 @@ type node struct {
 	// saving and closing are for whileSaving and whileClosing.
 	saving  bool
 	closing int
+	// writing is there while the draft may have only a part of some write.
+	writing *turn
 	// views are those that the kernel knows, the oldest first.
 	views []*view
 	// linked says that it is no directory, and has or has had several links. It is never cleared.

@@ -17,7 +17,7 @@ const maxCommits = 64
 // save stores the draft of a handle's file. Closing is that handle if the kernel is closing it, and otherwise nil.
 func (fs *filesystem) save(h, closing *handle) error {
 	n := h.node
-	n.work.Lock()
+	fs.lockBetweenWrites(n)
 	defer n.work.Unlock()
 	if h.failure != nil {
 		return h.failure
@@ -27,7 +27,7 @@ func (fs *filesystem) save(h, closing *handle) error {
 
 // commit stores the draft, if there is one. After most failures the draft stays and
 // may yet be stored, so a refusal by the cell is not reported as one.
-// Closing is the handle that the kernel is closing, if any.
+// Closing is the handle that the kernel is closing, if any. It needs the work lock, as lockBetweenWrites takes it.
 func (fs *filesystem) commit(n *node, closing *handle) error {
 	if n.draft == nil || n.draft.handle == nil {
 		return nil

@@ -48,6 +48,8 @@ type view struct {
 	kept *version
 	// left is the version that it kept, until the kernel has dropped the pages of that. It is changed under the work lock too.
 	left *version
+	// latest is the last request to write, unless its call is known to have ended.
+	latest part
 	// shownSize is the size that the kernel was last given. The one that it goes by lies from kernelSize to kernelLimit.
 	shownSize, kernelSize, kernelLimit uint64
 	// hasShrunk says that a read has found the end below kernelLimit. It is never cleared, since a late reply may bring back a former size.
