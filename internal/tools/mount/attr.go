@@ -80,9 +80,21 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if err != nil {
 		return fs.status(err)
 	}
+	if n.isBehind() {
+		err = fs.mergeIfBehind(n)
+		if err != nil {
+			return fs.status(err)
+		}
+		fs.updateBeside(v, nil)
+	}
 	fs.followAppends(v)
 	if h := fs.handles.get(in.Fh()); h != nil && byHandle {
+		err = h.checkNotMisled(in.Pid)
+		if err != nil {
+			return fs.status(err)
+		}
 		fs.noteSizeRequest(h, in.Pid)
+		h.noteEndReached()
 	} else {
 		fs.noteStat(v, in.Caller)
 	}

@@ -42,11 +42,12 @@ func (fs *filesystem) load(n *node) error {
 
 func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	h := fs.handles.get(in.Fh)
-	intoPages := in.ReadFlags&fuse.READ_LOCKOWNER == 0 // the kernel names an owner for any other read
+	h.view.awaitComingSize()
+	fs.takePages(h.view, contents.Extent{Start: int64(in.Offset), End: int64(in.Offset) + int64(in.Size)})
 	for range maxSizeTries {
 		count, mayShowZeros, err := fs.read(h, in, buffer)
 		ready := true
-		if mayShowZeros && intoPages {
+		if mayShowZeros && isIntoPages(in) {
 			ready, err = fs.lowerSizeTo(h.view, in.Offset+uint64(count), in.Pid)
 		}
 		if err != nil {
@@ -59,6 +60,9 @@ func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 	return nil, fs.status(syscall.ESTALE)
 }
 
+// isIntoPages goes by the owner, which the kernel names for any other read.
+func isIntoPages(in *fuse.ReadIn) bool { return in.ReadFlags&fuse.READ_LOCKOWNER == 0 }
+
 // read also reports whether it has found an end that the kernel's size may lie beyond.
 func (fs *filesystem) read(h *handle, in *fuse.ReadIn, buffer []byte) (count int, mayShowZeros bool, err error) {
 	n := h.node
@@ -67,16 +71,25 @@ func (fs *filesystem) read(h *handle, in *fuse.ReadIn, buffer []byte) (count int
 	if n.locks.matching(func(l lock) bool { return l.handle == h }).anyLost() {
 		return 0, false, errLockLost
 	}
+	err = h.checkNotMisled(in.Pid)
+	if err != nil {
+		return 0, false, err
+	}
 	fs.notePageRequest(h, in.Pid)
 	source, err := fs.sourceToRead(h.view, in.Pid)
 	if err != nil {
 		return 0, false, err
 	}
-	count, err = source.ReadAt(buffer[:in.Size], int64(in.Offset))
-	if err == io.EOF {
-		return count, h.view.showEnd(in.Offset + uint64(count)), nil
+	offset := int64(in.Offset)
+	count, err = source.ReadAt(buffer[:in.Size], offset)
+	if err != nil && err != io.EOF {
+		return count, false, fs.staleIfReplaced(n, source, err)
 	}
-	return count, false, fs.staleIfReplaced(n, source, err)
+	h.noteRead(contents.Extent{Start: offset, End: offset + int64(count)}, in.Pid)
+	if isIntoPages(in) {
+		fs.rememberPages(h.view, h.view.pages.NoteRead, buffer[:count], offset)
+	}
+	return count, err == io.EOF && h.view.showEnd(in.Offset+uint64(count)), nil
 }
 
 func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
@@ -92,32 +105,23 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	var count int
 	var displaced bool
 	defer h.view.hasPages.Store(true)
-	h.beginPart(in)
-	lock := func(*node) { fs.lockToWrite(h.view) }
-	err := fs.edit(h, in.Offset+uint64(len(data)), lock, func(n *node, d *draft) (effect, error) {
-		appends, err := h.isAppend(in, d)
-		if err != nil {
-			return effect{}, err
+	continues := h.beginPart(in)
+	lock := func(*node) {
+		fs.lockToWrite(h.view)
+		// The kernel has put the bytes in its pages, whatever becomes of them here, unless it names an owner.
+		if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
+			fs.rememberPages(h.view, h.view.pages.NoteWrite, data, offset)
 		}
-		start := offset
-		switch before := h.view.latestPart(); {
-		case !appends:
-			count, err = fs.writeAt(h.view, d, data, offset)
-		case !before.cut:
-			start = d.size
-			count, err = fs.appendTo(n, d, data)
-		case before.end == d.size: // its beginning may be saved, so it must not move
-			start = d.size
-			count, err = fs.writeAt(h.view, d, data, start)
-		default:
-			err = fs.abandon(n, contents.ErrConflict)
-		}
-		if err == nil {
-			h.view.endPart(part{handle: h, thread: in.Pid, next: in.Offset + uint64(count), end: start + int64(count)})
-		}
-		displaced = start != offset
-		return effect{changed: contents.Extent{Start: start, End: start + int64(count)}, end: in.Offset + uint64(count), displaced: displaced}, err
+	}
+	err := fs.edit(h, in.Offset+uint64(len(data)), lock, func(_ *node, d *draft) (effect, error) {
+		written, err := fs.writePart(h, d, in, data, continues)
+		count = int(written.End - written.Start)
+		displaced = err == nil && written.Start != offset
+		return effect{end: in.Offset + uint64(count), displaced: displaced}, err
 	})
+	if count < len(data) {
+		fs.rescuePages(h.view, contents.Extent{Start: offset, End: offset + int64(len(data))})
+	}
 	if err != nil {
 		fs.breakOffDeposit(h, err)
 	}
@@ -130,45 +134,42 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	return uint32(count), fs.status(err)
 }
 
-// writePages takes what was written through mappings. The kernel sends it through any one
-// of their handles, so it counts as written by all that may have a mapping. A failure goes
-// to each of those, and not to the kernel, which would give it to whoever next closed the file.
-func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
+// writePart puts one request of a write in the draft, and returns where. Continues is as from beginPart.
+func (fs *filesystem) writePart(h *handle, d *draft, in *fuse.WriteIn, data []byte, continues bool) (written contents.Extent, err error) {
 	n, v := h.node, h.view
-	n.work.Lock()
-	defer n.work.Unlock()
-	pages := contents.Extent{Start: offset, End: offset + int64(len(data))}
-	err := fs.editLocked(h, uint64(pages.End), func(n *node, d *draft) (effect, error) {
-		if !h.view.mayWriteBack(pages) {
-			return effect{}, contents.ErrConflict
-		}
-		count, err := fs.writeAt(h.view, d, data, offset)
-		if err == nil && count < len(data) {
-			err = io.ErrShortWrite
-		}
-		return effect{changed: pages}, err
-	})
-	mappers := slices.DeleteFunc(n.openHandles(), func(h *handle) bool { return !h.mayMap || h.view != v })
-	if err == nil {
-		n.edits.addWriters(mappers...)
-		return
+	appends, err := h.isAppend(in, d)
+	if err != nil {
+		return written, err
 	}
-	failure := fs.abandon(n, err)
-	for _, mapper := range mappers {
-		mapper.failure = cmp.Or(mapper.failure, failure)
+	start := int64(in.Offset)
+	if appends {
+		start = d.size
 	}
-}
-
-// mayWriteBack reports whether some pages were read from what the scratch copy still has there. A mapping
-// writes whole pages, and so would otherwise put back what somebody else has replaced. It needs the work lock.
-func (v *view) mayWriteBack(pages contents.Extent) bool {
-	return !v.isOutdated(pages) || v.left != nil && v.left.copy != nil && contents.CheckSame(v.left.copy, v.node.scratch, pages) == nil
+	before, unseen := v.latestPart(), h.unseenByCall(continues)
+	undoes := !appends && unseen.Overlaps(contents.Extent{Start: start, End: start + int64(len(data))})
+	var count int
+	switch {
+	case undoes && !continues:
+		err = syscall.ESTALE
+	case undoes, appends && before.cut && before.end != start:
+		err = fs.abandon(n, contents.ErrConflict) // the call will report its earlier parts as written
+	case appends && !before.cut: // after a cut its beginning may be saved, so it must not move
+		count, err = fs.appendTo(n, d, data)
+		v.noteAppend(contents.Extent{Start: start, End: d.size})
+	default:
+		count, err = fs.writeAt(n, d, data, start)
+	}
+	if err != nil {
+		return written, err
+	}
+	written = contents.Extent{Start: start, End: start + int64(count)}
+	v.endPart(part{handle: h, thread: in.Pid, next: in.Offset + uint64(count), end: written.End, unseen: unseen})
+	return written, nil
 }
 
 // writeAt changes nothing if it fails, and returns a short count if only a part had room.
-func (fs *filesystem) writeAt(v *view, d *draft, data []byte, offset int64) (int, error) {
-	n := v.node
-	err := fs.prepare(v, contents.Extent{Start: offset, End: offset + int64(len(data))})
+func (fs *filesystem) writeAt(n *node, d *draft, data []byte, offset int64) (int, error) {
+	err := n.edits.Prepare(n.scratch, contents.Extent{Start: offset, End: offset + int64(len(data))})
 	if err != nil {
 		return 0, err
 	}
@@ -181,15 +182,6 @@ func (fs *filesystem) writeAt(v *view, d *draft, data []byte, offset int64) (int
 	d.size = max(d.size, written.End)
 	d.blank = false
 	return count, nil
-}
-
-// prepare comes before some bytes of the draft are changed through a view.
-func (fs *filesystem) prepare(v *view, changed contents.Extent) error {
-	err := fs.checkSeen(v, changed)
-	if err != nil {
-		return err
-	}
-	return v.node.edits.Prepare(v.node.scratch, changed)
 }
 
 // appendTo ignores the kernel's idea of the end, which may be older than the open.
@@ -218,15 +210,23 @@ func (fs *filesystem) writeDraft(n *node, data []byte, offset int64) (int, error
 func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	end := in.Offset + in.Length
 	h := fs.handles.get(in.Fh)
-	h.view.endWriting()
+	h.view.endWriting() // the kernel has locked the inode
+	known := h.node.stored()
+	err := fs.takeInNewest(h.node)
+	if err != nil {
+		return fs.status(err)
+	}
 	return fs.status(fs.edit(h, end, fs.lockBetweenWrites, func(n *node, d *draft) (effect, error) {
 		var zeroed contents.Extent
 		if in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
 			zeroed = contents.Extent{Start: int64(in.Offset), End: min(int64(end), d.size)}
 		}
 		err := n.scratch.Localize() // unlike the allocation, this changes nothing if it fails
+		if err == nil && zeroed.Start < zeroed.End {
+			err = fs.checkSeenSince(h, known, zeroed)
+		}
 		if err == nil {
-			err = fs.prepare(h.view, zeroed)
+			err = n.edits.Prepare(n.scratch, zeroed)
 		}
 		if err != nil {
 			return effect{}, err
@@ -244,13 +244,13 @@ func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 			return effect{}, err
 		}
 		if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
-			return effect{changed: zeroed}, nil
+			return effect{}, nil
 		}
 		if int64(end) > d.size {
 			n.edits.Resize(d.size, int64(end))
 			d.size = int64(end)
 		}
-		return effect{changed: zeroed, end: end}, nil
+		return effect{end: end}, nil
 	}))
 }
 
@@ -265,19 +265,29 @@ const (
 )
 
 func (fs *filesystem) resize(h *handle, size int64, from origin) error {
+	known := h.node.stored()
+	var err error
+	if from == byDescriptor {
+		err = fs.takeInNewest(h.node)
+	} else {
+		err = fs.mergeIfBehind(h.node) // the open has asked the cell
+	}
+	if err != nil {
+		return err
+	}
 	return fs.edit(h, uint64(size), fs.lockBetweenWrites, func(n *node, d *draft) (effect, error) {
-		if from == byDescriptor && size < d.size && h.view.behindDraft() != nil {
-			return effect{}, syscall.ESTALE // it would cut off what it has not seen
+		if from == byDescriptor && size < d.size && h.mayCutUnseen(known, size) {
+			return effect{}, syscall.ESTALE
 		}
 		err := n.scratch.Truncate(size)
 		if err != nil {
 			return effect{}, err
 		}
-		changed := contents.Extent{Start: min(size, d.size), End: max(size, d.size)}
+		n.forgetUnseenBeyond(size)
 		n.edits.Resize(d.size, size)
 		d.size = size
 		d.blank = d.blank || size == 0
-		return effect{changed: changed, end: uint64(size), resized: true}, nil
+		return effect{end: uint64(size), resized: true}, nil
 	})
 }
 
@@ -362,7 +372,10 @@ func (fs *filesystem) editOnce(h *handle, emptying bool, apply change) (mayRetry
 		if err != nil {
 			return false, err
 		}
+		// No read can show that bytes were cut off, so only this call is judged by that.
+		defer n.forgetUnseenBeyond(int64(n.edits.Base().Size))
 	}
+	d.base = n.edits.Base()
 	if n.draft == nil {
 		d.size = int64(n.edits.Base().Size)
 		d.blank = n.edits.Base().Digest == meta.Digest{}
@@ -399,6 +412,7 @@ func (fs *filesystem) beginEdits(n *node, emptying bool) error {
 		err := fs.load(n)
 		if err == nil {
 			n.edits = &edits{Edits: contents.NewEdits(n.fetched)}
+			fs.noteKeptVersions(n)
 		}
 		return err
 	}

@@ -53,6 +53,10 @@ type handle struct {
 	pause       *pause
 	// mayMap says that it is open for reading and writing, and that the kernel has it. It is changed as id is.
 	mayMap bool
+	// carriesFor are the handles whose mappings' pages the kernel may send through this one, or nil until it has sent any. It uses
+	// the handle that was last to get its first mapping, so none that is opened after that is among them. The work lock guards it.
+	carriesFor []*handle
+	sight
 	// leastEnd is at most any size that the kernel has gone by since the handle's last open, lock or fsync. The node's mu guards it.
 	leastEnd uint64
 	// released says that the kernel has released it.
@@ -206,6 +210,7 @@ func (fs *filesystem) startFromNewest(h *handle, thread uint32) error {
 	err := fs.admit(h.view, thread)
 	if err == nil {
 		err = fs.catchUp(n)
+		h.noteOpen()
 	}
 	if err != nil || h.session != nil {
 		return err
@@ -224,6 +229,9 @@ func (fs *filesystem) handOver(h *handle) uint64 {
 	defer h.node.work.Unlock()
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
+	if !h.view.has(mayMap) {
+		h.view.mappableSince = h.view.outdatings
+	}
 	h.mayMap = h.access == meta.Read|meta.Write
 	return fs.handles.add(h)
 }
@@ -376,6 +384,9 @@ func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	fs.collectBeside(h.node, h.view) // the kernel has sent those of this view
 	h.thread.Store(in.Pid)
 	err := fs.save(h, nil)
+	if err == nil {
+		h.noteSync()
+	}
 	fs.updateKernel(h.node)
 	h.setLeastEnd(h.view.leastKernelSize())
 	return fs.status(err)

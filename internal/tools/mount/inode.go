@@ -89,7 +89,10 @@ func openView(path string, v *view) (_ kernelInode, found bool) {
 func (fs *filesystem) lookUpView(v *view) (_ kernelInode, found bool) {
 	link, done := make(chan string), make(chan struct{})
 	defer close(done)
-	fs.nodes.retain(v)
+	isKnown := fs.nodes.retain(v)
+	if !isKnown {
+		return kernelInode{}, false
+	}
 	go onThreadApart(func() {
 		defer fs.Forget(v.id, 1)
 		defer close(link)

@@ -1,13 +1,9 @@
 package mount
 
 import (
-	"math"
-	"os"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"ledgerline/internal/tools/mount/contents"
 )
 
 // This file is about the pages and the size that the kernel keeps of a view. It goes
@@ -16,10 +12,6 @@ import (
 
 // pageTime is how long a change waits for the kernel to drop pages, one of which a change may hold.
 const pageTime = 20 * time.Millisecond
-
-var pageBytes = int64(os.Getpagesize())
-
-var everything = contents.Extent{Start: 0, End: math.MaxInt64}
 
 // show returns the attributes for a reply. The kernel ignores a reply that
 // something has overtaken, so one can lower kernelSize, but never raise it.
@@ -46,32 +38,26 @@ func (v *view) showSize(size uint64) {
 	}
 }
 
-// outdate takes note that some bytes have changed behind the kernel's back. It needs mu.
-func (v *view) outdate(changed contents.Extent) {
-	if v.pagesDroppedAt < v.outdatings {
-		changed = contents.Extent{Start: min(changed.Start, v.outdated.Start), End: max(changed.End, v.outdated.End)}
-	}
-	v.outdated = changed
-	v.outdatings++
-}
+// outdate takes note that the contents have changed behind the kernel's back. It needs mu.
+func (v *view) outdate() { v.outdatings++ }
 
 // outdate takes note that the scratch copy has been replaced behind the kernel's back.
 func (n *node) outdate() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, v := range n.views {
-		v.outdate(everything)
+		v.outdate()
 	}
 }
 
-// isOutdated reports whether the kernel may have pages with older contents in an extent.
-func (v *view) isOutdated(pages contents.Extent) bool {
+// isOutdated reports whether the kernel may have pages with older contents.
+func (v *view) isOutdated() bool {
 	v.node.mu.Lock()
 	defer v.node.mu.Unlock()
-	return v.pagesDroppedAt < v.outdatings && pages.Overlaps(v.outdated)
+	return v.pagesDroppedAt < v.outdatings
 }
 
-func (v *view) needsUpdate() bool { return v.isOutdated(everything) || v.outgrewKernel() }
+func (v *view) needsUpdate() bool { return v.isOutdated() || v.outgrewKernel() }
 
 // expireAttributes keeps a cached size from cutting new contents short. It never blocks.
 func (fs *filesystem) expireAttributes(v *view) {
@@ -89,7 +75,7 @@ func (fs *filesystem) notify(v *view, offset, length int64) fuse.Status {
 
 // collectMappedWrites has the kernel hand over what was written through mappings.
 func (fs *filesystem) collectMappedWrites(n *node) {
-	for _, v := range n.viewsWith(func(h *handle) bool { return h.mayMap }) {
+	for _, v := range n.viewsWith(mayMap) {
 		fs.dropPages(v)
 	}
 }
@@ -149,16 +135,19 @@ func (v *view) await(own *view, tell func()) {
 			return
 		case <-time.After(pageTime):
 		}
-		if v.changing.Load() > 0 && v.mayWaitFor(own) {
+		if v.mayHoldPages() && v.mayWaitFor(own) {
 			return
 		}
 	}
 }
 
-// mayWaitFor reports whether a change through the view may be waiting for a call on own, which is as for await.
+// mayHoldPages reports whether a call on the view may keep a page locked while it waits for another view.
+func (v *view) mayHoldPages() bool { return v.changing.Load() > 0 || v.taking.Load() > 0 }
+
+// mayWaitFor reports whether such a call may be waiting for a call on own, which is as for await.
 func (v *view) mayWaitFor(own *view) bool {
 	if own != nil {
-		return own.changing.Load() > 0
+		return own.mayHoldPages()
 	}
 	w := v.node.currentWriting()
 	return w != nil && w.view != v
@@ -207,17 +196,22 @@ func (fs *filesystem) updateKernelForLock(h *handle, process uint32) error {
 // updateKernelInChange is updateKernel in a call that has changed the file through a view, or was refused.
 // Other views that are only written through can wait for their own next write.
 func (fs *filesystem) updateKernelInChange(own *view) {
-	for _, v := range own.node.viewsWith((*handle).reads) {
-		if v != own && v.needsUpdate() {
-			v.await(own, func() { fs.updateView(v) })
-		}
-	}
+	fs.updateBeside(own, own)
 	own.forgetPassedEnds()
 	if own.outgrewKernel() && !own.truncating.Load() { // the reply to a truncation has the size
 		fs.giveSizeAfterChange(own)
 	}
-	if own.isOutdated(everything) {
+	if own.isOutdated() {
 		own.await(own, func() { fs.dropOutdatedPages(own) })
+	}
+}
+
+// updateBeside is updateKernel for the views that are read, but for one. Own is as for await.
+func (fs *filesystem) updateBeside(spared, own *view) {
+	for _, v := range spared.node.viewsWith((*handle).reads) {
+		if v != spared && v.needsUpdate() {
+			v.await(own, func() { fs.updateView(v) })
+		}
 	}
 }
 
@@ -234,7 +228,7 @@ func (fs *filesystem) updateView(v *view) {
 }
 
 func (fs *filesystem) dropOutdatedPages(v *view) {
-	if !v.isOutdated(everything) {
+	if !v.isOutdated() {
 		return
 	}
 	v.telling.Lock()
@@ -246,21 +240,13 @@ func (fs *filesystem) dropOutdatedPages(v *view) {
 	if !needed || fs.invalidate(v) != fuse.OK {
 		return
 	}
-	n.work.Lock()
-	defer n.work.Unlock()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	v.pagesDroppedAt = max(v.pagesDroppedAt, outdatings)
-	if v.pagesDroppedAt == v.outdatings {
-		v.left.close()
-		v.left = nil
-	}
 }
 
 // effect is what a change did to a draft.
 type effect struct {
-	// changed covers the bytes that it changed, added or cut off.
-	changed contents.Extent
 	// end is a size that the kernel takes the file to have now: exactly if resized is set, and otherwise at least.
 	end     uint64
 	resized bool
@@ -278,11 +264,11 @@ func (v *view) publish(d *draft, e effect) {
 	for _, other := range n.views {
 		other.followLocked()
 		if other != v {
-			other.outdate(e.changed)
+			other.outdate()
 		}
 	}
 	if e.displaced {
-		v.outdate(everything)
+		v.outdate()
 	}
 	if e.resized {
 		v.showSize(e.end)

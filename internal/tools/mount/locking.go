@@ -175,6 +175,9 @@ func (fs *filesystem) changeLocks(n *node, request lock) error {
 	if request.mode != unlocked && held.of(request.owner).anyLost() {
 		return errLockLost
 	}
+	if request.mode == meta.Exclusive && request.handle.failure == syscall.ESTALE {
+		return syscall.ESTALE // nothing that it writes will be saved, and a mapping's program checks no other result
+	}
 	if len(held.against(request)) > 0 {
 		return meta.Conflict
 	}

@@ -86,6 +86,9 @@ type filesystem struct {
 	// device is the number that the kernel gave this mount. It is known only once requests are being served.
 	device atomic.Uint64
 
+	// remembered counts the bytes that rememberPages has been given, and is the time by which pages grow old.
+	remembered atomic.Int64
+
 	// sought has the *view that each thread in lookUpView wants.
 	sought sync.Map
 	// whileLocked has the func() that each thread in withInodeLocked wants run.

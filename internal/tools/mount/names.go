@@ -55,7 +55,9 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 	if !hasSeveralLinks(attr) {
 		out.SetEntryTimeout(fs.Cache)
 	}
-	out.SetAttrTimeout(fs.Cache)
+	if !v.node.isBehind() { // or else a stat must ask, and so have the draft merged
+		out.SetAttrTimeout(fs.Cache)
+	}
 	return v
 }
 

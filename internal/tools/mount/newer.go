@@ -80,6 +80,7 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 		return attr, err
 	}
 	d := *n.draft
+	appended := n.edits.Appended(d.size)
 	d.size, err = n.edits.LayOver(newer, contentOf(&attr), n.scratch, d.size)
 	if err != nil {
 		newer.Close()
@@ -89,6 +90,12 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 		return attr, err
 	}
 	d.blank = d.blank && attr.Digest == meta.Digest{}
+	d.base = n.edits.Base()
+	var moved contents.Extent
+	if n.edits.Appended(d.size) != appended {
+		moved = appended
+	}
+	n.noteMerge(newer, moved)
 	n.scratch.Close()
 	n.scratch = newer
 	n.setMergedDraft(&d)
@@ -96,9 +103,47 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	return attr, nil
 }
 
+// isBehind reports whether the cell has shown other contents than the draft began with.
+func (n *node) isBehind() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.draft != nil && !n.saving && n.draft.base != contentOf(&n.attr)
+}
+
+// mergeIfBehind keeps a draft from hiding the contents that the cell last showed. updateKernel must come after it.
+func (fs *filesystem) mergeIfBehind(n *node) error {
+	if !n.isBehind() {
+		return nil
+	}
+	n.work.Lock()
+	defer n.work.Unlock()
+	return fs.catchUp(n)
+}
+
+// takeInNewest comes before a change whose meaning depends on the size.
+func (fs *filesystem) takeInNewest(n *node) error {
+	err := fs.refresh(n)
+	if err != nil && err != syscall.ESTALE && !errors.Is(err, meta.AccessDenied) { // the save reports those two, if they matter
+		return err
+	}
+	return fs.mergeIfBehind(n)
+}
+
 // abandon drops a draft that must never be saved, and returns the error that
 // its writers get from now until they close the file.
 func (fs *filesystem) abandon(n *node, why error) error {
+	failure := fs.reportLoss(n, why)
+	if n.edits != nil {
+		for _, h := range n.edits.writers {
+			h.failure = failure
+		}
+	}
+	n.loseDraft()
+	return failure
+}
+
+// reportLoss tells the log and the holders of locks that changes were dropped, and returns the error for their writers.
+func (fs *filesystem) reportLoss(n *node, why error) error {
 	fs.Log.Error("changes to a file were dropped, and will not be saved", "inode", n.inode, "why", why)
 	failure := fmt.Errorf("the changes to inode %d were dropped: %v", n.inode, why)
 	switch {
@@ -107,15 +152,9 @@ func (fs *filesystem) abandon(n *node, why error) error {
 	case errors.Is(why, meta.Retained):
 		failure = meta.Retained
 	}
-	if n.edits != nil {
-		for _, h := range n.edits.writers {
-			h.failure = failure
-		}
-	}
 	for _, l := range n.locks.matching(lock.guardsWrites) {
 		l.handle.dropped = failure
 	}
-	n.loseDraft()
 	return failure
 }
 

@@ -35,6 +35,8 @@ type node struct {
 	// scratch holds the draft if there is one, and otherwise the contents named by fetched.
 	scratch *contents.Copy
 	fetched client.Content
+	// lastSaved names what this mount last saved.
+	lastSaved client.Content
 	// edits is there exactly while there is a draft.
 	edits *edits
 
@@ -63,6 +65,8 @@ type node struct {
 // draft describes changes to the contents that the cell has not yet been told of.
 type draft struct {
 	size int64
+	// base names the saved contents that it is to replace.
+	base client.Content
 	// atime counts only if keep says so.
 	mtime, atime int64
 	// blank says that the contents are all zeros, and so need no blob.

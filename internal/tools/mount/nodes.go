@@ -56,11 +56,15 @@ func (t *nodes) remember(attr *meta.Attr) *view {
 	return v
 }
 
-// retain keeps a view that the kernel knows until one more lookup is forgotten.
-func (t *nodes) retain(v *view) {
+// retain keeps a view until one more lookup is forgotten, unless the kernel has forgotten it already.
+func (t *nodes) retain(v *view) (isKnown bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.byID[v.id] != v {
+		return false
+	}
 	v.lookups++
+	return true
 }
 
 func (t *nodes) view(id uint64) *view {

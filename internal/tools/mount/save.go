@@ -99,6 +99,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	}
 	n.scratch.Saved(content)
 	n.fetched = content
+	n.lastSaved = content
 	n.failed.Store(false)
 	for _, h := range n.edits.writers {
 		h.progress.unfinished = false

@@ -70,3 +70,8 @@ func (c systemCall) position() (offset int64) {
 	}
 	return offset
 }
+
+func (c systemCall) isSeek() bool { return c.known && c.number == unix.SYS_LSEEK }
+
+// isFault reports whether the thread is in no call, but has touched a mapping.
+func (c systemCall) isFault() bool { return c.number < 0 }

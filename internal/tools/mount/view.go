@@ -29,6 +29,10 @@ type view struct {
 	changing atomic.Int32
 	// truncating says that one of them is a truncation, whose reply will give the kernel the size.
 	truncating atomic.Bool
+	// taking counts its reads that are waiting for another view's pages.
+	taking atomic.Int32
+	// pages are remembered while it may be mapped for writing.
+	pages contents.Pages
 	// notices counts the notifications that the kernel has been sent about it.
 	notices atomic.Uint64
 	// sizeComing is there while giveSizeAfterChange is at work, and is closed after that.
@@ -46,8 +50,6 @@ type view struct {
 
 	// kept is nil while the view follows. It goes back to nil only under the work lock too.
 	kept *version
-	// left is the version that it kept, until the kernel has dropped the pages of that. It is changed under the work lock too.
-	left *version
 	// latest is the last request to write, unless its call is known to have ended.
 	latest part
 	// shownSize is the size that the kernel was last given. The one that it goes by lies from kernelSize to kernelLimit.
@@ -57,9 +59,10 @@ type view struct {
 	// formerEnds are the other sizes that the kernel may have gone by when its next write began.
 	formerEnds []uint64
 	// outdatings counts the times that the contents changed behind the kernel's back, and pagesDroppedAt is
-	// that count as of when the kernel last forgot its pages. While they differ, outdated covers those changes.
+	// that count as of when the kernel last forgot its pages.
 	outdatings, pagesDroppedAt uint64
-	outdated                   contents.Extent
+	// mappableSince is the same count as of when it began to remember its pages.
+	mappableSince uint64
 }
 
 // version is contents that another client's save has replaced.
@@ -74,11 +77,7 @@ type version struct {
 	unlike client.Content
 }
 
-func (old *version) close() {
-	if old != nil {
-		old.copy.Close()
-	}
-}
+func (old *version) close() { old.copy.Close() }
 
 // has reports whether any handle that is open on the view is of some kind. It needs mu.
 func (v *view) has(wanted func(*handle) bool) bool {
@@ -128,7 +127,7 @@ func (n *node) keep(shown *meta.Attr) {
 	}
 	for _, v := range n.views {
 		if v.kept == nil && v.isTooLong() {
-			v.outdate(everything) // the kernel then asks for the size again
+			v.outdate() // the kernel then asks for the size again
 		}
 	}
 }
@@ -150,10 +149,9 @@ func (v *view) followLocked() {
 	if v.kept == nil {
 		return
 	}
-	v.left.close()
-	v.left = v.kept
+	v.kept.close()
 	v.kept = nil
-	v.outdate(everything)
+	v.outdate()
 }
 
 // followEverywhere is for a lock, since any descriptor on this machine may be working for its holder. It needs the work lock.
@@ -162,18 +160,20 @@ func (n *node) followEverywhere() {
 	for _, v := range n.viewsWith(anyHandle) {
 		v.follow()
 	}
+	n.noteLock()
 }
 
 // restIfClosed frees what a view holds once it has no handle. It needs the work lock.
 func (v *view) restIfClosed() {
 	v.node.mu.Lock()
 	defer v.node.mu.Unlock()
+	if !v.has(mayMap) {
+		v.pages.Clear()
+	}
 	if v.has(anyHandle) {
 		return
 	}
 	v.followLocked()
-	v.left.close()
-	v.left = nil
 	v.formerEnds = nil
 	v.begun = false
 	v.sizeAsked.Store(false)
@@ -300,26 +300,6 @@ func (v *view) behindDraft() *version {
 		return nil
 	}
 	return kept
-}
-
-// checkSeen fails with ESTALE if a change of some bytes of the scratch copy would undo a write
-// that the view does not show. It needs the work lock.
-func (fs *filesystem) checkSeen(v *view, changed contents.Extent) error {
-	kept := v.behindDraft()
-	if kept == nil {
-		return nil
-	}
-	var err error
-	if kept.copy == nil {
-		kept.copy, err = contents.Open(fs.store, &kept.attr)
-	}
-	if err != nil && !v.begun && !v.sizeAsked.Load() {
-		return nil // it knows nothing of that version, and might as well have opened the newer
-	}
-	if err != nil || contents.CheckSame(kept.copy, v.node.scratch, changed) != nil {
-		return syscall.ESTALE
-	}
-	return nil
 }
 
 // admit decides on an open of a view that keeps a version, or is too long. After ESTALE the kernel looks the name up and tries once more.

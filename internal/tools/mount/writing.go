@@ -2,6 +2,8 @@ package mount
 
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"ledgerline/internal/tools/mount/contents"
 )
 
 // This file keeps a write whole. The kernel may send one call as several requests, and does not say which is the last. Its lock
@@ -15,6 +17,8 @@ type part struct {
 	// next is the kernel's offset of a further part, and end is where the draft has the end of this one.
 	next uint64
 	end  int64
+	// unseen is the handle's as of when the call began, and what merges have added.
+	unseen contents.Extents
 	// cut says that the mount found no way to wait for the rest, and went on.
 	cut bool
 }
@@ -26,7 +30,7 @@ func (p part) mayContinue(h *handle, in *fuse.WriteIn) bool {
 
 // whenCut marks a part only if it ends with a page, which is where the kernel parts a call.
 func (p part) whenCut() part {
-	p.cut = p.next > 0 && p.next%uint64(pageBytes) == 0
+	p.cut = p.next > 0 && p.next%uint64(contents.PageBytes) == 0
 	return p
 }
 

@@ -3,7 +3,6 @@ package contents
 import (
 	"errors"
 	"slices"
-	"sort"
 
 	"ledgerline/client"
 )
@@ -21,14 +20,16 @@ var ErrConflict = errors.New("another client changed the same part of the file m
 // with the written extents replaced, and followed by the appended bytes.
 type Edits struct {
 	base client.Content
-	// written is sorted, and its extents neither overlap nor touch. They end at or before reach.
-	written []Extent
+	// written ends at or before reach.
+	written Extents
 	// before holds what base has in the written extents. It is nil until one lies within base.
 	before   *Copy
 	reach    int64
 	appended int64
 	// whole says that the draft can replace base, and no other contents.
-	whole     bool
+	whole bool
+	// shortened says that it has been truncated.
+	shortened bool
 	mayAppend bool
 	// doubted are earlier states of this draft that may or may not have been saved.
 	doubted []client.Content
@@ -47,6 +48,9 @@ func (e *Edits) IsWhole() bool { return e.whole }
 func (e *Edits) EndsWithBase(size int64) bool {
 	return !e.whole && size == int64(e.base.Size)+e.appended
 }
+
+// Appended returns where a draft of some size has the bytes that belong at the end of any contents.
+func (e *Edits) Appended(size int64) Extent { return Extent{size - e.appended, size} }
 
 // MayAppend notes that a write at the end of the base may have been meant for the end, wherever that is.
 func (e *Edits) MayAppend() { e.mayAppend = true }
@@ -90,6 +94,7 @@ func (e *Edits) Overwrite(size int64, changed Extent) {
 func (e *Edits) Resize(size, newSize int64) {
 	if newSize < size {
 		e.whole = true
+		e.shortened = true
 	} else {
 		e.cover(size, newSize)
 	}
@@ -106,19 +111,8 @@ func (e *Edits) cover(size, end int64) {
 	e.reach = max(e.reach, end)
 }
 
-// from returns the index of the first written Extent that ends at or after an offset.
-func (e *Edits) from(offset int64) int {
-	return sort.Search(len(e.written), func(i int) bool { return e.written[i].End >= offset })
-}
-
 func (e *Edits) add(added Extent) {
-	first := e.from(added.Start)
-	next := first
-	for ; next < len(e.written) && e.written[next].Start <= added.End; next++ {
-		added.Start = min(added.Start, e.written[next].Start)
-		added.End = max(added.End, e.written[next].End)
-	}
-	e.written = slices.Replace(e.written, first, next, added)
+	e.written.Add(added)
 	e.whole = e.whole || len(e.written) > maxExtents
 }
 
@@ -133,7 +127,7 @@ func (e *Edits) keepBefore(draft *Copy, wanted Extent) (err error) {
 			return err
 		}
 	}
-	for _, written := range e.written[e.from(wanted.Start):] {
+	for _, written := range e.written[e.written.from(wanted.Start):] {
 		if written.Start >= wanted.End {
 			break
 		}

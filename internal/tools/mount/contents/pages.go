@@ -1,0 +1,178 @@
+package contents
+
+import (
+	"iter"
+	"os"
+	"sync"
+)
+
+// PageBytes is the size of the kernel's pages.
+var PageBytes = int64(os.Getpagesize())
+
+// groupBytes is the part of a file whose pages are forgotten together.
+const groupBytes = 1 << 20
+
+// Pages has the pages that the kernel may hold of one of its inodes, as they would be if no mapping had written to them.
+// The kernel writes back whole pages, so only a comparison with these shows what a mapping has changed.
+// Unlike the rest of this package, it has a lock of its own.
+type Pages struct {
+	mu sync.Mutex
+	// held and leaving have the groups by their offsets. The kernel is being made to drop those that are leaving.
+	held, leaving map[int64]*group
+	// forgot says that some have left.
+	forgot bool
+}
+
+type group struct {
+	pages map[int64][]byte
+	// began is the caller's time at which it got its first page.
+	began int64
+}
+
+// ByPage yields the offset and the bytes of each part of some data that lies in one page.
+func ByPage(data []byte, offset int64) iter.Seq2[int64, []byte] {
+	return func(yield func(int64, []byte) bool) {
+		for len(data) > 0 {
+			length := min(PageBytes-offset%PageBytes, int64(len(data)))
+			if !yield(offset, data[:length]) {
+				return
+			}
+			data, offset = data[length:], offset+length
+		}
+	}
+}
+
+// find returns the bytes from an offset to the end of their page, or nil. It needs mu.
+func (p *Pages) find(offset int64) []byte {
+	for _, groups := range []map[int64]*group{p.held, p.leaving} {
+		g := groups[offset-offset%groupBytes]
+		if g == nil {
+			continue
+		}
+		if page := g.pages[offset-offset%PageBytes]; page != nil {
+			return page[offset%PageBytes:]
+		}
+	}
+	return nil
+}
+
+// put needs mu.
+func (p *Pages) put(offset int64, data []byte, now int64) {
+	if p.held == nil {
+		p.held = map[int64]*group{}
+	}
+	g := p.held[offset-offset%groupBytes]
+	if g == nil {
+		g = &group{pages: map[int64][]byte{}, began: now}
+		p.held[offset-offset%groupBytes] = g
+	}
+	page := make([]byte, PageBytes)
+	copy(page, data)
+	g.pages[offset] = page
+}
+
+// NoteRead takes note of the bytes with which the kernel fills some pages. It adds zeros to the last.
+func (p *Pages) NoteRead(data []byte, offset, now int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for at, part := range ByPage(data, offset) {
+		p.put(at, part, now)
+	}
+}
+
+// NoteWrite takes note of bytes that the kernel has copied into its pages. It keeps those that it had, and those that they fill.
+func (p *Pages) NoteWrite(data []byte, offset, now int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for at, part := range ByPage(data, offset) {
+		if int64(len(part)) == PageBytes {
+			p.put(at, part, now)
+		} else {
+			copy(p.find(at), part)
+		}
+	}
+}
+
+// Exchange takes note of a page that the kernel has written back, and returns what that held before, or nil if it is not known.
+func (p *Pages) Exchange(page []byte, offset int64) (before []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	known := p.find(offset)
+	before = append(before, known...)
+	copy(known, page)
+	return before
+}
+
+// HasForgotten reports whether a page that is not known may once have been.
+func (p *Pages) HasForgotten() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.forgot
+}
+
+// ForgetBefore forgets the groups that began before some time, once drop has had the kernel drop each.
+// A page that the kernel gets again meanwhile stays. It does nothing while an earlier call is at work.
+func (p *Pages) ForgetBefore(time int64, drop func(Extent)) {
+	for _, offset := range p.beginLeaving(time) {
+		drop(Extent{offset, offset + groupBytes})
+		p.mu.Lock()
+		delete(p.leaving, offset)
+		p.mu.Unlock()
+	}
+}
+
+func (p *Pages) beginLeaving(time int64) (offsets []int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.leaving) > 0 {
+		return nil
+	}
+	p.leaving = map[int64]*group{}
+	for offset, g := range p.held {
+		if g.began < time {
+			p.leaving[offset] = g
+			delete(p.held, offset)
+			offsets = append(offsets, offset)
+			p.forgot = true
+		}
+	}
+	return offsets
+}
+
+// Clear is for an inode that no mapping can write to any more.
+func (p *Pages) Clear() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.held = nil
+	p.forgot = false
+}
+
+// MappedChanges returns where a mapping has changed a page at an offset from what it held before, and the draft's bytes with just
+// those changes made. It fails with ErrConflict if the draft no longer has what the mapping has replaced.
+func (e *Edits) MappedChanges(draft *Copy, page, before []byte, offset int64) (changed Extents, merged []byte, err error) {
+	changed = differingRuns(page, before, offset)
+	gone := Extent{draft.size, offset + int64(len(page))}
+	if changed.Overlaps(gone) && !e.shortened {
+		return nil, nil, ErrConflict
+	}
+	changed.Remove(gone) // this machine's own truncation came after them
+	if len(changed) == 0 {
+		return nil, nil, nil
+	}
+	merged, err = readPadded(draft, offset, int64(len(page)))
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, run := range changed {
+		start, end := run.Start-offset, run.End-offset
+		if string(merged[start:end]) != string(before[start:end]) {
+			return nil, nil, ErrConflict
+		}
+		copy(merged[start:end], page[start:end])
+	}
+	if e.whole || len(e.written) > roughExtents {
+		// Bytes that happen to be the same part one write into many ranges, and too many would make the whole file conflict.
+		changed = Extents{{offset, min(gone.End, draft.size)}}
+	}
+	return changed, merged, nil
+}

@@ -1,0 +1,190 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	"ledgerline/internal/tools/mount/contents"
+)
+
+// This file is about shared mappings. The kernel hands over a page that one has written to as a whole, and at any time, though the
+// file may have changed since the page was read. So the mount remembers each page as the kernel got it, and takes only what differs from that.
+
+const (
+	// rememberedBytes is about how much of all files' pages a mount remembers. It has the kernel drop those that are older.
+	rememberedBytes = 256 << 20
+	// forgetEveryBytes is how much it remembers anew between two looks for such pages.
+	forgetEveryBytes = rememberedBytes / 8
+)
+
+func mayMap(h *handle) bool { return h.mayMap }
+
+// mappers returns the handles through which the view may be mapped for writing.
+func (v *view) mappers() []*handle {
+	return slices.DeleteFunc(v.node.openHandles(), func(h *handle) bool { return !h.mayMap || h.view != v })
+}
+
+func (v *view) mayBeMapped() bool {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	return v.has(mayMap)
+}
+
+// rememberPages has one of the notes of a view's pages made, if it may be mapped. The kernel
+// drops all of them at each open, so it has none from before that. It needs the work lock.
+func (fs *filesystem) rememberPages(v *view, note func(data []byte, offset, now int64), data []byte, offset int64) {
+	if !v.mayBeMapped() {
+		return
+	}
+	added := max(int64(len(data)), contents.PageBytes)
+	now := fs.remembered.Add(added)
+	note(data, offset, now)
+	if now/forgetEveryBytes != (now-added)/forgetEveryBytes {
+		fs.forgetPagesBefore(now - rememberedBytes)
+	}
+}
+
+// forgetPagesBefore works in the background, since its caller holds pages.
+func (fs *filesystem) forgetPagesBefore(time int64) {
+	for _, h := range fs.handles.all() {
+		if h.writes() && h.reads() {
+			go h.view.pages.ForgetBefore(time, func(pages contents.Extent) { fs.dropExtent(h.view, pages) })
+		}
+	}
+}
+
+// dropExtent is dropPages for some of them.
+func (fs *filesystem) dropExtent(v *view, pages contents.Extent) {
+	fs.notify(v, pages.Start, pages.End-pages.Start)
+}
+
+// takePages comes before a view reads some pages. It takes them from the others, if either may be mapped
+// for writing. So only one has a page that can change unseen, and every process on the machine sees the same bytes.
+func (fs *filesystem) takePages(own *view, pages contents.Extent) {
+	if own.keptVersion() != nil {
+		return
+	}
+	isMappable := own.mayBeMapped()
+	others := own.node.viewsWith(func(h *handle) bool {
+		return h.view != own && (h.mayMap || isMappable && h.reads() && h.view.kept == nil)
+	})
+	for _, v := range others {
+		own.taking.Add(1)
+		v.await(own, func() { fs.dropExtent(v, pages) })
+		own.taking.Add(-1)
+	}
+}
+
+// rescuePages is for a write that fails. The kernel then reads its pages again, over anything that a mapping has written to them.
+func (fs *filesystem) rescuePages(v *view, pages contents.Extent) {
+	if !v.mayBeMapped() {
+		return
+	}
+	v.changing.Add(1)
+	defer v.changing.Add(-1)
+	v.await(v, func() { fs.dropExtent(v, pages) })
+}
+
+// writePages takes what was written through mappings. The kernel sends it through any one
+// of their handles, so it counts as written by all that may have a mapping. A failure goes
+// to each of those, and not to the kernel, which would give it to whoever next closed the file.
+func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
+	n, v := h.node, h.view
+	n.work.Lock()
+	defer n.work.Unlock()
+	mappers := v.mappers()
+	if h.carriesFor == nil {
+		h.carriesFor = mappers
+	}
+	pages := v.exchangePages(data, offset)
+	if h.failure != nil {
+		fail(h.carriesFor, h.failure)
+		return
+	}
+	hadWritten := n.edits != nil && slices.ContainsFunc(n.edits.writers, func(writer *handle) bool { return slices.Contains(mappers, writer) })
+	var changed bool
+	err := fs.editLocked(h, uint64(offset)+uint64(len(data)), func(_ *node, d *draft) (_ effect, err error) {
+		changed, err = fs.writeChanges(v, d, pages)
+		return effect{}, err
+	})
+	switch {
+	case err == nil:
+		n.edits.addWriters(mappers...)
+	case n.draft == nil, hadWritten, changed, errors.Is(err, contents.ErrConflict):
+		fail(mappers, fs.abandon(n, err))
+	default: // the draft is sound, and has only what others wrote
+		fail(mappers, fs.reportLoss(n, err))
+		n.outdate()
+	}
+}
+
+// fail needs the work lock.
+func fail(handles []*handle, failure error) {
+	for _, h := range handles {
+		h.failure = cmp.Or(h.failure, failure)
+	}
+}
+
+// writtenPage is a page that the kernel has written back.
+type writtenPage struct {
+	offset int64
+	// before is what it held until a mapping wrote to it, or nil if that is not known.
+	before, now []byte
+}
+
+func (v *view) exchangePages(data []byte, offset int64) (pages []writtenPage) {
+	for at, now := range contents.ByPage(data, offset) {
+		pages = append(pages, writtenPage{offset: at, before: v.pages.Exchange(now, at), now: now})
+	}
+	return pages
+}
+
+// writeChanges puts in the draft what mappings have changed in some pages. It reports whether it has written any, even if it fails.
+func (fs *filesystem) writeChanges(v *view, d *draft, pages []writtenPage) (changed bool, err error) {
+	n := v.node
+	for _, p := range pages {
+		before, err := v.formerBytes(p)
+		if err != nil {
+			return changed, err
+		}
+		runs, merged, err := n.edits.MappedChanges(n.scratch, p.now, before, p.offset)
+		if err != nil {
+			return changed, err
+		}
+		for _, run := range runs {
+			data := merged[run.Start-p.offset : run.End-p.offset]
+			count, err := fs.writeAt(n, d, data, run.Start)
+			if err != nil {
+				return changed, err
+			}
+			changed = true
+			if count < len(data) {
+				return changed, io.ErrShortWrite
+			}
+		}
+	}
+	return changed, nil
+}
+
+// formerBytes goes by the draft for a page that is not remembered. A write that is still on its way has filled that, or else
+// it was forgotten while it was on its way itself. It then conflicts if the contents ever changed behind the view's back.
+func (v *view) formerBytes(p writtenPage) ([]byte, error) {
+	if p.before != nil {
+		return p.before, nil
+	}
+	n := v.node
+	n.mu.Lock()
+	wasOutdated := v.outdatings > v.mappableSince
+	n.mu.Unlock()
+	if wasOutdated && v.pages.HasForgotten() {
+		return nil, contents.ErrConflict
+	}
+	before := make([]byte, len(p.now))
+	_, err := n.scratch.ReadAt(before, p.offset)
+	if err == io.EOF {
+		err = nil
+	}
+	return before, err
+}

@@ -1,0 +1,224 @@
+package mount
+
+import (
+	"math"
+	"slices"
+	"syscall"
+
+	"ledgerline/internal/tools/mount/contents"
+	"ledgerline/meta"
+)
+
+// This file is about what a descriptor knows of its file. A write, or a merge with another client's save, moves a view on
+// to newer contents, but its programs still go by what they read before. So each handle has a record of that, which outlasts the move.
+// The mount hears of no read that the kernel's pages can answer, so a read counts for all the handles of its view.
+
+// sight is what a handle has been shown. The node's mu guards it.
+type sight struct {
+	// read covers what it may have read since it was opened.
+	read contents.Extents
+	// unseen covers what other clients have changed, and it has not been shown. It may not change those bytes.
+	unseen contents.Extents
+	// misled says that a merge has moved appended bytes, from movedFrom on, which it may have read.
+	misled    bool
+	movedFrom int64
+}
+
+func beyond(size int64) contents.Extent { return contents.Extent{Start: size, End: math.MaxInt64} }
+
+// noteKeptVersions is called when a draft is begun, which will move on every view. It needs the work lock.
+func (fs *filesystem) noteKeptVersions(n *node) {
+	for _, v := range n.viewsWith((*handle).writes) {
+		if kept := v.behindDraft(); kept != nil {
+			fs.noteChangesSince(v, kept)
+		}
+	}
+}
+
+// noteChangesSince takes note that a view's writers have not seen how the scratch copy differs from an older version. It needs the work lock.
+func (fs *filesystem) noteChangesSince(v *view, old *version) {
+	n := v.node
+	var err error
+	if old.copy == nil {
+		old.copy, err = contents.Open(fs.store, &old.attr)
+	}
+	changes := contents.Extents{beyond(0)}
+	if err == nil {
+		changes = contents.Differences(old.copy, n.scratch)
+	} else if !v.begun && !v.sizeAsked.Load() {
+		return // it knows nothing of that version, and might as well have opened the newer
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, h := range n.handles {
+		if h.view == v {
+			h.miss(changes)
+		}
+	}
+}
+
+// miss needs mu.
+func (h *handle) miss(changes contents.Extents) {
+	if !h.writes() {
+		return
+	}
+	for _, changed := range changes {
+		h.unseen.Cover(changed)
+		if h.view.latest.handle == h {
+			h.view.latest.unseen.Cover(changed)
+		}
+	}
+}
+
+// noteMerge is called before a merged draft takes the place of the scratch copy. Moved is where that has the bytes
+// which now lie elsewhere. It needs the work lock.
+func (n *node) noteMerge(merged *contents.Copy, moved contents.Extent) {
+	changes := contents.Differences(n.scratch, merged)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, h := range n.handles {
+		h.miss(changes)
+		h.unseen.Remove(beyond(merged.Size()))
+		if !h.misled && h.read.Overlaps(moved) {
+			h.misled = true
+			h.movedFrom = moved.Start
+		}
+	}
+}
+
+// forgetUnseenBeyond is for a file that has had some size since, so that nothing of other clients' lies beyond that.
+func (n *node) forgetUnseenBeyond(size int64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, h := range n.handles {
+		h.unseen.Remove(beyond(size))
+	}
+}
+
+// noteRead takes note that a thread's read through a handle has shown its view some bytes.
+func (h *handle) noteRead(shown contents.Extent, thread uint32) {
+	n, v := h.node, h.view
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, other := range n.handles {
+		if other.view == v && other.reads() {
+			other.read.Cover(shown)
+		}
+		if other.view == v && v.kept == nil {
+			other.unseen.Remove(shown)
+		}
+	}
+	if v.kept == nil && (v.latest.handle == h || thread != 0 && v.latest.thread == thread) {
+		v.latest.unseen.Remove(shown)
+	}
+}
+
+// noteAppend takes note that those who had read up to some appended bytes can read on from the kernel's pages.
+func (v *view) noteAppend(appended contents.Extent) {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	for _, h := range v.node.handles {
+		if h.view == v && !h.writes() && (appended.Start == 0 || h.read.Overlaps(lastByteOf(appended.Start))) {
+			h.read.Cover(appended)
+		}
+	}
+}
+
+func lastByteOf(size int64) contents.Extent { return contents.Extent{Start: max(size-1, 0), End: size} }
+
+// noteEndReached is for a handle whose read or seek has come to the end of the file.
+func (h *handle) noteEndReached() {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if h.reads() {
+		h.read.Cover(lastByteOf(int64(h.view.attr().Size)))
+	}
+}
+
+// noteOpen is for a handle that starts from the newest contents, whatever was merged during its open.
+func (h *handle) noteOpen() {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	h.sight = sight{}
+}
+
+// noteSync lets a handle write to the version that it has saved itself, except where it has read an older one.
+func (h *handle) noteSync() {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	h.unseen = h.unseen.Within(h.read)
+}
+
+// noteLock is for a lock, whose holder knows that the file may have changed.
+func (n *node) noteLock() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, h := range n.handles {
+		h.sight = sight{read: h.read}
+		h.view.latest.unseen = nil
+	}
+}
+
+// checkSeen fails with ESTALE if a change of some bytes would undo a write that the handle has not been shown.
+func (h *handle) checkSeen(changed contents.Extent) error {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if h.unseen.Overlaps(changed) {
+		return syscall.ESTALE
+	}
+	return nil
+}
+
+// hasJustLearned reports whether a call is beginning a draft from other contents than the mount knew of when it came. It needs the work lock.
+func (n *node) hasJustLearned(known *meta.Attr) bool {
+	return n.draft == nil && contentOf(known) != n.edits.Base() && n.edits.Base() != n.lastSaved
+}
+
+// checkSeenSince is checkSeen for a call that has asked the cell, before which the mount knew some attributes. It needs the work lock.
+func (fs *filesystem) checkSeenSince(h *handle, known meta.Attr, changed contents.Extent) error {
+	if h.view.keptVersion() == nil && h.node.hasJustLearned(&known) {
+		old := &version{attr: known}
+		fs.noteChangesSince(h.view, old)
+		old.close()
+	}
+	return h.checkSeen(changed)
+}
+
+// mayCutUnseen is like checkSeenSince, for a truncation that shortens the file. Any change that it has not seen counts, until the view has moved on.
+func (h *handle) mayCutUnseen(known meta.Attr, size int64) bool {
+	return h.view.behindDraft() != nil || h.node.hasJustLearned(&known) || h.checkSeen(beyond(size)) != nil
+}
+
+// unseenByCall returns what a write has not seen. Its further parts are judged by that, whatever others read meanwhile.
+func (h *handle) unseenByCall(continues bool) contents.Extents {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	if continues {
+		return h.view.latest.unseen
+	}
+	return slices.Clone(h.unseen)
+}
+
+// checkNotMisled fails with ESTALE if a thread would read on from behind bytes that a merge has moved, and so would
+// get those twice, and miss others. The handle recovers by going back before them, or by seeking from the end.
+func (h *handle) checkNotMisled(thread uint32) error {
+	n := h.node
+	n.mu.Lock()
+	misled, movedFrom := h.misled, h.movedFrom
+	n.mu.Unlock()
+	if !misled {
+		return nil
+	}
+	call := callOf(thread)
+	if call.isFault() {
+		return nil // a mapping has no position
+	}
+	if offset := call.readOffset(); !call.isSeek() && (offset < 0 || offset > movedFrom) {
+		return syscall.ESTALE
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	h.misled = false
+	h.read.Remove(beyond(movedFrom))
+	return nil
+}
