@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -59,6 +60,8 @@ type handle struct {
 	sight
 	// leastEnd is at most any size that the kernel has gone by since the handle's last open, lock or fsync. The node's mu guards it.
 	leastEnd uint64
+	// unreported says that mappings have written since its last close or fsync. It is changed under the work lock.
+	unreported atomic.Bool
 	// released says that the kernel has released it.
 	released atomic.Bool
 	// finished says that its last read was at the end, or was of the whole file, as far as the mount has heard.
@@ -369,6 +372,9 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	}
 	h := fs.handles.get(in.Fh)
 	h.view.endWritingBy(in.Pid)
+	if h.writes() && h.reads() {
+		fs.closedMappers.Store(h, nil)
+	}
 	var err error
 	if h.writes() {
 		err = fs.save(h, h)
@@ -384,6 +390,7 @@ func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	fs.collectBeside(h.node, h.view) // the kernel has sent those of this view
 	h.thread.Store(in.Pid)
 	err := fs.save(h, nil)
+	err = cmp.Or(err, fs.losses.takeOf(h.node.inode))
 	if err == nil {
 		h.noteSync()
 	}
@@ -398,10 +405,10 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	done := make(chan struct{})
 	number := fs.releases.add(&done) // first, so that the file is always in one table or the other
 	h := fs.handles.take(in.Fh)
-	finish := func() {
+	finish := sync.OnceFunc(func() {
 		fs.releases.take(number)
 		close(done)
-	}
+	})
 	if h == nil {
 		finish()
 		return
@@ -412,7 +419,16 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	go func() {
 		defer finish()
 		defer fs.Forget(h.view.id, 1)
-		err := fs.release(h)
+		unlocked := fs.unlockHandle(h)
+		unsaved := fs.saveUnreported(h)
+		if unsaved != nil {
+			outcome := make(chan error, 1)
+			defer fs.retries.take(fs.retries.add(&outcome))
+			defer func() { outcome <- unsaved }()
+			finish() // a syncfs makes a try of its own
+			unsaved = fs.keepSaving(h, unsaved)
+		}
+		err := cmp.Or(unlocked, fs.release(h))
 		if err != nil {
 			fs.Log.Error("a file was closed, and its changes could not be stored", "inode", h.node.inode, "error", err)
 		}
@@ -429,6 +445,7 @@ func (fs *filesystem) finishReleases() {
 
 func (fs *filesystem) release(h *handle) error {
 	err := cmp.Or(fs.unlockHandle(h), fs.detach(h))
+	fs.closedMappers.Delete(h)
 	fs.closeInCell(h)
 	return err
 }

@@ -24,7 +24,7 @@ const (
 	findTime = 5 * time.Second
 	// maxUsersSearched bounds the threads among whose descriptors a view is looked for.
 	maxUsersSearched = 4
-	// lockSeen answers the request of withInodeLocked. Nothing in the kernel gives it before that is sent.
+	// lockSeen answers the requests of withInodeLocked and awaitWrittenPages. Nothing in the kernel gives it before those are sent.
 	lockSeen = syscall.EALREADY
 )
 
@@ -163,6 +163,20 @@ func (fs *filesystem) runWhileLocked(thread uint32) fuse.Status {
 		run()
 	}
 	return fuse.Status(lockSeen)
+}
+
+// awaitWrittenPages waits for the pages that the kernel has begun to write back, as a munmap has it do.
+// The kernel does that before it sends a truncation, which SetAttr refuses.
+func (fs *filesystem) awaitWrittenPages(v *view) {
+	k, found := fs.findKernelInode(v, 0)
+	var err error
+	if found {
+		k.callApart(func(path string) { err = unix.Truncate(path, maxFileBytes+1) })
+		k.Close()
+	}
+	if err != lockSeen { // the mount's user may have lost the right
+		v.awaitLastPage(func() bool { return false })
+	}
 }
 
 // callApart makes a call that causes a request.

@@ -73,10 +73,13 @@ func (fs *filesystem) notify(v *view, offset, length int64) fuse.Status {
 	return fs.server.InodeNotify(v.id, offset, length)
 }
 
-// collectMappedWrites has the kernel hand over what was written through mappings.
+// collectMappedWrites has the kernel hand over what was written through mappings. The call may not have locked the inode.
 func (fs *filesystem) collectMappedWrites(n *node) {
 	for _, v := range n.viewsWith(mayMap) {
 		fs.dropPages(v)
+		if !awaitsWrittenPages(kernelRelease) {
+			fs.awaitWrittenPages(v)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"ledgerline/internal/tools/mount/contents"
 )
@@ -17,6 +18,8 @@ const (
 	rememberedBytes = 256 << 20
 	// forgetEveryBytes is how much it remembers anew between two looks for such pages.
 	forgetEveryBytes = rememberedBytes / 8
+	// quietTime is how long no page must have come from an older kernel, for it to count as having no more on their way.
+	quietTime = time.Second / 4
 )
 
 func mayMap(h *handle) bool { return h.mayMap }
@@ -47,10 +50,10 @@ func (fs *filesystem) rememberPages(v *view, note func(data []byte, offset, now 
 }
 
 // forgetPagesBefore works in the background, since its caller holds pages.
-func (fs *filesystem) forgetPagesBefore(time int64) {
+func (fs *filesystem) forgetPagesBefore(moment int64) {
 	for _, h := range fs.handles.all() {
 		if h.writes() && h.reads() {
-			go h.view.pages.ForgetBefore(time, func(pages contents.Extent) { fs.dropExtent(h.view, pages) })
+			go h.view.pages.ForgetBefore(moment, func(pages contents.Extent) { fs.dropExtent(h.view, pages) })
 		}
 	}
 }
@@ -87,6 +90,20 @@ func (fs *filesystem) rescuePages(v *view, pages contents.Extent) {
 	v.await(v, func() { fs.dropExtent(v, pages) })
 }
 
+// awaitLastPage is for a call that cannot have the kernel wait for the pages that it is writing back.
+// Unless allCame says so, nothing but a pause shows that there are no more.
+func (v *view) awaitLastPage(allCame func() bool) {
+	began := time.Now()
+	for last := began; !allCame() && time.Since(last) < quietTime && time.Since(began) < Patience; {
+		time.Sleep(time.Millisecond)
+		v.node.work.Lock()
+		if v.writtenBackAt.After(last) {
+			last = v.writtenBackAt
+		}
+		v.node.work.Unlock()
+	}
+}
+
 // writePages takes what was written through mappings. The kernel sends it through any one
 // of their handles, so it counts as written by all that may have a mapping. A failure goes
 // to each of those, and not to the kernel, which would give it to whoever next closed the file.
@@ -94,13 +111,20 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	n, v := h.node, h.view
 	n.work.Lock()
 	defer n.work.Unlock()
+	defer func() { v.writtenBackAt = time.Now() }()
 	mappers := v.mappers()
 	if h.carriesFor == nil {
 		h.carriesFor = mappers
 	}
 	pages := v.exchangePages(data, offset)
 	if h.failure != nil {
-		fail(h.carriesFor, h.failure)
+		mappers = h.carriesFor
+	}
+	for _, mapper := range mappers {
+		mapper.unreported.Store(true)
+	}
+	if h.failure != nil {
+		fail(mappers, h.failure)
 		return
 	}
 	hadWritten := n.edits != nil && slices.ContainsFunc(n.edits.writers, func(writer *handle) bool { return slices.Contains(mappers, writer) })

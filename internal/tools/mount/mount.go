@@ -107,6 +107,12 @@ type filesystem struct {
 	pauses table[pause]
 	// releases holds a channel for each release that is under way, and so at most one for each file that was open.
 	releases table[chan struct{}]
+	// retries holds a channel for the outcome of each release that has left that table to keep trying, which it does until ending is closed.
+	retries table[chan error]
+	ending  chan struct{}
+	// closedMappers has as its keys each *handle that may be mapped, from its first close to the end of its release.
+	closedMappers sync.Map
+	losses        losses
 }
 
 // Start mounts the namespace at dir. It is shared if root mounts it with an
@@ -114,6 +120,7 @@ type filesystem struct {
 func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store, options Options) (*Mount, error) {
 	fs := &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: options, cell: &cell{client: c, log: options.Log}, store: store}
 	fs.cell.afterLoss = fs.reopenAll
+	fs.ending = make(chan struct{})
 	fs.moving = make(chan struct{}, 1)
 	root, err := c.Stat(ctx, "/")
 	if err != nil {
@@ -216,9 +223,9 @@ func (fs *filesystem) mountOptions() *fuse.MountOptions {
 }
 
 // Run serves until ctx ends or somebody unmounts the directory.
-func (m *Mount) Run(ctx context.Context) error {
+func (m *Mount) Run(ctx context.Context) (err error) {
 	defer m.fs.cell.close()
-	defer m.fs.finishReleases()
+	defer func() { err = errors.Join(err, m.fs.finishRetries()) }()
 	unmounted := make(chan struct{})
 	go func() {
 		m.fs.server.Wait()
@@ -239,7 +246,6 @@ func (m *Mount) Run(ctx context.Context) error {
 		}
 	}
 	// The kernel drops the releases that it had not yet sent.
-	var err error
 	open := m.fs.handles.drain()
 	for _, h := range open {
 		h.view.endWriting()

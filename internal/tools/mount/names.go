@@ -104,7 +104,12 @@ func (fs *filesystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 }
 
 func (fs *filesystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.askForEntry(&in.InHeader, meta.Request{Op: meta.OpLink, At: fs.nodes.get(in.Oldnodeid).inode, ToAt: in.NodeId, ToPath: name}, out)
+	inode := fs.nodes.get(in.Oldnodeid).inode
+	err := fs.saveBeforeNaming(inode)
+	if err != nil {
+		return fs.status(err)
+	}
+	return fs.askForEntry(&in.InHeader, meta.Request{Op: meta.OpLink, At: inode, ToAt: in.NodeId, ToPath: name}, out)
 }
 
 // Readlink needs no request, because a symlink's target never changes.
@@ -133,8 +138,15 @@ func (fs *filesystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 	if !known {
 		return fuse.EINVAL
 	}
+	err := fs.saveBeforeRename(&in.InHeader, place{in.NodeId, from})
+	if err == nil && flags == meta.Exchange {
+		err = fs.saveBeforeRename(&in.InHeader, place{in.Newdir, to})
+	}
+	if err != nil {
+		return fs.status(err)
+	}
 	fs.resumeAll()
-	_, err := fs.ask(&in.InHeader, meta.Request{Op: meta.OpRename, Path: from, ToAt: in.Newdir, ToPath: to, Flags: flags})
+	_, err = fs.ask(&in.InHeader, meta.Request{Op: meta.OpRename, Path: from, ToAt: in.Newdir, ToPath: to, Flags: flags})
 	if err == nil {
 		fs.tree.rename(place{in.NodeId, from}, place{in.Newdir, to}, flags == meta.Exchange)
 	}

@@ -33,3 +33,9 @@ func (t *notes[K, V]) take(key K) (value V, found bool) {
 	delete(t.older, key)
 	return value, found
 }
+
+func (t *notes[K, V]) isEmpty() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.newer)+len(t.older) == 0
+}

@@ -19,10 +19,16 @@ func (fs *filesystem) save(h, closing *handle) error {
 	n := h.node
 	fs.lockBetweenWrites(n)
 	defer n.work.Unlock()
+	h.unreported.Store(false) // the caller is told
+	return fs.commitFor(h, closing)
+}
+
+// commitFor is commit, unless what was written through a handle is lost.
+func (fs *filesystem) commitFor(h, closing *handle) error {
 	if h.failure != nil {
 		return h.failure
 	}
-	return fs.commit(n, closing)
+	return fs.commit(h.node, closing)
 }
 
 // commit stores the draft, if there is one. After most failures the draft stays and

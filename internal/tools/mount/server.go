@@ -65,10 +65,16 @@ var kernelRelease = func() string {
 
 // passesOnSyncfs reports whether a release of Linux tells a fuseblk mount of syncfs. The protocol has no flag
 // for it. Without that, the type would only cost a loop device, and an unmount that waits for its server.
-func passesOnSyncfs(release string) bool {
+func passesOnSyncfs(release string) bool { return isAtLeast(release, 6, 18) }
+
+// awaitsWrittenPages reports whether a release of Linux is known to wait for a page that it is writing back, before it
+// unmaps or drops that. Older ones send a copy, and wait for it only in a close, an fsync or a truncation.
+func awaitsWrittenPages(release string) bool { return isAtLeast(release, 6, 18) }
+
+func isAtLeast(release string, leastMajor, leastMinor int) bool {
 	var major, minor int
 	_, _ = fmt.Sscanf(release, "%d.%d", &major, &minor) // any other form counts as old
-	return major > 6 || major == 6 && minor >= 18
+	return major > leastMajor || major == leastMajor && minor >= leastMinor
 }
 
 var frames = sync.Pool{New: func() any { return new([frameBytes]byte) }}

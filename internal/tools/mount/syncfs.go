@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"cmp"
+
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/meta"
@@ -18,9 +20,14 @@ func (fs *filesystem) syncAll() error {
 			saves.Go(func() error { return fs.syncOpen(h) })
 		}
 	}
-	err := saves.Wait()
 	fs.finishReleases() // they save what was mapped
-	return err
+	for _, h := range fs.unattendedHandles() {
+		if h.released.Load() {
+			saves.Go(func() error { return fs.saveUnreported(h) })
+		}
+	}
+	err := saves.Wait()
+	return cmp.Or(err, fs.losses.takeLatest())
 }
 
 func (fs *filesystem) syncOpen(h *handle) error {
@@ -29,5 +36,7 @@ func (fs *filesystem) syncOpen(h *handle) error {
 		fs.collectMappedWrites(n) // the kernel does not wait for them
 	}
 	defer fs.updateKernel(n)
-	return fs.save(h, nil)
+	fs.lockBetweenWrites(n)
+	defer n.work.Unlock()
+	return fs.commitFor(h, nil) // the caller need not be the writer, who is still to be told
 }

@@ -225,3 +225,15 @@ func (t *kernelTree) cellsBeneath(directory uint64) []int {
 	}
 	return []int{meta.CellOf(directory)}
 }
+
+// isWithin reports whether the kernel may have a directory at or beneath another.
+func (t *kernelTree) isWithin(directory, top uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, level := range t.levelsAbove(directory) {
+		if slices.Contains(level, top) {
+			return true
+		}
+	}
+	return directory == top
+}

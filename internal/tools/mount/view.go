@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"ledgerline/client"
 	"ledgerline/internal/tools/mount/contents"
@@ -45,6 +46,8 @@ type view struct {
 	sizeAsked atomic.Bool
 	// begun says that the kernel has read from it since it was last closed. The node's work lock guards it.
 	begun bool
+	// writtenBackAt is when the mount was last done with pages from a mapping. The work lock guards it too.
+	writtenBackAt time.Time
 
 	// The node's mu guards the rest.
 

@@ -1,0 +1,176 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"ledgerline/meta"
+)
+
+// This file is about what is written through a mapping after its descriptor was closed, as linkers do. No close follows, so the
+// release saves it, and nobody waits for that. So a call that gives the file a name saves it first, a release whose save fails
+// keeps trying, and a loss is told to the next call that relies on the file.
+
+// firstRetry and longestRetry bound the rest between two tries of a release to save.
+const firstRetry, longestRetry = time.Second / 4, 30 * time.Second
+
+// losses has the failures that no caller could be told of.
+type losses struct {
+	// ofFiles has one for each inode, until an fsync, a rename or a link has reported it.
+	ofFiles notes[uint64, error]
+	mu      sync.Mutex
+	// latest is there until a syncfs has reported it.
+	latest error
+}
+
+func (l *losses) add(inode uint64, failure error) {
+	l.ofFiles.put(inode, failure)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.latest = failure
+}
+
+func (l *losses) takeOf(inode uint64) error {
+	failure, _ := l.ofFiles.take(inode)
+	return failure
+}
+
+func (l *losses) takeLatest() (failure error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	failure, l.latest = l.latest, nil
+	return failure
+}
+
+// unattendedHandles returns those through which a mapping may have written after a close, and that are not finished with.
+func (fs *filesystem) unattendedHandles() (handles []*handle) {
+	for key := range fs.closedMappers.Range {
+		h := key.(*handle)
+		if !h.released.Load() || h.unreported.Load() {
+			handles = append(handles, h)
+		}
+	}
+	return handles
+}
+
+// saveUnreported stores what mappings have written since the handle's last close or fsync.
+func (fs *filesystem) saveUnreported(h *handle) error {
+	if !h.unreported.Load() {
+		return nil
+	}
+	fs.lockBetweenWrites(h.node)
+	defer h.node.work.Unlock()
+	return fs.commitUnreported(h)
+}
+
+// commitUnreported needs the work lock, as for commit. It returns an error only if the draft stays, and may yet be saved. A loss goes to the losses.
+func (fs *filesystem) commitUnreported(h *handle) error {
+	n := h.node
+	if !h.unreported.Load() {
+		return nil
+	}
+	err := h.failure
+	if err == nil {
+		h.closesEarly = false
+		err = fs.commit(n, h)
+	}
+	if err != nil && h.failure == nil && err != syscall.ESTALE {
+		return err
+	}
+	if err != nil {
+		fs.losses.add(n.inode, err)
+	}
+	h.unreported.Store(false)
+	return nil
+}
+
+// keepSaving tries saveUnreported again after a failure, until that succeeds or the mount ends.
+func (fs *filesystem) keepSaving(h *handle, err error) error {
+	for rest := firstRetry; err != nil && !isClosed(fs.ending); rest = min(2*rest, longestRetry) {
+		fs.Log.Error("what was written through a mapping of a closed file is not saved yet, and will be tried again", "inode", h.node.inode, "error", err)
+		select {
+		case <-fs.ending:
+		case <-time.After(rest):
+		}
+		err = fs.saveUnreported(h)
+	}
+	return err
+}
+
+// finishRetries has each release that keeps trying make its last try, and returns their failures.
+func (fs *filesystem) finishRetries() (err error) {
+	fs.finishReleases()
+	retries := fs.retries.all()
+	close(fs.ending)
+	for _, outcome := range retries {
+		err = errors.Join(err, <-*outcome)
+	}
+	if err != nil {
+		return fmt.Errorf("what was written through mappings of closed files is lost: %w", err)
+	}
+	return nil
+}
+
+// saveBeforeRename comes before a rename of what is at some place.
+func (fs *filesystem) saveBeforeRename(header *fuse.InHeader, p place) error {
+	if len(fs.unattendedHandles()) == 0 && fs.losses.ofFiles.isEmpty() {
+		return nil
+	}
+	reply, err := fs.ask(header, meta.Request{Op: meta.OpStat, At: p.directory, Path: p.name})
+	if err != nil {
+		return err
+	}
+	return fs.saveBeforeNaming(reply.Attr.Inode)
+}
+
+// saveBeforeNaming keeps a new name from showing a file without what was written through its mappings, or a directory with such a file.
+func (fs *filesystem) saveBeforeNaming(inode uint64) error {
+	for _, h := range fs.unattendedHandles() {
+		if h.node.inode != inode && !fs.tree.isWithin(h.place.directory, inode) {
+			continue
+		}
+		err := fs.saveMappedWrites(h)
+		if errors.Is(err, errBeingWritten) {
+			continue // the close of that descriptor will save them, and say so
+		}
+		if err == nil {
+			err = fs.losses.takeOf(h.node.inode)
+		}
+		if err != nil {
+			return finalError(err)
+		}
+	}
+	return finalError(fs.losses.takeOf(inode))
+}
+
+// finalError is for a call by name, which the kernel would make again after ESTALE.
+func finalError(err error) error {
+	if err == syscall.ESTALE {
+		return syscall.EIO
+	}
+	return err
+}
+
+// saveMappedWrites is for a call that may have locked the inode, and so can wait for no write. It fails with errBeingWritten instead.
+func (fs *filesystem) saveMappedWrites(h *handle) error {
+	n := h.node
+	if n.currentWriting() != nil {
+		return errBeingWritten
+	}
+	fs.collectBeside(n, nil)
+	if !awaitsWrittenPages(kernelRelease) {
+		h.view.awaitLastPage(h.released.Load) // the release comes after the last
+	}
+	n.work.Lock()
+	defer n.work.Unlock()
+	if n.currentWriting() != nil {
+		return errBeingWritten
+	}
+	defer func() { go fs.updateKernel(n) }()
+	return fs.commitUnreported(h)
+}
