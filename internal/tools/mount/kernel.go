@@ -77,9 +77,12 @@ func (fs *filesystem) notify(v *view, offset, length int64) fuse.Status {
 func (fs *filesystem) collectMappedWrites(n *node) {
 	for _, v := range n.viewsWith(mayMap) {
 		fs.dropPages(v)
-		if !awaitsWrittenPages(kernelRelease) {
-			fs.awaitWrittenPages(v)
-		}
+	}
+	if awaitsWrittenPages(kernelRelease) {
+		return
+	}
+	for _, v := range n.viewsWith(func(h *handle) bool { return h.mayMap && !h.released.Load() }) {
+		fs.awaitWrittenPages(v)
 	}
 }
 

@@ -130,7 +130,7 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	hadWritten := n.edits != nil && slices.ContainsFunc(n.edits.writers, func(writer *handle) bool { return slices.Contains(mappers, writer) })
 	var changed bool
 	err := fs.editLocked(h, uint64(offset)+uint64(len(data)), func(_ *node, d *draft) (_ effect, err error) {
-		changed, err = fs.writeChanges(v, d, pages)
+		changed, err = fs.writeChanges(h, d, pages)
 		return effect{}, err
 	})
 	switch {
@@ -151,34 +151,35 @@ func fail(handles []*handle, failure error) {
 	}
 }
 
-// writtenPage is a page that the kernel has written back.
-type writtenPage struct {
-	offset int64
-	// before is what it held until a mapping wrote to it, or nil if that is not known.
-	before, now []byte
-}
-
-func (v *view) exchangePages(data []byte, offset int64) (pages []writtenPage) {
+// exchangePages leaves Before nil for a page that is not remembered.
+func (v *view) exchangePages(data []byte, offset int64) (pages []contents.MappedPage) {
 	for at, now := range contents.ByPage(data, offset) {
-		pages = append(pages, writtenPage{offset: at, before: v.pages.Exchange(now, at), now: now})
+		pages = append(pages, contents.MappedPage{Offset: at, Before: v.pages.Exchange(now, at), Now: now})
 	}
 	return pages
 }
 
 // writeChanges puts in the draft what mappings have changed in some pages. It reports whether it has written any, even if it fails.
-func (fs *filesystem) writeChanges(v *view, d *draft, pages []writtenPage) (changed bool, err error) {
-	n := v.node
+//
+// A byte that was given the value it had looks untouched, so two machines' writes to one record could be mixed. Only a
+// lock rules that out. Without one, the whole page counts as written, and conflicts with any other machine's change in it.
+func (fs *filesystem) writeChanges(h *handle, d *draft, pages []contents.MappedPage) (changed bool, err error) {
+	n := h.node
+	isLocked := n.locks.any(lock.guardsWrites)
 	for _, p := range pages {
-		before, err := v.formerBytes(p)
+		p.Before, err = h.view.formerBytes(p)
 		if err != nil {
 			return changed, err
 		}
-		runs, merged, err := n.edits.MappedChanges(n.scratch, p.now, before, p.offset)
+		merged, written, err := n.edits.MappedChanges(n.scratch, p, isLocked)
 		if err != nil {
 			return changed, err
 		}
-		for _, run := range runs {
-			data := merged[run.Start-p.offset : run.End-p.offset]
+		if !isLocked && len(written) > 0 && h.checkSeen(p.Extent()) != nil {
+			return changed, contents.ErrConflict
+		}
+		for _, run := range written {
+			data := merged[run.Start-p.Offset : run.End-p.Offset]
 			count, err := fs.writeAt(n, d, data, run.Start)
 			if err != nil {
 				return changed, err
@@ -194,9 +195,9 @@ func (fs *filesystem) writeChanges(v *view, d *draft, pages []writtenPage) (chan
 
 // formerBytes goes by the draft for a page that is not remembered. A write that is still on its way has filled that, or else
 // it was forgotten while it was on its way itself. It then conflicts if the contents ever changed behind the view's back.
-func (v *view) formerBytes(p writtenPage) ([]byte, error) {
-	if p.before != nil {
-		return p.before, nil
+func (v *view) formerBytes(p contents.MappedPage) ([]byte, error) {
+	if p.Before != nil {
+		return p.Before, nil
 	}
 	n := v.node
 	n.mu.Lock()
@@ -205,8 +206,8 @@ func (v *view) formerBytes(p writtenPage) ([]byte, error) {
 	if wasOutdated && v.pages.HasForgotten() {
 		return nil, contents.ErrConflict
 	}
-	before := make([]byte, len(p.now))
-	_, err := n.scratch.ReadAt(before, p.offset)
+	before := make([]byte, len(p.Now))
+	_, err := n.scratch.ReadAt(before, p.Offset)
 	if err == io.EOF {
 		err = nil
 	}

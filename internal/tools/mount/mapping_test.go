@@ -45,6 +45,13 @@ func serveMapping() {
 			_ = unix.Munmap(mapping) // there may be none
 			mapping = nil
 			err = unix.Close(3)
+		case "drop": // the descriptor, and not the mapping
+			err = unix.Close(3)
+		case "unmap":
+			err = unix.Munmap(mapping)
+		case "grow": // to some size, with a text at the new end
+			err = unix.Ftruncate(3, int64(number))
+			copy(mapping[number-len(text):], text)
 		case "map":
 			mapping, err = unix.Mmap(3, 0, number, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 			if err == syscall.EACCES {

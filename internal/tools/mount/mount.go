@@ -248,6 +248,7 @@ func (m *Mount) Run(ctx context.Context) (err error) {
 	// The kernel drops the releases that it had not yet sent.
 	open := m.fs.handles.drain()
 	for _, h := range open {
+		h.released.Store(true)
 		h.view.endWriting()
 	}
 	for _, h := range open {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"ledgerline/client"
@@ -20,7 +21,20 @@ func (fs *filesystem) save(h, closing *handle) error {
 	fs.lockBetweenWrites(n)
 	defer n.work.Unlock()
 	h.unreported.Store(false) // the caller is told
+	if n.draft == nil && h.failure == nil && fs.wasDestroyed(h) {
+		return syscall.ESTALE
+	}
 	return fs.commitFor(h, closing)
+}
+
+// wasDestroyed reports whether a file that had no name has ended with the handle's session.
+// It asks the cell only if that session may have been lost. It needs the work lock.
+func (fs *filesystem) wasDestroyed(h *handle) bool {
+	if h.session == nil || h.id == 0 || !isClosed(h.lost) && h.session.KeptAlive(meta.CellOf(h.node.inode)) {
+		return false
+	}
+	_, err := fs.through(h, meta.Request{Op: meta.OpStat})
+	return errors.Is(err, meta.NotFound)
 }
 
 // commitFor is commit, unless what was written through a handle is lost.

@@ -1,6 +1,7 @@
 package contents
 
 import (
+	"bytes"
 	"iter"
 	"os"
 	"sync"
@@ -147,32 +148,42 @@ func (p *Pages) Clear() {
 	p.forgot = false
 }
 
-// MappedChanges returns where a mapping has changed a page at an offset from what it held before, and the draft's bytes with just
-// those changes made. It fails with ErrConflict if the draft no longer has what the mapping has replaced.
-func (e *Edits) MappedChanges(draft *Copy, page, before []byte, offset int64) (changed Extents, merged []byte, err error) {
-	changed = differingRuns(page, before, offset)
-	gone := Extent{draft.size, offset + int64(len(page))}
-	if changed.Overlaps(gone) && !e.shortened {
+// MappedPage is a page that the kernel has written back.
+type MappedPage struct {
+	Offset int64
+	// Before is what it held until a mapping wrote to it.
+	Before, Now []byte
+}
+
+// Extent returns where it lies in its file.
+func (p MappedPage) Extent() Extent { return Extent{p.Offset, p.Offset + int64(len(p.Now))} }
+
+// MappedChanges returns a page of the draft with just those changes made that a mapping has made, and what of that counts as written:
+// those bytes if exact is set, and otherwise all of it. It fails with ErrConflict if the draft no longer has what the mapping has replaced.
+func (e *Edits) MappedChanges(draft *Copy, p MappedPage, exact bool) (merged []byte, written Extents, err error) {
+	written = differingRuns(p.Now, p.Before, p.Offset)
+	gone := Extent{draft.size, p.Extent().End}
+	if written.Overlaps(gone) && !e.shortened {
 		return nil, nil, ErrConflict
 	}
-	changed.Remove(gone) // this machine's own truncation came after them
-	if len(changed) == 0 {
+	written.Remove(gone) // this machine's own truncation came after them
+	if len(written) == 0 {
 		return nil, nil, nil
 	}
-	merged, err = readPadded(draft, offset, int64(len(page)))
+	merged, err = readPadded(draft, p.Offset, int64(len(p.Now)))
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, run := range changed {
-		start, end := run.Start-offset, run.End-offset
-		if string(merged[start:end]) != string(before[start:end]) {
+	for _, run := range written {
+		start, end := run.Start-p.Offset, run.End-p.Offset
+		if !bytes.Equal(merged[start:end], p.Before[start:end]) {
 			return nil, nil, ErrConflict
 		}
-		copy(merged[start:end], page[start:end])
+		copy(merged[start:end], p.Now[start:end])
 	}
-	if e.whole || len(e.written) > roughExtents {
-		// Bytes that happen to be the same part one write into many ranges, and too many would make the whole file conflict.
-		changed = Extents{{offset, min(gone.End, draft.size)}}
+	// Bytes that happen to be the same part one write into many ranges, and too many would make the whole file conflict.
+	if !exact || e.whole || len(e.written) > roughExtents {
+		written = Extents{{p.Offset, min(gone.End, draft.size)}}
 	}
-	return changed, merged, nil
+	return merged, written, nil
 }

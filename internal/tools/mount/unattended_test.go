@@ -1,0 +1,70 @@
+package mount
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+)
+
+var linked = strings.Repeat("x", page)
+
+// link does as a linker: it sizes a new file, maps it, closes it, and fills the mapping.
+func (r *rig) link(path string) mapper {
+	file := r.open(path)
+	r.ok(file.Truncate(page))
+	mapping := r.mapper(file)
+	r.ok(mapping.mmap(page))
+	r.ok(file.Close())
+	r.ok(mapping.order("drop", 0, "-"))
+	r.ok(mapping.write(0, linked))
+	return mapping
+}
+
+func TestANewNameShowsWhatWasMappedAfterTheClose(t *testing.T) {
+	for name, publish := range map[string]func(m *Mount) error{
+		"renamed": func(m *Mount) error { return syscall.Rename(m.path("d/new"), m.path("renamed")) },
+		"linked":  func(m *Mount) error { return os.Link(m.path("d/new"), m.path("linked")) },
+		"e/new":   func(m *Mount) error { return syscall.Rename(m.path("d"), m.path("e")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			here, there := r.mount(), r.mount()
+			r.ok(os.Mkdir(here.path("d"), 0o755))
+			r.link(here.path("d/new"))
+			r.ok(publish(here))
+			r.holdsLarge(there.path(name), []byte(linked))
+		})
+	}
+}
+
+func TestWhatWasMappedAfterTheCloseOutlastsAFailedSave(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	mapping := r.link(here.path("new"))
+	r.ok(os.Rename(r.storeDir, r.storeDir+".away"))
+	r.ok(mapping.order("unmap", 0, "-"))
+	r.awaitReleases(here)
+	r.want(syscall.Rename(here.path("new"), here.path("final")), syscall.EIO)
+	r.want(useFile(here.path("new"), os.O_RDONLY, (*os.File).Sync), syscall.EIO)
+	if here.fs.syncAll() == nil {
+		t.Error("a syncfs succeeds")
+	}
+	r.ok(os.Rename(r.storeDir+".away", r.storeDir))
+	gatewaytest.Eventually(t, "it is saved", func() bool { return string(must(os.ReadFile(there.path("new")))) == linked })
+}
+
+func TestTheLossOfWhatWasMappedAfterTheCloseIsReported(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	mapping := r.link(here.path("f"))
+	r.ok(useFile(there.path("f"), os.O_WRONLY, writing("theirs")))
+	r.ok(mapping.order("unmap", 0, "-"))
+	r.awaitReleases(here)
+	for _, want := range []error{syscall.ESTALE, nil} {
+		r.want(useFile(here.path("f"), os.O_RDONLY, (*os.File).Sync), want)
+		r.want(here.fs.syncAll(), want)
+	}
+}
