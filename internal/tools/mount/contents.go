@@ -128,6 +128,9 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	if in.Offset/idleBytes != (in.Offset+uint64(count))/idleBytes {
 		go fs.dropIdlePages(h.view) // it may wait for this write's pages
 	}
+	if displaced {
+		fs.giveSizeAfterChange(h.view) // or else every further append would be too
+	}
 	if displaced && in.Flags&syscall.O_APPEND == 0 {
 		h.view.expectRest(in.Offset + uint64(count))
 	}
@@ -150,7 +153,7 @@ func (fs *filesystem) writePart(h *handle, d *draft, in *fuse.WriteIn, data []by
 	var count int
 	switch {
 	case undoes && !continues:
-		err = syscall.ESTALE
+		err = v.refuseUnseen()
 	case undoes, appends && before.cut && before.end != start:
 		err = fs.abandon(n, contents.ErrConflict) // the call will report its earlier parts as written
 	case appends && !before.cut: // after a cut its beginning may be saved, so it must not move
@@ -222,8 +225,8 @@ func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 			zeroed = contents.Extent{Start: int64(in.Offset), End: min(int64(end), d.size)}
 		}
 		err := n.scratch.Localize() // unlike the allocation, this changes nothing if it fails
-		if err == nil && zeroed.Start < zeroed.End {
-			err = fs.checkSeenSince(h, known, zeroed)
+		if err == nil && zeroed.Start < zeroed.End && fs.hasNotSeenSince(h, known, zeroed) {
+			err = h.view.refuseUnseen()
 		}
 		if err == nil {
 			err = n.edits.Prepare(n.scratch, zeroed)
@@ -277,7 +280,7 @@ func (fs *filesystem) resize(h *handle, size int64, from origin) error {
 	}
 	return fs.edit(h, uint64(size), fs.lockBetweenWrites, func(n *node, d *draft) (effect, error) {
 		if from == byDescriptor && size < d.size && h.mayCutUnseen(known, size) {
-			return effect{}, syscall.ESTALE
+			return effect{}, h.view.refuseUnseen()
 		}
 		err := n.scratch.Truncate(size)
 		if err != nil {

@@ -128,8 +128,22 @@ func (fs *filesystem) invalidate(v *view) fuse.Status {
 
 // await runs something that needs a view's pages, for a call on the view own. The kernel may keep a page locked until a change
 // is answered, so one change waits for another, or for itself, only for pageTime. The kernel does not read from such a page, and the
-// ones before it go first. Own is nil for a call about attributes, whose caller may hold the lock that awaitWriting needs.
+// ones before it go first. Own is nil for a call about attributes or names, which may hold the lock that awaitWriting needs.
 func (v *view) await(own *view, tell func()) {
+	awaitUnless(tell, func() bool {
+		if v.changing.Load() == 0 {
+			return false
+		}
+		if own != nil {
+			return own.changing.Load() > 0
+		}
+		w := v.node.currentWriting()
+		return w != nil && w.view != v
+	})
+}
+
+// awaitUnless runs something, and leaves it running once it may be waiting for the caller. It looks after each pageTime.
+func awaitUnless(tell func(), mayBeStuck func() bool) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -141,22 +155,10 @@ func (v *view) await(own *view, tell func()) {
 			return
 		case <-time.After(pageTime):
 		}
-		if v.mayHoldPages() && v.mayWaitFor(own) {
+		if mayBeStuck() {
 			return
 		}
 	}
-}
-
-// mayHoldPages reports whether a call on the view may keep a page locked while it waits for another view.
-func (v *view) mayHoldPages() bool { return v.changing.Load() > 0 || v.taking.Load() > 0 }
-
-// mayWaitFor reports whether such a call may be waiting for a call on own, which is as for await.
-func (v *view) mayWaitFor(own *view) bool {
-	if own != nil {
-		return own.mayHoldPages()
-	}
-	w := v.node.currentWriting()
-	return w != nil && w.view != v
 }
 
 // updateKernel follows whatever may have changed the contents behind the kernel's back.

@@ -75,7 +75,7 @@ func (fs *filesystem) takePages(own *view, pages contents.Extent) {
 	})
 	for _, v := range others {
 		own.taking.Add(1)
-		v.await(own, func() { fs.dropExtent(v, pages) })
+		awaitUnless(func() { fs.dropExtent(v, pages) }, func() bool { return v.changing.Load() > 0 || v.taking.Load() > 0 })
 		own.taking.Add(-1)
 	}
 }
@@ -85,9 +85,7 @@ func (fs *filesystem) rescuePages(v *view, pages contents.Extent) {
 	if !v.mayBeMapped() {
 		return
 	}
-	v.changing.Add(1)
-	defer v.changing.Add(-1)
-	v.await(v, func() { fs.dropExtent(v, pages) })
+	awaitUnless(func() { fs.dropExtent(v, pages) }, func() bool { return true }) // the write may hold the last
 }
 
 // awaitLastPage is for a call that cannot have the kernel wait for the pages that it is writing back.
@@ -175,7 +173,7 @@ func (fs *filesystem) writeChanges(h *handle, d *draft, pages []contents.MappedP
 		if err != nil {
 			return changed, err
 		}
-		if !isLocked && len(written) > 0 && h.checkSeen(p.Extent()) != nil {
+		if !isLocked && len(written) > 0 && h.hasNotSeen(p.Extent()) && !n.scratch.Holds(p.Before[:len(p.Now)], p.Offset) {
 			return changed, contents.ErrConflict
 		}
 		for _, run := range written {

@@ -221,6 +221,7 @@ func (n *node) endSavedDraft(saved *meta.Attr) {
 
 // loseDraft drops a draft that will not be saved. It needs the work lock.
 func (n *node) loseDraft() {
+	n.noteLostDraft()
 	n.discard()
 	n.outdate()
 	n.failed.Store(true)

@@ -11,7 +11,8 @@ import (
 
 // This file is about what a descriptor knows of its file. A write, or a merge with another client's save, moves a view on
 // to newer contents, but its programs still go by what they read before. So each handle has a record of that, which outlasts the move.
-// The mount hears of no read that the kernel's pages can answer, so a read counts for all the handles of its view.
+// The mount hears of no read that the kernel's pages can answer. So any handle may have read what another has, but only its own read
+// proves that it has. A refused change has the pages dropped, so that the next read is heard of.
 
 // sight is what a handle has been shown. The node's mu guards it.
 type sight struct {
@@ -86,6 +87,19 @@ func (n *node) noteMerge(merged *contents.Copy, moved contents.Extent) {
 	}
 }
 
+// noteLostDraft is called before a draft is dropped, whereupon every view shows what the cell holds. It needs the work lock.
+func (n *node) noteLostDraft() {
+	if !n.isBehind() {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, h := range n.handles {
+		h.miss(h.read)
+		h.unseen.Remove(beyond(int64(n.attr.Size)))
+	}
+}
+
 // forgetUnseenBeyond is for a file that has had some size since, so that nothing of other clients' lies beyond that.
 func (n *node) forgetUnseenBeyond(size int64) {
 	n.mu.Lock()
@@ -104,7 +118,7 @@ func (h *handle) noteRead(shown contents.Extent, thread uint32) {
 		if other.view == v && other.reads() {
 			other.read.Cover(shown)
 		}
-		if other.view == v && v.kept == nil {
+		if other.view == v && v.kept == nil && (other == h || !other.reads()) {
 			other.unseen.Remove(shown)
 		}
 	}
@@ -159,14 +173,21 @@ func (n *node) noteLock() {
 	}
 }
 
-// checkSeen fails with ESTALE if a change of some bytes would undo a write that the handle has not been shown.
-func (h *handle) checkSeen(changed contents.Extent) error {
+// hasNotSeen reports whether a change of some bytes would undo a write that the handle has not been shown.
+func (h *handle) hasNotSeen(changed contents.Extent) bool {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
-	if h.unseen.Overlaps(changed) {
-		return syscall.ESTALE
+	return h.unseen.Overlaps(changed)
+}
+
+// refuseUnseen returns the error for such a change. updateKernelInChange must come after it.
+func (v *view) refuseUnseen() error {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	if v.kept == nil {
+		v.outdate()
 	}
-	return nil
+	return syscall.ESTALE
 }
 
 // hasJustLearned reports whether a call is beginning a draft from other contents than the mount knew of when it came. It needs the work lock.
@@ -174,19 +195,19 @@ func (n *node) hasJustLearned(known *meta.Attr) bool {
 	return n.draft == nil && contentOf(known) != n.edits.Base() && n.edits.Base() != n.lastSaved
 }
 
-// checkSeenSince is checkSeen for a call that has asked the cell, before which the mount knew some attributes. It needs the work lock.
-func (fs *filesystem) checkSeenSince(h *handle, known meta.Attr, changed contents.Extent) error {
+// hasNotSeenSince is hasNotSeen for a call that has asked the cell, before which the mount knew some attributes. It needs the work lock.
+func (fs *filesystem) hasNotSeenSince(h *handle, known meta.Attr, changed contents.Extent) bool {
 	if h.view.keptVersion() == nil && h.node.hasJustLearned(&known) {
 		old := &version{attr: known}
 		fs.noteChangesSince(h.view, old)
 		old.close()
 	}
-	return h.checkSeen(changed)
+	return h.hasNotSeen(changed)
 }
 
-// mayCutUnseen is like checkSeenSince, for a truncation that shortens the file. Any change that it has not seen counts, until the view has moved on.
+// mayCutUnseen is like hasNotSeenSince, for a truncation that shortens the file. Any change that it has not seen counts, until the view has moved on.
 func (h *handle) mayCutUnseen(known meta.Attr, size int64) bool {
-	return h.view.behindDraft() != nil || h.node.hasJustLearned(&known) || h.checkSeen(beyond(size)) != nil
+	return h.view.behindDraft() != nil || h.node.hasJustLearned(&known) || h.hasNotSeen(beyond(size))
 }
 
 // unseenByCall returns what a write has not seen. Its further parts are judged by that, whatever others read meanwhile.

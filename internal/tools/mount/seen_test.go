@@ -22,7 +22,11 @@ func TestWritingBackWhatWasReadUndoesNoOtherMountsSave(t *testing.T) {
 		"a second write":       {nothing, func(file *os.File) error { return errors.Join(header(file), record(file)) }},
 		"a truncation":         {nothing, func(file *os.File) error { return errors.Join(header(file), file.Truncate(page)) }},
 		"after a merge":        {header, record},
-		"after a sync":         {header, func(file *os.File) error { return errors.Join(file.Sync(), record(file)) }},
+		"after another's read": {header, func(file *os.File) error {
+			must(os.ReadFile(file.Name()))
+			return record(file)
+		}},
+		"after a sync": {header, func(file *os.File) error { return errors.Join(file.Sync(), record(file)) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -109,4 +113,17 @@ func TestAFollowerIsToldThatLinesItHasReadHaveMoved(t *testing.T) {
 			t.Errorf("from the start it reads %q", got)
 		}
 	}
+}
+
+func TestAnotherDescriptorsConflictLetsNoWriteUndoTheWinner(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("f", "0123"))
+	file, loser := r.open(here.path("f")), r.open(here.path("f"))
+	old := readAt(file, 0, 4)
+	r.ok(writingAt("a", 1)(loser))
+	r.ok(there.write("f", "0X23"))
+	r.want(loser.Close(), syscall.ESTALE)
+	r.want(errors.Join(writingAt(old, 0)(file), file.Close()), syscall.ESTALE)
+	r.holds(there.path("f"), "0X23")
 }

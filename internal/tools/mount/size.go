@@ -101,7 +101,10 @@ func (fs *filesystem) giveSizeAfterChange(v *view) {
 		defer close(given)
 		defer v.sizeComing.CompareAndSwap(&given, nil)
 		fs.withInodeLocked(v, 0, func() {
-			_ = fs.giveSize(v, 0) // the next call that needs it tries again
+			err := fs.giveSize(v, 0)
+			if err == nil { // or else the next call that needs it tries again
+				v.noteLowered(0)
+			}
 			v.sizeComing.Store(nil)
 		})
 	}()

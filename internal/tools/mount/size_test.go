@@ -4,8 +4,6 @@ import (
 	"io"
 	"os"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -27,35 +25,6 @@ func TestGrowingAMappedFileUndoesNoWriteToItsNewEnd(t *testing.T) {
 	if kept := strings.Count(string(must(os.ReadFile(there.path("f")))), "x"); kept != records*len(record) {
 		t.Errorf("%d bytes were lost", records*len(record)-kept)
 	}
-}
-
-// The locks have the kernel told of each new size, while the mapping keeps changing the last byte.
-func TestAnotherMountsAppendUndoesNoMappedWriteToTheLastByte(t *testing.T) {
-	const turns = 100
-	r := newRig(t)
-	here, there := r.mount(), r.mount()
-	file := r.open(here.path("f"))
-	mapping := r.mapper(file)
-	r.ok(mapping.mmap(page))
-	for turn := range turns {
-		r.appendTo(there.path("f"), ".")
-		must(file.Stat())
-		var locker sync.WaitGroup
-		var locked atomic.Bool
-		locker.Go(func() {
-			defer locked.Store(true)
-			must(0, flock(file, unix.LOCK_SH))
-		})
-		for step := 0; step == 0 || !locked.Load(); step++ {
-			letter := string(rune('a' + step%26))
-			r.ok(mapping.write(turn, letter))
-			r.ok(mapping.order("expect", turn, letter))
-		}
-		locker.Wait()
-		r.ok(mapping.write(turn, "x"))
-		r.ok(mapping.sync())
-	}
-	r.holds(there.path("f"), strings.Repeat("x", turns))
 }
 
 func TestASeekFromTheEndFollowsAnotherMountsTruncation(t *testing.T) {

@@ -52,6 +52,12 @@ func CheckSame(a, b *Copy, compared Extent) error {
 	return nil
 }
 
+// Holds reports whether it is known to have some bytes at an offset. It finds zeros beyond its end.
+func (c *Copy) Holds(data []byte, offset int64) bool {
+	held, err := readPadded(c, offset, int64(len(data)))
+	return err == nil && bytes.Equal(held, data)
+}
+
 func readPadded(c *Copy, offset, length int64) ([]byte, error) {
 	data := make([]byte, length)
 	if c == nil {
