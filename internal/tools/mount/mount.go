@@ -95,6 +95,8 @@ type filesystem struct {
 	whileLocked sync.Map
 
 	turnedBack turnedBack
+	// foundDirectories has the latest for each thread.
+	foundDirectories notes[uint32, foundDirectory]
 	// outdatedOpens has the file's version for each open that admit has refused, until it is tried again.
 	outdatedOpens notes[refusedOpen, uint64]
 

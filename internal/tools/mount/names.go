@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"errors"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -46,6 +47,7 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 	v := fs.nodes.remember(attr)
 	if p := (place{header.NodeId, name}); attr.Type == meta.TypeDirectory {
 		fs.tree.put(attr.Inode, p)
+		fs.foundDirectories.put(header.Pid, foundDirectory{p, attr.Inode})
 	} else {
 		v.node.arrive(arrival{header.Pid, p})
 	}
@@ -123,10 +125,36 @@ func (fs *filesystem) Unlink(_ <-chan struct{}, header *fuse.InHeader, name stri
 	return fs.status(err)
 }
 
+// foundDirectory is what a lookup has found at some place.
+type foundDirectory struct {
+	place place
+	inode uint64
+}
+
+// directoryMeant returns the directory that the kernel has at some place for a thread's call, or 0.
+func (fs *filesystem) directoryMeant(p place, thread uint32) uint64 {
+	found, _ := fs.foundDirectories.take(thread)
+	if found.place == p && thread != 0 { // another thread's lookup may have found a newer one since
+		return found.inode
+	}
+	return fs.tree.latestAt(p)
+}
+
+// Rmdir removes only the directory that the kernel has looked up, since that is the one which it will
+// take for dead. After ESTALE it looks the name up again.
 func (fs *filesystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	_, err := fs.ask(header, meta.Request{Op: meta.OpRmdir, Path: name})
+	p := place{header.NodeId, name}
+	request := meta.Request{Op: meta.OpRmdir, Path: name}
+	meant := fs.directoryMeant(p, header.Pid)
+	if meta.CellOf(meant) == meta.CellOf(p.directory) { // a request can name no inode of another cell
+		request.IfInode = meant
+	}
+	_, err := fs.ask(header, request)
+	if errors.Is(err, meta.VersionMismatch) {
+		err = syscall.ESTALE
+	}
 	if err == nil {
-		fs.tree.remove(place{header.NodeId, name})
+		fs.tree.remove(p)
 	}
 	return fs.status(err)
 }

@@ -143,9 +143,12 @@ func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, cl
 		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime, Atime: d.atime,
 	}
 	reply, err := save(d.handle, request)
-	if errors.Is(err, meta.NotPermitted) { // under rules 5 only the owner may give a time
-		request.Set &^= meta.SetMtime | meta.SetAtime
-		reply, err = save(d.handle, request)
+	// The author may not be the owner, or no longer. Only the owner may give the mode, and under rules 5 a time.
+	for _, denied := range []meta.Set{meta.SetMode, meta.SetAtime, meta.SetMtime} {
+		if errors.Is(err, meta.NotPermitted) && request.Set&denied != 0 {
+			request.Set &^= denied
+			reply, err = save(d.handle, request)
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -188,6 +188,13 @@ func (t *kernelTree) rename(from, to place, exchange bool) {
 	}
 }
 
+// latestAt returns the directory that was last put at some place, or 0.
+func (t *kernelTree) latestAt(p place) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.latest[p]
+}
+
 // remove follows an rmdir that this mount has made.
 func (t *kernelTree) remove(p place) {
 	t.mu.Lock()
