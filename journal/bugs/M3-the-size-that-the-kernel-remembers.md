@@ -25,7 +25,7 @@ that the kernel was last shown gives `ESTALE` if the file has proved longer, sin
 No notification lowers the kernel's size. [M4](M4-an-append-after-a-truncation.md) tells how an append by flag is put right all the same.
 
 The kernel's cache cannot be changed under the mount's own lock. If a mapping changes the file's last byte in the microseconds between the mount's
-reading and storing it, that change is undone. This is reasoned, and was not seen.
+reading and storing it, that change is undone. This is reasoned, and was not seen. It was later, and the store is gone ([U20](U20-a-stored-byte.md)).
 
 ## Cost
 

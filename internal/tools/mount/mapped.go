@@ -15,7 +15,7 @@ import (
 
 const (
 	// rememberedBytes is about how much of all files' pages a mount remembers. It has the kernel drop those that are older.
-	rememberedBytes = 256 << 20
+	rememberedBytes = 128 << 20
 	// forgetEveryBytes is how much it remembers anew between two looks for such pages.
 	forgetEveryBytes = rememberedBytes / 8
 	// quietTime is how long no page must have come from an older kernel, for it to count as having no more on their way.

@@ -1,0 +1,29 @@
+# U16: a follower read its own machine's lines twice
+
+## Who found it
+
+Independent testing of the mount on 5b613b91.
+
+## How it showed
+
+A process that followed a log read a line that its own machine had appended twice, and never another machine's.
+
+## Cause
+
+Unsaved appends are shown at an offset that a merge may change.
+
+## Fix
+
+A handle that may have read moved bytes gets `ESTALE` when it reads on from behind them (`checkNotMisled`). Saving appends before they are read would show other machines what was never synced.
+
+## Cost
+
+`tail -f` can end with `ESTALE` on a machine that appends to the log with no lock, beside another. A handle counts as having read what any other of its view has.
+
+## What remains
+
+If another reader has brought the pages back first, the follower gets its error only when it reaches the end.
+
+## Test
+
+`TestAFollowerIsToldThatLinesItHasReadHaveMoved` in `internal/tools/mount`. It fails on 5b613b91.

@@ -1,0 +1,30 @@
+# U4: a directory with files listed as empty
+
+## Who found it
+
+Independent testing of the mount on 5b613b91.
+
+## How it showed
+
+An `rmdir` raced another mount's rotation. The rotated directory then listed as empty, for as long as it was open.
+
+## Cause
+
+The `rmdir` went by name, and removed the new directory. Linux took the one that it had looked up for dead.
+
+## Fix
+
+`rmdir` sends that one as `IfInode`. A mismatch gives `ESTALE`, at which Linux looks again.
+
+## Cost
+
+A second mismatch in one call reaches the program as `ESTALE`.
+
+## What remains
+
+By the code, a rename over a directory has the same race. It needs a rule: a rename fails with `VERSION_MISMATCH` unless its target is a given inode.
+The `rmdir` of a top-level directory in another cell is not guarded either.
+
+## Test
+
+`TestAnRmdirBesideARotationLeavesTheOldDirectoryAlive` in `internal/tools/mount`. It fails on 5b613b91.

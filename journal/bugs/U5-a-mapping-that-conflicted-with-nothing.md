@@ -1,0 +1,25 @@
+# U5: a merge dropped mapped writes far from the change
+
+## Who found it
+
+Independent testing of the mount on 5b613b91.
+
+## How it showed
+
+A lock or a second `fsync` gave `ESTALE` for a dirty page, though the other mount had written 900 KB away.
+
+## Cause
+
+A merge outdated every page, and kept nothing to compare one with.
+
+## Fix
+
+The mount remembers each page as a view that may be mapped got it, and compares a page that comes back with that (`mapped.go`). [The design](../what-a-view-was-shown.md) has the options.
+
+## Cost
+
+About 128 MiB of pages for the whole mount, and as much again for Go's collector. Linux is made to drop older ones, so it caches no more than that of files that are open for reading and writing.
+
+## Test
+
+`TestAMergeDropsNoMappedWriteToAnotherPage` in `internal/tools/mount`. It fails on 5b613b91.
