@@ -43,6 +43,7 @@ func (fs *filesystem) load(n *node) error {
 func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	h := fs.handles.get(in.Fh)
 	h.view.awaitComingSize()
+	h.view.awaitForgetting()
 	fs.takePages(h.view, contents.Extent{Start: int64(in.Offset), End: int64(in.Offset) + int64(in.Size)})
 	for range maxSizeTries {
 		count, mayShowZeros, err := fs.read(h, in, buffer)

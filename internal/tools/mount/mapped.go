@@ -58,6 +58,15 @@ func (fs *filesystem) forgetPagesBefore(moment int64) {
 	}
 }
 
+// awaitForgetting keeps a mapping from taking new pages faster than its old ones are written back.
+// Those may be waiting for the caller's, so it waits only for pageTime.
+func (v *view) awaitForgetting() {
+	began := time.Now()
+	for v.pages.Backlog() > forgetEveryBytes && time.Since(began) < pageTime {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 // dropExtent is dropPages for some of them.
 func (fs *filesystem) dropExtent(v *view, pages contents.Extent) {
 	fs.notify(v, pages.Start, pages.End-pages.Start)

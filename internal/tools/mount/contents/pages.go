@@ -140,6 +140,13 @@ func (p *Pages) beginLeaving(time int64) (offsets []int64) {
 	return offsets
 }
 
+// Backlog returns about how many bytes are still to be dropped.
+func (p *Pages) Backlog() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return int64(len(p.leaving)) * groupBytes
+}
+
 // Clear is for an inode that no mapping can write to any more.
 func (p *Pages) Clear() {
 	p.mu.Lock()
