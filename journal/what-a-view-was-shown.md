@@ -34,6 +34,7 @@ A waiter waits for the write's end, and not for the inode's lock, whose holder m
 | Keep each page in memory, and have the kernel drop the oldest | Chosen. |
 
 With a bound of 256 MiB, reading 1 GiB of holes through a read-write descriptor took 0.9 to 1.6 s, against 0.6 to 1.8 s before, and the mount's peak memory was 657 MiB, against 46 MiB. So the bound is 128 MiB.
+With that, filling a mapping of 1.5 GiB twice still peaked at 742 MiB.
 Sixty small files took 1.1 to 1.3 s, against 0.8 to 1.5 s. These are three runs each, in turns, on four cores of an overloaded machine.
 
 Wrong guess: that merging by bytes is always better. `TestMappings` demands a conflict for one page with no lock, and is right: a byte that is given its old value looks untouched, so two machines' writes to one record could be mixed.
@@ -45,3 +46,4 @@ Pages come and go, but a program's own buffer stays. So plain writes are judged 
 ## Linux 6.1
 
 The tests also ran on Debian's 6.1.0-61, emulated. One hung at first: a close locks the inode there, and a thread apart closes its copies of the test's own descriptors. Only a process that uses its own mount meets that (`apart_test.go`).
+`TestCollectionBesideWritersAndRenames` hangs there, on 5b613b91 too: the shell that the mount starts closes its copies of the test's descriptors, while the thread that started it is still held.

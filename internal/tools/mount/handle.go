@@ -66,6 +66,8 @@ type handle struct {
 	released atomic.Bool
 	// finished says that its last read was at the end, or was of the whole file, as far as the mount has heard.
 	finished atomic.Bool
+	// answered says that one of its reads may have been answered.
+	answered atomic.Bool
 	// opener is the caller that opened it, or else is zero.
 	opener fuse.Caller
 	// thread is the latest to have opened, written or synced it, and so is likely to have a descriptor of it.

@@ -104,7 +104,7 @@ func (fs *filesystem) forgetLostLeases() {
 		return slices.ContainsFunc(lost, func(l *lease) bool { return l.binds(user) })
 	}
 	for _, n := range fs.nodes.all() {
-		if !slices.ContainsFunc(n.openHandles(), (*handle).writes) {
+		if !slices.ContainsFunc(n.openHandles(), (*handle).writes) && !n.hasDraft() { // a release may still be trying to save one
 			continue
 		}
 		fs.collectMappedWrites(n)

@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"fmt"
+	"os"
 	"syscall"
 
 	"ledgerline/blob"
@@ -39,6 +40,9 @@ func (fs *filesystem) fetchLatest(n *node) (*contents.Copy, meta.Attr, error) {
 		}
 	}
 }
+
+// isCollected tells contents that the store no longer has from those that it has only failed to give.
+func isCollected(failure error) bool { return errors.Is(failure, os.ErrNotExist) }
 
 // staleIfReplaced gives ESTALE for a piece that a copy could not fetch, if the file has left those
 // contents behind. They may rightly be gone then, and no piece of newer ones can stand in. It needs the work lock.

@@ -118,7 +118,8 @@ func (n *node) observe(attr *meta.Attr) {
 		known.Locator = n.attr.Locator
 		attr = &known
 	}
-	if attr.Version < n.attr.Version {
+	// Another cell answers for the root while the first is slow, and its versions are not in order with the first's.
+	if attr.Version < n.attr.Version && (n.inode != meta.Root || meta.CellOf(attr.Version) == meta.CellOf(n.attr.Version)) {
 		return
 	}
 	before := n.attr
@@ -159,6 +160,12 @@ func (n *node) withDraft() meta.Attr {
 		attr.Atime = d.atime
 	}
 	return attr
+}
+
+func (n *node) hasDraft() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.draft != nil
 }
 
 func (n *node) setDraft(d *draft) {

@@ -19,6 +19,9 @@ func (h *handle) isOnlyReader() bool {
 	return h.access == meta.Read && !h.view.has(func(other *handle) bool { return other != h && other.reads() })
 }
 
+// hasFinished is false during a first read of the whole file, whose request for the size comes before that for the pages.
+func (h *handle) hasFinished() bool { return h.finished.Load() && h.answered.Load() }
+
 // noteSizeRequest is called when a thread needs the size of an open file, once the cell has been asked.
 func (fs *filesystem) noteSizeRequest(h *handle, thread uint32) {
 	n, v := h.node, h.view
@@ -30,7 +33,7 @@ func (fs *filesystem) noteSizeRequest(h *handle, thread uint32) {
 	if offset < 0 {
 		v.sizeAsked.Store(true)
 	}
-	if offset == 0 && h.finished.Load() && v.keptVersion() != nil {
+	if offset == 0 && h.hasFinished() && v.keptVersion() != nil {
 		n.work.Lock()
 		n.retireIfReplaced()
 		v.follow()
@@ -40,6 +43,9 @@ func (fs *filesystem) noteSizeRequest(h *handle, thread uint32) {
 	atEnd := offset >= int64(v.attr().Size)
 	n.mu.Unlock()
 	h.finished.Store(atEnd || offset == 0)
+	if atEnd {
+		h.answered.Store(true) // it needs no page
+	}
 	if atEnd && v.keptVersion() != nil {
 		fs.dropPages(v)
 	}
@@ -51,7 +57,7 @@ func (fs *filesystem) notePageRequest(h *handle, thread uint32) {
 	for _, reader := range v.readers() {
 		reader.polls = 0
 	}
-	if v.hasPages.Swap(true) || v.keptVersion() == nil || !h.finished.Load() || !h.isOnlyReader() {
+	if v.hasPages.Swap(true) || v.keptVersion() == nil || !h.hasFinished() || !h.isOnlyReader() {
 		return
 	}
 	if callOf(thread).readOffset() != 0 {

@@ -46,7 +46,7 @@ func (fs *filesystem) noteChangesSince(v *view, old *version) {
 	changes := contents.Extents{beyond(0)}
 	if err == nil {
 		changes = contents.Differences(old.copy, n.scratch)
-	} else if !v.begun && !v.sizeAsked.Load() {
+	} else if isCollected(err) && !v.begun && !v.sizeAsked.Load() {
 		return // it knows nothing of that version, and might as well have opened the newer
 	}
 	n.mu.Lock()
@@ -117,6 +117,7 @@ func (h *handle) noteRead(shown contents.Extent, thread uint32) {
 	for _, other := range n.handles {
 		if other.view == v && other.reads() {
 			other.read.Cover(shown)
+			other.answered.Store(true)
 		}
 		if other.view == v && v.kept == nil && (other == h || !other.reads()) {
 			other.unseen.Remove(shown)

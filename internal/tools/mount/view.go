@@ -243,7 +243,7 @@ func (fs *filesystem) sourceToRead(v *view, thread uint32) (*contents.Copy, erro
 	for {
 		source, err := fs.source(v)
 		kept := v.keptVersion()
-		if err == nil || kept == nil {
+		if !isCollected(err) || kept == nil {
 			v.begun = v.begun || err == nil
 			return source, err
 		}

@@ -1,0 +1,29 @@
+# TB5: a store's outage was taken for a collection
+
+## Who found it
+
+Independent testing of mounts on several cells and buckets, on 5b613b91.
+
+## How it showed
+
+After a bucket's short outage, an open descriptor read a newer version, or got `ESTALE`.
+
+## Cause
+
+Any failure to fetch a kept version counted as its collection.
+
+## Fix
+
+Only a missing blob does. Any other failure of a read is `EIO`, and moves nothing. A write that cannot be checked against the kept version is refused, with `ESTALE`.
+
+## Cost
+
+A key that may not list the bucket can get 403 for a collected blob, and then gets `EIO`.
+
+## What remains
+
+A piece of a large, replaced file that cannot be fetched still gives `ESTALE` and not `EIO`, since `blob.ErrPiece` does not wrap its cause. The descriptor keeps its version, and a later read works.
+
+## Test
+
+`TestAFailureOfTheStoreIsNotTakenForACollection` in `internal/tools/mount`. It fails on 5b613b91.
