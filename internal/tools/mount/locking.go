@@ -69,6 +69,7 @@ func (fs *filesystem) findRival(request lock) (lock, error) {
 
 func (fs *filesystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	request := fs.lockOf(in)
+	request.handle.view.endWritingBy(in.Pid)
 	var patience time.Duration
 	if request.owner.space == meta.Flock {
 		patience = closingTime
@@ -81,7 +82,9 @@ func (fs *filesystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
 
 // SetLkw is the one call that a signal interrupts. Between two tries it has had no effect.
 func (fs *filesystem) SetLkw(interrupted <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	err := fs.awaitLock(fs.lockOf(in), interrupted)
+	request := fs.lockOf(in)
+	request.handle.view.endWritingBy(in.Pid)
+	err := fs.awaitLock(request, interrupted)
 	if errors.Is(err, meta.Conflict) {
 		return fuse.EINTR
 	}
@@ -133,10 +136,12 @@ func (fs *filesystem) unlockAll(h *handle, owner lockOwner) error {
 // setLock makes one try to take, change or give up a lock.
 func (fs *filesystem) setLock(request lock) error {
 	n := request.handle.node
-	if n.heldLocks().weakenedBy(request).any(lock.guardsWrites) {
+	saves := n.heldLocks().weakenedBy(request).any(lock.guardsWrites)
+	if saves {
 		fs.collectMappedWrites(n)
 	}
-	n.work.Lock()
+	fs.lockToSaveIf(n, saves)
+	held := n.locks.of(request.owner)
 	err := fs.changeLocks(n, request)
 	n.work.Unlock()
 	if err != nil {
@@ -146,10 +151,21 @@ func (fs *filesystem) setLock(request lock) error {
 		fs.updateKernel(n)
 		return err
 	}
-	fs.updateKernelForLock(request.handle, request.pid)
-	fs.lowerSizeFor(request.handle.view, request.pid)
+	err = fs.updateKernelForLock(request.handle, request.pid)
+	if err != nil {
+		fs.takeBack(request, held)
+		return err
+	}
 	fs.expireAttributes(request.handle.view)
 	return nil
+}
+
+// takeBack gives up a lock whose call fails after all, unless it has taken the place of one that its owner held, and still relies on.
+func (fs *filesystem) takeBack(request lock, held locks) {
+	if !held.any(func(l lock) bool { return l.overlaps(request.span) }) {
+		request.mode = unlocked
+		_ = fs.setLock(request) // an unlock takes effect even if it fails
+	}
 }
 
 // changeLocks saves the file before a lock is given up, and refreshes it once
@@ -158,6 +174,9 @@ func (fs *filesystem) changeLocks(n *node, request lock) error {
 	held := n.locks
 	if request.mode != unlocked && held.of(request.owner).anyLost() {
 		return errLockLost
+	}
+	if request.mode == meta.Exclusive && request.handle.failure == syscall.ESTALE {
+		return syscall.ESTALE // nothing that it writes will be saved, and a mapping's program checks no other result
 	}
 	if len(held.against(request)) > 0 {
 		return meta.Conflict
@@ -179,7 +198,7 @@ func (fs *filesystem) changeLocks(n *node, request lock) error {
 		err = fs.refresh(n)
 		if err == nil {
 			n.followEverywhere()
-			err = fs.catchUp(request.handle.view)
+			err = fs.catchUp(n)
 		}
 	}
 	if err != nil {
@@ -258,7 +277,7 @@ func (fs *filesystem) unlockHandle(h *handle) error {
 		fs.collectMappedWrites(n)
 	}
 	defer fs.forgetLostLeases()
-	n.work.Lock()
+	fs.lockToSaveIf(n, own.any(lock.guardsWrites))
 	defer n.work.Unlock()
 	unsaved := fs.saveUnder(n, own)
 	held := n.locks
