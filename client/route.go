@@ -153,11 +153,15 @@ func (c *Client) route(s *Session, request *meta.Request, done func(*meta.Reply,
 	t := newTrip(c, s, request)
 	cell := c.guess(s, &t.Request)
 	cellSession := s.sessionFor(cell, &t.Request)
-	if cell == nil || s != nil && cellSession == nil {
+	if cell == nil || s != nil && cellSession == nil || needsLook(request) {
 		t.detach(done, nil, t.travel)
 		return
 	}
 	cell.start(cellSession, &t.Request, func(reply *meta.Reply, err error) {
+		if t.hasMetRoot(reply, err) {
+			t.detach(done, nil, t.redirected(meta.Root).pursue)
+			return
+		}
 		if s.noteHandle(&t.Request, cellSession, reply, err); !mayBeAstray(err) && !mayBeDown(err) {
 			done(reply, err)
 			return

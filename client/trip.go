@@ -42,6 +42,8 @@ type trip struct {
 	detours *int
 	// foreign says that the latest attempt was not sent, because it holds a number of another cell than it seemed to lead to.
 	foreign bool
+	// only, unless 0, is the one inode on which the request may take effect (follow.go).
+	only uint64
 }
 
 func newTrip(c *Client, s *Session, request *meta.Request) *trip {
@@ -73,7 +75,19 @@ func (t *trip) travel(ctx context.Context) (*meta.Reply, error) {
 	if err := checked.Check(); err != nil {
 		return nil, err
 	}
-	for {
+	if needsLook(&t.Request) {
+		return untilSettled(ctx, t.lookAndSend)
+	}
+	reply, err := t.pursue(ctx)
+	if t.hasMetRoot(reply, err) {
+		return t.redirected(meta.Root).pursue(ctx)
+	}
+	return reply, err
+}
+
+// pursue sends the request on from cell to cell, until one answers it.
+func (t *trip) pursue(ctx context.Context) (*meta.Reply, error) {
+	return untilSettled(ctx, func(ctx context.Context) (*meta.Reply, error) {
 		t.foreign = false
 		t.guessed = nil
 		reply, err := t.attempt(ctx)
@@ -84,11 +98,20 @@ func (t *trip) travel(ctx context.Context) (*meta.Reply, error) {
 		}
 		if err == errNoEntry {
 			return nil, meta.NotFound
-		} else if err != errAgain {
+		}
+		return reply, err
+	})
+}
+
+// untilSettled repeats a try for as long as it gives errAgain, and the trip has time.
+func untilSettled(ctx context.Context, try func(context.Context) (*meta.Reply, error)) (*meta.Reply, error) {
+	for {
+		reply, err := try(ctx)
+		if err != errAgain {
 			return reply, err
 		}
 		if context.Cause(ctx) == errTripOver {
-			return nil, fmt.Errorf("%w: the top of the tree keeps changing", meta.Overloaded)
+			return nil, fmt.Errorf("%w: the path keeps changing", meta.Overloaded)
 		}
 	}
 }
@@ -165,6 +188,12 @@ func (t *trip) send(ctx context.Context, to *cell, r meta.Request) (*meta.Reply,
 	if err := belongsIn(to.index, t.session, &r); err != nil {
 		t.foreign = true
 		return nil, err
+	}
+	if t.only != 0 {
+		r.IfInode = t.only
+		if meta.CellOf(t.only) != to.index {
+			r.IfInode = noInode // this cell is only to show where the path leaves it
+		}
 	}
 	cellSession, err := t.session.enter(ctx, to, &r)
 	if err != nil {

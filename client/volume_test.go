@@ -53,7 +53,6 @@ func (u user) outcome(r meta.Request) string {
 }
 
 func randomRequest(random *rand.Rand) meta.Request {
-	// x and y are never top-level names, so that no symlink leads to the root.
 	path := func() string {
 		path := "/" + string("abcd"[random.IntN(4)])
 		for range max(random.IntN(4)-1, 0) {
@@ -78,13 +77,35 @@ func randomRequest(random *rand.Rand) meta.Request {
 	return r
 }
 
+// randomRequestAmongRootLinks makes many symlinks that lead to the root, and follows them.
+func randomRequestAmongRootLinks(random *rand.Rand) meta.Request {
+	r := randomRequest(random)
+	switch r.Op {
+	case meta.OpCreate, meta.OpSymlink:
+		r.Op, r.Value = meta.OpSymlink, []string{"/", "..", "../..", r.Value}[random.IntN(4)]
+		if strings.Count(r.Path, "/") == 1 && random.IntN(8) > 0 {
+			r.Path += "/x" // most top-level names are left for volumes
+		}
+	case meta.OpLink, meta.OpReadlink, meta.OpRename:
+		ops := []meta.Op{meta.OpSetXattr, meta.OpGetXattr, meta.OpGetXattr, meta.OpRemoveXattr}
+		r = meta.Request{Op: ops[random.IntN(len(ops))], Path: r.Path, Flags: meta.Follow, Name: "user.note", Value: r.Value}
+	}
+	return r
+}
+
 var (
 	volumeSeeds = flag.Uint64("seeds", 3, "how many sequences of requests TestSeveralCellsAnswerAsOneDoes makes")
 	volumeSteps = flag.Int("steps", 600, "how many requests are in each")
 )
 
+func TestSeveralCellsAnswerAsOneDoes(t *testing.T) { compareWithOneCell(t, randomRequest) }
+
+func TestSeveralCellsAnswerAsOneDoesThroughSymlinksToTheRoot(t *testing.T) {
+	compareWithOneCell(t, randomRequestAmongRootLinks)
+}
+
 // Three clients take turns, so each one's idea of where names live keeps going stale.
-func TestSeveralCellsAnswerAsOneDoes(t *testing.T) {
+func compareWithOneCell(t *testing.T, randomRequest func(*rand.Rand) meta.Request) {
 	for seed := range *volumeSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
