@@ -22,6 +22,8 @@ type memory struct {
 	cell int
 	// taken says that something bore the name there, or was about to. A free name may be made anywhere.
 	taken bool
+	// inode is what bore it, or 0. A name stays in its home for as long as that entry does.
+	inode uint64
 }
 
 // homes is what a client remembers of top-level names.
@@ -96,7 +98,7 @@ func (c *Client) askOthers(name string, silent *cell, as *meta.User) {
 				return
 			}
 			if other.showsHome(ctx, name, entry) {
-				c.homes.note(name, memory{cell: other.index, taken: true})
+				c.homes.note(name, memory{cell: other.index, taken: true, inode: entry.Inode})
 				cancel()
 			}
 		})

@@ -127,3 +127,48 @@ func TestANewClientFindsAnotherUsersVolumeWithoutTheFirstCell(t *testing.T) {
 		}
 	}
 }
+
+func TestNoStrayIsBelievedForItsOwnerOrForAClosedRoot(t *testing.T) {
+	cells, admin := threeCells(t)
+	ctx := t.Context()
+	for name, maker := range map[string]meta.Caller{"roots": gatewaytest.Admin, "hers": gatewaytest.User} {
+		must(admin.MakeVolume(ctx, name, 0o755, "cell-0"))
+		cells[1].Plant(meta.Call{Caller: maker, Request: meta.Request{Op: meta.OpMkdir, Path: name, Mode: 0o755}})
+	}
+	must(admin.Chmod(ctx, "/", 0o755))
+	cells[0].Gateways[0].Kill()
+	u := join(t, cells[0], gatewaytest.User, time.Second)
+	for _, path := range []string{"/roots", "/hers"} {
+		expect(t, errorOf(u.client.Stat(ctx, path)), meta.NoMajority)
+	}
+}
+
+func TestAClientFindsAVolumeWhoseForwardWasRemoved(t *testing.T) {
+	cells, admin := threeCells(t)
+	ctx := t.Context()
+	must(admin.MakeVolume(ctx, "/films", 0o755, "cell-1"))
+	var old [3]user
+	for i := range old {
+		old[i] = join(t, cells[0], gatewaytest.Admin, ample)
+		must(old[i].client.Stat(ctx, "/films"))
+	}
+	expect(t, admin.Rmdir(ctx, "/films"), meta.OK)
+	cells[0].Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpUnlink, Path: "films"}})
+	must(join(t, cells[0], gatewaytest.Admin, ample).MakeVolume(ctx, "/films", 0o755, "cell-0"))
+
+	expect(t, errorOf(old[0].Mkdir(ctx, "/films/silent", 0o755)), meta.OK)
+	expect(t, errorOf(old[1].client.Lstat(ctx, "/films")), meta.OK)
+	expect(t, errorOf(old[2].MakeVolume(ctx, "/films", 0o755, "cell-1")), meta.Exists)
+}
+
+func TestAVolumeThatHasComeBackToTheFirstCellOutlivesItsFormerHome(t *testing.T) {
+	cells, maker := threeCells(t)
+	ctx, old := t.Context(), join(t, cells[0], gatewaytest.Admin, time.Second)
+	must(maker.MakeVolume(ctx, "/films", 0o775, "cell-1"))
+	gatewaytest.Eventually(t, "the client has seen the volume", func() bool { return errorOf(old.client.Stat(ctx, "/films")) == nil })
+	expect(t, maker.Rmdir(ctx, "/films"), meta.OK)
+	must(maker.MakeVolume(ctx, "/films", 0o775, "cell-0"))
+	must(maker.Create(ctx, "/films/reel", 0o644, client.Content{}))
+	cells[1].Gateways[0].Kill()
+	gatewaytest.Eventually(t, "the client finds the volume", func() bool { return errorOf(old.client.Stat(ctx, "/films/reel")) == nil })
+}

@@ -323,13 +323,19 @@ func (t *trip) mend(ctx context.Context, p place, looped bool) error {
 	if err != nil {
 		return err
 	}
+	if t.guessed != nil && cell != t.guessed {
+		return errAgain // another request has found the volume meanwhile
+	}
 	// No cell resolves more than MaxSteps components.
 	tooFar := looped && longest > meta.MaxSteps
 	for n := min(longest, meta.MaxSteps); n > 0; n-- {
-		attr, err := t.lstat(ctx, cell, *p.at, strings.Join(components[:n], "/"))
+		prefix := strings.Join(components[:n], "/")
+		attr, err := t.lstat(ctx, cell, *p.at, prefix)
 		switch {
 		case err == meta.Loop && n == 1:
 			return err // one step follows no symlink, so no forward can have caused it
+		case err == meta.NotFound && cell.index != 0 && (place{at: p.at, path: &prefix}).topLevel():
+			return t.checkHome(ctx, components[n-1], cell)
 		case mayBeAstray(err):
 			tooFar = err == meta.Loop
 			continue
@@ -353,6 +359,15 @@ func (t *trip) mend(ctx context.Context, p place, looped bool) error {
 		return errAgain
 	}
 	return nil
+}
+
+// checkHome returns errAgain if a top-level name that a cell lacks is at home in another.
+func (t *trip) checkHome(ctx context.Context, name string, asked *cell) error {
+	h, err := t.find(ctx, name)
+	if err == nil && h.cell != asked {
+		return errAgain
+	}
+	return err
 }
 
 // obey follows the forward at the end of some of a place's components.

@@ -59,26 +59,37 @@ type home struct {
 func (t *trip) find(ctx context.Context, name string) (home, error) {
 	c, read := t.client, &meta.Request{Op: meta.OpStat, Path: name, As: t.As}
 	found := c.hedge(ctx, func(ctx context.Context) answer { return c.followForwards(ctx, read) }, read, func(a answer) bool {
-		return a.err == nil && a.cell.showsHome(ctx, name, &a.reply.Attr)
+		return a.err == meta.NotFound && a.cell.index == 0 || a.err == nil && a.cell.showsHome(ctx, name, &a.reply.Attr)
 	})
 	if found.err != nil && found.err != meta.NotFound {
 		return home{}, found.err
 	}
 	h := home{cell: found.cell}
+	seen := memory{cell: found.cell.index}
 	if found.err == nil {
 		if _, isForward := forwardIn(&found.reply.Attr); isForward {
 			h.obsolete = found.reply.Attr.Inode
 		} else {
 			h.entry = &found.reply.Attr
+			seen.taken, seen.inode = true, h.entry.Inode
 		}
 	}
-	c.homes.note(name, memory{cell: found.cell.index, taken: h.entry != nil})
+	c.homes.note(name, seen)
 	return h, nil
 }
 
-// followForwards returns the first answer that is not a forward which counts.
+// followForwards returns the first answer that is not a forward which counts. It begins in the first cell, unless the
+// entry that the client remembers is still there: a name that came back by the removal of its forward leaves no trace in its former home.
 func (c *Client) followForwards(ctx context.Context, read *meta.Request) (a answer) {
-	_, err := forwards.Follow(read.Path, c.homes.recall(read.Path).cell, len(c.cells()), func(index int) (*meta.Attr, error) {
+	if known := c.homes.recall(read.Path); known.cell != 0 && known.inode != 0 {
+		a.cell = c.cells()[known.cell]
+		a.reply, a.err = a.cell.do(ctx, nil, read)
+		isGone := a.err == meta.NotFound || a.err == nil && a.reply.Attr.Inode != known.inode
+		if !isGone {
+			return a
+		}
+	}
+	_, err := forwards.Follow(read.Path, 0, len(c.cells()), func(index int) (*meta.Attr, error) {
 		a.cell, a.err = c.cell(index)
 		if a.err == nil {
 			a.reply, a.err = a.cell.do(ctx, nil, read)
@@ -227,6 +238,9 @@ func (t *trip) makeVolume(ctx context.Context, name string) (*meta.Reply, error)
 	reply, err := t.send(ctx, to, r)
 	if err == meta.Exists || err == meta.VersionMismatch && r.IfInode <= meta.Root {
 		err = errAgain // it may have met a forward, or the cell is no longer the best
+	}
+	if err == nil {
+		t.client.homes.note(name, memory{cell: to.index, taken: true, inode: reply.Attr.Inode})
 	}
 	return reply, err
 }

@@ -7,7 +7,7 @@ import (
 	"ledgerline/meta"
 )
 
-// A volume that is a user's, or that others may write, looks like a stray in its own cell. So that cell's gateways
+// A volume looks like a stray in its own cell. So that cell's gateways
 // follow its forwards, and record a voucher for it in the meta.HomesXattr of their root, which no user can change.
 //
 // A voucher never goes stale. When a name leaves a cell, a forward takes its place there until it comes back.
@@ -31,12 +31,5 @@ func Vouchers(value string) (vouchers []string) {
 	return vouchers
 }
 
-// IsClosed reports whether nobody but root and one user can have made a directory, or moved it, which takes the right to write it.
-func IsClosed(entry *meta.Attr, uid uint32) bool {
-	return entry.Type == meta.TypeDirectory && entry.Mode&0o022 == 0 && (entry.UID == 0 || entry.UID == uid)
-}
-
-// NeedsVoucher reports whether an entry of a root is a volume that some client would take for a stray.
-func NeedsVoucher(entry *meta.Attr) bool {
-	return entry.Type == meta.TypeDirectory && !IsClosed(entry, 0)
-}
+// NeedsVoucher reports whether an entry of a root is a volume, which a client would otherwise take for a stray.
+func NeedsVoucher(entry *meta.Attr) bool { return entry.Type == meta.TypeDirectory }
