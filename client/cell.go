@@ -73,6 +73,8 @@ type cell struct {
 	sweeper      *time.Timer
 	sweeping     bool
 	cellSessions map[*cellSession]struct{}
+	// leases are those that renew themselves, by ID.
+	leases map[uint64]*Lease
 }
 
 // call is one request, through all its attempts.
@@ -121,7 +123,7 @@ func now() time.Duration { return time.Since(clockStart) }
 func newCell(client *Client, index int, to gateways) *cell {
 	c := &cell{
 		client: client, index: index, gateways: to, patience: client.patience, credit: maxCredit,
-		calls: map[uint64]*call{}, cellSessions: map[*cellSession]struct{}{},
+		calls: map[uint64]*call{}, cellSessions: map[*cellSession]struct{}{}, leases: map[uint64]*Lease{},
 		dial: to.dial, lacking: make(chan struct{}, 1), links: make([]*link, len(to.all())), dialling: make([]bool, len(to.all())),
 		choice: choice{hedgeCredit: hedgeGift}, refusedUntil: map[int]time.Duration{},
 	}
@@ -168,6 +170,7 @@ func (c *cell) startWith(router router, session *cellSession, request *meta.Requ
 }
 
 func (c *cell) add(router router, session *cellSession, r *meta.Request, done func(*meta.Reply, error)) uint64 {
+	c.giveUp(session, r)
 	c.newest++
 	k := spareCalls.Get().(*call)
 	*k = call{

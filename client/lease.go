@@ -50,6 +50,7 @@ func (s *Session) acquire(ctx context.Context, request meta.Request, ttl time.Du
 	l := &Lease{Lease: reply.Lease, cellSession: in, ttl: ttl}
 	l.held, l.end = context.WithCancelCause(in.live)
 	l.renewedAt.Store(int64(sentAt))
+	context.AfterFunc(l.held, in.cell.track(l))
 	go l.keep()
 	return l, nil
 }

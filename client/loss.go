@@ -36,13 +36,17 @@ func (s *Session) HandleLost(handle uint64) <-chan struct{} {
 // It waits for no answer: if the cell does not hear of it, the session expires there.
 func (s *Session) EndIn(index int) {
 	cellSession := s.sessionAt(index)
-	if cellSession == nil {
-		return
+	if cellSession != nil {
+		cellSession.discard()
 	}
-	cellSession.cell.mu.Lock()
-	cellSession.lose()
-	cellSession.cell.mu.Unlock()
-	cellSession.cell.start(cellSession, &meta.Request{Op: meta.OpCloseSession}, func(*meta.Reply, error) {})
+}
+
+// discard loses a cell session, and tells its cell without waiting.
+func (s *cellSession) discard() {
+	s.cell.mu.Lock()
+	s.lose()
+	s.cell.mu.Unlock()
+	s.cell.start(s, &meta.Request{Op: meta.OpCloseSession}, func(*meta.Reply, error) {})
 }
 
 func (s *Session) lose() { s.end(errSessionLost) }

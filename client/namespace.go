@@ -222,7 +222,7 @@ func (s *Session) MakeVault(ctx context.Context, dir string, mode meta.RetainMod
 	if err != nil {
 		return nil, err
 	}
-	return vault, s.client.ReserveTop(ctx, vault.Inode)
+	return vault, partlyDone(s.client.ReserveTop(ctx, vault.Inode))
 }
 
 // Hold locks a file under a named legal hold. It is for administrators.

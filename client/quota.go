@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
 	"ledgerline/meta"
@@ -47,20 +45,4 @@ func (c *Client) SetLongestTerm(ctx context.Context, term time.Duration) error {
 // The name can open new ones until its certificates are revoked.
 func (c *Client) EndSessions(ctx context.Context, name string, flags meta.Flags) error {
 	return c.tellEveryCell(ctx, &meta.Request{Op: meta.OpRevoke, Name: name, Flags: flags})
-}
-
-// tellEveryCell sends each cell a write that does no harm if it is repeated. It needs
-// no session, so it works when there are none to be had. A cell that fails stops no other.
-func (c *Client) tellEveryCell(ctx context.Context, request *meta.Request) error {
-	var failures []error
-	for _, cell := range c.cells() {
-		reply, err := cell.do(ctx, nil, request)
-		for err == nil && reply.More {
-			reply, err = cell.do(ctx, nil, request)
-		}
-		if err != nil {
-			failures = append(failures, fmt.Errorf("%w (in %s)", err, cell.gateways.cell))
-		}
-	}
-	return errors.Join(failures...)
 }

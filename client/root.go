@@ -205,15 +205,14 @@ func (t *trip) atRoot(ctx context.Context, first *cell) (*meta.Reply, error) {
 	r := t.Request
 	r.Session, r.IfVersion, r.Lease = 0, 0, 0
 	r.Handle, r.At, r.Path = 0, 0, ""
-	for i := 0; i < len(t.client.cells()); i++ { // each answer may tell of more
-		cell := t.client.cells()[i]
+	for cell := range t.client.everyCell {
 		if cell == first {
 			continue
 		}
 		other, failure := t.send(ctx, cell, r)
 		switch {
 		case failure != nil && failure != asWanted:
-			return nil, fmt.Errorf("%w: the root has changed in some cells, but %s said: %v", meta.OutcomeUnknown, cell.gateways.cell, failure)
+			return nil, partlyDone(fmt.Errorf("the root has changed in some cells, but %s said: %w", cell.gateways.cell, failure))
 		case failure == nil && err != nil:
 			reply, err = other, nil
 		}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,24 +92,22 @@ func (s *Session) enter(ctx context.Context, c *cell, r *meta.Request) (*cellSes
 	if s == nil {
 		return nil, nil
 	}
-	s.mu.Lock()
-	cellSession, awaited := s.choose(c, r), s.opening[c]
-	if cellSession == nil && awaited == nil {
-		return s.open(ctx, c)
+	for {
+		s.mu.Lock()
+		cellSession, awaited := s.choose(c, r), s.opening[c]
+		if cellSession == nil && awaited == nil {
+			return s.open(ctx, c)
+		}
+		s.mu.Unlock()
+		if cellSession != nil {
+			return cellSession, nil
+		}
+		select {
+		case <-awaited: // if that failed, it may have been for its own caller's context
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
-	s.mu.Unlock()
-	if cellSession != nil {
-		return cellSession, nil
-	}
-	select {
-	case <-awaited:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if cellSession = s.sessionFor(c, r); cellSession == nil {
-		return nil, errSilence
-	}
-	return cellSession, nil
 }
 
 // open is called with the lock, and releases it.
@@ -134,6 +131,10 @@ func (s *Session) open(ctx context.Context, c *cell) (*cellSession, error) {
 		cellSession.isReplacement = s.cellSessions[c] != nil
 		s.cellSessions[c] = cellSession
 		s.first.CompareAndSwap(nil, cellSession)
+	}
+	if err == nil && s.isLost() {
+		go cellSession.discard() // Close may have missed it
+		return nil, meta.SessionEnded
 	}
 	return cellSession, err
 }
@@ -225,7 +226,14 @@ func (s *Session) Close(ctx context.Context) error {
 		closing.Go(func() { errs[i] = cellSession.close(ctx) })
 	}
 	closing.Wait()
-	return errors.Join(errs...)
+	if len(errs) == 1 {
+		return errs[0]
+	}
+	var steps progress
+	for i, err := range errs {
+		steps.note(cellSessions[i].cell, err)
+	}
+	return steps.err()
 }
 
 // Abandon stops the keepalives, and leaves the session to expire.
