@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,5 +57,32 @@ func TestAPathThatComesToLeadToTheRootGivesNoSecondLease(t *testing.T) {
 		interposeOnce(cells[1], func(call meta.Call) bool { return call.Op == meta.OpAcquire },
 			meta.Request{Op: meta.OpUnlink, Path: path}, meta.Request{Op: meta.OpSymlink, Path: path, Value: "/"})
 		expect(t, errorOf(rival.Acquire(ctx, path, meta.Exclusive, ample)), meta.Conflict)
+	}
+}
+
+// Hundreds of reads would outlast the patience of a distant client, which would then report an outage.
+func TestALoopOfSymlinksIsFoundInFewReads(t *testing.T) {
+	cells, u := threeCells(t)
+	ctx := t.Context()
+	must(u.MakeVolume(ctx, "/v", 0o755, "cell-1"))
+	must(u.Symlink(ctx, "scans/1871", "/v/scans"))
+	must(u.Symlink(ctx, "/v/self", "/v/self"))
+	var asked atomic.Int64
+	cells[1].Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		for _, call := range calls {
+			if call.Path != "" {
+				asked.Add(1)
+			}
+		}
+		return gatewaytest.Answered
+	})
+	for _, path := range []string{"/v/scans/x", "/v/self/x", "/v/scans/../x"} {
+		for _, op := range []meta.Op{meta.OpStat, meta.OpMkdir, meta.OpRename} {
+			asked.Store(0)
+			_, err := u.Do(ctx, &meta.Request{Op: op, Path: path, ToPath: "/w"})
+			if err != meta.Loop || asked.Load() > 4*meta.HeavySymlinks {
+				t.Errorf("%v %s gave %v after %d requests", op, path, err, asked.Load())
+			}
+		}
 	}
 }

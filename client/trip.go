@@ -269,6 +269,9 @@ func (t *trip) explain(ctx context.Context, failure error) error {
 	if failure == meta.Loop && t.Path == "" && t.ToPath == "" {
 		return failure // with no path, it can have met no forward
 	}
+	if *t.budget() < 0 {
+		return meta.Loop
+	}
 	if failure == meta.Loop && count == 1 && t.isTooDeep(ctx, places[0]) {
 		return failure
 	}
@@ -350,13 +353,7 @@ func (t *trip) mend(ctx context.Context, p place, looped bool) error {
 		if _, ok := forwardIn(attr); ok {
 			return t.obey(ctx, p, cell, components[:n])
 		}
-		rest := strings.Join(slices.Concat([]string{attr.Text}, components[n:]), "/")
-		if strings.HasPrefix(rest, "/") {
-			*p.at, *p.path = meta.Root, rest
-		} else {
-			*p.path = strings.Join(append(components[:n-1], rest), "/")
-		}
-		return errAgain
+		return t.unfold(ctx, p)
 	}
 	return nil
 }

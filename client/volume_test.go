@@ -93,19 +93,37 @@ func randomRequestAmongRootLinks(random *rand.Rand) meta.Request {
 	return r
 }
 
+// requestsAlongChains meet the limit on symlinks, within a volume and between two.
+func requestsAlongChains() (requests []meta.Request) {
+	for _, dir := range []string{"/p", "/q", "/p/near0", "/p/far0"} {
+		requests = append(requests, meta.Request{Op: meta.OpMkdir, Path: dir, Mode: 0o755})
+	}
+	near := func(i int) string { return fmt.Sprint("near", i) }
+	far := func(i int) string { return fmt.Sprintf("/%c/far%d", "pq"[i%2], i) }
+	for i := 1; i <= meta.HeavySymlinks+1; i++ {
+		requests = append(requests,
+			meta.Request{Op: meta.OpSymlink, Path: "/p/" + near(i), Value: near(i - 1)},
+			meta.Request{Op: meta.OpSymlink, Path: far(i), Value: far(i - 1)})
+	}
+	for i := meta.HeavySymlinks; i <= meta.HeavySymlinks+1; i++ {
+		for _, link := range []string{"/p/" + near(i), far(i)} {
+			requests = append(requests,
+				meta.Request{Op: meta.OpMkdir, Path: fmt.Sprint(link, "/", i)},
+				meta.Request{Op: meta.OpStat, Path: link, Flags: meta.Follow},
+				meta.Request{Op: meta.OpStat, Path: link + "/.."},
+				meta.Request{Op: meta.OpSetAttr, Path: link, Flags: meta.Follow})
+		}
+	}
+	return requests
+}
+
 var (
 	volumeSeeds = flag.Uint64("seeds", 3, "how many sequences of requests TestSeveralCellsAnswerAsOneDoes makes")
 	volumeSteps = flag.Int("steps", 600, "how many requests are in each")
 )
 
-func TestSeveralCellsAnswerAsOneDoes(t *testing.T) { compareWithOneCell(t, randomRequest) }
-
-func TestSeveralCellsAnswerAsOneDoesThroughSymlinksToTheRoot(t *testing.T) {
-	compareWithOneCell(t, randomRequestAmongRootLinks)
-}
-
 // Three clients take turns, so each one's idea of where names live keeps going stale.
-func compareWithOneCell(t *testing.T, randomRequest func(*rand.Rand) meta.Request) {
+func TestSeveralCellsAnswerAsOneDoes(t *testing.T) {
 	for seed := range *volumeSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -113,11 +131,10 @@ func compareWithOneCell(t *testing.T, randomRequest func(*rand.Rand) meta.Reques
 			users := []user{admin, join(t, cells[0], gatewaytest.Admin, ample), join(t, cells[0], gatewaytest.Admin, ample)}
 			one := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample)
 			random, used := rand.New(rand.NewPCG(seed, 0)), map[string]bool{}
-			for step := range *volumeSteps {
-				r := randomRequest(random)
+			compare := func(step int, r meta.Request) {
 				got := users[random.IntN(len(users))].outcome(r)
 				if got == meta.CrossVolume.String() && (r.Op == meta.OpRename || r.Op == meta.OpLink) {
-					continue
+					return
 				}
 				want := one.outcome(r)
 				// With two paths, which of two errors wins may differ.
@@ -129,8 +146,17 @@ func compareWithOneCell(t *testing.T, randomRequest func(*rand.Rand) meta.Reques
 					used[admin.client.CellOf(attr.Inode)] = true
 				}
 			}
+			for step := range *volumeSteps {
+				compare(step, randomRequest(random))
+			}
 			if len(used) < 2 {
 				t.Errorf("/a lived only in %v, so no map went stale", used)
+			}
+			for step := range *volumeSteps {
+				compare(*volumeSteps+step, randomRequestAmongRootLinks(random))
+			}
+			for step, r := range requestsAlongChains() {
+				compare(2**volumeSteps+step, r)
 			}
 		})
 	}
