@@ -202,6 +202,13 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	if from.Kind == node.Monitor && !m.replica.meet(from) {
 		return
 	}
+	switch message.Body.(type) {
+	case *wire.Message_Raft, *wire.Message_LeadCheck, *wire.Message_LeadAnswer, *wire.Message_Inquiry, *wire.Message_Standing:
+		heeds := m.joiner.hearStints(from, message)
+		if !heeds {
+			return
+		}
+	}
 	switch body := message.Body.(type) {
 	case *wire.Message_Raft:
 		m.joiner.told(m.idOf(from.ID), message.Instances)
@@ -316,6 +323,7 @@ func (m *Monitor) conclude(gateway string, command *wire.Command, err error) {
 func (m *Monitor) Link(peer *node.Peer, up bool) {
 	if peer.Kind == node.Monitor && up {
 		m.replica.meet(peer) // before anything is sent to it
+		m.joiner.relinked(peer.ID)
 	}
 	m.census.Link(peer, up)
 	switch {
