@@ -157,8 +157,9 @@ func TestADeploymentsKeysAreRotatedUnderLoad(t *testing.T) {
 	name := layout.Cells[0].Name
 	old, err := orders.Read(deploy.Folder(dir).Machine("a"))
 	f.must(err)
-	// A thief of a deputy can claim any series for the keys that they make.
-	warden, err := old.Deputy.RotateKeys().IssueNode(old.Machine.Identity(name))
+	// A thief of a deputy can claim any series for the keys that they make, and copy the running warden's mark.
+	mark := pki.MarkOf(f.credentials(f.path("data", "a", "keys", name, "m1.pem")).Certificate)
+	warden, err := old.Deputy.RotateKeys().Marking(mark).IssueNode(old.Machine.Identity(name))
 	f.must(err)
 	stolen := []*pki.Credentials{warden}
 	for _, id := range []string{"m3", "g1", "e6"} {

@@ -66,6 +66,9 @@ func (p *placer) resume(running *Layout) error {
 	return nil
 }
 
+// wardensPerLayout is far more than one change adds.
+const wardensPerLayout = 10_000
+
 // inherit gives the nodes and wardens of a running cluster their places.
 func (p *placer) inherit(running *Layout) error {
 	if len(running.Cells) > len(p.layout.Cells) {
@@ -89,7 +92,8 @@ func (p *placer) inherit(running *Layout) error {
 		p.layout.Cells[i].Imported = old.Imported
 		p.layout.Cells[i].FirstLeaseMillis = old.FirstLeaseMillis
 	}
-	last := 0
+	// A machine that was removed may boot again, so each layout has numbers of its own for the wardens that it adds.
+	last := int(p.layout.Serial) * wardensPerLayout
 	for _, m := range running.Machines {
 		number, _ := strconv.Atoi(m.Warden[1:])
 		last = max(last, number)

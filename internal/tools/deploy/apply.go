@@ -111,7 +111,7 @@ func (a *applying) act(ctx context.Context) error {
 		err = a.planChange(plan, prepared)
 	}
 	if err == nil {
-		err = a.publish(ctx, prepared)
+		err = a.publish(ctx, a.plan, prepared)
 	}
 	if err != nil {
 		return err
@@ -221,7 +221,7 @@ func (a *applying) conclude(ctx context.Context) error {
 		a.change = change{}
 		return obstacle{errCommitting, usualPatience}
 	}
-	err := a.publish(ctx, a.plan.Conclude(a.layout))
+	err := a.publish(ctx, a.plan, a.plan.Conclude(a.layout))
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,9 @@ func (f Folder) Rotate(newAuthority bool) error {
 // Retire ends a rotation. It cuts off whoever still has an old key.
 func (f Folder) Retire() error {
 	authority, err := f.authority()
+	if err == nil {
+		err = f.checkHolders(authority.Trust().Series)
+	}
 	if err != nil {
 		return err
 	}

@@ -130,7 +130,8 @@ func (r *run) look(ctx context.Context) error {
 }
 
 // publish makes a layout the cluster's: in the folder, and then with each warden that answers. It must move no node.
-func (r *run) publish(ctx context.Context, layout *cluster.Layout) error {
+// A machine that the plan no longer lists gets no new series of keys. It learns from the monitors that its nodes have left.
+func (r *run) publish(ctx context.Context, plan *cluster.Plan, layout *cluster.Layout) error {
 	s := r.survey
 	layout.Sign(s.authority)
 	if !bytes.Equal(layout.Signature, s.layout.Signature) {
@@ -146,11 +147,18 @@ func (r *run) publish(ctx context.Context, layout *cluster.Layout) error {
 	}
 	r.layout = layout
 	s.layout = layout
-	text := string(layout.Text())
+	text, series := string(layout.Text()), s.authority.Trust().Series
 	requests := map[string]*orders.Request{}
 	for _, m := range layout.Machines {
 		answer := s.answers[m.Name]
-		if answer == nil || answer.Layout == text && answer.Series == s.authority.Trust().Series {
+		if answer == nil || answer.Series.Newest < series.Newest && !plan.Lists(m.Name) {
+			continue
+		}
+		err := r.folder.noteHolder(series, m.Name)
+		if err != nil {
+			return err
+		}
+		if answer.Layout == text && answer.Series == series {
 			continue
 		}
 		delivery, err := r.folder.deliveryFor(s.authority, layout, m)

@@ -38,7 +38,7 @@ func (f Folder) Watch(ctx context.Context, planPath string, replaceAfter time.Du
 }
 
 func (r *run) mend(ctx context.Context, plan *cluster.Plan, replaceAfter time.Duration) error {
-	err := r.publish(ctx, r.layout)
+	err := r.publish(ctx, plan, r.layout)
 	if err != nil {
 		return err
 	}
