@@ -28,13 +28,17 @@ of "up"; or on the deployment's, before you set the machines up from that. If th
 before, stop the wardens first. The word holds for a day, and for one beginning. No data is deleted.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: func(command *cobra.Command, args []string) error {
-			until, err := deploy.Folder(dir).Begin(args[0])
-			if err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "%s lets %s begin until %s\n", dir, args[0], until.UTC().Format(time.RFC3339))
-			}
+	}
+	asJSON := jsonFlag(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		end, err := deploy.Folder(dir).Begin(args[0])
+		if err != nil {
 			return err
-		},
+		}
+		until := end.UTC().Format(time.RFC3339)
+		out := newPrinter(command.OutOrStdout(), *asJSON)
+		err = out.record(map[string]string{"cell": args[0], "until": until}, fmt.Sprintf("%s lets %s begin until %s", dir, args[0], until))
+		return errors.Join(err, out.Flush())
 	}
 	command.Flags().StringVar(&dir, "dir", "", `a machine's folder, the deployment's, or that of "up"`)
 	command.MarkFlagRequired("dir")
