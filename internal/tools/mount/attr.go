@@ -80,7 +80,9 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if err != nil {
 		return fs.status(err)
 	}
-	if n.isBehind() {
+	h := fs.handles.get(in.Fh())
+	byOpenHandle := byHandle && h != nil
+	if n.isBehind() && !(byOpenHandle && h.readsOnFromAppends(in.Pid)) {
 		err = fs.mergeIfBehind(n)
 		if err != nil {
 			return fs.status(err)
@@ -88,8 +90,8 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 		fs.updateBeside(v, nil)
 	}
 	fs.followAppends(v)
-	if h := fs.handles.get(in.Fh()); h != nil && byHandle {
-		err = h.checkNotMisled(in.Pid)
+	if byOpenHandle {
+		err = h.checkNotMisled(in.Pid, systemCall.readOffset)
 		if err != nil {
 			return fs.status(err)
 		}

@@ -72,7 +72,7 @@ func (fs *filesystem) read(h *handle, in *fuse.ReadIn, buffer []byte) (count int
 	if n.locks.matching(func(l lock) bool { return l.handle == h }).anyLost() {
 		return 0, false, errLockLost
 	}
-	err = h.checkNotMisled(in.Pid)
+	err = h.checkNotMisled(in.Pid, func(call systemCall) int64 { return call.furthestStart(int64(in.Offset)) })
 	if err != nil {
 		return 0, false, err
 	}
@@ -220,9 +220,13 @@ func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	if err != nil {
 		return fs.status(err)
 	}
+	zeroes := in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0
+	if zeroes {
+		defer fs.dropZeroedPages(h.view, contents.Extent{Start: int64(in.Offset), End: int64(end)})
+	}
 	return fs.status(fs.edit(h, end, fs.lockBetweenWrites, func(n *node, d *draft) (effect, error) {
 		var zeroed contents.Extent
-		if in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
+		if zeroes {
 			zeroed = contents.Extent{Start: int64(in.Offset), End: min(int64(end), d.size)}
 		}
 		err := n.scratch.Localize() // unlike the allocation, this changes nothing if it fails

@@ -391,8 +391,13 @@ func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	h.view.endWriting()              // the kernel has locked the inode
 	fs.collectBeside(h.node, h.view) // the kernel has sent those of this view
 	h.thread.Store(in.Pid)
+	hadDraft := h.node.hasDraft()
 	err := fs.save(h, nil)
-	err = cmp.Or(err, fs.losses.takeOf(h.node.inode))
+	loss := fs.losses.takeOf(h.node.inode)
+	if hadDraft && loss == syscall.ESTALE {
+		loss = syscall.EIO // ESTALE would say that what this call has saved was dropped
+	}
+	err = cmp.Or(err, loss)
 	if err == nil {
 		h.noteSync()
 	}

@@ -141,6 +141,15 @@ func (fs *filesystem) withInodeLocked(v *view, thread uint32, run func()) bool {
 	if !found {
 		return false
 	}
+	if fs.lockAndClose(k, run) {
+		return true
+	}
+	k, found = fs.lookUpView(v) // a thread's descriptor may be of a read-only bind mount
+	return found && fs.lockAndClose(k, run)
+}
+
+// lockAndClose is withInodeLocked by one descriptor.
+func (fs *filesystem) lockAndClose(k kernelInode, run func()) bool {
 	defer k.Close()
 	var ran atomic.Bool
 	k.callApart(func(path string) {

@@ -97,6 +97,14 @@ func (fs *filesystem) rescuePages(v *view, pages contents.Extent) {
 	awaitUnless(func() { fs.dropExtent(v, pages) }, func() bool { return true }) // the write may hold the last
 }
 
+// dropZeroedPages comes before the reply to a call that has zeroed some bytes. The kernel would
+// keep the pages at either end and zero them itself, which would then look like a mapping's write.
+func (fs *filesystem) dropZeroedPages(v *view, zeroed contents.Extent) {
+	if v.mayBeMapped() {
+		fs.dropExtent(v, zeroed)
+	}
+}
+
 // awaitLastPage is for a call that cannot have the kernel wait for the pages that it is writing back.
 // Unless allCame says so, nothing but a pause shows that there are no more.
 func (v *view) awaitLastPage(allCame func() bool) {

@@ -3,6 +3,7 @@ package mount
 import (
 	"math"
 	"os"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -108,4 +109,21 @@ func TestForgettingOldPagesLosesNoMappedWrite(t *testing.T) {
 	}
 	r.ok(mapping.sync())
 	r.holdsLarge(there.path("f"), []byte(strings.Repeat("ab"+strings.Repeat(".", page-2), pages)))
+}
+
+func TestAMappingCanWriteToAPageThatHasGotAHole(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for offset, want := range map[int]string{1: "ab\x00d", 3: "a\x00\x00b"} {
+		name := strconv.Itoa(offset)
+		r.ok(here.write(name, "abcd"))
+		file := r.open(here.path(name))
+		mapping := r.mapper(file)
+		r.ok(mapping.mmap(page))
+		r.ok(mapping.order("expect", 0, "abcd"))
+		r.ok(unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 1, 2))
+		r.ok(mapping.write(offset, "b"))
+		r.ok(mapping.sync())
+		r.holds(there.path(name), want)
+	}
 }

@@ -221,9 +221,21 @@ func (h *handle) unseenByCall(continues bool) contents.Extents {
 	return slices.Clone(h.unseen)
 }
 
+// readsOnFromAppends reports whether a thread is in a read that a merge could only make fail, by moving what the handle may have read.
+func (h *handle) readsOnFromAppends(thread uint32) bool {
+	n := h.node
+	n.work.Lock()
+	n.mu.Lock()
+	hasRead := n.draft != nil && h.read.Overlaps(n.edits.Appended(n.draft.size))
+	n.mu.Unlock()
+	n.work.Unlock()
+	return hasRead && callOf(thread).isPlainRead()
+}
+
 // checkNotMisled fails with ESTALE if a thread would read on from behind bytes that a merge has moved, and so would
 // get those twice, and miss others. The handle recovers by going back before them, or by seeking from the end.
-func (h *handle) checkNotMisled(thread uint32) error {
+// StartOf gives an offset that the thread's call does not begin beyond, or -1.
+func (h *handle) checkNotMisled(thread uint32, startOf func(systemCall) int64) error {
 	n := h.node
 	n.mu.Lock()
 	misled, movedFrom := h.misled, h.movedFrom
@@ -235,7 +247,7 @@ func (h *handle) checkNotMisled(thread uint32) error {
 	if call.isFault() {
 		return nil // a mapping has no position
 	}
-	if offset := call.readOffset(); !call.isSeek() && (offset < 0 || offset > movedFrom) {
+	if offset := startOf(call); !call.isSeek() && (offset < 0 || offset > movedFrom) {
 		return syscall.ESTALE
 	}
 	n.mu.Lock()

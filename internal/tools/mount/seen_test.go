@@ -127,3 +127,43 @@ func TestAnotherDescriptorsConflictLetsNoWriteUndoTheWinner(t *testing.T) {
 	r.want(errors.Join(writingAt(old, 0)(file), file.Close()), syscall.ESTALE)
 	r.holds(there.path("f"), "0X23")
 }
+
+func TestAReadAtTheEndMovesNoLineThatItsDescriptorHasRead(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("log", "first "))
+	must(r.openWith(here.path("log"), os.O_WRONLY|os.O_APPEND).WriteString("mine "))
+	reader := r.openWith(here.path("log"), os.O_RDONLY)
+	must(io.ReadAll(reader))
+	r.appendTo(there.path("log"), "theirs ")
+	rest, err := io.ReadAll(reader)
+	if err != nil || len(rest) > 0 {
+		t.Fatalf("at the end it reads %q, with the error %v", rest, err)
+	}
+	if end := must(reader.Seek(0, io.SeekEnd)); end != int64(len("first theirs mine ")) {
+		t.Errorf("a seek finds the end at %d", end)
+	}
+}
+
+func TestACopyFromBeforeMovedLinesIsNotRefused(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for name, c := range map[string]struct {
+		first  string
+		offset *int64
+	}{"by position": {"first ", nil}, "by offset": {strings.Repeat(".", page), new(int64)}} {
+		r.ok(here.write(name, c.first))
+		idle := r.openWith(here.path(name), os.O_RDONLY)
+		log := r.openWith(here.path(name), os.O_WRONLY|os.O_APPEND)
+		must(log.WriteString("mine "))
+		must(os.ReadFile(here.path(name)))
+		r.appendTo(there.path(name), "theirs ")
+		r.ok(log.Close())
+		copied := r.openWith(t.TempDir()+"/copy", os.O_RDWR|os.O_CREATE)
+		_, err := unix.Sendfile(int(copied.Fd()), int(idle.Fd()), c.offset, 2*page)
+		r.ok(err)
+		if got := readAt(copied, 0, 2*page); got != c.first+"theirs mine " {
+			t.Errorf("%s it copies %q", name, got)
+		}
+	}
+}

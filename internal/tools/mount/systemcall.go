@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/tools/mount/contents"
 )
 
 // sleepTime is how long a caller may take to fall asleep once its request has been sent.
@@ -56,14 +58,39 @@ func (c systemCall) readOffset() int64 {
 	return c.position()
 }
 
+// furthestStart is readOffset for a call that is asking for the pages from some offset on. A splice may be long, and so counts as
+// beginning no earlier than those. One whose offset /proc does not show may begin anywhere in the first.
+func (c systemCall) furthestStart(pages int64) int64 {
+	if c.isPlainRead() {
+		return c.readOffset()
+	}
+	if position := c.splicePosition(); position >= 0 {
+		return max(position, pages)
+	}
+	return pages + contents.PageBytes - 1
+}
+
+// splicePosition returns where a call that copies from its descriptor's position begins, and -1 for any other.
+func (c systemCall) splicePosition() int64 {
+	switch {
+	case c.known && c.number == unix.SYS_SENDFILE && c.args[2] == 0:
+		return c.positionOf(c.args[1])
+	case c.known && (c.number == unix.SYS_COPY_FILE_RANGE || c.number == unix.SYS_SPLICE) && c.args[1] == 0:
+		return c.position()
+	}
+	return -1
+}
+
 // isStat reports whether the call may be an fstat of its first argument.
 func (c systemCall) isStat() bool {
 	return c.known && slices.Contains([]int{unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX}, c.number)
 }
 
 // position returns the offset of the descriptor that is the call's first argument, or -1.
-func (c systemCall) position() (offset int64) {
-	info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", c.thread, c.args[0]))
+func (c systemCall) position() int64 { return c.positionOf(c.args[0]) }
+
+func (c systemCall) positionOf(descriptor uint64) (offset int64) {
+	info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", c.thread, descriptor))
 	_, err := fmt.Sscanf(string(info), "pos: %d", &offset)
 	if err != nil {
 		return -1

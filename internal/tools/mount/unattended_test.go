@@ -68,3 +68,15 @@ func TestTheLossOfWhatWasMappedAfterTheCloseIsReported(t *testing.T) {
 		r.want(here.fs.syncAll(), want)
 	}
 }
+
+func TestASyncThatSavesDoesNotReportAnEarlierLossAsItsOwn(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("f", ""))
+	here.fs.losses.add(must(os.Stat(here.path("f"))).Sys().(*syscall.Stat_t).Ino, syscall.ESTALE)
+	log := r.openWith(here.path("f"), os.O_WRONLY|os.O_APPEND)
+	must(log.WriteString("line"))
+	r.want(log.Sync(), syscall.EIO)
+	r.holds(there.path("f"), "line")
+	r.ok(log.Sync())
+}

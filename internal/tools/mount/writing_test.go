@@ -131,3 +131,24 @@ func TestEmptyingALogLeavesNoPartOfALine(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadOnlyBindMountMakesNoAppendConflict(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("log", ""))
+	bound := t.TempDir()
+	r.ok(unix.Mount(here.path(""), bound, "", unix.MS_BIND, ""))
+	t.Cleanup(func() { r.ok(unix.Unmount(bound, unix.MNT_DETACH)) })
+	r.ok(unix.Mount("", bound, "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY, ""))
+	r.openWith(bound+"/log", os.O_RDONLY)
+	log := r.openWith(here.path("log"), os.O_WRONLY|os.O_APPEND)
+	wholePage := strings.Repeat(".", page)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	must(log.WriteString(wholePage))
+	r.ok(here.fs.syncAll())
+	must(log.WriteString("mine"))
+	r.appendTo(there.path("log"), "theirs")
+	r.ok(log.Close())
+	r.holds(there.path("log"), wholePage+"theirsmine")
+}
