@@ -23,3 +23,7 @@ After 15 s with no keepalive, a writer's `close` with nothing to save waits for 
 ## Test
 
 `TestASyncedFileThatEndedWithItsSessionIsStale` in `internal/tools/mount`. It fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.

@@ -27,3 +27,7 @@ While the first cell is slow, the mount still shows what the other answers.
 ## Test
 
 `TestTheFirstCellsRootReplacesAnothers` in `internal/tools/mount`. It fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.

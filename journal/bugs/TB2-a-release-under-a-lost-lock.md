@@ -27,3 +27,7 @@ By the code, another thread's change of a name that is still being tried when th
 ## Test
 
 `TestAReleaseSavesNothingThatWasWrittenUnderALostLock` in `internal/tools/mount`. It fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.

@@ -23,3 +23,7 @@ None.
 ## Test
 
 `TestAFirstReadBeyondTheEndKeepsItsVersion` in `internal/tools/mount`. It fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.

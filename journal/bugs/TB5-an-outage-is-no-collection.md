@@ -27,3 +27,7 @@ A piece of a large, replaced file that cannot be fetched still gives `ESTALE` an
 ## Test
 
 `TestAFailureOfTheStoreIsNotTakenForACollection` in `internal/tools/mount`. It fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.

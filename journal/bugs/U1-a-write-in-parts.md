@@ -28,3 +28,8 @@ What Linux reads ahead through a descriptor counts as read by it, since the moun
 ## Test
 
 `TestWritingBackWhatWasReadUndoesNoOtherMountsSave`, `TestADescriptorMayChangeWhatItHasReadAgain`, `TestAnotherDescriptorsConflictLetsNoWriteUndoTheWinner` in `internal/tools/mount`. Each fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.
+Seeded random writes, appends, truncations, holes, mappings and locks were compared with a local file, on one mount and on two. Further cases found RE5.

@@ -23,3 +23,8 @@ A `stat` or a seek on an open file that has shrunk costs a look through `/proc` 
 ## Test
 
 `TestASeekFromTheEndFollowsAnotherMountsTruncation` in `internal/tools/mount`. It fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.
+Seeded random writes, appends, truncations, holes, mappings and locks were compared with a local file, on one mount and on two.

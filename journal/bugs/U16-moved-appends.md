@@ -27,3 +27,8 @@ If another reader has brought the pages back first, the follower gets its error 
 ## Test
 
 `TestAFollowerIsToldThatLinesItHasReadHaveMoved` in `internal/tools/mount`. It fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.
+Seeded random writes, appends, truncations, holes, mappings and locks were compared with a local file, on one mount and on two. Further cases found RE3.

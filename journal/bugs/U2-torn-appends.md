@@ -28,3 +28,8 @@ If the writer is hidden and the mount cannot reach its own directory, nothing ca
 ## Test
 
 `TestNoSaveComesBetweenThePartsOfAnAppend` in `internal/tools/mount`. It fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.
+Seeded random writes, appends, truncations, holes, mappings and locks were compared with a local file, on one mount and on two. Further cases found RE4.

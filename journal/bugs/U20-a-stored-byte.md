@@ -24,3 +24,8 @@ A look through `/proc` and a thread for each size that is given. If the mount is
 ## Test
 
 `TestGrowingAMappedFileUndoesNoWriteToItsNewEnd` in `internal/tools/mount`. It fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.
+Seeded random writes, appends, truncations, holes, mappings and locks were compared with a local file, on one mount and on two.

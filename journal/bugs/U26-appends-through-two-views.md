@@ -23,3 +23,8 @@ That of U2, whenever the writer's view changes.
 ## Test
 
 `TestNoAppendThroughAnotherViewComesBetweenThePartsOfOne`, `TestEmptyingALogLeavesNoPartOfALine` in `internal/tools/mount`. Each fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.
+Seeded random writes, appends, truncations, holes, mappings and locks were compared with a local file, on one mount and on two.

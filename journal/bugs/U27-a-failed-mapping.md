@@ -27,3 +27,8 @@ Linux sends all of an inode's pages through the handle that was mapped last. If 
 ## Test
 
 `TestAFailedMappingDropsNobodyElsesWrites` in `internal/tools/mount`. It fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.
+Seeded random writes, appends, truncations, holes, mappings and locks were compared with a local file, on one mount and on two.

@@ -28,3 +28,7 @@ The `rmdir` of a top-level directory in another cell is not guarded either.
 ## Test
 
 `TestAnRmdirBesideARotationLeavesTheOldDirectoryAlive` in `internal/tools/mount`. It fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.

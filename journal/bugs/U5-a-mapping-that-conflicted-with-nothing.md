@@ -23,3 +23,8 @@ About 128 MiB of pages for the whole mount, which took its memory to 742 MiB at 
 ## Test
 
 `TestAMergeDropsNoMappedWriteToAnotherPage` in `internal/tools/mount`. It fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.
+Seeded random writes, appends, truncations, holes, mappings and locks were compared with a local file, on one mount and on two. Further cases found RE1.

@@ -32,3 +32,8 @@ for the release or for a quarter of a second with no page. A mount that is stall
 ## Test
 
 `TestANewNameShowsWhatWasMappedAfterTheClose`, `TestWhatWasMappedAfterTheCloseOutlastsAFailedSave`, `TestTheLossOfWhatWasMappedAfterTheCloseIsReported` in `internal/tools/mount`. Each fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.
+Seeded random writes, appends, truncations, holes, mappings and locks were compared with a local file, on one mount and on two. Further cases found RE6.

@@ -23,3 +23,8 @@ That of [U5](U5-a-mapping-that-conflicted-with-nothing.md). Beyond 8,192 separat
 ## Test
 
 `TestMappingsOnTwoMountsShareAPageUnderLocksOnRanges`, `TestAFailedMappingGetsNoLockToWriteUnder` in `internal/tools/mount`. Each fails on 5b613b91.
+
+## Attacked
+
+The change was read, and the case that first showed the bug passes, with and without its trigger.
+Seeded random writes, appends, truncations, holes, mappings and locks were compared with a local file, on one mount and on two. Further cases found RE1.

@@ -88,6 +88,7 @@ func (fs *filesystem) read(h *handle, in *fuse.ReadIn, buffer []byte) (count int
 	}
 	h.noteRead(contents.Extent{Start: offset, End: offset + int64(count)}, in.Pid)
 	if isIntoPages(in) {
+		h.view.fills.note(contents.Extent{Start: offset, End: offset + int64(in.Size)}, in.Pid)
 		fs.rememberPages(h.view, h.view.pages.NoteRead, buffer[:count], offset)
 	}
 	return count, err == io.EOF && h.view.showEnd(in.Offset+uint64(count)), nil
@@ -97,21 +98,29 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	h := fs.handles.get(in.Fh)
 	offset := int64(in.Offset)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		h.view.writingBack.RLock()
 		fs.writePages(h, data, offset)
+		h.view.writingBack.RUnlock()
 		if slices.ContainsFunc(h.node.viewsWith((*handle).reads), (*view).needsUpdate) {
 			go fs.updateKernel(h.node) // it may wait for these very pages
 		}
 		return uint32(len(data)), fuse.OK
 	}
 	var count int
-	var displaced bool
+	var displaced, overtaken bool
+	pages := contents.Extent{Start: offset, End: offset + int64(len(data))}
 	defer h.view.hasPages.Store(true)
 	continues := h.beginPart(in)
 	lock := func(*node) {
 		fs.lockToWrite(h.view)
 		// The kernel has put the bytes in its pages, whatever becomes of them here, unless it names an owner.
 		if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
-			fs.rememberPages(h.view, h.view.pages.NoteWrite, data, offset)
+			overtaken = h.view.fills.mayHaveOvertaken(pages, in.Pid)
+			note := h.view.pages.NoteWrite
+			if overtaken {
+				note = h.view.pages.NoteDoubtfulWrite
+			}
+			fs.rememberPages(h.view, note, data, offset)
 		}
 	}
 	err := fs.edit(h, in.Offset+uint64(len(data)), lock, func(_ *node, d *draft) (effect, error) {
@@ -121,7 +130,9 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		return effect{end: in.Offset + uint64(count), displaced: displaced}, err
 	})
 	if count < len(data) {
-		fs.rescuePages(h.view, contents.Extent{Start: offset, End: offset + int64(len(data))})
+		fs.rescuePages(h.view, pages)
+	} else if overtaken {
+		fs.dropOvertaken(h.view, pages)
 	}
 	if err != nil {
 		fs.breakOffDeposit(h, err)

@@ -237,6 +237,9 @@ func (fs *filesystem) handOver(h *handle) uint64 {
 	if !h.view.has(mayMap) {
 		h.view.mappableSince = h.view.outdatings
 	}
+	if !h.view.has(func(other *handle) bool { return other != h && other.writes() }) {
+		h.view.fills = fills{} // no write is under way
+	}
 	h.mayMap = h.access == meta.Read|meta.Write
 	return fs.handles.add(h)
 }

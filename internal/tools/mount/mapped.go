@@ -159,6 +159,14 @@ func (fs *filesystem) writePages(h *handle, data []byte, offset int64) {
 	}
 }
 
+// lockAfterWrittenPages takes the work lock for a write. The kernel does not hold that back
+// for a page that it is writing back, whose older bytes would undo the write if they came after it.
+func (v *view) lockAfterWrittenPages() {
+	v.writingBack.Lock()
+	defer v.writingBack.Unlock()
+	v.node.work.Lock()
+}
+
 // fail needs the work lock.
 func fail(handles []*handle, failure error) {
 	for _, h := range handles {

@@ -26,6 +26,8 @@ type view struct {
 	lookups uint64
 	// telling is held, before the node's work lock, to drop the kernel's pages. That blocks a thread while a page is in use.
 	telling sync.Mutex
+	// writingBack is held for reading, before the work lock, from when pages of a mapping have come until they are in the draft.
+	writingBack sync.RWMutex
 	// changing counts the calls that are changing the file through this view.
 	changing atomic.Int32
 	// truncating says that one of them is a truncation, whose reply will give the kernel the size.
@@ -48,6 +50,7 @@ type view struct {
 	begun bool
 	// writtenBackAt is when the mount was last done with pages from a mapping. The work lock guards it too.
 	writtenBackAt time.Time
+	fills         fills
 
 	// The node's mu guards the rest.
 

@@ -67,7 +67,7 @@ func (fs *filesystem) lockToSaveIf(n *node, maySave bool) {
 // lockToWrite takes the work lock for a part of a write through a view.
 func (fs *filesystem) lockToWrite(v *view) {
 	n := v.node
-	defer n.work.Lock()
+	defer v.lockAfterWrittenPages()
 	if w := n.currentWriting(); w != nil && w.view == v {
 		return
 	}

@@ -3,6 +3,7 @@ package contents
 import (
 	"bytes"
 	"iter"
+	"maps"
 	"os"
 	"sync"
 )
@@ -20,6 +21,8 @@ type Pages struct {
 	mu sync.Mutex
 	// held and leaving have the groups by their offsets. The kernel is being made to drop those that are leaving.
 	held, leaving map[int64]*group
+	// doubtful has the pages that may lack a write, as they were before it. The kernel is being made to drop those too.
+	doubtful map[int64][]byte
 	// forgot says that some have left.
 	forgot bool
 }
@@ -77,6 +80,7 @@ func (p *Pages) NoteRead(data []byte, offset, now int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for at, part := range ByPage(data, offset) {
+		delete(p.doubtful, at)
 		p.put(at, part, now)
 	}
 }
@@ -86,11 +90,34 @@ func (p *Pages) NoteWrite(data []byte, offset, now int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for at, part := range ByPage(data, offset) {
-		if int64(len(part)) == PageBytes {
-			p.put(at, part, now)
-		} else {
-			copy(p.find(at), part)
+		if former := p.doubtful[at-at%PageBytes]; former != nil {
+			copy(former[at%PageBytes:], part)
 		}
+		p.write(at, part, now)
+	}
+}
+
+// NoteDoubtfulWrite is NoteWrite for pages that the kernel may have read again since it copied the bytes. It must be made to drop them.
+func (p *Pages) NoteDoubtfulWrite(data []byte, offset, now int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.doubtful == nil {
+		p.doubtful = map[int64][]byte{}
+	}
+	for at, part := range ByPage(data, offset) {
+		if start := at - at%PageBytes; p.doubtful[start] == nil {
+			p.doubtful[start] = bytes.Clone(p.find(start))
+		}
+		p.write(at, part, now)
+	}
+}
+
+// write needs mu.
+func (p *Pages) write(at int64, part []byte, now int64) {
+	if int64(len(part)) == PageBytes {
+		p.put(at, part, now)
+	} else {
+		copy(p.find(at), part)
 	}
 }
 
@@ -100,6 +127,12 @@ func (p *Pages) Exchange(page []byte, offset int64) (before []byte) {
 	defer p.mu.Unlock()
 	known := p.find(offset)
 	before = append(before, known...)
+	for i, former := range p.doubtful[offset] {
+		if i < min(len(page), len(before)) && page[i] == former {
+			before[i] = former
+		}
+	}
+	delete(p.doubtful, offset)
 	copy(known, page)
 	return before
 }
@@ -118,6 +151,7 @@ func (p *Pages) ForgetBefore(time int64, drop func(Extent)) {
 		drop(Extent{offset, offset + groupBytes})
 		p.mu.Lock()
 		delete(p.leaving, offset)
+		maps.DeleteFunc(p.doubtful, func(at int64, _ []byte) bool { return p.find(at) == nil })
 		p.mu.Unlock()
 	}
 }
@@ -152,6 +186,7 @@ func (p *Pages) Clear() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.held = nil
+	p.doubtful = nil
 	p.forgot = false
 }
 
