@@ -20,6 +20,7 @@ The first guess was a written-back page that the write overtook. A write now wai
 ## Cost
 
 Such a write costs a notification, and 20 ms if it holds its last page itself. A drop that takes longer than that is not waited for, so on an overloaded machine a read may briefly still get the older bytes.
+With or without this fix, five processes on one page through two views made 500 to 950 writes in 15 s on a busy machine, where 5b613b91 made over 15,000.
 
 ## Test
 
