@@ -9,17 +9,13 @@ In the last column, **read** means that the mechanism was seen in the named file
 
 | ID | What may happen | Source |
 |---|---|---|
-| J2 | A machine that is put back with its memory, as from a live snapshot of a virtual machine, is vouched for by its warden and counts as having forgotten nothing. *Inferred:* with the write's other holder away, one such rollback can lose it with no `admit`, which is less than K29 and O2b ask for. | PROMISES.md, last section; coming-back.md, What is left; bugs/K29-silent-witnesses. **read** (`warden/note.go`) |
-| J5 | If the monitors' logs and all three seats' folders are lost, `recover --accept-loss` from standbys loses the writes after their last checkpoint. A rehearsal left 7,708 names wrong. The report warns of it. | RECOVERY.md, Limits; recovery.md, The rehearsal with two folders left. **read** (`recovery/loss.go`) See `TestStandbysAloneMayHaveLostWrites`. |
 | J9 | After two seats have outvoted a sound third, only a tie keeps the log beyond 30 s or 256 MiB. Without one, an operator who recovers from the sound side may lose all writes since. With one, those writes run again, and may get other results than their clients were told. | ALERTS.md, An unresolved dissent; rearguard.md, What remains. **read** (`monitor/certify/dissents.go`) |
-| J10 | A write through a mapping to a file's last byte is undone with no error, if it falls in the microseconds in which the mount tells Linux that another machine has made the file longer. Found on paper. | bugs/M3, What remains. **read** (`mount/kernel.go`) |
 | J14 | A `collect --accept-loss` of 0.4.0 that is already running ignores a new backup's mark, and an old `collect` must end before the switch to rules 6 since it knows no trash. An `export` of 0.4.0 leaves no mark, and can lack a file that moves between cells. | BACKUP.md, Marks and Several cells; UPGRADING.md; backup-marks.md, Release 95de1ea. **unconfirmed** |
 
 ## Wrong answers
 
 | ID | What may happen | Source |
 |---|---|---|
-| J18 | An export or a resync takes a false record with no sign, if one damaged copy and a liar agree on it and no other copy answers. An export waits only half a second for the others. The backup or the rebuilt store then holds the damage. | bugs/L3b, What remains; PROMISES.md, the proviso under Standbys. **read** (`gateway/copy.go`) See `TestHowManyCopiesAnExportNeeds`. |
 | J21 | A client in a virtual machine that is paused with all its clocks still believes in its leases when it wakes. *Inferred:* its cache and its mount then give stale names and attributes for up to 400 ms, and no fencing token guards a read. CACHE.md says that a paused holder has stopped in time. | bugs/C24, Cost; promise-checks.md, What the new scenarios can show. **read** (`client/suspension.go`, `client/cachelease.go`) |
 | J23 | `recover` and `admit` can lose the grant of a cache lease, and nothing then makes writes wait for its holder. Its cache stays right only because those steps take over a second and a lease 400 ms. No stale answer has been seen. | cache-leases.md, Recoveries and elections; promise-checks.md, commits 96ebafb8 to 87c6b4bb. **read** (`monitor/joiner.go`, `spec/SPEC.md`) |
 | J24 | After a mistaken `admit`, inode numbers, fencing tokens and cursors are given out again if a monitor of 0.4.0 leads. So they are if the stale log has a round from over 100 terms after any that the admitted monitor knew. O2b says that none is used twice. | no-demotion.md, Why it is safe ("Not covered"). **read** (`monitor/leap.go`) |
