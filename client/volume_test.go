@@ -53,7 +53,6 @@ func (u user) outcome(r meta.Request) string {
 }
 
 func randomRequest(random *rand.Rand) meta.Request {
-	// x and y are never top-level names, so that no symlink leads to the root.
 	path := func() string {
 		path := "/" + string("abcd"[random.IntN(4)])
 		for range max(random.IntN(4)-1, 0) {
@@ -78,6 +77,46 @@ func randomRequest(random *rand.Rand) meta.Request {
 	return r
 }
 
+// randomRequestAmongRootLinks makes many symlinks that lead to the root, and follows them.
+func randomRequestAmongRootLinks(random *rand.Rand) meta.Request {
+	r := randomRequest(random)
+	switch r.Op {
+	case meta.OpCreate, meta.OpSymlink:
+		r.Op, r.Value = meta.OpSymlink, []string{"/", "..", "../..", r.Value}[random.IntN(4)]
+		if strings.Count(r.Path, "/") == 1 && random.IntN(8) > 0 {
+			r.Path += "/x" // most top-level names are left for volumes
+		}
+	case meta.OpLink, meta.OpReadlink, meta.OpRename:
+		ops := []meta.Op{meta.OpSetXattr, meta.OpGetXattr, meta.OpGetXattr, meta.OpRemoveXattr}
+		r = meta.Request{Op: ops[random.IntN(len(ops))], Path: r.Path, Flags: meta.Follow, Name: "user.note", Value: r.Value}
+	}
+	return r
+}
+
+// requestsAlongChains meet the limit on symlinks, within a volume and between two.
+func requestsAlongChains() (requests []meta.Request) {
+	for _, dir := range []string{"/p", "/q", "/p/near0", "/p/far0"} {
+		requests = append(requests, meta.Request{Op: meta.OpMkdir, Path: dir, Mode: 0o755})
+	}
+	near := func(i int) string { return fmt.Sprint("near", i) }
+	far := func(i int) string { return fmt.Sprintf("/%c/far%d", "pq"[i%2], i) }
+	for i := 1; i <= meta.HeavySymlinks+1; i++ {
+		requests = append(requests,
+			meta.Request{Op: meta.OpSymlink, Path: "/p/" + near(i), Value: near(i - 1)},
+			meta.Request{Op: meta.OpSymlink, Path: far(i), Value: far(i - 1)})
+	}
+	for i := meta.HeavySymlinks; i <= meta.HeavySymlinks+1; i++ {
+		for _, link := range []string{"/p/" + near(i), far(i)} {
+			requests = append(requests,
+				meta.Request{Op: meta.OpMkdir, Path: fmt.Sprint(link, "/", i)},
+				meta.Request{Op: meta.OpStat, Path: link, Flags: meta.Follow},
+				meta.Request{Op: meta.OpStat, Path: link + "/.."},
+				meta.Request{Op: meta.OpSetAttr, Path: link, Flags: meta.Follow})
+		}
+	}
+	return requests
+}
+
 var (
 	volumeSeeds = flag.Uint64("seeds", 3, "how many sequences of requests TestSeveralCellsAnswerAsOneDoes makes")
 	volumeSteps = flag.Int("steps", 600, "how many requests are in each")
@@ -92,11 +131,10 @@ func TestSeveralCellsAnswerAsOneDoes(t *testing.T) {
 			users := []user{admin, join(t, cells[0], gatewaytest.Admin, ample), join(t, cells[0], gatewaytest.Admin, ample)}
 			one := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample)
 			random, used := rand.New(rand.NewPCG(seed, 0)), map[string]bool{}
-			for step := range *volumeSteps {
-				r := randomRequest(random)
+			compare := func(step int, r meta.Request) {
 				got := users[random.IntN(len(users))].outcome(r)
 				if got == meta.CrossVolume.String() && (r.Op == meta.OpRename || r.Op == meta.OpLink) {
-					continue
+					return
 				}
 				want := one.outcome(r)
 				// With two paths, which of two errors wins may differ.
@@ -108,8 +146,17 @@ func TestSeveralCellsAnswerAsOneDoes(t *testing.T) {
 					used[admin.client.CellOf(attr.Inode)] = true
 				}
 			}
+			for step := range *volumeSteps {
+				compare(step, randomRequest(random))
+			}
 			if len(used) < 2 {
 				t.Errorf("/a lived only in %v, so no map went stale", used)
+			}
+			for step := range *volumeSteps {
+				compare(*volumeSteps+step, randomRequestAmongRootLinks(random))
+			}
+			for step, r := range requestsAlongChains() {
+				compare(2**volumeSteps+step, r)
 			}
 		})
 	}

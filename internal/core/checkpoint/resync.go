@@ -77,7 +77,7 @@ type doubt struct {
 	suspect  string
 	outvoted bool
 	attempts int
-	// awaitsFellow is set if the last attempt lacked only a copy of this executor's own variant that is away.
+	// awaitsFellow is set if the last attempt lacked only an honest witness: a copy of this executor's own variant, or of either of two others.
 	awaitsFellow bool
 }
 
@@ -108,7 +108,7 @@ func (r *resync) missing() (spans []span) {
 	return spans
 }
 
-// awaitsFellow reports whether it has stopped for want of a copy of this executor's own variant.
+// awaitsFellow reports whether it has stopped for want of an honest witness.
 func (r *resync) awaitsFellow(now node.Ticks) bool {
 	stopped := now-r.meter.advancedAt > 2*node.Second
 	return stopped && slices.ContainsFunc(r.lanes, func(l *lane) bool { return l.doubt != nil && l.doubt.awaitsFellow })
@@ -145,7 +145,7 @@ func (mgr *Manager) startResync() {
 	mgr.ready, mgr.server.ranges, mgr.hasUnread = false, nil, false
 	mgr.fetcher.abandon("")
 	mgr.onStore(func() (err error) {
-		if err = errors.Join(writeMissing(mgr.env.Disk(), everything), mgr.env.Disk().Remove(tallyFile), mgr.store.Close()); err == nil {
+		if err = errors.Join(mgr.recordMissing(everything), mgr.env.Disk().Remove(tallyFile), mgr.store.Close()); err == nil {
 			err = mgr.env.Disk().Remove(storeDir)
 		}
 		if err == nil {
@@ -399,7 +399,7 @@ func (mgr *Manager) saveWatermark() {
 	missing, copied := r.watermarks[durable].missing, r.watermarks[durable].copied
 	r.watermarks = r.watermarks[durable+1:]
 	mgr.onStore(func() error {
-		return errors.Join(writeMissing(mgr.env.Disk(), missing), writeTally(mgr.env.Disk(), copied))
+		return errors.Join(mgr.recordMissing(missing), writeTally(mgr.env.Disk(), copied))
 	}, func() {
 		if len(missing) == 0 && mgr.resync == r {
 			mgr.resync = nil

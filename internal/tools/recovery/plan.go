@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/voter"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/pki"
@@ -35,9 +37,13 @@ type Plan struct {
 	unheardMachines              []string
 	// restored holds, by executor, the folder that the operator has chosen for it.
 	restored map[string]*Folder
+	// confirmed is as in Gathered, for all machines.
+	confirmed map[string]voter.Confirmed
 
 	prover  *prover
 	history *history
+	// hasBegun says that some folder proves a checkpoint, or is left out with one.
+	hasBegun bool
 	// fork is nil unless the folders hold two histories. Then nothing below is known.
 	fork *fork
 	// kept is the newest copy of the monitors' state, or nil if no folder has one.
@@ -59,11 +65,13 @@ func Decide(cell *cluster.Cell, trust pki.Trust, gathered []*Gathered, choices C
 	p.prover = newProver(trust, cell.Name, p.executors, choices.Trust)
 	certificates := provenCertificates(p.executors, p.prover)
 	p.fork = findFork(certificates)
+	p.hasBegun = len(certificates) > 0 && certificates[len(certificates)-1].item.Round > 0 ||
+		slices.ContainsFunc(p.folders, func(f *Folder) bool { return p.leavesOut(f) && len(f.Certificates) > 0 })
 	p.takeCopies()
 	// The log must begin at a checkpoint whose changes a running executor can serve.
 	// One whose store is half built may forget them all when it starts.
 	certificates = slices.DeleteFunc(certificates, func(c held[*wire.Certificate]) bool {
-		return !p.staysInUse(c.folder) || !c.folder.HoldsStore
+		return !p.staysInUse(c.folder) || !p.holdsState(c.folder)
 	})
 	p.traceHistory(certificates)
 	p.bridgeGap(certificates)
@@ -99,6 +107,7 @@ func (p *Plan) firstState() *state.State { return state.First(new(p.cell.Describ
 
 func (p *Plan) takeFolders(gathered []*Gathered) error {
 	heard := map[string]bool{}
+	p.confirmed = map[string]voter.Confirmed{}
 	for _, g := range gathered {
 		if g.Origin != p.origin {
 			return fmt.Errorf("what was gathered on %s is not of this cluster's %s", g.Machine, p.cell.Name)
@@ -108,6 +117,7 @@ func (p *Plan) takeFolders(gathered []*Gathered) error {
 		}
 		heard[g.Machine] = true
 		p.folders = append(p.folders, g.Folders...)
+		maps.Copy(p.confirmed, g.Confirmed)
 	}
 	for _, n := range p.cell.Nodes {
 		if n.Kind != node.Gateway && !heard[n.Machine] && !slices.Contains(p.unheardMachines, n.Machine) {
@@ -277,12 +287,17 @@ func roundsIn(f *Folder) (first, last uint64) {
 	return first, last
 }
 
+// holdsState tells a copy of the cell's state from the store that an executor makes itself in an empty folder.
+func (p *Plan) holdsState(f *Folder) bool {
+	return f.HoldsStore && (len(f.Certificates) > 0 || !p.hasBegun)
+}
+
 // checkpointOf is the newest that a folder claims to hold.
 func (p *Plan) checkpointOf(f *Folder) (number uint64) {
 	for _, c := range f.Certificates {
 		number = max(number, c.Number)
 	}
-	if number == 0 && f.HoldsStore {
+	if number == 0 && p.holdsState(f) {
 		return p.firstState().Certified
 	}
 	return number
@@ -290,7 +305,7 @@ func (p *Plan) checkpointOf(f *Folder) (number uint64) {
 
 // keepsStore reports whether an executor can go on from its store, by the kept checkpoints.
 func (p *Plan) keepsStore(f *Folder) bool {
-	return p.staysInUse(f) && f.HoldsStore && p.checkpointOf(f) >= p.history.certificates[0].Number && p.surplusOf(f).none()
+	return p.staysInUse(f) && p.holdsState(f) && p.checkpointOf(f) >= p.history.certificates[0].Number && p.surplusOf(f).none()
 }
 
 // surplus is what an executor's folder holds that the new log would not.
