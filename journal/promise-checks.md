@@ -2,6 +2,36 @@
 
 Somebody who wrote none of the product checks it against [the frozen list](../test/blackbox/PROMISES.md). Every run is counted, and none was repeated to get a pass.
 
+## 9 January 2027, commit 5b613b91
+
+Five recorded runs had **818,739 successful answers** (436,932 reads, 216,289 writes of a model, 5,686 grants of leases, 17,647 requests sent through two gateways at once), 105,273 `CONFLICT` or `NOT_FOUND`, 52,499 `NO_MAJORITY` and 9,352 unknown outcomes.
+Last listings matched all 85,490 names that had been confirmed or refused, and every file of the model. There were **128 random faults and 22 pairs of lost machines, and no violation**.
+Answers were checked as they came, by the checker and the model in `test/known/scripts/lib/E_rig`. Neither was tried on a faulty build. 9,879 of the answers, on sessions, orphans and watches, had only the cell's vote as their judge, as had that load's 1,383 errors.
+The four cores were often saturated, so no promise about speed is judged. "Held" means only that these runs found nothing. No known bug's script was run, and those bugs stand.
+
+| Run | Machines | Successful answers | Faults |
+|---|---|---|---|
+| Storm, seed 77 | 5 | 128,563 | 75: 14 isolations, 11 pauses, 11 reboots, 10 power cuts of one and 7 of all, 9 kills, 8 lost disks, 5 rollbacks |
+| Storm, seed 2; 48,000 files with xattrs, executors of 64 MiB | 4 | 450,995 | 35: 9 wrong clocks, 7 power cuts of one and 2 of all, 5 lost disks, 4 `eject`, 2 `rotate`, 6 rebuilds with three power cuts each |
+| Storm, seed 9; 12,000 files, and live tables that churn | 3 | 152,308 | 18: 3 wrong clocks, 1 power cut of all, 2 lost disks, 7 `eject`, 5 rebuilds with three power cuts each |
+| Every pair: one away, one disk lost | 4 | 46,065 | 12 pairs; the longest gap in writes was 5 s |
+| Every pair: two away | 5 | 40,808 | 10 pairs; the longest gap was 2.6 s |
+
+The power cuts of seeds 2 and 9 also lose a random part of the blocks that the disk had not flushed. `status` showed a resync under way just before 28 of them (lsm 14, btree 6, isam 5, pagelog 3). Wrong clocks were steps of one machine's time of day, by 3 s to 54 years, warden included.
+
+Confirmed writes, fresh reads, retries, exclusive leases and the loss of any two machines of five held. Three promises were broken: compliance retention beside a clock that steps back (TA1),
+three votes within 5 s (TA2), and catching up without an operator (TA3). Liars, speed, and everything outside the core were not checked in these runs.
+
+Two other testers took the clients and mounts, and the operator's tools, and made seven finds each (TB and TC). These leads of the three are untried:
+
+- TA3 with no absence, or at 1 Gbit/s under full load. TA1 with two clocks of three. A monitor that lags far behind a slow link.
+- An instance's number is its warden's time of day, so after a fast clock and a lost disk the exit of a seat may be missed.
+- Mounts of a user who is not root, across `admit`, across a `recover` that loses rounds, and while a cell is added.
+- A lock that fails for want of the store may still move readers to the newer version. A save that took effect may give `ENOSPC` if the store has no room for its trace.
+- `Client.User` keeps the first certificate's groups after a renewal. `trash period` fails while any cell follows rules 5.
+- `recover install` does not notice stale gathered files, and `--without` of a mount point should fail halfway.
+- The unit's `ProtectSystem=strict` would make an executor's own disk read-only if a symlink leads to it.
+
 ## 8 January 2027, before the release
 
 This check added eleven promises to the list, and two runs: `contents`, and the rated load while nodes of every kind fail. **It found two wrong answers, and both are mended.**
