@@ -132,3 +132,24 @@ func TestAFormerWriterIsNotShownTheXattrsOfAFileThatIsOutOfHerReach(t *testing.T
 	must(r.undelete(Restoration{}, "/f", "/copy"))
 	r.failed(map[string]error{"/f": meta.AccessDenied})
 }
+
+func TestAnOwnerBringsBackANameOfAnUnchangedFileThatIsOutOfHerReach(t *testing.T) {
+	r := newRig(t)
+	r.send(meta.Request{Op: meta.OpMkdir, Path: "private", Mode: 0o700})
+	r.send(meta.Request{Op: meta.OpMkdir, Path: "v", Mode: 0o777})
+	r.become(gatewaytest.User)
+	r.send(meta.Request{Op: meta.OpCreate, Path: "v/f", Mode: 0o644})
+	r.send(meta.Request{Op: meta.OpSetXattr, Path: "v/f", Name: "user.a", Value: strings.Repeat("public", 50)})
+	r.become(gatewaytest.Admin)
+	r.send(meta.Request{Op: meta.OpLink, Path: "v/f", ToPath: "private/f"})
+	r.become(gatewaytest.User)
+	r.send(meta.Request{Op: meta.OpUnlink, Path: "v/f"})
+	must(r.undelete(Restoration{}, "/v/f", "/v/first"))
+	r.failed(map[string]error{})
+
+	r.become(gatewaytest.Admin)
+	r.send(meta.Request{Op: meta.OpSetXattr, Path: "private/f", Name: "user.a", Value: strings.Repeat("secret", 50)})
+	r.become(gatewaytest.User)
+	must(r.undelete(Restoration{}, "/v/f", "/v/second"))
+	r.failed(map[string]error{"/v/f": meta.AccessDenied})
+}

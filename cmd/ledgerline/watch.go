@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/client"
+	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
@@ -141,12 +142,20 @@ With --json, resume from cursor_text, since many readers of JSON round a large n
 		if *inode != 0 {
 			return about(dir, watchChanges(in, cmd.ErrOrStderr(), dir, in.Resume(*inode, *cursor)))
 		}
-		watcher, err := in.Watch(in.ctx, dir, *cursor)
-		if err != nil {
-			return about(dir, err)
-		}
-		return about(dir, watchChanges(in, cmd.ErrOrStderr(), dir, watcher))
+		return about(dir, watchPath(in, cmd.ErrOrStderr(), dir, *cursor))
 	}))
+}
+
+func watchPath(in *invocation, notes io.Writer, dir string, cursor uint64) error {
+	dir, err := walk.WithoutDotDot(in.ctx, in.Client, dir)
+	if err != nil {
+		return err
+	}
+	watcher, err := in.Watch(in.ctx, dir, cursor)
+	if err != nil {
+		return err
+	}
+	return watchChanges(in, notes, dir, watcher)
 }
 
 func watchChanges(in *invocation, notes io.Writer, dir string, watcher *client.Watcher) error {

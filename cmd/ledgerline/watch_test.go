@@ -106,3 +106,26 @@ func TestAResumedWatchKeepsAPathWithoutItsFirstSlash(t *testing.T) {
 		t.Errorf("got %q, with the note %q", got, notes.String())
 	}
 }
+
+func TestAWatchPrintsPathsThatLeadToWhatChanged(t *testing.T) {
+	c, s := openSessionWith(t, gatewaytest.Start(t, 1).Config(gatewaytest.Admin))
+	ctx, cancel := context.WithCancel(t.Context())
+	must(s.MkdirAll(ctx, "/t/year/scans", 0o777))
+	must(s.Symlink(ctx, "year/scans", "/t/current"))
+	cursor := must(c.Watch(ctx, "/t/year/scans", 0)).Cursor()
+	must(s.Mkdir(ctx, "/t/year/scans/new", 0o777))
+	lines := make(lineWriter)
+	go func() {
+		defer close(lines)
+		err := watchPath(&invocation{Client: c, ctx: ctx, out: newPrinter(lines, false)}, io.Discard, "/t/current/../scans", cursor)
+		if err != nil {
+			t.Error(err)
+		}
+	}()
+	got := <-lines
+	if !strings.HasSuffix(got, " /t/year/scans/new") {
+		t.Errorf("the change was shown as %q", got)
+	}
+	cancel()
+	<-lines
+}

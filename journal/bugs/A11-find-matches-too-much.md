@@ -19,3 +19,7 @@ Each such byte gets a rune of its own, in the pattern and in the name. `--hold` 
 ## Test
 
 `TestFindTellsApartBytesThatAreNotUTF8` and `TestFindDemandsEveryHoldThatIsNamed` in `client/archive`.
+
+## Attacked
+
+The change was read, and the first case was rerun with and without its trigger. No other case was run.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 `TestANameThatIsNotUTF8CarriesNoFormulaIntoTheInventory` in `client/archive`.
+
+## Attacked
+
+The change was read, and the first case was rerun with and without its trigger. No other case was run.

@@ -19,3 +19,7 @@ A few more reads for a path with `..`.
 ## Test
 
 `TestFindPrintsPathsThatLeadToWhatItFound` in `client/archive`.
+
+## Attacked
+
+`find`, `du` and `verify` took `..` rightly in a second cell. `watch` had the same mistake ([RA1](RA1-watch-prints-another-path.md)).

@@ -32,3 +32,7 @@ A frame of 71 bytes goes with a client's replies, at most every 50 ms. Older cli
 ## Test
 
 `TestAClientThatOutlivesARollbackIsRefusedAndRaisesAnAlarm` in `test`, and `receipts_test.go` in the gateway. Two tests of `collect` after a rollback now dial a new client, and demand what they did.
+
+## Attacked
+
+A mount made 521 directories while the leader was killed five times. None was refused or lost, and no alarm was raised. No rollback or upgrade was tried.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 `TestAFormerWriterIsNotShownTheXattrsOfAFileThatIsOutOfHerReach` in `client/archive`.
+
+## Attacked
+
+An owner whose file had another name out of her reach was refused ([RA2](RA2-an-owners-link-out-of-reach.md)).

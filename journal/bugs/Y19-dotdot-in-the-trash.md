@@ -19,3 +19,7 @@ The cell resolves the path up to its last `..`, and the lookup goes on from the 
 ## Test
 
 `TestAPathMeansTheSameInTheTrashAsItDidToTheRemoval` in `client/archive`.
+
+## Attacked
+
+`trash` and `undelete` took `..` rightly in a second cell, and through the root.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 `TestDroppingAPathTakesItsExpiredRecordsToo` in `client/archive`.
+
+## Attacked
+
+`trash drop VOLUME` still passes over the records of a lost directory, which keep the volume full (RA3, open). `trash drop /ledgerline-lost+found` takes them.

@@ -26,3 +26,7 @@ A new cell begins to serve a few checkpoints later, and only once the first cell
 ## Test
 
 `TestACellThatIsAddedServesOnlyWithTheClustersSettings` in `test`, and `TestACellWithAShorterPeriodThanAnotherHasAnAlarm` in `client/archive`.
+
+## Attacked
+
+The change was read, and the first case was rerun with and without its trigger. No other case was run.

@@ -24,3 +24,7 @@ An administrator's `trash /` and `undelete /` read the whole trash once more, or
 ## Test
 
 `TestDroppingOneUsersRecordsKeepsThePathsToAnothers` and `TestARecordThatOutlivesItsDirectorysCanBeListedRestoredAndDropped` in `client/archive`.
+
+## Attacked
+
+The entries of a lost directory in a second cell were listed by `trash /`, and brought back by `undelete /`.

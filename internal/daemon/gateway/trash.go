@@ -152,7 +152,21 @@ func (v *trashView) checkXattrs(t *meta.Trashed) {
 		switch {
 		case live.Code == meta.OK && v.may(mayRead, &live.Attr) && v.may(mayRead, &t.Attr):
 		case isGone && t.Kind == meta.Destroyed && v.may(mayRead, &t.Attr):
+		case live.Code == meta.AccessDenied && v.owns(&t.Attr):
+			v.checkUnchanged(t)
+			return
 		default:
+			v.finish(meta.AccessDenied.Reply())
+			return
+		}
+		v.showXattr(t)
+	})
+}
+
+// checkUnchanged is for the user's own file, which lives on out of her reach. Until it changes, its large xattrs are the record's.
+func (v *trashView) checkUnchanged(t *meta.Trashed) {
+	v.ask(operator, meta.Request{Op: meta.OpStat, At: t.Attr.Inode}, func(live *meta.Reply) {
+		if live.Code != meta.OK || !v.owns(&live.Attr) || live.Attr.Ctime > t.Time {
 			v.finish(meta.AccessDenied.Reply())
 			return
 		}
