@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -53,14 +54,24 @@ type handle struct {
 	pause       *pause
 	// mayMap says that it is open for reading and writing, and that the kernel has it. It is changed as id is.
 	mayMap bool
+	// carriesFor are the handles whose mappings' pages the kernel may send through this one, or nil until it has sent any. It uses
+	// the handle that was last to get its first mapping, so none that is opened after that is among them. The work lock guards it.
+	carriesFor []*handle
+	sight
 	// leastEnd is at most any size that the kernel has gone by since the handle's last open, lock or fsync. The node's mu guards it.
 	leastEnd uint64
+	// unreported says that mappings have written since its last close or fsync. It is changed under the work lock.
+	unreported atomic.Bool
 	// released says that the kernel has released it.
 	released atomic.Bool
 	// finished says that its last read was at the end, or was of the whole file, as far as the mount has heard.
 	finished atomic.Bool
+	// answered says that one of its reads may have been answered.
+	answered atomic.Bool
 	// opener is the caller that opened it, or else is zero.
 	opener fuse.Caller
+	// thread is the latest to have opened, written or synced it, and so is likely to have a descriptor of it.
+	thread atomic.Uint32
 	// polls counts its calls of fstat at the end of a replaced version, since that was last read. The work lock guards it.
 	polls int
 	// failure says why what was written through the handle is lost. The work lock guards it too.
@@ -147,6 +158,7 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	h.id = reply.Handle
 	h.lost = fs.cell.watch(h.session, reply)
 	h.made = true
+	h.thread.Store(in.Pid)
 	h.owner = reply.Attr.UID
 	inVault := reply.Vault.Inode != 0
 	h.node.vaulted.Store(&inVault)
@@ -184,6 +196,7 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		err = fs.resize(h, 0, byName)
 	} else if err == nil {
 		err = fs.startFromNewest(h, in.Pid)
+		err = cmp.Or(err, fs.updateKernelForOpen(h, in))
 	}
 	if err != nil {
 		return fs.status(cmp.Or(err, fs.release(h)))
@@ -192,16 +205,17 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	return fuse.OK
 }
 
-// startFromNewest has a new handle see all that was saved, or written on this machine, before its open began.
+// startFromNewest has a new handle see all that was saved, or written on this machine, before its open began,
+// once updateKernelForOpen has followed.
 func (fs *filesystem) startFromNewest(h *handle, thread uint32) error {
 	n := h.node
 	fs.collectBeside(n, h.view)
-	defer fs.updateKernelFor(h)
 	n.work.Lock()
 	defer n.work.Unlock()
 	err := fs.admit(h.view, thread)
 	if err == nil {
-		err = fs.catchUp(h.view)
+		err = fs.catchUp(n)
+		h.noteOpen()
 	}
 	if err != nil || h.session != nil {
 		return err
@@ -220,6 +234,9 @@ func (fs *filesystem) handOver(h *handle) uint64 {
 	defer h.node.work.Unlock()
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
+	if !h.view.has(mayMap) {
+		h.view.mappableSince = h.view.outdatings
+	}
 	h.mayMap = h.access == meta.Read|meta.Write
 	return fs.handles.add(h)
 }
@@ -227,6 +244,7 @@ func (fs *filesystem) handOver(h *handle) uint64 {
 func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*handle, error) {
 	n := v.node
 	h := &handle{node: n, view: v, access: access, user: fs.as(caller), opener: caller, place: n.placeFor(caller.Pid)}
+	h.thread.Store(caller.Pid)
 	if h.writes() {
 		err := fs.refuseDefaultRetention(n)
 		if err != nil {
@@ -355,6 +373,10 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		return fuse.OK // it only gives up its copy of a descriptor of this process
 	}
 	h := fs.handles.get(in.Fh)
+	h.view.endWritingBy(in.Pid)
+	if h.writes() && h.reads() {
+		fs.closedMappers.Store(h, nil)
+	}
 	var err error
 	if h.writes() {
 		err = fs.save(h, h)
@@ -366,9 +388,17 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 
 func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	h := fs.handles.get(in.Fh)
+	h.view.endWriting()              // the kernel has locked the inode
 	fs.collectBeside(h.node, h.view) // the kernel has sent those of this view
-	defer fs.updateKernelFor(h)
-	return fs.status(fs.save(h, nil))
+	h.thread.Store(in.Pid)
+	err := fs.save(h, nil)
+	err = cmp.Or(err, fs.losses.takeOf(h.node.inode))
+	if err == nil {
+		h.noteSync()
+	}
+	fs.updateKernel(h.node)
+	h.setLeastEnd(h.view.leastKernelSize())
+	return fs.status(err)
 }
 
 // Release answers at once. Nobody waits for its answer, but until then it holds one
@@ -377,20 +407,30 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	done := make(chan struct{})
 	number := fs.releases.add(&done) // first, so that the file is always in one table or the other
 	h := fs.handles.take(in.Fh)
-	finish := func() {
+	finish := sync.OnceFunc(func() {
 		fs.releases.take(number)
 		close(done)
-	}
+	})
 	if h == nil {
 		finish()
 		return
 	}
 	h.released.Store(true)
+	h.view.endWritingIf(func(latest part) bool { return latest.handle == h })
 	fs.nodes.retain(h.view) // a new node for the file would know nothing of its locks and its draft
 	go func() {
 		defer finish()
 		defer fs.Forget(h.view.id, 1)
-		err := fs.release(h)
+		unlocked := fs.unlockHandle(h)
+		unsaved := fs.saveUnreported(h)
+		if unsaved != nil {
+			outcome := make(chan error, 1)
+			defer fs.retries.take(fs.retries.add(&outcome))
+			defer func() { outcome <- unsaved }()
+			finish() // a syncfs makes a try of its own
+			unsaved = fs.keepSaving(h, unsaved)
+		}
+		err := cmp.Or(unlocked, fs.release(h))
 		if err != nil {
 			fs.Log.Error("a file was closed, and its changes could not be stored", "inode", h.node.inode, "error", err)
 		}
@@ -407,6 +447,7 @@ func (fs *filesystem) finishReleases() {
 
 func (fs *filesystem) release(h *handle) error {
 	err := cmp.Or(fs.unlockHandle(h), fs.detach(h))
+	fs.closedMappers.Delete(h)
 	fs.closeInCell(h)
 	return err
 }
@@ -415,7 +456,7 @@ func (fs *filesystem) release(h *handle) error {
 // If that fails, the draft passes to another writer or else is lost.
 func (fs *filesystem) detach(h *handle) (err error) {
 	n := h.node
-	n.work.Lock()
+	fs.lockToSaveIf(n, h.writes())
 	defer n.work.Unlock()
 	n.removeHandle(h)
 	h.view.restIfClosed()
