@@ -49,6 +49,17 @@ func (d *dropper) dropFiles(ctx context.Context, path string, o Observer, drop f
 	if client.IsOutage(err) {
 		return err
 	}
+	err = d.dropBeneath(ctx, path, o, drop)
+	if err != nil || top == nil || top.Type != meta.TypeDirectory || top.Parent != meta.Root {
+		return err
+	}
+	// A record that no path leads to still names its volume, and takes room there.
+	choose := d.choose
+	d.choose = func(t *meta.Trashed) bool { return t.Account == top.Inode && choose(t) }
+	return unlessGone(d.dropBeneath(ctx, lostAndFound, o, drop))
+}
+
+func (d *dropper) dropBeneath(ctx context.Context, path string, o Observer, drop func(*meta.Trashed) error) error {
 	each := func(e *walk.Entry) (err error) {
 		for _, t := range pastOf(e).records {
 			if !t.isMadeUp {

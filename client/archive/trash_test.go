@@ -153,3 +153,30 @@ func TestAnOwnerBringsBackANameOfAnUnchangedFileThatIsOutOfHerReach(t *testing.T
 	must(r.undelete(Restoration{}, "/v/f", "/v/second"))
 	r.failed(map[string]error{"/v/f": meta.AccessDenied})
 }
+
+func TestDroppingAVolumeTakesItsRecordsThatNoPathLeadsTo(t *testing.T) {
+	r := newRig(t)
+	r.shell("mkdir -p t/d; echo text > t/d/f")
+	volumes := []string{"/a", "/b"}
+	for _, volume := range volumes {
+		r.send(meta.Request{Op: meta.OpMkdir, Path: volume, Mode: 0o755})
+		must(0, r.session.SetQuota(t.Context(), volume, 100, 0))
+		r.put("t/", volume)
+		r.removeTree(volume + "/d/f")
+	}
+	kept := must(r.client.Stat(t.Context(), "/b/d")).Inode
+	must(0, r.client.SetTrashPeriod(t.Context(), 10*time.Minute))
+	for _, volume := range volumes {
+		r.removeTree(volume + "/d")
+	}
+	must(0, r.client.Bulk().DropTrash(t.Context(), func(drop func(*meta.Trashed) error) error {
+		return r.client.Bulk().EachTrashed(t.Context(), func(t *meta.Trashed) error {
+			if t.Name != "d" {
+				return nil
+			}
+			return drop(t) // as a collection would
+		})
+	}, nil))
+	r.equal("the count", must(r.drop("/a", anyRecord)), 1)
+	r.equal("what stays", r.trash("/"), []string{fmt.Sprint("/", lostAndFound, "/", kept, "/f root")})
+}
