@@ -19,8 +19,9 @@ A `Rename` can guard its source and not its target, and the rules were not to ch
 A rule that lets a `Rename` guard its target by inode and version would make the last two one, and exact.
 
 **Empty files.** Release 0.5.0 always replaced one. But a file that a mount is writing is empty until it is saved, and no request tells whether a file is open. Guessing by its times or version was
-rejected: it misses a writer that calls `fchmod`, or opens an old empty file. So `put` without a slash, and `undelete`, replace only what a killed run has left. That is known by its mode, 01600, which the save
+rejected: it misses a writer that calls `fchmod`, or opens an old empty file. So `put` without a slash, and `undelete`, take the name only of what a killed run has left. That is known by its mode, 01600, which the save
 itself replaces. An extended attribute would cost two writes for each file, and a locator would put a record in the trash. Unfinished directories have 01700 likewise.
+To any other empty file `put` [gives the contents in place](bugs/RB7-put-no-longer-replaces-an-empty-file.md).
 
 ## On the local disk
 

@@ -16,6 +16,7 @@ const filling = 0o700
 
 // modeFor returns the mode of a copy that may have another owner or group. Setuid and setgid would lend their rights.
 // Under another group, anybody may have passed between the group and the others, so each gets only what both had.
+// But a group with the number of a user is by convention hers alone, so its rights open her file to nobody.
 func modeFor(original *meta.Attr, uid, gid uint32) uint32 {
 	mode := original.Mode
 	if original.Type != meta.TypeDirectory && uid != original.UID {
@@ -28,6 +29,9 @@ func modeFor(original *meta.Attr, uid, gid uint32) uint32 {
 		mode &^= unix.S_ISGID
 	}
 	both := mode >> 3 & mode & 7
+	if gid == uid && uid != 0 {
+		return mode&^0o7 | both
+	}
 	return mode&^0o77 | both<<3 | both
 }
 

@@ -284,11 +284,9 @@ func TestATreeReplacesOtherContentsOnlyIfItsNameEndsWithASlash(t *testing.T) {
 	const merged = "1777\nfirst\nfirst\nfirst\nfirst\n2\n2\n"
 	r.put("one", "/deeds")
 	r.put("two", "/deeds")
-	refused := taken("two")
-	refused["two/empty"] = ErrTaken // a mount may be writing it
-	r.failed(refused)
+	r.failed(taken("two"))
 	r.get("/deeds", "back")
-	r.equal("put", r.shell(fmt.Sprintf(kept, "back")), "1777\nfirst\nfirst\nfirst\nfirst\n2\n")
+	r.equal("put", r.shell(fmt.Sprintf(kept, "back")), merged)
 	r.put("two", "/two")
 	r.get("/two", "mine")
 	r.failed(taken("/two"))

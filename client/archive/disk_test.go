@@ -141,3 +141,14 @@ func TestGetNamesWhatADiskTakesForAnotherName(t *testing.T) {
 		clear(r.failures)
 	}
 }
+
+func TestGetLeavesAnEmptyFileThatAnotherMachineMayBeWriting(t *testing.T) {
+	r := newRig(t)
+	r.mountDisk()
+	r.shell("mkdir t medium/t; echo deed > t/f")
+	r.put("t", "/t")
+	writer := must(os.Create(r.local("medium/t/f")))
+	defer writer.Close()
+	r.get("/t", "usb/t")
+	r.failed(map[string]error{"/t/f": ErrTaken})
+}

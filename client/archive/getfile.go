@@ -179,6 +179,8 @@ func (g *getter) examine(e *walk.Entry, in *target, name string, found *meta.Att
 		return false, err
 	case !same:
 		return false, g.checkReplaceable(in, name, found)
+	case opened.Nlink > 1 && !hasAttributes && !g.replacing.isAsked && !isClosed(in.file, name):
+		return false, g.replacing.refuse()
 	case opened.Nlink > 1:
 		return hasAttributes, nil
 	case !hasAttributes || e.Attr.Xattrs > 0:

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -159,7 +158,7 @@ func (d *draft) name(name string, examined *meta.Attr, isAsked bool) error {
 		if err != nil || !isSameInode(examined, &now) {
 			return false
 		}
-		return isAsked || isUnchanged(examined, &now) && (!isEmptyFile(&now) || isClosed(d.in.file, name))
+		return isAsked || isUnchanged(examined, &now) && (now.Type != meta.TypeFile || isClosed(d.in.file, name))
 	}
 	if !hasExamined(name) {
 		return errOvertaken
@@ -218,19 +217,21 @@ func (d *draft) rename(name string, flags uint) error {
 	})
 }
 
-// probing keeps isClosed from counting its own descriptor for another name of the file.
-var probing sync.Mutex
-
-// isClosed reports whether it can be shown that nobody has a file open. Only then does the kernel grant a write lease.
+// isClosed reports whether it can be shown that nobody has a file open for writing. Only then does the kernel grant a read lease.
+// It asks no FUSE file system, and one that has no disk of its own, such as the archive's mount, may have writers elsewhere.
 func isClosed(dir *os.File, name string) bool {
-	probing.Lock()
-	defer probing.Unlock()
 	file, err := openIn(dir, name, unix.O_RDONLY, 0)
 	if err != nil {
 		return false
 	}
 	defer file.Close() // which ends the lease
-	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+	var system unix.Statfs_t
+	found, err := statOpen(file)
+	err = cmp.Or(err, unix.Fstatfs(int(file.Fd()), &system))
+	if err != nil || system.Type == unix.FUSE_SUPER_MAGIC && unix.Major(found.Parent) == 0 {
+		return false
+	}
+	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
 	return err == nil
 }
 

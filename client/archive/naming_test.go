@@ -91,8 +91,9 @@ func TestAnEmptyFileThatIsBeingWrittenKeepsItsName(t *testing.T) {
 	open := r.send(meta.Request{Op: meta.OpCreate, Path: "/u/f", Mode: 0o600, Flags: meta.AndOpen, Access: meta.Write}).Attr.Inode
 	must(r.undelete(Restoration{}, "/t/f", "/u/f"))
 	r.put("t", "/u")
-	r.failed(map[string]error{"/t/f": meta.Exists, "t/f": ErrTaken})
+	r.failed(map[string]error{"/t/f": meta.Exists})
 	r.equal("the inode", r.lstat("/u/f").Inode, open)
+	r.equal("its contents", r.text("/u/f"), "old\n")
 }
 
 func TestTheEmptyFileOfAKilledRunIsReplaced(t *testing.T) {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/fnv"
 	"io"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -52,6 +54,9 @@ type putter struct {
 	tasks *errgroup.Group
 	large chan struct{}
 	links linkedFiles
+	// localLinks walks the whole original, when it is first needed. topInode is that of its copy.
+	localLinks func() localLinks
+	topInode   uint64
 	// turns are taken, by inode, to replace the names of one file. Each changes the version that guards the next.
 	turns [61]sync.Mutex
 	// copyFile makes a regular file, and copyOther anything else but a directory, in place of what was found if that is not nil.
@@ -141,6 +146,11 @@ func Put(ctx context.Context, d *Deposit, local, remote string, o Observer) (Tot
 	}
 	defer top.in.local.Close()
 	p.replacing.learn(local, top.Entry)
+	p.localLinks = sync.OnceValue(func() localLinks {
+		links := localLinks{}
+		links.add(local, "")
+		return links
+	})
 	err = p.run(ctx, func() error { return p.put(top) })
 	if err == nil && d.Manifest != nil {
 		err = d.Manifest.eachUnmet(func(name string) error { return o.Fail(walk.About(name, ErrNotThere)) })
@@ -278,6 +288,12 @@ func (p *putter) putEntries(dir *walk.Entry, to *destination) error {
 // prepareDirectory lets nothing into one that could not be closed.
 func (p *putter) prepareDirectory(e *placing, dir *destination) error {
 	err := p.makeDirectory(e, dir)
+	if err == nil && e.Parent == nil {
+		p.topInode = dir.attr.Inode
+		if dir.isNew {
+			_, err = p.change(&meta.Request{Op: meta.OpSetAttr, At: p.topInode, Set: meta.SetAtime, Atime: markOf(e)})
+		}
+	}
 	if err == nil && !dir.isNew && p.decidesAccess(e, dir) {
 		err = p.closeDirectory(e, dir)
 	}
@@ -287,9 +303,18 @@ func (p *putter) prepareDirectory(e *placing, dir *destination) error {
 	return err
 }
 
+// markOf returns the atime of a new top directory until it is finished, which stands for the original's path. It tells a run that
+// resumes that the directory is its own, though the original may have lost names since. Another tree's run must not open it.
+func markOf(top *placing) int64 {
+	whole, _ := filepath.Abs(top.Name) // this fails only without a working directory
+	sum := fnv.New64a()
+	sum.Write([]byte(whole))
+	return int64(sum.Sum64() >> 8)
+}
+
 // closeDirectory is for one that existed, and is to get its original's attributes once it has been filled.
 func (p *putter) closeDirectory(e *placing, dir *destination) (err error) {
-	if e.Parent == nil && !p.replacing.isAsked && dir.attr.Size > 0 {
+	if e.Parent == nil && !p.replacing.isAsked && dir.attr.Size > 0 && !isUnfinishedCopy(e, dir.attr) {
 		p.replacing.isTopShared, err = p.hasOtherNames(dir)
 		if err != nil || p.replacing.isTopShared {
 			return err
@@ -303,6 +328,10 @@ func (p *putter) closeDirectory(e *placing, dir *destination) (err error) {
 	}
 	mode, uid := closedFor(&original, dir.attr, p.isRoot)
 	return p.setAccess(e, dir.attr, mode, uid)
+}
+
+func isUnfinishedCopy(top *placing, dir *meta.Attr) bool {
+	return dir.Mode&^unix.S_ISGID == unfinishedDirectory && dir.Atime == markOf(top)
 }
 
 // hasOtherNames reports whether a directory has any that its original lacks.

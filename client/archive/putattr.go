@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"ledgerline/client/walk"
 	"ledgerline/meta"
@@ -53,10 +55,19 @@ func (p *putter) lacking(e *placing, found *meta.Attr, xattrs []meta.Xattr) ([]*
 	writes := p.attributeWrites(e, found, missing)
 	want := writes[len(missing)]
 	hasMode := want.Set&meta.SetMode == 0 || want.Mode == found.Mode
-	if hasMode && want.Mtime == found.Mtime && want.UID == found.UID && want.GID == found.GID {
+	hasAccess := hasMode && want.GID == found.GID
+	if !p.isRoot && (isLocked(found) || !p.owns(found)) {
+		// Only root is promised the group. A copy that took its directory's, and can get no other, is as good as it will be.
+		hasAccess = hasMode || found.Mode == want.Mode&^0o77|e.Attr.Mode&0o77
+	}
+	if hasAccess && want.Mtime == found.Mtime && want.UID == found.UID {
 		return writes[:len(missing)], nil
 	}
 	return writes, nil
+}
+
+func isLocked(a *meta.Attr) bool {
+	return len(a.Holds) > 0 || a.RetainMode != 0 && a.RetainUntil > time.Now().UnixNano()
 }
 
 // entryOf returns the archive's entry for what was found under the name.
@@ -105,6 +116,22 @@ func (p *putter) apply(ctx context.Context, made *meta.Attr, writes []*meta.Requ
 	return made, nil
 }
 
+// applyGuarded is apply for what has its own name, and so may be changed by others. It then fails with errOvertaken itself.
+func (p *putter) applyGuarded(e *placing, found *meta.Attr, writes ...*meta.Request) (_ *meta.Attr, err error) {
+	for _, write := range writes {
+		write.At, write.Path, write.HintAt, write.HintName = e.in.attr.Inode, e.name, 0, ""
+		write.IfInode, write.IfVersion = found.Inode, found.Version
+		found, err = p.apply(p.ctx, found, []*meta.Request{write})
+		if errors.Is(err, meta.VersionMismatch) || errors.Is(err, meta.NotFound) {
+			return nil, errOvertaken
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
 // update gives a directory whatever attributes it lacks.
 func (p *putter) update(e *placing, dir *meta.Attr, xattrs []meta.Xattr, isNew bool) (err error) {
 	writes := p.attributeWrites(e, dir, xattrs)
@@ -118,14 +145,39 @@ func (p *putter) update(e *placing, dir *meta.Attr, xattrs []meta.Xattr, isNew b
 }
 
 // keep is update for any other entry, which has the right contents. It returns nil if that must be made anew
-// instead, because a change would reach its other names, whose originals may be other files by now.
+// instead, because a change would reach other names of it, whose originals are other files by now.
 func (p *putter) keep(e *placing, found *meta.Attr, xattrs []meta.Xattr) (*meta.Attr, error) {
 	writes, err := p.lacking(e, found, xattrs)
-	if err != nil || len(writes) > 0 && found.Nlink > 1 && p.owns(found) {
+	mayChange := true
+	if err == nil && len(writes) > 0 && found.Nlink > 1 && p.owns(found) {
+		mayChange, err = p.hasSameNames(e, found)
+	}
+	if err != nil || !mayChange {
 		return nil, err
 	}
-	p.unchanged.Add(1)
-	return p.apply(p.ctx, found, writes)
+	for range maxLooks {
+		kept, err := p.applyGuarded(e, found, writes...)
+		if err == nil {
+			p.unchanged.Add(1)
+		}
+		if err != errOvertaken {
+			return kept, err
+		}
+		// Another run may only have given it some of the same attributes.
+		now, err := p.change(e.request(meta.OpStat, e.name))
+		if err != nil {
+			return nil, err
+		}
+		if now.Inode != found.Inode || now.Nlink > found.Nlink || !isAlike(found, now) || now.Digest != found.Digest {
+			break
+		}
+		found = now
+		writes, err = p.lacking(e, found, xattrs)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, errOvertaken
 }
 
 // setAccess changes nothing but a directory's mode and owner, and those only if they differ.

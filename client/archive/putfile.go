@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -239,12 +238,15 @@ func (p *putter) examine(s *source, found *meta.Attr) (kept *meta.Attr, err erro
 	switch {
 	case kept != nil || err != nil:
 		return kept, err
-	case len(found.Holds) > 0 || found.RetainMode != 0 && found.RetainUntil > time.Now().UnixNano():
+	case isLocked(found):
 		return nil, fmt.Errorf("%w: %s", meta.Retained, why)
 	case matches:
 		s.xattrs, err = p.withXattrsOf(s.placing, found, s.xattrs)
 		return nil, err
-	case !p.mayReplace(s.placing, found):
+	case p.mayReplace(s.placing, found):
+	case p.mayFill(s.placing, found):
+		s.fillsEmpty = true
+	default:
 		return nil, p.replacing.refuse()
 	}
 	return nil, nil
@@ -266,6 +268,8 @@ type source struct {
 	xattrs []meta.Xattr
 	// digest is the SHA-256 that a manifest demands, if any does.
 	digest []byte
+	// fillsEmpty says that the empty file which has its name is to get its contents.
+	fillsEmpty bool
 	// store makes its contents durable for a new file.
 	store func(file *meta.Attr) (client.Content, error)
 }
@@ -328,6 +332,10 @@ func (p *putter) deposit(s *source, replaced *meta.Attr, together bool) (*meta.A
 	created, err := p.makePartial(s.placing, create, &create.Path)
 	if err != nil {
 		return nil, err
+	}
+	if s.fillsEmpty {
+		defer p.discard(s.placing, created, true)
+		return p.fillEmpty(s, created.Attr, replaced)
 	}
 	made, err := p.fill(s, created, replaced, together)
 	if err != nil {

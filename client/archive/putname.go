@@ -83,14 +83,17 @@ func (p *putter) unlink(ctx context.Context, e *placing, name string, inode uint
 
 // tidy removes a partial entry after a failure, if there was one. Otherwise the next run will.
 func (p *putter) tidy(e *placing, made *meta.Reply, failure error) {
-	if failure == nil || client.IsOutage(failure) {
-		return
+	if failure != nil && !client.IsOutage(failure) {
+		p.discard(e, made, !errors.Is(failure, errLeftEmpty))
 	}
+}
+
+func (p *putter) discard(e *placing, made *meta.Reply, mayClose bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(p.ctx), tidyTime)
 	defer cancel()
 	err := p.unlink(ctx, e, e.partial, made.Attr.Inode)
 	// Closing an empty file that is still there would have a vault lock it. The session's end does not.
-	if err == nil && made.Handle != 0 && !errors.Is(failure, errLeftEmpty) {
+	if err == nil && made.Handle != 0 && mayClose {
 		_, _ = p.bulk.Do(ctx, &meta.Request{Op: meta.OpClose, Handle: made.Handle}) // it may be closed already
 	}
 }

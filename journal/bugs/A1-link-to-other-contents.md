@@ -19,3 +19,7 @@ Two writes for each link. A file whose ctime moves during the run is deposited o
 ## Test
 
 In `client/archive`, and failing without the fix: `TestAFurtherNameGetsItsOwnContents`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. A tree with linked files, symlinks, FIFOs and a device was put, fetched and undeleted, also with 24 descriptors.

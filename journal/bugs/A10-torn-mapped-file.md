@@ -19,3 +19,7 @@ Each deposited file is read and hashed twice. 512 MiB took 1.5 and 2.0 s, agains
 ## Test
 
 In `client/archive`, and failing without the fix: `TestAFileThatChangesThroughAMappingIsNotDeposited`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. No other case was tried.

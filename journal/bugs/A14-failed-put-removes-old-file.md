@@ -19,3 +19,7 @@ Each such partial name leaves one forward in the first cell. If the cell refuses
 ## Test
 
 In `client/archive`, and failing without the fix: `TestAUserReplacesHerTopLevelFileInAnyCell`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. A tree was put into the root of two cells, and replaced there.

@@ -19,3 +19,7 @@ Such a copy of a 0640 file is 0600, and of a 0664 file 0644.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestACopyIsOpenToNoOtherGroup`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. A user's plain copies found RB3, and a deposit of 0.5.0 found RB4.

@@ -19,3 +19,7 @@ A change of a linked file's attributes stores its contents again.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestAPutOfOneNameChangesNoOther`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. A writer on a linked copy found RB1.

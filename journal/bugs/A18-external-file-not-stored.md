@@ -19,3 +19,7 @@ The external locator goes to the trash with the recorded file.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestPutStoresAgainWhatTheStoreCannotGiveBack` and `TestUndeleteBringsBackContentsThatAnExternalLocatorReplaced`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. No other case was tried.

@@ -19,3 +19,7 @@ Such entries need `/proc`.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestSymlinksAndFIFOsKeepTheirAttributes`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. A tree with linked files, symlinks, FIFOs and a device was put, fetched and undeleted, and fetched onto a mount.

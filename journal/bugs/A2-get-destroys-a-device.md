@@ -19,3 +19,7 @@ None.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestNoDeviceOrDescriptorIsTakenForAFile`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. No other case was tried.

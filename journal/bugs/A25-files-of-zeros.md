@@ -19,3 +19,7 @@ Each file is synced before it is named. See [how a copy gets its name](../naming
 ## Test
 
 In `client/archive`, and failing without the fix: `TestGetSyncsContentsBeforeTheirNameAndThatBeforeItEnds`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. No other case was tried.

@@ -19,3 +19,7 @@ One or two more reads for each file that is replaced.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestACopyLeavesWhatWasSavedAtItsTargetMeanwhile`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. A save during the comparison, in place of the copying, found RB6.

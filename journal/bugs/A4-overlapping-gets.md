@@ -19,3 +19,7 @@ A fifth run at once fails for that file.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestTwoGetsToOneTargetBothEndWithAWholeFile`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. Four runs fetched one tree of linked files at once.

@@ -19,3 +19,7 @@ A `get` of one file waits for all that is unwritten on its file system.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestGetSyncsContentsBeforeTheirNameAndThatBeforeItEnds`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. No other case was tried.

@@ -19,3 +19,7 @@ One more write for each. If the cell delays a part of that frame and `put` is ki
 ## Test
 
 In `client/archive`, and failing without the fix: `TestAnInterruptedPutLeavesNoUnfinishedSymlinkOrFIFO`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. Symlinks went into a held vault while a mount listed it, and by a run that was killed and resumed.

@@ -19,3 +19,7 @@ One look for each name in a target that exists.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestAFailedCopyLeavesASharedTargetItsMode`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. A resumed `put` whose source had lost a name found RB2.

@@ -19,3 +19,7 @@ Other users see nothing of a directory until it is whole. A directory that keeps
 ## Test
 
 In `client/archive`, and failing without the fix: `TestADirectoryIsClosedWhileItIsFilled` and `TestAFoldersDefaultACLOpensNoCopy`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. `put` and `undelete` were killed and resumed, the first also in a held vault. A source that had lost a name found RB2.

@@ -19,3 +19,7 @@ A few more calls for each name that exists. On such a disk, the names of a direc
 ## Test
 
 In `client/archive`, and failing without the fix: `TestGetNamesWhatADiskTakesForAnotherName`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. No other case was tried.

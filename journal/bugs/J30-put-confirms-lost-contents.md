@@ -19,3 +19,7 @@ A repeated `put` reads the store: about 1 s for 10,000 small files, where it too
 ## Test
 
 In `client/archive`, and failing without the fix: `TestPutStoresAgainWhatTheStoreCannotGiveBack` and `TestPutNamesALockedFileWhoseContentsAreLost`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. Repeated runs were tried on a bucket, and on what 0.5.0 had deposited.

@@ -14,8 +14,12 @@ In the archive, only an empty file with the mode of a killed run's is replaced u
 
 ## Cost
 
-`put` without a slash now names an empty file that differs, and leaves it. To replace closed ones again, the rules would need a guard that refuses a file with a write handle.
+`undelete --to` names an empty file and leaves it. `put` [gives it the contents in place](RB7-put-no-longer-replaces-an-empty-file.md).
 
 ## Test
 
 In `client/archive`, and failing without the fix: `TestUndeleteLeavesAFileThatWasMadeMeanwhile`, `TestAnEmptyFileThatIsBeingWrittenKeepsItsName` and `TestTheEmptyFileOfAKilledRunIsReplaced`.
+
+## Attacked
+
+A second tester read the change, and ran the reproduction with and without its trigger. Writers were tried beside `put` and `get`, on linked files and on a second mount, which found RB1 and RB5. The lost promise is RB7.
