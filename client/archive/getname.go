@@ -3,8 +3,10 @@ package archive
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -228,11 +230,23 @@ func isClosed(dir *os.File, name string) bool {
 	var system unix.Statfs_t
 	found, err := statOpen(file)
 	err = cmp.Or(err, unix.Fstatfs(int(file.Fd()), &system))
-	if err != nil || system.Type == unix.FUSE_SUPER_MAGIC && unix.Major(found.Parent) == 0 {
+	if err != nil || system.Type == unix.FUSE_SUPER_MAGIC && !isPlainFUSEDisk(found.Parent) {
 		return false
 	}
 	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
 	return err == nil
+}
+
+// isPlainFUSEDisk is true for such as ntfs-3g. A block device alone does not show it, since the archive's mount may have one.
+func isPlainFUSEDisk(device uint64) bool {
+	mounts, _ := os.ReadFile("/proc/self/mountinfo") // without it, nothing is shown
+	number := fmt.Sprintf(" %d:%d ", unix.Major(device), unix.Minor(device))
+	for line := range strings.Lines(string(mounts)) {
+		if strings.Contains(line, number) {
+			return strings.Contains(line, " - fuseblk ")
+		}
+	}
+	return false
 }
 
 func lacksRenameFlags(err error) bool {

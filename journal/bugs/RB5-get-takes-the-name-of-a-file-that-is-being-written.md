@@ -10,7 +10,7 @@ The kernel grants a lease on FUSE without asking the file system. And only empty
 
 ## Fix
 
-No regular file is replaced unasked unless a read lease shows it to have no writer. On FUSE without a block device, nothing counts as shown.
+No regular file is replaced unasked unless a read lease shows it to have no writer. On FUSE, but for a plain `fuseblk` disk, nothing counts as shown.
 
 ## Cost
 
