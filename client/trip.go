@@ -42,6 +42,8 @@ type trip struct {
 	detours *int
 	// foreign says that the latest attempt was not sent, because it holds a number of another cell than it seemed to lead to.
 	foreign bool
+	// only, unless 0, is the one inode on which the request may take effect (follow.go).
+	only uint64
 }
 
 func newTrip(c *Client, s *Session, request *meta.Request) *trip {
@@ -73,7 +75,19 @@ func (t *trip) travel(ctx context.Context) (*meta.Reply, error) {
 	if err := checked.Check(); err != nil {
 		return nil, err
 	}
-	for {
+	if needsLook(&t.Request) {
+		return untilSettled(ctx, t.lookAndSend)
+	}
+	reply, err := t.pursue(ctx)
+	if t.hasMetRoot(reply, err) {
+		return t.redirected(meta.Root).pursue(ctx)
+	}
+	return reply, err
+}
+
+// pursue sends the request on from cell to cell, until one answers it.
+func (t *trip) pursue(ctx context.Context) (*meta.Reply, error) {
+	return untilSettled(ctx, func(ctx context.Context) (*meta.Reply, error) {
 		t.foreign = false
 		t.guessed = nil
 		reply, err := t.attempt(ctx)
@@ -84,11 +98,20 @@ func (t *trip) travel(ctx context.Context) (*meta.Reply, error) {
 		}
 		if err == errNoEntry {
 			return nil, meta.NotFound
-		} else if err != errAgain {
+		}
+		return reply, err
+	})
+}
+
+// untilSettled repeats a try for as long as it gives errAgain, and the trip has time.
+func untilSettled(ctx context.Context, try func(context.Context) (*meta.Reply, error)) (*meta.Reply, error) {
+	for {
+		reply, err := try(ctx)
+		if err != errAgain {
 			return reply, err
 		}
 		if context.Cause(ctx) == errTripOver {
-			return nil, fmt.Errorf("%w: the top of the tree keeps changing", meta.Overloaded)
+			return nil, fmt.Errorf("%w: the path keeps changing", meta.Overloaded)
 		}
 	}
 }
@@ -166,6 +189,12 @@ func (t *trip) send(ctx context.Context, to *cell, r meta.Request) (*meta.Reply,
 		t.foreign = true
 		return nil, err
 	}
+	if t.only != 0 {
+		r.IfInode = t.only
+		if meta.CellOf(t.only) != to.index {
+			r.IfInode = noInode // this cell is only to show where the path leaves it
+		}
+	}
 	cellSession, err := t.session.enter(ctx, to, &r)
 	if err != nil {
 		return nil, preliminary(err)
@@ -240,6 +269,9 @@ func (t *trip) explain(ctx context.Context, failure error) error {
 	if failure == meta.Loop && t.Path == "" && t.ToPath == "" {
 		return failure // with no path, it can have met no forward
 	}
+	if *t.budget() < 0 {
+		return meta.Loop
+	}
 	if failure == meta.Loop && count == 1 && t.isTooDeep(ctx, places[0]) {
 		return failure
 	}
@@ -294,13 +326,19 @@ func (t *trip) mend(ctx context.Context, p place, looped bool) error {
 	if err != nil {
 		return err
 	}
+	if t.guessed != nil && cell != t.guessed {
+		return errAgain // another request has found the volume meanwhile
+	}
 	// No cell resolves more than MaxSteps components.
 	tooFar := looped && longest > meta.MaxSteps
 	for n := min(longest, meta.MaxSteps); n > 0; n-- {
-		attr, err := t.lstat(ctx, cell, *p.at, strings.Join(components[:n], "/"))
+		prefix := strings.Join(components[:n], "/")
+		attr, err := t.lstat(ctx, cell, *p.at, prefix)
 		switch {
 		case err == meta.Loop && n == 1:
 			return err // one step follows no symlink, so no forward can have caused it
+		case err == meta.NotFound && cell.index != 0 && (place{at: p.at, path: &prefix}).topLevel():
+			return t.checkHome(ctx, components[n-1], cell)
 		case mayBeAstray(err):
 			tooFar = err == meta.Loop
 			continue
@@ -315,15 +353,18 @@ func (t *trip) mend(ctx context.Context, p place, looped bool) error {
 		if _, ok := forwardIn(attr); ok {
 			return t.obey(ctx, p, cell, components[:n])
 		}
-		rest := strings.Join(slices.Concat([]string{attr.Text}, components[n:]), "/")
-		if strings.HasPrefix(rest, "/") {
-			*p.at, *p.path = meta.Root, rest
-		} else {
-			*p.path = strings.Join(append(components[:n-1], rest), "/")
-		}
-		return errAgain
+		return t.unfold(ctx, p)
 	}
 	return nil
+}
+
+// checkHome returns errAgain if a top-level name that a cell lacks is at home in another.
+func (t *trip) checkHome(ctx context.Context, name string, asked *cell) error {
+	h, err := t.find(ctx, name)
+	if err == nil && h.cell != asked {
+		return errAgain
+	}
+	return err
 }
 
 // obey follows the forward at the end of some of a place's components.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 
 	"ledgerline/internal/core/monitor/rejoin"
@@ -29,12 +30,14 @@ type Note interface {
 	io.WriterAt
 }
 
-// noted is what a Note holds. The last release reads and writes only its first field.
+// noted is what a Note holds. Earlier releases read and write only its first fields.
 type noted struct {
 	rejoin.Note
 	// ProvenAt is the note's folder again if the monitor was proven. It is no mere flag,
 	// since an instance of the last release would leave that standing.
 	ProvenAt rejoin.Folder
+	// Stints has that in which the monitor was last admitted, and the latest of its peers.
+	Stints rejoin.Stints
 }
 
 // joiner carries out package rejoin's rules: it asks the peers where they stand, answers
@@ -43,9 +46,11 @@ type joiner struct {
 	m        *Monitor
 	gate     rejoin.Gate
 	starts   rejoin.Starts
+	stints   stints
 	instance rejoin.Nonce
-	// note is nil if the warden keeps none.
+	// note is nil if the warden keeps none, and word is what it held when this instance began, or nil.
 	note Note
+	word *noted
 	// vouchable is what the note says of this instance's folder, once it has been admitted.
 	vouchable *rejoin.Note
 	refilling bool
@@ -71,16 +76,22 @@ type inquirer struct {
 func newJoiner(m *Monitor, note Note) *joiner {
 	monitors := len(m.cell.Monitors)
 	return &joiner{
-		m: m, note: note, instance: rejoin.Nonce(node.Draw(m.env) | 1),
+		m: m, note: note, instance: newInstance(m.env),
 		gate: rejoin.NewGate(m.self(), generationOf(m.env.Self()), monitors), starts: rejoin.NewStarts(monitors),
 	}
 }
+
+func newInstance(env node.Env) rejoin.Nonce { return rejoin.Nonce(node.Draw(env) | 1) }
 
 // begin looks at what the folder and the warden say of earlier instances. A loss is
 // put on record before anything can be written that would hide it.
 func (j *joiner) begin() error {
 	j.gate.KnowOfRecovery(rejoin.Term(j.m.cell.RecoveredAt))
 	refuted := j.takeWardensWord()
+	err := j.beginStint()
+	if err != nil {
+		return err
+	}
 	marks, err := j.m.env.Disk().List(refillingDir)
 	if err != nil {
 		return err
@@ -108,16 +119,19 @@ func (j *joiner) takeWardensWord() (refuted bool) {
 	if err != nil {
 		return false // no instance has been admitted since the warden started
 	}
+	// What an earlier release did not write stays zero.
+	_ = binary.Read(reader, binary.BigEndian, &noted.ProvenAt)
+	_ = binary.Read(reader, binary.BigEndian, &noted.Stints)
+	j.word = &noted
 	if !j.gate.Vouch(noted.Note, j.m.replica.folder) {
 		j.m.env.Log().Warn("the folder is older than the warden's note", "folder", j.m.replica.folder, "noted", noted.Folder)
 		return true
 	}
 	j.m.env.Log().Info("admitted on the warden's word")
 	j.vouchable = &noted.Note
-	err = binary.Read(reader, binary.BigEndian, &noted.ProvenAt)
 	// A log that ends in a later term may have been written by an instance that had lost the proof with its disk.
 	sameLog := j.m.replica.folder.Last.Term == noted.Folder.Last.Term
-	if err == nil && noted.ProvenAt == noted.Folder && sameLog {
+	if noted.ProvenAt == noted.Folder && sameLog {
 		j.m.proof.Inherit()
 	}
 	j.m.replica.start(j.m.replica.folder.Term, j.m.replica.folder.Vote)
@@ -153,14 +167,28 @@ func (j *joiner) hearProbe(probe *wire.ClockProbe) {
 }
 
 func (j *joiner) writeNote() error {
-	if j.note == nil || j.vouchable == nil {
+	noted := noted{Stints: j.stints.known}
+	switch {
+	case j.note != nil && j.vouchable != nil:
+		noted.Note = *j.vouchable
+		if j.m.proof.Proven() {
+			noted.ProvenAt = noted.Folder
+		}
+	case j.word != nil:
+		// The folder that was noted may yet come back, without what this instance has learned of its peers.
+		noted.Note, noted.ProvenAt = j.word.Note, j.word.ProvenAt
+		noted.Stints[j.m.self()] = j.word.Stints[j.m.self()]
+	default:
 		return nil
 	}
-	noted := noted{Note: *j.vouchable}
-	if j.m.proof.Proven() {
-		noted.ProvenAt = noted.Folder
-	}
 	return binary.Write(io.NewOffsetWriter(j.note, 0), binary.BigEndian, &noted)
+}
+
+// endUnvouched ends an instance that has turned out to lack what the monitor acknowledged. No folder satisfies
+// the note that it leaves, so the next is refilling, and only its peers can admit it.
+func (j *joiner) endUnvouched(reason error) {
+	j.vouchable = &rejoin.Note{Folder: rejoin.Folder{Term: math.MaxUint64}}
+	j.m.env.Fail(errors.Join(reason, j.writeNote()))
 }
 
 func (j *joiner) tick() {
@@ -182,16 +210,36 @@ func (j *joiner) tick() {
 }
 
 func (j *joiner) ask() {
-	inquiry := &wire.Inquiry{Instance: uint64(j.instance), Last: encodePosition(j.m.replica.folder.Last)}
-	inquiry.Repeated = j.gate.Repeats(j.m.replica.standing())
 	for _, peer := range j.m.peers() {
 		if j.gate.Asks(j.m.idOf(peer), j.m.replica.folder.Last) || j.leaderless > alarmTicks/2 {
-			j.m.env.Send(peer, &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}})
+			j.inquireOf(peer)
 		}
 	}
 }
 
+func (j *joiner) inquireOf(peer string) {
+	inquiry := &wire.Inquiry{Instance: uint64(j.instance), Last: encodePosition(j.m.replica.folder.Last)}
+	inquiry.Repeated = j.gate.Repeats(j.m.replica.standing())
+	j.m.env.Send(peer, &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}, Stints: j.stints.encoded})
+}
+
+// relinked tells a peer where this log ends before anything else. A machine that is put back with
+// its memory keeps no link, so a leader learns of that before it counts this monitor again.
+func (j *joiner) relinked(peer string) {
+	if j.gate.Admitted() && j.gate.Heard(j.m.idOf(peer)) {
+		j.inquireOf(peer)
+	}
+}
+
+// ErrForgotten ends a leader that lacks entries which it made itself.
+var ErrForgotten = errors.New("a follower has entries of this leader's that it has forgotten: its machine was put back to a snapshot")
+
 func (j *joiner) asked(peer rejoin.ID, inquiry *wire.Inquiry) {
+	r := j.m.replica
+	if r.leads() && inquiry.Last.GetTerm() == r.term() && r.tail.last.Before(positionOf(inquiry.Last)) {
+		j.endUnvouched(ErrForgotten)
+		return
+	}
 	startOver := j.starts.Asked(peer, rejoin.Nonce(inquiry.Instance), positionOf(inquiry.Last), j.m.replica.acknowledgedBy(peer))
 	if startOver {
 		j.m.replica.startOver()
@@ -211,20 +259,22 @@ func (j *joiner) told(peer rejoin.ID, encoded []uint64) {
 	}
 }
 
-// instances returns what must go with each of Raft's messages.
-func (j *joiner) instances() (encoded []uint64) {
+// stamp adds what must go with each message that counts towards a majority.
+func (j *joiner) stamp(message *wire.Message) *wire.Message {
+	message.Stints = j.stints.encoded
 	if !j.starts.Relays() {
-		return nil
+		return message
 	}
 	for _, instance := range j.starts.Answered() {
-		encoded = append(encoded, uint64(instance))
+		message.Instances = append(message.Instances, uint64(instance))
 	}
-	return encoded
+	return message
 }
 
 // answer must be called when Raft has nothing ready. A leader sends entries before it has
 // saved them, so an answer from the disk alone could leave out one that the asker acknowledged.
 func (j *joiner) answer() {
+	j.saveStints()
 	for id := range j.peers {
 		peer := &j.peers[id]
 		if peer.waiting == nil || peer.answering {
@@ -239,7 +289,7 @@ func (j *joiner) answer() {
 		peer.answering = true
 		j.m.replica.afterSave(func() {
 			peer.answering = false
-			j.m.env.Send(j.m.nameOf(rejoin.ID(id)), &wire.Message{Body: &wire.Message_Standing{Standing: standing}})
+			j.m.env.Send(j.m.nameOf(rejoin.ID(id)), &wire.Message{Body: &wire.Message_Standing{Standing: standing}, Stints: j.stints.encoded})
 		})
 	}
 }
@@ -340,8 +390,8 @@ func (j *joiner) obstacle() string {
 	case j.m.replica.contradiction != "":
 		return fmt.Sprintf("%s stays out and keeps its log, which contradicts the leader's (%s): see `ledgerline recover`", self, j.m.replica.contradiction)
 	case j.missing() == nil && j.gate.Bereft(own):
-		return self + " and every other monitor have empty logs, but the cell has begun before: mount their data folders, " +
-			"or run `ledgerline recover` if those are lost. If the cell is new, let each warden write in its machine's folder"
+		return self + " and every other monitor have empty logs, but the cell has begun before, or lacks a permit to begin: mount their data folders, " +
+			"or run `ledgerline recover` if those are lost. If the cell is new, run `ledgerline begin` on each machine's folder, and let its warden write there"
 	case j.missing() == nil && !j.present().Member(j.m.self(), own):
 		return self + " has moved or been replaced, and counts only once a majority of the others has recorded it as the monitor"
 	case hindrance == rejoin.Minority && outsiders != nil:

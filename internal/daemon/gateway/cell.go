@@ -57,6 +57,10 @@ func (s cellService) Admit(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empt
 	return s.order(ctx, &wire.Command{Kind: wire.Command_ADMIT})
 }
 
+func (s cellService) AdmitAcceptingLoss(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {
+	return s.order(ctx, &wire.Command{Kind: wire.Command_ADMIT, AcceptLoss: true})
+}
+
 // Revoke returns only once the revocation is committed, and once two seats have
 // journaled it, so that it outlives the monitors' disks as a write does.
 func (s cellService) Revoke(ctx context.Context, in *api.RevokeRequest) (*emptypb.Empty, error) {
@@ -99,6 +103,9 @@ func entriesOf(in *api.RevokeRequest) ([]string, error) {
 
 // SwitchRules returns only once the switch is committed, which this gateway learns from a view.
 func (s cellService) SwitchRules(ctx context.Context, in *api.SwitchRulesRequest) (*emptypb.Empty, error) {
+	if err := s.checkStoreMarked(ctx, in); err != nil {
+		return nil, err
+	}
 	if _, err := s.order(ctx, &wire.Command{Kind: wire.Command_SWITCH_RULES, Rules: in.Rules, Migrated: in.Migrated}); err != nil {
 		return nil, err
 	}

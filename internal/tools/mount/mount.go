@@ -86,10 +86,17 @@ type filesystem struct {
 	// device is the number that the kernel gave this mount. It is known only once requests are being served.
 	device atomic.Uint64
 
+	// remembered counts the bytes that rememberPages has been given, and is the time by which pages grow old.
+	remembered atomic.Int64
+
 	// sought has the *view that each thread in lookUpView wants.
 	sought sync.Map
+	// whileLocked has the func() that each thread in withInodeLocked wants run.
+	whileLocked sync.Map
 
 	turnedBack turnedBack
+	// foundDirectories has the latest for each thread.
+	foundDirectories notes[uint32, foundDirectory]
 	// outdatedOpens has the file's version for each open that admit has refused, until it is tried again.
 	outdatedOpens notes[refusedOpen, uint64]
 
@@ -102,6 +109,12 @@ type filesystem struct {
 	pauses table[pause]
 	// releases holds a channel for each release that is under way, and so at most one for each file that was open.
 	releases table[chan struct{}]
+	// retries holds a channel for the outcome of each release that has left that table to keep trying, which it does until ending is closed.
+	retries table[chan error]
+	ending  chan struct{}
+	// closedMappers has as its keys each *handle that may be mapped, from its first close to the end of its release.
+	closedMappers sync.Map
+	losses        losses
 }
 
 // Start mounts the namespace at dir. It is shared if root mounts it with an
@@ -109,6 +122,7 @@ type filesystem struct {
 func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store, options Options) (*Mount, error) {
 	fs := &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), Options: options, cell: &cell{client: c, log: options.Log}, store: store}
 	fs.cell.afterLoss = fs.reopenAll
+	fs.ending = make(chan struct{})
 	fs.moving = make(chan struct{}, 1)
 	root, err := c.Stat(ctx, "/")
 	if err != nil {
@@ -211,9 +225,9 @@ func (fs *filesystem) mountOptions() *fuse.MountOptions {
 }
 
 // Run serves until ctx ends or somebody unmounts the directory.
-func (m *Mount) Run(ctx context.Context) error {
+func (m *Mount) Run(ctx context.Context) (err error) {
 	defer m.fs.cell.close()
-	defer m.fs.finishReleases()
+	defer func() { err = errors.Join(err, m.fs.finishRetries()) }()
 	unmounted := make(chan struct{})
 	go func() {
 		m.fs.server.Wait()
@@ -234,8 +248,12 @@ func (m *Mount) Run(ctx context.Context) error {
 		}
 	}
 	// The kernel drops the releases that it had not yet sent.
-	var err error
-	for _, h := range m.fs.handles.drain() {
+	open := m.fs.handles.drain()
+	for _, h := range open {
+		h.released.Store(true)
+		h.view.endWriting()
+	}
+	for _, h := range open {
 		err = errors.Join(err, m.fs.release(h))
 	}
 	return err

@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"fmt"
+	"os"
 	"syscall"
 
 	"ledgerline/blob"
@@ -39,6 +40,9 @@ func (fs *filesystem) fetchLatest(n *node) (*contents.Copy, meta.Attr, error) {
 		}
 	}
 }
+
+// isCollected tells contents that the store no longer has from those that it has only failed to give.
+func isCollected(failure error) bool { return errors.Is(failure, os.ErrNotExist) }
 
 // staleIfReplaced gives ESTALE for a piece that a copy could not fetch, if the file has left those
 // contents behind. They may rightly be gone then, and no piece of newer ones can stand in. It needs the work lock.
@@ -80,6 +84,7 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 		return attr, err
 	}
 	d := *n.draft
+	appended := n.edits.Appended(d.size)
 	d.size, err = n.edits.LayOver(newer, contentOf(&attr), n.scratch, d.size)
 	if err != nil {
 		newer.Close()
@@ -89,6 +94,12 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 		return attr, err
 	}
 	d.blank = d.blank && attr.Digest == meta.Digest{}
+	d.base = n.edits.Base()
+	var moved contents.Extent
+	if n.edits.Appended(d.size) != appended {
+		moved = appended
+	}
+	n.noteMerge(newer, moved)
 	n.scratch.Close()
 	n.scratch = newer
 	n.setMergedDraft(&d)
@@ -96,9 +107,47 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	return attr, nil
 }
 
+// isBehind reports whether the cell has shown other contents than the draft began with.
+func (n *node) isBehind() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.draft != nil && !n.saving && n.draft.base != contentOf(&n.attr)
+}
+
+// mergeIfBehind keeps a draft from hiding the contents that the cell last showed. updateKernel must come after it.
+func (fs *filesystem) mergeIfBehind(n *node) error {
+	if !n.isBehind() {
+		return nil
+	}
+	n.work.Lock()
+	defer n.work.Unlock()
+	return fs.catchUp(n)
+}
+
+// takeInNewest comes before a change whose meaning depends on the size.
+func (fs *filesystem) takeInNewest(n *node) error {
+	err := fs.refresh(n)
+	if err != nil && err != syscall.ESTALE && !errors.Is(err, meta.AccessDenied) { // the save reports those two, if they matter
+		return err
+	}
+	return fs.mergeIfBehind(n)
+}
+
 // abandon drops a draft that must never be saved, and returns the error that
 // its writers get from now until they close the file.
 func (fs *filesystem) abandon(n *node, why error) error {
+	failure := fs.reportLoss(n, why)
+	if n.edits != nil {
+		for _, h := range n.edits.writers {
+			h.failure = failure
+		}
+	}
+	n.loseDraft()
+	return failure
+}
+
+// reportLoss tells the log and the holders of locks that changes were dropped, and returns the error for their writers.
+func (fs *filesystem) reportLoss(n *node, why error) error {
 	fs.Log.Error("changes to a file were dropped, and will not be saved", "inode", n.inode, "why", why)
 	failure := fmt.Errorf("the changes to inode %d were dropped: %v", n.inode, why)
 	switch {
@@ -107,22 +156,15 @@ func (fs *filesystem) abandon(n *node, why error) error {
 	case errors.Is(why, meta.Retained):
 		failure = meta.Retained
 	}
-	if n.edits != nil {
-		for _, h := range n.edits.writers {
-			h.failure = failure
-		}
-	}
 	for _, l := range n.locks.matching(lock.guardsWrites) {
 		l.handle.dropped = failure
 	}
-	n.loseDraft()
 	return failure
 }
 
 // catchUp makes what is read next through a view that follows start from the contents that
 // the cell last showed, once updateKernel has followed. It needs the work lock.
-func (fs *filesystem) catchUp(v *view) (err error) {
-	n := v.node
+func (fs *filesystem) catchUp(n *node) (err error) {
 	fs.dropIfLocked(n)
 	n.retireIfReplaced()
 	if n.draft != nil {
@@ -130,9 +172,6 @@ func (fs *filesystem) catchUp(v *view) (err error) {
 		if n.draft == nil {
 			err = nil // the failure is its writers'
 		}
-	}
-	if err == nil && v.outgrewKernel() {
-		return fs.load(n) // updateKernel will need the last byte, and cannot fail the call
 	}
 	return err
 }

@@ -28,11 +28,15 @@ type node struct {
 	// depositor is the process that made the file in a vault, until it opens it again. Otherwise it is 0.
 	depositor atomic.Uint32
 
+	// queue is held, before work, to wait for a write to end.
+	queue sync.Mutex
 	// work is held, before mu, for all that touches the contents, which may be slow.
 	work sync.Mutex
 	// scratch holds the draft if there is one, and otherwise the contents named by fetched.
 	scratch *contents.Copy
 	fetched client.Content
+	// lastSaved names what this mount last saved.
+	lastSaved client.Content
 	// edits is there exactly while there is a draft.
 	edits *edits
 
@@ -43,6 +47,8 @@ type node struct {
 	// saving and closing are for whileSaving and whileClosing.
 	saving  bool
 	closing int
+	// writing is there while the draft may have only a part of some write.
+	writing *turn
 	// views are those that the kernel knows, the oldest first.
 	views []*view
 	// linked says that it is no directory, and has or has had several links. It is never cleared.
@@ -59,6 +65,8 @@ type node struct {
 // draft describes changes to the contents that the cell has not yet been told of.
 type draft struct {
 	size int64
+	// base names the saved contents that it is to replace.
+	base client.Content
 	// atime counts only if keep says so.
 	mtime, atime int64
 	// blank says that the contents are all zeros, and so need no blob.
@@ -110,7 +118,8 @@ func (n *node) observe(attr *meta.Attr) {
 		known.Locator = n.attr.Locator
 		attr = &known
 	}
-	if attr.Version < n.attr.Version {
+	// Another cell answers for the root while the first is slow, and its versions are not in order with the first's.
+	if attr.Version < n.attr.Version && (n.inode != meta.Root || meta.CellOf(attr.Version) == meta.CellOf(n.attr.Version)) {
 		return
 	}
 	before := n.attr
@@ -151,6 +160,12 @@ func (n *node) withDraft() meta.Attr {
 		attr.Atime = d.atime
 	}
 	return attr
+}
+
+func (n *node) hasDraft() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.draft != nil
 }
 
 func (n *node) setDraft(d *draft) {
@@ -213,6 +228,7 @@ func (n *node) endSavedDraft(saved *meta.Attr) {
 
 // loseDraft drops a draft that will not be saved. It needs the work lock.
 func (n *node) loseDraft() {
+	n.noteLostDraft()
 	n.discard()
 	n.outdate()
 	n.failed.Store(true)

@@ -188,6 +188,13 @@ func (t *kernelTree) rename(from, to place, exchange bool) {
 	}
 }
 
+// latestAt returns the directory that was last put at some place, or 0.
+func (t *kernelTree) latestAt(p place) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.latest[p]
+}
+
 // remove follows an rmdir that this mount has made.
 func (t *kernelTree) remove(p place) {
 	t.mu.Lock()
@@ -224,4 +231,16 @@ func (t *kernelTree) cellsBeneath(directory uint64) []int {
 		return slices.Collect(maps.Keys(t.cells))
 	}
 	return []int{meta.CellOf(directory)}
+}
+
+// isWithin reports whether the kernel may have a directory at or beneath another.
+func (t *kernelTree) isWithin(directory, top uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, level := range t.levelsAbove(directory) {
+		if slices.Contains(level, top) {
+			return true
+		}
+	}
+	return directory == top
 }
