@@ -9,7 +9,7 @@ import (
 
 func (s cellService) Lineage(ctx context.Context, request *api.LineageRequest) (*api.LineageReply, error) {
 	if request.Past && !identityOf(ctx).admin {
-		return nil, api.StatusError(meta.NotPermitted)
+		return nil, needAdmin(ctx, "copy the cell") // which begins with this
 	}
 	heard, err := s.picture(ctx)
 	if err != nil {
