@@ -12,11 +12,35 @@ With that flag the old program looks at the store's markers only when it begins.
 
 ## Fix
 
-**Open.** The fault is in a program that is already released, and that deletes with its own keys. These ways to stop it from outside were examined:
+**Fixed where the run goes through a new gateway, and open otherwise.** The fault is in a program that is already released, and that deletes with its own keys.
 
-- Nothing in the store can: it reads no marker again.
-- A gateway could refuse its remaining requests. Those are a stat by number and a listing, as an administrator, which the mounts of 0.4.0 send too and which a rolling upgrade must serve.
-- A gateway could refuse to tell the past eras to a caller without a new flag, so that no old run begins. The request of 0.5.0 is the same, so every `collect` of both releases would stop working, the harmless ones too.
-  A run that began before the gateways were upgraded would still go on.
+The first analysis held that a gateway cannot tell that program from 0.5.0, or from a mount. It can. Release 0.4.0 offers only `ledgerline/1` in its handshake, and 0.5.0 gets `ledgerline/2`.
+And the old `collect` removes nothing before it has walked the tree, which comes after its last question about a file. So a gateway refuses the listing of the root, with `INVALID`, on an administrator's
+connection of `ledgerline/1` that either began a collection, or has only asked for inodes by number, as a run does that began on another connection.
 
-Once a store has a trash or a mark, no such run can begin ([B2](B2-a-switch-that-left-the-store-unmarked.md)). So it takes one that spans a first mark or the switch.
+| Other way | Why not |
+|---|---|
+| A marker in the store | The program reads none again. |
+| Refuse the past eras to callers without a new flag | That call is gRPC, where both releases look alike, so the `collect` of 0.5.0 would stop too. |
+| Refuse its first request, a stat of the root as uid 0 | Every mount of 0.4.0 sends that too. |
+| Refuse every listing of the root to administrators of 0.4.0 | Their `ls /` must work during an upgrade. |
+
+## What stays, and whether it can be fixed
+
+Once a store has a trash or a mark, no such run can begin ([B2](B2-a-switch-that-left-the-store-unmarked.md)). So each case takes a run that spans a first mark or the switch.
+
+| Case | Is a fix possible? |
+|---|---|
+| The run's gateway is of 0.4.0 or 0.5.0. | Nothing can stop the run: it talks only to released programs, and reads nothing more from the store. `export` could only go round it. It could refuse every cell with an older gateway, which forbids the backup before an upgrade. Or it could keep every blob under a second name, which doubles a bucket and needs a new step in each restore. Neither was built. |
+| The run loses its connection after its last question about a file, and before its listing. | Only by refusing `ls /` to administrators of 0.4.0, since the new connection shows nothing else. |
+| The `export` of 0.4.0 leaves no mark. | Not at the gateway, which sees gRPC calls alone. This case was read, not run. |
+
+## Cost
+
+The plain `collect` of 0.4.0 is refused too whenever it has found garbage, since the flag does not show in its requests. The refusal has only a code, as `ledgerline/1` carries no more.
+An administrator's program of 0.4.0 that asks for nothing but inodes by number on a connection, and then lists the root with no limit, is refused that once. Such connections' requests are decoded twice.
+
+## Test
+
+`gateway.TestOnlyAnOldCollectionIsRefusedItsWalk`. The script `J14-an-old-collect-ignores-a-new-mark` shows the first open case, and is expected to fail.
+With `--upgraded --restart` it lost 2,214 of 3,000 blobs before the fix. It now loses none, with or without the restart.

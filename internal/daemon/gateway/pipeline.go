@@ -18,6 +18,8 @@ type pipeline struct {
 	bare *bare
 	// stirred belongs to the actor, and says that the gateway lists this pipeline.
 	stirred bool
+	// oldCollect belongs to the connection's reader.
+	oldCollect oldCollect
 }
 
 func newPipeline(g *gateway, who *identity, wake func()) *pipeline {
