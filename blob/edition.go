@@ -35,6 +35,16 @@ func (s *Store) checkEdition(ctx context.Context, inode uint64) (assignment, err
 	return a, err
 }
 
+// CheckCurrent fails with ErrWrongStore if an inode's cell has been given another store, or a copy has taken
+// the address and this machine still reaches the old disk. A blob that is intact there may be lost in the cluster's.
+func (s *Store) CheckCurrent(ctx context.Context, inode uint64) error {
+	a, err := s.ownAssignment(ctx, inode)
+	if err == nil && a.Edition != s.editionFor(inode) {
+		_, err = s.checkEdition(ctx, inode)
+	}
+	return err
+}
+
 // editionFor returns the latest of an inode's cell whose marker this machine has found.
 func (s *Store) editionFor(inode uint64) string {
 	edition, _ := s.editions.LoadOrStore(meta.CellOf(inode), s.firstEdition)

@@ -47,6 +47,8 @@ type Verification struct {
 	Resume bool
 	// Every is the schedule's period, for Watch.
 	Every time.Duration
+	// Reopen, unless nil, gives Watch the cluster's store once Store is that no longer.
+	Reopen func(context.Context) (*blob.Store, error)
 
 	// Found is told of each path that is not intact. Listed, unless nil, is told of each regular file, with its voted
 	// SHA-256 and its path from the top. They are called in the order of a walk, on one goroutine.
@@ -103,6 +105,9 @@ func Verify(ctx context.Context, how *Verification, name string, o Observer) (Re
 	err = v.begin(ctx, top.Name)
 	if err == nil {
 		err = v.run(ctx, top)
+	}
+	if err == nil {
+		err = v.Store.CheckCurrent(ctx, attr.Inode)
 	}
 	if err != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tidyTime)
@@ -385,6 +390,10 @@ func (v *verifier) saveProgress(ctx context.Context) error {
 	if !v.keeps || v.isOverrun || v.last == nil || v.last.Parent == nil {
 		return nil
 	}
+	err := v.Store.CheckCurrent(ctx, meta.Root)
+	if err != nil {
+		return err
+	}
 	v.now.After = []byte(strings.Join(v.last.Names(), "/"))
 	v.record.Unfinished = new(v.now)
 	return v.record.write(ctx, v.bulk)
@@ -435,6 +444,18 @@ func (v *verifier) movedAway(ctx context.Context, earlier []storedFinding) (move
 	return moved
 }
 
+func (how *Verification) followStore(ctx context.Context) error {
+	err := how.Store.CheckCurrent(ctx, meta.Root)
+	if how.Reopen == nil || !errors.Is(err, blob.ErrWrongStore) {
+		return err
+	}
+	store, err := how.Reopen(ctx)
+	if err == nil {
+		how.Store = store
+	}
+	return err
+}
+
 // Watch verifies a path every so often until ctx ends, and tells of each run. The schedule counts from the beginning of
 // the last run that is kept, so a restart neither repeats nor puts off a run. Each run has a session of its own.
 func Watch(ctx context.Context, c *client.Client, how Verification, name string, o Observer, tell func(Result, error) error) error {
@@ -454,7 +475,10 @@ func Watch(ctx context.Context, c *client.Client, how Verification, name string,
 	for {
 		sleep(ctx, time.Until(due))
 		var result Result
-		how.Session, err = c.OpenSession(ctx, time.Minute)
+		err = how.followStore(ctx)
+		if err == nil {
+			how.Session, err = c.OpenSession(ctx, time.Minute)
+		}
 		if err == nil {
 			result, err = Verify(ctx, &how, name, o)
 			_ = how.Session.Close(ctx) // it expires otherwise

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -11,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"ledgerline/blob"
 	"ledgerline/client/archive"
 	"ledgerline/internal/input"
 	"ledgerline/meta"
@@ -64,7 +66,8 @@ An administrator's results are kept in the cluster, and show in "ledgerline stat
 		}
 		v.path = cmp.Or(v.path, "/")
 		v.BytesPerSecond, v.Every, v.Resume = int64(pace), time.Duration(every), *resume
-		v.Store, err = openStore(in.ctx, in.Client)
+		v.Reopen = func(ctx context.Context) (*blob.Store, error) { return openStore(ctx, in.Client) }
+		v.Store, err = v.Reopen(in.ctx)
 		if err == nil && *second != "" {
 			v.Replica, err = v.Store.OpenReplica(in.ctx, *second)
 		}
