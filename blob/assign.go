@@ -197,9 +197,14 @@ func AssignWith(ctx context.Context, c *client.Client, where string, options Ass
 	case err != nil:
 		return err
 	case !moved && former != nil && former.where == next.where:
-		return in.renew(ctx, former, cells)
+		err = in.renew(ctx, former, cells)
+	default:
+		err = in.replace(ctx, former, cells)
 	}
-	return in.replace(ctx, former, cells)
+	if err != nil || cells[0].ID == "" {
+		return err
+	}
+	return next.announce(ctx) // a copy lacks the traces that were left since it was made
 }
 
 // reachFormer takes any edition. It returns nil for a store that is out of reach, which may be why it is being replaced.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -164,4 +165,32 @@ func TestAFolderThatWasOnlyRenamedCollectsAsBefore(t *testing.T) {
 	a.Store = must(blob.Open(t.Context(), a.client, ""))
 	a.unlink("f")
 	a.collects(1, "after the rename")
+}
+
+func TestAHistoryIsNoticedInAStoreThatItHasOnlySet(t *testing.T) {
+	where := t.TempDir()
+	a := newArchive(t, where)
+	shared := a.save("shared", "text")
+	past := a.elect()
+	must(0, a.assign(copyOfStore(t, where)))
+	a.rollBackTo(past)
+	a.Store = must(blob.Open(t.Context(), a.client, ""))
+	a.unlink("shared")
+	a.collects(0, "beside the other history")
+	a.holds(shared, "text")
+}
+
+func TestAMarkThatAnotherHistoryHasReleasedIsNotMissed(t *testing.T) {
+	ctx, where := t.Context(), t.TempDir()
+	a := newArchive(t, where)
+	m := a.markFiles(a.write("f", "text"))
+	withMark := must(a.client.GetXattr(ctx, "/", meta.StoreXattr))
+	must(0, a.ReleaseMark(ctx, m.ID))
+	must(a.session.SetXattr(ctx, "/", meta.StoreXattr, withMark))
+	a.fails(a.assign(where), nil, "the store itself")
+	a.unlink("f")
+	a.collects(1, "after the release")
+	if strings.Contains(must(a.client.GetXattr(ctx, "/", meta.StoreXattr)), m.ID) {
+		t.Error("the mark is still on the roll")
+	}
 }

@@ -156,18 +156,21 @@ func (in *inspection) checkBeneath(ctx context.Context, cluster string, garbage 
 			continue
 		}
 		o.name = name
-		group.Go(func() error {
-			_, digest, err := in.former.measure(ctx, o)
-			if errors.Is(err, fs.ErrNotExist) {
-				return in.former.Reachable(ctx) // it has been removed since
-			}
-			if err != nil {
-				return err
-			}
-			return in.compare(ctx, o, digest, "a save, a backup or another history of the cluster may need")
-		})
+		group.Go(func() error { return in.compareWithFormer(ctx, o) })
 	}
 	return group.Wait()
+}
+
+// compareWithFormer demands an object if the former store has it.
+func (in *inspection) compareWithFormer(ctx context.Context, o origin) error {
+	_, digest, err := in.former.measure(ctx, o)
+	if errors.Is(err, fs.ErrNotExist) {
+		return in.former.Reachable(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return in.compare(ctx, o, digest, "a save, a backup or another history of the cluster may need")
 }
 
 // verifyFile compares a file's blob with its digest, and also demands the piece hashes if the former store has them.

@@ -180,3 +180,15 @@ func TestACollectionPutsTheLastReleasesMarksOnTheRoll(t *testing.T) {
 		a.fails(a.assign(where), blob.ErrIncomplete, "a copy without the "+what)
 	}
 }
+
+func TestANewStoreMustHaveThePieceHashesOfWhatABackupNames(t *testing.T) {
+	where := t.TempDir()
+	a := newArchive(t, where)
+	a.markFiles(a.write("f", largeText(1)))
+	a.unlink("f")
+	must(0, a.client.EmptyTrash(t.Context()))
+	copied := copyOfStore(t, where)
+	must(0, os.Remove(must(filepath.Glob(copied + "/*/*/*.large.*"))[0]))
+	a.fails(a.assign(copied), blob.ErrIncomplete, "a copy without them")
+	a.fails(a.assign(copyOfStore(t, where)), nil, "a true copy")
+}

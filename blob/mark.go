@@ -29,6 +29,8 @@ import (
 //	backup-ID.sums    The same, each followed by its contentsSum. Only Assign reads it, and release 0.5.0 made none.
 //	backup-ID.done    A markRecord in JSON, stored last.
 //
+// Releasing a finished mark leaves the empty released-ID, since another history may have it on its roll.
+//
 // The mark exists as long as the first cell's part does, and spares every blob unless its .blobs and .done are whole.
 // Release 95de1ea knows no marks. It takes CELL-backup-ID for another founding of the cell, and so refuses to collect.
 var markPartForm = regexp.MustCompile(`/(\d+-)?backup-(\d{8}T\d{6}Z-[A-Z2-7]{8})(?:\.blobs|\.sums|\.done)?$`)
@@ -85,6 +87,8 @@ func (s *Store) markList(id string) string { return cellsDir(s.cluster) + "/back
 func (s *Store) markSums(id string) string { return cellsDir(s.cluster) + "/backup-" + id + ".sums" }
 
 func (s *Store) markEnd(id string) string { return cellsDir(s.cluster) + "/backup-" + id + ".done" }
+
+func (s *Store) markRelease(id string) string { return cellsDir(s.cluster) + "/released-" + id }
 
 // BeginMark keeps every collection, even one that is running, from all blobs that are not dead yet. An
 // administrator calls it before a backup reads anything, and then FinishMark, or AbandonMark if the backup fails.
@@ -255,6 +259,9 @@ func (s *Store) removeMark(ctx context.Context, id string) error {
 	if len(parts[id]) == 0 {
 		return fmt.Errorf("%w: %q", ErrNoMark, id)
 	}
+	if slices.Contains(parts[id], s.markEnd(id)) {
+		_ = s.mark(ctx, s.markRelease(id)) // a full store must still let go of a mark
+	}
 	slices.Sort(parts[id])
 	for _, name := range slices.Backward(parts[id]) {
 		err = s.discard(ctx, name)
@@ -308,8 +315,14 @@ func (s *Store) markRecords(ctx context.Context) (records []markRecord, err erro
 		return nil, err
 	}
 	for _, id := range a.Marks {
-		if !slices.Contains(parts[id], s.markStart(0, id)) {
+		if slices.Contains(parts[id], s.markStart(0, id)) {
+			continue
+		}
+		err = s.find(ctx, s.markRelease(id))
+		if errors.Is(err, fs.ErrNotExist) {
 			records = append(records, markRecord{Mark: Mark{ID: id, Missing: true}})
+		} else if err != nil {
+			return nil, err
 		}
 	}
 	for id, names := range parts {

@@ -131,6 +131,9 @@ func (in *inspection) verifyNamed(ctx context.Context, id string, o origin, sums
 		return err
 	case slices.Contains(sums, sumOf(size, digest)):
 		in.noteVerified(o)
+		if isLarge(o.name) && in.former != nil { // checkFormer passes over the piece hashes of what is verified
+			return in.compareWithFormer(ctx, origin{name: o.name + hashesSuffix})
+		}
 	case in.former == nil && !slices.Contains(sums, sumOf(size, meta.Digest{})):
 		return in.altered("the backup with the mark "+id+" names", o.name)
 	}

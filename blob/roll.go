@@ -26,13 +26,20 @@ func (s *Store) strikeMark(ctx context.Context, id string) (wasThere bool, err e
 	return wasThere, err
 }
 
-// adoptMarks puts on the roll the finished marks that release 0.5.0 has left, which kept none.
+// adoptMarks puts on the roll the finished marks of other histories, and of release 0.5.0, which kept no roll.
+// It takes off those that another history has released.
 func (s *Store) adoptMarks(ctx context.Context) error {
 	a, err := assignmentOrNone(ctx, s.client, 0)
 	if err != nil {
 		return err
 	}
-	unknown, err := s.finishedMarksBut(ctx, a.Marks)
+	marks, err := s.Marks(ctx)
+	for _, id := range a.Marks {
+		if err == nil && !slices.ContainsFunc(marks, func(m Mark) bool { return m.ID == id }) {
+			_, err = s.strikeMark(ctx, id)
+		}
+	}
+	unknown := finishedBut(marks, a.Marks)
 	if err != nil || len(unknown) == 0 {
 		return err
 	}
@@ -46,7 +53,8 @@ func (s *Store) adoptMarks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	left, err := s.finishedMarksBut(ctx, nil)
+	marks, err = s.Marks(ctx)
+	left := finishedBut(marks, nil)
 	for _, id := range unknown {
 		if err == nil && !slices.Contains(left, id) { // it was being released
 			_, err = s.strikeMark(ctx, id)
@@ -55,12 +63,11 @@ func (s *Store) adoptMarks(ctx context.Context) error {
 	return err
 }
 
-func (s *Store) finishedMarksBut(ctx context.Context, known []string) (ids []string, err error) {
-	marks, err := s.Marks(ctx)
+func finishedBut(marks []Mark, known []string) (ids []string) {
 	for _, m := range marks {
 		if m.IsFinished() && !slices.Contains(known, m.ID) {
 			ids = append(ids, m.ID)
 		}
 	}
-	return ids, err
+	return ids
 }

@@ -21,3 +21,7 @@ Gateways refuse the switch unless the request says that the store is marked. Eve
 ## Test
 
 `TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad` and `blob.TestACollectionMarksAStoreThatAnOlderSwitchLeftUnmarked`.
+
+## Attacked
+
+Independent testing reran its script, with and without the trigger. The new program switched a cell of 0.4.0 with marks and a held root, and the `switch-rules 6` of 0.5.0 still succeeds on a cell that is switched.

@@ -25,3 +25,7 @@ After a move to another file system with the store outside, older blobs go only 
 ## Test
 
 In `blob`: `TestACopyThatIsGivenTheOriginalsStoreTakesNothingFromIt` and `TestACloneThatIsGivenItsOwnStoreLeavesTheOriginalsOpen`. `TestAFolderThatWasOnlyRenamedCollectsAsBefore` bounds the cost.
+
+## Attacked
+
+Independent testing reran its script, with and without the trigger. It found [RC3](RC3-a-store-that-was-only-set.md), and that `verify` went on in a former store ([RC1](RC1-verify-in-a-former-store.md)).

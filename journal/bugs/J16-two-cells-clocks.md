@@ -22,3 +22,7 @@ That of J3.
 ## Test
 
 `blob.TestEachCellJudgesACloneByItsOwnClock`.
+
+## Attacked
+
+Independent testing only read this change. It did not run cells with different clocks.

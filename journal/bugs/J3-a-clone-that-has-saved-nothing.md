@@ -25,3 +25,7 @@ Each command that opens the store makes one call and one empty object for each c
 ## Test
 
 `blob.TestACloneThatHasOnlyOpenedTheStoreIsNoticed` and `TestOpeningTheStoreShowsHowFarTheEraHasCome`.
+
+## Attacked
+
+Independent testing reran its script, with and without the trigger. It found [RC3](RC3-a-store-that-was-only-set.md).

@@ -23,3 +23,7 @@ Keys that repair must be allowed to replace an object, and no longer need to del
 ## Test
 
 `blob.TestARepairThatFailsLeavesWhatWasThere` and `blob.TestAFolderThatIsAwayIsNotTakenForOneWithoutMarks`.
+
+## Attacked
+
+Independent testing reran its script, with and without the trigger. Reading the repair of folders and of uploads in parts showed no other removal.

@@ -22,3 +22,7 @@ A blob that is missing or unreadable is asked for twice.
 ## Test
 
 `blob.TestAnOutageIsNotBlamedOnABlob` and `blob.TestTheTimeInWhichAProcessWasStoppedIsNoStall`.
+
+## Attacked
+
+Independent testing reran its script, with and without the trigger. In about 120 runs of `verify` beside saves and collections, most while leaders and gateways failed, none called a file bad.

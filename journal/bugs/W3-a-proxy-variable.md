@@ -21,3 +21,7 @@ None. The client never worked through a proxy alone.
 ## Test
 
 `client.TestAProxyVariableDivertsNoCall`.
+
+## Attacked
+
+Independent testing reran its script, with and without the trigger. Nothing else was tried.

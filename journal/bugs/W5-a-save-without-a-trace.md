@@ -21,3 +21,7 @@ A save fails if no gateway tells the era for 30 s.
 ## Test
 
 `blob.TestNoSaveIsConfirmedWithoutItsEra`, which uses no proxy.
+
+## Attacked
+
+Independent testing reran its script, with and without the trigger. While leaders and gateways were killed and paused, none of 1,051 saves failed, and `collect` took none of their traces for a stranger's.

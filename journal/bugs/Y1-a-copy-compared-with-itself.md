@@ -21,3 +21,7 @@ Two more requests.
 ## Test
 
 `blob.TestACopyIsNotComparedWithItself`.
+
+## Attacked
+
+Independent testing reran its script, with and without the trigger. Moves to a copy and back were accepted, also with a paused executor.

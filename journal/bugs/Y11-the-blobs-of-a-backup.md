@@ -23,3 +23,7 @@ A mark takes 24 bytes for each blob, not 8. A copy must also have all blobs from
 ## Test
 
 `blob.TestANewStoreMustHaveWhatABackupNames` and `blob.TestANewStoreMustHaveWhatAnotherHistoryNeeds`.
+
+## Attacked
+
+Independent testing reran its script, with and without the trigger. Marks of 0.5.0, upgraded cells and imported ones caused no false refusal. It found [RC2](RC2-the-piece-hashes-of-a-backup.md).

@@ -21,3 +21,7 @@ An export ends with a write to the root. Each save reads 28 more bytes for each 
 ## Test
 
 `blob.TestAMarkThatTheStoreLacksIsMissed` and `blob.TestACollectionPutsTheLastReleasesMarksOnTheRoll`.
+
+## Attacked
+
+Independent testing reran its script, with and without the trigger. Exports and releases worked with a hold on the root, and exports also on cells of 0.4.0 and 0.5.0. It found [RC4](RC4-a-mark-that-a-clone-released.md).

@@ -21,3 +21,7 @@ The last check reads a copy of each cell's records, as of one checkpoint, in pla
 ## Test
 
 `TestSettingAStoreChecksTheFilesThatNoWalkMeets`.
+
+## Attacked
+
+Independent testing reran its script, with and without the trigger. The census worked on two cells under load, on cells of 0.4.0 and 0.5.0, and with a paused executor.

@@ -23,3 +23,7 @@ The assignment has a new field, which older mounts ignore. An export that spans 
 ## Test
 
 `blob.TestAStreamIsSavedWholeAfterACopyTookTheAddress` and `blob.TestNoSaveIsConfirmedOnADiskThatACopyHasReplaced`.
+
+## Attacked
+
+Independent testing reran its script, with and without the trigger. Two cells with a held root took saves for a minute, beside `store set` at the same address, `collect`, `export`, `store release` and `verify`: on a folder while leaders and gateways were killed and paused, and on a SeaweedFS bucket with versions. No save failed or was lost, and no `store set` was refused.
