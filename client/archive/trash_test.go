@@ -132,3 +132,51 @@ func TestAFormerWriterIsNotShownTheXattrsOfAFileThatIsOutOfHerReach(t *testing.T
 	must(r.undelete(Restoration{}, "/f", "/copy"))
 	r.failed(map[string]error{"/f": meta.AccessDenied})
 }
+
+func TestAnOwnerBringsBackANameOfAnUnchangedFileThatIsOutOfHerReach(t *testing.T) {
+	r := newRig(t)
+	r.send(meta.Request{Op: meta.OpMkdir, Path: "private", Mode: 0o700})
+	r.send(meta.Request{Op: meta.OpMkdir, Path: "v", Mode: 0o777})
+	r.become(gatewaytest.User)
+	r.send(meta.Request{Op: meta.OpCreate, Path: "v/f", Mode: 0o644})
+	r.send(meta.Request{Op: meta.OpSetXattr, Path: "v/f", Name: "user.a", Value: strings.Repeat("public", 50)})
+	r.become(gatewaytest.Admin)
+	r.send(meta.Request{Op: meta.OpLink, Path: "v/f", ToPath: "private/f"})
+	r.become(gatewaytest.User)
+	r.send(meta.Request{Op: meta.OpUnlink, Path: "v/f"})
+	must(r.undelete(Restoration{}, "/v/f", "/v/first"))
+	r.failed(map[string]error{})
+
+	r.become(gatewaytest.Admin)
+	r.send(meta.Request{Op: meta.OpSetXattr, Path: "private/f", Name: "user.a", Value: strings.Repeat("secret", 50)})
+	r.become(gatewaytest.User)
+	must(r.undelete(Restoration{}, "/v/f", "/v/second"))
+	r.failed(map[string]error{"/v/f": meta.AccessDenied})
+}
+
+func TestDroppingAVolumeTakesItsRecordsThatNoPathLeadsTo(t *testing.T) {
+	r := newRig(t)
+	r.shell("mkdir -p t/d; echo text > t/d/f")
+	volumes := []string{"/a", "/b"}
+	for _, volume := range volumes {
+		r.send(meta.Request{Op: meta.OpMkdir, Path: volume, Mode: 0o755})
+		must(0, r.session.SetQuota(t.Context(), volume, 100, 0))
+		r.put("t/", volume)
+		r.removeTree(volume + "/d/f")
+	}
+	kept := must(r.client.Stat(t.Context(), "/b/d")).Inode
+	must(0, r.client.SetTrashPeriod(t.Context(), 10*time.Minute))
+	for _, volume := range volumes {
+		r.removeTree(volume + "/d")
+	}
+	must(0, r.client.Bulk().DropTrash(t.Context(), func(drop func(*meta.Trashed) error) error {
+		return r.client.Bulk().EachTrashed(t.Context(), func(t *meta.Trashed) error {
+			if t.Name != "d" {
+				return nil
+			}
+			return drop(t) // as a collection would
+		})
+	}, nil))
+	r.equal("the count", must(r.drop("/a", anyRecord)), 1)
+	r.equal("what stays", r.trash("/"), []string{fmt.Sprint("/", lostAndFound, "/", kept, "/f root")})
+}
