@@ -223,24 +223,21 @@ func (c *Client) Revoke(ctx context.Context, serial string) error {
 }
 
 // RevokeAll is Revoke for any names and certificates. A cell that fails stops no other.
-func (c *Client) RevokeAll(ctx context.Context, requests ...*api.RevokeRequest) (first error) {
-	// A gateway may tell of more cells meanwhile.
-	for i := 0; i < len(c.cells()); i++ {
-		cell := c.cells()[i]
-		var err error
+// Once any cell may have taken one, an error is meta.OutcomeUnknown.
+func (c *Client) RevokeAll(ctx context.Context, requests ...*api.RevokeRequest) error {
+	var steps progress
+	for cell := range c.everyCell {
 		for _, request := range requests {
-			err = Admin{cell}.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
+			err := Admin{cell}.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
 				return to.Revoke(ctx, request)
 			})
+			steps.note(cell, err)
 			if err != nil {
 				break
 			}
 		}
-		if err != nil && first == nil {
-			first = fmt.Errorf("%s: %w", cell.gateways.cell, err)
-		}
 	}
-	return first
+	return steps.err()
 }
 
 func (a Admin) order(ctx context.Context, call func(context.Context, api.CellClient) (any, error)) error {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,4 +36,18 @@ func TestAWriteThatOnlySomeCellsTookIsNotCalledRefused(t *testing.T) {
 func TestAWriteThatEveryCellRefusedKeepsItsCode(t *testing.T) {
 	cells, _ := threeCells(t)
 	expect(t, join(t, cells[0], gatewaytest.User, ample).client.SetShares(t.Context(), "ada", 2), meta.NotPermitted)
+}
+
+func TestARevocationThatOnlySomeCellsTookIsNotCalledRefused(t *testing.T) {
+	cells, _ := threeCells(t)
+	u := join(t, cells[0], gatewaytest.Admin, time.Second)
+	cells[0].Gateways[0].Kill()
+	var err error
+	gatewaytest.Eventually(t, "the second cell has had the order", func() bool {
+		err = u.client.Revoke(t.Context(), strings.Repeat("7a", 16))
+		return len(cells[1].Commands()) > 0
+	})
+	if !errors.Is(err, meta.OutcomeUnknown) || errors.Is(err, meta.NoMajority) {
+		t.Errorf("got %v", err)
+	}
 }

@@ -58,15 +58,28 @@ func (t *trip) take(ctx context.Context, leg *trip) (*meta.Reply, error) {
 	return reply, err
 }
 
-// look reads the inode that the request's path leads to.
-func (t *trip) look(ctx context.Context) (*meta.Attr, error) {
-	side := &trip{Request: meta.Request{Op: meta.OpStat, At: t.At, Path: t.Path, Flags: meta.Follow, As: t.As}, client: t.client}
-	return attrOf(side.pursue(ctx))
+// look returns a side trip that reads the inode which the request's path leads to.
+func (t *trip) look() *trip {
+	return &trip{Request: meta.Request{Op: meta.OpStat, At: t.At, Path: t.Path, Flags: meta.Follow, As: t.As}, client: t.client}
 }
 
 // lookAndSend routes a request that needs a look. It returns errAgain if the path has changed in between.
 func (t *trip) lookAndSend(ctx context.Context) (*meta.Reply, error) {
-	subject, err := t.look(ctx)
+	look, leg := t.look(), *t
+	subject, err := attrOf(look.pursue(ctx))
+	if err == nil && !t.hasLooked {
+		leg.At, leg.Path = look.At, look.Path // so that its symlinks are not followed a second time
+	}
+	reply, err := leg.sendAfterLook(ctx, subject, err)
+	t.sentIn, t.hasLooked = leg.sentIn, true
+	if err == meta.NotFound && leg.Path != t.Path {
+		return nil, errAgain // one of them may lead elsewhere by now
+	}
+	return reply, err
+}
+
+// sendAfterLook is given the outcome of the look.
+func (t *trip) sendAfterLook(ctx context.Context, subject *meta.Attr, err error) (*meta.Reply, error) {
 	switch {
 	case isVoted(err) && err != meta.Loop && heedsGuard(t.Op):
 		return t.sendOnlyTo(ctx, noInode) // the cell may have another refusal first, or a retry record
@@ -89,8 +102,10 @@ func (t *trip) lookAndSend(ctx context.Context) (*meta.Reply, error) {
 	if !t.Op.IsRead() || err != nil && !isVoted(err) {
 		return reply, err
 	}
-	return t.unlessMoved(ctx, reply, err, func(now uint64) bool { return now == meta.Root })
+	return t.unlessMoved(ctx, reply, err, isRoot)
 }
+
+func isRoot(inode uint64) bool { return inode == meta.Root }
 
 // guarded returns a copy of the trip that fails with meta.VersionMismatch on any inode but one.
 func (t *trip) guarded(inode uint64) *trip {
@@ -99,7 +114,12 @@ func (t *trip) guarded(inode uint64) *trip {
 	return &leg
 }
 
+// sendOnlyTo guards a write, unless that could keep it from ever running. The path may be replaced
+// within every round trip, and a cell repeats its refusal of a request that the caller has numbered.
 func (t *trip) sendOnlyTo(ctx context.Context, inode uint64) (*meta.Reply, error) {
+	if t.hasLooked || t.session == nil && t.Session != 0 {
+		return t.sendUnguarded(ctx)
+	}
 	reply, err := t.take(ctx, t.guarded(inode))
 	if err == meta.VersionMismatch {
 		err = errAgain
@@ -107,10 +127,37 @@ func (t *trip) sendOnlyTo(ctx context.Context, inode uint64) (*meta.Reply, error
 	return reply, err
 }
 
+// sendUnguarded sends a write by its path. If that has come to end at a cell's root since the look, it goes on to the one root.
+func (t *trip) sendUnguarded(ctx context.Context) (*meta.Reply, error) {
+	leg := new(*t)
+	reply, err := t.take(ctx, leg)
+	name, _ := place{path: &leg.Path}.top()
+	switch {
+	case leg.At <= meta.Root && name == "":
+		return reply, err // it was routed as the root
+	case isVoted(err):
+		return t.unlessMoved(ctx, nil, err, isRoot)
+	case err != nil || !isRoot(cmp.Or(reply.Attr.Inode, reply.Lease.Inode)):
+		return reply, err
+	case leg.sentTo.index == 0 && !concernsEveryRoot(t.Op):
+		return reply, nil
+	case t.Op != meta.OpOpen && t.Op != meta.OpAcquire:
+		reply, err = t.take(ctx, t.redirected(meta.Root))
+		return reply, partlyDone(err)
+	}
+	// The caller never learns of this handle or lease. If it cannot be given back, it ends with its session.
+	undo := meta.Request{Op: meta.OpRelease, Lease: reply.Lease.ID, As: t.As}
+	if t.Op == meta.OpOpen {
+		undo.Op, undo.Handle = meta.OpClose, reply.Handle
+	}
+	_, _ = leg.send(ctx, leg.sentTo, undo)
+	return t.take(ctx, t.redirected(meta.Root))
+}
+
 // unlessMoved returns the outcome of a request that had no effect, or errAgain if a second look puts it in doubt.
 // Moved is given the inode that the path now leads to, or 0.
 func (t *trip) unlessMoved(ctx context.Context, reply *meta.Reply, failure error, moved func(now uint64) bool) (*meta.Reply, error) {
-	now, err := t.look(ctx)
+	now, err := attrOf(t.look().pursue(ctx))
 	switch {
 	case err != nil && !isVoted(err):
 		return nil, err

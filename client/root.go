@@ -176,6 +176,11 @@ func (t *trip) byHandle(ctx context.Context, in *cell) (*meta.Reply, error) {
 	return t.send(ctx, in, t.Request)
 }
 
+// concernsEveryRoot reports whether a write to the root goes to every cell, and not only to the first.
+func concernsEveryRoot(op meta.Op) bool {
+	return op == meta.OpSetAttr || op == meta.OpRetain || op == meta.OpHold || op == meta.OpUnhold
+}
+
 // atRoot routes a request for the root itself, of which every cell has one. A write goes first to the given cell.
 func (t *trip) atRoot(ctx context.Context, first *cell) (*meta.Reply, error) {
 	switch t.Op {
@@ -187,6 +192,9 @@ func (t *trip) atRoot(ctx context.Context, first *cell) (*meta.Reply, error) {
 		return nil, fmt.Errorf("%w: each cell has its own feed, so watch the volumes", meta.CrossVolume)
 	}
 	reply, err := t.send(ctx, first, t.Request)
+	if !concernsEveryRoot(t.Op) {
+		return reply, err
+	}
 	// A hold that one cell has as wanted may be missing in another, after a failure or a new cell.
 	var asWanted error
 	switch t.Op {
@@ -194,9 +202,6 @@ func (t *trip) atRoot(ctx context.Context, first *cell) (*meta.Reply, error) {
 		asWanted = meta.Exists
 	case meta.OpUnhold:
 		asWanted = meta.NotFound
-	case meta.OpSetAttr, meta.OpRetain:
-	default:
-		return reply, err
 	}
 	if err != nil && err != asWanted {
 		return nil, err

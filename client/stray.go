@@ -21,6 +21,7 @@ func (c *cell) showsHome(ctx context.Context, name string, entry *meta.Attr) boo
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(time.Second, c.client.patience/4))
 	defer cancel()
-	list, err := valueOf(c.do(ctx, nil, &meta.Request{Op: meta.OpGetXattr, Name: meta.HomesXattr}))
-	return err == nil && slices.Contains(forwards.Vouchers(list), forwards.Voucher(name, entry.Inode))
+	voucher := forwards.Voucher(name, entry.Inode)
+	list, err := valueOf(c.do(ctx, nil, &meta.Request{Op: meta.OpGetXattr, Name: meta.HomesXattr, Value: voucher}))
+	return err == nil && slices.Contains(forwards.Vouchers(list), voucher)
 }

@@ -172,3 +172,17 @@ func TestAVolumeThatHasComeBackToTheFirstCellOutlivesItsFormerHome(t *testing.T)
 	cells[1].Gateways[0].Kill()
 	gatewaytest.Eventually(t, "the client finds the volume", func() bool { return errorOf(old.client.Stat(ctx, "/films/reel")) == nil })
 }
+
+func TestAUserWhoMayNotReadTheRootFindsAVolumeWithoutTheFirstCell(t *testing.T) {
+	cells, admin := withStray(t)
+	ctx := t.Context()
+	must(admin.MakeVolume(ctx, "/films", 0o755, "cell-1"))
+	must(admin.Chmod(ctx, "/", 0o711))
+	cells[0].Gateways[0].Kill()
+	u := join(t, cells[0], gatewaytest.User, time.Second)
+	gatewaytest.Eventually(t, "she finds the volume", func() bool { return errorOf(u.client.Stat(ctx, "/films")) == nil })
+	expect(t, errorOf(u.client.Stat(ctx, "/maps")), meta.NoMajority)
+
+	second := must(join(t, cells[0], gatewaytest.User, ample).client.Admin("cell-1"))
+	expect(t, errorOf(second.Do(ctx, &meta.Request{Op: meta.OpGetXattr, Name: meta.HomesXattr})), meta.AccessDenied)
+}

@@ -30,6 +30,8 @@ type trip struct {
 	session *Session // or nil
 	// sentIn is the cell session of the latest attempt, or nil.
 	sentIn *cellSession
+	// sentTo is the cell of the latest attempt, or nil.
+	sentTo *cell
 	// began is when the caller made the request. It is zero in a side trip, whose time is its context's.
 	began time.Time
 	// guessed is the cell to which the latest attempt went by what the client remembers, or nil.
@@ -44,6 +46,8 @@ type trip struct {
 	foreign bool
 	// only, unless 0, is the one inode on which the request may take effect (follow.go).
 	only uint64
+	// hasLooked says that the path has changed after an earlier look.
+	hasLooked bool
 }
 
 func newTrip(c *Client, s *Session, request *meta.Request) *trip {
@@ -199,7 +203,7 @@ func (t *trip) send(ctx context.Context, to *cell, r meta.Request) (*meta.Reply,
 	if err != nil {
 		return nil, preliminary(err)
 	}
-	t.sentIn = cellSession
+	t.sentIn, t.sentTo = cellSession, to
 	reply, err := to.do(ctx, cellSession, &r)
 	t.session.noteHandle(&r, cellSession, reply, err)
 	return reply, err

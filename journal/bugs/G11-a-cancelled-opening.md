@@ -21,3 +21,7 @@ If a cell refuses the session, each waiting write asks in turn, within its own p
 ## Test
 
 `TestACancelledFirstWriteFailsNoOther`.
+
+## Attacked
+
+Its script passes with and without its trigger. A reading of the change for an opening that is refused, or ends after `Close`, found nothing more.

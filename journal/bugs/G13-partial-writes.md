@@ -17,8 +17,12 @@ All of them, and a change of the root, go through `client/everycell.go`. Once an
 
 ## Cost, and what remains
 
-None. A vault whose name a stray has gives an error that matches `EXISTS` as well. `RevokeAll`, an order and no request, still returns the first cell's error as it is, and is safe to repeat.
+None. A vault whose name a stray has gives an error that matches `EXISTS` as well.
 
 ## Test
 
 `TestAWriteThatOnlySomeCellsTookIsNotCalledRefused`.
+
+## Attacked
+
+Its script passes with and without its trigger. `cert revoke` with a cell out of reach showed [RG4](RG4-partial-revocation.md).

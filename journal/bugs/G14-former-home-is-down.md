@@ -21,3 +21,7 @@ None.
 ## Test
 
 `TestAVolumeThatHasComeBackToTheFirstCellOutlivesItsFormerHome`.
+
+## Attacked
+
+Its script passes with and without its trigger. A reading of the change for obsolete forwards in the first cell found nothing more.

@@ -14,7 +14,7 @@ The client knew the root by the text of a path. `Direct` refuses a step from the
 
 A request that follows its last symlink first reads where the path leads (`client/follow.go`). If that is the root, it is routed as `/` is. Otherwise it is kept to what was read, since the path may change in between:
 
-- A write that heeds `IfInode` is guarded by it, and tried again on a mismatch.
+- A write that heeds `IfInode` is guarded by it, and tried again on a mismatch, as [RG1](RG1-replaced-paths.md) says.
 - Any other request names a directory by its number.
 - A read of a file, or of a feed, goes by path, and is believed unless a second look finds the root.
 - A `Stat` is its own look.
@@ -23,7 +23,7 @@ Rejected by argument: to undo a write that proves to have met a root leaves it t
 
 ## Cost, and what remains
 
-With several cells, such a request costs one more round trip, and a file's attributes two. A write to a path that is replaced within every round trip ends in `OVERLOADED`, with no effect.
+With several cells, such a request costs one more round trip, and a file's attributes two.
 A path that changes from a file to a link to the root and back, within one read of its attributes or usage, can still show another cell's root. A `Watch` that is sent just as a file becomes such a link watches that cell's root.
 
 One voted rule would end all of these, and `follow.go` with them: *with `Direct`, a path that has followed a symlink and ends at the root is `LOOP`.*
@@ -31,3 +31,7 @@ One voted rule would end all of these, and `follow.go` with them: *with `Direct`
 ## Test
 
 `TestASymlinkToTheRootLeadsToTheOneRoot`, `TestAPathThatComesToLeadToTheRootGivesNoSecondLease`, and the second part of `TestSeveralCellsAnswerAsOneDoes`.
+
+## Attacked
+
+Its script passes with and without its trigger. Links to the root were also followed through mounts and commands, and with the first cell cut off. A file that kept being replaced showed [RG1](RG1-replaced-paths.md).

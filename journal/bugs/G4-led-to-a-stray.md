@@ -20,10 +20,13 @@ To check a guess once the first cell is back was rejected: writes would have gon
 Each new volume outside the first cell waits for its voucher. While the first cell is down, a client that has yet to use a name waits for that cell in these cases, where it once believed a closed directory or root:
 
 - The cell has over 4,096 volumes, and this one has no voucher.
-- The user may not read the root, which has the vouchers.
 - The entry is no directory.
 - No upgraded gateway has swept yet, which takes a minute; or the root is locked and the cell still follows rules 5.
 
 ## Test
 
 `TestNoStrayIsBelievedForItsOwnerOrForAClosedRoot`. `TestTheOtherCellsServeWithoutTheFirst` now depends on the new vouchers.
+
+## Attacked
+
+Its script passes with and without its trigger. Volumes were also made and renamed through a mount, and sought by new clients with the first cell cut off. A root of mode 711 showed [RG3](RG3-unreadable-root.md).

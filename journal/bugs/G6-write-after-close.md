@@ -21,3 +21,7 @@ None.
 ## Test
 
 `TestNoFirstWriteFollowsTheClosingOfItsSession`.
+
+## Attacked
+
+Its script passes with and without its trigger. A reading of the change for `Abandon`, `EndIn` and the writes that wait for an opening found nothing more.

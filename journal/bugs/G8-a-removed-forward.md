@@ -24,3 +24,7 @@ Only a gateway's refusal to remove a forward that still counts would close this.
 ## Test
 
 `TestAClientFindsAVolumeWhoseForwardWasRemoved`.
+
+## Attacked
+
+Its script passes with and without its trigger. A reading of the change for names that have moved twice found nothing more.

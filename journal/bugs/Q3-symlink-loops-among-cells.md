@@ -21,3 +21,7 @@ A path with such a symlink costs a read for each component. Links before and aft
 ## Test
 
 `TestALoopOfSymlinksIsFoundInFewReads`, and the last part of `TestSeveralCellsAnswerAsOneDoes`.
+
+## Attacked
+
+Its script passes with and without its trigger. A model of one cell also judged random requests among three. A deep link from afar showed [RG2](RG2-distant-symlinks.md).

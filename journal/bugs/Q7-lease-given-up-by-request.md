@@ -21,3 +21,7 @@ The `Lease` ends even if the request is then refused, as with `Lease.Release`, a
 ## Test
 
 `TestALeaseVouchesForNothingThatARequestHasGivenUp`.
+
+## Attacked
+
+Its script passes with and without its trigger. A reading of the rules found no other request by which a session ends or shortens its lease: `Renew` never brings a deadline forward.

@@ -198,6 +198,17 @@ func (e *followUp) ask(caller []byte, request meta.Request, then func(*meta.Repl
 	})
 }
 
+// demand is ask for a read whose failure is the user's answer.
+func (e *followUp) demand(caller []byte, read meta.Request, then func(*meta.Reply)) {
+	e.ask(caller, read, func(reply *meta.Reply) {
+		if reply.Code != meta.OK {
+			e.finish(reply.Code.Reply())
+			return
+		}
+		then(reply)
+	})
+}
+
 // passOn decodes the latest reply. If that is not a voted one, it finishes the follow-up instead.
 func (e *followUp) passOn(then func(*meta.Reply)) {
 	var reply meta.Reply

@@ -239,6 +239,10 @@ func (g *gateway) submitNow(who *identity, r voter.Request) {
 		g.submitTrashView(who, r)
 		return
 	}
+	if asksForVoucher(who, r) {
+		g.submitVoucherQuery(who, r)
+		return
+	}
 	r = g.withLocalCursors(who, r)
 	r.To = withPins(who, r)
 	if r.Weight == meta.HeavyWeight {

@@ -50,17 +50,6 @@ func (v *trashView) enter(read meta.Request, then func()) {
 	v.demand(v.who.encoded, read, func(*meta.Reply) { then() })
 }
 
-// demand is ask for a read whose failure is the user's answer.
-func (v *trashView) demand(caller []byte, read meta.Request, then func(*meta.Reply)) {
-	v.ask(caller, read, func(reply *meta.Reply) {
-		if reply.Code != meta.OK {
-			v.finish(reply.Code.Reply())
-			return
-		}
-		then(reply)
-	})
-}
-
 // descend takes the rest of a way, whose first record lies in a directory that the user may search.
 func (v *trashView) descend(way []meta.TrashKey) {
 	read := way[0].Request(meta.OpTrash)
