@@ -7,9 +7,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"ledgerline/client"
 	"ledgerline/meta"
@@ -22,8 +25,8 @@ const (
 	// maxRecords leaves the root room for other attributes.
 	maxRecords = 32
 	maxResults = 36
-	// problemBytes is the part of a record that names files.
-	problemBytes = 36 << 10
+	// guardedTries is how often a change of a record yields to other changes of the root.
+	guardedTries = 4
 )
 
 // The conditions in which Verify finds a file. Only Unchecked says nothing of its contents.
@@ -42,7 +45,9 @@ type Finding struct {
 	Detail    string `json:"detail,omitempty"`
 }
 
-func (f Finding) isLoss() bool { return f.Condition != Repaired && f.Condition != Unchecked }
+func (f Finding) isLoss() bool {
+	return f.Condition != "" && f.Condition != Repaired && f.Condition != Unchecked
+}
 
 // Result is that of one run of Verify, with the runs that it has resumed.
 type Result struct {
@@ -56,43 +61,10 @@ type Result struct {
 	Unchecked uint64 `json:"unchecked"`
 }
 
-// findings names as many as fit in a record.
-type findings struct {
-	Named []storedFinding `json:"named,omitempty"`
-	// Unnamed counts the bad files that did not.
-	Unnamed uint64 `json:"unnamed,omitempty"`
-}
-
-// storedFinding has a path's exact bytes, which JSON's strings cannot hold.
-type storedFinding struct {
-	Path      []byte `json:"p"`
-	Condition string `json:"c"`
-	Inode     uint64 `json:"i"`
-	// HasMoved says that it is still bad, but no longer at that path.
-	HasMoved bool `json:"m,omitempty"`
-}
-
-func (f storedFinding) finding() Finding {
-	found := Finding{Path: string(f.Path), Condition: f.Condition}
-	if f.HasMoved {
-		found.Detail = "it has moved since; a run of / names it"
-	}
-	return found
-}
-
-func (f *findings) bad() (count uint64) {
-	for _, named := range f.Named {
-		if named.finding().isLoss() {
-			count++
-		}
-	}
-	return count + f.Unnamed
-}
-
 // record is what is kept of one path.
 type record struct {
 	Path []byte `json:"path"`
-	// Results are the finished ones, latest first. Open is what the latest found, less what a run of another path has seen since.
+	// Results are the finished ones, latest first. Only release 0.5.0 writes Open, and a checkpoint's Found.
 	Results []Result `json:"results,omitempty"`
 	Open    findings `json:"open,omitzero"`
 	// Unfinished is a run that is under way or was stopped.
@@ -106,13 +78,42 @@ type checkpoint struct {
 	Found findings `json:"found,omitzero"`
 	// After is the last path from the top that has been dealt with, like all before it.
 	After []byte `json:"after,omitempty"`
+	// Top is the inode that the path led to.
+	Top uint64 `json:"top,omitempty"`
+	// Since is the cell's time when the run began, and Generation that of the set of bad files.
+	Since      int64  `json:"since,omitempty"`
+	Generation uint64 `json:"generation,omitempty"`
 }
 
-func (r *record) bad() uint64 {
+func (r *record) oldFindings() findings {
 	if r.Unfinished == nil {
-		return r.Open.bad()
+		return r.Open
 	}
-	return max(r.Open.bad(), r.Unfinished.Found.bad())
+	found := r.Unfinished.Found
+	return findings{slices.Concat(r.Open.Named, found.Named), max(r.Open.Unnamed, found.Unnamed)}
+}
+
+// moveOldFindings puts them into the set before it takes them from their records.
+func moveOldFindings(ctx context.Context, bulk *client.Bulk, records []*record) error {
+	records = slices.DeleteFunc(slices.Clone(records), func(r *record) bool {
+		old := r.oldFindings()
+		return len(old.Named) == 0 && old.Unnamed == 0
+	})
+	if len(records) == 0 {
+		return nil
+	}
+	err := changeSet(ctx, bulk, func(s *badSet) { s.adopt(records) })
+	for _, adopted := range records {
+		if err != nil {
+			break
+		}
+		_, err = changeRecord(ctx, bulk, string(adopted.Path), func(r *record) {
+			if reflect.DeepEqual(r.oldFindings(), adopted.oldFindings()) {
+				r.Open, r.Unfinished = findings{}, nil
+			}
+		})
+	}
+	return err
 }
 
 func recordName(path string) string {
@@ -120,46 +121,79 @@ func recordName(path string) string {
 	return fmt.Sprintf("%s%x", recordPrefix, sum[:8])
 }
 
-// readRecords returns none to a caller other than uid 0.
-func readRecords(ctx context.Context, c *client.Client) (records []*record, err error) {
-	names, err := c.ListXattr(ctx, "/")
+func onRoot(op meta.Op, name string) *meta.Request {
+	return &meta.Request{Op: op, At: meta.Root, Name: name}
+}
+
+// rootXattrs returns the names that have a prefix, in order.
+func rootXattrs(ctx context.Context, bulk *client.Bulk, prefix string) ([]string, error) {
+	reply, err := bulk.Do(ctx, onRoot(meta.OpListXattr, ""))
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range names {
-		if !strings.HasPrefix(name, recordPrefix) {
-			continue
+	return slices.DeleteFunc(reply.Names, func(name string) bool { return !strings.HasPrefix(name, prefix) }), nil
+}
+
+// readRecord returns nil if there is none. The next run of its path replaces one that cannot be decoded.
+func readRecord(ctx context.Context, bulk *client.Bulk, name string) (*record, error) {
+	reply, err := bulk.Do(ctx, onRoot(meta.OpGetXattr, name))
+	if err != nil && !errors.Is(err, meta.NoAttribute) {
+		return nil, err
+	}
+	r := new(record)
+	isSound := err == nil && json.Unmarshal([]byte(reply.Value), r) == nil
+	if !isSound {
+		r = nil
+	}
+	return r, nil
+}
+
+// readRecords returns none to a caller other than uid 0. It reads them side by side, for a caller who is far away.
+func readRecords(ctx context.Context, bulk *client.Bulk) ([]*record, error) {
+	names, err := rootXattrs(ctx, bulk, recordPrefix)
+	if err != nil {
+		return nil, err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, setPrefix) })
+	records := make([]*record, len(names))
+	var group errgroup.Group
+	for i, name := range names {
+		group.Go(func() (err error) {
+			records[i], err = readRecord(ctx, bulk, name)
+			return err
+		})
+	}
+	err = group.Wait()
+	return slices.DeleteFunc(records, func(r *record) bool { return r == nil }), err
+}
+
+// changeRecord returns the root as it leaves it. Its last try has no guard, since a busy root would refuse every one.
+// That risks only the dated result of a run of the same path that ends in that very moment, and no finding.
+func changeRecord(ctx context.Context, bulk *client.Bulk, path string, change func(*record)) (*meta.Attr, error) {
+	for tries := 0; ; tries++ {
+		write := onRoot(meta.OpSetXattr, recordName(path))
+		if tries < guardedTries {
+			root, err := bulk.Do(ctx, onRoot(meta.OpStat, ""))
+			if err != nil {
+				return nil, err
+			}
+			write.IfVersion = root.Attr.Version
 		}
-		value, err := c.GetXattr(ctx, "/", name)
-		if errors.Is(err, meta.NoAttribute) {
-			continue
-		}
+		r, err := readRecord(ctx, bulk, write.Name)
 		if err != nil {
 			return nil, err
 		}
-		r := new(record)
-		if json.Unmarshal([]byte(value), r) == nil { // the next run of its path replaces one that cannot be read
-			records = append(records, r)
-		}
-	}
-	slices.SortFunc(records, func(a, b *record) int { return cmp.Compare(string(a.Path), string(b.Path)) })
-	return records, nil
-}
-
-// write drops names of the last result until the record fits.
-func (r *record) write(ctx context.Context, bulk *client.Bulk) error {
-	for {
+		r = cmp.Or(r, &record{Path: []byte(path)})
+		change(r)
 		value, _ := json.Marshal(r) // it holds nothing that could fail
-		if len(value) <= meta.MaxXattrValue {
-			_, err := bulk.Do(ctx, &meta.Request{Op: meta.OpSetXattr, At: meta.Root, Name: recordName(string(r.Path)), Value: string(value)})
-			return err
+		write.Value = string(value)
+		reply, err := bulk.Do(ctx, write)
+		if err == nil {
+			return &reply.Attr, nil
 		}
-		if len(r.Open.Named) == 0 {
-			return meta.NameTooLong
+		if !errors.Is(err, meta.VersionMismatch) {
+			return nil, err
 		}
-		bad := r.Open.bad()
-		r.Open = findings{Named: r.Open.Named[:len(r.Open.Named)/2]}
-		r.Open.Unnamed = bad - r.Open.bad()
 	}
 }
 
@@ -167,91 +201,16 @@ func isWithin(path, dir string) bool {
 	return path == dir || strings.HasPrefix(path, strings.TrimSuffix(dir, "/")+"/")
 }
 
-// supersede takes from a record what a finished run of another path has looked at again, and reports whether there was any.
-// Of the findings that the run may have met, it keeps those that stillOpen returns.
-func (r *record) supersede(path string, stillOpen func([]storedFinding) []storedFinding) bool {
-	before := r.Open.bad()
-	var covered []storedFinding
-	r.Open.Named = slices.DeleteFunc(r.Open.Named, func(f storedFinding) bool {
-		isCovered := f.HasMoved || isWithin(string(f.Path), path)
-		if isCovered {
-			covered = append(covered, f)
-		}
-		return isCovered
-	})
-	r.Open.Named = append(r.Open.Named, stillOpen(covered)...)
-	changed := false
-	if isWithin(string(r.Path), path) {
-		r.Open.Unnamed = 0
-		changed = r.Unfinished != nil && r.Unfinished.Found.bad() > 0
-	}
-	if changed {
-		r.Unfinished = nil
-	}
-	return changed || len(covered) > 0 || r.Open.bad() != before
-}
-
-// leastWorthKeeping prefers a record with no alarm and no schedule, and then that of the smallest tree.
-func leastWorthKeeping(records []*record) *record {
-	files := func(r *record) uint64 {
-		if len(r.Results) == 0 {
-			return 0
-		}
-		return r.Results[0].Files
-	}
-	return slices.MinFunc(records, func(a, b *record) int {
-		return cmp.Or(cmp.Compare(a.bad(), b.bad()), cmp.Compare(min(a.EverySeconds, 1), min(b.EverySeconds, 1)), cmp.Compare(files(a), files(b)))
-	})
-}
-
-// Fixity is what is known of the contents beneath one path that has been verified.
-type Fixity struct {
-	Path string `json:"path"`
-	// Bad counts the files that were damaged, missing or unreadable when they were last read. Findings names the first of them.
-	Bad      uint64    `json:"bad"`
-	Findings []Finding `json:"findings,omitempty"`
-	// Results are the finished runs, latest first.
-	Results    []Result `json:"results"`
-	Unfinished *Result  `json:"unfinished,omitempty"`
-	// Due is when the next run of a schedule should begin.
-	Due time.Time `json:"due,omitzero"`
-}
-
-func (r *record) due() time.Time {
-	if r.EverySeconds == 0 || len(r.Results) == 0 {
-		return time.Time{}
-	}
-	return r.Results[0].Began.Add(time.Duration(r.EverySeconds) * time.Second)
-}
-
-// History returns the results that are kept, by path. Only uid 0 is shown any.
-func History(ctx context.Context, c *client.Client) (all []Fixity, err error) {
-	records, err := readRecords(ctx, c)
-	for _, r := range records {
-		f := Fixity{Path: string(r.Path), Bad: r.bad(), Results: append([]Result{}, r.Results...), Due: r.due()}
-		found := r.Open
+// byWorth puts first the records with no schedule, and of those that of the smallest tree.
+func byWorth(a, b *record) int {
+	files := func(r *record) (count uint64) {
 		if r.Unfinished != nil {
-			f.Unfinished = &r.Unfinished.Result
+			count = r.Unfinished.Files
 		}
-		if r.Unfinished != nil && r.Unfinished.Found.bad() > found.bad() {
-			found = r.Unfinished.Found
+		if len(r.Results) > 0 {
+			count = max(count, r.Results[0].Files)
 		}
-		for _, named := range found.Named {
-			f.Findings = append(f.Findings, named.finding())
-		}
-		all = append(all, f)
+		return count
 	}
-	return all, err
-}
-
-// AddAlarm gives the first cell, which keeps the results, an alarm if any file is known to be bad. It names no path.
-func AddAlarm(status *client.Status, all []Fixity) {
-	var bad uint64
-	for _, f := range all {
-		bad += f.Bad
-	}
-	if bad > 0 && len(status.Cells) > 0 {
-		alarm := fmt.Sprintf("files whose contents are damaged or missing: %d; `ledgerline verify --history` names them", bad)
-		status.Cells[0].Alarms = append(status.Cells[0].Alarms, alarm)
-	}
+	return cmp.Or(cmp.Compare(min(a.EverySeconds, 1), min(b.EverySeconds, 1)), cmp.Compare(files(a), files(b)))
 }

@@ -28,12 +28,20 @@ const (
 	leastCharge = 4 << 10
 	// checkpointEvery bounds the work that a kill loses, beside the files in hand.
 	checkpointEvery = 2 * time.Second
+	// freshFor is too short for anybody to have repaired a file that has been read.
+	freshFor = 100 * time.Millisecond
+	// lastNoteTime is what a run that is stopped has to keep its findings, which takes several round trips.
+	lastNoteTime = 5 * time.Second
 	// scheduleRest is how long a schedule waits after a run that could not finish.
 	scheduleRest = time.Minute
 )
 
-// ErrNotKept says that a run has ended, but that its result could not be recorded.
-var ErrNotKept = errors.New("the result is not kept")
+var (
+	// ErrNotKept says that a run has ended, but that its result could not be recorded.
+	ErrNotKept = errors.New("the result is not kept")
+	// ErrFindingsNotKept is an ErrNotKept of a run that should have raised or ended an alarm.
+	ErrFindingsNotKept = fmt.Errorf("%w, and what the run found shows in no status", ErrNotKept)
+)
 
 // Verification says how Verify works.
 type Verification struct {
@@ -43,7 +51,7 @@ type Verification struct {
 	BytesPerSecond int64
 	// Replica, unless nil, repairs what is found bad.
 	Replica *blob.Replica
-	// Resume goes on with an unfinished run of the same path, if there is one. Its findings are told again.
+	// Resume goes on with an unfinished run of the same directory, if there is one. Its bad files are read again.
 	Resume bool
 	// Every is the schedule's period, for Watch.
 	Every time.Duration
@@ -61,22 +69,23 @@ type verifier struct {
 	bulk  *client.Bulk
 	pace  *rate.Limiter
 	large chan struct{}
-	// keeps says that the caller may keep results.
-	keeps  bool
-	record *record
+	top   *walk.Entry
+	keeper
 
-	// now is how far the run has come. The record stops following it
-	// once a finding does not fit there, so that a resumed run meets that again.
-	now       checkpoint
-	last      *walk.Entry
-	roomLeft  int
-	isOverrun bool
+	// now is how far the run has come, and last the entry that a resumed run may go on after.
+	// That stops at a gap, which is something of the store's that could not be checked.
+	now    checkpoint
+	last   *walk.Entry
+	hasGap bool
 }
 
 // check is one file, or a directory that could not be listed.
 type check struct {
 	entry *walk.Entry
 	done  chan struct{}
+	// isBehind says that it comes no later than the point from which the run was resumed.
+	isBehind bool
+	readAt   time.Time
 	// finding has no condition if the file is intact. gone says that it has been removed meanwhile.
 	finding Finding
 	gone    bool
@@ -87,35 +96,61 @@ type check struct {
 // Verify reads the contents beneath a path back from the store, and compares them with their voted digests.
 // If the caller is uid 0, it keeps its progress and its result in the cluster.
 func Verify(ctx context.Context, how *Verification, name string, o Observer) (Result, error) {
-	v := &verifier{Verification: how, o: o, bulk: how.Session.Bulk(), large: make(chan struct{}, largeAtOnce), roomLeft: problemBytes}
-	v.pace = newPace(how.BytesPerSecond)
+	v := newVerifier(how, o)
+	err := v.verify(ctx, name)
+	return v.now.Result, err
+}
+
+func newVerifier(how *Verification, o Observer) *verifier {
+	v := &verifier{Verification: how, o: o, large: make(chan struct{}, largeAtOnce), pace: newPace(how.BytesPerSecond)}
+	v.keeper = keeper{unkept: map[uint64]sighting{}, fresh: map[uint64]bool{}, mended: map[uint64]*meta.Request{}}
+	return v
+}
+
+func (v *verifier) useSession() {
+	v.bulk = v.Session.Bulk()
+	if v.bulk.Client().User().UID == 0 {
+		v.books = v.Session.Bulk()
+	}
+}
+
+func (v *verifier) verify(ctx context.Context, name string) error {
+	v.useSession()
 	c := v.bulk.Client()
 	attr, err := c.Stat(ctx, name)
 	if err != nil {
-		return Result{}, walk.About(name, err)
+		return walk.About(name, err)
 	}
 	whole, err := WholePath(ctx, c, name)
 	if err != nil {
-		return Result{}, err
+		return err
 	}
-	top := &walk.Entry{Name: whole, Attr: *attr}
-	v.keeps = c.User().UID == 0
-	err = v.begin(ctx, top.Name)
-	if err == nil {
-		err = v.run(ctx, top)
-	}
+	v.top = &walk.Entry{Name: whole, Attr: *attr}
+	v.now.Began, v.now.Top = time.Now().UTC(), attr.Inode
+	v.try(ctx, v.begin)
+	err = v.run(ctx, v.top)
 	if err != nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tidyTime)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastNoteTime)
 		defer cancel()
-		_ = v.saveProgress(ctx) // the last checkpoint is nearly as good
-		return v.now.Result, err
+		v.restUntil = time.Time{}
+		v.try(ctx, v.saveProgress)
+		if len(v.unkept) > 0 {
+			return fmt.Errorf("%w; bad files that show in no status, since they could not be noted: %d", err, len(v.unkept))
+		}
+		return err
 	}
 	v.now.Ended = time.Now().UTC()
-	err = v.finish(ctx)
-	if err != nil {
-		err = fmt.Errorf("%w: %w", ErrNotKept, err)
+	if v.books == nil {
+		return nil
 	}
-	return v.now.Result, err
+	err = walk.About("/", v.finish(ctx))
+	switch {
+	case err == nil:
+		return nil
+	case len(v.unkept) > 0 || v.owesReview:
+		return fmt.Errorf("%w: %w", ErrFindingsNotKept, err)
+	}
+	return fmt.Errorf("%w: %w", ErrNotKept, err)
 }
 
 // WholePath returns the path under which the results for a name are kept.
@@ -124,50 +159,17 @@ func WholePath(ctx context.Context, c *client.Client, name string) (string, erro
 	return path.Clean("/" + plain), walk.About(name, err)
 }
 
-func recordOf(records []*record, name string) *record {
-	i := slices.IndexFunc(records, func(r *record) bool { return string(r.Path) == name })
-	if i < 0 {
-		return &record{Path: []byte(name)}
-	}
-	return records[i]
-}
-
-func (v *verifier) begin(ctx context.Context, name string) error {
-	v.now.Began = time.Now().UTC()
-	records, err := readRecords(ctx, v.bulk.Client())
-	if err != nil {
-		return err
-	}
-	v.record = recordOf(records, name)
-	if v.Every > 0 {
-		v.record.EverySeconds = uint64(max(v.Every/time.Second, 1))
-	}
-	if v.keeps && len(records) >= maxRecords && !slices.Contains(records, v.record) {
-		remove := &meta.Request{Op: meta.OpRemoveXattr, At: meta.Root, Name: recordName(string(leastWorthKeeping(records).Path))}
-		_, _ = v.bulk.Do(ctx, remove) // there is room for more than that
-	}
-	if !v.Resume || v.record.Unfinished == nil {
-		return nil
-	}
-	v.now = *v.record.Unfinished
-	v.now.Found.Named = slices.Clone(v.now.Found.Named)
-	for _, named := range v.now.Found.Named {
-		v.roomLeft -= roomFor(named)
-		err = cmp.Or(err, v.Found(named.finding()))
-	}
-	return err
-}
-
-func roomFor(f storedFinding) int { return len(f.Path)*4/3 + 70 }
+func pathFromTop(e *walk.Entry) string { return strings.Join(e.Names(), "/") }
 
 func (v *verifier) run(ctx context.Context, top *walk.Entry) error {
-	after := strings.Split(string(v.now.After), "/")
+	after, since := strings.Split(string(v.now.After), "/"), v.now.Since
 	inOrder, toRead := make(chan *check, checksAhead), make(chan *check)
 	group, ctx := errgroup.WithContext(ctx)
 	for range atOnce(checksAtOnce) {
 		group.Go(func() error {
 			for k := range toRead {
 				v.read(ctx, k)
+				k.readAt = time.Now()
 				close(k.done)
 			}
 			return nil
@@ -181,16 +183,18 @@ func (v *verifier) run(ctx context.Context, top *walk.Entry) error {
 			return ctx.Err()
 		}
 	}
+	isBehind := len(v.now.After) > 0
 	w := walk.Walker{Bulk: v.bulk}
-	w.Prepare = func(_ context.Context, page *walk.Page) error {
-		skipDone(page, after)
-		return nil
-	}
 	w.Visit = func(e *walk.Entry) error {
-		if e.Attr.Type != meta.TypeFile || e.Skip {
+		if e.Attr.Type != meta.TypeFile {
 			return nil
 		}
-		k := &check{entry: e, done: make(chan struct{})}
+		isBehind = isBehind && slices.Compare(e.Names(), after) <= 0
+		k := &check{entry: e, done: make(chan struct{}), isBehind: isBehind}
+		if isBehind && !isNewSince(e, since) && !v.known.has(e.Attr.Inode) && !blob.IsForeign(&e.Attr) {
+			close(k.done) // it was read before the stop, and was intact
+			return send(inOrder, k)
+		}
 		err := send(toRead, k)
 		if err != nil {
 			return err
@@ -217,23 +221,29 @@ func (v *verifier) run(ctx context.Context, top *walk.Entry) error {
 	return group.Wait()
 }
 
-// skipDone marks the entries of a page that come no later than a path in the order of a walk, but for the directories above it.
-func skipDone(page *walk.Page, after []string) {
-	depth := page.Dir.Depth
-	if depth >= len(after) || !slices.Equal(page.Dir.Names(), after[:depth]) {
-		return
+// isNewSince reports whether a file may have been changed, or have come to its path, since a time.
+// A directory that has only gained or lost entries has equal times, and does not make all beneath it new.
+func isNewSince(file *walk.Entry, since int64) bool {
+	for e := file; e.Parent != nil; e = e.Parent {
+		if e.Attr.Ctime >= since && (e == file || e.Attr.Ctime != e.Attr.Mtime) {
+			return true
+		}
 	}
-	for _, e := range page.Entries {
-		e.Skip = e.Name < after[depth] || e.Name == after[depth] && depth == len(after)-1
+	return false
+}
+
+// takeTurn bounds the large files that are read at once.
+func (v *verifier) takeTurn(file *meta.Attr) (release func()) {
+	if file.Size < largeBytes {
+		return func() {}
 	}
+	v.large <- struct{}{}
+	return func() { <-v.large }
 }
 
 func (v *verifier) read(ctx context.Context, k *check) {
 	file := &k.entry.Attr
-	if file.Size >= largeBytes {
-		v.large <- struct{}{}
-		defer func() { <-v.large }()
-	}
+	defer v.takeTurn(file)()
 	meter := func(bytes int) error {
 		v.o.AddBytes(uint64(bytes))
 		return v.wait(ctx, bytes)
@@ -313,40 +323,66 @@ func sleep(ctx context.Context, length time.Duration) {
 
 // gather takes the checks in order, so that one path says how far the run has come.
 func (v *verifier) gather(ctx context.Context, inOrder <-chan *check) error {
-	savedAt := time.Now()
-	for k := range inOrder {
-		<-k.done
-		err := k.failure
-		if err == nil && !k.gone {
-			err = v.count(ctx, k)
+	ticker := time.NewTicker(checkpointEvery)
+	defer ticker.Stop()
+	// The first bad file of each period is kept before it is told. The others wait, so that a lost disk is no storm of writes.
+	isFirst := true
+	var k *check
+	for {
+		next, done := inOrder, (<-chan struct{})(nil)
+		if k != nil {
+			next, done = nil, k.done
 		}
-		if err != nil {
-			return err
-		}
-		if time.Since(savedAt) > checkpointEvery {
-			_ = v.saveProgress(ctx) // the end of the run says if results cannot be kept
-			savedAt = time.Now()
+		select {
+		case <-ticker.C:
+			v.try(ctx, v.saveProgress)
+			ticker.Reset(checkpointEvery)
+			isFirst = true
+		case k = <-next:
+			if k == nil {
+				return nil
+			}
+		case <-done:
+			v.note(k)
+			if isFirst && len(v.unkept) > 0 {
+				v.try(ctx, v.saveFindings)
+				isFirst = false
+			}
+			err := k.failure
+			if err == nil && !k.gone {
+				err = v.count(ctx, k)
+			}
+			if err != nil {
+				return err
+			}
+			k = nil
 		}
 	}
-	return nil
 }
 
 func (v *verifier) count(ctx context.Context, k *check) error {
 	e, found := k.entry, k.finding
-	if v.Listed != nil && !e.IsDir() && e.Attr.Digest != meta.HiddenDigest {
+	if v.Listed != nil && !k.isBehind && !e.IsDir() && e.Attr.Digest != meta.HiddenDigest {
 		sum, err := digestOf(ctx, &e.Attr)
 		if err == nil {
-			err = v.Listed(sum, cmp.Or(strings.Join(e.Names(), "/"), path.Base(e.Name)))
+			err = v.Listed(sum, cmp.Or(pathFromTop(e), path.Base(e.Name)))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if found.Condition != "" {
-		found.Path = e.Path()
-		v.note(ctx, found, e.Attr.Inode)
+	switch {
+	case found.isLoss():
+		v.now.Bad++
+	case found.Condition == Repaired:
+		v.now.Repaired++
+	case found.Condition == Unchecked:
+		v.now.Unchecked++
+		v.hasGap = v.hasGap || !blob.IsForeign(&e.Attr)
 	}
-	v.last = e
+	if !k.isBehind && !v.hasGap {
+		v.last = e
+	}
 	v.o.Add(0)
 	if !e.IsDir() && found.Condition != Unchecked {
 		v.now.Files++
@@ -355,120 +391,56 @@ func (v *verifier) count(ctx context.Context, k *check) error {
 	if found.Condition == "" {
 		return nil
 	}
+	found.Path = e.Path()
 	return v.Found(found)
-}
-
-func (v *verifier) note(ctx context.Context, found Finding, inode uint64) {
-	stored := storedFinding{Path: []byte(found.Path), Condition: found.Condition, Inode: inode}
-	if found.isLoss() {
-		v.roomLeft -= roomFor(stored)
-	}
-	if v.roomLeft < 0 && !v.isOverrun {
-		_ = v.saveProgress(ctx) // as in gather
-		v.isOverrun = true
-	}
-	switch {
-	case found.Condition == Repaired:
-		v.now.Repaired++
-	case found.Condition == Unchecked:
-		v.now.Unchecked++
-	case v.isOverrun:
-		v.now.Bad++
-		v.now.Found.Unnamed++
-	default:
-		v.now.Bad++
-		v.now.Found.Named = append(v.now.Found.Named, stored)
-	}
-}
-
-func (v *verifier) saveProgress(ctx context.Context) error {
-	if !v.keeps || v.isOverrun || v.last == nil || v.last.Parent == nil {
-		return nil
-	}
-	v.now.After = []byte(strings.Join(v.last.Names(), "/"))
-	v.record.Unfinished = new(v.now)
-	return v.record.write(ctx, v.bulk)
-}
-
-// finish records the result before it clears what other records say of the same files, so that no alarm is lost between the two.
-func (v *verifier) finish(ctx context.Context) error {
-	if !v.keeps {
-		return nil
-	}
-	r := v.record
-	r.Results = slices.Insert(r.Results[:min(len(r.Results), maxResults-1)], 0, v.now.Result)
-	stillOpen := func(earlier []storedFinding) []storedFinding { return v.movedAway(ctx, earlier) }
-	moved := stillOpen(r.Open.Named)
-	r.Open, r.Unfinished = v.now.Found, nil
-	r.Open.Named = slices.Concat(r.Open.Named, moved)
-	err := r.write(ctx, v.bulk)
-	if err != nil {
-		return err
-	}
-	records, err := readRecords(ctx, v.bulk.Client())
-	for _, other := range records {
-		// A run of a part may have ended while this one was stopped, and knows better.
-		isOlder := len(other.Results) == 0 || other.Results[0].Ended.Before(v.now.Began)
-		if err == nil && string(other.Path) != string(r.Path) && isOlder && other.supersede(string(r.Path), stillOpen) {
-			err = other.write(ctx, v.bulk)
-		}
-	}
-	return err
-}
-
-// movedAway returns the earlier findings that this run has not met, but whose files still exist and are bad.
-// A run that could not name all that it found cannot tell those apart, and keeps an alarm up anyway.
-func (v *verifier) movedAway(ctx context.Context, earlier []storedFinding) (moved []storedFinding) {
-	for _, f := range earlier {
-		if v.now.Found.Unnamed > 0 || slices.ContainsFunc(v.now.Found.Named, func(met storedFinding) bool { return met.Inode == f.Inode }) {
-			continue
-		}
-		reply, err := v.bulk.Do(ctx, &meta.Request{Op: meta.OpStat, At: f.Inode})
-		if err == nil && reply.Attr.Nlink > 0 {
-			err = v.Store.Check(ctx, &reply.Attr, func(bytes int) error { return v.wait(ctx, bytes) })
-		}
-		if unlessGone(err) != nil && !errors.Is(err, blob.ErrForeign) {
-			f.HasMoved = true
-			moved = append(moved, f)
-		}
-	}
-	return moved
 }
 
 // Watch verifies a path every so often until ctx ends, and tells of each run. The schedule counts from the beginning of
 // the last run that is kept, so a restart neither repeats nor puts off a run. Each run has a session of its own.
 func Watch(ctx context.Context, c *client.Client, how Verification, name string, o Observer, tell func(Result, error) error) error {
 	how.Resume = true
-	records, err := readRecords(ctx, c)
-	if err != nil {
-		return err
-	}
 	whole, err := WholePath(ctx, c, name)
 	if err != nil {
 		return err
 	}
 	var due time.Time
-	if r := recordOf(records, whole); r.Unfinished == nil && len(r.Results) > 0 {
+	r, _ := readRecord(ctx, c.Bulk(), recordName(whole)) // without it a run is due, which says what is wrong
+	if r != nil && r.Unfinished == nil && len(r.Results) > 0 {
 		due = r.Results[0].Began.Add(how.Every)
+	}
+	inSession := func(do func() error) (err error) {
+		how.Session, err = c.OpenSession(ctx, time.Minute)
+		if err == nil {
+			err = do()
+			_ = how.Session.Close(ctx) // it expires otherwise
+		}
+		return err
 	}
 	for {
 		sleep(ctx, time.Until(due))
-		var result Result
-		how.Session, err = c.OpenSession(ctx, time.Minute)
-		if err == nil {
-			result, err = Verify(ctx, &how, name, o)
-			_ = how.Session.Close(ctx) // it expires otherwise
-		}
+		v := newVerifier(&how, o)
+		failure := inSession(func() error { return v.verify(ctx, name) })
 		if ctx.Err() != nil {
 			return nil
 		}
-		due = result.Began.Add(how.Every)
-		if result.Ended.IsZero() {
+		due = v.now.Began.Add(how.Every)
+		if v.now.Ended.IsZero() {
 			due = time.Now().Add(min(scheduleRest, how.Every))
 		}
-		err = tell(result, err)
+		err = tell(v.now.Result, failure)
 		if err != nil {
 			return err
 		}
+		// The alarm must not wait a whole period once findings can be kept again.
+		isUnkept := errors.Is(failure, ErrNotKept)
+		for isUnkept && time.Until(due) > scheduleRest && ctx.Err() == nil {
+			sleep(ctx, scheduleRest)
+			failure = inSession(func() error {
+				v.useSession()
+				return v.finish(ctx)
+			})
+			isUnkept = failure != nil
+		}
+		how.Resume = !isUnkept // the checkpoint of a run that has ended may still be there
 	}
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -40,9 +39,10 @@ func init() {
 		}
 		summed := make(chan []archive.TrashSum, 1)
 		go func() { summed <- trashOf(in, status) }()
-		contents := contentsOf(in, status)
+		contents, doubt := contentsOf(in, status)
 		trash := <-summed
 		archive.AddAlarm(status, contents)
+		archive.AddDoubt(status, doubt)
 		archive.AddPeriodAlarms(status, trash)
 		trash = slices.DeleteFunc(trash, func(sum archive.TrashSum) bool { return sum.Records == 0 })
 		var cells []string
@@ -64,15 +64,12 @@ func init() {
 }
 
 // contentsOf returns the results of verify. They take a voted read, which must not hold up the status of a cell in trouble.
-func contentsOf(in *invocation, status *client.Status) []archive.Fixity {
+func contentsOf(in *invocation, status *client.Status) (contents []archive.Fixity, doubt error) {
 	first := status.Cells[0]
 	if in.User().UID != 0 || first.Voting < 2 || first.NotAnswering {
-		return nil
+		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(in.ctx, contentsTime)
-	defer cancel()
-	contents, _ := archive.History(ctx, in.Client) // the rest of the status says what is wrong
-	return contents
+	return archive.Survey(in.ctx, in.Client)
 }
 
 func describeCell(cell client.CellStatus) string {

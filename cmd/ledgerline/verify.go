@@ -121,21 +121,26 @@ func (v *verifyRun) say(value any, text string) error {
 }
 
 func (v *verifyRun) conclude(result archive.Result, err error) error {
+	var unkept error
 	if errors.Is(err, archive.ErrNotKept) {
-		v.warn("%v", err)
+		unkept = err
 	} else if err != nil && result.Files > 0 {
 		return fmt.Errorf("%w (the run is unfinished; --resume goes on with it)", err)
 	} else if err != nil {
 		return err
 	}
 	err = v.say(result, describeResult(result))
+	if unkept != nil && (result.Bad+result.Unchecked > 0 || !errors.Is(unkept, archive.ErrFindingsNotKept)) {
+		v.warn("%v", unkept)
+		unkept = nil
+	}
 	switch {
 	case result.Bad > 0:
 		return fmt.Errorf("%s: files that are damaged or missing: %d; --repair-from takes them from a copy of the store", printable(v.path), result.Bad)
 	case result.Unchecked > 0:
 		return fmt.Errorf("%s: paths that could not be checked: %d", printable(v.path), result.Unchecked)
 	}
-	return err
+	return cmp.Or(unkept, err)
 }
 
 func describeFinding(f archive.Finding) string {
@@ -174,7 +179,7 @@ func describeFixity(f archive.Fixity, results, findings int) string {
 		lines = append(lines, describeFinding(finding))
 	}
 	if f.Bad > uint64(findings) {
-		lines = append(lines, fmt.Sprintf("and %d more; `ledgerline verify` names all", f.Bad-uint64(findings)))
+		lines = append(lines, fmt.Sprintf("and %d more; `ledgerline verify /` names all", f.Bad-uint64(findings)))
 	}
 	return strings.Join(lines, "\n  ")
 }
@@ -187,11 +192,12 @@ func showHistory(in *invocation, only string) error {
 	if err != nil {
 		return err
 	}
-	all, err := archive.History(in.ctx, in.Client)
+	if only == "" {
+		whole = ""
+	}
+	all, err := archive.HistoryOf(in.ctx, in.Client, whole)
 	for _, f := range all {
-		if only == "" || f.Path == whole {
-			err = cmp.Or(err, in.out.record(f, describeFixity(f, len(f.Results), len(f.Findings))))
-		}
+		err = cmp.Or(err, in.out.record(f, describeFixity(f, len(f.Results), len(f.Findings))))
 	}
 	return err
 }

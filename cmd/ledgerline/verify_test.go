@@ -1,13 +1,18 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"ledgerline/blob"
+	"ledgerline/client/archive"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
 )
 
 func TestADamagedDepositShowsInTheStatusUntilItIsRepaired(t *testing.T) {
@@ -46,4 +51,36 @@ func TestADamagedDepositShowsInTheStatusUntilItIsRepaired(t *testing.T) {
 	}
 	must(0, runLine(t, io.Discard, "get /scans back"))
 	mustHold(t, read(t, "back/deed"), "abc")
+}
+
+func TestFindingsThatCannotBeKeptFailTheRunAndRaiseAnAlarm(t *testing.T) {
+	_, c, s := startWithSession(t)
+	t.Chdir(t.TempDir())
+	must(0, os.Mkdir("store", 0o700))
+	must(0, blob.Assign(t.Context(), c, "store", blob.RequireContents))
+	must(0, os.WriteFile("deed", []byte("abc"), 0o644))
+	must(0, runLine(t, io.Discard, "put deed /deed"))
+	must(0, os.CopyFS("second", os.DirFS("store")))
+	must(0, os.Remove(filepath.Join("store", must(c.Stat(t.Context(), "/deed")).Locator)))
+	must(s.Hold(t.Context(), "/", "case"))
+	err := runLine(t, io.Discard, "verify --repair-from second")
+	if !errors.Is(err, archive.ErrNotKept) {
+		t.Errorf("verify gave %v", err)
+	}
+	var out strings.Builder
+	must(0, runLine(t, &out, "status"))
+	mustHold(t, out.String(), "DEGRADED", "! verify cannot keep its findings")
+}
+
+func TestAStatusThatCannotReadTheFindingsRaisesAnAlarm(t *testing.T) {
+	cell, _, _ := startWithSession(t)
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpListXattr }) {
+			return gatewaytest.NoMajority
+		}
+		return gatewaytest.Answered
+	})
+	var out strings.Builder
+	must(0, runLine(t, &out, "status"))
+	mustHold(t, out.String(), "! the findings of verify could not be read")
 }

@@ -32,6 +32,8 @@ type state struct {
 	// Contents is nil until something has been verified.
 	Contents *contents          `json:"contents,omitempty"`
 	Trash    []archive.TrashSum `json:"trash,omitempty"`
+	// isSure says that Contents counts every file that has been found bad.
+	isSure bool
 }
 
 type cell struct {
@@ -56,9 +58,12 @@ func newCell(status client.CellStatus, samples []sample) cell {
 type console struct {
 	state     atomic.Pointer[state]
 	histories map[string]*history
-	// verified is what was last read of the results of verify, at verifiedAt.
+	// verified is what was last read of the results of verify. The last reading ended at verifiedAt, with doubt as its error.
 	verified   []archive.Fixity
 	verifiedAt time.Time
+	doubt      error
+	// reading is nil unless one is under way.
+	reading chan survey
 	// trash was read with them.
 	trash []archive.TrashSum
 }
@@ -115,8 +120,9 @@ func (c *console) poll(ctx context.Context, cluster *client.Client) error {
 }
 
 func (c *console) observe(now time.Time, status *client.Status, traffic []client.Traffic) {
-	next := &state{At: now, Contents: contentsOf(c.verified), Trash: c.trash}
+	next := &state{At: now, Contents: contentsOf(c.verified), Trash: c.trash, isSure: c.doubt == nil && !c.verifiedAt.IsZero()}
 	archive.AddAlarm(status, c.verified)
+	archive.AddDoubt(status, c.doubt)
 	archive.AddPeriodAlarms(status, c.trash)
 	for _, s := range status.Cells {
 		if c.histories[s.Name] == nil {

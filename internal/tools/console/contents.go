@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -27,19 +28,48 @@ type contents struct {
 	Due time.Time `json:"due,omitzero"`
 }
 
-// readVerified keeps what it has if the cell does not answer.
+// survey is one reading of what takes voted reads.
+type survey struct {
+	verified []archive.Fixity
+	doubt    error
+}
+
+// readVerified keeps what it has if the cell does not answer. Only the first reading holds up the page, which has no verdict without it.
 func (c *console) readVerified(ctx context.Context, cluster *client.Client, status *client.Status) {
-	if cluster.User().UID != 0 || status.Cells[0].Voting < 2 || time.Since(c.verifiedAt) < verifiedEvery {
+	if cluster.User().UID != 0 {
 		return
 	}
-	c.verifiedAt = time.Now()
-	ctx, cancel := context.WithTimeout(ctx, pollEvery)
-	defer cancel()
-	verified, err := archive.History(ctx, cluster)
-	if err == nil {
-		c.verified = verified
+	if status.Cells[0].Voting < 2 || status.Cells[0].NotAnswering {
+		c.verifiedAt, c.reading = time.Time{}, nil // the verdict says so, and the next reading is a first one
+		return
 	}
-	c.trash = archive.SumTrash(ctx, cluster, status)
+	if c.reading == nil {
+		isRead := c.doubt == nil || errors.Is(c.doubt, archive.ErrRootLocked)
+		if isRead && time.Since(c.verifiedAt) < verifiedEvery {
+			return
+		}
+		reading := make(chan survey, 1)
+		c.reading = reading
+		go func() {
+			verified, doubt := archive.Survey(ctx, cluster)
+			reading <- survey{verified, doubt}
+		}()
+		brief, cancel := context.WithTimeout(ctx, pollEvery)
+		defer cancel()
+		c.trash = archive.SumTrash(brief, cluster, status)
+	}
+	var impatience <-chan time.Time
+	if !c.verifiedAt.IsZero() {
+		impatience = time.After(pollEvery / 4)
+	}
+	select {
+	case read := <-c.reading:
+		c.verifiedAt, c.doubt, c.reading = time.Now(), read.doubt, nil
+		if read.doubt == nil || read.verified != nil {
+			c.verified = read.verified
+		}
+	case <-impatience:
+	}
 }
 
 func contentsOf(verified []archive.Fixity) *contents {
@@ -62,7 +92,8 @@ func contentsOf(verified []archive.Fixity) *contents {
 
 // serveMetrics is here because no node reads the namespace on its own account.
 func (c *console) serveMetrics(w http.ResponseWriter, r *http.Request) {
-	sum := c.state.Load().Contents
+	now := c.state.Load()
+	sum := now.Contents
 	if sum == nil {
 		sum = new(contents)
 	}
@@ -71,12 +102,14 @@ func (c *console) serveMetrics(w http.ResponseWriter, r *http.Request) {
 		options := prometheus.GaugeOpts{Name: "ledgerline_verify_" + name, Help: help}
 		registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return value }))
 	}
-	add("bad_files", "Files whose contents were damaged or missing when they were last read.", float64(sum.Bad))
+	if now.isSure || sum.Bad > 0 {
+		add("bad_files", "Files whose contents were damaged or missing when they were last read.", float64(sum.Bad))
+	}
 	add("files", "Files that the latest run of the largest tree read.", float64(sum.Files))
 	add("bytes", "Bytes that it read.", float64(sum.Bytes))
 	add("ended_timestamp_seconds", "When it ended, or 0.", float64(max(sum.Ended.Unix(), 0)))
 	add("due_timestamp_seconds", "When the next scheduled run should begin, or 0. It stays until that run has ended.", float64(max(sum.Due.Unix(), 0)))
-	for _, trash := range c.state.Load().Trash {
+	for _, trash := range now.Trash {
 		registerTrash(registry, trash)
 	}
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)

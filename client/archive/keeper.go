@@ -1,0 +1,240 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/blob"
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// keeper is the part of a run that keeps its findings, its progress and its result in the cluster.
+type keeper struct {
+	// books is nil unless the caller may keep results. It is not the walk's Bulk, so that a first cell that is down is not waited for.
+	books *client.Bulk
+	// known is the set as it was when the run began or was resumed.
+	known badSet
+	// unkept are the findings that are not yet in the set. After a failure they wait until restUntil.
+	unkept    map[uint64]sighting
+	restUntil time.Time
+	// overflow counts those that found no room there.
+	overflow uint64
+	// fresh are the files that went into the set as soon as they were read. Any other may have been repaired in between.
+	fresh map[uint64]bool
+	// mended has a Stat for each file that was bad, and that this run has found intact or repaired.
+	mended map[uint64]*meta.Request
+	// owesReview says that the set may hold a file which this run knows to be intact, removed or moved.
+	owesReview bool
+}
+
+type sighting struct {
+	storedFinding
+	at time.Time
+}
+
+// begin resumes only from a record that it could write: a checkpoint that cannot be cleared may be that of a run which has ended.
+func (v *verifier) begin(ctx context.Context) error {
+	records, err := readRecords(ctx, v.books)
+	if err == nil {
+		err = moveOldFindings(ctx, v.books, records)
+	}
+	if err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(records, func(r *record) bool { return string(r.Path) == v.top.Name })
+	slices.SortStableFunc(others, byWorth)
+	for _, r := range others[:max(len(others)+1-maxRecords, 0)] {
+		_, _ = v.books.Do(ctx, onRoot(meta.OpRemoveXattr, recordName(string(r.Path)))) // there is room for more than that
+	}
+	var stopped *checkpoint
+	root, err := v.changeRecord(ctx, func(r *record) { stopped = r.Unfinished })
+	if err != nil {
+		return err
+	}
+	known, err := readSet(ctx, v.books)
+	if err != nil {
+		return err
+	}
+	v.known = *known
+	v.now.Since, v.now.Generation = root.Ctime, known.generation
+	if v.Resume && stopped != nil && stopped.Top == v.now.Top {
+		v.now = *stopped
+		v.now.Result = Result{Began: stopped.Began, Repaired: stopped.Repaired} // the walk counts the rest again
+	}
+	return nil
+}
+
+func (v *verifier) changeRecord(ctx context.Context, change func(*record)) (*meta.Attr, error) {
+	return changeRecord(ctx, v.books, v.top.Name, func(r *record) {
+		if v.Every > 0 {
+			r.EverySeconds = uint64(max(v.Every/time.Second, 1))
+		}
+		change(r)
+	})
+}
+
+// try lets a run read on while nothing can be kept. Its end says if that is still so.
+func (v *verifier) try(ctx context.Context, keep func(context.Context) error) {
+	if v.books == nil || time.Now().Before(v.restUntil) {
+		return
+	}
+	began := time.Now()
+	err := keep(ctx)
+	if err != nil {
+		v.restUntil = time.Now().Add(max(checkpointEvery, 4*time.Since(began)))
+	}
+}
+
+func (v *verifier) note(k *check) {
+	inode := k.entry.Attr.Inode
+	switch {
+	case v.books == nil || k.failure != nil || k.gone:
+	case k.finding.isLoss():
+		v.unkept[inode] = sighting{storedFinding{Path: []byte(k.entry.Path()), Condition: k.finding.Condition, Inode: inode}, k.readAt}
+	case k.finding.Condition == Repaired || v.known.has(inode):
+		v.mended[inode] = k.entry.Request(meta.OpStat)
+		delete(v.fresh, inode)
+		v.owesReview = true
+	}
+}
+
+func (v *verifier) saveFindings(ctx context.Context) error {
+	if len(v.unkept) == 0 {
+		return nil
+	}
+	var found []storedFinding
+	for _, inode := range slices.Sorted(maps.Keys(v.unkept)) {
+		found = append(found, v.unkept[inode].storedFinding)
+	}
+	var left uint64
+	err := changeSet(ctx, v.books, func(s *badSet) {
+		left = s.add(found)
+		if left > 0 {
+			s.noteOverflow(v.overflow + left)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	v.overflow += left
+	if v.overflow == 0 {
+		for inode, f := range v.unkept {
+			v.fresh[inode] = time.Since(f.at) < freshFor
+		}
+	}
+	clear(v.unkept)
+	return nil
+}
+
+// saveProgress never lets the checkpoint pass a bad file that is not in the set, since a resumed run would take it for intact.
+func (v *verifier) saveProgress(ctx context.Context) error {
+	err := v.saveFindings(ctx)
+	if err != nil || v.overflow > 0 || v.last == nil || v.last.Parent == nil {
+		return err
+	}
+	v.now.After = []byte(pathFromTop(v.last))
+	_, err = v.changeRecord(ctx, func(r *record) { r.Unfinished = new(v.now) })
+	return err
+}
+
+func (v *verifier) finish(ctx context.Context) error {
+	err := v.saveFindings(ctx)
+	if err == nil {
+		err = v.review(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	v.owesReview = false
+	_, err = v.changeRecord(ctx, func(r *record) {
+		r.Results = slices.DeleteFunc(r.Results, func(kept Result) bool { return kept.Ended.Equal(v.now.Ended) })
+		r.Results = slices.Insert(r.Results[:min(len(r.Results), maxResults-1)], 0, v.now.Result)
+		r.Unfinished = nil
+	})
+	return err
+}
+
+// review is the only way out of the set. It checks each file after it has read the set, since what the walk saw may be older than the finding.
+func (v *verifier) review(ctx context.Context) error {
+	before, err := readSet(ctx, v.books)
+	if err != nil {
+		return err
+	}
+	var mu sync.Mutex
+	cleared, moved := map[uint64]bool{}, map[uint64]bool{}
+	var group errgroup.Group
+	group.SetLimit(atOnce(checksAtOnce))
+	for _, f := range v.toReview(before) {
+		group.Go(func() error {
+			isCleared := v.isIntactOrGone(ctx, f.Inode)
+			hasMoved := !isCleared && !f.HasMoved && v.hasLeftItsPath(ctx, f)
+			mu.Lock()
+			defer mu.Unlock()
+			if isCleared || hasMoved {
+				cleared[f.Inode], moved[f.Inode] = isCleared, hasMoved
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // a file that cannot be checked stays
+	hasSeenAll := v.top.Name == "/" && !v.hasGap && v.overflow == 0
+	if len(cleared) == 0 && (before.overflow == 0 || !hasSeenAll) {
+		return nil
+	}
+	v.owesReview = true
+	return changeSet(ctx, v.books, func(s *badSet) {
+		for inode, f := range s.files {
+			switch {
+			case f.Noted > before.generation:
+			case cleared[inode]:
+				delete(s.files, inode)
+			case moved[inode]:
+				f.HasMoved = true
+				s.files[inode] = f
+			}
+		}
+		if hasSeenAll && s.overflowNoted <= v.now.Generation {
+			s.overflow = 0
+		}
+	})
+}
+
+// toReview returns the findings that this run has to do with. Those without a path go with any that has one.
+func (v *verifier) toReview(s *badSet) []storedFinding {
+	all := slices.Collect(maps.Values(s.files))
+	isCovered := func(f storedFinding) bool { return v.top.Name == "/" || isWithin(string(f.Path), v.top.Name) }
+	coversAny := v.top.IsDir() && slices.ContainsFunc(all, isCovered)
+	return slices.DeleteFunc(all, func(f storedFinding) bool {
+		isDue := isCovered(f) || f.HasMoved || v.mended[f.Inode] != nil || len(f.Path) == 0 && coversAny
+		return !isDue || v.fresh[f.Inode]
+	})
+}
+
+func (v *verifier) isIntactOrGone(ctx context.Context, inode uint64) bool {
+	stat := v.mended[inode]
+	if stat == nil {
+		stat = &meta.Request{Op: meta.OpStat, At: inode}
+	}
+	reply, err := v.bulk.Do(ctx, stat)
+	if err != nil || reply.Attr.Nlink == 0 {
+		return unlessGone(err) == nil
+	}
+	defer v.takeTurn(&reply.Attr)()
+	err = v.Store.Check(ctx, &reply.Attr, func(bytes int) error { return v.wait(ctx, bytes) })
+	return err == nil || errors.Is(err, blob.ErrForeign)
+}
+
+func (v *verifier) hasLeftItsPath(ctx context.Context, f storedFinding) bool {
+	if len(f.Path) == 0 {
+		return false
+	}
+	reply, err := v.bulk.Do(ctx, &meta.Request{Op: meta.OpStat, Path: string(f.Path), Flags: meta.Follow})
+	return errors.Is(err, meta.NotFound) || err == nil && reply.Attr.Inode != f.Inode
+}

@@ -1,0 +1,21 @@
+# A27: a repair did not end the alarm of a run under way
+
+## How it showed
+
+It was found by independent testing of the commands on 5b613b91. `status` called a repaired file damaged until the next period.
+
+## Cause
+
+The run under way wrote back its own copy of its findings.
+
+## Fix
+
+A run adds each finding to [the set of bad files](../verify-findings.md) once. One that waited before it was added is checked again at the end.
+
+## Cost
+
+Such a file is read twice.
+
+## Test
+
+Failing without the fix: `TestARepairEndsTheAlarmOfARunUnderWay`, in `client/archive`.
