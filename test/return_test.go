@@ -86,14 +86,14 @@ func (r *rig) expectNoLeader() {
 	}
 }
 
-func (r *rig) tryAdmit() (printed string, err error) {
-	output, err := exec.Command(filepath.Join(programs, "ledgerline"), "--config", r.Config(), "admit").CombinedOutput()
+func (r *rig) tryAdmit(flags ...string) (printed string, err error) {
+	output, err := exec.Command(filepath.Join(programs, "ledgerline"), append([]string{"--config", r.Config(), "admit"}, flags...)...).CombinedOutput()
 	return string(output), err
 }
 
-func (r *rig) admit() {
+func (r *rig) admit(flags ...string) {
 	r.Helper()
-	printed, err := r.tryAdmit()
+	printed, err := r.tryAdmit(flags...)
 	if err != nil {
 		r.Fatalf("admit: %v: %s", err, printed)
 	}
@@ -247,7 +247,7 @@ func TestTwoEmptyMonitorsDoNotAdmitEachOther(t *testing.T) {
 		return strings.Count(strings.Join(s.Alarms, "\n"), "has an empty log") == 2
 	})
 	r.expectNoLeader()
-	r.admit() // the leader's log is current
+	r.admit("--accept-loss") // the leader's log is current
 	r.serve()
 }
 

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"maps"
 	"math"
 	"slices"
 
@@ -77,6 +78,7 @@ func (mgr *Manager) pickSources(peers []*wire.Member, variants int, first string
 }
 
 // everySource returns one copy of each variant, and all others that have not lately failed this executor; or as pickSources does.
+// A range that lacks an honest witness is asked of those too, since one of them may only have been away.
 func (mgr *Manager) everySource(d *doubt) []*source {
 	first := d.suspect
 	if d.attempts > suspectAttempts || mgr.avoided(first) > avoidTicks {
@@ -89,7 +91,7 @@ func (mgr *Manager) everySource(d *doubt) []*source {
 	}
 	for _, m := range peers {
 		picked := slices.ContainsFunc(sources, func(s *source) bool { return s.id == m.Id })
-		if !picked && !mgr.failed(m.Id) {
+		if !picked && (!mgr.failed(m.Id) || d.awaitsFellow) {
 			sources = append(sources, &source{id: m.Id, variant: m.Variant})
 		}
 	}
@@ -157,7 +159,7 @@ func (mgr *Manager) attested(l *lane) bool {
 		return mgr.settleDoubt(l, &poll)
 	case poll.Unanimous():
 		l.doubt = nil
-		if len(l.sources) > 1 && !mgr.corroborated(l) && (len(l.dropped) > 0 || mgr.nextWitness(l) != nil || mgr.fellowCouldTell(l)) {
+		if len(l.sources) > 1 && !mgr.corroborated(l) && (len(l.dropped) > 0 || mgr.nextWitness(l) != nil || mgr.fellowCouldTell(l) || mgr.honestCouldTell(l)) {
 			l.doubt = new(doubt)
 		}
 		return l.doubt == nil
@@ -183,6 +185,7 @@ func (mgr *Manager) settleDoubt(l *lane, poll *quorum.Poll[struct{}]) bool {
 		absent = append(absent, s.variant)
 	}
 	verdict, _, found := poll.Verdict(absent)
+	wasNeeded := l.doubt.awaitsFellow
 	l.doubt.awaitsFellow = false
 	if !found {
 		return false
@@ -191,9 +194,15 @@ func (mgr *Manager) settleDoubt(l *lane, poll *quorum.Poll[struct{}]) bool {
 		l.doubt.awaitsFellow = slices.ContainsFunc(mgr.view.Members, mgr.isAbsentFellow)
 		return false
 	}
+	if !quorum.Corroborated(poll.Vouching(verdict), mgr.self.Variant) && mgr.honestCouldTell(l) {
+		l.doubt.awaitsFellow = true
+		return false
+	}
 	for _, claim := range poll.Claims() {
 		if !claim.Agrees(verdict) {
 			mgr.avoid(claim.Executor, cheatTicks)
+		} else if wasNeeded && mgr.failed(claim.Executor) {
+			mgr.fetcher.doubted[claim.Executor] = true
 		}
 	}
 	if poll.Unanimous() && l.doubt.outvoted && !mgr.failed(l.doubt.suspect) {
@@ -244,10 +253,16 @@ func (mgr *Manager) fellowCouldTell(l *lane) bool {
 	return slices.ContainsFunc(mgr.view.Members, mgr.isAbsentFellow) || slices.ContainsFunc(mgr.wholePeers(0), unheard)
 }
 
+// honestCouldTell reports whether the copies that are not among a lane's sources include one that is sure to be honest.
+func (mgr *Manager) honestCouldTell(l *lane) bool {
+	unheard := mgr.view.Witnesses()
+	maps.DeleteFunc(unheard, func(id, _ string) bool { return id == mgr.self.ID || includes(l.sources, id) })
+	return quorum.IncludesHonest(maps.Values(unheard))
+}
+
 // isAbsentFellow leaves out those that will come back with nothing.
 func (mgr *Manager) isAbsentFellow(m *wire.Member) bool {
-	lost := m.Process.GetDamaged() || m.Decommissioned > 0 && m.Process.GetIncarnation() <= m.Decommissioned
-	return m.Variant == mgr.self.Variant && m.Id != mgr.self.ID && m.Status == nil && !lost
+	return m.Variant == mgr.self.Variant && m.Id != mgr.self.ID && m.Status == nil && !m.ComesBackEmpty()
 }
 
 func includes(sources []*source, peer string) bool {

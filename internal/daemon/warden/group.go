@@ -99,7 +99,7 @@ func (g *cellGroup) run(ctx context.Context) error {
 // Their key is on no disk, since a warden has no incarnation to remember.
 func (g *cellGroup) attend(ctx context.Context) error {
 	first := g.config.Load()
-	credentials, err := first.authority.IssueNode(first.machine.Identity(g.name))
+	credentials, err := g.warden.Marking(first.authority).IssueNode(first.machine.Identity(g.name))
 	if err != nil {
 		return err
 	}
@@ -231,7 +231,11 @@ func (g *cellGroup) Receive(from *node.Peer, m *wire.Message) {
 	if view != nil && view.Supersedes(g.view) {
 		g.view, g.silence = view, 0
 		g.shownView.Store(&dated[wire.View]{view, time.Now()})
+		unnoted := g.founding.unnoted()
 		err := g.founding.note()
+		if unnoted != g.founding.unnoted() {
+			signal(g.changed)
+		}
 		if err != nil {
 			g.log.Error("cannot note that the cell has begun", "error", err)
 		}

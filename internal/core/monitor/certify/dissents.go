@@ -65,6 +65,7 @@ func (c *Certifier) decideDissents(entry *wire.Control) {
 		case slices.Contains(entry.Closed, d.Serial):
 		case c.state.Redundant(old), c.weighDissent(d):
 			entry.Closed = append(entry.Closed, d.Serial)
+			c.noteUnchecked(entry, d)
 		case !proto.Equal(d, old):
 			entry.Dissents = append(entry.Dissents, d)
 		}
@@ -75,6 +76,8 @@ func (c *Certifier) decideDissents(entry *wire.Control) {
 		d.Checks = c.chooseReplayers(d, entry)
 		if d.NeedsProof || len(c.state.Dissents) < maxDissents && (d.Outvoted() || c.awaitsReplay(d)) {
 			entry.Dissents = append(entry.Dissents, d)
+		} else {
+			c.noteUnchecked(entry, d)
 		}
 	}
 }
@@ -226,12 +229,17 @@ func (c *Certifier) weighDissent(d *wire.Dissent) (ends bool) {
 			d.Witnesses = append(d.Witnesses, voter)
 		}
 	}
-	agreeing := slices.Concat(d.Witnesses, replayers(d, wire.Dissent_Check_AGREES))
+	agreeing := agreeing(d)
 	// A liar may back a copy that has rotted. That must stop no write while replays that are under way could outweigh the two.
 	underWay := slices.DeleteFunc(replayers(d, wire.Dissent_Check_PENDING), func(executor string) bool { return !c.judge.Present(executor) })
 	against := slices.Compact(c.variantsOf(slices.Concat(d.Dissenters(), c.outvotedWithin(d))))
 	d.Tied = len(against) >= 2 && !c.corroborated(slices.Concat(agreeing, underWay))
 	return c.corroborated(agreeing) || !d.NeedsProof && !c.awaitsReplay(d)
+}
+
+// agreeing lists those that have reached the certified history.
+func agreeing(d *wire.Dissent) []string {
+	return slices.Concat(d.Witnesses, replayers(d, wire.Dissent_Check_AGREES))
 }
 
 // outvotedWithin lists those whose late answers have contradicted the seats on the rounds of a dissent that a replay has contradicted too.
