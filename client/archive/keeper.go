@@ -22,21 +22,14 @@ type keeper struct {
 	// known is the set as it was when the run began or was resumed.
 	known badSet
 	// unkept are the findings that are not yet in the set. After a failure they wait until restUntil.
-	unkept    map[uint64]sighting
+	unkept    map[uint64]storedFinding
 	restUntil time.Time
 	// overflow counts those that found no room there.
 	overflow uint64
-	// fresh are the files that went into the set as soon as they were read. Any other may have been repaired in between.
-	fresh map[uint64]bool
 	// mended has a Stat for each file that was bad, and that this run has found intact or repaired.
 	mended map[uint64]*meta.Request
 	// owesReview says that the set may hold a file which this run knows to be intact, removed or moved.
 	owesReview bool
-}
-
-type sighting struct {
-	storedFinding
-	at time.Time
 }
 
 // begin resumes only from a record that it could write: a checkpoint that cannot be cleared may be that of a run which has ended.
@@ -97,10 +90,9 @@ func (v *verifier) note(k *check) {
 	switch {
 	case v.books == nil || k.failure != nil || k.gone:
 	case k.finding.isLoss():
-		v.unkept[inode] = sighting{storedFinding{Path: []byte(k.entry.Path()), Condition: k.finding.Condition, Inode: inode}, k.readAt}
+		v.unkept[inode] = storedFinding{Path: []byte(k.entry.Path()), Condition: k.finding.Condition, Inode: inode}
 	case k.finding.Condition == Repaired || v.known.has(inode):
 		v.mended[inode] = k.entry.Request(meta.OpStat)
-		delete(v.fresh, inode)
 		v.owesReview = true
 	}
 }
@@ -111,7 +103,7 @@ func (v *verifier) saveFindings(ctx context.Context) error {
 	}
 	var found []storedFinding
 	for _, inode := range slices.Sorted(maps.Keys(v.unkept)) {
-		found = append(found, v.unkept[inode].storedFinding)
+		found = append(found, v.unkept[inode])
 	}
 	var left uint64
 	err := changeSet(ctx, v.books, func(s *badSet) {
@@ -124,11 +116,6 @@ func (v *verifier) saveFindings(ctx context.Context) error {
 		return err
 	}
 	v.overflow += left
-	if v.overflow == 0 {
-		for inode, f := range v.unkept {
-			v.fresh[inode] = time.Since(f.at) < freshFor
-		}
-	}
 	clear(v.unkept)
 	return nil
 }
@@ -206,14 +193,15 @@ func (v *verifier) review(ctx context.Context) error {
 	})
 }
 
-// toReview returns the findings that this run has to do with. Those without a path go with any that has one.
+// toReview returns the findings that this run has to do with. Its own are among them, since a file
+// may have been repaired before it was noted. Those without a path go with any that has one.
 func (v *verifier) toReview(s *badSet) []storedFinding {
 	all := slices.Collect(maps.Values(s.files))
 	isCovered := func(f storedFinding) bool { return v.top.Name == "/" || isWithin(string(f.Path), v.top.Name) }
 	coversAny := v.top.IsDir() && slices.ContainsFunc(all, isCovered)
 	return slices.DeleteFunc(all, func(f storedFinding) bool {
 		isDue := isCovered(f) || f.HasMoved || v.mended[f.Inode] != nil || len(f.Path) == 0 && coversAny
-		return !isDue || v.fresh[f.Inode]
+		return !isDue
 	})
 }
 

@@ -28,8 +28,6 @@ const (
 	leastCharge = 4 << 10
 	// checkpointEvery bounds the work that a kill loses, beside the files in hand.
 	checkpointEvery = 2 * time.Second
-	// freshFor is too short for anybody to have repaired a file that has been read.
-	freshFor = 100 * time.Millisecond
 	// lastNoteTime is what a run that is stopped has to keep its findings, which takes several round trips.
 	lastNoteTime = 5 * time.Second
 	// scheduleRest is how long a schedule waits after a run that could not finish.
@@ -85,7 +83,6 @@ type check struct {
 	done  chan struct{}
 	// isBehind says that it comes no later than the point from which the run was resumed.
 	isBehind bool
-	readAt   time.Time
 	// finding has no condition if the file is intact. gone says that it has been removed meanwhile.
 	finding Finding
 	gone    bool
@@ -103,7 +100,7 @@ func Verify(ctx context.Context, how *Verification, name string, o Observer) (Re
 
 func newVerifier(how *Verification, o Observer) *verifier {
 	v := &verifier{Verification: how, o: o, large: make(chan struct{}, largeAtOnce), pace: newPace(how.BytesPerSecond)}
-	v.keeper = keeper{unkept: map[uint64]sighting{}, fresh: map[uint64]bool{}, mended: map[uint64]*meta.Request{}}
+	v.keeper = keeper{unkept: map[uint64]storedFinding{}, mended: map[uint64]*meta.Request{}}
 	return v
 }
 
@@ -169,7 +166,6 @@ func (v *verifier) run(ctx context.Context, top *walk.Entry) error {
 		group.Go(func() error {
 			for k := range toRead {
 				v.read(ctx, k)
-				k.readAt = time.Now()
 				close(k.done)
 			}
 			return nil

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -62,6 +63,7 @@ func TestFindingsThatCannotBeKeptFailTheRunAndRaiseAnAlarm(t *testing.T) {
 	must(0, runLine(t, io.Discard, "put deed /deed"))
 	must(0, os.CopyFS("second", os.DirFS("store")))
 	must(0, os.Remove(filepath.Join("store", must(c.Stat(t.Context(), "/deed")).Locator)))
+	mustHold(t, fmt.Sprint(runLine(t, io.Discard, "verify")), "damaged or missing: 1")
 	must(s.Hold(t.Context(), "/", "case"))
 	err := runLine(t, io.Discard, "verify --repair-from second")
 	if !errors.Is(err, archive.ErrNotKept) {

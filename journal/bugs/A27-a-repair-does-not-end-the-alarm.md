@@ -10,11 +10,11 @@ The run under way wrote back its own copy of its findings.
 
 ## Fix
 
-A run adds each finding to [the set of bad files](../verify-findings.md) once. One that waited before it was added is checked again at the end.
+A run adds each finding to [the set of bad files](../verify-findings.md) once. Each is checked again at the end, since a repair may have come before it was added. Sparing those that were added within 100 ms was tried, and the test's repair was quicker than that.
 
 ## Cost
 
-Such a file is read twice.
+A bad file is read twice.
 
 ## Test
 
