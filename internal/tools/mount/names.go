@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"errors"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -46,6 +47,7 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 	v := fs.nodes.remember(attr)
 	if p := (place{header.NodeId, name}); attr.Type == meta.TypeDirectory {
 		fs.tree.put(attr.Inode, p)
+		fs.foundDirectories.put(header.Pid, foundDirectory{p, attr.Inode})
 	} else {
 		v.node.arrive(arrival{header.Pid, p})
 	}
@@ -55,7 +57,9 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 	if !hasSeveralLinks(attr) {
 		out.SetEntryTimeout(fs.Cache)
 	}
-	out.SetAttrTimeout(fs.Cache)
+	if !v.node.isBehind() { // or else a stat must ask, and so have the draft merged
+		out.SetAttrTimeout(fs.Cache)
+	}
 	return v
 }
 
@@ -102,7 +106,12 @@ func (fs *filesystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 }
 
 func (fs *filesystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.askForEntry(&in.InHeader, meta.Request{Op: meta.OpLink, At: fs.nodes.get(in.Oldnodeid).inode, ToAt: in.NodeId, ToPath: name}, out)
+	inode := fs.nodes.get(in.Oldnodeid).inode
+	err := fs.saveBeforeNaming(inode)
+	if err != nil {
+		return fs.status(err)
+	}
+	return fs.askForEntry(&in.InHeader, meta.Request{Op: meta.OpLink, At: inode, ToAt: in.NodeId, ToPath: name}, out)
 }
 
 // Readlink needs no request, because a symlink's target never changes.
@@ -116,10 +125,36 @@ func (fs *filesystem) Unlink(_ <-chan struct{}, header *fuse.InHeader, name stri
 	return fs.status(err)
 }
 
+// foundDirectory is what a lookup has found at some place.
+type foundDirectory struct {
+	place place
+	inode uint64
+}
+
+// directoryMeant returns the directory that the kernel has at some place for a thread's call, or 0.
+func (fs *filesystem) directoryMeant(p place, thread uint32) uint64 {
+	found, _ := fs.foundDirectories.take(thread)
+	if found.place == p && thread != 0 { // another thread's lookup may have found a newer one since
+		return found.inode
+	}
+	return fs.tree.latestAt(p)
+}
+
+// Rmdir removes only the directory that the kernel has looked up, since that is the one which it will
+// take for dead. After ESTALE it looks the name up again.
 func (fs *filesystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	_, err := fs.ask(header, meta.Request{Op: meta.OpRmdir, Path: name})
+	p := place{header.NodeId, name}
+	request := meta.Request{Op: meta.OpRmdir, Path: name}
+	meant := fs.directoryMeant(p, header.Pid)
+	if meta.CellOf(meant) == meta.CellOf(p.directory) { // a request can name no inode of another cell
+		request.IfInode = meant
+	}
+	_, err := fs.ask(header, request)
+	if errors.Is(err, meta.VersionMismatch) {
+		err = syscall.ESTALE
+	}
 	if err == nil {
-		fs.tree.remove(place{header.NodeId, name})
+		fs.tree.remove(p)
 	}
 	return fs.status(err)
 }
@@ -131,8 +166,15 @@ func (fs *filesystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 	if !known {
 		return fuse.EINVAL
 	}
+	err := fs.saveBeforeRename(&in.InHeader, place{in.NodeId, from})
+	if err == nil && flags == meta.Exchange {
+		err = fs.saveBeforeRename(&in.InHeader, place{in.Newdir, to})
+	}
+	if err != nil {
+		return fs.status(err)
+	}
 	fs.resumeAll()
-	_, err := fs.ask(&in.InHeader, meta.Request{Op: meta.OpRename, Path: from, ToAt: in.Newdir, ToPath: to, Flags: flags})
+	_, err = fs.ask(&in.InHeader, meta.Request{Op: meta.OpRename, Path: from, ToAt: in.Newdir, ToPath: to, Flags: flags})
 	if err == nil {
 		fs.tree.rename(place{in.NodeId, from}, place{in.Newdir, to}, flags == meta.Exchange)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"ledgerline/client"
@@ -17,17 +18,36 @@ const maxCommits = 64
 // save stores the draft of a handle's file. Closing is that handle if the kernel is closing it, and otherwise nil.
 func (fs *filesystem) save(h, closing *handle) error {
 	n := h.node
-	n.work.Lock()
+	fs.lockBetweenWrites(n)
 	defer n.work.Unlock()
+	h.unreported.Store(false) // the caller is told
+	if n.draft == nil && h.failure == nil && fs.wasDestroyed(h) {
+		return syscall.ESTALE
+	}
+	return fs.commitFor(h, closing)
+}
+
+// wasDestroyed reports whether a file that had no name has ended with the handle's session.
+// It asks the cell only if that session may have been lost. It needs the work lock.
+func (fs *filesystem) wasDestroyed(h *handle) bool {
+	if h.session == nil || h.id == 0 || !isClosed(h.lost) && h.session.KeptAlive(meta.CellOf(h.node.inode)) {
+		return false
+	}
+	_, err := fs.through(h, meta.Request{Op: meta.OpStat})
+	return errors.Is(err, meta.NotFound)
+}
+
+// commitFor is commit, unless what was written through a handle is lost.
+func (fs *filesystem) commitFor(h, closing *handle) error {
 	if h.failure != nil {
 		return h.failure
 	}
-	return fs.commit(n, closing)
+	return fs.commit(h.node, closing)
 }
 
 // commit stores the draft, if there is one. After most failures the draft stays and
 // may yet be stored, so a refusal by the cell is not reported as one.
-// Closing is the handle that the kernel is closing, if any.
+// Closing is the handle that the kernel is closing, if any. It needs the work lock, as lockBetweenWrites takes it.
 func (fs *filesystem) commit(n *node, closing *handle) error {
 	if n.draft == nil || n.draft.handle == nil {
 		return nil
@@ -99,6 +119,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	}
 	n.scratch.Saved(content)
 	n.fetched = content
+	n.lastSaved = content
 	n.failed.Store(false)
 	for _, h := range n.edits.writers {
 		h.progress.unfinished = false
@@ -122,9 +143,12 @@ func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, cl
 		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime, Atime: d.atime,
 	}
 	reply, err := save(d.handle, request)
-	if errors.Is(err, meta.NotPermitted) { // under rules 5 only the owner may give a time
-		request.Set &^= meta.SetMtime | meta.SetAtime
-		reply, err = save(d.handle, request)
+	// The author may not be the owner, or no longer. Only the owner may give the mode, and under rules 5 a time.
+	for _, denied := range []meta.Set{meta.SetMode, meta.SetAtime, meta.SetMtime} {
+		if errors.Is(err, meta.NotPermitted) && request.Set&denied != 0 {
+			request.Set &^= denied
+			reply, err = save(d.handle, request)
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -25,7 +25,6 @@ type server interface {
 	Unmount() error
 	KernelSettings() *fuse.InitIn
 	InodeNotify(id uint64, offset, length int64) fuse.Status
-	InodeNotifyStoreCache(id uint64, offset int64, data []byte) fuse.Status
 }
 
 // These are of the kernel's protocol.
@@ -41,10 +40,10 @@ const (
 	opReadDir    = 28
 	opReleaseDir = 29
 	opSetLkw     = 33
+	opCreate     = 35
 	opSyncfs     = 50
 
 	notifyInvalidate = 2
-	notifyStore      = 4
 )
 
 const (
@@ -66,10 +65,16 @@ var kernelRelease = func() string {
 
 // passesOnSyncfs reports whether a release of Linux tells a fuseblk mount of syncfs. The protocol has no flag
 // for it. Without that, the type would only cost a loop device, and an unmount that waits for its server.
-func passesOnSyncfs(release string) bool {
+func passesOnSyncfs(release string) bool { return isAtLeast(release, 6, 18) }
+
+// awaitsWrittenPages reports whether a release of Linux is known to wait for a page that it is writing back, before it
+// unmaps or drops that. Older ones send a copy, and wait for it only in a close, an fsync or a truncation.
+func awaitsWrittenPages(release string) bool { return isAtLeast(release, 6, 18) }
+
+func isAtLeast(release string, leastMajor, leastMinor int) bool {
 	var major, minor int
 	_, _ = fmt.Sscanf(release, "%d.%d", &major, &minor) // any other form counts as old
-	return major > 6 || major == 6 && minor >= 18
+	return major > leastMajor || major == leastMajor && minor >= leastMinor
 }
 
 var frames = sync.Pool{New: func() any { return new([frameBytes]byte) }}
@@ -266,10 +271,6 @@ func encoded(fixedSize any) []byte {
 
 func (s *blockServer) InodeNotify(id uint64, offset, length int64) fuse.Status {
 	return s.send(notifyInvalidate, 0, encoded(fuse.NotifyInvalInodeOut{Ino: id, Off: offset, Length: length}))
-}
-
-func (s *blockServer) InodeNotifyStoreCache(id uint64, offset int64, data []byte) fuse.Status {
-	return s.send(notifyStore, 0, append(encoded(fuse.NotifyStoreOut{Nodeid: id, Offset: uint64(offset), Size: uint32(len(data))}), data...))
 }
 
 func (s *blockServer) KernelSettings() *fuse.InitIn { return &s.settings }
