@@ -1,14 +1,17 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"sort"
+	"strings"
 
 	"ledgerline/client"
 	"ledgerline/meta"
@@ -21,6 +24,8 @@ const (
 	// namedBytes is the set's room for files with their paths, and numberedBytes that for the inodes of further ones.
 	namedBytes    = 36 << 10
 	numberedBytes = 20 << 10
+	// overflowPathBytes fits in what those leave of an attribute.
+	overflowPathBytes = 512
 )
 
 // findings are bad files as they are stored.
@@ -32,7 +37,7 @@ type findings struct {
 
 // storedFinding has a path's exact bytes, which JSON's strings cannot hold.
 type storedFinding struct {
-	// Path is empty if there was no room for it.
+	// If there was no room for Path, it is that of a directory above, and Condition is empty.
 	Path      []byte `json:"p"`
 	Condition string `json:"c"`
 	Inode     uint64 `json:"i"`
@@ -41,6 +46,8 @@ type storedFinding struct {
 	// Noted is no lower than the generation in which it was last found bad. Only a check begun after that can clear it.
 	Noted uint64 `json:"n,omitempty"`
 }
+
+func (f storedFinding) isNamed() bool { return f.Condition != "" }
 
 func (f storedFinding) finding() Finding {
 	found := Finding{Path: string(f.Path), Condition: f.Condition}
@@ -55,17 +62,25 @@ type badSet struct {
 	generation uint64
 	files      map[uint64]storedFinding
 	// overflow is the most files that one run found no room for, last in the generation overflowNoted.
-	// They may be anywhere by now, so only a later run of the whole tree clears it.
+	// They were beneath overflowUnder, but may be anywhere by now.
 	overflow, overflowNoted uint64
+	overflowUnder           string
 }
 
 type storedSet struct {
-	Generation uint64   `json:"generation"`
-	Open       findings `json:"open"`
-	// Numbered holds ascending inodes, each as a varint of its distance from the last.
-	Numbered      []byte `json:"numbered,omitempty"`
-	NumberedNoted uint64 `json:"numbered_noted,omitempty"`
-	UnnamedNoted  uint64 `json:"unnamed_noted,omitempty"`
+	Generation    uint64          `json:"generation"`
+	Open          findings        `json:"open"`
+	Numbered      []numberedFiles `json:"numbered,omitempty"`
+	NumberedNoted uint64          `json:"numbered_noted,omitempty"`
+	UnnamedNoted  uint64          `json:"unnamed_noted,omitempty"`
+	UnnamedUnder  []byte          `json:"unnamed_under,omitempty"`
+}
+
+// numberedFiles were found beneath one directory.
+type numberedFiles struct {
+	Under []byte `json:"p"`
+	// Inodes ascend, each as a varint of its distance from the last.
+	Inodes []byte `json:"i"`
 }
 
 func (s *badSet) has(inode uint64) bool {
@@ -98,23 +113,46 @@ func (s *badSet) add(found []storedFinding) (left uint64) {
 	return uint64(len(further) - fitting)
 }
 
-func (s *badSet) noteOverflow(files uint64) {
-	if files > 0 {
-		s.overflow, s.overflowNoted = max(s.overflow, files), s.generation
+func (s *badSet) noteOverflow(files uint64, under string) {
+	if files == 0 {
+		return
 	}
+	if s.overflow > 0 {
+		under = aboveBoth(s.overflowUnder, under)
+	}
+	for len(under) > overflowPathBytes {
+		under = path.Dir(under)
+	}
+	s.overflow, s.overflowNoted, s.overflowUnder = max(s.overflow, files), s.generation, under
+}
+
+// aboveBoth returns the nearest path that covers two.
+func aboveBoth(a, b string) string {
+	a = path.Clean("/" + a)
+	for a != "/" && !isWithin(b, a) {
+		a = path.Dir(a)
+	}
+	return a
 }
 
 // adopt adds the findings that release 0.5.0 kept in its records.
 func (s *badSet) adopt(records []*record) {
 	var named []storedFinding
 	var unnamed uint64
+	var under string
 	for _, r := range records {
 		old := r.oldFindings()
 		named = append(named, old.Named...)
-		unnamed += old.Unnamed
+		if old.Unnamed > 0 {
+			unnamed += old.Unnamed
+			under = aboveBoth(cmp.Or(under, string(r.Path)), string(r.Path))
+		}
 	}
-	unnamed += s.add(named)
-	s.noteOverflow(unnamed)
+	left := s.add(named)
+	if left > 0 {
+		under = "/"
+	}
+	s.noteOverflow(unnamed+left, under)
 }
 
 func packInodes(ascending []uint64) (packed []byte) {
@@ -128,22 +166,50 @@ func packInodes(ascending []uint64) (packed []byte) {
 
 func (s *badSet) encode() string {
 	stored := storedSet{Generation: s.generation, Open: findings{Unnamed: s.overflow}, UnnamedNoted: s.overflowNoted}
-	var numbered []uint64
+	if s.overflow > 0 {
+		stored.UnnamedUnder = []byte(s.overflowUnder)
+	}
+	var numbered []storedFinding
 	room := namedBytes
 	for _, inode := range slices.Sorted(maps.Keys(s.files)) {
 		f := s.files[inode]
 		text, _ := json.Marshal(f) // it holds nothing that could fail
-		if len(f.Path) > 0 && len(text) < room {
+		if f.isNamed() && len(text) < room {
 			room -= len(text) + 1
 			stored.Open.Named = append(stored.Open.Named, f)
 			continue
 		}
-		numbered = append(numbered, inode)
+		numbered = append(numbered, f)
 		stored.NumberedNoted = max(stored.NumberedNoted, f.Noted)
 	}
-	stored.Numbered = packInodes(numbered)
-	value, _ := json.Marshal(stored) // as above
-	return string(value)
+	for depth := 16; ; depth /= 2 { // add has left room for them all in one group
+		stored.Numbered = groupByDirectory(numbered, depth)
+		value, _ := json.Marshal(stored) // as above
+		if len(value) <= meta.MaxXattrValue || depth == 0 {
+			return string(value)
+		}
+	}
+}
+
+// groupByDirectory takes files by ascending inode, and keeps at most so many names of each directory's path.
+func groupByDirectory(files []storedFinding, depth int) (groups []numberedFiles) {
+	inodes := map[string][]uint64{}
+	for _, f := range files {
+		dir := string(f.Path)
+		if f.isNamed() {
+			dir = path.Dir(dir)
+		}
+		if f.HasMoved {
+			dir = "/"
+		}
+		names := strings.Split(dir, "/")
+		dir = cmp.Or(strings.Join(names[:min(len(names), depth+1)], "/"), "/")
+		inodes[dir] = append(inodes[dir], f.Inode)
+	}
+	for _, dir := range slices.Sorted(maps.Keys(inodes)) {
+		groups = append(groups, numberedFiles{[]byte(dir), packInodes(inodes[dir])})
+	}
+	return groups
 }
 
 func decodeSet(value string) (*badSet, error) {
@@ -152,18 +218,20 @@ func decodeSet(value string) (*badSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &badSet{stored.Generation, map[uint64]storedFinding{}, stored.Open.Unnamed, stored.UnnamedNoted}
+	s := &badSet{stored.Generation, map[uint64]storedFinding{}, stored.Open.Unnamed, stored.UnnamedNoted, string(stored.UnnamedUnder)}
 	for _, f := range stored.Open.Named {
 		s.files[f.Inode] = f
 	}
-	var inode uint64
-	for rest := stored.Numbered; len(rest) > 0; {
-		distance, length := binary.Uvarint(rest)
-		if length <= 0 {
-			return nil, meta.ErrMalformed
+	for _, group := range stored.Numbered {
+		var inode uint64
+		for rest := group.Inodes; len(rest) > 0; {
+			distance, length := binary.Uvarint(rest)
+			if length <= 0 {
+				return nil, meta.ErrMalformed
+			}
+			inode, rest = inode+distance, rest[length:]
+			s.files[inode] = storedFinding{Path: group.Under, Inode: inode, Noted: stored.NumberedNoted}
 		}
-		inode, rest = inode+distance, rest[length:]
-		s.files[inode] = storedFinding{Inode: inode, Noted: stored.NumberedNoted}
 	}
 	return s, nil
 }

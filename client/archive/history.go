@@ -16,7 +16,7 @@ import (
 const surveyTime = 15 * time.Second
 
 // ErrRootLocked says that what is kept may be out of date.
-var ErrRootLocked = errors.New("verify cannot keep its findings while / has a hold or a retention, so files may be damaged or missing that are not counted here")
+var ErrRootLocked = errors.New("verify cannot keep its findings while / has a hold or a retention, so only its own output tells of bad files")
 
 // Fixity is what is known of the contents beneath one path that has been verified.
 type Fixity struct {
@@ -89,7 +89,7 @@ func (s *badSet) shareAmong(all []Fixity) {
 			}
 		}
 		nearest.Bad++
-		if len(f.Path) > 0 {
+		if f.isNamed() {
 			nearest.Findings = append(nearest.Findings, f.finding())
 		}
 	}

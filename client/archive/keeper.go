@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -26,6 +27,12 @@ type keeper struct {
 	restUntil time.Time
 	// overflow counts those that found no room there.
 	overflow uint64
+	// kept are those that did. Their paths may find room once others have left.
+	kept map[uint64]storedFinding
+	// unconfirmed are those of them that have not been checked since they were added.
+	unconfirmed []storedFinding
+	// repairedUnknown counts the repaired files that were not in the set.
+	repairedUnknown uint64
 	// mended has a Stat for each file that was bad, and that this run has found intact or repaired.
 	mended map[uint64]*meta.Request
 	// owesReview says that the set may hold a file which this run knows to be intact, removed or moved.
@@ -94,6 +101,9 @@ func (v *verifier) note(k *check) {
 	case k.finding.Condition == Repaired || v.known.has(inode):
 		v.mended[inode] = k.entry.Request(meta.OpStat)
 		v.owesReview = true
+		if !v.known.has(inode) {
+			v.repairedUnknown++
+		}
 	}
 }
 
@@ -106,18 +116,45 @@ func (v *verifier) saveFindings(ctx context.Context) error {
 		found = append(found, v.unkept[inode])
 	}
 	var left uint64
+	var after *badSet
 	err := changeSet(ctx, v.books, func(s *badSet) {
-		left = s.add(found)
+		left, after = s.add(found), s
 		if left > 0 {
-			s.noteOverflow(v.overflow + left)
+			s.noteOverflow(v.overflow+left, v.top.Name)
 		}
 	})
 	if err != nil {
 		return err
 	}
 	v.overflow += left
+	for _, f := range found {
+		if after.has(f.Inode) {
+			v.kept[f.Inode] = f
+			v.unconfirmed = append(v.unconfirmed, f)
+		}
+	}
 	clear(v.unkept)
 	return nil
+}
+
+// confirm takes back the findings whose files were repaired between their reading and their noting, since the run's end may be weeks away.
+// It runs beside the walk, and leaves to the review whatever fails.
+func (v *verifier) confirm(ctx context.Context, found []storedFinding) {
+	before, err := readSet(ctx, v.books)
+	if err != nil {
+		return
+	}
+	mistaken := slices.DeleteFunc(found, func(f storedFinding) bool { return !v.isIntactOrGone(ctx, statOf(f.Inode)) })
+	if len(mistaken) == 0 {
+		return
+	}
+	_ = changeSet(ctx, v.books, func(s *badSet) {
+		for _, f := range mistaken {
+			if s.files[f.Inode].Noted <= before.generation {
+				delete(s.files, f.Inode)
+			}
+		}
+	})
 }
 
 // saveProgress never lets the checkpoint pass a bad file that is not in the set, since a resumed run would take it for intact.
@@ -148,7 +185,7 @@ func (v *verifier) finish(ctx context.Context) error {
 	return err
 }
 
-// review is the only way out of the set. It checks each file after it has read the set, since what the walk saw may be older than the finding.
+// review takes from the set what is no longer bad. Like confirm, it checks each file after it has read the set, since what the walk saw may be older than the finding.
 func (v *verifier) review(ctx context.Context) error {
 	before, err := readSet(ctx, v.books)
 	if err != nil {
@@ -160,7 +197,7 @@ func (v *verifier) review(ctx context.Context) error {
 	group.SetLimit(atOnce(checksAtOnce))
 	for _, f := range v.toReview(before) {
 		group.Go(func() error {
-			isCleared := v.isIntactOrGone(ctx, f.Inode)
+			isCleared := v.isIntactOrGone(ctx, cmp.Or(v.mended[f.Inode], statOf(f.Inode)))
 			hasMoved := !isCleared && !f.HasMoved && v.hasLeftItsPath(ctx, f)
 			mu.Lock()
 			defer mu.Unlock()
@@ -171,7 +208,9 @@ func (v *verifier) review(ctx context.Context) error {
 		})
 	}
 	_ = group.Wait() // a file that cannot be checked stays
-	hasSeenAll := v.top.Name == "/" && !v.hasGap && v.overflow == 0
+	// Files that are only counted may have been moved away, so a run of less than the whole tree has to account for them.
+	hasRepairedAll := isWithin(before.overflowUnder, v.top.Name) && v.repairedUnknown >= before.overflow
+	hasSeenAll := (v.top.Name == "/" || hasRepairedAll) && !v.hasGap && v.overflow == 0
 	if len(cleared) == 0 && (before.overflow == 0 || !hasSeenAll) {
 		return nil
 	}
@@ -185,6 +224,9 @@ func (v *verifier) review(ctx context.Context) error {
 			case moved[inode]:
 				f.HasMoved = true
 				s.files[inode] = f
+			case !f.isNamed() && v.kept[inode].isNamed():
+				f.Path, f.Condition = v.kept[inode].Path, v.kept[inode].Condition
+				s.files[inode] = f
 			}
 		}
 		if hasSeenAll && s.overflowNoted <= v.now.Generation {
@@ -194,22 +236,18 @@ func (v *verifier) review(ctx context.Context) error {
 }
 
 // toReview returns the findings that this run has to do with. Its own are among them, since a file
-// may have been repaired before it was noted. Those without a path go with any that has one.
+// may have been repaired before it was noted.
 func (v *verifier) toReview(s *badSet) []storedFinding {
-	all := slices.Collect(maps.Values(s.files))
-	isCovered := func(f storedFinding) bool { return v.top.Name == "/" || isWithin(string(f.Path), v.top.Name) }
-	coversAny := v.top.IsDir() && slices.ContainsFunc(all, isCovered)
-	return slices.DeleteFunc(all, func(f storedFinding) bool {
-		isDue := isCovered(f) || f.HasMoved || v.mended[f.Inode] != nil || len(f.Path) == 0 && coversAny
+	return slices.DeleteFunc(slices.Collect(maps.Values(s.files)), func(f storedFinding) bool {
+		mayBeCovered := isWithin(string(f.Path), v.top.Name) || !f.isNamed() && v.top.IsDir() && isWithin(v.top.Name, string(f.Path))
+		isDue := mayBeCovered || f.HasMoved || v.mended[f.Inode] != nil || v.kept[f.Inode].isNamed()
 		return !isDue
 	})
 }
 
-func (v *verifier) isIntactOrGone(ctx context.Context, inode uint64) bool {
-	stat := v.mended[inode]
-	if stat == nil {
-		stat = &meta.Request{Op: meta.OpStat, At: inode}
-	}
+func statOf(inode uint64) *meta.Request { return &meta.Request{Op: meta.OpStat, At: inode} }
+
+func (v *verifier) isIntactOrGone(ctx context.Context, stat *meta.Request) bool {
 	reply, err := v.bulk.Do(ctx, stat)
 	if err != nil || reply.Attr.Nlink == 0 {
 		return unlessGone(err) == nil
@@ -220,7 +258,7 @@ func (v *verifier) isIntactOrGone(ctx context.Context, inode uint64) bool {
 }
 
 func (v *verifier) hasLeftItsPath(ctx context.Context, f storedFinding) bool {
-	if len(f.Path) == 0 {
+	if !f.isNamed() {
 		return false
 	}
 	reply, err := v.bulk.Do(ctx, &meta.Request{Op: meta.OpStat, Path: string(f.Path), Flags: meta.Follow})

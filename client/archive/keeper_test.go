@@ -185,3 +185,82 @@ func TestVerifyReadsAVolumeWhileTheFirstCellIsDown(t *testing.T) {
 		t.Errorf("got %+v, %v", result, err)
 	}
 }
+
+// putLong gives a folder files of which only a few have room for their paths in the set.
+func (r *rig) putLong(top string, files int) []string {
+	long := top + strings.Repeat("/"+strings.Repeat("n", 250), 12)
+	r.shell(fmt.Sprintf("mkdir -p %s; for i in {1..%d}; do echo $i > %[1]s/$i; done", long, files))
+	r.put(top, "/"+top)
+	return r.find("/"+top, Query{}, "type", "f")
+}
+
+func TestBadFilesWhosePathsFoundNoRoomCountWhereTheyAre(t *testing.T) {
+	r := newRig(t)
+	many, few := r.putLong("a", 15), r.putLong("b", 2)
+	r.shell("cp -a " + r.where + " second")
+	for _, path := range append(many, few...) {
+		r.damage(path)
+	}
+	of := func(path string) Fixity { return must(HistoryOf(t.Context(), r.client, path))[0] }
+	r.expectBadAfter(Verification{}, "/a", 15)
+	r.expectBadAfter(Verification{}, "/b", 17)
+	r.equal("bad in /a and /b", fmt.Sprint(of("/a").Bad, of("/b").Bad), "15 2")
+	r.expectBadAfter(r.repairing(), "/a", 2)
+	must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpUnlink, Path: few[0]}))
+	r.expectBadAfter(Verification{}, "/b", 1)
+	r.equal("named in /b", fmt.Sprint(len(of("/b").Findings)), "1")
+}
+
+func TestARepairNamesTheFilesThatItLeaves(t *testing.T) {
+	r := newRig(t)
+	paths := r.putLong("t", 15)
+	r.shell("cp -a " + r.where + " second")
+	lost := r.putLong("t/z", 1)
+	for _, path := range append(paths, lost...) {
+		r.damage(path)
+	}
+	r.expectBadAfter(Verification{}, "/t", 16)
+	r.expectBadAfter(r.repairing(), "/t", 1)
+	r.equal("named", fmt.Sprint(len(must(HistoryOf(t.Context(), r.client, "/t"))[0].Findings)), "1")
+}
+
+func TestFilesThatWereOnlyCountedLeaveWhenAsManyAreRepaired(t *testing.T) {
+	for counted, want := range map[int]uint64{2: 0, 3: 3} {
+		r := newRigWithTree(t)
+		r.damage("/t/a/1")
+		r.damage("/t/b/1")
+		old := fmt.Sprintf(`{"path":"L3Q=","open":{"unnamed":%d}}`, counted)
+		must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpSetXattr, Name: recordName("/t"), Value: old}))
+		r.expectBadAfter(r.repairing(), "/t", want)
+	}
+}
+
+func TestARunDoesNotKeepUpAnAlarmThatWasRepairedBeforeItWasNoted(t *testing.T) {
+	r := newRigWithTree(t)
+	r.shell("truncate -s 64M slow")
+	r.put("slow", "/t/slow")
+	r.damage("/t/a/1")
+	r.damage("/t/a/2")
+	ctx, stop := context.WithCancel(t.Context())
+	told, repaired, ended := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	how := Verification{Session: r.session, Store: r.store, BytesPerSecond: 256 << 10, Found: func(f Finding) error {
+		if f.Path == "/t/a/2" {
+			close(told)
+			<-repaired
+		}
+		return nil
+	}}
+	go func() {
+		defer close(ended)
+		_, _ = Verify(ctx, &how, "/t", r) // it is stopped
+	}()
+	<-told
+	r.expectBadAfter(r.repairing(), "/t/a", 0)
+	close(repaired)
+	gatewaytest.Eventually(t, "the run goes on with no alarm", func() bool {
+		all := must(HistoryOf(t.Context(), r.client, "/t"))
+		return len(all) == 1 && all[0].Unfinished != nil && all[0].Bad == 0
+	})
+	stop()
+	<-ended
+}

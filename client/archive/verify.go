@@ -100,7 +100,7 @@ func Verify(ctx context.Context, how *Verification, name string, o Observer) (Re
 
 func newVerifier(how *Verification, o Observer) *verifier {
 	v := &verifier{Verification: how, o: o, large: make(chan struct{}, largeAtOnce), pace: newPace(how.BytesPerSecond)}
-	v.keeper = keeper{unkept: map[uint64]storedFinding{}, mended: map[uint64]*meta.Request{}}
+	v.keeper = keeper{unkept: map[uint64]storedFinding{}, kept: map[uint64]storedFinding{}, mended: map[uint64]*meta.Request{}}
 	return v
 }
 
@@ -321,6 +321,13 @@ func sleep(ctx context.Context, length time.Duration) {
 func (v *verifier) gather(ctx context.Context, inOrder <-chan *check) error {
 	ticker := time.NewTicker(checkpointEvery)
 	defer ticker.Stop()
+	ctx, cancel := context.WithCancel(ctx)
+	var confirming errgroup.Group
+	confirming.SetLimit(1)
+	defer func() {
+		cancel()
+		_ = confirming.Wait() // it has no error
+	}()
 	// The first bad file of each period is kept before it is told. The others wait, so that a lost disk is no storm of writes.
 	isFirst := true
 	var k *check
@@ -332,6 +339,10 @@ func (v *verifier) gather(ctx context.Context, inOrder <-chan *check) error {
 		select {
 		case <-ticker.C:
 			v.try(ctx, v.saveProgress)
+			found := v.unconfirmed
+			if len(found) > 0 && confirming.TryGo(func() error { v.confirm(ctx, found); return nil }) {
+				v.unconfirmed = nil
+			}
 			ticker.Reset(checkpointEvery)
 			isFirst = true
 		case k = <-next:
