@@ -19,3 +19,7 @@ An administrator's run waits for the first cell at its beginning, at its end, an
 ## Test
 
 Failing without the fix: `TestVerifyReadsAVolumeWhileTheFirstCellIsDown`, in `client/archive`.
+
+## Attacked
+
+A schedule that was started while the first cell was down read its volume, and raised the alarm once that cell was back.

@@ -21,3 +21,7 @@ A resumed run lists the whole tree. A checkpoint of 0.5.0 is not resumed.
 ## Test
 
 Failing without the fix: `TestAResumedVerifyReadsWhatHasTakenAPathSince` and `TestVerifyResumesNoCheckpointThatAHoldHasFrozen`, in `client/archive`.
+
+## Attacked
+
+Two cases are open, and both end with "0 bad" and exit 0: the moved directory above, and a run that ends under a hold on the root, whose checkpoint is resumed once the hold is lifted.

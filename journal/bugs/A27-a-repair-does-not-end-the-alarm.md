@@ -19,3 +19,7 @@ A bad file is read twice.
 ## Test
 
 Failing without the fix: `TestARepairEndsTheAlarmOfARunUnderWay`, in `client/archive`.
+
+## Attacked
+
+A repair between a run's reading and its noting of a file showed RH6.

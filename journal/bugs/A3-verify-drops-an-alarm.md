@@ -19,3 +19,7 @@ A new attribute of the root. A file is read once more before its alarm ends.
 ## Test
 
 Failing without the fix: `TestARunUnderWayWipesNothingThatAnotherHasFound` and `TestTheFindingOfAStoppedRunLastsUntilItsFileIsChecked`, in `client/archive`.
+
+## Attacked
+
+Six clients lost, verified and repaired files side by side, through 11 kills and pauses of nodes. All 327 readings of `--history` named just the right files. Many bad files and an upgrade showed RH1 and RH5.

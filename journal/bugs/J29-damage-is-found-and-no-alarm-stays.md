@@ -19,3 +19,7 @@ A cell whose root is locked shows as degraded to an administrator for as long as
 ## Test
 
 Failing without the fix: `TestNoAlarmGivesWayToAFurtherPath` and `TestABadFileWhosePathFoundNoRoomKeepsItsAlarmWhenMoved`, in `client/archive`, and `TestFindingsThatCannotBeKeptFailTheRunAndRaiseAnAlarm`, in `cmd/ledgerline`.
+
+## Attacked
+
+The case of the hold is open. Its script had passed only because the alarm for a locked root had the words "damaged or missing" (RH2). The damage is in no history, and there is no alarm once the hold is lifted.

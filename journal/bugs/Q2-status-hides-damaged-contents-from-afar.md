@@ -19,3 +19,7 @@ They are read side by side within 15 s, and a failure is an alarm. The console r
 ## Test
 
 Failing without the fix: `TestAStatusThatCannotReadTheFindingsRaisesAnAlarm`, in `cmd/ledgerline`, and `TestAConsoleThatCannotReadTheFindingsDoesNotSayThatThereAreNone`, in `internal/tools/console`.
+
+## Attacked
+
+Pausing each gateway and monitor in turn raised no false alarm. The sums of the trash still drop their errors, but a slow link did not show that: at 2.1 s `status` does not connect.
