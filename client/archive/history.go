@@ -80,14 +80,18 @@ func HistoryOf(ctx context.Context, c *client.Client, only string) ([]Fixity, er
 
 // shareAmong takes paths in order, of which the first is the root.
 func (s *badSet) shareAmong(all []Fixity) {
-	all[0].Bad += s.overflow
-	for _, f := range s.files {
+	nearestTo := func(path string) *Fixity {
 		nearest := &all[0]
 		for i := range all {
-			if isWithin(string(f.Path), all[i].Path) {
+			if isWithin(path, all[i].Path) {
 				nearest = &all[i]
 			}
 		}
+		return nearest
+	}
+	nearestTo(s.overflowUnder).Bad += s.overflow
+	for _, f := range s.files {
+		nearest := nearestTo(string(f.Path))
 		nearest.Bad++
 		if f.isNamed() {
 			nearest.Findings = append(nearest.Findings, f.finding())

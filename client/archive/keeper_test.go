@@ -231,6 +231,7 @@ func TestFilesThatWereOnlyCountedLeaveWhenAsManyAreRepaired(t *testing.T) {
 		r.damage("/t/b/1")
 		old := fmt.Sprintf(`{"path":"L3Q=","open":{"unnamed":%d}}`, counted)
 		must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpSetXattr, Name: recordName("/t"), Value: old}))
+		r.equal("where they count", must(History(t.Context(), r.client))[0].Path, "/t")
 		r.expectBadAfter(r.repairing(), "/t", want)
 	}
 }
