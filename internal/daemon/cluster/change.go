@@ -58,9 +58,6 @@ func (p *Plan) Conclude(running *Layout) *Layout {
 // IsEmpty reports whether a machine has no nodes.
 func (l *Layout) IsEmpty(machine string) bool { return len(l.nodesOn(machine)) == 0 }
 
-// Lists reports whether the plan has a machine.
-func (p *Plan) Lists(machine string) bool { return p.host(machine) != nil }
-
 // GivesUp reports whether the plan no longer has a machine at the host that a layout gives it.
 func (p *Plan) GivesUp(l *Layout, m Machine) bool {
 	h := p.host(m.Name)

@@ -17,6 +17,13 @@ func (a *Authority) RotateKeys() *Authority {
 	return &Authority{own: &next}
 }
 
+// InSeries returns the authority whose keys are of an earlier series, and so are retired with that.
+func (a *Authority) InSeries(earlier Series) *Authority {
+	former := *a.own
+	former.Trust.Series = earlier
+	return &Authority{own: &former}
+}
+
 // RotateAuthority returns a successor, which begins the next series too. The old
 // authority endorses it, so those who know only the old one accept its word.
 func (a *Authority) RotateAuthority() (*Authority, error) {

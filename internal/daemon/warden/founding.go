@@ -89,6 +89,10 @@ func (f *founding) note() error {
 // CheckData refuses the folder of a whole cluster in which a cell that may not begin has no data at all.
 func CheckData(dir string, layout *cluster.Layout) error {
 	for _, cell := range layout.Cells {
+		if cell.Imported && !hasData(dir, cell) {
+			return fmt.Errorf("the data of %s is missing from %s: mount its disk, or put the folder back. "+
+				"If it is lost, import a backup into a new folder, since an imported cell cannot begin empty", cell.Name, DataDir(dir, cell.Name, ""))
+		}
 		b := BeginningIn(dir, cell.Name)
 		if (b.Founded || b.PermittedUntil.IsZero() && HasAuthority(dir)) && !hasData(dir, cell) {
 			return fmt.Errorf("the data of %s is missing from %s: mount its disk, or put the folder back. "+

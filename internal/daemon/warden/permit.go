@@ -2,9 +2,12 @@ package warden
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/daemon/osdisk"
@@ -21,7 +24,31 @@ const PermitLasts = 24 * time.Hour
 
 // Permit lets a cell begin from a folder of orders, unless that has a note that it has begun.
 func Permit(dir, cell string, until time.Time) error {
-	return disk.Replace(osdisk.Dir(dir), PermitsDir+"/"+cell, until.UTC().AppendFormat(nil, time.RFC3339))
+	err := disk.Replace(osdisk.Dir(dir), PermitsDir+"/"+cell, until.UTC().AppendFormat(nil, time.RFC3339))
+	if err != nil {
+		return err
+	}
+	return giveToOwner(dir, PermitsDir, cell)
+}
+
+// giveToOwner keeps a command that root runs from leaving a cell's file where the folder's owner cannot read it.
+func giveToOwner(dir, kind, cell string) error {
+	var owner unix.Stat_t
+	err := unix.Stat(dir, &owner)
+	if err != nil || os.Geteuid() != 0 || owner.Uid == 0 {
+		return err
+	}
+	root, err := os.OpenRoot(dir) // so that the owner's symlinks lead nowhere else
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	uid, gid := int(owner.Uid), int(owner.Gid)
+	err = errors.Join(root.Lchown(kind+"/"+cell, uid, gid), root.Lchown(kind, uid, gid))
+	if errors.Is(err, fs.ErrPermission) {
+		return nil // this root may not give files away, as in some containers
+	}
+	return err
 }
 
 // PermittedUntil returns the zero time if the folder has no sound permit for the cell.
@@ -42,7 +69,7 @@ func NoteFounding(dir, cell string) error {
 		// Several commands may do this at once, so the note is made with no draft.
 		note, err := osdisk.Dir(dir).Open(FoundedDir + "/" + cell)
 		if err == nil {
-			err = errors.Join(note.Sync(), note.Close())
+			err = errors.Join(giveToOwner(dir, FoundedDir, cell), note.Sync(), note.Close())
 		}
 		if err != nil {
 			return err

@@ -4,8 +4,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"ledgerline/internal/daemon/cluster"
 )
 
 func TestACellBeginsOnlyOnASoundPermitThatWasNeverUsed(t *testing.T) {
@@ -31,5 +35,32 @@ func TestACellBeginsOnlyOnASoundPermitThatWasNeverUsed(t *testing.T) {
 				t.Error("the cell may not begin on an operator's word")
 			}
 		})
+	}
+}
+
+func TestRootsNotesAndPermitsBelongToTheFoldersOwner(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can write in another's folder")
+	}
+	const owner = 4321
+	m := &machine{t: t, dir: t.TempDir()}
+	m.check(os.Chown(m.dir, owner, owner))
+	m.check(NoteFounding(m.dir, "cell-0"))
+	m.check(Permit(m.dir, "cell-1", time.Now()))
+	for _, name := range []string{FoundedDir, FoundedDir + "/cell-0", PermitsDir, PermitsDir + "/cell-1"} {
+		var stat syscall.Stat_t
+		m.check(syscall.Stat(filepath.Join(m.dir, name), &stat))
+		if stat.Uid != owner || stat.Gid != owner {
+			t.Errorf("%s belongs to %d:%d", name, stat.Uid, stat.Gid)
+		}
+	}
+}
+
+func TestNoPermitStartsAnImportedCellWithoutItsData(t *testing.T) {
+	m := &machine{t: t, dir: t.TempDir()}
+	m.check(PermitAgain(m.dir, "cell-0", time.Now().Add(PermitLasts)))
+	err := CheckData(m.dir, &cluster.Layout{Cells: []cluster.Cell{{Name: "cell-0", Imported: true}}})
+	if err == nil || strings.Contains(err.Error(), "ledgerline begin") {
+		t.Errorf("it is not refused with advice that works: %v", err)
 	}
 }

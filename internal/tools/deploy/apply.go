@@ -3,6 +3,7 @@ package deploy
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -221,7 +222,11 @@ func (a *applying) conclude(ctx context.Context) error {
 		a.change = change{}
 		return obstacle{errCommitting, usualPatience}
 	}
-	err := a.publish(ctx, a.plan, a.plan.Conclude(a.layout))
+	concluded, series := a.plan.Conclude(a.layout), a.survey.authority.Trust().Series
+	if len(concluded.Machines) < len(a.layout.Machines) && series.Oldest < series.Newest {
+		concluded.Secret = rand.Text() // those machines were sent the rotation's
+	}
+	err := a.publish(ctx, a.plan, concluded)
 	if err != nil {
 		return err
 	}

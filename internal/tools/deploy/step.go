@@ -130,7 +130,7 @@ func (r *run) look(ctx context.Context) error {
 }
 
 // publish makes a layout the cluster's: in the folder, and then with each warden that answers. It must move no node.
-// A machine that the plan no longer lists gets no new series of keys. It learns from the monitors that its nodes have left.
+// A machine that the plan gives up gets no new series of keys. It does get the layout, since its monitor may lead.
 func (r *run) publish(ctx context.Context, plan *cluster.Plan, layout *cluster.Layout) error {
 	s := r.survey
 	layout.Sign(s.authority)
@@ -147,21 +147,26 @@ func (r *run) publish(ctx context.Context, plan *cluster.Plan, layout *cluster.L
 	}
 	r.layout = layout
 	s.layout = layout
-	text, series := string(layout.Text()), s.authority.Trust().Series
+	text := string(layout.Text())
 	requests := map[string]*orders.Request{}
 	for _, m := range layout.Machines {
 		answer := s.answers[m.Name]
-		if answer == nil || answer.Series.Newest < series.Newest && !plan.Lists(m.Name) {
+		if answer == nil {
 			continue
 		}
-		err := r.folder.noteHolder(series, m.Name)
+		authority := s.authority
+		if plan.GivesUp(layout, m) && answer.Series.Newest < authority.Trust().Series.Newest {
+			authority = authority.InSeries(answer.Series)
+		}
+		series := authority.Trust().Series
+		err := r.folder.noteHolder(series, m.Name, layout.WardenAddress(m))
 		if err != nil {
 			return err
 		}
 		if answer.Layout == text && answer.Series == series {
 			continue
 		}
-		delivery, err := r.folder.deliveryFor(s.authority, layout, m)
+		delivery, err := r.folder.deliveryFor(authority, layout, m)
 		if err != nil {
 			return err
 		}
