@@ -24,3 +24,8 @@ Messages between monitors have a new field, a monitor's folder a new file, and c
 
 `sim.TestAPartitionAfterAReplacementUnderOneNameGivesOneHistory`, with three to five monitors and empty or copied disks; `link.TestOnlyTheTwinThatAnswersAtTheAddressGetsALink`; `TestAWardenRefusesANeighboursFolder`.
 The model check runs both copies in the models named `replacing` and `after-a-replacement`.
+
+## Attacked
+
+Cells of three and five machines in network namespaces, under writes from both sides: twins at the very same address with empty disks, partitions that gave the old twin a peer, restarts of that peer, new disks, pauses, and all wardens killed at once.
+The same without twins, while each machine booted this release or 5b613b91 at random and the wardens' port dropped the peers' packets. No confirmed write was lost, and the cell was always whole again with no operator.

@@ -21,3 +21,7 @@ Wardens that are added have longer IDs, such as `w30001`.
 ## Test
 
 `cluster.TestANewMachineNeverGetsTheWardenOfARemovedOne`.
+
+## Attacked
+
+Machines were added, drained and replaced by plain `deploy`, by rival runs of `--apply` and by `--watch`, and one that `--watch` had replaced booted first after all were killed. Nothing was found.

@@ -22,3 +22,7 @@ None. A node that returns to a former machine still starts on its old folder, wh
 ## Test
 
 `warden.TestADataFolderServesOneMachineOfOneCluster` and `TestAWardenRefusesANeighboursFolder`.
+
+## Attacked
+
+For false refusals: moved and copied folders of `up`, data of 5b613b91, new disks, and a node that moved to a machine which had lost its own. There was none.

@@ -27,3 +27,8 @@ Within that day, all monitors' machines can be set up anew from a copy that no c
 ## Test
 
 `TestACellWhoseMachinesHaveLostEverythingWaitsForAnOperatorsWord`, `warden.TestACellBeginsOnlyOnASoundPermitThatWasNeverUsed` and `monitor.TestACellHasNoRoundUntilMostWardensHaveNotedItsBeginning`.
+
+## Attacked
+
+An expired permit and `begin` beside running wardens, `admit` without a permit, all wardens killed at eight moments of a first start, an added cell that then lost everything, and `up` in moved, copied and imported folders, also of 5b613b91.
+No cell began twice. This found [RF1](RF1-roots-notes.md) and [RF4](RF4-begin-and-an-imported-cell.md).

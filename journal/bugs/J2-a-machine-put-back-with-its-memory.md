@@ -37,3 +37,7 @@ With four monitors, any two majorities share two, so one machine that is put bac
 ## Test
 
 `monitor.TestALeaderThatIsPutBackWithItsMemoryCommitsNothingMore`. The second part is `monitor.TestAFollowerThatIsPutBackWithItsMemoryLosesNoRound`, which has the build tag `known`.
+
+## Attacked
+
+Only for false alarms, since no machine could be put back with its memory. The pauses, partitions and restarts that [D3](D3-a-machine-replaced-under-its-name.md) was attacked with left no cell waiting.
