@@ -25,4 +25,4 @@ None. A node that returns to a former machine still starts on its old folder, wh
 
 ## Attacked
 
-For false refusals: moved and copied folders of `up`, data of 5b613b91, new disks, and a node that moved to a machine which had lost its own. There was none.
+For false refusals: moved and copied folders of `up`, data of 5b613b91, new disks, and a monitor that moved to a machine whose own nodes had moved away. There was none.
