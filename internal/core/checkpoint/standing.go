@@ -24,7 +24,7 @@ type standing struct {
 	offChain bool
 }
 
-// standingTexts are all that the file may hold, so it needs no checksum.
+// standingTexts are all that the file may hold, so it needs no checksum. Each has its own length.
 var standingTexts = map[standing]string{
 	{whole: true}:                 "whole\n",
 	{whole: true, offChain: true}: "contradicted by the monitors' log, and whole\n",
@@ -36,17 +36,28 @@ func (s standing) write(fs disk.FS) error {
 	return disk.Replace(fs, standingFile, []byte(standingTexts[s]))
 }
 
-func readStanding(fs disk.FS) (standing, error) {
+// readStanding sees through one spoilt byte. That would otherwise cost a sound store, and
+// the executor's word on its journal, for which a leader may be waiting after a power cut.
+func readStanding(fs disk.FS) (_ standing, isIntact bool, err error) {
 	text, err := disk.ReadFile(fs, standingFile)
 	if err != nil {
-		return standing{}, err
+		return standing{}, false, err
 	}
 	for s, known := range standingTexts {
-		if string(text) == known {
-			return s, nil
+		if len(text) == len(known) && differingBytes(text, known) <= 1 {
+			return s, string(text) == known, nil
 		}
 	}
-	return standing{}, fmt.Errorf("%w: the file that says whether its store is whole is unreadable", node.ErrDamaged)
+	return standing{}, false, fmt.Errorf("%w: the file that says whether its store is whole is unreadable", node.ErrDamaged)
+}
+
+func differingBytes(text []byte, known string) (count int) {
+	for i := range text {
+		if text[i] != known[i] {
+			count++
+		}
+	}
+	return count
 }
 
 // survey is what the small files of an executor's folder say of its store.
@@ -56,7 +67,7 @@ type survey struct {
 	missing []span
 	// names are all that are in the folder.
 	names []string
-	// recorded is what standingFile holds, or nil if there is none.
+	// recorded is what standingFile holds, or nil unless it is there and intact.
 	recorded *standing
 }
 
@@ -75,14 +86,16 @@ func surveyFolder(fs disk.FS) (s survey, err error) {
 	s.whole = len(s.missing) == 0
 	switch {
 	case s.has(standingFile):
-		recorded, err := readStanding(fs)
+		recorded, isIntact, err := readStanding(fs)
 		if err != nil {
 			return s, err
 		}
 		if s.whole && !recorded.whole {
 			return s, fmt.Errorf("%w: its store was being rebuilt, and the progress of that is lost", node.ErrDamaged)
 		}
-		s.recorded = &recorded
+		if isIntact {
+			s.recorded = &recorded
+		}
 		s.offChain = recorded.offChain
 	case s.has(missingFile):
 		// Releases 0.4.0 and 0.5.0 left an empty list beside a whole store, and this one leaves none.
