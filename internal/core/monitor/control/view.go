@@ -24,7 +24,7 @@ func (c *Control) View() *wire.View {
 	}
 	for _, id := range c.cell.Gateways {
 		member := &wire.Member{Id: id, Process: c.census.Of(id).Process}
-		if c.census.Of(id).Linked {
+		if c.census.Of(id).IsLinkedInPlace() {
 			member.Role = wire.Member_SERVING
 		}
 		view.Members = append(view.Members, member)
