@@ -10,3 +10,4 @@ A change of the voted rules must go through the specification, the model and fou
 | With `Direct`, a path that has followed a symlink and ends at the root is `LOOP`. | A path that turns into a link to the root during a read of an attribute, or a `Watch` (G3). It would replace `client/follow.go`. |
 | A removed directory's record takes the latest deadline of the records in it. | The directory's name is lost if the trash's period was shortened (Y8). |
 | A symlink in a sticky directory that all may write is followed only for its owner, or if the directory's owner owns it. | H3 and H4. |
+| An operator may change the attributes of `verify` on a locked root ([verify-findings](verify-findings.md)). | RH2, RH3, and the half of RH4 that needs a hold. |

@@ -10,7 +10,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 | ID | What may happen | Source |
 |---|---|---|
 | J9 | After two seats have outvoted a sound third, only a tie keeps the log beyond 30 s or 256 MiB. Without one, an operator who recovers from the sound side may lose all writes since. With one, those writes run again, and may get other results than their clients were told. | ALERTS.md, An unresolved dissent; rearguard.md, What remains. **read** (`monitor/certify/dissents.go`) |
-| J14 | A `collect --accept-loss` of 0.4.0 that is already running ignores a new backup's mark, and an old `collect` must end before the switch to rules 6 since it knows no trash. An `export` of 0.4.0 leaves no mark, and can lack a file that moves between cells. | BACKUP.md, Marks and Several cells; UPGRADING.md; backup-marks.md, Release 95de1ea. **unconfirmed** |
 
 ## Wrong answers
 
