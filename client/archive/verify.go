@@ -129,7 +129,7 @@ func (v *verifier) verify(ctx context.Context, name string) error {
 	v.try(ctx, v.begin)
 	err = v.run(ctx, v.top)
 	if err == nil {
-		err = v.Store.CheckCurrent(ctx, attr.Inode)
+		err = v.Store.CheckCurrent(context.WithoutCancel(ctx), attr.Inode) // a run that has read everything is not given up now
 	}
 	if err != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastNoteTime)

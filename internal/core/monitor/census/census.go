@@ -37,12 +37,11 @@ type Entry struct {
 }
 
 // IsLinkedInPlace is Linked, unless the link is still that of the copy on a machine which the node has left.
-// The warden of its new place reports no incarnation until it has made the node's key.
 func (e *Entry) IsLinkedInPlace() bool {
 	if !e.Linked || e.Process == nil {
 		return e.Linked
 	}
-	return e.Process.Incarnation != 0 && e.Process.Incarnation/incarnation.Generation <= e.Peer.Incarnation/incarnation.Generation
+	return e.Process.Incarnation/incarnation.Generation <= e.Peer.Incarnation/incarnation.Generation
 }
 
 // New returns a census that has heard nothing.

@@ -18,8 +18,6 @@ func TestTheLinkOfAFormerCopyDoesNotCountForANodeThatHasMoved(t *testing.T) {
 	}
 	c.Link(&node.Peer{ID: "g", Incarnation: 1}, true)
 	expect("before any warden's report", true)
-	c.Watch(&wire.Processes{Processes: []*wire.Process{{Id: "g", Machine: "new"}}})
-	expect("before its new key is made", false)
 	c.Watch(&wire.Processes{Processes: []*wire.Process{{Id: "g", Machine: "new", Incarnation: moved}}})
 	expect("while its new copy starts", false)
 	c.Link(&node.Peer{ID: "g", Incarnation: moved}, true)
