@@ -13,3 +13,7 @@
 **Test.** `backup.TestACopyAcrossARecoveryFails` and `client.TestPiecesBelongOnlyToAHistoryThatHasTheirRounds`.
 
 **What remains.** Gateways of 0.5.0 stamp nothing. Through them a recovery is still noticed, and a false admission is not.
+
+## Attacked
+
+Exports ran across a killed leader, a paused one and a kill of the whole cell, and between this release and each of the two before, both ways. None was refused.

@@ -13,3 +13,7 @@
 **Test.** `backup.TestAPinnedStrayDoesNotTakeTheNameOfALockedVolume`.
 
 **What remains.** A pinned stray still wins against a volume with no lock. So it does against retention in a backup of rules 5, which has no anchors, and against a top-level file with several links.
+
+## Attacked
+
+Its script was run again, and the choice of the winner was read. Nothing was found.

@@ -13,3 +13,7 @@
 **Test.** `recovery.TestFoldersThatAgreeProveNothingWithoutTheGateways`, `TestRecoverAsksBeforeItBelievesOldCopiesOfAllFolders` and `TestARecoveryThatSeesNoLossStillSparesTheContentsOfLostWrites`.
 
 **What remains.** J5 has no fix in a recovery. With the monitors' logs and all three seats' folders gone, all six copies of the last writes are gone. To confirm a write only once standbys hold its checkpoint would add over a quarter of a second to each, and only move the limit to nine folders. The report now states that loss as a fact, where the gateways' marks are left.
+
+## Attacked
+
+A mark that is begun anew ([RD1](RD1-a-mark-began-at-round-0.md)) and an original that comes back ([RD3](RD3-an-original-keeps-its-mark.md)) still hid a loss. A plain recovery needed no consent after a kill under load, or after an upgrade.

@@ -2,7 +2,7 @@
 
 **Found by** a reading of the project's own manual and journal on 5b613b91.
 
-**How it showed.** With the other copies away or slow, a resync in a test of real store managers became whole with a false record. An export waited half a second for them. It was not staged on separate processes.
+**How it showed.** With the other copies away or slow, a resync in a test of real store managers became whole with a false record. An export waited half a second for them.
 
 **Cause.** So that a silent liar should have no veto, both did without any copies that were silent, however many variants those were of.
 
@@ -13,3 +13,7 @@
 **Test.** `checkpoint.TestAResyncWaitsForAWitnessWhileTwoVariantsAreAway` and `gateway.TestAnExportTakesNothingFromTwoCopiesWhileAnHonestOneIsUnheard`.
 
 **What remains.** If all unheard copies are of one variant, the messages are those of two honest copies and a silent liar, which must not stop either. That takes a pool of three variants in which the rotten copy has no fellow that can serve.
+
+## Attacked
+
+On separate processes, two of five executors forged their ranges, two were away and one was empty. The export of 0.5.0 exited with 0. This one's waited, and so did the resync, with its alarm. Both ended within 5 s once the forgers had stopped and one executor was back.

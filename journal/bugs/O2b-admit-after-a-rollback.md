@@ -15,3 +15,7 @@ At first a sound monitor's repeated acceptance hid the other's refusal, and the 
 **Test.** `TestAdmitAsksBeforeItLosesAWrite`.
 
 **What remains.** An operator who accepts the loss still has it, which is what the simulator's `TestAnAdmissionAfterAnUnnoticedRollbackLosesNoWrite` shows.
+
+## Attacked
+
+A machine's data was put back in place. That was noticed with `cp -a`, and not with `cp -r` ([RD2](RD2-cp-put-back-a-valid-mark.md)).

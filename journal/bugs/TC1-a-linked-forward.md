@@ -12,4 +12,6 @@
 
 **Test.** `backup.TestAVolumeKeepsItsNameThoughItsForwardWasOnceLinked`.
 
-**What remains.** If one forward has two top-level names, to mend it for one changes both.
+## Attacked
+
+A forward with two top-level names still cost a volume its own ([RD5](RD5-a-forward-with-two-names.md)).

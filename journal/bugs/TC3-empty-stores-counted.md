@@ -11,3 +11,7 @@
 **Cost.** A store that has applied no checkpoint at all no longer counts as a second variant's.
 
 **Test.** `recovery.TestAnEmptyStoreIsNoStoreToGoOnFrom`.
+
+## Attacked
+
+Its script was run again, and the change was read. Nothing was found.

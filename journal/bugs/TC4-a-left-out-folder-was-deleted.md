@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Test.** `recovery.TestAFolderThatIsLeftOutGoesWhereNoWardenDeletesIt`.
+
+## Attacked
+
+A later log could not restore the renamed folder ([RD4](RD4-left-out-and-then-restored.md)).

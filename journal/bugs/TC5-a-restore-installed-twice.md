@@ -11,3 +11,7 @@
 **Cost.** One small file.
 
 **Test.** `recovery.TestARestoreCanBeInstalledAgainFromALaterLog`.
+
+## Attacked
+
+Step 3 was repeated with other choices, which found [RD4](RD4-left-out-and-then-restored.md).

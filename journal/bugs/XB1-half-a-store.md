@@ -15,3 +15,7 @@ The other small files were read for the same mistake. `resync-tally` is for show
 **Test.** `checkpoint.TestHalfAStoreIsNotWholeWhicheverFileIsLost` and `TestAStoreOfAnEarlierReleaseIsTakenForWhatItIs`.
 
 **What remains.** If `resync` is emptied and `standing` is removed as well, the folder is just like a whole one of an earlier release. Only the audit finds that. A `refilling` mark or a note of a recovery that is removed still reads as none.
+
+## Attacked
+
+Stores of 0.4.0 and 0.5.0 were upgraded, taken back and upgraded again, with a kill each time. None was set aside.

@@ -405,7 +405,7 @@ func (j *joiner) obstacle() string {
 	case missing == "" && !j.gate.Admitted() && !j.gate.Repeats(own):
 		// With enough witnesses it only waits for their second answers, and no log is empty.
 		return self + " has an empty log, and so has another monitor: run `ledgerline recover`, " +
-			"or `ledgerline admit` if the log that is left is known to be current"
+			"or `ledgerline admit --accept-loss` if the log that is left is known to be current"
 	case hindrance == rejoin.Demoted:
 		return fmt.Sprintf("%s waits for %s, which a demoted monitor cannot stand in for: "+
 			"if that machine is lost, replace it and run `ledgerline recover`", self, missing)

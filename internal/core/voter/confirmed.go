@@ -7,11 +7,16 @@ import (
 
 // Confirmed names the last round from which a gateway has answered a write. It is a gateway's
 // high-water mark, by which a recovery tells the executors' last folders from older copies.
-type Confirmed struct{ Term, Round uint64 }
+type Confirmed struct {
+	Term, Round uint64
+	// AtMost says that the gateway only saw that round, and knows nothing of the writes that it confirmed before.
+	AtMost bool
+}
 
 // Encode returns the mark.
 func (c Confirmed) Encode() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.Term), c.Round)
+	mark, _ := binary.Append(nil, binary.BigEndian, c) // its size is fixed, so this cannot fail
+	return mark
 }
 
 // DecodeConfirmed reports whether there is a mark.
@@ -26,6 +31,8 @@ type highWater struct {
 	// valid is false until there is one. keep is nil if none is wanted.
 	valid bool
 	keep  func(mark []byte)
+	// firstSeen is the first round that it heard of from the present leader, while it had no mark.
+	firstSeen Confirmed
 }
 
 // KeepHighWater has the voter go on from an earlier instance's mark, which may be nil.
@@ -43,8 +50,16 @@ func (h *highWater) raise(to Confirmed) {
 }
 
 // beginHighWater gives a mark to a gateway that has none, but only once the cell serves: till then its log may be stale.
+// That mark must cover all that a lost one did.
 func (v *Voter) beginHighWater() {
+	h := &v.highWater
+	if h.valid {
+		return
+	}
+	if h.firstSeen.Term != v.view.GetTerm() {
+		h.firstSeen = Confirmed{Term: v.view.GetTerm(), Round: v.view.GetRound(), AtMost: true}
+	}
 	if v.view.GetVoting() >= 2 {
-		v.highWater.raise(Confirmed{})
+		h.raise(h.firstSeen)
 	}
 }

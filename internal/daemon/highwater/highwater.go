@@ -23,6 +23,8 @@ import (
 
 const (
 	fileName = "high-water"
+	// anchorSuffix names an empty file beside it. Only a restore touches that, so its time of change is part of the seal.
+	anchorSuffix = ".anchor"
 	// maxBytes is more than any mark with its seal.
 	maxBytes = 512
 	// A mark is written at most once in restTime, or in retryTime while that fails.
@@ -38,9 +40,13 @@ func sealed(file *os.File, mark []byte) (contents []byte, lastWritten bool, err 
 	if err != nil {
 		return nil, false, err
 	}
-	var stat unix.Statx_t
+	var stat, anchor unix.Statx_t
+	err = unix.Statx(unix.AT_FDCWD, file.Name()+anchorSuffix, 0, unix.STATX_CTIME, &anchor)
+	if err != nil {
+		return nil, false, err
+	}
 	err = unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &stat)
-	seal := sha256.Sum256(fmt.Appendf(nil, "%s %d %d %d %x", boot, stat.Ino, stat.Btime.Sec, stat.Btime.Nsec, mark))
+	seal := sha256.Sum256(fmt.Appendf(nil, "%s %d %d %d %d %d %x", boot, stat.Ino, stat.Btime.Sec, stat.Btime.Nsec, anchor.Ctime.Sec, anchor.Ctime.Nsec, mark))
 	return slices.Concat(seal[:], mark), stat.Mtime == stat.Ctime, err
 }
 
@@ -74,6 +80,9 @@ func Write(dir string, mark []byte) error {
 	if err != nil {
 		return err
 	}
+	if err = ensureAnchor(file.Name() + anchorSuffix); err != nil {
+		return err
+	}
 	contents, _, err := sealed(file, mark)
 	if err != nil {
 		return err
@@ -83,6 +92,17 @@ func Write(dir string, mark []byte) error {
 	}
 	// The file takes its block now, so that later marks fit on a full disk.
 	return errors.Join(file.Truncate(int64(len(contents))), file.Sync())
+}
+
+func ensureAnchor(name string) error {
+	anchor, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, os.ErrExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(anchor.Sync(), anchor.Close())
 }
 
 // Keeper writes a node's marks in the background, since its actor must not wait for a disk.

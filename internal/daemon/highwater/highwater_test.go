@@ -18,6 +18,15 @@ func TestOnlyTheFileThatWasWrittenInThisBootIsBelieved(t *testing.T) {
 			return errors.Join(err, os.WriteFile(path+".copy", contents, 0o600), os.Rename(path+".copy", path))
 		},
 		"restored in place": func(path string) error { return os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)) },
+		"overwritten with an old copy": func(path string) error {
+			time.Sleep(50 * time.Millisecond) // files' times are coarse
+			names, err := filepath.Glob(filepath.Join(filepath.Dir(path), "*"))
+			for _, name := range names {
+				contents, readErr := os.ReadFile(name)
+				err = errors.Join(err, readErr, os.WriteFile(name, contents, 0o600))
+			}
+			return err
+		},
 		"rebooted": func(string) error {
 			bootID = func() ([]byte, error) { return []byte("another"), nil }
 			return nil

@@ -159,13 +159,20 @@ func (m *mender) renameRivals(t tangle) {
 }
 
 func (m *mender) leadTo(t tangle, winner *top) {
+	if t.first.isSharedForward() {
+		m.retire(t, t.first)
+		if winner != nil {
+			m.addForward(0, t.name, m.newForward(0, t.name, winner))
+		}
+		return
+	}
 	switch {
 	case winner == nil:
 		// The name is free. This forward says of itself that it no longer counts.
-		m.redirect(t, forward.Target(t.name, 0, t.first.number()))
+		m.redirect(t.first, t.name, forward.Target(t.name, 0, t.first.number()))
 	case winner.cell == 0:
 	case t.first != nil && t.first.isForward():
-		m.redirect(t, forward.Target(t.name, winner.cell, 0))
+		m.redirect(t.first, t.name, forward.Target(t.name, winner.cell, 0))
 	default:
 		m.addForward(0, t.name, m.newForward(0, t.name, winner))
 	}
@@ -177,9 +184,12 @@ func (m *mender) reserve(t tangle, winner *top) {
 		here := t.byCell[cell]
 		switch {
 		case cell == winner.cell:
+		case here.isSharedForward() && !here.leadsTo(winner):
+			m.retire(t, here)
+			m.addForward(cell, t.name, retainedForGood(m.newForward(cell, t.name, winner)))
 		case here != nil && here.isForward():
 			n := retainedForGood(here.node)
-			if to, obsolete, _ := forward.Parse(n.Text); to != winner.cell || obsolete == winner.number() {
+			if !here.leadsTo(winner) {
 				n.Text = forward.Target(t.name, winner.cell, 0)
 				n.Size = uint64(len(n.Text))
 			}
@@ -228,11 +238,21 @@ func (m *mender) rename(e *top, from, to string) {
 	m.put(e.cell, numberedKey(backlinkTable, e.Inode).place(inRoot(to)), nil)
 }
 
-func (m *mender) redirect(t tangle, target string) {
-	n := t.first.node
+// retire frees a name whose forward has others, which a new text would lead astray. The name that it gets is in no other cell.
+func (m *mender) retire(t tangle, shared *top) {
+	stub := newTop(shared.cell, entryTable, encoder{0}.uint(shared.Inode))
+	m.rename(stub, t.name, t.restoredName(shared, m.digest))
+	if to, _, _ := forward.Parse(shared.Text); to == shared.cell || to >= len(m.bases) {
+		// It leads nowhere under any name, so for all it can say of itself that it no longer counts.
+		m.redirect(shared, t.name, forward.Target(t.name, shared.cell, shared.number()))
+	}
+}
+
+func (m *mender) redirect(e *top, name, target string) {
+	n := e.node
 	n.Text = target
 	n.Size = uint64(len(target))
-	m.put(0, t.first.forwardKey(t.name), n.encode())
+	m.put(e.cell, e.forwardKey(name), n.encode())
 }
 
 // newForward gives it the entry's owner, who may then move the name again.

@@ -145,6 +145,15 @@ func (t *top) isForward() bool {
 	return ok
 }
 
+// isSharedForward reports whether there is an entry, and it is one of a forward's several names.
+func (t *top) isSharedForward() bool { return t != nil && t.table == sharedTable && t.links > 1 }
+
+// leadsTo reports whether a forward leads straight to an entry.
+func (t *top) leadsTo(e *top) bool {
+	to, obsolete, _ := forward.Parse(t.Text)
+	return to == e.cell && obsolete != e.number()
+}
+
 // follow goes as a client does.
 func (r *roots) follow(name string, tops []*top) (t tangle, sound bool) {
 	byCell := map[int]*top{}

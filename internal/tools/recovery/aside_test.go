@@ -57,11 +57,40 @@ func TestARestoreCanBeInstalledAgainFromALaterLog(t *testing.T) {
 		if _, missing := os.Stat(filepath.Join(e4, "kept")); err != nil || missing != nil {
 			t.Fatal(err, missing)
 		}
-		first := new(wire.State)
-		if err := proto.Unmarshal(log.State, first); err != nil {
-			t.Fatal(err)
-		}
-		first.RecoveredAt++
-		log.State = must(proto.Marshal(first))
+		makeAgain(t, log)
+	}
+}
+
+// makeAgain gives a log a later time.
+func makeAgain(t *testing.T, log *Log) {
+	first := new(wire.State)
+	if err := proto.Unmarshal(log.State, first); err != nil {
+		t.Fatal(err)
+	}
+	first.RecoveredAt++
+	log.State = must(proto.Marshal(first))
+}
+
+func TestALaterLogCanRestoreAStoreThatWasLeftOut(t *testing.T) {
+	m, e4, log := withAStoreAside(t)
+	log.LeftOut = []string{"e4.aside-1"}
+	must(Install(m, log))
+	makeAgain(t, log)
+	log.LeftOut, log.Restored = nil, log.LeftOut
+	_, err := Install(m, log)
+	if _, missing := os.Stat(filepath.Join(e4, "kept")); err != nil || missing != nil {
+		t.Fatal(err, missing)
+	}
+}
+
+func TestNoExecutorIsLeftOnAStoreThatALaterLogLeavesOut(t *testing.T) {
+	m, _, log := withAStoreAside(t)
+	log.Restored = []string{"e4.aside-1"}
+	must(Install(m, log))
+	makeAgain(t, log)
+	log.LeftOut, log.Restored = log.Restored, nil
+	steps, err := Install(m, log)
+	if err == nil || len(steps) > 0 {
+		t.Errorf("it ended with %v, after %q", err, steps)
 	}
 }

@@ -38,6 +38,8 @@ func (p *Plan) gatewaysDoubts() (lines []string) {
 		case !known:
 			unknown = append(unknown, n.ID)
 		case mark.Term < p.kept.GetRecoveredAt(): // an earlier recovery has answered for that history
+		case mark.Round > end && mark.AtMost:
+			lines = append(lines, fmt.Sprintf("%s saw round %d, and the folders end with round %d, so they could be old copies.", n.ID, mark.Round, end))
 		case mark.Round > end:
 			lines = append(lines, fmt.Sprintf("Writes ARE lost: %s confirmed one in round %d, and the folders end with round %d.", n.ID, mark.Round, end))
 		}

@@ -18,6 +18,8 @@ func TestFoldersThatAgreeProveNothingWithoutTheGateways(t *testing.T) {
 	}
 	p.confirmed["g1"] = voter.Confirmed{Term: 2, Round: 26}
 	p.expectDoubt("g1 confirmed one in round 26", folders...)
+	p.confirmed["g1"] = voter.Confirmed{Term: 2, Round: 26, AtMost: true}
+	p.expectDoubt("g1 saw round 26", folders...)
 	delete(p.confirmed, "g1")
 	p.expectDoubt("how far g1 confirmed", folders...)
 }

@@ -44,6 +44,8 @@ const (
 	// What a recovery replaces goes to a folder with this name, followed by the time of the recovery.
 	asidePrefix = "before-recovery-"
 	draftName   = "recovery-draft"
+	// restoredMark follows a node's folder in the name of the note which says what was put back there.
+	restoredMark = ".restored-from"
 )
 
 // Install gives a machine's monitors the log, and says what it did. It deletes nothing:
@@ -66,6 +68,10 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 		}
 		installed[f.Name] = f.RecoveredAt
 	}
+	err = checkLeftOut(m, log)
+	if err != nil {
+		return steps, err
+	}
 	if m.Orders != "" {
 		err = warden.NoteRecovery(m.Orders, m.Cell.Name, first.RecoveredAt)
 		if err != nil {
@@ -85,7 +91,7 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 		restored := slices.IndexFunc(log.Restored, func(name string) bool { return isAsideOf(n.ID, name) })
 		for _, suffix := range leftOutAsides(m, n, log) {
 			to := dir + "." + aside + suffix
-			err = rescue(dir+suffix, to)
+			err = rescue(findAside(dir, suffix), to)
 			if err != nil {
 				return steps, fmt.Errorf("keeping %s%s: %w", n.ID, suffix, err)
 			}
@@ -104,7 +110,7 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 		case restored >= 0:
 			name := log.Restored[restored]
 			to := dir + "." + aside
-			err = putBack(dir+strings.TrimPrefix(name, n.ID), dir, to)
+			err = putBack(dir, strings.TrimPrefix(name, n.ID), to)
 			if err != nil {
 				return steps, fmt.Errorf("putting %s back: %w", name, err)
 			}
@@ -132,10 +138,48 @@ func leftOutAsides(m Machine, n cluster.Node, log *Log) (suffixes []string) {
 	return suffixes
 }
 
+// checkLeftOut refuses a log that leaves out a folder which an earlier one has given back to its executor.
+func checkLeftOut(m Machine, log *Log) error {
+	for _, n := range m.Cell.Nodes {
+		dir := warden.PlaceOf(warden.DataDir(m.Dir, m.Cell.Name, n.ID))
+		for _, suffix := range leftOutAsides(m, n, log) {
+			if isPutBack(dir, suffix) {
+				return fmt.Errorf("%s%s is left out, but an earlier log has put it back as %[1]s: gather again, and leave out %[1]s", n.ID, suffix)
+			}
+		}
+	}
+	return nil
+}
+
+// findAside returns where a folder is that was set aside. An earlier log may have left it out, and so renamed it.
+func findAside(dir, suffix string) (aside string) {
+	aside = dir + suffix
+	if !isMissing(aside) {
+		return aside
+	}
+	beside, _ := os.ReadDir(filepath.Dir(dir)) // if that fails, the folder counts as missing
+	for _, entry := range beside {
+		if strings.HasPrefix(entry.Name(), filepath.Base(dir)+"."+asidePrefix) && strings.HasSuffix(entry.Name(), suffix) {
+			aside = filepath.Join(filepath.Dir(dir), entry.Name())
+		}
+	}
+	return aside
+}
+
+func isMissing(name string) bool {
+	_, err := os.Lstat(name)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// isPutBack goes by a note, since a later log does not know the time of the one that did it.
+func isPutBack(dir, suffix string) bool {
+	restored, _ := os.ReadFile(dir + restoredMark) // without it, the folder counts as missing
+	return isMissing(findAside(dir, suffix)) && string(restored) == filepath.Base(dir)+suffix
+}
+
 // rescue renames a folder that its warden would delete, unless that has been done.
 func rescue(aside, to string) error {
-	_, err := os.Lstat(aside)
-	if errors.Is(err, fs.ErrNotExist) {
+	if aside == to || isMissing(aside) {
 		return nil
 	}
 	return osdisk.Dir(filepath.Dir(aside)).Rename(filepath.Base(aside), filepath.Base(to))
@@ -212,19 +256,14 @@ func moveAside(dir, to string) error {
 }
 
 // putBack makes a folder that was set aside its executor's own again, unless that has been done.
-func putBack(aside, dir, to string) error {
-	// A later log has another time, and so only this note tells it that the folder is back.
-	note := dir + ".restored-from"
-	_, err := os.Lstat(aside)
-	if errors.Is(err, fs.ErrNotExist) {
-		_, displacedErr := os.Lstat(to)
-		restored, _ := os.ReadFile(note) // without it, the missing folder is reported
-		if displacedErr == nil || string(restored) == filepath.Base(aside) {
-			return nil
-		}
+func putBack(dir, suffix, to string) error {
+	aside := findAside(dir, suffix)
+	if isPutBack(dir, suffix) || isMissing(aside) && !isMissing(to) {
+		return nil
 	}
+	_, err := os.Lstat(aside)
 	if err == nil {
-		err = disk.Replace(osdisk.Dir(filepath.Dir(dir)), filepath.Base(note), []byte(filepath.Base(aside)))
+		err = disk.Replace(osdisk.Dir(filepath.Dir(dir)), filepath.Base(dir)+restoredMark, []byte(filepath.Base(dir)+suffix))
 	}
 	if err != nil {
 		return err

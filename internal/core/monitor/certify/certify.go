@@ -45,6 +45,8 @@ type Certifier struct {
 	waits map[uint64]replayWait
 	// asked is the checkpoint through which this leader has asked for the replay of all rounds that lack a third vote.
 	asked uint64
+	// uncut are the dissents that ended unchecked before their last checkpoint was cut.
+	uncut []*wire.Dissent
 
 	straggler      string
 	stragglerUntil node.Ticks

@@ -53,6 +53,7 @@ func (c *Certifier) decideDissents(entry *wire.Control) {
 	if agreed > c.state.Agreed {
 		entry.Agreed = agreed
 	}
+	c.completeUnchecked(entry)
 	for _, old := range c.state.Dissents {
 		c.noteWait(old)
 		d := proto.CloneOf(old)

@@ -32,3 +32,12 @@ func TestRoundsThatWereReplayedAreNotOnRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRoundWithoutAThirdSeatIsLeftOffTheRecord(t *testing.T) {
+	for _, phase := range []string{"run 10ms", "run 100ms", "run 200ms"} {
+		c := cellOf(t, "a1 b1 c1", phase, "b1: crash", "run 10s")
+		if len(c.state.Unchecked) != 1 {
+			t.Errorf("after %q, one outage is on record as %v", phase, c.state.Unchecked)
+		}
+	}
+}
