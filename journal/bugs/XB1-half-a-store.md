@@ -19,3 +19,8 @@ The other small files were read for the same mistake. `resync-tally` is for show
 ## Attacked
 
 Stores of 0.4.0 and 0.5.0 were upgraded, taken back and upgraded again, with a kill each time. None was set aside.
+
+## A bug that the fix brought
+
+The simulator's seed 387 flipped a bit in the new file on two executors of two variants, and then cut all power. Neither could start, so the leader waited for their word on its log for ever.
+The file's few texts differ in length, so one spoilt byte is now read through and mended (`TestNoFlippedBitChangesOrHidesAStoresStanding`). Worse damage to two variants, with a power cut, still needs `admit`, as it does for any of their files.

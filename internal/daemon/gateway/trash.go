@@ -50,17 +50,6 @@ func (v *trashView) enter(read meta.Request, then func()) {
 	v.demand(v.who.encoded, read, func(*meta.Reply) { then() })
 }
 
-// demand is ask for a read whose failure is the user's answer.
-func (v *trashView) demand(caller []byte, read meta.Request, then func(*meta.Reply)) {
-	v.ask(caller, read, func(reply *meta.Reply) {
-		if reply.Code != meta.OK {
-			v.finish(reply.Code.Reply())
-			return
-		}
-		then(reply)
-	})
-}
-
 // descend takes the rest of a way, whose first record lies in a directory that the user may search.
 func (v *trashView) descend(way []meta.TrashKey) {
 	read := way[0].Request(meta.OpTrash)
@@ -152,7 +141,21 @@ func (v *trashView) checkXattrs(t *meta.Trashed) {
 		switch {
 		case live.Code == meta.OK && v.may(mayRead, &live.Attr) && v.may(mayRead, &t.Attr):
 		case isGone && t.Kind == meta.Destroyed && v.may(mayRead, &t.Attr):
+		case live.Code == meta.AccessDenied && v.owns(&t.Attr):
+			v.checkUnchanged(t)
+			return
 		default:
+			v.finish(meta.AccessDenied.Reply())
+			return
+		}
+		v.showXattr(t)
+	})
+}
+
+// checkUnchanged is for the user's own file, which lives on out of her reach. Until it changes, its large xattrs are the record's.
+func (v *trashView) checkUnchanged(t *meta.Trashed) {
+	v.ask(operator, meta.Request{Op: meta.OpStat, At: t.Attr.Inode}, func(live *meta.Reply) {
+		if live.Code != meta.OK || !v.owns(&live.Attr) || live.Attr.Ctime > t.Time {
 			v.finish(meta.AccessDenied.Reply())
 			return
 		}
