@@ -82,3 +82,17 @@ We feared that a lease which prolongs its session, and replays after a lie, woul
 The host withheld 33 s of processor time from that first run of `ingest`, and under 5 s from the others, so it shows no gain.
 
 At its full 60 s, `leases` gave worst windows of 31, 35 and 26 ms on a2e3578, against 51, 28 and 112 on 95de1ea, with 19.4 to 21.0 cores for both and no refusal. That is within the release's range.
+
+## The fixes after 0.5.0
+
+`ledgerline-lab run workloads/leases.json` ran on 5b613b91 and 5cfa1a5e in turn, three times each, on a virtual machine of 32 AMD EPYC cores. No run had a refusal or a violation.
+The host withheld processor time from the first run of 5b613b91, and from the third of both.
+
+| | 5b613b91 | 5cfa1a5e |
+|---|---|---|
+| Worst window's p99, in ms | 33.8, 22.3, 103.4 | 20.9, 25.7, 36.1 |
+| Cores in all | 17.4, 16.7, 17.0 | 16.7, 16.8, 16.5 |
+| Cores of the gateways | 1.53, 1.50, 1.41 | 1.79, 1.62, 1.58 |
+| Cores of the monitors | 2.29, 2.24, 2.11 | 2.38, 2.36, 2.29 |
+
+Gateways and monitors each take about 0.1 core more, presumably for receipts and high-water marks. `browse`, `ingest` and the mount were not timed.

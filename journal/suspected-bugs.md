@@ -118,3 +118,15 @@ In the last column, **read** means that the mechanism was seen in the named file
 | J114 | In `btree`, a lane read a value after giving up its lock, while another might replace it. It was found by reading, no test has shown it, and the journal does not say that it was mended. That code has been reworked since. | variant-btree.md, What went wrong. **unconfirmed** |
 | J115 | When the reproductions of an earlier hunt were last run, those of O10, P5, P9 and S15 failed, and those of M18, M24, O2, O13, R3, R4 and R5 gave no verdict. Each was put down to its scene or to a deliberate refusal. | promise-checks.md, The reproductions of the hunt on 01824be. **unconfirmed** |
 | J116 | The last whole check of the 148 promises had 72 held, 23 held in part, 2 broken, 24 not wholly run and 27 with no check. Never run: caches on several cells, beside a liar or across a recovery that loses rounds; `deploy` with several cells or partitions; real S3, systemd or arm64; and a soak at size. Two cures in the resync, and the waking of watchers at a leap, have no test of their own. | promise-checks.md; PROMISES.md, Promises with no test; resync.md; idle-watchers.md; packaging.md. **unconfirmed** |
+
+## Left by the fixes after 0.5.0
+
+Those who made or tested the fixes saw these by reading, unless a line says otherwise. Each bug's file in [bugs/](bugs/) also says what remains of it.
+
+- **Mount.** A mapped file's save that is tried again may come after its separate lock file was released. Linux's zeroing of a page beyond a stale size may be another case of RE1. A link, rename and unlink in the root once stalled for over 5 s on a busy machine.
+- **Copies.** A file whose stored contents are lost gets a new inode while a writer may have the old one open. A directory whose attribute is refused stays at mode 1700. Keys that cannot list a bucket may see a missing blob as denied. The `syncfs` that ends a `get` onto root's mount saves other programs' half-written files.
+- **Store.** The assignment is written unguarded after 16 conflicts on a busy root. `Confirm` does not check the store's edition for write-only files. An external locator in a mark may make `store set` refuse. The `store set` of 0.5.0 drops the cell's list of marks. A bucket that throttles only reads would have `verify` blame files.
+- **Trash.** A user who makes `/ledgerline-lost+found` may have `undelete /` pass over the lost records. `status` leaves out the trash of a cell that is slow, and with it the alarm about periods.
+- **`verify`.** A root with no room for attributes raises no alarm. No alert fires when `ledgerline_verify_bad_files` is absent. The `verify` of 0.5.0 may evict the set of bad files.
+- **Recovery.** Going back to 0.5.0 with no boot leaves a stale high-water mark that still counts. A rollback that also sets the clocks back may pass a client's receipt. One run of the outside check with power cuts, on an overloaded machine, had six violations of feeds; they fit K30e, but no control was run.
+- **Membership.** A machine's folder that is read-only cannot give up its permit, so a new cell would wait. A bad sector in a monitor's `stints` keeps it down, as in E6.
