@@ -16,21 +16,11 @@ The other small files were read for the same mistake. `resync-tally` is for show
 
 **What remains.** If `resync` is emptied and `standing` is removed as well, the folder is just like a whole one of an earlier release. Only the audit finds that. A `refilling` mark or a note of a recovery that is removed still reads as none.
 
-<<<<<<< HEAD
-=======
 ## Attacked
 
 Stores of 0.4.0 and 0.5.0 were upgraded, taken back and upgraded again, with a kill each time. None was set aside.
 
->>>>>>> rd
 ## A bug that the fix brought
 
 The simulator's seed 387 flipped a bit in the new file on two executors of two variants, and then cut all power. Neither could start, so the leader waited for their word on its log for ever.
 The file's few texts differ in length, so one spoilt byte is now read through and mended (`TestNoFlippedBitChangesOrHidesAStoresStanding`). Worse damage to two variants, with a power cut, still needs `admit`, as it does for any of their files.
-<<<<<<< HEAD
-
-## Attacked
-
-Stores of 0.4.0 and 0.5.0 were upgraded, taken back and upgraded again, with a kill each time. None was set aside.
-=======
->>>>>>> rd
