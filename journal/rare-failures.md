@@ -133,3 +133,8 @@ At a load average of 340 the first passed four runs of four. Two more failed in 
 
 The second failed its eighth run, beside a compiler, with 399 refusals as `OVERLOADED`. The challenger was named 3.7 s after the fault, as in `TestPoolRefillsAfterEachFault` above.
 That fits the rule for a leader whose ticks are 1.8 times too long: it waits for a seat that trails, and orders a weight of only 1,100 a second. No log says when that rule applies, so this is not proved.
+
+## A pretend gateway lost its port
+
+In one whole run, `TestAWriteThatEveryCellRefusedKeepsItsCode` failed in its set-up with "address already in use". The rig restarts a gateway on a port that Linux had chosen, and that port was free for any other test in between.
+The rig now keeps a bound socket on each such port until its test ends.

@@ -119,7 +119,7 @@ func start(t testing.TB, name string, authority *pki.Authority, gateways int, ru
 	c.process = &wire.Process{Pid: 11, Dir: "/cell/m1"}
 	c.beginEra()
 	for index := range gateways {
-		g := &Gateway{cell: c, index: index, Address: "127.0.0.1:0"}
+		g := &Gateway{cell: c, index: index, Address: reserveAddress(t)}
 		g.Start()
 		t.Cleanup(g.Kill)
 		c.Gateways = append(c.Gateways, g)
