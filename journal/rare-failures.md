@@ -138,3 +138,10 @@ That fits the rule for a leader whose ticks are 1.8 times too long: it waits for
 
 In one whole run, `TestAWriteThatEveryCellRefusedKeepsItsCode` failed in its set-up with "address already in use". The rig restarts a gateway on a port that Linux had chosen, and that port was free for any other test in between.
 The rig now keeps a bound socket on each such port until its test ends.
+
+## Ten failures beside other clusters
+
+A whole run shared its machine with many other clusters, at a load average of 150 to 300. These tests met refusals or unknown outcomes there, and passed unchanged on the idle machine. Starvation is the likely cause, and is not proved.
+
+`TestADeepTreeIsHeldAndRemovedInLittleMemory`, `TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad`, `TestEveryCopyOfAVariantLies`, `TestSecondFaultDuringARebuild`, `TestPausesEjectNobody`,
+`TestCollectorNeverTakesMovedForGone`, `TestDriftIsReal`, `TestUncaughtLiarCannotPoisonBackup`, `TestMappingGivesTheRightAnswers` and `TestAHalfBrokenLeaderHandsOver`.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"regexp"
 	"slices"
@@ -20,11 +21,14 @@ func TestEveryKnownIssueHasATestAndEveryTestARow(t *testing.T) {
 	}
 	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
 	var described []string
-	for _, row := range regexp.MustCompile(`(?m)^\| ([A-Z]+\d[^|]*) \|`).FindAllStringSubmatch(section, -1) {
-		bugs := strings.Split(row[1], ", ")
-		described = append(described, bugs...)
-		if !slices.ContainsFunc(issues, func(i issue) bool { return slices.Contains(bugs, i.bug) }) {
-			t.Errorf("issues.txt has no test of %s", row[1])
+	for _, row := range regexp.MustCompile(`(?m)^ *\| *([^|]*?) *\|`).FindAllStringSubmatch(section, -1) {
+		if !slices.Contains([]string{"Bug", "Limit", "---"}, row[1]) {
+			described = append(described, strings.Split(row[1], ", ")...)
+		}
+	}
+	for _, bug := range described {
+		if !slices.ContainsFunc(issues, func(i issue) bool { return i.bug == bug }) {
+			t.Errorf("issues.txt has no test of %s", bug)
 		}
 	}
 	for _, i := range issues {
@@ -40,6 +44,30 @@ func TestEveryKnownIssueHasATestAndEveryTestARow(t *testing.T) {
 		if !script.IsDir() && !slices.ContainsFunc(issues, func(i issue) bool { return i.name == script.Name() }) {
 			t.Errorf("issues.txt lacks the script %s", script.Name())
 		}
+	}
+}
+
+func TestEveryTestWithTheTagKnownIsListed(t *testing.T) {
+	repository := os.DirFS("../..")
+	test := regexp.MustCompile(`(?m)^func (Test\w+)\(t `)
+	err := fs.WalkDir(repository, ".", func(path string, _ fs.DirEntry, _ error) error {
+		if !strings.HasSuffix(path, "_test.go") {
+			return nil // other tests' folders may come and go
+		}
+		source, err := fs.ReadFile(repository, path)
+		constraint, _, _ := strings.Cut(string(source), "\n")
+		if !strings.HasPrefix(constraint, "//go:build") || !slices.Contains(strings.Fields(constraint), "known") {
+			return err
+		}
+		for _, found := range test.FindAllStringSubmatch(string(source), -1) {
+			if strings.Count(list, ":"+found[1]+" ") != 1 {
+				t.Errorf("issues.txt must list %s of %s once", found[1], path)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 
