@@ -34,10 +34,14 @@ const (
 // SlotCursors is how many cursors a feed's slot has, so that no two feeds share one (spec/SPEC.md §12).
 const SlotCursors = 4 << numberBits
 
+// OlderStretches is how many leaps, beyond the latest, a cursor outlives (spec/SPEC.md §12).
+const OlderStretches = 30
+
 // The limits on what one inode can cost through its links, holders and locks (spec/SPEC.md §14).
 const (
 	MaxSpread    = 512
 	LightHolders = 64
+	HeavyHolders = 512
 	ReaderLocks  = 768
 	NameLocks    = 128
 )

@@ -24,7 +24,7 @@ func InCell(cell int, number uint64) uint64 {
 
 // Localize turns the numbers of a request into those that their cell knows.
 func (r *Request) Localize() {
-	for _, number := range [...]*uint64{&r.Session, &r.At, &r.HintAt, &r.ToAt, &r.IfInode, &r.IfVersion, &r.Lease, &r.Cached} {
+	for _, number := range [...]*uint64{&r.Session, &r.At, &r.HintAt, &r.ToAt, &r.IfInode, &r.IfVersion, &r.IfTarget, &r.IfTargetVersion, &r.Lease, &r.Cached} {
 		*number &= 1<<numberBits - 1
 	}
 }

@@ -11,7 +11,7 @@ import (
 var ErrMalformed = fmt.Errorf("%w: malformed encoding", Invalid)
 
 // requestFields is the number of fields in the wire form of a request.
-const requestFields = 40
+const requestFields = 42
 
 // Append appends the wire form of r: the operation, a uint with a bit for each
 // field that is not zero, and those fields. Numbers are uints (times as their
@@ -58,6 +58,8 @@ func (r *Request) Append(dst []byte) []byte {
 	w.uint(uint64(r.Prefix))
 	w.uint(r.Files)
 	w.uint(r.Cached)
+	w.uint(r.IfTarget)
+	w.uint(r.IfTargetVersion)
 	var bits [binary.MaxVarintLen64]byte
 	return slices.Insert(w.body, len(dst)+1, binary.AppendUvarint(bits[:0], w.present)...)
 }
@@ -117,6 +119,8 @@ func (r *Request) Decode(src string) error {
 	r.Prefix = uint8(f.nonzero(math.MaxUint8))
 	r.Files = f.nonzero(math.MaxUint64)
 	r.Cached = f.nonzero(math.MaxUint64)
+	r.IfTarget = f.nonzero(math.MaxUint64)
+	r.IfTargetVersion = f.nonzero(math.MaxUint64)
 	if f.failed || f.rest != "" {
 		return ErrMalformed
 	}

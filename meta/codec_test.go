@@ -17,6 +17,7 @@ func fullRequest() Request {
 		Access: Read | Write, LeaseMode: Exclusive, TTL: 12, Lease: 13, Limit: MaxList, Cursor: 14,
 		RetainMode: Governance, Until: 15, Period: 16, As: &User{UID: 17, GID: 18, Groups: []uint32{19, 20}},
 		Space: Fcntl, Start: 21, Length: 22, HintAt: 23, HintName: "h", Prefix: 255, Files: math.MaxInt64,
+		IfTarget: 25, IfTargetVersion: 26,
 	}
 }
 

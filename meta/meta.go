@@ -148,7 +148,7 @@ const (
 	MustExist                   // SetXattr: fail unless the attribute exists
 	Override                    // an administrator overrides governance retention
 	Default                     // Retain: clear a default retention, or under Rules5 set one
-	Created                     // Open: the owner opens what it has just made, whatever its mode
+	Created                     // the owner has just made the subject: Open ignores its mode, and SetAttr leaves no trash of its being empty
 	Relist                      // Link: make no link, but give the subject its whole list of parents
 
 	Heavy       // allow the request more work, at a greater weight
@@ -157,8 +157,9 @@ const (
 	WithXattrs  // List: add each entry's small xattrs
 	WithDetails // Changes: add what each event's write did
 	Abandon     // SetAttr that sets nothing: the contents are only a part, so a vault must not lock them; needs Rules6
+	IfClosed    // Unlink, Rename: fail if what would lose its name is open for writing; needs Rules7
 
-	allFlags = Abandon<<1 - 1
+	allFlags = IfClosed<<1 - 1
 )
 
 // Set says which attributes a SetAttr gives.

@@ -4,7 +4,7 @@ import "strings"
 
 // This file has the constants and the tests of names with which spec/SPEC.md protects paths and attributes.
 
-// Direct makes a path fail with Loop if it goes on from the root after a symlink. A client of
+// Direct makes a path fail with Loop if it comes to the root after a symlink. A client of
 // several cells sets it, since only that client knows which cell has a top-level name.
 // It is the bit of Relist.
 const Direct = Relist
@@ -32,6 +32,9 @@ func IsForwardTarget(target string) bool {
 
 // IsTrustedXattr reports whether only the superuser sees the xattr of this name.
 func IsTrustedXattr(name string) bool { return strings.HasPrefix(name, "trusted.") }
+
+// OwnXattrPrefix begins the names of the root's attributes in which the service's own tools keep their records. A lock on the root does not freeze them.
+const OwnXattrPrefix = "trusted.ledgerline."
 
 // IsPrivilegedXattr reports whether only the superuser sets and removes the xattr of this name.
 func IsPrivilegedXattr(name string) bool {

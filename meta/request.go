@@ -33,6 +33,8 @@ type Request struct {
 	// IfInode and IfVersion, unless 0, make a write conditional.
 	IfInode   uint64
 	IfVersion uint64
+	// IfTarget and IfTargetVersion do the same for what a Rename finds at its new place. They need Rules7.
+	IfTarget, IfTargetVersion uint64
 
 	// Name is an extended attribute, a hold, the name that a List resumes after,
 	// or the caller's name that SetShares or Revoke is about.

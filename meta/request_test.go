@@ -125,8 +125,9 @@ func TestNamesKeepUpWithConstants(t *testing.T) {
 	}
 }
 
-func TestWhatTheLastReleaseCannotCheckNeedsRules6(t *testing.T) {
-	for request, want := range map[Request]Rules{{Op: OpRevoke, Flags: WithDetails}: Rules5, {Op: OpPin}: Rules6, {Op: OpStat, Flags: Abandon}: Rules6} {
+func TestWhatAnEarlierReleaseCannotCheckNeedsLaterRules(t *testing.T) {
+	for request, want := range map[Request]Rules{{Op: OpRevoke, Flags: WithDetails}: Rules5, {Op: OpPin}: Rules6, {Op: OpStat, Flags: Abandon}: Rules6,
+		{Op: OpStat, Flags: IfClosed | Abandon}: Rules7, {Op: OpPin, IfTarget: 1}: Rules7, {Op: OpRename, IfTargetVersion: 1}: Rules7} {
 		if got := request.Needs(); got != want {
 			t.Errorf("%v with the flags %#x needs rules %d, want %d", request.Op, request.Flags, got, want)
 		}

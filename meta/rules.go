@@ -10,22 +10,26 @@ const (
 	// Rules4 is the first version whose records are those of spec/SPEC.md. They stay valid,
 	// and its backups can be imported, but this release does not execute it.
 	Rules4 Rules = 4
-	// Rules5 is what an upgraded cell follows until it is switched (spec/SPEC.md §19).
+	// Rules5 and Rules6 are what an upgraded cell follows until it is switched (spec/SPEC.md §19).
 	Rules5 Rules = 5
-	// Rules6 is spec/SPEC.md.
 	Rules6 Rules = 6
+	// Rules7 is spec/SPEC.md.
+	Rules7 Rules = 7
 )
 
 // This release executes every version from OldestRules through NewestRules.
 const (
 	OldestRules Rules = 5
-	NewestRules Rules = 6
+	NewestRules Rules = 7
 )
 
 // Needs returns the oldest rules that know every operation, field and flag that
 // r uses. Under older ones it is answered Invalid and leaves no retry record,
 // just as a program that cannot decode it would answer.
 func (r *Request) Needs() Rules {
+	if r.Flags&IfClosed != 0 || r.IfTarget != 0 || r.IfTargetVersion != 0 {
+		return Rules7
+	}
 	if r.Op > Rules5.LastOp() || r.Flags&Abandon != 0 || r.Cached != 0 {
 		return Rules6
 	}

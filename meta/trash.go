@@ -59,7 +59,7 @@ const (
 	Unlinked         TrashKind = iota + 1 // a name was removed, and its inode lived on
 	Destroyed                             // the inode is gone
 	Overwritten                           // the contents were replaced
-	OverwrittenAgain                      // and that within one span, so the record is kept only for another
+	OverwrittenAgain                      // and that within one span, so Rules6 keep the record only for another
 )
 
 // TrashKey names a trash record. An orphan's has no place.

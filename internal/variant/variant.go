@@ -82,8 +82,8 @@ type Store interface {
 	// then exactly those that this machine made, so the two may share tables. Once it
 	// has stopped they need not be, since it may have been outvoted.
 	//
-	// If somebody else deletes a file that Open would need, one of the next four
-	// calls fails with ErrCorrupt, so that the host stops vouching for the store.
+	// If somebody else deletes, shortens or replaces a file, so that Open would fail or lack a record,
+	// one of the next four calls fails with ErrCorrupt, and the host stops vouching for the store.
 	Apply(checkpoint uint64, changes record.Batch) error
 
 	// Load adds a sorted batch of several megabytes during a resync or an import,

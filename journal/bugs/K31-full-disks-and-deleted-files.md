@@ -36,5 +36,5 @@ A second reader saw both tests fail without their fixes, and pass under the race
 Each sync of a log now also looks at four of its older segments, in turn. Looking at all would add a `statx` for each 16 MB of log to every sync. A timer would need a change in each of the log's three users.
 
 For the stores, the host cannot tell another's deletion from an engine's own, so `Store.Apply` must now notice one within four calls. Each variant does that in its own way, and
-`variant.TestAStoreNoticesThatAFileOfItsWasDeleted` deletes each file in turn. It cannot fail for a store whose `Close` writes the records again, so that variant has a test of its own.
+`variant.TestAStoreNoticesThatAFileOfItsWasDeletedReplacedOrShortened` deletes each file in turn. It cannot fail for a store whose `Close` writes the records again, so that variant has a test of its own.
 Reopening a copy of the live folder would show that too, but such a copy is not atomic. A file that is truncated or replaced is damage of another kind, which checksums and audits find.

@@ -24,6 +24,7 @@ import (
 var fingerprints = map[meta.Rules]string{
 	5: "2b56b12ee4727f73f93895b9",
 	6: "cc27480fcfb265f03160ca45",
+	7: "e9bca5aa12d3bea21b3c50ae",
 }
 
 func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
@@ -54,6 +55,9 @@ func limitsOf(rules meta.Rules) []int64 {
 		limits = append(limits, meta.SpanMillis, meta.PeriodSpans, meta.TrashDeadlines, meta.TrashFactor, meta.RoomUnit)
 		limits = append(limits, meta.MaxCacheMillis, meta.RecallMillis, meta.ContendedMillis, meta.BanMillis, meta.CacheBatch)
 		limits = append(limits, meta.ShareCacheLeases, meta.UserCacheLeases, meta.MaxCacheLeases)
+	}
+	if rules >= meta.Rules7 {
+		limits = append(limits, meta.HeavyHolders, meta.OlderStretches)
 	}
 	return limits
 }

@@ -33,6 +33,12 @@ func (r *request) setAttr() meta.Code {
 	if n.state == abandoned && (r.given(setsContents) || r.given(meta.SetMode) && subject.mode == 0) {
 		n.state = plain
 	}
+	if n.state == closed && r.given(setsContents) {
+		n.state = plain
+	}
+	if !r.isBeforeVersion7() && subject.member && subject.isUnderHold() && subject.size == 0 && n.size != 0 {
+		n.filled = r.number
+	}
 	if r.given(setsContents) {
 		r.seal(&n, subject.place, r.Op == meta.OpSetAttr && r.accessByHandle(subject)&meta.Write != 0)
 	}
@@ -150,7 +156,8 @@ func (r *request) setXattr() meta.Code {
 	}
 	sets := r.Op == meta.OpSetXattr
 	_, has := r.xattr(&subject.node, r.Name)
-	isSetting := r.Name == meta.StoreXattr || r.Name == meta.HomesXattr && !r.isVersion5()
+	isSetting := r.Name == meta.StoreXattr || r.Name == meta.HomesXattr && !r.isVersion5() ||
+		strings.HasPrefix(r.Name, "trusted.ledgerline.") && !r.isBeforeVersion7()
 	isExempt := r.isOperator() && subject.number == meta.Root && isSetting
 	switch {
 	case r.protectedFromChange(subject) && !isExempt:

@@ -61,7 +61,7 @@ func (c *Checker) Check(m *Machine) error {
 	}
 	for k := range a.scan(key(jobTable)) {
 		i := a.inodes[numberIn(k, 0)]
-		a.require(i == nil || i.isOrphan() || i.links > 0, "job %q is for a file that is not shared", k)
+		a.require(i == nil || i.isOrphan() || i.links > 0 || i.isDirectory() && i.number != meta.Root, "job %q is for a file that is not shared", k)
 	}
 	for path, was := range c.locked {
 		is := a.locked[path]
@@ -312,7 +312,9 @@ func (a *audit) checkCursors(f feed) {
 		return
 	}
 	a.require(f.slot <= meta.MaxWatches && a.indexed(key(slotIndex, f.slot)) == 1, "feed %d has the slot %d, which is not its own", f.number, f.slot)
-	a.require(f.formerGap <= f.gap && f.gap <= f.next && f.formerShift <= f.shift, "the cursors of feed %d fall: %+v", f.number, f.cursors)
+	for i, s := range f.stretches {
+		a.require(s.gap <= f.endOf(i) && s.shift <= f.stretches[max(i-1, 0)].shift, "the cursors of feed %d fall: %+v", f.number, f.cursors)
+	}
 }
 
 func (a *audit) checkAccounts(exact bool) {

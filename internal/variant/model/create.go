@@ -154,6 +154,8 @@ func (r *request) unlink() meta.Code {
 		return meta.NotDirectory
 	case i.hasEntries():
 		return meta.NotEmpty
+	case r.flag(meta.IfClosed) && r.hasWriter(i.number):
+		return meta.Conflict
 	}
 	r.announce(meta.EventRemoved, i)
 	r.remove(i)

@@ -1,46 +1,68 @@
 package model
 
-import "ledgerline/meta"
+import (
+	"slices"
+
+	"ledgerline/meta"
+)
 
 // cursors is the end of a watch record, which turns the feed's sequences into cursors (§12).
-// Under version 5 it is absent and all zero, so that a cursor is a sequence.
 type cursors struct {
-	slot uint64
-	// The sequences from formerGap up to gap have formerShift added, and those from gap on have shift.
-	formerGap, formerShift uint64
-	gap, shift             uint64
+	slot      uint64
+	stretches []stretch // newest first
 }
+
+// stretch adds its shift to the sequences from its gap on.
+type stretch struct{ gap, shift uint64 }
+
+// plainCursors are those of version 5, under which a cursor is a sequence.
+var plainCursors = cursors{stretches: []stretch{{}}}
 
 func (f *feed) cursorOf(sequence uint64) uint64 {
-	if sequence < f.gap {
-		return sequence + f.formerShift
+	var s stretch
+	for _, s = range f.stretches {
+		if s.gap <= sequence {
+			break
+		}
 	}
-	return sequence + f.shift
+	return sequence + s.shift
 }
 
-// sequenceOf returns the sequence that a cursor names. The gap has two cursors, one on each side.
+func (f *feed) endOf(stretch int) uint64 {
+	if stretch == 0 {
+		return f.next
+	}
+	return f.stretches[stretch-1].gap
+}
+
+// sequenceOf returns the sequence that a cursor names. A gap has two cursors, one on each side.
 func (f *feed) sequenceOf(cursor uint64) (sequence uint64, found bool) {
-	switch {
-	case max(f.first, f.gap)+f.shift <= cursor && cursor <= f.next+f.shift:
-		return cursor - f.shift, true
-	case max(f.first, f.formerGap)+f.formerShift <= cursor && cursor <= f.gap+f.formerShift:
-		return cursor - f.formerShift, true
+	for i, s := range f.stretches {
+		if max(f.first, s.gap)+s.shift <= cursor && cursor <= f.endOf(i)+s.shift {
+			return cursor - s.shift, true
+		}
 	}
 	return 0, false
 }
 
-// jumpPast leaves a gap for the cursors that rounds which were lost before the leap may have given out.
-func (f *feed) jumpPast(leap uint64) {
-	lowest := f.slot*meta.SlotCursors + 4*leap
-	if f.slot != 0 && f.cursorOf(f.next) < lowest {
-		f.cursors = cursors{f.slot, f.gap, f.shift, f.next, lowest - f.next}
+// jump leaves a gap for the cursors that rounds which were lost before the leap may have given out.
+func (s *state) jump(f *feed) {
+	lowest := f.slot*meta.SlotCursors + 4*s.globals().leap
+	if f.slot == 0 || f.cursorOf(f.next) >= lowest {
+		return
 	}
+	f.stretches = slices.Insert(f.stretches, 0, stretch{f.next, lowest - f.next})
+	kept := 2
+	for !s.isBeforeVersion7() && kept < min(len(f.stretches), 2+meta.OlderStretches) && f.endOf(kept) >= f.first {
+		kept++
+	}
+	f.stretches = f.stretches[:kept]
 }
 
 // newCursors gives a new feed the lowest slot that is free.
 func (s *state) newCursors(first uint64) cursors {
 	if s.isVersion5() {
-		return cursors{}
+		return plainCursors
 	}
 	slot := uint64(1)
 	for taken := range s.members(key(slotIndex)) {
@@ -49,7 +71,8 @@ func (s *state) newCursors(first uint64) cursors {
 		}
 		slot++
 	}
-	return cursors{slot, first, slot * meta.SlotCursors, first, slot * meta.SlotCursors}
+	whole := stretch{first, slot * meta.SlotCursors}
+	return cursors{slot, []stretch{whole, whole}}
 }
 
 // giveSlots converts the feeds of version 5 (§3). Either all watch records have a slot, or none has.
@@ -65,7 +88,7 @@ func (s *state) giveSlots() {
 			continue
 		}
 		slot++
-		f.cursors = cursors{slot: slot, gap: f.next, shift: slot * meta.SlotCursors}
+		f.cursors = cursors{slot, []stretch{{f.next, slot * meta.SlotCursors}, {}}}
 		s.put(k, f.encode())
 	}
 }
@@ -74,5 +97,9 @@ func (s *state) giveSlots() {
 func (m *Machine) CursorBounds(caller meta.Caller, directory uint64) []uint64 {
 	r := request{Call: meta.Call{Caller: caller}}
 	f, _ := m.feed(directory, r.class())
-	return []uint64{f.cursorOf(f.first), f.formerGap + f.formerShift, f.gap + f.formerShift, f.gap + f.shift, f.cursorOf(f.next)}
+	bounds := []uint64{f.cursorOf(f.first)}
+	for i, s := range slices.Backward(f.stretches) {
+		bounds = append(bounds, s.gap+s.shift, f.endOf(i)+s.shift)
+	}
+	return bounds
 }

@@ -16,7 +16,7 @@ func (s *state) defaultOf(i *inode) defaultRetention {
 func (s *state) hasLeftoverDefault(i *inode) bool { return !s.isVersion5() && s.defaultOf(i).mode != 0 }
 
 func (s *state) isOpenDraft(i *inode) bool {
-	return s.isVersion5() && i.isDraft && s.indexed(key(writerIndex, i.number)) > 0
+	return s.isVersion5() && i.isDraft && s.hasWriter(i.number)
 }
 
 // seal seals a regular file that comes by a place.

@@ -131,7 +131,7 @@ func (r *request) appendEvent(directory *inode, class byte, f feed, e event) {
 	if r.told != nil {
 		r.told[f.number] = true
 	}
-	f.jumpPast(r.globals().leap)
+	r.jump(&f)
 	r.put(key(eventTable, f.number, f.next), value)
 	f.next++
 	if f.next-f.first > capacity(class) {

@@ -140,6 +140,9 @@ func (r *request) readChanges() meta.Code {
 	for ; sequence < f.next && !r.isFull(int(sequence-start)); sequence++ {
 		e := decodeEvent(decoder(r.need(key(eventTable, f.number, sequence))))
 		r.reply = r.section(eventTag).uint(f.cursorOf(sequence)).summary(e.body).bytes(e.path)
+		if (e.op == meta.OpSetXattr || e.op == meta.OpRemoveXattr) && !r.seesXattr(e.text) && !r.isBeforeVersion7() {
+			e.text = ""
+		}
 		if r.flag(meta.WithDetails) {
 			r.reply = r.section(detailTag).details(e.body).uint(e.directory)
 		}

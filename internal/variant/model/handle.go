@@ -37,6 +37,9 @@ func (r *request) giveHandle(i *inode) {
 	if i.member && r.Access&meta.Write != 0 {
 		h.access |= deposit
 	}
+	if r.Op == meta.OpCreate && !r.isBeforeVersion7() {
+		h.access |= maker
+	}
 	if !i.isDirectory() && !i.isOrphan() {
 		h.directory = i.directory.number
 		h.name = i.name
@@ -82,6 +85,9 @@ func (r *request) close() meta.Code {
 	}
 	unsettled := r.closeHandle(k)
 	if unsettled != nil {
+		if unsettled.state == plain && !r.hasWriter(unsettled.number) && !r.isBeforeVersion7() {
+			unsettled.state = closed
+		}
 		r.stamp(unsettled, r.number)
 	}
 	if r.holdsLease() {
@@ -112,7 +118,7 @@ func (s *state) abandon(file *inode) {
 	if s.isVersion5() {
 		isEmpty = file.size == 0
 	}
-	if file.kind == meta.TypeFile && isEmpty {
+	if file.kind == meta.TypeFile && isEmpty && file.state != closed {
 		file.state = abandoned
 		s.save(file)
 	}
@@ -120,7 +126,7 @@ func (s *state) abandon(file *inode) {
 
 // abandonPart keeps a file from settling on the word of its writer, who has more to save.
 func (r *request) abandonPart(file *inode) {
-	if file.kind == meta.TypeFile && file.member && file.state != fixed && r.accessByHandle(file)&meta.Write != 0 {
+	if file.kind == meta.TypeFile && file.member && file.state == plain && r.accessByHandle(file)&meta.Write != 0 {
 		file.state = abandoned
 		r.save(file)
 	}
@@ -135,6 +141,7 @@ func (r *request) checkHolders(i *inode) meta.Code {
 	switch {
 	case r.isLight() && len(holders) > meta.LightHolders:
 		return meta.NeedsHeavy
+	case len(holders) > meta.HeavyHolders && !r.isBeforeVersion7():
 	case !slices.ContainsFunc(holders, func(number uint64) bool { return !r.session(number).isEnded() }):
 		return meta.NotFound
 	}

@@ -115,4 +115,6 @@ func (s *state) firstMember(prefix string) uint64 {
 	return 0
 }
 
+func (s *state) hasWriter(inode uint64) bool { return s.indexed(key(writerIndex, inode)) > 0 }
+
 func (s *state) isOpen(inode uint64) bool { return s.indexed(key(openIndex, inode)) > 0 }

@@ -119,6 +119,7 @@ func (r *request) loseLastPlace(i *inode) {
 	orphan.links = 0
 	orphan.membership = membership{}
 	orphan.vault = vault{}
+	orphan.filled = 0
 	orphan.account = r.accountOf(i.place)
 	if r.isOpen(i.number) {
 		r.stamp(orphan, r.number)

@@ -25,7 +25,7 @@ type node struct {
 	pins                  uint64
 	account               uint64
 	lastPinned            uint64 // equals firstPinned if its part is absent
-	overwritten           uint64
+	overwritten, filled   uint64
 	membership
 	vault
 	anchor
@@ -56,6 +56,7 @@ const (
 	plain = iota
 	fixed
 	abandoned
+	closed
 )
 
 type vault struct {
@@ -85,6 +86,7 @@ const (
 	anchorPart
 	lastPinnedPart
 	overwrittenPart
+	filledPart
 )
 
 func (n *node) isDirectory() bool  { return n.kind == meta.TypeDirectory }
@@ -190,6 +192,7 @@ func (n *node) encode() encoder {
 	parts.add(anchorPart, n.anchor != anchor{}, func(e encoder) encoder { return e.anchor(n.anchor) })
 	parts.add(lastPinnedPart, n.lastPinned != n.firstPinned, func(e encoder) encoder { return e.uint(n.lastPinned) })
 	parts.addNumber(overwrittenPart, n.overwritten)
+	parts.addNumber(filledPart, n.filled)
 
 	e := make(encoder, 0, 64).byte(byte(n.kind)).uint(parts.bits).uint(n.number).uint(n.version - n.number)
 	e = e.id(n.mode).id(n.uid).id(n.gid).uint(n.size).times(n)
@@ -261,6 +264,8 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.lastPinned = d.uint()
 	case overwrittenPart:
 		n.overwritten = d.uint()
+	case filledPart:
+		n.filled = d.uint()
 	}
 }
 

@@ -185,7 +185,7 @@ func (s *search) next() (component string, code meta.Code) {
 	switch {
 	case code != meta.OK:
 		return "", code
-	case s.flag(meta.Direct) && s.symlinks > 0 && s.current.number == meta.Root:
+	case s.isLedToRoot():
 		return "", meta.Loop
 	case !s.current.isDirectory():
 		return "", meta.NotDirectory
@@ -195,6 +195,10 @@ func (s *search) next() (component string, code meta.Code) {
 		return "", meta.NameTooLong
 	}
 	return component, meta.OK
+}
+
+func (s *search) isLedToRoot() bool {
+	return s.flag(meta.Direct) && s.symlinks > 0 && s.current.number == meta.Root
 }
 
 func (s *search) step() meta.Code {
@@ -215,22 +219,26 @@ func (s *search) step() meta.Code {
 	case found == nil:
 		return meta.NotFound
 	case found.kind == meta.TypeSymlink && (len(s.remaining) > 0 || s.flag(meta.Follow)):
-		return s.follow(found.target)
+		return s.follow(found)
 	}
 	s.current = found
 	return meta.OK
 }
 
-func (s *search) follow(target string) meta.Code {
+func (s *search) follow(link *inode) meta.Code {
 	switch {
 	case s.isLight() && s.symlinks == meta.LightSymlinks:
 		return meta.NeedsHeavy
 	case s.symlinks == meta.HeavySymlinks:
 		return meta.Loop
+	case s.isPlanted(link) && s.flag(meta.Direct) && s.current.number == meta.Root:
+		return meta.Loop // it may be a forward
+	case s.isPlanted(link):
+		return meta.AccessDenied
 	}
 	s.symlinks++
-	s.remaining = append(components(target), s.remaining...)
-	if strings.HasPrefix(target, "/") {
+	s.remaining = append(components(link.target), s.remaining...)
+	if strings.HasPrefix(link.target, "/") {
 		s.current = s.inode(meta.Root)
 	}
 	return meta.OK
@@ -270,6 +278,9 @@ func (r *request) subject() (*inode, meta.Code) {
 	if r.Handle == 0 {
 		s := r.newSearch(r.Path)
 		code := s.walk(r.At, 0)
+		if code == meta.OK && s.isLedToRoot() && !s.isBeforeVersion7() {
+			code = meta.Loop
+		}
 		return s.current, code
 	}
 	code := r.checkSession()

@@ -62,6 +62,12 @@ func (r *request) checkTake(i *inode) meta.Code {
 	return meta.OK
 }
 
+// isPlanted reports whether a symlink is one that any stranger can have left in the caller's way (§5).
+func (r *request) isPlanted(link *inode) bool {
+	isPublic := link.directory.mode&(stickyBit|writeBit) == stickyBit|writeBit
+	return !r.isBeforeVersion7() && isPublic && link.uid != r.Caller.UID && link.uid != link.directory.uid
+}
+
 func (i *inode) isForward() bool {
 	return i.kind == meta.TypeSymlink && i.directory.number == meta.Root && meta.IsForwardTarget(i.target)
 }

@@ -146,6 +146,10 @@ func (p *purge) runJobs() {
 func (p *purge) turn(file uint64) (steps int) {
 	k := key(jobTable, file)
 	j := decodeJob(decoder(p.need(k)))
+	if p.has(key(parentTable, file)) {
+		p.delete(k)
+		return p.announce(j.body, p.inode(file))
+	}
 	backlink, found := p.keyAfter(key(backlinkTable, file), key(backlinkTable, file, j.position.directory)+j.position.name)
 	switch {
 	case !found && j.again == 0:
@@ -162,8 +166,17 @@ func (p *purge) turn(file uint64) (steps int) {
 	if j.position == j.origin {
 		return 0
 	}
-	i := p.byBacklink(backlink)
+	return p.announce(j.body, p.byBacklink(backlink))
+}
+
+// announce tells the feeds of the near way, leaves a job for those above it, and returns the steps that it counts.
+func (p *purge) announce(b body, i *inode) (steps int) {
 	p.draw()
-	(&request{state: p.state}).publish(j.body, i)
+	(&request{state: p.state}).publish(b, i)
+	top := i.nearWay()[0].number
+	if i.depth() > meta.MaxSteps && !p.has(key(jobTable, top)) && !p.isBeforeVersion7() {
+		warning := body{kind: meta.EventChanged, time: p.now, inode: top, op: meta.OpSetAttr, flags: uint64(meta.Missed)}
+		p.put(key(jobTable, top), job{body: warning}.encode())
+	}
 	return min(i.depth(), meta.MaxSteps)
 }

@@ -105,8 +105,11 @@ func (s *state) session(number uint64) session {
 	return found
 }
 
-// deposit is the access that marks a handle through which a member may be written.
-const deposit meta.Access = 4
+// These mark the access of a handle through which a member may be written, and of one that Create gave.
+const (
+	deposit meta.Access = 4
+	maker   meta.Access = 8
+)
 
 type handle struct {
 	inode     uint64
@@ -183,12 +186,17 @@ func watchKey(directory uint64, class byte) string {
 }
 
 func decodeFeed(d decoder) feed {
-	f := feed{d.uint(), d.uint(), d.uint(), d.bytes(), meta.User{UID: d.id(), GID: d.id()}, cursors{}}
+	f := feed{d.uint(), d.uint(), d.uint(), d.bytes(), meta.User{UID: d.id(), GID: d.id()}, plainCursors}
 	for range d.uint() {
 		f.user.Groups = append(f.user.Groups, d.id())
 	}
 	if d != "" {
-		f.cursors = cursors{d.uint(), d.uint(), d.uint(), d.uint(), d.uint()}
+		f.slot = d.uint()
+		former := stretch{d.uint(), d.uint()}
+		f.stretches = []stretch{{d.uint(), d.uint()}, former}
+	}
+	for d != "" {
+		f.stretches = append(f.stretches, stretch{d.uint(), d.uint()})
 	}
 	return f
 }
@@ -202,7 +210,11 @@ func (f feed) encode() encoder {
 	if f.slot == 0 {
 		return e
 	}
-	return e.uint(f.slot).uint(f.formerGap).uint(f.formerShift).uint(f.gap).uint(f.shift)
+	e = e.uint(f.slot)
+	for _, s := range append([]stretch{f.stretches[1], f.stretches[0]}, f.stretches[2:]...) {
+		e = e.uint(s.gap).uint(s.shift)
+	}
+	return e
 }
 
 func (s *state) feed(directory uint64, class byte) (feed, bool) {

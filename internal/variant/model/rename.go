@@ -20,7 +20,7 @@ func (r *request) rename() meta.Code {
 	switch {
 	case s == nil:
 		return meta.NotFound
-	case r.guardFails(s):
+	case r.guardFails(s) || r.targetGuardFails(t):
 		return meta.VersionMismatch
 	case t != nil && r.flag(meta.NoReplace):
 		return meta.Exists
@@ -114,8 +114,17 @@ func (r *request) checkRename(s, t *inode, target place) meta.Code {
 		return meta.CrossVolume
 	case r.entersDefault(s, target) || exchanges && r.entersDefault(t, s.place):
 		return meta.CrossVolume
+	case t != nil && r.flag(meta.IfClosed) && r.hasWriter(t.number):
+		return meta.Conflict
 	}
 	return meta.OK
+}
+
+func (r *request) targetGuardFails(t *inode) bool {
+	if t == nil {
+		t = new(inode)
+	}
+	return r.IfTarget != 0 && r.IfTarget != t.number || r.IfTargetVersion != 0 && r.IfTargetVersion != t.version
 }
 
 func (i *inode) isOnWayOf(p place) bool {

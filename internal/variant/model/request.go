@@ -121,13 +121,17 @@ func (r *request) write() []byte {
 		return []byte(kept.reply)
 	case kept.id > r.ID || r.ID <= r.session(r.Session).floor:
 		return meta.StaleRequest.Reply()
-	case !isTaken && r.isOutOf(retryUnits):
-		return meta.Overloaded.Reply()
-	case !r.isOperator() && r.hasUsed(retryUnits, 2):
+	}
+	isOver := !isTaken && r.isOutOf(retryUnits) || !r.isOperator() && r.hasUsed(retryUnits, 2)
+	tendsWhatIsHeld := r.Op == meta.OpRenew || r.Op == meta.OpRelease || r.Op == meta.OpClose && !r.flag(meta.AndSet)
+	if isOver && (!tendsWhatIsHeld || r.isBeforeVersion7()) {
 		return meta.Overloaded.Reply()
 	}
 	reply := r.attempt()
 	code := meta.Code(reply[0])
+	if isOver && (r.Op == meta.OpRenew || code != meta.OK) {
+		return reply
+	}
 	if code != meta.NeedsHeavy && code != meta.PlaceNeeded && code != meta.Cached {
 		r.put(retryKey(r.Session, r.ID), retry{r.ID, r.leaseTime, string(reply)}.encode())
 	}

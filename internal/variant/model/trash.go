@@ -29,9 +29,12 @@ func (t trashed) encode() encoder {
 	return append(e, t.node.encode()...)
 }
 
-func (t trashed) footprint() int64 {
+func (s *state) footprintOf(t trashed) int64 {
 	if t.kind == meta.Destroyed {
 		return t.node.footprint()
+	}
+	if t.node.kind == meta.TypeSymlink && !s.isBeforeVersion7() {
+		return meta.RoomUnit + int64(t.node.size)
 	}
 	return meta.RoomUnit
 }
@@ -69,7 +72,7 @@ func (r *request) discard(kind meta.TrashKind, i *inode) {
 }
 
 func (s *state) countTrashed(t trashed, sign int64) {
-	s.raiseGauge(meta.GaugeUsed, uint64(t.uid), sign*t.footprint())
+	s.raiseGauge(meta.GaugeUsed, uint64(t.uid), sign*s.footprintOf(t))
 	s.raiseGauge(meta.GaugeTrashBytes, t.account, sign*t.contents())
 	s.raiseGauge(meta.GaugeTrashBytes, 0, sign*t.contents())
 	s.raiseGauge(meta.GaugeRecords, 0, sign)
@@ -88,12 +91,14 @@ func (r *request) discardEntry(i *inode) {
 func (r *request) discardContents(subject *inode, n *node) {
 	hadNone := subject.digest == meta.Digest{} && subject.locator == ""
 	areSame := n.size == subject.size && n.digest == subject.digest && n.locator == subject.locator
-	if r.isVersion5() || hadNone || areSame {
+	isMaker := r.accessByHandle(subject)&maker != 0 || r.owns(subject) && r.flag(meta.Created)
+	isNew := subject.overwritten == 0 && isMaker
+	if r.isVersion5() || hadNone && (isNew || r.isBeforeVersion7()) || areSame {
 		return
 	}
 	r.needRoom(r.Caller.UID, r.accountOfInode(subject))
 	n.overwritten = r.deadlineAfter(meta.PeriodSpans)
-	if n.overwritten == subject.overwritten {
+	if n.overwritten == subject.overwritten && r.isBeforeVersion7() {
 		r.discard(meta.OverwrittenAgain, subject)
 	} else {
 		r.discard(meta.Overwritten, subject)

@@ -69,7 +69,7 @@ func (s *state) isOld(member *inode) bool {
 func (i *inode) isMemberFile() bool { return i.member && !i.isDirectory() }
 
 func (s *state) isSettled(file *inode) bool {
-	return file.state == fixed || file.state == plain && s.isOld(file) && s.indexed(key(writerIndex, file.number)) == 0
+	return file.state == fixed || file.state != abandoned && s.isOld(file) && !s.hasWriter(file.number)
 }
 
 // retentionFrom is what a vault gives a file whose period starts at this time.
@@ -123,7 +123,7 @@ func (i *inode) hasHold() bool { return len(i.holds) > 0 }
 func (i *inode) isUnderHold() bool { return slices.ContainsFunc(i.way(), (*inode).hasHold) }
 
 func (s *state) isFrozen(file *inode) bool {
-	covers := func(d *inode) bool { return d.hasHold() && d.holdNumber > file.number }
+	covers := func(d *inode) bool { return d.hasHold() && d.holdNumber > max(file.number, file.filled) }
 	isEmpty := file.kind == meta.TypeFile && file.size == 0
 	return s.isSettled(file) || !isEmpty && slices.ContainsFunc(file.way(), covers)
 }

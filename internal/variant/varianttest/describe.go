@@ -17,7 +17,7 @@ import (
 // symbols names the values of the enumerations, from 1, or their bits, from
 // the lowest.
 var symbols = map[reflect.Type][]string{
-	reflect.TypeFor[meta.Flags]():      {"Follow", "NoReplace", "Exchange", "MustExist", "Override", "Default", "Created", "Direct", "Heavy", "AndOpen", "AndSet", "WithXattrs", "WithDetails", "Abandon"},
+	reflect.TypeFor[meta.Flags]():      {"Follow", "NoReplace", "Exchange", "MustExist", "Override", "Default", "Created", "Direct", "Heavy", "AndOpen", "AndSet", "WithXattrs", "WithDetails", "Abandon", "IfClosed"},
 	reflect.TypeFor[meta.Set]():        {"Mode", "UID", "GID", "Size", "Content", "Atime", "Mtime", "AtimeNow", "MtimeNow"},
 	reflect.TypeFor[meta.Access]():     {"read", "write"},
 	reflect.TypeFor[meta.Type]():       {"file", "directory", "symlink", "fifo", "socket", "char", "block"},

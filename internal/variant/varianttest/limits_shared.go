@@ -1,6 +1,12 @@
 package varianttest
 
-import "ledgerline/meta"
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"ledgerline/meta"
+)
 
 // This file reaches the limits on files that have many links, holders or locks.
 
@@ -70,7 +76,7 @@ func testSunkenFeed(r *rig) {
 	for _, directory := range []uint64{meta.Root, d[1], inner} {
 		var changed []string
 		for _, event := range heavy(meta.Request{Op: meta.OpChanges, At: directory, Cursor: cursors[directory]}).Events {
-			if event.Kind == meta.EventChanged {
+			if event.Kind == meta.EventChanged && event.Caller == root.Name { // and not the purge's warning
 				changed = append(changed, event.Path)
 			}
 		}
@@ -181,4 +187,69 @@ func testDeepPins(r *rig) {
 	lock(meta.Request{Op: meta.OpRetain, Path: "retained", RetainMode: meta.Compliance, Until: r.next.WallTime + 1})
 	rename(meta.Retained, "moved/free", "free")
 	rename(meta.OK, "moved", "far")
+}
+
+// testHeavyHolders has just HeavyHolders ended sessions hold one orphan, each by two handles, and one more hold another.
+func testHeavyHolders(r *rig) {
+	for extra, code := range []meta.Code{meta.NotFound, meta.OK} {
+		holders := meta.HeavyHolders + extra
+		first := r.openSessions(root, holders)
+		stat := meta.Request{Op: meta.OpStat, Flags: meta.Heavy}
+		stat.At = r.expect(meta.OK, root, meta.Request{Op: meta.OpCreate, Path: "f"}).Attr.Inode
+		r.repeat(meta.OK, root, 2*holders, func(i int) meta.Request {
+			return meta.Request{Op: meta.OpOpen, Path: "f", Session: first + uint64(i/2), ID: uint64(1 + i%2)}
+		})
+		r.expect(meta.OK, root, meta.Request{Op: meta.OpUnlink, Path: "f"})
+		r.repeat(meta.OK, root, holders, func(i int) meta.Request { return meta.Request{Op: meta.OpCloseSession, Session: first + uint64(i)} })
+		r.refuse(code, root, stat)
+		stat.Op = meta.OpSetAttr
+		r.expect(code, root, stat)
+		r.drain()
+		r.expect(meta.NotFound, root, stat)
+	}
+}
+
+// testFeedsFarAbove sinks a link over twice MaxSteps deep, and changes its file by another. Each feed above must hear of it.
+func testFeedsFarAbove(r *rig) {
+	heavy := func(request meta.Request) meta.Reply {
+		r.t.Helper()
+		request.Flags |= meta.Heavy | meta.WithDetails
+		return r.expect(meta.OK, root, request)
+	}
+	const length = meta.MaxSteps - 2
+	heavy(meta.Request{Op: meta.OpCreate, Path: "f"})
+	heavy(meta.Request{Op: meta.OpLink, Path: "f", ToPath: "top"})
+	var d, watched []uint64
+	cursors := map[uint64]uint64{}
+	for range 3 {
+		d = r.chain(meta.Root, length)
+		heavy(meta.Request{Op: meta.OpRename, Path: "top", ToAt: d[length], ToPath: "top"})
+		heavy(meta.Request{Op: meta.OpRename, Path: "d", ToPath: "top"})
+		watched = append(watched, d[1])
+		cursors[d[1]] = heavy(meta.Request{Op: meta.OpWatch, At: d[1]}).Cursor
+	}
+	for round := range 6 {
+		// Each purge takes a job a near way further up. Later changes meet directories that have one already.
+		if round < 3 {
+			heavy(meta.Request{Op: meta.OpSetAttr, Path: "f", Set: meta.SetAtime})
+		}
+		r.next.WallTime++
+		r.purge()
+		r.restart()
+		r.repeat(meta.OK, root, 12, func(i int) meta.Request {
+			return meta.Request{Op: meta.OpSetAttr, At: d[length-i], Set: meta.SetAtime, Flags: meta.Heavy}
+		})
+	}
+	r.drain()
+	for _, directory := range slices.Backward(watched) {
+		events := heavy(meta.Request{Op: meta.OpChanges, At: directory, Cursor: cursors[directory]}).Events
+		tells := func(e meta.Event) bool {
+			return directory == watched[0] || e.Caller == "" && e.Detail.Flags == meta.Missed
+		}
+		if !slices.ContainsFunc(events, tells) {
+			r.t.Errorf("the feed of directory %d has no sign of the change: %v", directory, events)
+		}
+		heavy(meta.Request{Op: meta.OpRename, Path: "top", ToPath: fmt.Sprint(directory)})
+		heavy(meta.Request{Op: meta.OpRename, At: directory, Path: strings.Repeat("d/", length-1) + "top", ToPath: "top"})
+	}
 }

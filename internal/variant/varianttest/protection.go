@@ -10,7 +10,7 @@ import (
 // These stories reach the rules that protect paths and attributes, and default retention (§19).
 
 // protectionStories are told in every profile, after one call in protectionEvery.
-var protectionStories = []func(*generator){draftTale, draftTale, heldByTwoLinks, lockedLinks, lockedLinks, overriddenMove, leftoverDefault, strangersSave, deepAnchors, forwardTale, lockedRoot, closedReader}
+var protectionStories = []func(*generator){draftTale, draftTale, heldByTwoLinks, lockedLinks, lockedLinks, overriddenMove, leftoverDefault, strangersSave, deepAnchors, forwardTale, lockedRoot, closedReader, plantedSymlink, secondWriter}
 
 const protectionEvery = 150
 
@@ -198,7 +198,7 @@ func forwardTale(g *generator) {
 func lockedRoot(g *generator) {
 	g.as(root, meta.Request{Op: meta.OpHold, Name: "root"})
 	for range 3 {
-		g.as(pick(g, root, root, super), meta.Request{Op: pick(g, meta.OpSetXattr, meta.OpRemoveXattr), Name: pick(g, meta.StoreXattr, meta.HomesXattr, "a")})
+		g.as(pick(g, root, root, super), meta.Request{Op: pick(g, meta.OpSetXattr, meta.OpRemoveXattr), Name: pick(g, meta.StoreXattr, meta.HomesXattr, meta.OwnXattrPrefix+"a", "trusted.ledgerline", "a")})
 	}
 	g.as(root, meta.Request{Op: meta.OpUnhold, Name: "root"})
 }
@@ -216,4 +216,45 @@ func closedReader(g *generator) {
 		g.in(c, meta.Request{Op: op, Handle: handle, Set: meta.SetMtimeNow, Name: "trusted.a"})
 	}
 	g.as(carol, meta.Request{Op: meta.OpList, At: directory, Flags: meta.WithXattrs})
+}
+
+// plantedSymlink has several callers follow one user's symlink, in a directory that may be open to all.
+func plantedSymlink(g *generator) {
+	made := g.as(pick(g, alice, bob, root), meta.Request{Op: meta.OpMkdir, At: g.anyDirectory(), Path: g.freshName(), Mode: pick[uint32](g, 0o1777, 0o1777, 0o1775, 0o777)})
+	directory, name := pick(g, made.Attr.Inode, meta.Root), g.freshName()
+	g.as(pick(g, alice, alice, root), meta.Request{Op: meta.OpSymlink, At: directory, Path: name, Value: pick(g, ".", "..", "/", name)})
+	for range 4 {
+		request := meta.Request{Op: pick(g, meta.OpStat, meta.OpMkdir, meta.OpSetAttr), At: directory, Path: name + pick(g, "", "/.", "/a"), Mode: 0o777, Set: meta.SetAtimeNow}
+		request.Flags = meta.Follow | pick(g, 0, meta.Direct) | pick(g, 0, meta.Heavy)
+		g.as(pick(g, alice, bob, root), request)
+	}
+	g.as(root, meta.Request{Op: pick(g, meta.OpUnlink, meta.OpStat), At: directory, Path: name})
+}
+
+// secondWriter has two sessions write, close and abandon one new file, while its directory may be held and another file may replace it.
+func secondWriter(g *generator) {
+	directory, name, other := g.anyDirectory(), g.freshName(), g.freshName()
+	g.as(alice, meta.Request{Op: meta.OpCreate, At: directory, Path: other, Mode: 0o666})
+	writers := []*client{g.newClient(alice), g.newClient(pick(g, alice, bob))}
+	for i, op := range []meta.Op{meta.OpCreate, meta.OpOpen} {
+		g.in(writers[i], meta.Request{Op: op, At: directory, Path: name, Mode: 0o666, Flags: meta.AndOpen, Access: meta.Write})
+		g.in(writers[0], meta.Request{Op: pick(g, meta.OpClose, meta.OpStat, meta.OpStat), Handle: pickRecent(g, writers[0].handles)})
+	}
+	g.as(root, meta.Request{Op: pick(g, meta.OpHold, meta.OpStat), At: directory, Name: "second"})
+	for range 6 {
+		c := pick(g, writers...)
+		request := pick(g,
+			meta.Request{Op: meta.OpSetAttr, Set: pick(g, meta.SetSize, meta.SetContent), Size: g.Uint64N(3), Value: pick(g, "", "there")},
+			meta.Request{Op: meta.OpClose, Flags: pick(g, 0, meta.AndSet), Set: pick(g, meta.SetSize, meta.SetMtimeNow), Size: g.Uint64N(3)},
+			meta.Request{Op: meta.OpSetAttr, Set: pick(g, 0, meta.SetSize), Size: g.Uint64N(3), Flags: meta.Abandon | pick(g, 0, meta.Created)},
+		)
+		request.Handle = pickRecent(g, c.handles)
+		g.in(c, request)
+	}
+	g.as(root, meta.Request{Op: meta.OpUnhold, At: directory, Name: "second"})
+	g.in(pick(g, writers...), pick(g,
+		meta.Request{Op: meta.OpCloseSession},
+		meta.Request{Op: meta.OpUnlink, At: directory, Path: name, Flags: pick(g, 0, meta.IfClosed, meta.IfClosed)},
+		meta.Request{Op: meta.OpRename, At: directory, Path: other, ToAt: directory, ToPath: name, Flags: meta.IfClosed | pick(g, 0, meta.Exchange)},
+	))
 }

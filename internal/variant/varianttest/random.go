@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	operationsFlag = flag.Int("operations", 0, "about how many random operations to compare (0: two seeds of each profile)")
+	operationsFlag = flag.Int("operations", 0, "about how many random operations to compare (0: a seed of each profile for each version of the rules)")
 	auditFlag      = flag.Bool("audit", false, "with -operations, still check the model's invariants after every round")
 	firstSeedFlag  = flag.Int("first-seed", 0, "the first seed of the random operations")
 	shardsFlag     = flag.Int("shards", 1, "how many runs share the seeds of -operations")
@@ -20,6 +20,8 @@ var (
 // operationsPerSeed keeps a seed's state small, so that its requests keep colliding,
 // its invariants can be checked after every round, and a failure is quick to repeat.
 const operationsPerSeed = 20_000
+
+const versions = int(meta.NewestRules-meta.OldestRules) + 1
 
 // Compare gives random rounds to the model and to every variant, and fails at the first
 // difference. Each seed has a profile, and decides the rounds and also when each variant makes
@@ -31,7 +33,7 @@ const operationsPerSeed = 20_000
 func Compare(t *testing.T, variants ...Variant) {
 	seeds := *operationsFlag / operationsPerSeed
 	if seeds == 0 {
-		seeds = 2 * len(profiles)
+		seeds = versions * len(profiles)
 	}
 	if *shardFlag < 0 || *shardFlag >= *shardsFlag {
 		t.Fatalf("there is no shard %d of %d", *shardFlag, *shardsFlag)
@@ -48,7 +50,7 @@ func Compare(t *testing.T, variants ...Variant) {
 	}
 	t.Cleanup(func() {
 		t.Logf("%d seeds passed, with %d operations", seen.runs, seen.operations)
-		if first == 0 && seen.runs >= max(end, 2*len(profiles)) {
+		if first == 0 && seen.runs >= max(end, versions*len(profiles)) {
 			seen.check(t)
 		}
 	})
@@ -62,10 +64,8 @@ func compare(t testing.TB, seed uint64, p *profile, variants []Variant) *coverag
 	for i, h := range r.hosts {
 		h.random = rand.New(rand.NewPCG(seed, uint64(1+i)))
 	}
-	// Every second seed of a profile begins under the oldest rules, and leaves their state to the newest.
-	if seed/uint64(len(profiles))%2 == 1 {
-		r.next.Rules = meta.OldestRules
-	}
+	// The seeds of a profile begin under each version of the rules in turn, and leave its state to the newest.
+	r.next.Rules = meta.NewestRules - meta.Rules(seed/uint64(len(profiles))%uint64(versions))
 	g := newGenerator(r, rand.New(rand.NewPCG(seed, 0)), p)
 	seen := newCoverage()
 	// One leap comes before the switch, and two after it, so that a feed can outlive its former gap.

@@ -35,6 +35,11 @@ func (g *generator) call() meta.Call {
 		call.IfInode = pick(g, 0, subject.Inode, subject.Inode, subject.Parent, pick(g, g.inodes...))
 		call.IfVersion = pick(g, 0, subject.Version, subject.Version, subject.Inode)
 	}
+	if g.rig.next.Rules >= meta.Rules7 && g.oneIn(8) {
+		target := g.rig.ask(meta.Request{Op: meta.OpStat, At: call.ToAt, Path: call.ToPath}).Attr
+		call.IfTarget = pick(g, 0, target.Inode, target.Inode, subject.Inode)
+		call.IfTargetVersion = pick(g, 0, target.Version, target.Version, target.Inode)
+	}
 	g.fitCaching(&call)
 	if call.Session != 0 && call.Op.NeedsID() {
 		g.sent = append(g.sent[max(len(g.sent)-300, 0):], call)
@@ -102,6 +107,9 @@ func (g *generator) chooseFlags(r *meta.Request) {
 	}
 	if g.rig.next.Rules >= meta.Rules6 && g.oneIn(4) {
 		r.Flags |= meta.Abandon
+	}
+	if g.rig.next.Rules >= meta.Rules7 && g.oneIn(4) {
+		r.Flags |= meta.IfClosed
 	}
 	if r.Op == meta.OpRename && r.Flags&meta.Exchange != 0 {
 		r.Flags &^= meta.NoReplace
