@@ -52,8 +52,10 @@ type CellStatus struct {
 	Traffic *Traffic `protobuf:"bytes,17,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// The version of the specification's rules that the cell follows. It is 0 until the first round, and never falls.
 	Rules uint32 `protobuf:"varint,80,opt,name=rules,proto3" json:"rules,omitempty"`
-	// The newest rules that every node's program has. The cell can be switched to them.
+	// The newest rules that every node's program has, but at most the next after the cell's. The cell can be switched to them.
 	AttestedRules uint32 `protobuf:"varint,81,opt,name=attested_rules,json=attestedRules,proto3" json:"attested_rules,omitempty"`
+	// The cell has left rules 5, and `ledgerline switch-rules` has yet to end its migration.
+	Migrating bool `protobuf:"varint,180,opt,name=migrating,proto3" json:"migrating,omitempty"`
 	// This gateway has had no voted reply for 0.7 s. If it has no clients, it asks for itself.
 	NotAnswering bool `protobuf:"varint,170,opt,name=not_answering,json=notAnswering,proto3" json:"not_answering,omitempty"`
 	// 0 unless a recovery or an admission may have lost writes. Their versions and inodes were then below
@@ -230,6 +232,13 @@ func (x *CellStatus) GetAttestedRules() uint32 {
 		return x.AttestedRules
 	}
 	return 0
+}
+
+func (x *CellStatus) GetMigrating() bool {
+	if x != nil {
+		return x.Migrating
+	}
+	return false
 }
 
 func (x *CellStatus) GetNotAnswering() bool {
@@ -1377,7 +1386,7 @@ var File_api_status_proto protoreflect.FileDescriptor
 
 const file_api_status_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf5\x06\n" +
+	"\x10api/status.proto\x12\rledgerline.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x94\a\n" +
 	"\n" +
 	"CellStatus\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x14\n" +
@@ -1401,7 +1410,8 @@ const file_api_status_proto_rawDesc = "" +
 	"\x0fcells_announced\x18\x10 \x01(\rR\x0ecellsAnnounced\x120\n" +
 	"\atraffic\x18\x11 \x01(\v2\x16.ledgerline.v1.TrafficR\atraffic\x12\x14\n" +
 	"\x05rules\x18P \x01(\rR\x05rules\x12%\n" +
-	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x12$\n" +
+	"\x0eattested_rules\x18Q \x01(\rR\rattestedRules\x12\x1d\n" +
+	"\tmigrating\x18\xb4\x01 \x01(\bR\tmigrating\x12$\n" +
 	"\rnot_answering\x18\xaa\x01 \x01(\bR\fnotAnswering\x12\x1e\n" +
 	"\n" +
 	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12=\n" +

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -43,6 +44,9 @@ func (t *trip) unfold(ctx context.Context, p place) error {
 			*t.budget() = -1 // so that no trip which this one serves tries again
 			return meta.Loop
 		default:
+			if err := t.refusePlanted(ctx, seen, attr, spot{at, path}); err != nil {
+				return err
+			}
 			links++
 			rest = slices.Concat(place{path: &attr.Text}.components(), rest[1:])
 			if strings.HasPrefix(attr.Text, "/") {
@@ -52,6 +56,19 @@ func (t *trip) unfold(ctx context.Context, p place) error {
 	}
 	*p.at, *p.path = at, strings.Join(slices.Concat(walked.components(), rest), "/")
 	return errAgain
+}
+
+// refusePlanted refuses, as a cell does, to follow a stranger's symlink in a sticky directory that all may write (spec/SPEC.md §5).
+func (t *trip) refusePlanted(ctx context.Context, seen map[spot]*meta.Attr, link *meta.Attr, in spot) error {
+	const stickyAndPublic = 0o1002
+	if link.UID == cmp.Or(t.As, new(t.client.User())).UID {
+		return nil
+	}
+	directory, err := t.readStep(ctx, seen, in, nil)
+	if err == nil && directory.Mode&stickyAndPublic == stickyAndPublic && directory.UID != link.UID {
+		return meta.AccessDenied
+	}
+	return err
 }
 
 // readStep reads a spot whose path passes no symlink, unless it has been seen. The names ahead are those that follow it.

@@ -131,4 +131,4 @@ a recovery forgets every earlier reign, and after `admit` a confirmed save has l
 A record of an unknown kind would stay in the log until its segment went. But that release also refuses a snapshot whose rules it lacks, and reads only the latest. So a recovered log of rules 5 begins with a snapshot that says 1005.
 Our first draft marked only rules 5, and the real test failed once in seven runs: a cell with no certified checkpoint is recovered from the first state, which says 4. That is now 1004.
 We first left it to the next compaction to replace that. The test's cell had none in 30 s, and a cell that is short of executors may never have one. So the log now begins with an empty entry, at which each monitor saves the true snapshot once it has applied the leap.
-`TestTheLastReleaseRefusesARecoveredCellUntilItHasLeapt` runs that release's own programs, before the leap and after it.
+`TestTheReleaseOfRules5RefusesARecoveredCellUntilItHasLeapt` runs that release's own programs, before the leap and after it.

@@ -143,5 +143,5 @@ The rig now keeps a bound socket on each such port until its test ends.
 
 A whole run shared its machine with many other clusters, at a load average of 150 to 300. These tests met refusals or unknown outcomes there, and passed unchanged on the idle machine. Starvation is the likely cause, and is not proved.
 
-`TestADeepTreeIsHeldAndRemovedInLittleMemory`, `TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad`, `TestEveryCopyOfAVariantLies`, `TestSecondFaultDuringARebuild`, `TestPausesEjectNobody`,
+`TestADeepTreeIsHeldAndRemovedInLittleMemory`, `TestACellOfRules5IsUpgradedAndSwitchedUnderLoad`, `TestEveryCopyOfAVariantLies`, `TestSecondFaultDuringARebuild`, `TestPausesEjectNobody`,
 `TestCollectorNeverTakesMovedForGone`, `TestDriftIsReal`, `TestUncaughtLiarCannotPoisonBackup`, `TestMappingGivesTheRightAnswers` and `TestAHalfBrokenLeaderHandsOver`.

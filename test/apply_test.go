@@ -211,10 +211,10 @@ func (f *fleet) expectWardensRefuseAllButTheAuthority() {
 	}
 }
 
-func TestADeploymentOfTheLastReleaseIsUpgradedAndThenAppliedTo(t *testing.T) {
+func TestADeploymentOfRules5IsUpgradedAndThenAppliedTo(t *testing.T) {
 	f := prepareFleet(t, "gateways = 2\nstandbys = 0\nvariants = [\"pebble\", \"bolt\", \"sqlite\"]")
 	var err error
-	f.from, err = lastRelease()
+	f.from, err = release4()
 	if errors.Is(err, errNoHistory) {
 		t.Skip(err)
 	}

@@ -16,9 +16,10 @@ import (
 	"ledgerline/meta"
 )
 
-// fixtures are one of each thing that a cell keeps, made by the last release's commands and mount.
+// fixtures are one of each thing that a cell keeps, made by an earlier release's commands and mount.
 type fixtures struct {
 	*witness
+	from  release
 	store string
 	// barred is the configuration of a client whose certificate has been revoked.
 	barred string
@@ -34,8 +35,8 @@ type fixtures struct {
 var writtenFiles = []string{"/kept/plain/f", "/kept/held/f", "/kept/retained/f", "/kept/governed/f", "/kept/vault/f"}
 
 // fillFixtures takes the folder that has the cluster's authority.
-func (r *rig) fillFixtures(authority string) *fixtures {
-	h := &fixtures{witness: r.newWitness(), store: filepath.Join(r.TempDir(), "store")}
+func (r *rig) fillFixtures(from release, authority string) *fixtures {
+	h := &fixtures{witness: r.newWitness(), from: from, store: filepath.Join(r.TempDir(), "store")}
 	r.must(os.Mkdir(h.store, 0o700))
 	h.old("store", "set", h.store)
 	h.old("mkdir", "-p", "/fed", "/limited", "/busy/sub", "/kept/held-link", "/kept/retained-link", "/kept/above/box")
@@ -73,9 +74,9 @@ func (r *rig) fillFixtures(authority string) *fixtures {
 	return h
 }
 
-// oldCommand prepares one of the last release.
+// oldCommand prepares one of the earlier release.
 func (h *fixtures) oldCommand(args ...string) *exec.Cmd {
-	dir, err := lastRelease()
+	dir, err := h.from()
 	h.must(err)
 	command := exec.CommandContext(h.patiently(), filepath.Join(dir, "ledgerline"), args...)
 	command.Env = append(os.Environ(), "LEDGERLINE_CONFIG="+h.Config())
@@ -87,11 +88,11 @@ func (h *fixtures) old(args ...string) {
 	h.Helper()
 	printed, err := h.oldCommand(args...).CombinedOutput()
 	if err != nil {
-		h.Fatalf("the last release's ledgerline %s: %v\n%s", strings.Join(args, " "), err, printed)
+		h.Fatalf("the earlier release's ledgerline %s: %v\n%s", strings.Join(args, " "), err, printed)
 	}
 }
 
-// inOldMount lends a function the folder of a mount of the last release.
+// inOldMount lends a function the folder of a mount of the earlier release.
 func (h *fixtures) inOldMount(use func(dir string)) {
 	dir := mounttest.Dir(h.T)
 	mount := h.oldCommand("mount", dir)
@@ -120,7 +121,7 @@ func (h *fixtures) expectOldMountWorks() {
 		for _, path := range []string{"/busy/late", "/kept/vault/f"} {
 			got, err := os.ReadFile(dir + path)
 			if string(got) != path {
-				h.Errorf("the last release's mount reads %q from %s (%v)", got, path, err)
+				h.Errorf("the earlier release's mount reads %q from %s (%v)", got, path, err)
 			}
 		}
 	})

@@ -19,7 +19,7 @@ func TestAnOldAndANewProgramOfOneVariantWinNoVote(t *testing.T) {
 	r := prepare(t)
 	dir := t.TempDir()
 	r.installFirst(setup{release: current})
-	r.install(lastRelease, "ledgerline", executorOf("pebble"))
+	r.install(release4, "ledgerline", executorOf("pebble"))
 	r.boot(cell.Options{Dir: dir, Programs: r.installed, Args: []string{"--standbys", "0", "--variants", "pebble,lsm,btree"}})
 	former := r.awaitWhole().Node("m1").Release
 	r.install(current, "ledgerline")

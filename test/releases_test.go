@@ -27,12 +27,15 @@ var (
 	stranger         = edited("stranger")
 )
 
-// lastCommit is the last release.
-const lastCommit = "95de1ea83774fe61ee40b2efce56860aaf11c3a8"
+// These are the commits of releases 0.4.0 and 0.5.0, whose cells are upgraded in place.
+const (
+	release4Commit = "95de1ea83774fe61ee40b2efce56860aaf11c3a8"
+	release5Commit = "5b613b91288b6acfd2c3f3faa0ce9ffdfed929ee"
+)
 
-var errNoHistory = errors.New("this test builds the last release, and so needs a clone with its history: git fetch --unshallow")
+var errNoHistory = errors.New("this test builds an earlier release, and so needs a clone with its history: git fetch --unshallow")
 
-// lacksHistory reports whether this is an archive, or a clone that was cut off after the last release.
+// lacksHistory reports whether this is an archive, or a clone that was cut off after release 0.4.0.
 // A whole clone that lacks the commit is an error.
 func lacksHistory() bool {
 	_, err := os.Stat("../.git")
@@ -40,33 +43,37 @@ func lacksHistory() bool {
 		return true
 	}
 	shallow, _ := exec.Command("git", "rev-parse", "--is-shallow-repository").Output()
-	return string(shallow) == "true\n" && exec.Command("git", "cat-file", "-e", lastCommit).Run() != nil
+	return string(shallow) == "true\n" && exec.Command("git", "cat-file", "-e", release4Commit).Run() != nil
 }
 
-// lastRelease is built from the repository's history.
-func lastRelease() (string, error) {
-	return buildLast("last", func(string) error { return nil }, "./cmd/ledgerline", "./cmd/ledgerline-executor-...")
+// release4 and release5 are built from the repository's history.
+func release4() (string, error) {
+	return buildEarlier("4", release4Commit, func(string) error { return nil }, "./cmd/ledgerline", "./cmd/ledgerline-executor-...")
 }
 
-// lastOnRules4 has only the last release's "ledgerline", whose new cells start on rules 4, as those of the release before it did.
-func lastOnRules4() (string, error) {
-	_, err := lastRelease() // whose packages are then in the compiler's cache
+func release5() (string, error) {
+	return buildEarlier("5", release5Commit, func(string) error { return nil }, "./cmd/ledgerline", "./cmd/ledgerlined", "./cmd/ledgerline-executor-...")
+}
+
+// release4OnRules4 has only that release's "ledgerline", whose new cells start on rules 4, as those of the release before it did.
+func release4OnRules4() (string, error) {
+	_, err := release4() // whose packages are then in the compiler's cache
 	if err != nil {
 		return "", err
 	}
-	return buildLast("last-on-rules-4", func(tree string) error {
+	return buildEarlier("4-on-rules-4", release4Commit, func(tree string) error {
 		return exec.Command("sed", "-i", "s/return meta.NewestRules/return meta.Rules4/", filepath.Join(tree, "internal/core/monitor/rules.go")).Run()
 	}, "./cmd/ledgerline")
 }
 
-func buildLast(name string, edit func(tree string) error, packages ...string) (string, error) {
+func buildEarlier(name, commit string, edit func(tree string) error, packages ...string) (string, error) {
 	if lacksHistory() {
 		return "", errNoHistory
 	}
 	return celltest.BuildWith("release-"+name, func(scratch string) ([]string, error) {
-		printed, err := exec.Command("bash", "-o", "pipefail", "-c", `git -C .. archive "$0" | tar -xC "$1"`, lastCommit, scratch).CombinedOutput()
+		printed, err := exec.Command("bash", "-o", "pipefail", "-c", `git -C .. archive "$0" | tar -xC "$1"`, commit, scratch).CombinedOutput()
 		if err != nil {
-			return nil, fmt.Errorf("unpacking commit %s: %w: %s", lastCommit, err, printed)
+			return nil, fmt.Errorf("unpacking commit %s: %w: %s", commit, err, printed)
 		}
 		// Without -trimpath, the folder's name would keep the compiler from using its cache.
 		return append([]string{"-trimpath", "-buildvcs=false", "-tags", "faults"}, packages...), edit(scratch)
@@ -191,7 +198,7 @@ func (r *rig) install(from release, names ...string) {
 	}
 }
 
-// programIn follows the documented way back to the last release, whose "ledgerline" is its own daemon.
+// programIn follows the documented way back to release 0.4.0, whose "ledgerline" is its own daemon.
 func programIn(dir, name string) string {
 	_, err := os.Stat(filepath.Join(dir, name))
 	if name == "ledgerlined" && errors.Is(err, fs.ErrNotExist) {

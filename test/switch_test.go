@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"io/fs"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/blob"
 	"ledgerline/internal/core/monitor/raftlog"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/osdisk"
@@ -23,19 +25,19 @@ import (
 	"ledgerline/meta"
 )
 
-// These tests run the last release's own programs.
+// These tests run earlier releases' own programs.
 
-func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
-	r := start(t, setup{machines: 3, release: lastRelease})
+func TestACellOfRules5IsUpgradedAndSwitchedUnderLoad(t *testing.T) {
+	r := start(t, setup{machines: 3, release: release4})
 	expectNothingLost := r.holdStores()
-	h := r.fillFixtures(r.Deployment())
+	h := r.fillFixtures(release4, r.Deployment())
 	h.addDefault()
 	h.expectRefusal("m1", "switch-rules", "6")
 
 	// The folders are still young, and reach back to the cell's first round.
 	h.rollTo(current)
 	h.expectWhole()
-	h.rollTo(lastRelease)
+	h.rollTo(release4)
 	h.expectWhole()
 	r.age()
 	h.rollTo(current)
@@ -48,21 +50,21 @@ func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
 	h.demand(meta.OK, meta.Request{Op: meta.OpClose, Handle: h.draft})
 	h.described = h.describe()
 
-	// The last release's command would only switch, and leave the store open to its own collect.
+	// The command of release 0.4.0 would only switch, and leave the store open to its own collect.
 	printed, err := h.oldCommand("switch-rules", "6").CombinedOutput()
 	if err == nil || !strings.Contains(string(printed), "too old") {
-		t.Fatalf("the last release's switch-rules gave %v: %s", err, printed)
+		t.Fatalf("the old switch-rules gave %v: %s", err, printed)
 	}
 	admin, err := r.client.Admin("")
 	r.must(err)
 	r.must(admin.SwitchRules(r.patiently(), meta.Rules6)) // as it did while gateways let it
 	r.await("an alarm for the migration", isMigrating)
 	h.expectWhole()
-	r.mustCommand("switch-rules", "6")
-	r.await("the alarm to end", func(s cell.Status) bool { return s.Whole() && !isMigrating(s) })
+	r.mustCommand("switch-rules", "7") // which must first end the migration
+	r.await("the alarm to end", func(s cell.Status) bool { return s.Whole() && !isMigrating(s) && s.Rules == meta.Rules7 })
 	printed, err = h.oldCommand("collect").CombinedOutput()
 	if err == nil || !strings.Contains(string(printed), "has-a-trash") {
-		t.Errorf("the last release's collect gave %v: %s", err, printed)
+		t.Errorf("the old collect gave %v: %s", err, printed)
 	}
 	h.expectWhole()
 	h.expectPathsProtected()
@@ -77,13 +79,81 @@ func TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad(t *testing.T) {
 	expectNothingLost()
 }
 
-func TestACellOfRules4IsRefusedUntilTheLastReleaseHasSwitchedIt(t *testing.T) {
+func TestACellOfRules6IsUpgradedAndSwitchedUnderLoad(t *testing.T) {
+	r := start(t, setup{machines: 3, release: release5})
+	expectNothingLost := r.holdStores()
+	h := r.fillFixtures(release5, r.Deployment())
+	save := func(text string) {
+		h.inOldMount(func(dir string) { h.must(os.WriteFile(dir+"/busy/saved", []byte(text), 0o644)) })
+	}
+	for _, text := range []string{"first", "second", "third"} {
+		save(text)
+	}
+	h.expectRefusal("m1", "switch-rules", "7")
+
+	h.rollTo(current)
+	h.expectWhole()
+	h.rollTo(release5)
+	h.expectWhole()
+	r.age()
+	h.rollTo(current)
+	r.awaitAttested(meta.Rules7)
+	r.mustCommand("switch-rules", "7")
+	r.await("rules 7", func(s cell.Status) bool { return s.Whole() && s.Rules == meta.Rules7 })
+	h.expectWhole()
+	h.expectPathsProtected()
+	h.expectOldMountWorks()
+	h.expectStillBarred()
+
+	// The trash of both versions outlives the collect of both releases.
+	save("fourth")
+	h.old("collect")
+	r.mustCommand("collect")
+	store, err := blob.Open(h.patiently(), h.client, "")
+	h.must(err)
+	busy := h.do(meta.Request{Op: meta.OpStat, Path: "/busy"}).Attr.Inode
+	records := h.do(meta.Request{Op: meta.OpTrash, At: busy, Name: "saved"}).Trash
+	slices.SortFunc(records, func(a, b meta.Trashed) int { return cmp.Compare(a.Version, b.Version) })
+	if len(records) != 3 || records[1].Kind != meta.OverwrittenAgain || records[2].Kind != meta.Overwritten {
+		t.Fatalf("the trash has %+v", records)
+	}
+	for i, text := range []string{"first", "second", "third"} {
+		h.expectContents(store, &records[i].Attr, text)
+	}
+
+	r.serve()
+	r.mustCommand("fsck")
+	r.expectNoErrors()
+	r.expectEjectedOnly()
+	expectNothingLost()
+}
+
+func TestABackupOfRules6IsImported(t *testing.T) {
+	r := prepare(t)
+	r.installFirst(setup{release: release5})
+	r.bootInstalled(t.TempDir())
+	h := r.fillFixtures(release5, r.inCell())
+	file, dir := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	h.old("export", file)
+	r.halt()
+
+	r.offline(append([]string{"import", file, "--dir", filepath.Join(dir, "cell")}, noStandbys.up...)...)
+	r.boot(cell.Options{Dir: dir})
+	r.mustCommand("store", "set", h.store)
+	h.rejoin()
+	h.expectWhole()
+	h.expectPathsProtected()
+	r.mustCommand("fsck")
+	r.expectEjectedOnly()
+}
+
+func TestACellOfRules4IsRefusedUntilItsOwnReleaseHasSwitchedIt(t *testing.T) {
 	r := prepare(t)
 	dir := t.TempDir()
-	r.installFirst(setup{release: lastRelease})
-	r.install(lastOnRules4, "ledgerline")
+	r.installFirst(setup{release: release4})
+	r.install(release4OnRules4, "ledgerline")
 	r.bootInstalled(dir)
-	h := r.fillFixtures(r.inCell())
+	h := r.fillFixtures(release4, r.inCell())
 	// Rules 4 let a figure wrap, here to where it was, and rules 5 then stop it at 0.
 	h.old("quota", "set", "/limited", "--bytes", "0")
 	for name, size := range map[string]uint64{"a": math.MaxInt64, "b": math.MaxInt64, "c": 2} {
@@ -116,7 +186,8 @@ func TestACellOfRules4IsRefusedUntilTheLastReleaseHasSwitchedIt(t *testing.T) {
 	if usage := r.do(meta.Request{Op: meta.OpUsage, Path: "/limited"}).Usage; usage.Bytes != 0 {
 		t.Fatalf("the figure has not gone wrong: %+v", usage)
 	}
-	r.mustCommand("switch-rules", "6")
+	r.mustCommand("switch-rules", "7")
+	r.await("rules 7", func(s cell.Status) bool { return s.Rules == meta.Rules7 && !isMigrating(s) })
 	h.rejoin()
 	h.expectWhole()
 	h.expectPathsProtected()
@@ -125,10 +196,10 @@ func TestACellOfRules4IsRefusedUntilTheLastReleaseHasSwitchedIt(t *testing.T) {
 }
 
 // Its leaders add no leap to a recovered log, and so would draw the numbers of lost rounds again.
-func TestTheLastReleaseRefusesARecoveredCellUntilItHasLeapt(t *testing.T) {
+func TestTheReleaseOfRules5RefusesARecoveredCellUntilItHasLeapt(t *testing.T) {
 	r := prepare(t)
 	dir := t.TempDir()
-	r.installFirst(setup{release: lastRelease})
+	r.installFirst(setup{release: release4})
 	r.bootInstalled(dir)
 	r.do(meta.Request{Op: meta.OpCreate, Path: "kept"})
 	logs := filepath.Join(r.inCell(), "logs")
@@ -147,22 +218,22 @@ func TestTheLastReleaseRefusesARecoveredCellUntilItHasLeapt(t *testing.T) {
 	r.must(up.Process.Signal(os.Interrupt))
 	_ = up.Wait() // it may say that the cell never started
 	if !refused {
-		t.Fatal("the last release's monitors did not refuse the log")
+		t.Fatal("the old monitors did not refuse the log")
 	}
 
 	r.install(current)
 	r.bootInstalled(dir)
 	r.await("every monitor to save its true rules", func(s cell.Status) bool {
-		return s.Whole() && !slices.ContainsFunc(append(s.With("leader"), s.With("follower")...), barsTheLastRelease)
+		return s.Whole() && !slices.ContainsFunc(append(s.With("leader"), s.With("follower")...), barsRelease4)
 	})
 	r.halt()
-	r.install(lastRelease)
+	r.install(release4)
 	r.bootInstalled(dir)
 	r.do(meta.Request{Op: meta.OpStat, Path: "kept"})
 }
 
-// barsTheLastRelease reads the log of a monitor that runs, and says yes if that fails.
-func barsTheLastRelease(monitor cell.Node) bool {
+// barsRelease4 reads the log of a monitor that runs, and says yes if that fails.
+func barsRelease4(monitor cell.Node) bool {
 	storage, err := raftlog.Read(osdisk.Dir(monitor.Dir), new(raftpb.Snapshot))
 	if err != nil {
 		return true
@@ -173,11 +244,11 @@ func barsTheLastRelease(monitor cell.Node) bool {
 	return err != nil || wire.RulesOf(saved) > meta.Rules5
 }
 
-func TestABackupOfTheLastReleaseIsImported(t *testing.T) {
+func TestABackupOfRules5IsImported(t *testing.T) {
 	r := prepare(t)
-	r.installFirst(setup{release: lastRelease})
+	r.installFirst(setup{release: release4})
 	r.bootInstalled(t.TempDir())
-	h := r.fillFixtures(r.inCell())
+	h := r.fillFixtures(release4, r.inCell())
 	h.addDefault()
 	file, dir := filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	h.old("export", file)
@@ -215,7 +286,11 @@ func (h *fixtures) rollTo(to release) {
 			h.demand(meta.Exists, meta.Request{Op: meta.OpHold, Path: "/kept/held/f", Name: "case"})
 			h.demand(meta.OK, meta.Request{Op: meta.OpHold, Path: "/busy/f", Name: "passing"})
 			h.demand(meta.OK, meta.Request{Op: meta.OpUnhold, Path: "/busy/f", Name: "passing"})
-			h.demand(meta.OK, meta.Request{Op: meta.OpRetain, Path: "/busy/f", RetainMode: meta.Governance, Until: 1})
+			if s.Rules == meta.Rules5 {
+				h.demand(meta.OK, meta.Request{Op: meta.OpRetain, Path: "/busy/f", RetainMode: meta.Governance, Until: 1})
+			}
+			h.demand(meta.OK, meta.Request{Op: meta.OpSetAttr, Path: "/busy/f", Set: meta.SetSize, Size: uint64(len(h.cursors))})
+			h.demand(meta.Invalid, meta.Request{Op: meta.OpUnlink, Path: "/busy/f", Flags: meta.IfClosed})
 			h.addEvent()
 			h.expectFormerNames(s)
 			return s.Node(n.ID).Release != former && s.Node(n.ID).Release != ""

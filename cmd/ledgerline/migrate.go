@@ -47,16 +47,28 @@ type migration struct {
 	tooDeep atomic.Uint64
 }
 
-func (m *migration) run() error {
+// switchTo takes the cell to some rules, through the migration if that is still to be done.
+func (m *migration) switchTo(rules meta.Rules) error {
 	all, err := m.Status(m.ctx)
 	if err != nil {
 		return err
 	}
-	status := all.Cells[m.index]
-	m.began = status.WallTime
-	switch {
+	switch status := all.Cells[m.index]; {
 	case status.Error != "" || status.Stale:
 		return fmt.Errorf("%w: %s has no leader within reach", meta.NoMajority, status.Name)
+	case rules > meta.Rules6 && nodesWithout(rules, status) != "": // the cell will refuse, so no step is taken towards it
+	case rules == meta.Rules6 || rules > meta.Rules6 && (status.Rules < meta.Rules6 || status.Migrating):
+		err = m.run(status)
+	}
+	if err != nil || rules == meta.Rules6 {
+		return err
+	}
+	return m.admin.SwitchRules(m.ctx, rules)
+}
+
+func (m *migration) run(status client.CellStatus) (err error) {
+	m.began = status.WallTime
+	switch {
 	case status.Rules >= meta.Rules6:
 	case status.AttestedRules < meta.Rules6:
 		return fmt.Errorf("no warden attests rules 6 for the running and installed programs of %s: "+
@@ -67,7 +79,7 @@ func (m *migration) run() error {
 	if err == nil {
 		err = m.markStore() // also if an older program has switched the cell
 	}
-	if err == nil {
+	if err == nil && (status.Rules <= meta.Rules6 || !status.Migrating) { // an older program may have gone further without the migration
 		err = m.admin.SwitchRules(m.ctx, meta.Rules6)
 	}
 	if err != nil {
@@ -86,7 +98,7 @@ func (m *migration) run() error {
 	return nil
 }
 
-// markStore keeps the last release's collect from the trash. A store that is set later is marked then.
+// markStore keeps the collect of release 0.4.0 from the trash. A store that is set later is marked then.
 func (m *migration) markStore() error {
 	store, err := m.openStore(m.ctx, m.Client)
 	if err == nil {

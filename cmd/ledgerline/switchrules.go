@@ -23,13 +23,14 @@ func init() {
 Until then the last release can be put back. Afterwards it cannot. The cell refuses
 unless every node's program has those rules; "ledgerline status" says when they do.
 
-The switch to rules 6 is refused while a directory has a default retention, or a file
+A cell of rules 5 is first switched to rules 6, whichever later version is given.
+That is refused while a directory has a default retention, or a file
 beneath one is still being written. Afterwards it protects the paths of older locks, and
 corrects the volumes' figures. For that it copies the cell twice, as fsck does, while
 clients go on. If it is interrupted, run it again: "status" has an alarm until it has ended.
 
 Rules 6 keep a trash. So the store of contents must be within reach: it first gets a
-marker that makes the last release's collect refuse.`,
+marker that makes the collect of release 0.4.0 refuse.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cell := command.Flags().String("cell", "", "the `NAME` of the cell, if there are several")
@@ -47,15 +48,11 @@ marker that makes the last release's collect refuse.`,
 		if err != nil {
 			return err
 		}
-		if meta.Rules(rules) == meta.Rules6 {
-			err = o.withCells(in, func(cells []backup.Live) error {
-				index := max(slices.Index(in.Cells(), *cell), 0)
-				m := &migration{invocation: in, admin: admin, index: index, cell: cells[index], job: o.job(command, os.TempDir()), warnings: command.ErrOrStderr(), openStore: openStore}
-				return m.run()
-			})
-		} else {
-			err = admin.SwitchRules(in.ctx, meta.Rules(rules))
-		}
+		err = o.withCells(in, func(cells []backup.Live) error {
+			index := max(slices.Index(in.Cells(), *cell), 0)
+			m := &migration{invocation: in, admin: admin, index: index, cell: cells[index], job: o.job(command, os.TempDir()), warnings: command.ErrOrStderr(), openStore: openStore}
+			return m.switchTo(meta.Rules(rules))
+		})
 		if err != nil {
 			return err
 		}

@@ -67,13 +67,18 @@ func parseVault(mode, period string, settle time.Duration) (r meta.Request, err 
 // that would take deposits and protect none of them.
 func createVault(in *invocation, request meta.Request) error {
 	made, err := in.session.Mkdir(in.ctx, request.Path, 0o755)
-	switch {
-	case err == nil:
-		request.IfInode = made.Inode
-	case !errors.Is(err, meta.Exists):
+	if err != nil && !errors.Is(err, meta.Exists) {
 		return err
 	}
-	reply, err := in.session.Do(in.ctx, &request)
+	var reply *meta.Reply
+	found, err := in.statForLock(request.Path)
+	if err == nil && made != nil && made.Inode != found.Inode {
+		err = meta.VersionMismatch
+	}
+	if err == nil {
+		request.IfInode = found.Inode
+		reply, err = in.session.Do(in.ctx, &request)
+	}
 	if err == nil {
 		err = in.ReserveTop(in.ctx, reply.Attr.Inode)
 		if err != nil {

@@ -20,7 +20,7 @@ Gateways refuse the switch unless the request says that the store is marked. Eve
 
 ## Test
 
-`TestACellOfTheLastReleaseIsUpgradedAndSwitchedUnderLoad` and `blob.TestACollectionMarksAStoreThatAnOlderSwitchLeftUnmarked`.
+`TestACellOfRules5IsUpgradedAndSwitchedUnderLoad` and `blob.TestACollectionMarksAStoreThatAnOlderSwitchLeftUnmarked`.
 
 ## Attacked
 

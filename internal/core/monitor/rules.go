@@ -62,6 +62,9 @@ func (l *leader) switchRules(rules meta.Rules) error {
 	if len(lacking) > 0 {
 		return fmt.Errorf("no warden attests rules %d for the running and installed programs of %s", rules, strings.Join(lacking, ", "))
 	}
+	if rules > l.rules+1 {
+		return fmt.Errorf("the cell follows rules %d, and must first switch to %d", l.rules, l.rules+1)
+	}
 	l.env.Log().Info("switching the rules", "from", l.rules, "to", rules)
 	l.rules = rules
 	l.roundDue = true
@@ -100,6 +103,7 @@ func (l *leader) describeRules(view *wire.View) {
 	}
 	if l.state.Round > 0 {
 		view.Rules = l.state.Rules
+		attested = min(attested, wire.RulesOf(l.state)+1) // no switch skips a version, nor its migration
 	}
 	view.Migrating = l.state.Migrating
 	view.AttestedRules = uint32(attested)

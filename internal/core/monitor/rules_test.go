@@ -43,7 +43,10 @@ func TestASwitchNeedsEveryWardensFreshWord(t *testing.T) {
 	attest(2, "g1", "e1")
 	expectRefused("m1")
 
-	attest(2, "m1")
+	attest(3, "m1", "g1", "e1")
+	if err := l.switchRules(3); err == nil || l.rules != 1 {
+		t.Fatalf("skipping a version: %v, and rules %d", err, l.rules)
+	}
 	if err := l.switchRules(2); err != nil || l.rules != 2 {
 		t.Fatalf("%v, and rules %d", err, l.rules)
 	}

@@ -44,9 +44,9 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 	calls := append(append(b.calls, who.encoded...), request...)
 	var decoded meta.Call
 	err := checkInto(&decoded, calls[start:])
-	var ifVersion uint64
+	ifInode := decoded.IfInode
 	if err == nil {
-		ifVersion, err = locatorCondition(&decoded.Request, b.pipeline.gateway.cellIndex, who.admin)
+		err = bindLocator(&decoded.Request, b.pipeline.gateway.cellIndex, who.admin)
 	}
 	if err != nil {
 		code := meta.Invalid
@@ -65,10 +65,10 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 		// that prefix, and nothing bounds those. No reply shows whether a backlink is short.
 		prefix = 0
 	}
-	if prefix != decoded.Prefix || ifVersion != decoded.IfVersion {
+	if prefix != decoded.Prefix || ifInode != decoded.IfInode {
 		var whole meta.Request
 		_ = whole.Decode(string(request)) // it has passed the check
-		whole.Prefix, whole.IfVersion = prefix, ifVersion
+		whole.Prefix, whole.IfInode, whole.IfVersion = prefix, decoded.IfInode, decoded.IfVersion
 		calls = whole.Append(calls[:start+len(who.encoded)])
 	}
 	if !who.account.admit(op, len(calls)-start) {

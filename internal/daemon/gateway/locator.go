@@ -14,33 +14,33 @@ func (s *Setting) cellIndex() int {
 	return max(slices.IndexFunc(s.Cells, isOwn), 0) // a cluster of one cell need not list it
 }
 
-// locatorCondition returns the IfVersion that keeps a request from giving one file the blob of another.
+// bindLocator gives a request the guards that keep it from giving one file the blob of another.
 // No reader would honour that, and a collection asks only the blob's own file whether it is still needed.
 //
-// A gateway cannot see where a path or a handle leads. But the blob's name has its file's version,
-// which is the number of the write that last changed it, so the executors can check that.
-func locatorCondition(r *meta.Request, cell int, isAdmin bool) (ifVersion uint64, err error) {
+// A gateway cannot see where a path or a handle leads. But the blob's name has its file's number and version, which the executors can check.
+func bindLocator(r *meta.Request, cell int, isAdmin bool) error {
 	setsAttributes := r.Op == meta.OpSetAttr || r.Op == meta.OpClose && r.Flags&meta.AndSet != 0
 	setsLocator := r.Op == meta.OpCreate || setsAttributes && r.Set&meta.SetContent != 0
 	if !setsLocator {
-		return r.IfVersion, nil
+		return nil
 	}
 	blob, isBlob := locator.Parse(r.Value)
 	if !isBlob {
-		return r.IfVersion, nil
+		return nil
 	}
 	if blob.Root != "" && !isAdmin {
 		// Readers by ranges go by the root alone, so a false one would show other bytes than the digest vouches for.
-		return 0, fmt.Errorf("%w: only an administrator can give a locator with a root of piece hashes", meta.NotPermitted)
+		return fmt.Errorf("%w: only an administrator can give a locator with a root of piece hashes", meta.NotPermitted)
 	}
 	inode, version := blob.Inode&meta.MaxNumber, blob.Version&meta.MaxNumber
 	byNumber := r.Handle == 0 && r.Path == ""
 	switch {
 	case r.Op == meta.OpCreate || meta.CellOf(blob.Inode) != cell:
 	case byNumber && r.At == inode || r.IfInode == inode && inode != 0:
-		return r.IfVersion, nil
-	case !byNumber && version != 0 && (r.IfVersion == 0 || r.IfVersion == version):
-		return version, nil
+		return nil
+	case !byNumber && version != 0 && inode != 0 && r.IfInode == 0 && (r.IfVersion == 0 || r.IfVersion == version):
+		r.IfInode, r.IfVersion = inode, version
+		return nil
 	}
-	return 0, fmt.Errorf("%w: the locator was made for another file, or another version of it", meta.Invalid)
+	return fmt.Errorf("%w: the locator was made for another file, or another version of it", meta.Invalid)
 }

@@ -52,11 +52,10 @@ func serveWith[Out any](ctx context.Context, s metadataService, op meta.Op, flag
 // do submits one request and waits for its reply. Its errors are gRPC statuses.
 func (s metadataService) do(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
 	who := identityOf(ctx)
-	ifVersion, err := locatorCondition(request, s.cellIndex, who.admin)
+	err := bindLocator(request, s.cellIndex, who.admin)
 	if err != nil {
 		return nil, api.StatusError(err)
 	}
-	request.IfVersion = ifVersion
 	if s.refusesCursor(request) {
 		return nil, api.StatusError(errAmbiguousCursor) // the bare code would not say what to do
 	}

@@ -81,7 +81,7 @@ func (t *tree) weigh(d *dossier, kind byte, fact *decoder) {
 		t.require(d.table == directoryTable && d.at.Directory <= meta.Root, "inode %d has an account, but is no directory in the root", d.number)
 		t.hasRootAccount = t.hasRootAccount || d.number == meta.Root
 	case jobFact:
-		t.require(d.table != entryTable && !d.isDirectory(), "inode %d has a job, but is not shared", d.number)
+		t.require(d.table != entryTable && d.number != meta.Root, "inode %d has a job, but is not shared", d.number)
 	case sessionFact:
 		d.isSession = true
 	case belongingFact:

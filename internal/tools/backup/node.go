@@ -27,12 +27,13 @@ const (
 	anchorPart
 	lastPinnedPart
 	overwrittenPart
+	filledPart
 )
 
-// The states of a vault's member, after plain.
+// Two of the states of a vault's member, of which closed is the last.
 const (
-	fixedState     = 1
-	abandonedState = 2
+	fixedState  = 1
+	closedState = 3
 )
 
 // node is an inode's attributes as the cell stores them. A part that is absent is zero.
@@ -42,7 +43,7 @@ type node struct {
 	prefix, subdirectories, links uint64
 	largeCount, largeBytes        uint64
 	holdNumber, pins, account     uint64
-	overwritten                   uint64
+	overwritten, filled           uint64
 
 	member      bool
 	sinceMillis uint64
@@ -113,6 +114,7 @@ func (n *node) encode() encoder {
 	add(anchorPart, n.anchor != anchor{}, parts.uint(n.anchor.governanceSecond, n.anchor.complianceSecond, n.anchor.pinned.first).byte(n.anchor.draft))
 	add(lastPinnedPart, n.anchor.pinned.last != n.anchor.pinned.first, parts.uint(n.anchor.pinned.last))
 	add(overwrittenPart, n.overwritten != 0, parts.uint(n.overwritten))
+	add(filledPart, n.filled != 0, parts.uint(n.filled))
 
 	head := make(encoder, 0, 64+len(parts)).byte(byte(n.Type))
 	head = head.uint(bits, n.Inode, n.Version-n.Inode, uint64(n.Mode), uint64(n.UID), uint64(n.GID), n.Size)
@@ -135,7 +137,7 @@ func decodeNode(value []byte) (n node) {
 	n.Ctime = d.int()
 	n.Mtime = n.Ctime + d.int()
 	n.Atime = n.Ctime + d.int()
-	for bit := uint64(1); bit <= overwrittenPart; bit <<= 1 {
+	for bit := uint64(1); bit <= filledPart; bit <<= 1 {
 		n.decodePart(parts&bit, d)
 	}
 	return n
@@ -192,12 +194,14 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.anchor.pinned.last = d.uint()
 	case overwrittenPart:
 		n.overwritten = d.uint()
+	case filledPart:
+		n.filled = d.uint()
 	}
 }
 
 // inRange reports whether every field has a value that the rules allow it.
 func (n *node) inRange() bool {
-	known := n.Type >= meta.TypeFile && n.Type <= meta.TypeBlockDevice && n.state <= abandonedState && n.anchor.draft <= 1 &&
+	known := n.Type >= meta.TypeFile && n.Type <= meta.TypeBlockDevice && n.state <= closedState && n.anchor.draft <= 1 &&
 		max(n.RetainMode, n.DefaultMode, n.vault.Mode) <= meta.Compliance
 	bounded := n.Mode <= 0o7777 && n.Size <= math.MaxInt64 && len(n.Locator) <= meta.MaxLocator && len(n.Text) <= meta.MaxPath &&
 		n.links <= meta.MaxLinks && n.smallBytes() <= meta.SmallXattrBytes && n.largeCount <= uint64(meta.MaxXattrs-len(n.SmallXattrs))
