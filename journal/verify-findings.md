@@ -12,7 +12,6 @@ The options below were weighed by reading the specification. None was measured.
 
 At first every run that could not keep its result failed. That broke scripts which verify a sound tree under a hold, as 0.5.0 allows, so now only a run with an alarm to raise or end does.
 
-## The rule that is still needed
+## A locked root
 
-`SetXattr` and `RemoveXattr` should let an operator change names that begin with `trusted.ledgerline.verify.` on a locked root, as they do `system.ledgerline.store`.
-Findings could then be kept under a hold, and `ErrRootLocked` could go.
+[Rules 7](rules-7.md) let an operator change these attributes on a locked root, so only a cell of older rules has the alarm for that.

@@ -15,7 +15,7 @@ import (
 // surveyTime is far more than a sound cell needs, even a busy and distant one, since running out of it is an alarm.
 const surveyTime = 15 * time.Second
 
-// ErrRootLocked says that what is kept may be out of date.
+// ErrRootLocked says that what is kept may be out of date, if the first cell's rules are older than meta.Rules7.
 var ErrRootLocked = errors.New("verify cannot keep its findings while / has a hold or a retention, so only its own output tells of bad files")
 
 // Fixity is what is known of the contents beneath one path that has been verified.
@@ -119,7 +119,7 @@ func Survey(ctx context.Context, c *client.Client) ([]Fixity, error) {
 
 // AddDoubt gives the first cell an alarm for an error of Survey, unless that is nil.
 func AddDoubt(status *client.Status, doubt error) {
-	if doubt == nil || len(status.Cells) == 0 {
+	if doubt == nil || len(status.Cells) == 0 || errors.Is(doubt, ErrRootLocked) && status.Cells[0].Rules >= meta.Rules7 {
 		return
 	}
 	alarm := doubt.Error()

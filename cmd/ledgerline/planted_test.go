@@ -1,0 +1,36 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+func TestNoLockIsPlacedThroughAnotherUsersSymlink(t *testing.T) {
+	for _, line := range []string{"vault create %s --mode compliance --period 1d"} {
+		t.Run(line, func(t *testing.T) {
+			_, c, s := startWithSession(t)
+			ctx := t.Context()
+			box := must(s.MkdirAll(ctx, "/ada/real/box", 0o755))
+			must(s.Chmod(ctx, "/ada", 0o777))
+			must(s.Do(ctx, &meta.Request{Op: meta.OpSymlink, Path: "/ada/hers", Value: "real", As: &gatewaytest.User.User}))
+			must(s.Symlink(ctx, "/ada/hers/box", "/by-hers"))
+			must(s.Symlink(ctx, "ada/real/box", "/own"))
+			for _, path := range []string{"/ada/hers/box", "/by-hers"} {
+				if err := runLine(t, io.Discard, fmt.Sprintf(line, path)); !errors.Is(err, meta.NotPermitted) {
+					t.Errorf("%s gave %v", path, err)
+				}
+			}
+			if now := must(c.Stat(ctx, "/own")); now.Version != box.Version {
+				t.Errorf("the refused commands changed it: %+v", now)
+			}
+			if err := runLine(t, io.Discard, fmt.Sprintf(line, "/own")); err != nil {
+				t.Errorf("the caller's own symlink gave %v", err)
+			}
+		})
+	}
+}
