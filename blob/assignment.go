@@ -16,9 +16,9 @@ import (
 const (
 	// sessionTTL is how long a command that was killed leaves its session behind.
 	sessionTTL = 15 * time.Second
-	// guardedUpdates is how often an update gives way to another change of the root. Any
-	// user may make those without end, so the last try is not guarded.
-	guardedUpdates = 16
+	// updatePatience is how long an update gives way to other changes of the root, and updateRest the pause between its tries.
+	updatePatience = 30 * time.Second
+	updateRest = 10 * time.Millisecond
 )
 
 // assignment is what a cell knows of its store. It is kept in the meta.StoreXattr of
@@ -120,19 +120,31 @@ func update(ctx context.Context, c *client.Client, cell int, change func(*assign
 		return err
 	}
 	defer session.Close(ctx) // it expires otherwise
-	for range guardedUpdates {
-		root, err := c.Do(ctx, &meta.Request{Op: meta.OpStat, At: rootOf(cell)})
-		if err == nil {
-			err = updateOnce(ctx, c, session, cell, root.Attr.Version, change)
+	err = updateOnce(ctx, c, session, cell, 0, change)
+	for began := time.Now(); errors.Is(err, meta.VersionMismatch); time.Sleep(updateRest) {
+		if time.Since(began) > updatePatience {
+			return fmt.Errorf("%w: the entries of / keep changing, so the cluster's record of its store could not be changed; stop whoever writes there", err)
 		}
-		if !errors.Is(err, meta.VersionMismatch) {
-			return err
-		}
+		err = updateOnce(ctx, c, session, cell, stillRoot(ctx, c, cell), change)
 	}
-	return updateOnce(ctx, c, session, cell, 0, change)
+	return err
 }
 
-func updateOnce(ctx context.Context, c *client.Client, session *client.Session, cell int, version uint64, change func(*assignment) error) error {
+// stillRoot tries to keep a cell's root as it is for a moment, since its version is the only guard that an attribute has.
+// Other writes wait for a cache lease (spec/SPEC.md §21). It returns 0 if it gets none.
+func stillRoot(ctx context.Context, c *client.Client, cell int) (lease uint64) {
+	reply, err := c.Do(ctx, &meta.Request{Op: meta.OpCache, At: rootOf(cell), TTL: meta.MaxCacheMillis, As: new(meta.User)})
+	if err != nil {
+		return 0
+	}
+	return reply.Cache.ID
+}
+
+func updateOnce(ctx context.Context, c *client.Client, session *client.Session, cell int, cacheLease uint64, change func(*assignment) error) error {
+	root, err := c.Do(ctx, &meta.Request{Op: meta.OpStat, At: rootOf(cell)})
+	if err != nil {
+		return err
+	}
 	a, err := assignmentOrNone(ctx, c, cell)
 	if err != nil {
 		return err
@@ -146,7 +158,8 @@ func updateOnce(ctx context.Context, c *client.Client, session *client.Session, 
 		return err
 	}
 	_, err = session.Do(ctx, &meta.Request{
-		Op: meta.OpSetXattr, At: rootOf(cell), IfVersion: version, Name: meta.StoreXattr, Value: string(after), As: new(meta.User),
+		Op: meta.OpSetXattr, At: rootOf(cell), IfVersion: root.Attr.Version, Name: meta.StoreXattr, Value: string(after), As: new(meta.User),
+		Cached: cacheLease, TTL: meta.MinTTLMillis,
 	})
 	return err
 }

@@ -192,3 +192,16 @@ func TestANewStoreMustHaveThePieceHashesOfWhatABackupNames(t *testing.T) {
 	a.fails(a.assign(copied), blob.ErrIncomplete, "a copy without them")
 	a.fails(a.assign(copyOfStore(t, where)), nil, "a true copy")
 }
+
+func TestACopyFromTheMiddleOfAnExportIsRefused(t *testing.T) {
+	where := t.TempDir()
+	a := newArchive(t, where)
+	m := a.markFiles(a.write("f", "text"))
+	for _, part := range must(filepath.Glob(where + "/*/*/*" + m.ID + ".*")) {
+		must(0, os.Remove(part))
+	}
+	if marks := must(filepath.Glob(where + "/*/*/*" + m.ID + "*")); len(marks) != 1 {
+		t.Fatalf("the store has %q, and not only the mark's first part", marks)
+	}
+	a.fails(a.assign(where), blob.ErrIncomplete, "a copy with the start of a mark")
+}

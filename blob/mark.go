@@ -332,6 +332,7 @@ func (s *Store) markRecords(ctx context.Context) (records []markRecord, err erro
 		r, err := s.readMarkRecord(ctx, s.markEnd(id))
 		if err == nil && !r.IsFinished() {
 			r, err = s.readMarkRecord(ctx, s.markStart(0, id))
+			r.Missing = slices.Contains(a.Marks, id) // only a finished one is on the roll
 		}
 		if err != nil {
 			return nil, err

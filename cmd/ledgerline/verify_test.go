@@ -55,7 +55,8 @@ func TestADamagedDepositShowsInTheStatusUntilItIsRepaired(t *testing.T) {
 }
 
 func TestFindingsThatCannotBeKeptFailTheRunAndRaiseAnAlarm(t *testing.T) {
-	_, c, s := startWithSession(t)
+	cell, c, s := startWithSession(t)
+	cell.Follow(meta.Rules6) // later ones keep them
 	t.Chdir(t.TempDir())
 	must(0, os.Mkdir("store", 0o700))
 	must(0, blob.Assign(t.Context(), c, "store", blob.RequireContents))

@@ -1,21 +1,21 @@
-# RH2: a locked root makes a sound cell degraded
+# RH2, RH3: a locked root made a sound cell degraded, and `verify` forgot what it found there
 
 ## How it showed
 
-It was found by independent testing of the fixes to `verify`. A hold on `/` made a cell that was never verified `DEGRADED`, with words about damaged or missing files. A retention that cannot be lifted does so until it ends.
+Independent testing of the fixes to `verify` found both. A hold on `/` made a cell that was never verified `DEGRADED` (RH2). Damage that was found meanwhile left no alarm once the hold was lifted (RH3).
 
 ## Cause
 
-The alarm stands in for findings that cannot be kept on a locked root (J29).
+`verify` keeps its findings in attributes of the root, which a lock froze. An alarm stood in for them (J29).
 
 ## Fix
 
-It is not fixed. The alarm only no longer reads like that for bad files. It stays because without it `status` says healthy while damage has been found, which is worse. [A change of the rules](../verify-findings.md#the-rule-that-is-still-needed) ends both.
+[Rules 7](../rules-7.md) let an operator change those attributes on a locked root. Only a cell of older rules still has the alarm.
 
 ## Cost
 
-Whoever waits for `status` to say healthy waits as long as the lock lasts.
+A lock on the root no longer covers the names that begin with `trusted.ledgerline.`.
 
 ## Test
 
-None.
+`TestVerifyKeepsItsFindingsUnderAHoldOnTheRoot` and `spec/cases/12-trusted.txt`.
