@@ -59,8 +59,8 @@ var (
 	unescapeGNU = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r")
 	escapeGNU   = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
 	unescapeBag = strings.NewReplacer("%0A", "\n", "%0a", "\n", "%0D", "\r", "%0d", "\r", "%25", "%")
-	// escapeBag leaves % alone, as version 0.97 of BagIt does. bagit.py would not decode it.
-	escapeBag = strings.NewReplacer("\n", "%0A", "\r", "%0D")
+	// escapeBag leaves % alone, as version 0.97 of BagIt does. bagit.py would not decode it. Only what would read as a line break is escaped.
+	escapeBag = strings.NewReplacer("\n", "%0A", "\r", "%0D", "%0A", "%250A", "%0D", "%250D")
 )
 
 // Manifest is a list of sums, for one run of Put. All of it is in memory.
@@ -85,7 +85,7 @@ type manifestLine struct {
 // folder, it takes the strongest manifest there. The paths may start from the tree, the manifest's folder or the working directory.
 func ReadManifest(name, local string) (*Manifest, error) {
 	for _, algorithm := range []string{"sha256", "sha512", "sha1", "md5"} {
-		inBag := filepath.Join(name, "manifest-"+algorithm+".txt")
+		inBag := strings.TrimSuffix(name, "/") + "/manifest-" + algorithm + ".txt"
 		if _, err := os.Stat(inBag); err == nil {
 			name = inBag
 			break
@@ -106,11 +106,16 @@ func ReadManifest(name, local string) (*Manifest, error) {
 	_, err = os.Stat(filepath.Join(filepath.Dir(name), "bagit.txt"))
 	m := &Manifest{top: local, realTop: top, lines: map[string]*manifestLine{}, loose: map[string]*manifestLine{}, isBag: err == nil && filepath.Dir(name) == top}
 	m.own, _ = filepath.Rel(top, name)
-	base := likeliestBase(lines, top, top, filepath.Dir(name), realPath("."), filepath.Dir(top))
+	tree := newLocalTree(top)
+	base := likeliestBase(lines, tree, top, filepath.Dir(name), realPath("."), filepath.Dir(top))
 	for _, line := range lines {
-		within, isWithin := resolve(base, line.name, top)
+		within, isWithin := tree.resolve(base, line.name)
 		if !isWithin || within == m.own {
 			continue // a list that was made into the tree has a wrong sum for itself
+		}
+		// A bag's line for a name with a line break is spelt like the name of another file.
+		if decoded := unescapeBag.Replace(within); m.isBag && decoded != within && escapeBag.Replace(decoded) == within && exists(filepath.Join(top, decoded)) {
+			within = decoded
 		}
 		if earlier := m.lines[within]; earlier != nil && !bytes.Equal(earlier.sum, line.sum) {
 			return nil, fmt.Errorf("%s: lines %d and %d give %s different sums", name, earlier.number, line.number, walk.Printable(line.name))
@@ -124,15 +129,6 @@ func ReadManifest(name, local string) (*Manifest, error) {
 		return nil, fmt.Errorf("%s lists nothing in %s", name, local)
 	}
 	return m, nil
-}
-
-// realPath follows symlinks, as the system has done for the working directory.
-func realPath(name string) string {
-	name, _ = filepath.Abs(name)
-	if real, err := filepath.EvalSymlinks(name); err == nil {
-		return real
-	}
-	return name
 }
 
 func parseManifest(text string) (lines []*manifestLine, err error) {
@@ -168,36 +164,24 @@ func parseManifest(text string) (lines []*manifestLine, err error) {
 }
 
 // loosely undoes what Windows, macOS, BagIt and editors do to a path.
-func loosely(name string) string {
-	return path.Clean(norm.NFC.String(strings.ReplaceAll(unescapeBag.Replace(strings.TrimSpace(name)), `\`, "/")))
-}
+func loosely(name string) string { return path.Clean(respelt(name)) }
 
-// resolve returns the path from the top of what a line names.
-func resolve(base, name, top string) (within string, isWithin bool) {
-	for _, spelling := range []string{name, loosely(name)} {
-		if !filepath.IsAbs(spelling) {
-			spelling = filepath.Join(base, spelling)
-		}
-		within, err := filepath.Rel(top, spelling)
-		if err == nil && filepath.IsLocal(within) {
-			return within, true
-		}
-	}
-	return "", false
+func respelt(name string) string {
+	return norm.NFC.String(strings.ReplaceAll(unescapeBag.Replace(strings.TrimSpace(name)), `\`, "/"))
 }
 
 // likeliestBase returns the first folder from which most of a sample of the lines lead to files of the tree.
-func likeliestBase(lines []*manifestLine, top string, bases ...string) (best string) {
+func likeliestBase(lines []*manifestLine, tree *localTree, bases ...string) (best string) {
 	const sample = 1000
 	most := -1
 	for _, base := range bases {
 		count, tried := 0, 0
 		for _, line := range lines {
-			within, isWithin := resolve(base, line.name, top)
+			within, isWithin := tree.resolve(base, line.name)
 			if !isWithin {
 				continue
 			}
-			if exists(filepath.Join(top, within)) || exists(filepath.Join(top, loosely(within))) {
+			if exists(filepath.Join(tree.top, within)) || exists(filepath.Join(tree.top, loosely(within))) {
 				count++
 			}
 			tried++

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"strings"
 	"testing"
@@ -76,4 +77,28 @@ func TestALinkDoesNotPassForAFileThatAManifestLists(t *testing.T) {
 	r.putChecked("t", "/t", "sums")
 	r.failed(map[string]error{"t/far": ErrMismatch, "t/pipe": ErrMismatch, "t/dangling": ErrMismatch, "t/swapped": ErrMismatch})
 	r.equal("deposited", r.find("/t", Query{}), []string{"/t", "/t/near", "/t/other", "/t/real", "/t/unlisted"})
+}
+
+func TestAManifestsPathsMayPassSymlinks(t *testing.T) {
+	r := newRig(t)
+	r.shell("mkdir -p disk/{t,x}; ln -s disk data; ln -s disk/x side; echo 1 > disk/t/a; echo 2 > disk/t/b")
+	for i, top := range []string{"$PWD/data/t", "data/t", "$PWD/side/../t"} {
+		r.shell("sha256sum " + top + "/* > sums")
+		r.equal(top, r.putChecked("side/../t", fmt.Sprint("/", i), "sums").Copied, uint64(2))
+		r.failed(nil)
+	}
+	r.shell("{ (cd data/t; sha256sum a); sha256sum $PWD/data/t/b; } > sums; rm data/t/b")
+	r.putChecked("data/t", "/short", "sums")
+	r.failed(map[string]error{"data/t/b": ErrNotThere})
+}
+
+func TestABagTellsALineBreakFromItsEscape(t *testing.T) {
+	r := newRig(t)
+	r.shell("mkdir -p bag/data; : > bag/bagit.txt")
+	for _, name := range []string{"a\nb", "a%0Ab"} {
+		sum := sha256.Sum256([]byte(name))
+		r.shell(fmt.Sprintf("printf %%s '%s' > 'bag/data/%[1]s'; printf %%s '%s' >> bag/manifest-sha256.txt", name, ManifestFormats["bagit"](sum[:], name)))
+	}
+	r.putChecked("bag", "/bag", "bag")
+	r.failed(nil)
 }
