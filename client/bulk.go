@@ -101,6 +101,25 @@ func (b *Bulk) Do(ctx context.Context, request *meta.Request) (reply *meta.Reply
 	return reply, err
 }
 
+// WholeRoot returns the root with the sum of its versions in all cells, and the latest of its mtimes.
+// A Stat gives one cell's, which say nothing of the others' entries.
+func (b *Bulk) WholeRoot(ctx context.Context) (root meta.Attr, err error) {
+	err = b.persist(ctx, 1, func() error {
+		root = meta.Attr{}
+		for a := range b.client.askAll(ctx, &meta.Request{Op: meta.OpStat}) {
+			if a.err != nil {
+				return a.err
+			}
+			others := root
+			root = a.reply.Attr
+			root.Version += others.Version
+			root.Mtime = max(root.Mtime, others.Mtime)
+		}
+		return nil
+	})
+	return root, err
+}
+
 // persist repeats a try that the cell has refused, and so has had no effect. A cell that has never answered is not waited for.
 func (b *Bulk) persist(ctx context.Context, cost int, try func() error) error {
 	deadline := now() + bulkPatience

@@ -2,7 +2,9 @@ package archive
 
 import (
 	"context"
+	"maps"
 	"math"
+	"slices"
 
 	"ledgerline/client"
 	"ledgerline/client/walk"
@@ -36,22 +38,32 @@ type Measure struct {
 }
 
 // DiskUsage adds up a tree, and calls show for each directory after those beneath it. The top comes last.
-// It remembers each file with several links until it has met them all.
+// It shows nothing before the walk has ended, since an entry may yet move. It remembers each file with several links until it has met them all.
 func DiskUsage(ctx context.Context, c *client.Client, name string, m Measure, o Observer, show func(Usage) error) error {
 	top, err := walk.Top(ctx, c, name)
 	if err != nil {
 		return err
 	}
 	unmet := map[uint64]uint64{}
-	// sums has the directories from the top down to the one in hand.
-	sums := []Usage{{}}
-	w := walk.Walker{Bulk: c.Bulk()}
+	total := &figure{Usage: Usage{Path: top.Path()}}
+	// way has a figure for each directory from the top down to the one in hand. One that has none of its own has that of the one above.
+	way := []*figure{total}
+	w := walk.Whole{Walker: walk.Walker{Bulk: c.Bulk()}, IsPassing: isPartial}
 	w.Visit = func(e *walk.Entry) error {
-		a, sum := &e.Attr, &sums[len(sums)-1]
+		a, sum := &e.Attr, way[len(way)-1]
+		if e.IsDir() && e.Parent != nil && e.Depth <= m.Depth {
+			sum = sum.of(e)
+		}
+		if e.IsDir() {
+			way = append(way, sum)
+		}
+		if e.IsPathKnown() || e.Return == walk.Linked && !m.CountLinks {
+			return nil
+		}
 		o.Add(0)
 		switch {
 		case e.IsDir():
-			sums = append(sums, Usage{Directories: 1})
+			sum.Directories++
 			return nil
 		case unmet[a.Inode] > 1:
 			unmet[a.Inode]--
@@ -69,24 +81,42 @@ func DiskUsage(ctx context.Context, c *client.Client, name string, m Measure, o 
 		}
 		return nil
 	}
+	w.Begin = w.Visit
+	w.Changed = func(dir *walk.Entry, failure error) error { return fail(ctx, o, dir, unlessGone(failure)) }
 	w.Leave = func(dir *walk.Entry, failure error) error {
-		sum := sums[len(sums)-1]
-		sums = sums[:len(sums)-1]
-		sums[len(sums)-1].add(sum)
-		err := fail(ctx, o, dir, unlessGone(failure))
-		if err != nil || dir == top || dir.Depth > m.Depth {
-			return err
-		}
-		sum.Path = dir.Path()
-		return show(sum)
+		way = way[:len(way)-1]
+		return w.Changed(dir, failure)
 	}
-	err = w.Visit(top)
-	if err == nil {
-		err = w.Walk(ctx, top)
-	}
+	err = w.Walk(ctx, top)
 	if err != nil {
 		return err
 	}
-	sums[0].Path = top.Path()
-	return show(sums[0])
+	return total.sumUp(show)
+}
+
+// figure is what a directory holds, apart from those in it that have figures of their own.
+type figure struct {
+	Usage
+	beneath map[string]*figure
+}
+
+func (f *figure) of(dir *walk.Entry) *figure {
+	if f.beneath == nil {
+		f.beneath = map[string]*figure{}
+	}
+	if f.beneath[dir.Name] == nil {
+		f.beneath[dir.Name] = &figure{Usage: Usage{Path: dir.Path()}}
+	}
+	return f.beneath[dir.Name]
+}
+
+func (f *figure) sumUp(show func(Usage) error) error {
+	for _, name := range slices.Sorted(maps.Keys(f.beneath)) {
+		err := f.beneath[name].sumUp(show)
+		if err != nil {
+			return err
+		}
+		f.add(f.beneath[name].Usage)
+	}
+	return show(f.Usage)
 }

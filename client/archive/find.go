@@ -70,6 +70,9 @@ func Find(ctx context.Context, c *client.Client, name string, query *Query, o Ob
 		return top.About(err)
 	}
 	visit := func(e *walk.Entry) error {
+		if e.IsPathKnown() {
+			return nil
+		}
 		o.Add(0)
 		note, _ := e.Note.(*searched)
 		switch {
@@ -83,12 +86,9 @@ func Find(ctx context.Context, c *client.Client, name string, query *Query, o Ob
 		return found(Match{e, e.Parent.Note.(*searched).holds})
 	}
 	f.examine(ctx, top, aboveTop)
-	err = visit(top)
-	if err != nil || top.Skip {
-		return err
-	}
-	w := walk.Walker{Bulk: f.bulk, Prepare: f.examinePage, Visit: visit}
+	w := walk.Whole{Walker: walk.Walker{Bulk: f.bulk, Prepare: f.examinePage, Visit: visit}, Begin: visit, IsPassing: isPartial}
 	w.Leave = func(dir *walk.Entry, failure error) error { return fail(ctx, o, dir, unlessGone(failure)) }
+	w.Changed = w.Leave
 	if f.needsHolds() {
 		w.Enter = f.learnHolds
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -26,7 +27,10 @@ const (
 	maxRereads = 4
 )
 
-var errUnsafeName = errors.New("no local file can have that name")
+var (
+	errUnsafeName        = errors.New("no local file can have that name")
+	errReplacedMeanwhile = fmt.Errorf("%w: this directory has taken the place of something that was copied; fetch the tree to a new folder", walk.ErrChanged)
+)
 
 // Retrieval says how Get works.
 type Retrieval struct {
@@ -52,6 +56,8 @@ type getter struct {
 	// above holds the top of the copy, which has topName there.
 	above   *target
 	topName string
+	// isTopNew says that this run has made the top, and so all that is in it.
+	isTopNew bool
 	// open has the directories from there down to the one in hand.
 	open []*target
 }
@@ -84,11 +90,13 @@ func Get(ctx context.Context, r *Retrieval, remote, local string, o Observer) (T
 	defer g.above.file.Close()
 	g.tasks, g.ctx = errgroup.WithContext(ctx)
 	g.tasks.SetLimit(atOnce(getsAtOnce))
-	err = g.visit(top)
-	if err == nil {
-		w := walk.Walker{Bulk: g.bulk, Flags: meta.WithXattrs, Visit: g.visit, Leave: g.leave}
-		err = w.Walk(g.ctx, top)
+	w := walk.Whole{Walker: walk.Walker{Bulk: g.bulk, Flags: meta.WithXattrs, Visit: g.visit, Leave: g.leave}, IsPassing: isPartial}
+	w.Begin = func(top *walk.Entry) error {
+		g.above.entries.Wait() // the pass before has then finished every directory
+		return g.visit(top)
 	}
+	w.Changed = func(dir *walk.Entry, failure error) error { return fail(g.ctx, g.o, dir, failure) }
+	err = w.Walk(g.ctx, top)
 	err = cmp.Or(g.tasks.Wait(), err)
 	for _, dir := range g.open[1:] {
 		dir.file.Close() // the walk has ended early
@@ -148,6 +156,9 @@ func (g *getter) visit(e *walk.Entry) error {
 	in := g.open[len(g.open)-1]
 	name, err := g.nameOf(e)
 	isWanted := in.file != nil && !isPartial(e)
+	if e.IsDir() && e.Return == walk.Replaced {
+		err = errReplacedMeanwhile
+	}
 	if e.IsDir() {
 		dir := new(target)
 		g.open = append(g.open, dir)
@@ -179,6 +190,9 @@ func (g *getter) visit(e *walk.Entry) error {
 // prepareDirectory lets nothing into one that could not be closed.
 func (g *getter) prepareDirectory(e *walk.Entry, in *target, name string, dir *target) error {
 	err := g.makeDirectory(in, name, dir)
+	if e.Parent == nil && e.Return == 0 {
+		g.isTopNew = dir.isNew
+	}
 	switch {
 	case err != nil:
 	case dir.isNew:
@@ -204,7 +218,7 @@ func (g *getter) closeDirectory(e *walk.Entry, dir *target) error {
 	if err != nil || !g.decidesAccess(e, &found) {
 		return err
 	}
-	if e.Parent == nil && !g.replacing.isAsked {
+	if e.Parent == nil && e.Return == 0 && !g.replacing.isAsked {
 		err = g.judgeTop(e, dir, &found)
 	}
 	if err != nil || e.Parent == nil && g.replacing.isTopShared {
@@ -271,8 +285,10 @@ func (g *getter) leave(e *walk.Entry, failure error) error {
 		defer in.entries.Done()
 		defer dir.file.Close()
 		dir.entries.Wait()
-		g.o.Add(0)
-		g.directories.Add(1)
+		if !e.IsPathKnown() {
+			g.o.Add(0)
+			g.directories.Add(1)
+		}
 		if failure != nil {
 			g.replacing.hasFailed.Store(true)
 		}

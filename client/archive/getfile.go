@@ -25,8 +25,13 @@ func (g *getter) lookUp(in *target, name string) (*meta.Attr, error) {
 	return &found, err
 }
 
+// mayReplace is also true where this run has made the copy of an entry whose place e has taken since.
+func (g *getter) mayReplace(e *walk.Entry) bool {
+	return g.replacing.isAsked || e.Return == walk.Replaced && g.isTopNew
+}
+
 // place sees to it that a name has its copy. It has one built if need be, and examines whatever takes the name meanwhile.
-func (g *getter) place(in *target, name string, examine examiner, build func(*draft) error) (outcome, error) {
+func (g *getter) place(e *walk.Entry, in *target, name string, examine examiner, build func(*draft) error) (outcome, error) {
 	var (
 		found  *meta.Attr
 		isCopy bool
@@ -57,7 +62,7 @@ func (g *getter) place(in *target, name string, examine examiner, build func(*dr
 	isFetched := d.entry == d.file.Name()
 	made, err := d.seal()
 	for looks := 1; err == nil && !isCopy; looks++ {
-		err = d.name(name, found, g.replacing.isAsked)
+		err = d.name(name, found, g.mayReplace(e))
 		if err == nil {
 			g.copied.Add(1)
 			if isFetched {
@@ -90,7 +95,7 @@ func (g *getter) getOne(e *walk.Entry, in *target, name string) (outcome, error)
 	if e.Attr.Type == meta.TypeFile {
 		build = g.fetch
 	}
-	return g.place(in, name, func(found *meta.Attr) (bool, error) { return g.examine(e, in, name, found) }, func(d *draft) error { return build(e, d) })
+	return g.place(e, in, name, func(found *meta.Attr) (bool, error) { return g.examine(e, in, name, found) }, func(d *draft) error { return build(e, d) })
 }
 
 // link gives a further name to a file that has been fetched. If it fails, the caller fetches another copy.
@@ -102,12 +107,12 @@ func (g *getter) link(e *walk.Entry, in *target, name string, first *firstName) 
 	is := func(before, now *meta.Attr) bool { return isUnchanged(before, now) && isSameInode(before, now) }
 	examine := func(found *meta.Attr) (bool, error) {
 		isCopy := is(first.made, found)
-		if isCopy || is(first.replaced, found) || g.replacing.isAsked && found.Type != meta.TypeDirectory {
+		if isCopy || is(first.replaced, found) || g.mayReplace(e) && found.Type != meta.TypeDirectory {
 			return isCopy, nil
 		}
 		return false, errNoLink
 	}
-	_, err := g.place(in, name, examine, func(d *draft) error {
+	_, err := g.place(e, in, name, examine, func(d *draft) error {
 		from, err := g.reopenParent(first)
 		if err != nil {
 			return err
@@ -145,7 +150,7 @@ func (g *getter) examine(e *walk.Entry, in *target, name string, found *meta.Att
 	case found.Type == meta.TypeDirectory:
 		return false, errOtherKind
 	case !isAlike(found, &e.Attr):
-		return false, g.checkReplaceable(in, name, found)
+		return false, g.checkReplaceable(e, in, name, found)
 	}
 	hasAttributes := found.Mtime == e.Attr.Mtime && found.Mode == modeFor(&e.Attr, found.UID, found.GID) &&
 		(!g.isRoot || found.UID == e.Attr.UID && found.GID == e.Attr.GID)
@@ -160,7 +165,7 @@ func (g *getter) examine(e *walk.Entry, in *target, name string, found *meta.Att
 		file, err = openAsOwner(in.file, name, flags)
 	}
 	if err != nil {
-		return false, g.checkReplaceable(in, name, found)
+		return false, g.checkReplaceable(e, in, name, found)
 	}
 	defer file.Close()
 	opened, err := statOpen(file)
@@ -178,8 +183,8 @@ func (g *getter) examine(e *walk.Entry, in *target, name string, found *meta.Att
 	case err != nil:
 		return false, err
 	case !same:
-		return false, g.checkReplaceable(in, name, found)
-	case opened.Nlink > 1 && !hasAttributes && !g.replacing.isAsked && !isClosed(in.file, name):
+		return false, g.checkReplaceable(e, in, name, found)
+	case opened.Nlink > 1 && !hasAttributes && !g.mayReplace(e) && !isClosed(in.file, name):
 		return false, g.replacing.refuse()
 	case opened.Nlink > 1:
 		return hasAttributes, nil
@@ -192,8 +197,8 @@ func (g *getter) examine(e *walk.Entry, in *target, name string, found *meta.Att
 }
 
 // checkReplaceable is for what differs from the original. An empty file has nothing to lose, unless somebody is about to write it.
-func (g *getter) checkReplaceable(in *target, name string, found *meta.Attr) error {
-	if g.replacing.isAsked || isEmptyFile(found) && isClosed(in.file, name) {
+func (g *getter) checkReplaceable(e *walk.Entry, in *target, name string, found *meta.Attr) error {
+	if g.mayReplace(e) || isEmptyFile(found) && isClosed(in.file, name) {
 		return nil
 	}
 	return g.replacing.refuse()

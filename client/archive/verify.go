@@ -70,6 +70,7 @@ type verifier struct {
 	pace  *rate.Limiter
 	large chan struct{}
 	top   *walk.Entry
+	zeros zeroSums
 	keeper
 
 	// now is how far the run has come, and last the entry that a resumed run may go on after.
@@ -88,6 +89,8 @@ type check struct {
 	// finding has no condition if the file is intact. gone says that it has been removed meanwhile.
 	finding Finding
 	gone    bool
+	// sum is nil unless the file is to be listed.
+	sum []byte
 	// failure ends the run.
 	failure error
 }
@@ -165,12 +168,21 @@ func pathFromTop(e *walk.Entry) string { return strings.Join(e.Names(), "/") }
 
 func (v *verifier) run(ctx context.Context, top *walk.Entry) error {
 	after, since := strings.Split(string(v.now.After), "/"), v.now.Since
+	topChanged := top.Attr.Ctime
+	if top.Attr.Inode == meta.Root && len(v.now.After) > 0 {
+		root, err := v.bulk.WholeRoot(ctx)
+		if err != nil {
+			return top.About(err)
+		}
+		topChanged = root.Mtime // the run's own records move the ctime
+	}
 	inOrder, toRead := make(chan *check, checksAhead), make(chan *check)
 	group, ctx := errgroup.WithContext(ctx)
 	for range atOnce(checksAtOnce) {
 		group.Go(func() error {
 			for k := range toRead {
 				v.read(ctx, k)
+				v.sumUp(ctx, k)
 				close(k.done)
 			}
 			return nil
@@ -185,14 +197,14 @@ func (v *verifier) run(ctx context.Context, top *walk.Entry) error {
 		}
 	}
 	isBehind := len(v.now.After) > 0
-	w := walk.Walker{Bulk: v.bulk}
+	w := walk.Whole{Walker: walk.Walker{Bulk: v.bulk}, IsPassing: isPartial}
 	w.Visit = func(e *walk.Entry) error {
 		if e.Attr.Type != meta.TypeFile {
 			return nil
 		}
-		isBehind = isBehind && slices.Compare(e.Names(), after) <= 0
+		isBehind = isBehind && e.Return == 0 && slices.Compare(e.Names(), after) <= 0
 		k := &check{entry: e, done: make(chan struct{}), isBehind: isBehind}
-		if isBehind && !isNewSince(e, since) && !v.known.has(e.Attr.Inode) && !blob.IsForeign(&e.Attr) {
+		if isBehind && !isNewSince(e, topChanged, since) && !v.known.has(e.Attr.Inode) && !blob.IsForeign(&e.Attr) {
 			close(k.done) // it was read before the stop, and was intact
 			return send(inOrder, k)
 		}
@@ -210,12 +222,16 @@ func (v *verifier) run(ctx context.Context, top *walk.Entry) error {
 		close(k.done)
 		return send(inOrder, k)
 	}
+	w.Begin = w.Visit
+	w.Changed = func(dir *walk.Entry, failure error) error {
+		if v.Listed == nil && errors.Is(failure, walk.ErrMetTwice) {
+			return nil // a file that was read twice spoils only a manifest
+		}
+		return w.Leave(dir, failure)
+	}
 	group.Go(func() error {
 		defer close(inOrder)
 		defer close(toRead)
-		if !top.IsDir() {
-			return w.Visit(top)
-		}
 		return w.Walk(ctx, top)
 	})
 	group.Go(func() error { return v.gather(ctx, inOrder) })
@@ -223,14 +239,19 @@ func (v *verifier) run(ctx context.Context, top *walk.Entry) error {
 }
 
 // isNewSince reports whether a file may have been changed, or have come to its path, since a time.
-// A directory that has only gained or lost entries has equal times, and does not make all beneath it new.
-func isNewSince(file *walk.Entry, since int64) bool {
-	for e := file; e.Parent != nil; e = e.Parent {
-		if e.Attr.Ctime >= since && (e == file || e.Attr.Ctime != e.Attr.Mtime) {
+// A move stamps both the directory that moves and the one that it comes to, and later changes hide nothing of that.
+func isNewSince(file *walk.Entry, topChanged, since int64) bool {
+	for dir := file.Parent; dir != nil && dir.Parent != nil; dir = dir.Parent {
+		above := dir.Parent.Attr.Ctime
+		if dir.Parent.Parent == nil {
+			above = topChanged
+		}
+		// The times of the one above were read earlier, so a move since then shows only in the directory's own.
+		if dir.Attr.Ctime >= since && (above >= since || dir.Attr.Ctime != dir.Attr.Mtime) {
 			return true
 		}
 	}
-	return false
+	return file.Attr.Ctime >= since
 }
 
 // takeTurn bounds the large files that are read at once.
@@ -288,6 +309,21 @@ func (v *verifier) read(ctx context.Context, k *check) {
 		return
 	}
 	k.finding = Finding{Condition: Repaired, Detail: "it was " + k.finding.Condition}
+}
+
+// sumUp gives a sum to each file that a copy would hold, if a manifest is wanted.
+func (v *verifier) sumUp(ctx context.Context, k *check) {
+	e := k.entry
+	switch {
+	case v.Listed == nil || k.isBehind || k.gone || k.failure != nil:
+	case isPartial(e) || e.IsPathKnown() || e.Attr.Digest == meta.HiddenDigest:
+	case e.Attr.Digest != meta.Digest{}:
+		k.sum = e.Attr.Digest[:]
+	case e.Attr.Size > maxSummedZeros:
+		k.finding = Finding{Condition: Unchecked, Detail: "it is not in the manifest: it has no voted digest, and too many zeros to work one out"}
+	default:
+		k.sum, k.failure = v.zeros.of(ctx, e.Attr.Size)
+	}
 }
 
 // remakeHashes needs no replica, since the contents are intact.
@@ -362,7 +398,7 @@ func (v *verifier) gather(ctx context.Context, inOrder <-chan *check) error {
 			}
 			err := k.failure
 			if err == nil && !k.gone {
-				err = v.count(ctx, k)
+				err = v.count(k)
 			}
 			if err != nil {
 				return err
@@ -372,13 +408,10 @@ func (v *verifier) gather(ctx context.Context, inOrder <-chan *check) error {
 	}
 }
 
-func (v *verifier) count(ctx context.Context, k *check) error {
+func (v *verifier) count(k *check) error {
 	e, found := k.entry, k.finding
-	if v.Listed != nil && !k.isBehind && !e.IsDir() && e.Attr.Digest != meta.HiddenDigest {
-		sum, err := digestOf(ctx, &e.Attr)
-		if err == nil {
-			err = v.Listed(sum, cmp.Or(pathFromTop(e), path.Base(e.Name)))
-		}
+	if k.sum != nil {
+		err := v.Listed(k.sum, cmp.Or(pathFromTop(e), path.Base(e.Name)))
 		if err != nil {
 			return err
 		}
@@ -392,11 +425,11 @@ func (v *verifier) count(ctx context.Context, k *check) error {
 		v.now.Unchecked++
 		v.hasGap = v.hasGap || !blob.IsForeign(&e.Attr)
 	}
-	if !k.isBehind && !v.hasGap {
+	if !k.isBehind && !v.hasGap && e.Return == 0 {
 		v.last = e
 	}
 	v.o.Add(0)
-	if !e.IsDir() && found.Condition != Unchecked {
+	if !e.IsDir() && !e.IsPathKnown() && found.Condition != Unchecked {
 		v.now.Files++
 		v.now.Bytes += e.Attr.Size
 	}

@@ -28,11 +28,16 @@ type Entry struct {
 	Depth int
 
 	// Prepare sets Skip to keep the walk from going into a directory, and Note to whatever later steps need.
-	Skip bool
 	Note any
+	Skip bool
+	// Return is zero unless a Whole has gone back for the entry.
+	Return Return
 
 	// first is a directory's first page, from when the entry has been prepared until it is visited.
 	first *Page
+	// pathHash stands for the path in a trail. gathered, unless nil, takes the place of a directory's listing on the way back.
+	pathHash uint64
+	gathered *gathered
 }
 
 // Top looks up the top of a tree. As in a shell, it follows a final symlink only if the path ends with a slash.
@@ -133,6 +138,19 @@ func (e *Entry) Request(op meta.Op) *meta.Request {
 		r.HintAt, r.HintName = e.Parent.Attr.Inode, e.Name
 	}
 	return r
+}
+
+// PresentVersion returns a number that changes whenever a directory's entries do.
+func (e *Entry) PresentVersion(ctx context.Context, bulk *client.Bulk) (uint64, error) {
+	if e.Attr.Inode == meta.Root {
+		root, err := bulk.WholeRoot(ctx)
+		return root.Version, err
+	}
+	reply, err := bulk.Do(ctx, e.Request(meta.OpStat))
+	if err != nil {
+		return 0, err
+	}
+	return reply.Attr.Version, nil
 }
 
 // Error names the path that an error is about.

@@ -2,7 +2,7 @@
 //
 // A walk visits entries one at a time: depth first, and by name within a directory. It lists many directories
 // ahead of that, at once. It goes by inode numbers, so no symlink can lead it out of the tree. An entry that
-// stays where it is throughout is visited exactly once. One that moves may be missed, or met twice.
+// stays where it is throughout is visited exactly once. A Walker may miss one that moves, or meet it twice. A Whole goes back for it, or says so.
 package walk
 
 import (
@@ -239,14 +239,19 @@ func (r *run) list(page *Page) (added *Page, err error) {
 		}
 		return page.next, err
 	}
-	reply, err := r.Bulk.Do(r.ctx, &meta.Request{Op: meta.OpList, At: dir.Attr.Inode, Name: page.After, Flags: r.Flags | dir.Weight()})
+	reply, err := r.listAfter(r.ctx, dir, page.After)
 	if err != nil {
 		return nil, err
 	}
-	if reply.More && reply.Page.Len == 0 {
+	return page.follow(page.fill(reply)), nil
+}
+
+func (w *Walker) listAfter(ctx context.Context, dir *Entry, after string) (*meta.Reply, error) {
+	reply, err := w.Bulk.Do(ctx, &meta.Request{Op: meta.OpList, At: dir.Attr.Inode, Name: after, Flags: w.Flags | dir.Weight()})
+	if err == nil && reply.More && reply.Page.Len == 0 {
 		return nil, errEmptyPage
 	}
-	return page.follow(page.fill(reply)), nil
+	return reply, err
 }
 
 // fill takes the entries of a reply that are in the page's range, and reports whether that has more.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -92,7 +93,7 @@ func (l *lister) flags() meta.Flags {
 func (l *lister) hides(name string) bool { return !l.all && strings.HasPrefix(name, ".") }
 
 func (l *lister) printEntry(e *walk.Entry) error {
-	if l.hides(e.Name) {
+	if l.hides(e.Name) || e.IsPathKnown() {
 		return nil
 	}
 	l.report.Add(0)
@@ -126,7 +127,8 @@ func (l *lister) listAfter(dir *walk.Entry, after string) error {
 // down with pages still to come, those are listed twice, which costs time where keeping them would cost memory.
 func (l *lister) listTree(top *walk.Entry) error {
 	type printed struct{}
-	w := walk.Walker{Bulk: l.Bulk(), Flags: l.flags()}
+	w := walk.Whole{Walker: walk.Walker{Bulk: l.Bulk(), Flags: l.flags()}, Begin: func(*walk.Entry) error { return nil }}
+	w.IsPassing = func(e *walk.Entry) bool { return l.hides(e.Name) }
 	w.Prepare = func(_ context.Context, page *walk.Page) error {
 		for _, e := range page.Entries {
 			e.Skip = l.hides(e.Name)
@@ -137,7 +139,8 @@ func (l *lister) listTree(top *walk.Entry) error {
 		if page.Dir.Note == (printed{}) {
 			return nil
 		}
-		if page.After == "" {
+		hasNews := slices.ContainsFunc(page.Entries, func(e *walk.Entry) bool { return !e.IsPathKnown() })
+		if page.After == "" && (hasNews || !page.Dir.IsPathKnown()) {
 			l.printHeading(page.Dir.Path())
 		}
 		goesDown := false
@@ -152,6 +155,7 @@ func (l *lister) listTree(top *walk.Entry) error {
 		return l.report.Fail(page.Dir.About(unlessGone(l.listAfter(page.Dir, page.Entries[len(page.Entries)-1].Name))))
 	}
 	w.Leave = func(dir *walk.Entry, failure error) error { return l.report.Fail(dir.About(unlessGone(failure))) }
+	w.Changed = w.Leave
 	return w.Walk(l.ctx, top)
 }
 

@@ -146,9 +146,6 @@ func (p *protector) changeTree(top *walk.Entry) error {
 		return err
 	}
 	for pass := 0; ; pass++ {
-		if err := p.listRootAgain(); err != nil {
-			return err
-		}
 		if err := p.changeHoisted(); err != nil {
 			return err
 		}
@@ -201,18 +198,6 @@ func (p *protector) hoistLater(ctx context.Context, e *walk.Entry) (moved bool, 
 	return true, nil
 }
 
-// listRootAgain makes up for the root's version, which is one cell's and says nothing of the others' entries.
-func (p *protector) listRootAgain() error {
-	root, known := p.listed[meta.Root], len(p.listed)
-	if root == nil || root.done {
-		return nil
-	}
-	err := p.list(root, true)
-	// A file may have left a new directory for the root before that directory was listed.
-	root.stale = root.stale || len(p.listed) > known
-	return err
-}
-
 // staleListings returns those whose directories have changed, with their new versions.
 func (p *protector) staleListings() (stale []*listing, err error) {
 	dirs := slices.SortedFunc(maps.Values(p.listed), func(a, b *listing) int { return cmp.Compare(a.Attr.Inode, b.Attr.Inode) })
@@ -222,12 +207,12 @@ func (p *protector) staleListings() (stale []*listing, err error) {
 	reads.SetLimit(statsAtOnce)
 	for i, dir := range dirs {
 		reads.Go(func() error {
-			reply, err := p.bulk.Do(ctx, dir.Request(meta.OpStat))
+			version, err := dir.PresentVersion(ctx, p.bulk)
 			if isOutage(err) {
 				return dir.About(err)
 			}
-			if failures[i] = err; err == nil && reply.Attr.Version != dir.version {
-				dir.version, dir.stale = reply.Attr.Version, true
+			if failures[i] = err; err == nil && version != dir.version {
+				dir.version, dir.stale = version, true
 			}
 			return nil
 		})
@@ -306,12 +291,23 @@ func (p *protector) change(ctx context.Context, e *walk.Entry) error {
 		p.progress.Add(0)
 		e.Attr = e.Child("", &reply.Attr).Attr // which keeps no part of the reply
 	case p.clearsDefault() && errors.Is(err, meta.NotDirectory): // rules 5 clear no file's
+	case request.Op == meta.OpRetain && errors.Is(err, meta.Invalid) && e.IsDir():
+		return p.unlessInVault(ctx, e, err)
 	case request.Op == meta.OpHold && errors.Is(err, meta.Exists):
 	case request.Op == meta.OpUnhold && errors.Is(err, meta.NotFound): // or it has moved, which a later pass finds
 	default:
 		return err
 	}
 	return nil
+}
+
+// unlessInVault drops the refusal of a vault's directory, which has no retention of its own.
+func (p *protector) unlessInVault(ctx context.Context, dir *walk.Entry, refusal error) error {
+	reply, err := p.bulk.Do(ctx, dir.Request(meta.OpUsage))
+	if err == nil && reply.Vault.Inode == 0 {
+		return refusal
+	}
+	return err
 }
 
 // changeFrom changes an entry that no listing has led to, and what is beneath it.
@@ -321,7 +317,14 @@ func (p *protector) changeFrom(e *walk.Entry) error {
 	if err != nil || e.Skip {
 		return err
 	}
-	return p.list(e.Note.(outcome).listing, false)
+	top := e.Note.(outcome).listing
+	if e.Attr.Inode == meta.Root {
+		top.version, err = e.PresentVersion(p.ctx, p.bulk)
+	}
+	if err != nil {
+		return e.About(err)
+	}
+	return p.list(top, false)
 }
 
 // noteOutcome has a directory listed if it is new to the run, with the version that its change has left.

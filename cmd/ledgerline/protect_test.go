@@ -92,3 +92,48 @@ func TestARecursiveLockOfTheRootCoversAFileThatMovesToTheTopOfAnotherCell(t *tes
 		t.Errorf("the file was missed: %+v", attr)
 	}
 }
+
+func TestARecursiveRetentionSucceedsInAVault(t *testing.T) {
+	_, c, s := startWithSession(t)
+	ctx := t.Context()
+	must(s.Mkdir(ctx, "/v", 0o755))
+	must(s.MakeVault(ctx, "/v", meta.Compliance, time.Hour, time.Hour))
+	must(s.Mkdir(ctx, "/v/box", 0o755))
+	must(s.Create(ctx, "/v/box/deed", 0o644, client.Content{Size: 1}))
+	err := runLine(t, io.Discard, "retain -r --mode compliance --until 2200-01-01T00:00:00Z /v")
+	if until := utc(must(c.Stat(ctx, "/v/box/deed")).RetainUntil); err != nil || until.Year() != 2200 {
+		t.Errorf("it is retained until %v: %v", until, err)
+	}
+}
+
+// The file is always on the page that is not being listed, and the first cell has forwards for both of its names.
+func TestARecursiveLockOfTheRootNoticesAFileThatDodgesItsPages(t *testing.T) {
+	ctx, first := t.Context(), gatewaytest.Start(t, 1)
+	second := first.Grow(1)[1]
+	config := first.Config(gatewaytest.Admin)
+	t.Setenv(configVariable, config)
+	_, s := openSessionWith(t, config)
+	for _, name := range []string{"/a", "/z"} {
+		must(s.MakeVolume(ctx, name, 0o755, "cell-1"))
+		must(0, s.Rmdir(ctx, name))
+	}
+	second.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpCreate, Path: "/a"}})
+	for i := range meta.MaxList + 1 {
+		first.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpCreate, Path: fmt.Sprint("/m", i)}})
+	}
+	second.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		for _, call := range calls {
+			dodge := meta.Request{Op: meta.OpRename, Path: "/a", ToPath: "/z"}
+			if call.Name != "" {
+				dodge.Path, dodge.ToPath = dodge.ToPath, dodge.Path
+			}
+			if call.Op == meta.OpList {
+				second.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: dodge})
+			}
+		}
+		return gatewaytest.Answered
+	})
+	if err := runLine(t, io.Discard, "hold -r c9 /"); !errors.Is(err, errUnsettled) {
+		t.Errorf("got %v", err)
+	}
+}

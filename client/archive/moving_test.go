@@ -1,0 +1,148 @@
+package archive
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/client/walk"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+// newRigWithMoves makes renames just as a walk of /t, which has listed /t/a, comes to /t/z/d/d.
+func newRigWithMoves(t *testing.T, pairs ...string) *rig {
+	r := newRig(t)
+	r.shell("mkdir -p t/a t/z/d/d/box; echo 1 > t/a/first; echo 22 > t/z/d/d/box/deed; echo 333 > t/z/d/d/loose")
+	r.put("t", "/t")
+	last := r.lstat("/t/z/d/d").Inode
+	var once sync.Once
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpList && c.At == last }) {
+			once.Do(func() {
+				for pair := range slices.Chunk(pairs, 2) {
+					r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRename, Path: pair[0], ToPath: pair[1]}})
+				}
+			})
+		}
+		return gatewaytest.Answered
+	})
+	return r
+}
+
+var movesBehind = []string{"/t/z/d/d/box", "/t/a/box", "/t/z/d/d/loose", "/t/a/loose"}
+
+func (r *rig) du(top string, depth int) (lines []string) {
+	must(0, DiskUsage(r.Context(), r.client, top, Measure{Depth: depth}, r, func(u Usage) error {
+		lines = append(lines, fmt.Sprint(u.Path, " ", u.Files, u.Bytes, u.Directories))
+		return nil
+	}))
+	return lines
+}
+
+func TestGetGoesBackForWhatMovedBehindIt(t *testing.T) {
+	r := newRigWithMoves(t, movesBehind...)
+	totals := r.get("/t", "copy")
+	r.equal("the copy", r.shell("cat copy/a/{first,box/deed,loose}"), "1\n22\n333\n")
+	r.equal("totals", totals, Totals{Copied: 3, Bytes: 9, Directories: 6})
+	r.equal("the modes", r.shell("stat -c %a copy copy/a"), r.shell("stat -c %a t t/a"))
+	r.failed(nil)
+}
+
+func TestGetGoesBackForAFileThatTookACopiedName(t *testing.T) {
+	r := newRigWithMoves(t, "/t/z/d/d/loose", "/t/a/first")
+	r.get("/t", "copy")
+	r.equal("the copy", r.shell("cat copy/a/first"), "333\n")
+	r.failed(nil)
+}
+
+func TestVerifyGoesBackForWhatMovedBehindIt(t *testing.T) {
+	r := newRigWithMoves(t, movesBehind...)
+	r.damage("/t/z/d/d/box/deed")
+	found, result, err := r.verify(Verification{}, "/t")
+	r.equal("the run", []any{found, result.Files, err}, []any{[]string{"damaged /t/a/box/deed"}, uint64(3), nil})
+}
+
+func TestFindAndDiskUsageGoBackForWhatMovedBehindThem(t *testing.T) {
+	r := newRigWithMoves(t, movesBehind...)
+	r.equal("find", r.find("/t", Query{}), []string{"/t", "/t/a", "/t/a/first", "/t/z", "/t/z/d", "/t/z/d/d", "/t/a/box", "/t/a/box/deed", "/t/a/loose"})
+	r.failed(nil)
+	r = newRigWithMoves(t, movesBehind...)
+	r.equal("du", r.du("/t", 1), []string{"/t/a 3 9 2", "/t/z 0 0 3", "/t 3 9 6"})
+	r.failed(nil)
+}
+
+func TestDiskUsageSaysThatItCountedAFileTwice(t *testing.T) {
+	r := newRigWithMoves(t, "/t/a/first", "/t/z/d/d/first")
+	r.du("/t", 0)
+	r.failed(map[string]error{"/t/z/d/d": walk.ErrChanged})
+}
+
+func TestFindGivesNoPathThatAFileNeverHad(t *testing.T) {
+	r := newRigWithMoves(t, "/t/a", "/t/b", "/t/z/d/d/loose", "/t/b/loose")
+	r.equal("find", r.find("/t", Query{}, "name", "loose"), []string(nil))
+	r.failed(map[string]error{"/t/a": walk.ErrChanged})
+}
+
+func TestAWriterWhoNeverPausesFailsNoWalk(t *testing.T) {
+	r := newRigWithTree(t)
+	var made atomic.Int64
+	r.cell.Decide(func(int, []meta.Call) gatewaytest.Fate {
+		for _, op := range []meta.Op{meta.OpCreate, meta.OpMkdir} {
+			r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: op, Mode: 0o755, Path: fmt.Sprint("/t/a/new", made.Add(1))}})
+		}
+		return gatewaytest.Answered
+	})
+	r.equal("find", r.find("/t", Query{}, "name", "1"), []string{"/t/a/1", "/t/b/1"})
+	r.failed(nil)
+}
+
+func TestAResumedVerifyReadsAFolderThatMovedInAndThenGainedAnEntry(t *testing.T) {
+	r := newRigWithTree(t)
+	r.put("t", "/other")
+	r.damage("/other/a/1")
+	r.stopVerify("/t", 4)
+	r.moveTo("/other/a", "/t/0")
+	must(r.session.Mkdir(t.Context(), "/t/0/notes", 0o755))
+	found, _, err := r.verify(Verification{Resume: true}, "/t")
+	r.equal("the resumed run", []any{found, err}, []any{[]string{"damaged /t/0/1"}, nil})
+}
+
+func TestAManifestLeavesOutPartialFiles(t *testing.T) {
+	r := newRig(t)
+	must(r.session.Create(t.Context(), "/"+partialName("f"), 0o644, client.Content{}))
+	must(r.session.Create(t.Context(), "/g", 0o644, client.Content{}))
+	var names []string
+	_, _, err := r.verify(Verification{Listed: func(_ []byte, name string) error {
+		names = append(names, name)
+		return nil
+	}}, "/")
+	r.equal("the manifest", []any{names, err}, []any{[]string{"g"}, nil})
+}
+
+func TestAHugeSparseFileDoesNotStopAManifest(t *testing.T) {
+	r := newRig(t)
+	const small = 2<<20 + 5
+	must(r.session.Create(t.Context(), "/huge", 0o644, client.Content{Size: 1 << 60}))
+	must(r.session.Create(t.Context(), "/small", 0o644, client.Content{Size: small}))
+	var told []string
+	how := &Verification{Session: r.session, Store: r.store}
+	how.Found = func(f Finding) error {
+		told = append(told, f.Condition+" "+f.Path)
+		return nil
+	}
+	how.Listed = func(sum []byte, name string) error {
+		told = append(told, fmt.Sprintf("%x %s", sum, name))
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := Verify(ctx, how, "/", r)
+	r.equal("the run", []any{told, err}, []any{[]string{"unchecked /huge", fmt.Sprintf("%x small", sha256.Sum256(make([]byte, small)))}, nil})
+}

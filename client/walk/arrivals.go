@@ -1,0 +1,168 @@
+package walk
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// maxGathered bounds what is gathered beneath the directories that have arrived. The rest of them is listed
+// as in a first pass, so an entry there that has been met already is an ErrMetTwice.
+const maxGathered = defaultAhead
+
+// gathered is what a pass on the way back visits in one directory.
+type gathered struct {
+	entries map[string]*Entry
+	failure error
+}
+
+func (e *Entry) adopt(child *Entry) {
+	if e.gathered == nil || e.gathered.entries == nil {
+		e.gathered = &gathered{entries: map[string]*Entry{}}
+	}
+	child.Parent, e.gathered.entries[child.Name] = e, child
+}
+
+func (r *wholeRun) listGathered(ctx context.Context, dir *Entry, after string) (entries []*Entry, last string, err error) {
+	if g := dir.gathered; g != nil {
+		return slices.SortedFunc(maps.Values(g.entries), func(a, b *Entry) int { return cmp.Compare(a.Name, b.Name) }), "", g.failure
+	}
+	reply, err := r.listAfter(ctx, dir, after)
+	if err != nil {
+		return nil, "", err
+	}
+	for name, attr := range reply.Page.All() {
+		e := dir.Child(name, attr)
+		e.Return = Arrived
+		entries = append(entries, e)
+	}
+	if reply.More {
+		last = reply.Page.Last
+	}
+	return entries, last, nil
+}
+
+// arrivalsIn returns the entries of some directories that are still to be visited, each with what is gathered beneath it.
+func (r *wholeRun) arrivalsIn(changed map[uint64]*Entry) ([]*Entry, error) {
+	maps.Copy(changed, r.aboveNew)
+	arrivals, err := r.unmetIn(slices.Collect(maps.Values(changed)))
+	room := uint64(maxGathered)
+	for level := arrivals; err == nil && len(level) > 0; {
+		var dirs []*Entry
+		for _, e := range level {
+			if e.IsDir() && e.Attr.Size <= room {
+				room -= e.Attr.Size
+				dirs = append(dirs, e)
+			}
+		}
+		level, err = r.unmetIn(dirs)
+		for _, e := range level {
+			e.Parent.adopt(e)
+		}
+	}
+	return slices.DeleteFunc(arrivals, r.prune), err
+}
+
+// prune reports whether an arrival is left out, since all of it is newly made.
+func (r *wholeRun) prune(e *Entry) bool {
+	if r.hasOlder(e) {
+		return false
+	}
+	if e.IsDir() {
+		r.aboveNew[e.Parent.Attr.Inode] = e.Parent
+	}
+	return true
+}
+
+// hasOlder reports whether an entry, or any beneath it, may have been in the tree all along.
+func (r *wholeRun) hasOlder(e *Entry) bool {
+	if e.gathered == nil {
+		return e.IsDir() || !r.isNewlyMade(e)
+	}
+	return !r.isNewlyMade(e) || slices.ContainsFunc(slices.Collect(maps.Values(e.gathered.entries)), r.hasOlder)
+}
+
+func (r *wholeRun) unmetIn(dirs []*Entry) ([]*Entry, error) {
+	found := make([][]*Entry, len(dirs))
+	var listings errgroup.Group
+	listings.SetLimit(entriesAtOnce)
+	for i, dir := range dirs {
+		listings.Go(func() (err error) {
+			found[i], err = r.stampedIn(dir)
+			if dir.Return == 0 || client.IsOutage(err) {
+				return r.tell(dir, err)
+			}
+			dir.gathered = &gathered{failure: err} // which matters only if the pass goes into it
+			return nil
+		})
+	}
+	err := listings.Wait()
+	if err != nil {
+		return nil, err
+	}
+	return r.withoutMet(slices.Concat(found...))
+}
+
+// stampedIn returns the entries that may have come to a directory since it was listed, if it was. An inode that gets a name is stamped.
+func (r *wholeRun) stampedIn(dir *Entry) (stamped []*Entry, err error) {
+	since := dir.Attr.Version
+	if dir.Return != 0 || dir.Attr.Inode == meta.Root {
+		since = 0
+	}
+	for after := ""; ; {
+		reply, err := r.listAfter(r.ctx, dir, after)
+		if err != nil {
+			return nil, err
+		}
+		for name, attr := range reply.Page.All() {
+			if attr.Version > since {
+				stamped = append(stamped, dir.Child(name, attr))
+			}
+		}
+		if !reply.More {
+			return slices.DeleteFunc(stamped, r.isPassing), nil
+		}
+		after = reply.Page.Last
+	}
+}
+
+// withoutMet drops the entries whose inodes have been met under as many names as they have, and gives the others their Return.
+func (r *wholeRun) withoutMet(entries []*Entry) ([]*Entry, error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	meetings, metAt := map[uint64]uint64{}, map[uint64]uint64{}
+	for _, e := range entries {
+		e.pathHash = r.trail.hashOf(e.Parent, e.Name)
+		meetings[e.Attr.Inode], metAt[e.pathHash] = 0, 0
+	}
+	err := r.trail.each(r.top, func(m mark) {
+		if _, isWanted := meetings[m.inode]; isWanted {
+			meetings[m.inode]++
+		}
+		if _, isWanted := metAt[m.path]; isWanted {
+			metAt[m.path] = m.inode
+		}
+	})
+	for _, e := range entries {
+		inode := e.Attr.Inode
+		switch {
+		case metAt[e.pathHash] == inode || meetings[inode] > 0 && (e.IsDir() || meetings[inode] >= e.Attr.Nlink):
+			continue
+		case metAt[e.pathHash] != 0:
+			e.Return = Replaced
+		case meetings[inode] > 0:
+			e.Return = Linked
+		default:
+			e.Return = Arrived
+		}
+		meetings[inode]++
+	}
+	return slices.DeleteFunc(entries, func(e *Entry) bool { return e.Return == 0 }), err
+}

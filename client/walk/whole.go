@@ -1,0 +1,299 @@
+package walk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/client"
+	"ledgerline/meta"
+)
+
+// maxReturns is how often a walk goes back to directories that keep changing.
+const maxReturns = 8
+
+// ErrChanged says that entries have moved in a way that going back cannot make up for.
+var ErrChanged = errors.New("the tree changed while it was read")
+
+var (
+	// ErrMetTwice is an ErrChanged by which nothing was missed.
+	ErrMetTwice  = fmt.Errorf("%w: an entry that had been met before has moved here, and was met again; run the command again", ErrChanged)
+	errMoved     = fmt.Errorf("%w: this directory has moved and gained entries; run the command again", ErrChanged)
+	errUnsettled = fmt.Errorf("%w: entries keep moving here, so some may have been missed; run the command again", ErrChanged)
+)
+
+// Return says why a walk that has gone back comes to an entry.
+type Return uint8
+
+// An entry of the first pass has none of these.
+const (
+	// Arrived is for an entry of which neither the inode nor the path has been met.
+	Arrived Return = iota + 1
+	// Linked is for a further name of a file that has been met.
+	Linked
+	// Replaced is for one at whose path another inode has been met.
+	Replaced
+	// OnTheWay is for a directory that has been met, and leads to one of the others.
+	OnTheWay
+)
+
+// IsPathKnown reports whether the walk has visited e's path before.
+func (e *Entry) IsPathKnown() bool { return e.Return == Replaced || e.Return == OnTheWay }
+
+// Whole is a walk that goes back for what has moved behind it. Its Walker has no List.
+type Whole struct {
+	Walker
+	// Begin comes before each pass, with the top. On the way back that is a copy, which is OnTheWay.
+	Begin func(top *Entry) error
+	// IsPassing, unless nil, picks the files whose names are only temporary. They do not count as met.
+	IsPassing func(*Entry) bool
+	// Changed is told of a directory with an ErrChanged, or with the error that kept the walk from looking at it again.
+	Changed func(dir *Entry, failure error) error
+}
+
+// wholeRun is one walk of a Whole.
+type wholeRun struct {
+	*Whole
+	ctx   context.Context
+	top   *Entry
+	trail trail
+	// returns counts the passes after the first.
+	returns int
+	// hasVisited says that the trail has grown since it was last searched for repeats.
+	hasVisited bool
+	// aboveNew has the directories that hold newly made ones, which are not in the trail.
+	aboveNew map[uint64]*Entry
+	// horizon has the latest write that each cell was seen to have made by the end of the first pass.
+	// An inode with a higher number was not there when the walk began, so a busy writer need not be chased.
+	horizon map[int]uint64
+
+	// mu guards the rest, which is by inode.
+	mu sync.Mutex
+	// versions are those at which directories were listed again.
+	versions map[uint64]uint64
+	// failed has the directories that the caller has been told of.
+	failed map[uint64]error
+}
+
+// Walk visits all that is beneath top, and then lists again each directory that has changed, until none has. What is new
+// there is visited in a further pass, which also goes through the directories that lead to it.
+//
+// Where writers never pause, it ends after maxReturns passes, and fails if the last still finds an entry that is not newly made.
+func (w *Whole) Walk(ctx context.Context, top *Entry) (err error) {
+	r := &wholeRun{Whole: w, ctx: ctx, top: top, horizon: map[int]uint64{}, versions: map[uint64]uint64{}, failed: map[uint64]error{}}
+	r.aboveNew = map[uint64]*Entry{}
+	r.trail.seed = maphash.MakeSeed()
+	defer r.trail.close()
+	if !top.IsDir() || top.Skip {
+		return w.Begin(top)
+	}
+	if top.Attr.Inode == meta.Root {
+		r.versions[meta.Root], err = top.PresentVersion(ctx, w.Bulk)
+	}
+	if err != nil {
+		return top.About(err)
+	}
+	err = r.pass(top)
+	for isSettled := false; err == nil && !isSettled && r.returns < maxReturns; {
+		r.returns++
+		isSettled, err = r.goBack()
+	}
+	return err
+}
+
+func (r *wholeRun) pass(top *Entry) error {
+	r.hasVisited = true
+	w := r.Walker
+	w.Visit = func(e *Entry) error {
+		e.pathHash = r.trail.hashOf(e.Parent, e.Name)
+		r.note(e)
+		if r.Visit == nil {
+			return nil
+		}
+		return r.Visit(e)
+	}
+	w.Leave = func(dir *Entry, failure error) error {
+		if failure != nil {
+			r.failed[dir.Attr.Inode] = failure
+		}
+		return r.Leave(dir, failure)
+	}
+	if top.Return == OnTheWay {
+		w.List = r.listGathered
+	}
+	r.note(top)
+	err := r.Begin(top)
+	if err != nil {
+		return err
+	}
+	return w.Walk(r.ctx, top)
+}
+
+func (r *wholeRun) isPassing(e *Entry) bool {
+	return r.IsPassing != nil && !e.IsDir() && r.IsPassing(e)
+}
+
+func (r *wholeRun) note(e *Entry) {
+	r.widenHorizon(&e.Attr)
+	if !r.isPassing(e) {
+		r.trail.add(e, e.Depth-r.top.Depth)
+	}
+}
+
+func (r *wholeRun) widenHorizon(a *meta.Attr) {
+	if r.returns <= 1 && a.Inode != meta.Root {
+		cell := meta.CellOf(a.Inode)
+		r.horizon[cell] = max(r.horizon[cell], a.Version&meta.MaxNumber)
+	}
+}
+
+func (r *wholeRun) isNewlyMade(e *Entry) bool {
+	return e.Attr.Inode&meta.MaxNumber > r.horizon[meta.CellOf(e.Attr.Inode)]
+}
+
+// tell reports each failure of a directory once. One that has been removed was empty by then.
+func (r *wholeRun) tell(dir *Entry, failure error) error {
+	switch {
+	case failure == nil || errors.Is(failure, meta.NotFound):
+		return nil
+	case client.IsOutage(failure) || errors.Is(failure, context.Canceled) || r.ctx.Err() != nil:
+		return dir.About(failure)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if errors.Is(r.failed[dir.Attr.Inode], failure) {
+		return nil
+	}
+	r.failed[dir.Attr.Inode] = failure
+	return r.Changed(dir, failure)
+}
+
+func (r *wholeRun) goBack() (isSettled bool, err error) {
+	changed, err := r.changedDirectories()
+	if err == nil && r.hasVisited && (len(changed) > 0 || r.returns > 1) {
+		err = r.tellOfRepeats()
+	}
+	r.hasVisited = false
+	if err != nil || len(changed) == 0 {
+		return true, err
+	}
+	arrivals, err := r.arrivalsIn(changed)
+	if err != nil {
+		return false, err
+	}
+	top := &Entry{Name: r.top.Name, Attr: r.top.Attr, Depth: r.top.Depth, Note: r.top.Note, Return: OnTheWay}
+	ways := map[*Entry]*Entry{}
+	for _, e := range arrivals {
+		err = r.tell(e.Parent, r.choose(top, ways, e))
+		if err != nil {
+			return false, err
+		}
+	}
+	if top.gathered == nil {
+		return false, nil
+	}
+	return false, r.pass(top)
+}
+
+// choose puts an arrival into the tree that the next pass goes through.
+func (r *wholeRun) choose(top *Entry, ways map[*Entry]*Entry, e *Entry) error {
+	in, err := r.wayTo(top, ways, e.Parent)
+	if err != nil {
+		return err
+	}
+	in.adopt(e)
+	if r.returns == maxReturns {
+		return errUnsettled
+	}
+	return nil
+}
+
+// wayTo returns the next pass's entry for a directory of the trail, if that is still where it was met.
+func (r *wholeRun) wayTo(top *Entry, ways map[*Entry]*Entry, dir *Entry) (*Entry, error) {
+	if dir.Parent == nil {
+		return top, nil
+	}
+	if ways[dir] != nil {
+		return ways[dir], nil
+	}
+	in, err := r.wayTo(top, ways, dir.Parent)
+	if err != nil {
+		return nil, err
+	}
+	var way *Entry
+	if in.gathered != nil {
+		way = in.gathered.entries[dir.Name]
+	}
+	if way == nil {
+		reply, err := r.Bulk.Do(r.ctx, &meta.Request{Op: meta.OpStat, At: in.Attr.Inode, Path: dir.Name, Flags: dir.Weight()})
+		if errors.Is(err, meta.NotFound) {
+			return nil, errMoved
+		}
+		if err != nil {
+			return nil, err
+		}
+		way = in.Child(dir.Name, &reply.Attr)
+		way.Return = OnTheWay
+	}
+	if way.Attr.Inode != dir.Attr.Inode {
+		return nil, errMoved
+	}
+	in.adopt(way)
+	ways[dir] = way
+	return way, nil
+}
+
+// changedDirectories returns them by inode, each with the version at which it was last listed. Those that are gone are among them.
+func (r *wholeRun) changedDirectories() (map[uint64]*Entry, error) {
+	changed := map[uint64]*Entry{}
+	stats, ctx := errgroup.WithContext(r.ctx)
+	stats.SetLimit(4 * entriesAtOnce)
+	listed, failed := maps.Clone(r.versions), maps.Clone(r.failed)
+	err := r.trail.each(r.top, func(m mark) {
+		isGivenUp := failed[m.inode] != nil && !errors.Is(failed[m.inode], ErrMetTwice)
+		if m.kind != listedDirectory || isGivenUp || ctx.Err() != nil {
+			return
+		}
+		m.dir.Attr.Version = cmp.Or(listed[m.inode], m.dir.Attr.Version)
+		stats.Go(func() error {
+			version, err := m.dir.PresentVersion(ctx, r.Bulk)
+			if err == nil && version == m.dir.Attr.Version || err != nil && !errors.Is(err, meta.NotFound) {
+				return r.tell(m.dir, err)
+			}
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.widenHorizon(&meta.Attr{Inode: m.inode, Version: version})
+			// Of two meetings, the later has the path that may still be right.
+			if changed[m.inode] == nil || changed[m.inode].Attr.Version < m.dir.Attr.Version {
+				changed[m.inode], r.versions[m.inode] = m.dir, version
+			}
+			return nil
+		})
+	})
+	return changed, cmp.Or(stats.Wait(), err, r.ctx.Err())
+}
+
+// tellOfRepeats finds what has left a directory for one that the walk came to later.
+func (r *wholeRun) tellOfRepeats() error {
+	met := map[uint64]bool{}
+	var failure error
+	err := r.trail.each(r.top, func(m mark) {
+		if m.in == nil || m.kind == oneOfLinks || m.kind == passedDirectory || failure != nil {
+			return
+		}
+		_, mayHaveLeft := r.versions[m.in.Attr.Inode]
+		switch {
+		case met[m.inode]:
+			failure = r.tell(m.in, ErrMetTwice)
+		case mayHaveLeft:
+			met[m.inode] = true
+		}
+	})
+	return cmp.Or(failure, err)
+}
