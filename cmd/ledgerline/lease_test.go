@@ -63,9 +63,13 @@ func TestNothingThatACommandStartedOutlivesItsLease(t *testing.T) {
 				return gatewaytest.Answered
 			})
 		},
-		"the holder is terminated":       func(s scene) { syscall.Kill(s.holder, syscall.SIGTERM) },
-		"the holder is killed":           func(s scene) { syscall.Kill(s.holder, syscall.SIGKILL) },
-		"the holder is stopped":          func(s scene) { syscall.Kill(s.holder, syscall.SIGSTOP) },
+		"the holder is terminated": func(s scene) { syscall.Kill(s.holder, syscall.SIGTERM) },
+		"the holder is killed":     func(s scene) { syscall.Kill(s.holder, syscall.SIGKILL) },
+		"the holder is stopped":    func(s scene) { syscall.Kill(s.holder, syscall.SIGSTOP) },
+		"both are stopped": func(s scene) {
+			syscall.Kill(s.parent, syscall.SIGSTOP)
+			syscall.Kill(s.holder, syscall.SIGSTOP)
+		},
 		"its group is killed":            func(s scene) { syscall.Kill(-s.holder, syscall.SIGKILL) },
 		"its group is stopped":           func(s scene) { syscall.Kill(-s.holder, syscall.SIGSTOP) },
 		"the command's parent is killed": func(s scene) { syscall.Kill(s.parent, syscall.SIGKILL) },
@@ -150,7 +154,7 @@ func TestNothingOutlivesALeaseWhoseHolderAndSupervisorAreKilledTogether(t *testi
 	}
 }
 
-// The command is traced, which it must not notice. It may itself hold a lease, though that holder cannot trace.
+// The command is traced, which it must not notice. It may itself hold a lease.
 func TestACommandUnderALeaseKeepsItsSignalsAndJobControl(t *testing.T) {
 	program, config := buildHolder(t), gatewaytest.Start(t, 1).Config(gatewaytest.Admin)
 	hold := []string{program, "lease", "hold", "--config", config, "--shared", "--ttl", "1m", "/", "--"}
@@ -187,4 +191,26 @@ func TestALeasesSessionOutlastsIt(t *testing.T) {
 			t.Errorf("a lease of %v has a session of %d ms", ttl, got)
 		}
 	}
+}
+
+func TestNothingOutlivesANestedHolderAndItsSupervisor(t *testing.T) {
+	config, noted := gatewaytest.Start(t, 1).Config(gatewaytest.Admin), filepath.Join(t.TempDir(), "pids")
+	hold := fmt.Sprintf("'%s' lease hold --config '%s' --shared --ttl 1m / --", buildHolder(t), config)
+	inner := hold + ` sh -c 'sleep 600 & echo $! $PPID >"$0"; wait' "$0"; sleep 600`
+	outer := exec.Command("sh", "-c", "exec "+hold+` sh -c "$0" "$1"`, inner, noted)
+	must(0, outer.Start())
+	defer outer.Wait()
+	defer outer.Process.Kill()
+	var worker, parent int
+	gatewaytest.Eventually(t, "the worker runs", func() bool {
+		text, _ := os.ReadFile(noted)
+		_, err := fmt.Sscanf(string(text), "%d %d\n", &worker, &parent)
+		return err == nil
+	})
+	holder := must(must(procfs.NewProc(parent)).Stat()).PPID
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		syscall.Kill(parent, signal)
+		syscall.Kill(holder, signal)
+	}
+	gatewaytest.Eventually(t, "the worker has ended", func() bool { return !isWorking(worker) })
 }

@@ -4,8 +4,8 @@
 // stopped. So it runs the command under a second process, the supervisor, and
 // keeps telling that how long the lease is good for. The supervisor inherits
 // every orphan of the command, whatever its group or session, and kills them all
-// when the time is up or the holder has gone. If the supervisor dies, the kernel
-// kills them (trace.go), and the holder does too in case they could not be traced.
+// when the holder has gone. If the supervisor dies, the kernel kills them (trace.go).
+// When the time is up, the kernel kills the supervisor (killtimer.go).
 package supervisor
 
 import (
@@ -71,6 +71,9 @@ func Run(ctx context.Context, command, environment []string, remaining func() ti
 	verdict, _ := io.ReadAll(verdicts)
 	if err := supervisor.Wait(); err != nil {
 		killDescendants(reap())
+		if remaining() <= tellEvery { // a deadline that was told is a little early
+			return ErrExpired
+		}
 		return fmt.Errorf("the command was killed, since its supervisor ended: %w", err)
 	}
 	switch string(verdict) {

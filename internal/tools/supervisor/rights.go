@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -13,13 +14,18 @@ import (
 // This file is about setuid programs and their like. Only root could trace or kill a process that had gained
 // rights, so under any other holder none gains any. A program that would thus run as the wrong user ends the command.
 
-// forgoNewRights keeps all that this thread starts from gaining rights. It reports whether they could have before.
+// forgoNewRights keeps all that this thread starts from gaining rights. It reports whether they could have before, or but for an outer supervisor.
 func forgoNewRights() (forgone bool, err error) {
 	already, err := unix.PrctlRetInt(unix.PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0)
-	if err == nil && already == 0 && os.Geteuid() != 0 {
+	if err == nil && (already == 0 || isTraced()) && os.Geteuid() != 0 {
 		forgone, err = true, unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
 	}
 	return forgone, os.NewSyscallError("prctl", err)
+}
+
+func isTraced() bool {
+	status, err := os.ReadFile("/proc/thread-self/status")
+	return err == nil && !bytes.Contains(status, []byte("\nTracerPid:\t0\n"))
 }
 
 // checkRights fails if a process has just started a program that would have made it another user, or given it another group.

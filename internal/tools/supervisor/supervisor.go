@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/signal"
 	"strconv"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -51,7 +50,11 @@ func supervise(args []string, deadlines io.Reader) error {
 	if uptime.Now() >= first {
 		return ErrExpired
 	}
-	deadline, abandoned := follow(first, deadlines)
+	timer, err := newKillTimer()
+	if err != nil {
+		return err
+	}
+	abandoned := follow(timer, first, deadlines)
 
 	var outcome error
 	ended, err := launch(args, &outcome)
@@ -62,37 +65,31 @@ func supervise(args []string, deadlines io.Reader) error {
 	// supervisor leaves, so that what stops or kills that group spares it.
 	_ = syscall.Setpgid(0, 0)
 	defer killDescendants(ended)
-	// No timer runs during a suspension, so the clock is read often.
-	for looks := time.Tick(tellEvery); uptime.Now() < time.Duration(deadline.Load()); {
-		select {
-		case <-looks:
-		case <-ended:
-			return outcome
-		case <-stops:
-			return errKilled
-		case <-abandoned:
-			if uptime.Now() < time.Duration(deadline.Load()) {
-				return errKilled
-			}
+	select {
+	case <-ended:
+		return outcome
+	case <-stops:
+	case last := <-abandoned:
+		if uptime.Now() >= last {
+			return ErrExpired
 		}
 	}
-	return ErrExpired
+	return errKilled
 }
 
 var errKilled = errors.New("the command was killed")
 
-// follow keeps the latest deadline, and closes abandoned when there will be no more.
-func follow(first time.Duration, deadlines io.Reader) (latest *atomic.Int64, abandoned <-chan struct{}) {
-	latest = new(atomic.Int64)
-	latest.Store(int64(first))
-	closed := make(chan struct{})
+// follow sets the timer to each deadline, and sends the last one when there will be no more.
+func follow(timer killTimer, deadline time.Duration, deadlines io.Reader) (abandoned <-chan time.Duration) {
+	timer.set(deadline)
+	last := make(chan time.Duration, 1)
 	go func() {
-		defer close(closed)
-		for next := int64(0); binary.Read(deadlines, binary.BigEndian, &next) == nil; {
-			latest.Store(next)
+		for binary.Read(deadlines, binary.BigEndian, &deadline) == nil {
+			timer.set(deadline)
 		}
+		last <- deadline
 	}()
-	return latest, closed
+	return last
 }
 
 func failureOf(status syscall.WaitStatus) error {

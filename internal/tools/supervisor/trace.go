@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"runtime"
@@ -14,6 +15,9 @@ import (
 const traceOptions = unix.PTRACE_O_EXITKILL | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE |
 	unix.PTRACE_O_TRACEEXEC
 
+var errUntraceable = errors.New("the command was not run, since it cannot be traced and so could outlive the lease; " +
+	"allow ptrace on this machine, or put `env` before a program that may not be read")
+
 // launch starts a command, and closes ended once it and all its descendants have. Outcome may be read then.
 func launch(args []string, outcome *error) (ended <-chan struct{}, err error) {
 	started, done := make(chan error), make(chan struct{})
@@ -25,25 +29,26 @@ func launch(args []string, outcome *error) (ended <-chan struct{}, err error) {
 			started <- err
 			return
 		}
-		first, err := start(args, true)
-		seizing := err == nil
-		if !seizing {
-			first, err = start(args, false) // tracing may be forbidden, or another is tracing already
-		}
+		first, err := start(args)
 		started <- err
 		if err == nil {
-			*outcome = attend(first, seizing, forgone)
+			*outcome = attend(first, forgone)
 			killDescendants(reap())
 		}
 	}()
 	return done, <-started
 }
 
-func start(args []string, traced bool) (pid int, err error) {
+func start(args []string) (pid int, err error) {
 	command := exec.Command(args[0], args[1:]...)
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Ptrace: traced}
-	if err := command.Start(); err != nil {
+	// A process has one tracer, so an outer supervisor must not take this one. That one's death ends this supervisor, and so the command.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Ptrace: true, Cloneflags: unix.CLONE_UNTRACED}
+	err = command.Start()
+	if errors.Is(err, syscall.EPERM) {
+		return 0, errUntraceable
+	}
+	if err != nil {
 		return 0, err
 	}
 	return command.Process.Pid, nil
@@ -54,8 +59,8 @@ func start(args []string, traced bool) (pid int, err error) {
 //
 // Go can start a process only under the old kind of tracing, which breaks job control. So the
 // first is let go with a SIGSTOP before its program has run at all, and is then seized.
-func attend(first int, seizing, forgone bool) (outcome error) {
-	for {
+func attend(first int, forgone bool) (outcome error) {
+	for seizing := true; ; {
 		var status syscall.WaitStatus
 		options := syscall.WALL
 		if seizing {
@@ -85,7 +90,10 @@ func attend(first int, seizing, forgone bool) (outcome error) {
 		case status.StopSignal() == syscall.SIGTRAP:
 			ptrace(unix.PTRACE_DETACH, pid, uintptr(syscall.SIGSTOP))
 		case !ptrace(unix.PTRACE_CONT, pid, uintptr(status.StopSignal())): // it is no longer traced
-			ptrace(unix.PTRACE_SEIZE, pid, traceOptions)
+			isSeized := ptrace(unix.PTRACE_SEIZE, pid, traceOptions)
+			if !isSeized {
+				return errUntraceable
+			}
 			_ = syscall.Kill(pid, syscall.SIGCONT)
 			seizing = false
 		}
