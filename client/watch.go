@@ -17,6 +17,10 @@ const (
 	watchPolls     = 20
 	// watchPingEvery is how often it then makes sure that the gateway is there.
 	watchPingEvery = time.Second
+	// The stream that wakes it has a connection of its own, which may die unnoticed. So it is relied on only
+	// if it begins within watchGreeting, and then for watchWait.
+	watchGreeting = 2 * time.Second
+	watchWait     = 15 * time.Second
 )
 
 // ErrMissed says that the feed may lack earlier changes of the file that its next event is about, or repeat one.
@@ -34,7 +38,10 @@ type Watcher struct {
 	// events come before cursor, and have yet to be returned.
 	events []meta.Event
 	cursor uint64
-	idle   bool
+	// These outlast a call of Next, so that calls with short deadlines add up. reading is nil unless a read is under way.
+	restUntil  time.Duration
+	emptyReads int
+	reading    chan answer
 	// warned says that ErrMissed has been returned for the first of the events.
 	warned bool
 	// refusal says that the cursor is not taken with the path that Watch was given.
@@ -104,24 +111,24 @@ func (s *Session) Unwatch(ctx context.Context, path string) error {
 // loses nothing. An error that is meta.CursorExpired says that changes were missed: the watcher
 // fell too far behind, or its feed has ended. Unless it is ErrMissed, the caller must watch anew.
 func (w *Watcher) Next(ctx context.Context) (meta.Event, error) {
-	for polls := 1; len(w.events) == 0; polls++ {
-		if polls%watchPolls == 0 && w.idle {
-			w.awaitChange(ctx)
-		} else if w.idle && !sleep(ctx, watchPollEvery) {
-			return meta.Event{}, ctx.Err()
-		}
-		reply, err := w.client.Do(ctx, &meta.Request{Op: meta.OpChanges, Flags: meta.WithDetails, At: w.dir, Cursor: w.cursor})
+	for len(w.events) == 0 {
+		reply, err := w.read(ctx)
 		if errors.Is(err, meta.NotFound) || errors.Is(err, meta.Invalid) {
-			// The directory or its feed is gone, and with it the events that had not been read.
-			err = fmt.Errorf("%w (%w: any changes from cursor %d on were missed)", err, meta.CursorExpired, w.cursor)
+			err = meta.FeedEnded(err, w.cursor)
 		}
 		// The refusal advises resuming by inode, so it is given only where that would work.
 		err = cmp.Or(err, w.refusal)
 		if err != nil {
 			return meta.Event{}, err
 		}
-		w.events, w.cursor, w.idle = reply.Events, reply.Cursor, !reply.More || len(reply.Events) == 0
-		w.pathChecked = false
+		w.events, w.cursor, w.pathChecked = reply.Events, reply.Cursor, false
+		w.emptyReads++
+		if len(reply.Events) > 0 {
+			w.emptyReads = 0
+		}
+		if !reply.More || len(reply.Events) == 0 {
+			w.restUntil = now() + watchPollEvery
+		}
 	}
 	event := w.events[0]
 	if event.Detail.Flags&meta.Missed != 0 && !w.warned {
@@ -133,20 +140,46 @@ func (w *Watcher) Next(ctx context.Context) (meta.Event, error) {
 	return event, nil
 }
 
-// awaitChange returns when the feed may have changed, or anything has gone wrong.
+// read waits until a read is due, and returns its answer.
+func (w *Watcher) read(ctx context.Context) (*meta.Reply, error) {
+	if w.reading == nil {
+		if w.emptyReads >= watchPolls && !w.awaitChange(ctx) {
+			w.emptyReads = 0
+		}
+		if ctx.Err() != nil || !sleep(ctx, w.restUntil-now()) {
+			return nil, ctx.Err()
+		}
+		request := &meta.Request{Op: meta.OpChanges, Flags: meta.WithDetails, At: w.dir, Cursor: w.cursor}
+		reading := make(chan answer, 1)
+		w.reading = reading
+		go func() {
+			reply, err := w.client.Do(context.WithoutCancel(ctx), request) // the client's patience ends it
+			reading <- answer{reply: reply, err: err}
+		}()
+	}
+	select {
+	case a := <-w.reading:
+		w.reading = nil
+		return a.reply, a.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// awaitChange returns when the feed may have changed, or anything has gone wrong. It reports whether it has only waited long enough.
 // It takes no events from its stream, so that they have only one way to the caller.
-func (w *Watcher) awaitChange(ctx context.Context) {
+func (w *Watcher) awaitChange(ctx context.Context) (isQuiet bool) {
 	cell, err := w.client.cell(meta.CellOf(w.dir))
 	if err != nil {
-		return
+		return false
 	}
 	l := cell.presentLink()
 	if l == nil {
-		return
+		return false
 	}
 	conn := cell.adminConn(l.gateway)
 	if conn == nil {
-		return
+		return false
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -155,6 +188,8 @@ func (w *Watcher) awaitChange(ctx context.Context) {
 		for sleep(ctx, watchPingEvery) && cell.isInTouch(l) {
 		}
 	}()
+	limit := time.AfterFunc(watchGreeting, cancel)
+	hasBegun := false
 	local := meta.Request{At: w.dir}
 	local.Localize()
 	stream, err := api.NewMetadataClient(conn).Watch(ctx, &api.ChangesRequest{At: local.At, Cursor: w.cursor, Limit: 1})
@@ -162,7 +197,12 @@ func (w *Watcher) awaitChange(ctx context.Context) {
 		var page *api.ChangesReply
 		page, err = stream.Recv()
 		cursor = page.GetCursor()
+		if err == nil {
+			hasBegun = true
+			limit.Reset(watchWait)
+		}
 	}
+	return !limit.Stop() && hasBegun
 }
 
 // isInTouch reports whether a link is still in use and heard, and pings it for the next time.

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"strings"
 )
@@ -55,5 +56,16 @@ func WithCursorsInCell(cell int, reply []byte) []byte {
 // HasAmbiguousCursor reports whether a request pairs a path with a cursor of rules 5. Several feeds can have given out
 // such a cursor, and another directory can have taken the path since, so nothing says which feed is meant.
 func (r *Request) HasAmbiguousCursor() bool {
-	return r.Op == OpChanges && r.Cursor != 0 && r.Cursor < SlotCursors && strings.Trim(r.Path, "/") != ""
+	return r.HasCursorOfRules5() && strings.Trim(r.Path, "/") != ""
+}
+
+// HasCursorOfRules5 reports whether a request reads a feed from a cursor that has no slot.
+func (r *Request) HasCursorOfRules5() bool {
+	return r.Op == OpChanges && r.Cursor != 0 && r.Cursor < SlotCursors
+}
+
+// FeedEnded explains the NotFound or Invalid of a read from a cursor. The directory or its feed is gone,
+// and with it the events that had not been read. The result is also CursorExpired.
+func FeedEnded(cause error, cursor uint64) error {
+	return fmt.Errorf("%w (%w: any changes from cursor %d on were missed)", cause, CursorExpired, cursor)
 }

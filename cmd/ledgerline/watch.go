@@ -23,21 +23,32 @@ var eventNames = map[meta.EventKind]string{
 
 // eventRecord is a change as --json shows it.
 type eventRecord struct {
-	// Cursor resumes after this change. CursorText is the same, for readers that round numbers above 2^53.
-	Cursor     uint64    `json:"cursor"`
-	CursorText string    `json:"cursor_text"`
-	Time       time.Time `json:"time"`
-	Kind       string    `json:"kind"`
-	Path       string    `json:"path"`
-	Inode      uint64    `json:"inode"`
-	Caller     string    `json:"caller"`
-	UID        uint32    `json:"uid"`
+	// Cursor resumes after this change. CursorText is the same, and always a string.
+	Cursor     jsonCursor `json:"cursor"`
+	CursorText string     `json:"cursor_text"`
+	Time       time.Time  `json:"time"`
+	Kind       string     `json:"kind"`
+	Path       string     `json:"path"`
+	Inode      uint64     `json:"inode"`
+	Caller     string     `json:"caller"`
+	UID        uint32     `json:"uid"`
 	// Operation is the write that made the change, and Detail says what a "changed" was.
 	Operation string `json:"operation"`
 	Detail    string `json:"detail,omitempty"`
 	Override  bool   `json:"override,omitempty"`
 	// Missed says that earlier changes of this file may be missing.
 	Missed bool `json:"missed,omitempty"`
+}
+
+// jsonCursor is a number only as long as no reader would round it, since a rounded one skips or repeats events.
+type jsonCursor uint64
+
+// MarshalJSON implements json.Marshaler.
+func (c jsonCursor) MarshalJSON() ([]byte, error) {
+	if c < 1<<53 {
+		return fmt.Append(nil, uint64(c)), nil
+	}
+	return fmt.Appendf(nil, `"%d"`, uint64(c)), nil
 }
 
 // setNames are those of the bits of meta.Set.
@@ -83,7 +94,7 @@ func eventOf(dir string, event meta.Event) eventRecord {
 		shown = path.Join(dir, "...", event.Path)
 	}
 	return eventRecord{
-		Cursor: event.Sequence + 1, CursorText: fmt.Sprint(event.Sequence + 1), Time: utc(event.Time), Kind: eventNames[event.Kind],
+		Cursor: jsonCursor(event.Sequence + 1), CursorText: fmt.Sprint(event.Sequence + 1), Time: utc(event.Time), Kind: eventNames[event.Kind],
 		Path: shown, Inode: event.Inode, Caller: event.Caller, UID: event.UID,
 		Operation: event.Detail.Op.String(), Detail: detailText(event.Detail), Override: event.Detail.Flags&meta.Override != 0,
 		Missed: event.Detail.Flags&meta.Missed != 0,
@@ -122,18 +133,22 @@ the cell records the directory's changes, watched or not, until --stop.
 
 A cursor is refused if another directory has been renamed to the path. To go on with
 the one that was watched, give --inode as well, which "ledgerline stat" shows.
-With --json, resume from cursor_text, since many readers of JSON round a large number.`,
+With --json, resume from cursor_text, which is always a string. So is cursor from 2^53 on.`,
 		GroupID: archiveGroup,
 		Args:    cobra.ExactArgs(1),
 	}
 	cursor := cmd.Flags().Uint64("cursor", 0, "resume from this cursor, and not from now")
-	inode := cmd.Flags().Uint64("inode", 0, "with --cursor, the directory that was watched, wherever it is now")
+	inode := cmd.Flags().Uint64("inode", 0, "with --cursor or --stop, the directory that was watched, wherever it is now")
 	stop := cmd.Flags().Bool("stop", false, "stop recording the directory's changes")
 	cmd.MarkFlagsMutuallyExclusive("cursor", "stop")
 	root.AddCommand(reading(cmd, func(in *invocation) error {
 		dir := in.args[0]
 		if *stop {
-			_, err := in.Do(in.ctx, &meta.Request{Op: meta.OpUnwatch, Path: dir, Flags: meta.Follow})
+			request := &meta.Request{Op: meta.OpUnwatch, Path: dir, Flags: meta.Follow}
+			if *inode != 0 {
+				request = &meta.Request{Op: meta.OpUnwatch, At: *inode}
+			}
+			_, err := in.Do(in.ctx, request)
 			return about(dir, err)
 		}
 		if *inode != 0 && *cursor == 0 {

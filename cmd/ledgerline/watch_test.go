@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -128,4 +130,27 @@ func TestAWatchPrintsPathsThatLeadToWhatChanged(t *testing.T) {
 	}
 	cancel()
 	<-lines
+}
+
+func TestStoppingByInodeEndsThatDirectorysFeed(t *testing.T) {
+	_, c, s := startWithSession(t)
+	ctx := t.Context()
+	must(s.Mkdir(ctx, "/inbox", 0o755))
+	done := must(s.Mkdir(ctx, "/done", 0o755))
+	must(c.Watch(ctx, "/inbox", 0))
+	must(c.Watch(ctx, "/done", 0))
+	must(0, runLine(t, io.Discard, fmt.Sprint("watch /inbox --stop --inode ", done.Inode)))
+	if !must(c.Stat(ctx, "/inbox")).Watched || must(c.Stat(ctx, "/done")).Watched {
+		t.Error("the wrong feed has ended")
+	}
+}
+
+func TestNoReaderOfJSONRoundsACursor(t *testing.T) {
+	for sequence, want := range map[uint64]any{7: 8.0, 1 << 53: "9007199254740993"} {
+		var read map[string]any
+		must(0, json.Unmarshal(must(json.Marshal(eventOf("/", meta.Event{Sequence: sequence}))), &read))
+		if read["cursor"] != want {
+			t.Errorf("it read %v, want %v", read["cursor"], want)
+		}
+	}
 }

@@ -231,7 +231,7 @@ func (g *gateway) submit(who *identity, r voter.Request) {
 
 // submitNow is submit for a request that needs no place in a window, or has them all.
 func (g *gateway) submitNow(who *identity, r voter.Request) {
-	if r.Op == meta.OpChanges && g.refusesCursor(requestIn(who, r)) {
+	if r.Op == meta.OpChanges && (g.refusesCursor(requestIn(who, r)) || g.refusesOldReader(who, requestIn(who, r))) {
 		r.To.Deliver(r.Tag, meta.CursorExpired.Reply())
 		return
 	}

@@ -16,6 +16,9 @@ import (
 
 // identity is who is at the other end of a connection.
 type identity struct {
+	// oldFeed is the directory whose feed a client of 0.4.0 last read under rules 5.
+	oldFeed atomic.Uint64
+
 	credentials.TLSInfo
 	gateway *gateway
 	admin   bool

@@ -43,6 +43,9 @@ func serveWith[Out any](ctx context.Context, s metadataService, op meta.Op, flag
 	}
 	request.Flags |= flag
 	reply, err := s.do(ctx, request)
+	if request.Op == meta.OpChanges {
+		err = withLoss(err, request.Cursor)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +107,7 @@ func (s metadataService) Watch(in *api.ChangesRequest, stream api.Metadata_Watch
 		return api.StatusError(err)
 	}
 	if err = s.beginWatch(ctx, request); err != nil {
-		return err
+		return withLoss(err, request.Cursor)
 	}
 	changed, leave := s.watchers.join(request.At)
 	defer leave()
@@ -114,7 +117,7 @@ func (s metadataService) Watch(in *api.ChangesRequest, stream api.Metadata_Watch
 			err = stream.Send(changesOf(reply))
 		}
 		if err != nil {
-			return err
+			return withLoss(err, request.Cursor)
 		}
 		request.Cursor = reply.Cursor
 		idle = len(reply.Events) == 0

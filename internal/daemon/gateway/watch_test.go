@@ -85,3 +85,41 @@ func TestACursorOfRules5IsTakenOnlyWithAnInode(t *testing.T) {
 	must(m.Changes(ctx, byInode))
 	must(must(m.Watch(ctx, byInode)).Recv())
 }
+
+func TestAReaderIsToldThatARemovedDirectoryTookEventsWithIt(t *testing.T) {
+	ctx, m := t.Context(), api.NewMetadataClient(dial(t, gatewaytest.Start(t, 1), gatewaytest.Admin))
+	must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/d"}))
+	stream := must(m.Watch(ctx, &api.ChangesRequest{Path: "/d"}))
+	resumed := &api.ChangesRequest{Path: "/d", Cursor: must(stream.Recv()).Cursor}
+	must(m.Rmdir(ctx, &api.RemoveRequest{Path: "/d"}))
+	for _, err := range []error{errorOf(stream.Recv()), errorOf(m.Changes(ctx, resumed)), errorOf(must(m.Watch(ctx, resumed)).Recv())} {
+		expect(t, err, meta.NotFound)
+		if !strings.Contains(fmt.Sprint(err), "missed") {
+			t.Errorf("%q does not tell of the loss", err)
+		}
+	}
+}
+
+func TestAnOldClientGoesOnAtTheSwitchButCannotResume(t *testing.T) {
+	cell, ctx := gatewaytest.StartUnder(t, 1, meta.Rules5), t.Context()
+	conn := dial(t, cell, gatewaytest.Admin)
+	m := api.NewMetadataClient(conn)
+	read := meta.Request{Op: meta.OpChanges, At: must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/d"})).Inode}
+	read.Cursor = must(must(m.Watch(ctx, &api.ChangesRequest{Path: "/d"})).Recv()).Cursor
+	demand := func(who *bareClient, want meta.Code) {
+		t.Helper()
+		who.send(read, 1)
+		if got := who.collect(); got[want] != 1 {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+	running := must(tryProtocol(t, cell, cell.Credentials(gatewaytest.Admin), api.BareProtocol))
+	demand(running, meta.OK)
+	cell.Follow(meta.Rules6)
+	gatewaytest.Eventually(t, "the gateway hears of the switch", func() bool {
+		return meta.Rules(must(api.NewCellClient(conn).Status(ctx, &emptypb.Empty{})).Rules) == meta.Rules6
+	})
+	demand(running, meta.OK)
+	demand(must(tryProtocol(t, cell, cell.Credentials(gatewaytest.Admin), api.BareProtocol)), meta.CursorExpired)
+	demand(must(tryProtocol(t, cell, cell.Credentials(gatewaytest.Admin), api.ExplainingProtocol)), meta.OK)
+}
