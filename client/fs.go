@@ -114,10 +114,15 @@ func (v *treeView) Open(name string) (fs.File, error) {
 func (v *treeView) checkReadable(name string, attr *meta.Attr) error {
 	// Of the reads, only this one makes that check. The hint is ignored if a symlink led elsewhere.
 	_, err := v.client.Do(v.ctx, &meta.Request{Op: meta.OpGetXattr, At: attr.Inode, HintAt: attr.Parent, HintName: path.Base(name), Name: "-"})
-	if errors.Is(err, meta.NoAttribute) {
+	switch {
+	case errors.Is(err, meta.NoAttribute):
 		return nil
+	case !errors.Is(err, meta.AccessDenied) && !errors.Is(err, meta.NotFound):
+		return err
+	case permits(new(v.client.User()), attr, mayRead):
+		return nil // it has left its name since, and could be read while it had that
 	}
-	return err
+	return meta.AccessDenied
 }
 
 func (v *treeView) open(name string, info *viewInfo) (fs.File, error) {

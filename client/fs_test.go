@@ -56,3 +56,40 @@ func TestAWalkOpensANameThatIsNotUTF8(t *testing.T) {
 		t.Errorf("the walk gave %q, %v", paths, err)
 	}
 }
+
+func TestAReadableFileThatIsReplacedAsItIsOpenedIsNotDenied(t *testing.T) {
+	cell, ctx := gatewaytest.Start(t, 1), t.Context()
+	admin := join(t, cell, gatewaytest.Admin, ample)
+	must(admin.CreateOpen(ctx, "/file", 0o644, meta.Write))
+	must(admin.Create(ctx, "/next", 0o644, client.Content{}))
+	view := join(t, cell, gatewaytest.User, ample).client.FS(ctx, noContents{})
+	renameBefore(cell, meta.OpGetXattr, "/next", "/file")
+	_, err := view.Open("file")
+	if !errors.Is(err, errNoContents) {
+		t.Errorf("it did not get as far as the contents: %v", err)
+	}
+}
+
+func renameBefore(cell *gatewaytest.Cell, op meta.Op, from, to string) {
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == op }) {
+			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRename, Path: from, ToPath: to}})
+		}
+		return gatewaytest.Answered
+	})
+}
+
+func TestADirectoryThatIsReplacedAsItIsListedIsFound(t *testing.T) {
+	cell, ctx := gatewaytest.Start(t, 1), t.Context()
+	admin := join(t, cell, gatewaytest.Admin, ample)
+	must(admin.Mkdir(ctx, "/d", 0o755))
+	must(admin.MkdirAll(ctx, "/next/entry", 0o755))
+	renameBefore(cell, meta.OpList, "/next", "/d")
+	var names []string
+	for entry, err := range admin.client.List(ctx, "/d") {
+		names = append(names, fmt.Sprint(entry.Name, " ", err))
+	}
+	if !slices.Equal(names, []string{"entry <nil>"}) {
+		t.Errorf("the listing gave %q", names)
+	}
+}

@@ -74,7 +74,16 @@ func (c *Client) list(ctx context.Context, path string, flags meta.Flags) iter.S
 		dir, err := c.Stat(ctx, path)
 		for after := ""; err == nil; {
 			var reply *meta.Reply
-			if reply, err = c.Do(ctx, &meta.Request{Op: meta.OpList, Flags: flags, At: dir.Inode, Name: after}); err != nil {
+			reply, err = c.Do(ctx, &meta.Request{Op: meta.OpList, Flags: flags, At: dir.Inode, Name: after})
+			// A refusal by number says nothing of the path, if another directory has taken that.
+			if after == "" && (errors.Is(err, meta.NotFound) || errors.Is(err, meta.AccessDenied)) {
+				present, failure := c.Stat(ctx, path)
+				if failure != nil || present.Inode != dir.Inode {
+					dir, err = present, failure
+					continue
+				}
+			}
+			if err != nil {
 				break
 			}
 			for name, attr := range reply.Page.All() {
