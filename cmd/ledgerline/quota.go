@@ -44,6 +44,8 @@ type usageRecord struct {
 	Bytes     int64  `json:"bytes"`
 	FileLimit uint64 `json:"file_limit"`
 	ByteLimit uint64 `json:"byte_limit"`
+	// AwaitsCount says that the figures lack what the volume held before its first quota.
+	AwaitsCount bool `json:"awaits_count,omitempty"`
 }
 
 func (in *invocation) showUsage(path string) error {
@@ -55,6 +57,7 @@ func (in *invocation) showUsage(path string) error {
 	if err != nil {
 		return err
 	}
+	awaitsCount := unmark(&u)
 	subject := printable(volume)
 	if filepath.Join("/", path) != volume {
 		subject = printable(path) + " is counted with " + subject
@@ -63,7 +66,10 @@ func (in *invocation) showUsage(path string) error {
 	if u.Account == meta.Root {
 		text += " (all that is in no volume)"
 	}
-	return in.out.record(usageRecord{path, volume, u.Account, u.Files, u.Bytes, u.FileLimit, u.ByteLimit}, text)
+	if awaitsCount {
+		text += " (without what it held before, since its first count has not ended; `ledgerline quota recount` does that)"
+	}
+	return in.out.record(usageRecord{path, volume, u.Account, u.Files, u.Bytes, u.FileLimit, u.ByteLimit, awaitsCount}, text)
 }
 
 func hasLostCount(figure int64) bool { return figure < 0 || figure == meta.Uncounted }
@@ -124,13 +130,17 @@ func (in *invocation) setQuota(path string, change func(limits *meta.Usage)) err
 	if isNew {
 		limits = meta.Usage{}
 	}
+	awaitsCount := unmark(&limits) || isNew && dir.Size > 0
 	change(&limits)
+	if awaitsCount {
+		limits.FileLimit = markAwaiting(limits.FileLimit)
+	}
 	err = in.session.SetQuota(in.ctx, path, limits.FileLimit, limits.ByteLimit)
 	if err != nil {
 		return err
 	}
 	// A directory that was empty when its account was made is counted exactly, and a recount could only spoil that.
-	if isNew && !in.isEmptySince(path, dir) || hasLostCount(limits.Files) || hasLostCount(limits.Bytes) {
+	if awaitsCount || isNew && !in.isEmptySince(path, dir) || hasLostCount(limits.Files) || hasLostCount(limits.Bytes) {
 		err = in.recount(path)
 	}
 	// The quota binds, just as one does that is below what the volume holds.

@@ -86,11 +86,17 @@ func (in *invocation) recount(path string) error {
 		err = fmt.Errorf("%w: a part of it lies too deep to be counted, %w", err, errUncounted)
 	case errors.Is(err, meta.CrossVolume):
 		err = fmt.Errorf("%w, %w", err, errUncounted)
-	default:
+	case err != nil:
 		return err
+	default:
+		return c.endAwaiting()
 	}
 	c.bytes = meta.Uncounted
-	return cmp.Or(c.setUsage(), err)
+	failure := c.setUsage()
+	if failure == nil {
+		failure = c.endAwaiting()
+	}
+	return cmp.Or(failure, err)
 }
 
 // watch returns the way to end the feed, which leaves alone one that was there before.

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"sync"
 	"testing"
 
@@ -183,5 +185,29 @@ func TestAVolumeThatKeepsChangingIsLeftFull(t *testing.T) {
 	_, err = watcher.Next(ctx)
 	if err != nil {
 		t.Errorf("the count ended another's feed: %v", err)
+	}
+}
+
+func TestAQuotaWhoseFirstCountBrokeOffIsCountedWhenItIsSetAgain(t *testing.T) {
+	cell, c, s := startWithSession(t)
+	ctx, interrupt := context.WithCancel(t.Context())
+	r := &quotaRig{&invocation{Client: c, ctx: ctx, session: s, out: newPrinter(io.Discard, false)}, t}
+	r.write(meta.Request{Op: meta.OpMkdir, Path: "v"})
+	r.write(meta.Request{Op: meta.OpCreate, Path: "v/f", Size: 600})
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpWatch }) {
+			interrupt()
+		}
+		return gatewaytest.Answered
+	})
+	err := r.setQuota("/v", func(limits *meta.Usage) { limits.FileLimit = 50 })
+	if err == nil {
+		t.Fatal("the count did not break off")
+	}
+	r.ctx = t.Context()
+	r.limit("/v")
+	r.expectRoom("/v", 400)
+	if usage := must(c.Do(r.ctx, &meta.Request{Op: meta.OpUsage, Path: "v"})).Usage; usage.FileLimit != 50 {
+		t.Errorf("the limit is %d files", usage.FileLimit)
 	}
 }

@@ -1,0 +1,35 @@
+package main
+
+import "ledgerline/meta"
+
+// A new account starts at zero, whatever its directory holds. So the write that makes it also notes that it awaits its first
+// count, in the top byte of its file limit. Nothing else can be written in the same step.
+const (
+	fileLimitBits = 56
+	maxFileLimit  = 1<<fileLimitBits - 1
+	awaitingMark  = 0x55 << fileLimitBits
+)
+
+func markAwaiting(fileLimit uint64) uint64 { return awaitingMark | min(fileLimit, maxFileLimit) }
+
+// unmark takes the mark off an account's limit, and reports whether it had one.
+func unmark(u *meta.Usage) (awaitsCount bool) {
+	awaitsCount = u.FileLimit&^maxFileLimit == awaitingMark
+	if awaitsCount {
+		u.FileLimit &= maxFileLimit
+	}
+	return awaitsCount
+}
+
+// endAwaiting follows a count whose figures have been set.
+func (c *counter) endAwaiting() error {
+	reply, err := c.Do(c.ctx, &meta.Request{Op: meta.OpUsage, At: c.account})
+	if err != nil {
+		return err
+	}
+	awaitsCount := unmark(&reply.Usage)
+	if awaitsCount {
+		_, err = c.session.Do(c.ctx, &meta.Request{Op: meta.OpSetQuota, At: c.account, Files: reply.Usage.FileLimit, Size: reply.Usage.ByteLimit})
+	}
+	return err
+}
