@@ -29,8 +29,10 @@ func main() {
 	if isMountHelper(os.Args[0]) {
 		os.Exit(runMountHelper(ctx))
 	}
+	root.SetOut(guarded(os.Stdout))
+	root.SetErr(guarded(os.Stderr))
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "ledgerline:", inPlainWords(err))
+		fmt.Fprintln(root.ErrOrStderr(), "ledgerline:", inPlainWords(err))
 		os.Exit(1)
 	}
 }

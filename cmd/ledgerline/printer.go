@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
-	"os"
 	"time"
 	"unicode"
 
@@ -26,9 +25,10 @@ type printer struct {
 }
 
 func newPrinter(w io.Writer, asJSON bool) *printer {
+	w = guarded(w)
 	p := &printer{Writer: bufio.NewWriter(w), json: asJSON}
-	if file, ok := w.(*os.File); ok {
-		p.width, _, _ = term.GetSize(int(file.Fd()))
+	if t, ok := w.(*terminal); ok {
+		p.width, _, _ = term.GetSize(int(t.file.Fd()))
 	}
 	return p
 }

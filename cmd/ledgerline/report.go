@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"ledgerline/client/walk"
 )
@@ -59,11 +57,6 @@ func newReport(in *invocation, cmd *cobra.Command, verb string) *report {
 // newListingReport is for a command whose own output, on a terminal, shows its progress.
 func newListingReport(in *invocation, cmd *cobra.Command, verb string) *report {
 	return startReport(in, cmd, verb, isTerminal(cmd.ErrOrStderr()) && in.out.width == 0)
-}
-
-func isTerminal(w io.Writer) bool {
-	file, isFile := w.(*os.File)
-	return isFile && term.IsTerminal(int(file.Fd()))
 }
 
 func startReport(in *invocation, cmd *cobra.Command, verb string, inPlace bool) *report {
@@ -128,7 +121,7 @@ func (r *report) show() {
 
 func (r *report) erase() {
 	if r.drawn {
-		fmt.Fprint(r.log, "\r\x1b[K")
+		eraseLine(r.log)
 		r.drawn = false
 	}
 }
