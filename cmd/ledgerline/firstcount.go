@@ -23,13 +23,13 @@ func unmark(u *meta.Usage) (awaitsCount bool) {
 
 // endAwaiting follows a count whose figures have been set.
 func (c *counter) endAwaiting() error {
-	reply, err := c.Do(c.ctx, &meta.Request{Op: meta.OpUsage, At: c.account})
+	usage, err := c.usageOf(c.account)
 	if err != nil {
 		return err
 	}
-	awaitsCount := unmark(&reply.Usage)
+	awaitsCount := unmark(&usage)
 	if awaitsCount {
-		_, err = c.session.Do(c.ctx, &meta.Request{Op: meta.OpSetQuota, At: c.account, Files: reply.Usage.FileLimit, Size: reply.Usage.ByteLimit})
+		_, err = c.session.Do(c.ctx, &meta.Request{Op: meta.OpSetQuota, At: c.account, Files: usage.FileLimit, Size: usage.ByteLimit})
 	}
 	return err
 }

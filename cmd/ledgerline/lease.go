@@ -26,7 +26,7 @@ The command finds the fencing token in LEDGERLINE_LEASE. The lease is held until
 the command and every process that it started have ended. They are all killed as soon
 as the lease is lost or this program ends, and shortly before the lease can no longer
 be vouched for. To that end they are traced, so debuggers and strace do not work
-on them. Unless root holds the lease, no program gains rights, and starting
+on them, and no command is run where tracing is forbidden. Unless root holds the lease, no program gains rights, and starting
 a setuid or setgid one kills them all.`,
 		Example:     "  ledgerline lease hold /ingest/batch-7 -- ./ingest.sh",
 		Args:        cobra.MinimumNArgs(1),

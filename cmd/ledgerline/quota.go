@@ -110,7 +110,18 @@ can then be renamed or linked across its edge. What it holds by then is counted 
 				limits.ByteLimit = uint64(bytes)
 			}
 		}
-		return about(in.args[0], in.setQuota(in.args[0], change))
+		path := in.args[0]
+		before, _, err := in.Usage(in.ctx, path)
+		if err == nil {
+			err = in.setQuota(path, change)
+		}
+		if err == nil && (hasLostCount(before.Files) || hasLostCount(before.Bytes)) {
+			err = in.addOrphans(cmd, before)
+		}
+		if err == nil {
+			err = in.showUsage(path)
+		}
+		return about(path, err)
 	})
 }
 
@@ -151,7 +162,7 @@ func (in *invocation) setQuota(path string, change func(limits *meta.Usage)) err
 	if err != nil {
 		return fmt.Errorf("%w (the quota is set, but needs `ledgerline quota recount`)", err)
 	}
-	return in.showUsage(path)
+	return nil
 }
 
 func (in *invocation) isEmptySince(path string, before *meta.Attr) bool {
@@ -160,20 +171,28 @@ func (in *invocation) isEmptySince(path string, before *meta.Attr) bool {
 }
 
 func recountCommand() *cobra.Command {
-	return writing(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "recount DIRECTORY",
 		Short: "Count a volume's files and bytes afresh",
 		Long: `Count a volume's files and bytes afresh, by listing all of it.
 
-Changes that are made meanwhile are counted too. Removed files that are still open are not.
+Changes that are made meanwhile are counted too. If the bytes come out otherwise than they
+stood, it copies the cell to $TMPDIR as fsck does, to add the removed files that are still open.
 
 A volume that cannot be counted is full until it can: its writers never pause, a part of it
 lies too deep, or one of its files has a hard link outside it.
 The root's count is of all that is in no volume.`,
 		Args: cobra.ExactArgs(1),
-	}, func(in *invocation) error {
+	}
+	return writing(cmd, func(in *invocation) error {
 		path := in.args[0]
-		err := in.recount(path)
+		before, _, err := in.Usage(in.ctx, path)
+		if err == nil {
+			err = in.recount(path)
+		}
+		if err == nil {
+			err = in.addOrphans(cmd, before)
+		}
 		if err == nil {
 			err = in.showUsage(path)
 		}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -104,17 +106,25 @@ func TestAnOldClientGoesOnAtTheSwitchButCannotResume(t *testing.T) {
 	cell, ctx := gatewaytest.StartUnder(t, 1, meta.Rules5), t.Context()
 	conn := dial(t, cell, gatewaytest.Admin)
 	m := api.NewMetadataClient(conn)
-	read := meta.Request{Op: meta.OpChanges, At: must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/d"})).Inode}
+	read := meta.Request{Op: meta.OpChanges, Limit: 7, At: must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/d"})).Inode}
 	read.Cursor = must(must(m.Watch(ctx, &api.ChangesRequest{Path: "/d"})).Recv()).Cursor
 	demand := func(who *bareClient, want meta.Code) {
 		t.Helper()
 		who.send(read, 1)
-		if got := who.collect(); got[want] != 1 {
+		if got := who.collect(); len(got) != 1 || got[want] == 0 {
 			t.Errorf("got %v, want %v", got, want)
 		}
 	}
 	running := must(tryProtocol(t, cell, cell.Credentials(gatewaytest.Admin), api.BareProtocol))
-	demand(running, meta.OK)
+	var hasRead atomic.Bool
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Limit == read.Limit }) {
+			hasRead.Store(true)
+		}
+		return gatewaytest.Answered
+	})
+	running.send(read, 1)
+	gatewaytest.Eventually(t, "it reads under rules 5", hasRead.Load)
 	cell.Follow(meta.Rules6)
 	gatewaytest.Eventually(t, "the gateway hears of the switch", func() bool {
 		return meta.Rules(must(api.NewCellClient(conn).Status(ctx, &emptypb.Empty{})).Rules) == meta.Rules6

@@ -1,22 +1,27 @@
-//go:build known
-
 package main
 
 import (
+	"io"
+	"os"
 	"testing"
+	"time"
 
+	"ledgerline/client"
 	"ledgerline/meta"
 )
 
 func TestAFileThatIsOpenAndUnlinkedDuringARecountGivesNoRoom(t *testing.T) {
-	r := newQuotaRig(t)
+	startArchive(t, "--gateways", "1")
+	c := must(client.Dial(t.Context(), must(client.LoadConfig(os.Getenv(configVariable))), client.Options{Patience: time.Minute}))
+	defer c.Close()
+	r := &quotaRig{&invocation{Client: c, ctx: t.Context(), session: must(c.OpenSession(t.Context(), time.Hour))}, t}
 	r.write(meta.Request{Op: meta.OpMkdir, Path: "v"})
 	r.limit("/v")
 	r.write(meta.Request{Op: meta.OpCreate, Path: "v/kept", Size: 600})
 	r.write(meta.Request{Op: meta.OpCreate, Path: "v/unlinked", Size: 400})
 	opened := must(r.session.Do(r.ctx, &meta.Request{Op: meta.OpOpen, Path: "v/unlinked", Access: meta.Read}))
 	r.write(meta.Request{Op: meta.OpUnlink, Path: "v/unlinked"})
-	err := r.recount("/v")
+	err := runLine(t, io.Discard, "quota recount /v")
 	if err != nil {
 		t.Fatal(err)
 	}
