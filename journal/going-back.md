@@ -1,0 +1,15 @@
+# How a walk goes back
+
+A walk that lists each directory once misses what moves behind it ([J34](bugs/J34-walks-miss-what-moves.md)). The options were weighed by argument, and none was timed.
+
+| Option | Verdict |
+|---|---|
+| Fail if any directory has changed. | Every `verify` of an archive in use would fail. |
+| Read the tree's feed, as `quota recount` does. | Only an owner may, the root of several cells has none, and a feed overflows in a long run. |
+| Ask `Moves`. | It has no files, and no renames within a directory. |
+| List changed directories again, and visit what is stamped. | A stamp does not tell a move from a save, so `find` and `du` would repeat files. |
+| The same, with a record of what was met. | Chosen. The record is only appended to and scanned, so it can lie in a file. |
+
+A pass in which no directory has changed proves that nothing was missed. Where a writer never pauses there is no such pass. The walk then goes back eight times, and passes over inodes that were made after its first pass.
+It fails if the last time still finds an older one. That is no proof: a file that moves out of the way of all nine listings leaves only changed versions, as a temporary file does.
+Failing on those would fail every walk of a busy tree. `hold -r` and `retain -r`, whose files' owners have a reason to dodge, do fail on them.
