@@ -54,3 +54,13 @@ func TestAScheduleFollowsTheStore(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestAPointInAFormerStoreIsNotResumed(t *testing.T) {
+	r := newRigWithTree(t)
+	r.stopVerify("/t", 4)
+	r.moveStore()
+	r.damage("/t/a/1")
+	r.store = must(blob.Open(t.Context(), r.client, ""))
+	found, _, err := r.verify(Verification{Resume: true}, "/t")
+	r.equal("the next run", []any{found, err}, []any{[]string{"damaged /t/a/1"}, nil})
+}

@@ -64,7 +64,7 @@ func (v *verifier) begin(ctx context.Context) error {
 	}
 	v.known = *known
 	v.now.Since, v.now.Generation = root.Ctime, known.generation
-	if v.Resume && stopped != nil && stopped.Top == v.now.Top {
+	if v.Resume && stopped != nil && stopped.Top == v.now.Top && stopped.Store == v.now.Store {
 		v.now = *stopped
 		v.now.Result = Result{Began: stopped.Began, Repaired: stopped.Repaired} // the walk counts the rest again
 	}

@@ -80,6 +80,8 @@ type checkpoint struct {
 	After []byte `json:"after,omitempty"`
 	// Top is the inode that the path led to.
 	Top uint64 `json:"top,omitempty"`
+	// Store is the identity of the one that was read.
+	Store string `json:"store,omitempty"`
 	// Since is the cell's time when the run began, and Generation that of the set of bad files.
 	Since      int64  `json:"since,omitempty"`
 	Generation uint64 `json:"generation,omitempty"`

@@ -129,6 +129,7 @@ func (v *verifier) verify(ctx context.Context, name string) error {
 	}
 	v.top = &walk.Entry{Name: whole, Attr: *attr}
 	v.now.Began, v.now.Top = time.Now().UTC(), attr.Inode
+	v.now.Store = v.Store.Identity()
 	v.try(ctx, v.begin)
 	err = v.run(ctx, v.top)
 	if err == nil {

@@ -1,0 +1,4 @@
+package blob
+
+// Identity tells the store that was opened from any other, and from a copy that has taken its address.
+func (s *Store) Identity() string { return s.id + "/" + s.firstEdition }
