@@ -25,7 +25,7 @@ func (s *Store) Duplicate(ctx context.Context, file, former *meta.Attr) (client.
 	if err != nil {
 		hashes, _ = s.rehash(ctx, from, former, nil) // a damaged blob comes back as it is, for a repair
 	}
-	o, err := s.newOrigin(ctx, file, hashes != nil)
+	o, err := s.newOrigin(ctx, file, hashes != nil, nil)
 	if err != nil {
 		return client.Content{}, err
 	}

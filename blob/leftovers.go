@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,14 +13,13 @@ import (
 	"ledgerline/meta"
 )
 
-// blobToExamine lets piece hashes stand for their blob if that is missing. A writer can store them just after it was collected.
+// blobToExamine lets a companion stand for its blob if that is missing. A writer can store one just after the blob was collected.
 func (k *collector) blobToExamine(ctx context.Context, name string) (origin, bool) {
-	name, isHashes := strings.CutSuffix(name, hashesSuffix)
-	o, isBlob := parseName(name)
-	if !isHashes || !isBlob {
+	o, isBlob := parseName(strings.TrimSuffix(strings.TrimSuffix(name, hashesSuffix), writesSuffix))
+	if o.name == name || !isBlob {
 		return o, isBlob
 	}
-	return o, isLarge(name) && errors.Is(k.find(ctx, name), fs.ErrNotExist)
+	return o, slices.Contains(companionsOf(o.name), name) && errors.Is(k.find(ctx, o.name), fs.ErrNotExist)
 }
 
 // abortUploads frees the parts that writers left when they crashed, or lost an answer. No listing of blobs shows those.

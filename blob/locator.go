@@ -24,6 +24,8 @@ type origin struct {
 	root string
 	// edition is that of the store when a new blob was begun. No locator has it.
 	edition string
+	// writes is the list to store beside a new blob, or nil.
+	writes []byte
 }
 
 // largeSuffix ends the name of a blob that has piece hashes, so that removing any other costs no request for them.
@@ -32,13 +34,13 @@ const largeSuffix = ".large"
 func isLarge(name string) bool { return strings.HasSuffix(name, largeSuffix) }
 
 // newOrigin is for a blob that may replace a file's present version.
-func (s *Store) newOrigin(ctx context.Context, file *meta.Attr, withPieces bool) (origin, error) {
+func (s *Store) newOrigin(ctx context.Context, file *meta.Attr, withPieces bool, writes []byte) (origin, error) {
 	r, err := s.presentEra(ctx, meta.CellOf(file.Inode))
 	if err != nil {
 		return origin{}, err
 	}
-	o := origin{cluster: s.cluster, inode: file.Inode, version: file.Version, era: r, edition: s.editionFor(file.Inode)}
-	o.name = newName(s.cluster, file, o.era)
+	o := origin{cluster: s.cluster, inode: file.Inode, version: file.Version, era: r, edition: s.editionFor(file.Inode), writes: writes}
+	o.name = newName(s.cluster, file, o.era, writes != nil)
 	if withPieces {
 		o.name += largeSuffix
 	}
@@ -57,10 +59,10 @@ func (o origin) locator() string {
 const shards = 256
 
 // newName never returns the same twice, and nobody can guess it.
-func newName(cluster string, file *meta.Attr, r era) string {
+func newName(cluster string, file *meta.Attr, r era, withWrites bool) string {
 	var shard [1]byte
 	rand.Read(shard[:])
-	name := fmt.Sprintf("%s/%x/%d-%d-%s", cluster, shard, file.Inode, file.Version, rand.Text()[:16])
+	name := fmt.Sprintf("%s/%x/%d-%d-%s", cluster, shard, file.Inode, file.Version, newRandomPart(withWrites))
 	if r == "" {
 		return name
 	}

@@ -25,14 +25,16 @@ const (
 // ErrHashes says that a blob is intact, but can only be read whole until RemakeHashes is called.
 var ErrHashes = errors.New("its piece hashes are missing or damaged")
 
-// hashesOrigin has a key of its own, since one key stream over two texts would give both away.
-func (o origin) hashesOrigin() origin {
-	o.name += hashesSuffix
+// beside is for an object that goes with a blob. It has a key of its own, since one key stream over two texts would give both away.
+func (o origin) beside(suffix string) origin {
+	o.name += suffix
 	if o.key != "" {
-		o.key += hashesSuffix
+		o.key += key(suffix)
 	}
 	return o
 }
+
+func (o origin) hashesOrigin() origin { return o.beside(hashesSuffix) }
 
 func (o origin) storedHashes(hashes []byte) *io.SectionReader {
 	return o.hashesOrigin().key.encrypt(bytes.NewReader(hashes), int64(len(hashes)))
@@ -68,6 +70,9 @@ func (s *Store) finishPut(ctx context.Context, o origin, size uint64, digest met
 	if o.root != "" {
 		err = s.put(ctx, o.hashesOrigin().name, o.storedHashes(hashes))
 	}
+	if err == nil && o.writes != nil {
+		err = s.putWrites(ctx, o)
+	}
 	var edition string
 	if err == nil {
 		// The folder may have been unmounted or replaced, or the cluster given another store, since the blob was begun.
@@ -81,10 +86,21 @@ func (s *Store) finishPut(ctx context.Context, o origin, size uint64, digest met
 	return client.Content{Size: size, Digest: digest, Locator: o.locator()}, nil
 }
 
-// removeBlob removes the piece hashes first, so that no failure leaves them alone.
-func removeBlob(ctx context.Context, name string, remove func(context.Context, string) error) error {
+// companionsOf names the objects that go with a blob.
+func companionsOf(name string) (names []string) {
 	if isLarge(name) {
-		err := remove(ctx, name+hashesSuffix)
+		names = append(names, name+hashesSuffix)
+	}
+	if hasWrites(name) {
+		names = append(names, name+writesSuffix)
+	}
+	return names
+}
+
+// removeBlob removes its companions first, so that no failure leaves them alone.
+func removeBlob(ctx context.Context, name string, remove func(context.Context, string) error) error {
+	for _, companion := range companionsOf(name) {
+		err := remove(ctx, companion)
 		if err != nil {
 			return err
 		}

@@ -109,14 +109,19 @@ type Store struct {
 // meta.VersionMismatch: once the version has moved on, they may be collected.
 // The contents are saved once Confirm has succeeded after that.
 func (s *Store) Put(ctx context.Context, file *meta.Attr, data io.ReaderAt, size int64) (client.Content, error) {
-	content, err := s.putOnce(ctx, file, data, size)
+	return s.PutWithWrites(ctx, file, data, size, nil)
+}
+
+// PutWithWrites is Put for a mount. Unless writes is nil, Writes will return it for these contents.
+func (s *Store) PutWithWrites(ctx context.Context, file *meta.Attr, data io.ReaderAt, size int64, writes []byte) (client.Content, error) {
+	content, err := s.putOnce(ctx, file, data, size, writes)
 	if errors.Is(err, errLeftBehind) {
-		return s.putOnce(ctx, file, data, size)
+		return s.putOnce(ctx, file, data, size, writes)
 	}
 	return content, err
 }
 
-func (s *Store) putOnce(ctx context.Context, file *meta.Attr, data io.ReaderAt, size int64) (_ client.Content, err error) {
+func (s *Store) putOnce(ctx context.Context, file *meta.Attr, data io.ReaderAt, size int64, writes []byte) (_ client.Content, err error) {
 	withPieces := false
 	if size >= LargeBytes {
 		withPieces, err = s.takesRoots(ctx, file.Inode)
@@ -124,7 +129,7 @@ func (s *Store) putOnce(ctx context.Context, file *meta.Attr, data io.ReaderAt, 
 	if err != nil {
 		return client.Content{}, err
 	}
-	o, err := s.newOrigin(ctx, file, withPieces)
+	o, err := s.newOrigin(ctx, file, withPieces, writes)
 	if err != nil {
 		return client.Content{}, err
 	}

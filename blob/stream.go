@@ -90,7 +90,7 @@ func (s *Store) Stream(ctx context.Context, file *meta.Attr) (_ *Stream, err err
 	if err != nil {
 		return nil, fmt.Errorf("asking the cell for its lease time: %v", err) // the code must not pass for an answer about the file
 	}
-	o, err := s.newOrigin(ctx, file, false)
+	o, err := s.newOrigin(ctx, file, false, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -206,20 +206,23 @@ func (w *Stream) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // Put is Store.Put for what has been written, and can be repeated for a later version of the file.
-func (w *Stream) Put(file *meta.Attr) (client.Content, error) {
+func (w *Stream) Put(file *meta.Attr) (client.Content, error) { return w.PutWithWrites(file, nil) }
+
+// PutWithWrites is to Put as Store.PutWithWrites is to Store.Put.
+func (w *Stream) PutWithWrites(file *meta.Attr, writes []byte) (client.Content, error) {
 	w.isFull = true
 	err := w.publish()
 	if err != nil {
 		return client.Content{}, err
 	}
-	o, err := w.store.newOrigin(w.ctx, file, true)
+	o, err := w.store.newOrigin(w.ctx, file, true, writes)
 	if err != nil {
 		return client.Content{}, err
 	}
 	o.key, o.edition = w.origin.key, w.origin.edition
 	err = w.staging.saveAs(w.ctx, o.name, w.size)
 	if err != nil {
-		return w.store.Put(w.ctx, file, w.reader, w.size) // any store can do that, and it says best what is wrong
+		return w.store.PutWithWrites(w.ctx, file, w.reader, w.size, writes) // any store can do that, and it says best what is wrong
 	}
 	return w.store.finishPut(w.ctx, o, uint64(w.size), w.hasher.digest(), w.reader.hashes)
 }

@@ -212,13 +212,18 @@ func (fs *filesystem) appendTo(n *node, d *draft, data []byte) (int, error) {
 }
 
 func (fs *filesystem) writeDraft(n *node, data []byte, offset int64) (int, error) {
-	return n.scratch.Write(data, offset, func() (*blob.Stream, error) {
+	return n.scratch.Write(data, offset, fs.streamOf(n))
+}
+
+// streamOf returns a function that begins a stream for a node's draft.
+func (fs *filesystem) streamOf(n *node) func() (*blob.Stream, error) {
+	return func() (*blob.Stream, error) {
 		attr := n.stored()
-		if attr.Nlink == 0 { // it is seldom saved, and may be destroyed already
+		if attr.Nlink == 0 { // it may be destroyed already
 			return nil, errors.New("a file without a name is not streamed")
 		}
 		return fs.store.Stream(context.Background(), &attr)
-	})
+	}
 }
 
 // Fallocate reserves room in the scratch copy, but not in the store.

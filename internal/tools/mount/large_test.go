@@ -206,3 +206,19 @@ func TestAStreamOutlastsAFullStore(t *testing.T) {
 	r.ok(file.Close())
 	r.holdsLarge(there.path("f"), text)
 }
+
+func TestAnAppendBesideAnotherMountsNeedsNoRoomForTheFile(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	text := largeText(1)
+	r.ok(here.write("log", string(text)))
+	r.awaitReleases(here)
+	r.smallScratch()
+	log := r.openWith(here.path("log"), os.O_WRONLY|os.O_APPEND)
+	must(log.WriteString("mine "))
+	r.appendTo(there.path("log"), "one ")
+	r.holdsLarge(here.path("log"), append(text, "one mine "...))
+	r.appendTo(there.path("log"), "two ")
+	r.ok(log.Close())
+	r.holdsLarge(there.path("log"), append(text, "one two mine "...))
+}

@@ -41,6 +41,29 @@ func (fs *filesystem) fetchLatest(n *node) (*contents.Copy, meta.Attr, error) {
 	}
 }
 
+// fetchNewer is fetchLatest for a merge. Appends conflict with nothing, and so need no history.
+func (fs *filesystem) fetchNewer(n *node) (contents.Newer, meta.Attr, error) {
+	for {
+		latest, attr, err := fs.fetchLatest(n)
+		newer := contents.Newer{Copy: latest, Content: contentOf(&attr), BeginStream: fs.streamOf(n)}
+		if err != nil || !n.edits.Overwrites() {
+			return newer, attr, err
+		}
+		newer.History, err = contents.HistoryOf(fs.store, &attr)
+		isLost := newer.History.IsLost(&attr)
+		if err == nil && isLost {
+			err = fs.refresh(n) // it may have been replaced and collected just now
+		}
+		if err == nil && (!isLost || contentOf(new(n.stored())) == newer.Content) {
+			return newer, attr, nil
+		}
+		latest.Close()
+		if err != nil {
+			return contents.Newer{}, attr, err
+		}
+	}
+}
+
 // isCollected tells contents that the store no longer has from those that it has only failed to give.
 func isCollected(failure error) bool { return errors.Is(failure, os.ErrNotExist) }
 
@@ -79,13 +102,13 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	if n.edits.IsWhole() {
 		return attr, fs.abandon(n, contents.ErrConflict)
 	}
-	newer, attr, err := fs.fetchLatest(n)
+	newer, attr, err := fs.fetchNewer(n)
 	if err != nil {
 		return attr, err
 	}
 	d := *n.draft
 	appended := n.edits.Appended(d.size)
-	d.size, err = n.edits.LayOver(newer, contentOf(&attr), n.scratch, d.size)
+	d.size, err = n.edits.LayOver(newer, n.scratch, d.size)
 	if err != nil {
 		newer.Close()
 		if errors.Is(err, contents.ErrConflict) {
@@ -99,9 +122,9 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	if n.edits.Appended(d.size) != appended {
 		moved = appended
 	}
-	n.noteMerge(newer, moved)
+	n.noteMerge(newer.Copy, moved)
 	n.scratch.Close()
-	n.scratch = newer
+	n.scratch = newer.Copy
 	n.setMergedDraft(&d)
 	n.outdate()
 	return attr, nil

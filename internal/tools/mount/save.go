@@ -94,7 +94,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	d := n.draft
 	content := client.Content{Size: uint64(d.size)}
 	if !d.blank {
-		content, err = n.scratch.Put(fs.store, &attr)
+		content, err = n.scratch.Put(fs.store, &attr, n.edits.HistoryAfter(fs.store, &attr, d.size))
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"ledgerline/blob"
 	"ledgerline/client"
 )
 
@@ -43,6 +44,9 @@ func (e *Edits) Base() client.Content { return e.base }
 
 // IsWhole reports whether the draft can be laid over no other contents.
 func (e *Edits) IsWhole() bool { return e.whole }
+
+// Overwrites reports whether the draft has bytes that were written at some offset, and not appended.
+func (e *Edits) Overwrites() bool { return len(e.written) > 0 }
 
 // EndsWithBase reports whether the end of a draft of some size would move with that of its base.
 func (e *Edits) EndsWithBase(size int64) bool {
@@ -131,38 +135,68 @@ func (e *Edits) keepBefore(draft *Copy, wanted Extent) (err error) {
 		if written.Start >= wanted.End {
 			break
 		}
-		err = copyExtent(e.before, wanted.Start, draft, Extent{wanted.Start, written.Start})
+		err = copyExtent(e.before.WriteOnce, wanted.Start, draft, Extent{wanted.Start, written.Start})
 		if err != nil {
 			return err
 		}
 		wanted.Start = written.End
 	}
-	return copyExtent(e.before, wanted.Start, draft, wanted)
+	return copyExtent(e.before.WriteOnce, wanted.Start, draft, wanted)
 }
 
-// LayOver makes the same edits in a copy of newer contents, and returns the size
-// that it then has. It fails with ErrConflict if they differ from base anywhere
-// that the draft was written. Bytes beyond the end of either count as zeros.
-func (e *Edits) LayOver(newer *Copy, content client.Content, draft *Copy, size int64) (int64, error) {
-	if e.whole || e.mayAppend && content.Size < e.base.Size {
-		return 0, ErrConflict
-	}
+// Newer is what another client has saved since a draft was begun.
+type Newer struct {
+	*Copy
+	Content client.Content
+	History History
+	// BeginStream is as for Copy.Write.
+	BeginStream func() (*blob.Stream, error)
+}
+
+func (n Newer) append(data []byte, offset int64) (int, error) {
+	return n.Write(data, offset, n.BeginStream)
+}
+
+// LayOver makes the same edits in the copy of newer contents, and returns the size that it then has.
+func (e *Edits) LayOver(newer Newer, draft *Copy, size int64) (int64, error) {
+	err := e.checkAgainst(newer, draft)
 	for _, written := range e.written {
-		err := CheckSame(e.before, newer, written)
 		if err == nil {
-			err = copyExtent(newer, written.Start, draft, written)
-		}
-		if err != nil {
-			return 0, err
+			err = copyExtent(newer.WriteOnce, written.Start, draft, written)
 		}
 	}
-	end := max(int64(content.Size), e.reach)
-	err := errors.Join(newer.Truncate(end), copyExtent(newer, end, draft, Extent{size - e.appended, size}))
+	if err == nil && newer.size < e.reach {
+		err = newer.Truncate(e.reach)
+	}
+	if err == nil {
+		err = copyExtent(newer.append, newer.size, draft, e.Appended(size))
+	}
 	if err != nil {
 		return 0, err
 	}
-	e.base = content
-	return end + e.appended, nil
+	e.base = newer.Content
+	return newer.size, nil
+}
+
+// checkAgainst fails with ErrConflict if newer contents differ from base anywhere that the draft was written,
+// or from the draft anywhere that both were written. Bytes beyond the end of any count as zeros.
+func (e *Edits) checkAgainst(newer Newer, draft *Copy) error {
+	if e.whole || e.mayAppend && newer.Content.Size < e.base.Size {
+		return ErrConflict
+	}
+	for _, both := range e.written.Within(newer.History.writtenSince(e.base, newer.Content)) {
+		err := CheckSame(draft, newer.Copy, both)
+		if err != nil {
+			return err
+		}
+	}
+	for _, written := range e.written {
+		err := CheckSame(e.before, newer.Copy, written)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Close frees what the record keeps of the base.

@@ -18,7 +18,7 @@ type Extent struct{ Start, End int64 }
 func (e Extent) Overlaps(other Extent) bool { return e.Start < other.End && other.Start < e.End }
 
 // copyExtent may fail after it has copied a part.
-func copyExtent(to *Copy, offset int64, from *Copy, copied Extent) error {
+func copyExtent(write func(data []byte, offset int64) (int, error), offset int64, from *Copy, copied Extent) error {
 	buffer := make([]byte, min(chunkBytes, max(copied.End-copied.Start, 0)))
 	for copied.Start < copied.End {
 		chunk := buffer[:min(chunkBytes, copied.End-copied.Start)]
@@ -26,7 +26,7 @@ func copyExtent(to *Copy, offset int64, from *Copy, copied Extent) error {
 		if err != nil {
 			return err
 		}
-		count, err := to.WriteOnce(chunk, offset)
+		count, err := write(chunk, offset)
 		if err != nil {
 			return err
 		}

@@ -61,12 +61,12 @@ func (c *Copy) moveToStream(beginStream func() (*blob.Stream, error)) error {
 	return nil
 }
 
-// Put is blob.Store.Put for a draft.
-func (c *Copy) Put(store *blob.Store, file *meta.Attr) (client.Content, error) {
+// Put is blob.Store.PutWithWrites for a draft.
+func (c *Copy) Put(store *blob.Store, file *meta.Attr, history []byte) (client.Content, error) {
 	if stream, isStream := c.stored.(*blob.Stream); isStream {
-		return stream.Put(file)
+		return stream.PutWithWrites(file, history)
 	}
-	return store.Put(context.Background(), file, c.reader(), c.size)
+	return store.PutWithWrites(context.Background(), file, c.reader(), c.size, history)
 }
 
 // Saved is called once the file points at what Put returned.

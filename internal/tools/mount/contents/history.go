@@ -1,0 +1,172 @@
+package contents
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"ledgerline/blob"
+	"ledgerline/client"
+	"ledgerline/internal/core/locator"
+	"ledgerline/meta"
+)
+
+// maxWrites bounds the ranges of a history. It leaves room for all of any one save's.
+const maxWrites = 2 * maxExtents
+
+// History says where a file has been written in place. A comparison of two versions cannot, since a write may give a
+// byte the value that it had. Each save stores it with its blob, and takes over that of the one before, which may be collected.
+//
+// A save is known by the version of the inode that it replaced, which its locator shows.
+type History struct {
+	// began is the last save that stored no history: it replaced the whole file, or only added to its end.
+	began uint64
+	// forgotten is the last save whose writes may be missing.
+	forgotten uint64
+	// filled is a size up to which each byte was written when the file first reached it.
+	filled int64
+	// writes are sorted, and do not overlap.
+	writes []savedWrite
+}
+
+// savedWrite is some bytes, and the last save that wrote them.
+type savedWrite struct {
+	Extent
+	save uint64
+}
+
+// saveOf returns 0 for contents that have no blob.
+func saveOf(blobLocator string) uint64 {
+	parts, _ := locator.Parse(blobLocator)
+	return parts.Version
+}
+
+// HistoryOf returns that of what a file points at. If that is lost, all of it counts as forgotten.
+func HistoryOf(store *blob.Store, file *meta.Attr) (History, error) {
+	if file.Digest == (meta.Digest{}) {
+		return History{}, nil
+	}
+	save := saveOf(file.Locator)
+	stored, err := store.Writes(context.Background(), file)
+	if err == nil && stored == nil {
+		return History{began: save, filled: int64(file.Size)}, nil
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blob.ErrCorrupt) {
+		return History{forgotten: save}, err
+	}
+	h, ok := decodeHistory(stored)
+	if !ok {
+		return History{forgotten: save}, nil
+	}
+	return h, nil
+}
+
+// IsLost reports whether it says nothing even of the save that a file points at.
+func (h History) IsLost(file *meta.Attr) bool {
+	return h.forgotten != 0 && h.forgotten == saveOf(file.Locator)
+}
+
+// writtenSince covers what was written between some base and the newer contents whose history this is.
+// A program that replaces a whole file means only what it changes, unless it changes nothing.
+func (h History) writtenSince(base, newer client.Content) (written Extents) {
+	since := saveOf(base.Locator)
+	if h.forgotten > since || h.began > since && newer.Digest == base.Digest {
+		return Extents{{0, int64(newer.Size)}}
+	}
+	for _, w := range h.writes {
+		if w.save > since {
+			written.Add(w.Extent)
+		}
+	}
+	written.Add(Extent{int64(base.Size), h.filled})
+	return written
+}
+
+// HistoryAfter returns what to store with a draft of some size that is to replace what a file points at.
+// That is nil if HistoryOf would say as much without, as for every file that is written from start to end.
+func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size int64) []byte {
+	if e.whole {
+		return nil
+	}
+	h, _ := HistoryOf(store, file) // what is forgotten can only cause a conflict, which is no reason to fail this save
+	isPlain := h.began == saveOf(file.Locator)
+	written := slices.Clone(e.written)
+	written.Add(e.Appended(size))
+	grown := Extent{int64(file.Size), size}
+	if h.filled == grown.Start && slices.Equal(written.Within(Extents{grown}), Extents{grown}) {
+		h.filled = size
+		written.Remove(grown)
+		if isPlain && len(written) == 0 {
+			return nil
+		}
+	}
+	h.add(written, file.Version)
+	return h.encode()
+}
+
+func (h *History) add(written Extents, save uint64) {
+	var writes []savedWrite
+	for _, w := range h.writes {
+		left := Extents{w.Extent}
+		for _, again := range left.Within(written) {
+			left.Remove(again)
+		}
+		for _, e := range left {
+			writes = append(writes, savedWrite{e, w.save})
+		}
+	}
+	for _, e := range written {
+		writes = append(writes, savedWrite{e, save})
+	}
+	if excess := len(writes) - maxWrites; excess > 0 {
+		slices.SortFunc(writes, func(a, b savedWrite) int { return cmp.Compare(a.save, b.save) })
+		h.forgotten = max(h.forgotten, writes[excess-1].save)
+		writes = writes[excess:]
+	}
+	slices.SortFunc(writes, func(a, b savedWrite) int { return cmp.Compare(a.Start, b.Start) })
+	h.writes = writes
+}
+
+// encode gives triples of varints: began, forgotten and filled, and then each write's distance from the one before, its length and its save.
+func (h History) encode() (stored []byte) {
+	numbers := []uint64{h.began, h.forgotten, uint64(h.filled)}
+	var end int64
+	for _, w := range h.writes {
+		numbers = append(numbers, uint64(w.Start-end), uint64(w.End-w.Start), w.save)
+		end = w.End
+	}
+	for _, number := range numbers {
+		stored = binary.AppendUvarint(stored, number)
+	}
+	return stored
+}
+
+func decodeHistory(stored []byte) (h History, ok bool) {
+	var numbers []uint64
+	for len(stored) > 0 {
+		number, length := binary.Uvarint(stored)
+		if length <= 0 {
+			return h, false
+		}
+		numbers = append(numbers, number)
+		stored = stored[length:]
+	}
+	if len(numbers) == 0 || len(numbers)%3 != 0 {
+		return h, false
+	}
+	h = History{began: numbers[0], forgotten: numbers[1], filled: int64(numbers[2])}
+	var end int64
+	for triple := range slices.Chunk(numbers[3:], 3) {
+		start := end + int64(triple[0])
+		w := savedWrite{Extent{start, start + int64(triple[1])}, triple[2]}
+		if w.Start < end || w.End <= w.Start {
+			return h, false
+		}
+		h.writes = append(h.writes, w)
+		end = w.End
+	}
+	return h, true
+}
