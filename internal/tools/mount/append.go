@@ -15,9 +15,9 @@ const maxFormerEnds = 64
 
 // isAppend reports whether a write was meant for the end of the draft, wherever that is.
 // It fails with ESTALE if that would make a difference, and it cannot tell. It needs the work lock.
-func (h *handle) isAppend(in *fuse.WriteIn, d *draft) (bool, error) {
+func (h *handle) isAppend(in *fuse.WriteIn, d *draft, continues bool) (bool, error) {
 	if in.Flags&syscall.O_APPEND != 0 {
-		return true, nil
+		return h.staysAppend(in, d, continues)
 	}
 	e := h.node.edits
 	offset := int64(in.Offset)
@@ -36,6 +36,26 @@ func (h *handle) isAppend(in *fuse.WriteIn, d *draft) (bool, error) {
 		return false, syscall.ESTALE
 	}
 	return false, nil
+}
+
+// staysAppend is isAppend for a descriptor with O_APPEND, which RWF_NOAPPEND overrides. The kernel does not pass that on either.
+// A hidden caller that has used it is answered as by a kernel without that flag.
+func (h *handle) staysAppend(in *fuse.WriteIn, d *draft, continues bool) (bool, error) {
+	if int64(in.Offset) == d.size && (!continues || !h.view.latestPart().inPlace) {
+		return true, nil
+	}
+	call := callOf(in.Pid)
+	if !call.known && !continues && h.view.isBeforeEveryEnd(in.Offset) {
+		return false, syscall.EOPNOTSUPP
+	}
+	return !call.refusesToAppend(), nil
+}
+
+// isBeforeEveryEnd reports whether an offset is less than any size that the kernel may have gone by.
+func (v *view) isBeforeEveryEnd(offset uint64) bool {
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	return offset < v.kernelSize && !slices.ContainsFunc(v.formerEnds, func(end uint64) bool { return end <= offset })
 }
 
 // mayBeEnd reports whether the kernel may have taken an offset for the end of the file: in any

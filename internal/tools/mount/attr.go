@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -61,6 +62,7 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 		out.Attr = v.show()
 		return fuse.OK
 	}
+	n.awaitFailedCloses()
 	notices := v.notices.Load()
 	byHandle := in.Flags()&fuse.FUSE_GETATTR_FH != 0 // as a read or a seek asks, and no stat
 	if !byHandle {
@@ -91,8 +93,8 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	}
 	fs.followAppends(v)
 	if byOpenHandle {
-		err = h.checkNotMisled(in.Pid, systemCall.readOffset)
-		if err != nil {
+		err = cmp.Or(h.checkNotMisled(in.Pid, systemCall.readOffset), h.checkPass(in.Pid, -1))
+		if err != nil && !h.pastPages { // that one's read is judged when it comes
 			return fs.status(err)
 		}
 		fs.noteSizeRequest(h, in.Pid)
@@ -191,6 +193,9 @@ func (fs *filesystem) setAttr(v *view, header *fuse.InHeader, request meta.Reque
 	}
 	request.Set |= deferred
 	n.applyToDraft(&request, deferred)
+	if request.Set&(setsAtime|setsMtime) != 0 {
+		fs.askAfterChange(n)
+	}
 	if request.Set&setsMtime != 0 {
 		v.showNewMtime()
 	}

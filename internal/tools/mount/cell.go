@@ -32,10 +32,17 @@ type cell struct {
 	closed    atomic.Bool
 	leases    leases
 
-	mu      sync.Mutex
-	session *client.Session
+	sessionSlot
+	// lasting has the session of the anchors.
+	lasting sessionSlot
 	// watched has each channel of watch until it is closed.
 	watched sync.Map
+}
+
+// sessionSlot has a session from when one is needed until it is lost.
+type sessionSlot struct {
+	mu      sync.Mutex
+	session *client.Session
 }
 
 // do sends a request, in the session unless it is a read that names no handle.
@@ -73,8 +80,12 @@ func isChange(request *meta.Request) bool {
 
 // inSession calls attempt with a live session until it is not refused.
 func (c *cell) inSession(attempt func(*client.Session) (*meta.Reply, error)) (*meta.Reply, error) {
+	return c.inSessionOf(&c.sessionSlot, sessionTTL, attempt)
+}
+
+func (c *cell) inSessionOf(slot *sessionSlot, ttl time.Duration, attempt func(*client.Session) (*meta.Reply, error)) (*meta.Reply, error) {
 	return persist(func() (*meta.Reply, error) {
-		session, err := c.liveSession()
+		session, err := c.liveSession(slot, ttl)
 		if err != nil {
 			return nil, meta.NoMajority // whatever became of the session, the request was never sent
 		}
@@ -101,17 +112,19 @@ func isRefusal(err error) bool {
 	return errors.As(err, &code) && code.Refused()
 }
 
+func isUnanswered(err error) bool { return isRefusal(err) || errors.Is(err, meta.OutcomeUnknown) }
+
 // liveSession does not hold the lock while it waits, so that in an outage calls
 // fail side by side and not one after another.
-func (c *cell) liveSession() (*client.Session, error) {
-	if session := c.adopt(nil); session != nil {
+func (c *cell) liveSession(slot *sessionSlot, ttl time.Duration) (*client.Session, error) {
+	if session := slot.adopt(nil); session != nil {
 		return session, nil
 	}
-	fresh, err := c.client.OpenSession(context.Background(), sessionTTL)
+	fresh, err := c.client.OpenSession(context.Background(), ttl)
 	if err != nil {
 		return nil, err
 	}
-	session := c.adopt(fresh)
+	session := slot.adopt(fresh)
 	if session != fresh {
 		fresh.Abandon()
 	}
@@ -130,21 +143,21 @@ func (c *cell) watch(session *client.Session, opened *meta.Reply) <-chan struct{
 		<-lost
 		c.watched.Delete(lost)
 		if !c.closed.Load() {
-			c.log.Warn("the session was lost; its locks have ended, and open files that have no name are gone", "cell", name)
+			c.log.Warn("the session was lost; its locks have ended, and open files that have no name may be gone", "cell", name)
 		}
 		c.afterLoss()
 	}()
 	return lost
 }
 
-// adopt returns the mount's session, which is fresh unless it has a live one.
-func (c *cell) adopt(fresh *client.Session) *client.Session {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.session != nil && !isClosed(c.session.Lost()) {
-		return c.session
+// adopt returns the slot's session, which is fresh unless it has a live one.
+func (s *sessionSlot) adopt(fresh *client.Session) *client.Session {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.session != nil && !isClosed(s.session.Lost()) {
+		return s.session
 	}
-	c.session = fresh
+	s.session = fresh
 	return fresh
 }
 
@@ -169,9 +182,13 @@ func isClosed(c <-chan struct{}) bool {
 
 func (c *cell) close() {
 	c.closed.Store(true)
-	if session := c.adopt(nil); session != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), farewellTime)
-		defer cancel()
-		_ = session.Close(ctx) // it expires otherwise
+	ctx, cancel := context.WithTimeout(context.Background(), farewellTime)
+	defer cancel()
+	var closing sync.WaitGroup
+	for _, session := range []*client.Session{c.adopt(nil), c.lasting.adopt(nil)} {
+		if session != nil {
+			closing.Go(func() { _ = session.Close(ctx) }) // it expires otherwise
+		}
 	}
+	closing.Wait()
 }

@@ -42,6 +42,12 @@ func (fs *filesystem) load(n *node) error {
 
 func (fs *filesystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	h := fs.handles.get(in.Fh)
+	if h.pastPages && !isIntoPages(in) {
+		status := fs.askAtEnd(h, in)
+		if status != fuse.OK {
+			return nil, status
+		}
+	}
 	h.view.awaitComingSize()
 	h.view.awaitForgetting()
 	fs.takePages(h.view, contents.Extent{Start: int64(in.Offset), End: int64(in.Offset) + int64(in.Size)})
@@ -70,9 +76,15 @@ func (fs *filesystem) read(h *handle, in *fuse.ReadIn, buffer []byte) (count int
 	n.work.Lock()
 	defer n.work.Unlock()
 	if n.locks.matching(func(l lock) bool { return l.handle == h }).anyLost() {
-		return 0, false, errLockLost
+		fs.Log.Error("a read was refused", "error", errLockLost)
+		return 0, false, syscall.ESTALE // SQLite takes EIO from a read to mean that the file is damaged
+	}
+	count, answered := h.readFormer(in, buffer)
+	if answered {
+		return count, false, nil
 	}
 	err = h.checkNotMisled(in.Pid, func(call systemCall) int64 { return call.furthestStart(int64(in.Offset)) })
+	err = cmp.Or(err, h.checkPass(in.Pid, int64(in.Offset)))
 	if err != nil {
 		return 0, false, err
 	}
@@ -90,6 +102,7 @@ func (fs *filesystem) read(h *handle, in *fuse.ReadIn, buffer []byte) (count int
 	if isIntoPages(in) {
 		h.view.fills.note(contents.Extent{Start: offset, End: offset + int64(in.Size)}, in.Pid)
 		fs.rememberPages(h.view, h.view.pages.NoteRead, buffer[:count], offset)
+		fs.lendIfAwaited(h, contents.Extent{Start: offset, End: offset + int64(count)}, in.Pid)
 	}
 	return count, err == io.EOF && h.view.showEnd(in.Offset+uint64(count)), nil
 }
@@ -152,7 +165,7 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 // writePart puts one request of a write in the draft, and returns where. Continues is as from beginPart.
 func (fs *filesystem) writePart(h *handle, d *draft, in *fuse.WriteIn, data []byte, continues bool) (written contents.Extent, err error) {
 	n, v := h.node, h.view
-	appends, err := h.isAppend(in, d)
+	appends, err := h.isAppend(in, d, continues)
 	if err != nil {
 		return written, err
 	}
@@ -178,7 +191,7 @@ func (fs *filesystem) writePart(h *handle, d *draft, in *fuse.WriteIn, data []by
 		return written, err
 	}
 	written = contents.Extent{Start: start, End: start + int64(count)}
-	v.endPart(part{handle: h, thread: in.Pid, next: in.Offset + uint64(count), end: written.End, unseen: unseen})
+	v.endPart(part{handle: h, thread: in.Pid, next: in.Offset + uint64(count), end: written.End, unseen: unseen, inPlace: !appends})
 	return written, nil
 }
 
@@ -392,6 +405,7 @@ func (fs *filesystem) editOnce(h *handle, emptying bool, apply change) (mayRetry
 	n := h.node
 	d := draft{handle: h, author: h.user}
 	if n.edits == nil {
+		fs.breakPasses(h, n.viewsWith(anyHandle)...)
 		err = fs.beginEdits(n, emptying)
 		if err != nil {
 			return false, err
@@ -415,6 +429,7 @@ func (fs *filesystem) editOnce(h *handle, emptying bool, apply change) (mayRetry
 	if err == nil {
 		h.view.publish(&d, done)
 		n.edits.changes++
+		fs.askAfterChange(n)
 	} else if n.draft == nil {
 		n.discard() // part of the change may be in the copy
 		mayRetry = err != failure

@@ -13,6 +13,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"ledgerline/client"
+	"ledgerline/internal/tools/mount/contents"
 	"ledgerline/meta"
 )
 
@@ -41,13 +42,17 @@ type handle struct {
 	// place is the link that it was opened by.
 	place place
 
-	// id is the cell's handle in session. Once that is lost, or id is 0 after an early close, the
+	// id is the cell's handle in session. Once that is lost, or id is 0 after an early close or openByAnchor, the
 	// inode is opened again if it still exists. There is no session if the inode was destroyed
 	// while the cell had no handle for it. Both are changed under the node's work lock and its mu.
 	session *client.Session
 	id      uint64
 	// lost is closed once id has ended with the session in its cell. The work lock guards it.
 	lost <-chan struct{}
+	// anchor is zero if it has none. The work lock guards it.
+	anchor anchor
+	// closing is that of its latest close which left something for the release to end.
+	closing atomic.Pointer[closing]
 	// closesEarly says that a save at a close may close the cell's handle too, and pause
 	// is there from then until the file is released or opened again. The work lock guards both.
 	closesEarly bool
@@ -58,6 +63,16 @@ type handle struct {
 	// the handle that was last to get its first mapping, so none that is opened after that is among them. The work lock guards it.
 	carriesFor []*handle
 	sight
+	// fetched covers what its own reads have asked for, and broken is nil unless its view has moved on under it. The node's mu guards both.
+	fetched contents.Extents
+	broken  *brokenPass
+	// takesLocks says that it has had a lock. The work lock guards it.
+	takesLocks bool
+	// reader is the latest thread whose read through it the mount has heard of.
+	reader atomic.Uint32
+	// pastPages says that it reads a busy log. It is set during the open, under the work lock, which also guards former.
+	pastPages bool
+	former    formerDraft
 	// leastEnd is at most any size that the kernel has gone by since the handle's last open, lock or fsync. The node's mu guards it.
 	leastEnd uint64
 	// unreported says that mappings have written since its last close or fsync. It is changed under the work lock.
@@ -201,6 +216,9 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if err != nil {
 		return fs.status(cmp.Or(err, fs.release(h)))
 	}
+	if h.pastPages {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
 	out.Fh = fs.handOver(h)
 	return fuse.OK
 }
@@ -212,10 +230,11 @@ func (fs *filesystem) startFromNewest(h *handle, thread uint32) error {
 	fs.collectBeside(n, h.view)
 	n.work.Lock()
 	defer n.work.Unlock()
-	err := fs.admit(h.view, thread)
+	err := fs.admit(h, thread)
 	if err == nil {
 		err = fs.catchUp(n)
 		h.noteOpen()
+		h.pastPages = h.readsBusyLog()
 	}
 	if err != nil || h.session != nil {
 		return err
@@ -246,6 +265,7 @@ func (fs *filesystem) handOver(h *handle) uint64 {
 
 func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*handle, error) {
 	n := v.node
+	n.awaitFailedCloses()
 	h := &handle{node: n, view: v, access: access, user: fs.as(caller), opener: caller, place: n.placeFor(caller.Pid)}
 	h.thread.Store(caller.Pid)
 	if h.writes() {
@@ -254,14 +274,7 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 			return nil, err
 		}
 	}
-	depositing := n.returnsToDeposit(caller) && !h.writes()
-	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
-		reply, err := fs.openIn(h, session, meta.Request{Access: access, As: h.user})
-		if err == nil && depositing {
-			fs.keepUnsettled(h)
-		}
-		return reply, err
-	})
+	err := fs.openInCell(h)
 	if errors.Is(err, meta.NotFound) && fs.shared && (fs.Cache == 0 || !h.writes()) {
 		// The file lost its last name after this very call had found it, so the
 		// open counts as having come first. A name from a cache proves less, and
@@ -276,7 +289,25 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 		return nil, syscall.ESTALE
 	}
 	h.attach()
+	n.work.Lock()
+	defer n.work.Unlock()
+	fs.anchorIfNeeded(h, int64(n.stored().Size))
 	return h, nil
+}
+
+func (fs *filesystem) openInCell(h *handle) error {
+	depositing := h.node.returnsToDeposit(h.opener) && !h.writes()
+	if fs.shared && !h.writes() && !depositing {
+		return fs.openByAnchor(h)
+	}
+	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
+		reply, err := fs.openIn(h, session, meta.Request{Access: h.access, As: h.user})
+		if err == nil && depositing {
+			fs.keepUnsettled(h)
+		}
+		return reply, err
+	})
+	return err
 }
 
 // attach makes a handle one of its node's.
@@ -301,13 +332,20 @@ func (h *handle) setID(session *client.Session, id uint64) {
 
 // openIn gets a handle its number in a session. The request gives the access, the flags and the user.
 func (fs *filesystem) openIn(h *handle, session *client.Session, request meta.Request) (*meta.Reply, error) {
+	reply, err := fs.sendOpen(h, session, request)
+	if err == nil {
+		h.setID(session, reply.Handle)
+		h.lost = fs.cell.watch(session, reply)
+	}
+	return reply, err
+}
+
+func (fs *filesystem) sendOpen(h *handle, session *client.Session, request meta.Request) (*meta.Reply, error) {
 	request.Op = meta.OpOpen
 	reply, err := fs.reach(h.node, h.place, request, fs.cell.senderIn(session))
 	if errors.Is(err, meta.OutcomeUnknown) {
 		return nil, meta.NoMajority // at worst the session holds a handle that nobody uses
 	} else if err == nil {
-		h.setID(session, reply.Handle)
-		h.lost = fs.cell.watch(session, reply)
 		h.node.observe(&reply.Attr)
 	}
 	return reply, err
@@ -319,11 +357,8 @@ func (fs *filesystem) ensureOpen(h *handle, session *client.Session) error {
 	if former == session && formerID != 0 && !isClosed(h.lost) {
 		return nil
 	}
-	request := meta.Request{Access: h.access, Flags: meta.Created, As: h.user}
-	if h.id == 0 && h.session != nil {
-		request.As = fs.vetted() // it was closed early, and the kernel's handle has been open throughout
-	}
-	_, err := fs.openIn(h, session, request)
+	// The kernel's handle has been open throughout, whatever the owner and the mode are now.
+	_, err := fs.openIn(h, session, meta.Request{Access: h.access, Flags: meta.Created, As: fs.vetted()})
 	if err == nil && former == session {
 		go closeHandle(session, h.node.inode, formerID) // the session remembers a lost handle until then
 	}
@@ -344,7 +379,7 @@ func (fs *filesystem) reopen(h *handle) error {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	if h.session == nil || !slices.Contains(n.handles, h) || fs.cell.closed.Load() {
+	if h.session == nil || h.id == 0 && !h.writes() && h.anchor.holds() || !slices.Contains(n.handles, h) || fs.cell.closed.Load() {
 		return nil
 	}
 	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
@@ -386,7 +421,10 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		fs.updateKernel(h.node)
 	}
 	// Any close of a file ends the process's fcntl locks on it.
-	return fs.status(cmp.Or(err, fs.unlockAll(h, lockOwner{meta.Fcntl, in.LockOwner})))
+	unlocked := fs.unlockAll(h, lockOwner{meta.Fcntl, in.LockOwner})
+	fs.noteClose(h, err != nil)
+	fs.takeBackLent(h.view)
+	return fs.status(cmp.Or(err, unlocked))
 }
 
 func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
@@ -456,6 +494,8 @@ func (fs *filesystem) finishReleases() {
 func (fs *filesystem) release(h *handle) error {
 	err := cmp.Or(fs.unlockHandle(h), fs.detach(h))
 	fs.closedMappers.Delete(h)
+	h.endClosing()
+	fs.closeAnchor(h.anchor, h.node.inode)
 	fs.closeInCell(h)
 	return err
 }
@@ -468,6 +508,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	defer n.work.Unlock()
 	n.removeHandle(h)
 	h.view.restIfClosed()
+	h.keepFormer(nil)
 	successor := slices.IndexFunc(n.handles, (*handle).writes)
 	if n.draft != nil && n.draft.handle == h {
 		h.closesEarly = false
@@ -499,15 +540,18 @@ func (fs *filesystem) detach(h *handle) (err error) {
 }
 
 // closeHandle cannot report a failure, after which the handle ends with its session.
-func closeHandle(session *client.Session, inode, id uint64) {
+func closeHandle(session *client.Session, inode, id uint64) { _ = tryToClose(session, inode, id) }
+
+func tryToClose(session *client.Session, inode, id uint64) error {
 	if id == 0 {
-		return
+		return nil
 	}
-	_, _ = persist(func() (*meta.Reply, error) {
+	_, err := persist(func() (*meta.Reply, error) {
 		reply, err := session.Do(context.Background(), &meta.Request{Op: meta.OpClose, At: inode, Handle: id})
 		if errors.Is(err, meta.SessionEnded) {
 			return nil, nil
 		}
 		return reply, err
 	})
+	return err
 }

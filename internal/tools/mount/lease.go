@@ -45,9 +45,10 @@ func (l *lease) mayHaveEnded() bool {
 
 // lockRequest asks the cell to take a lock, or to look for one in its way.
 func lockRequest(op meta.Op, l lock) meta.Request {
-	request := meta.Request{Op: op, Space: l.owner.space, LeaseMode: l.mode, Start: l.start}
-	if l.end != endOfFile {
-		request.Length = l.end - l.start
+	request := meta.Request{Op: op, Space: l.owner.space, LeaseMode: l.mode}
+	if l.owner.space == meta.Fcntl {
+		request.Start = min(l.start, endOfLocks-1)
+		request.Length = min(l.end, endOfLocks) - request.Start
 	}
 	if op == meta.OpAcquire {
 		request.TTL = meta.MaxTTLMillis
@@ -57,7 +58,7 @@ func lockRequest(op meta.Op, l lock) meta.Request {
 
 // acquire takes a lease for a lock.
 func (fs *filesystem) acquire(l lock) (*lease, error) {
-	if session := l.handle.session; session != nil {
+	if session := fs.cell.adopt(nil); session != nil {
 		session.KeepAliveNow(meta.CellOf(l.handle.node.inode)) // so that a new lock has the session's whole TTL
 	}
 	sentAt := uptime.Now()

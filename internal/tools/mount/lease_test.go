@@ -20,7 +20,14 @@ import (
 
 // endSession does what the cell does to a mount that has been silent for too long.
 func (r *rig) endSession(m *Mount) {
-	must(r.client.Do(r.Context(), &meta.Request{Op: meta.OpCloseSession, Session: m.fs.cell.adopt(nil).ID()}))
+	r.endSessionIn(&m.fs.cell.lasting)
+	r.endSessionIn(&m.fs.cell.sessionSlot)
+}
+
+func (r *rig) endSessionIn(slot *sessionSlot) {
+	if session := slot.adopt(nil); session != nil {
+		must(r.client.Do(r.Context(), &meta.Request{Op: meta.OpCloseSession, Session: session.ID()}))
+	}
 }
 
 // sqliteShell is a running sqlite3.

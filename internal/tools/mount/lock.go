@@ -36,6 +36,8 @@ type lock struct {
 	pid    uint32
 	user   *meta.User
 	handle *handle
+	// ofDescription says that it may be an F_OFD lock, which outlasts every close.
+	ofDescription bool
 	// lease keeps other machines out. It covers at least the span, in at least the mode.
 	lease *lease
 }

@@ -33,13 +33,26 @@ func (fs *filesystem) lockOf(in *fuse.LkIn) lock {
 	}
 	if in.LkFlags&fuse.LK_FLOCK != 0 {
 		request.owner.space = meta.Flock
+	} else if request.mode != unlocked {
+		request.ofDescription = !callOf(in.Pid).locksForProcess()
 	}
 	return request
 }
 
 // GetLk shows a lock of another machine with the process number 0.
 func (fs *filesystem) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	found, err := fs.findRival(fs.lockOf(in))
+	request := fs.lockOf(in)
+	var found lock
+	err := fs.outlastClosing(request, func() (err error) {
+		found, err = fs.findRival(request)
+		if found.mode != unlocked {
+			return meta.Conflict
+		}
+		return err
+	})
+	if found.mode != unlocked {
+		err = nil
+	}
 	out.Lk = fuse.FileLock{Start: found.start, End: found.end - 1, Typ: lockTypes[found.mode], Pid: found.pid}
 	return fs.lockStatus(err)
 }
@@ -56,12 +69,17 @@ func (fs *filesystem) findRival(request lock) (lock, error) {
 	if request.mode == unlocked {
 		return request, nil
 	}
+	return fs.findRivalElsewhere(request)
+}
+
+// findRivalElsewhere needs the work lock.
+func (fs *filesystem) findRivalElsewhere(request lock) (lock, error) {
 	reply, err := fs.through(request.handle, lockRequest(meta.OpGetLease, request))
 	if err != nil {
 		return lock{}, err
 	}
 	found := lock{mode: reply.Lease.Mode, span: span{reply.Range.Start, endOfFile}}
-	if reply.Range.Length != 0 {
+	if reply.Range.Length != 0 && found.start+reply.Range.Length < endOfLocks {
 		found.end = found.start + reply.Range.Length
 	}
 	return found, nil
@@ -70,12 +88,11 @@ func (fs *filesystem) findRival(request lock) (lock, error) {
 func (fs *filesystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	request := fs.lockOf(in)
 	request.handle.view.endWritingBy(in.Pid)
-	var patience time.Duration
-	if request.owner.space == meta.Flock {
-		patience = closingTime
+	if request.owner.space == meta.Fcntl {
+		return fs.lockStatus(fs.outlastClosing(request, func() error { return fs.setLock(request) }))
 	}
 	expired := make(chan struct{})
-	timer := time.AfterFunc(patience, func() { close(expired) })
+	timer := time.AfterFunc(closingTime, func() { close(expired) })
 	defer timer.Stop()
 	return fs.lockStatus(fs.awaitLock(request, expired))
 }
@@ -197,7 +214,7 @@ func (fs *filesystem) changeLocks(n *node, request lock) error {
 	if err == nil && request.mode != unlocked {
 		err = fs.refresh(n)
 		if err == nil {
-			n.followEverywhere()
+			fs.followEverywhere(request)
 			err = fs.catchUp(n)
 		}
 	}

@@ -200,9 +200,9 @@ func (fs *filesystem) mountOptions() *fuse.MountOptions {
 		MaxBackground: 256,
 		// Without a cache the kernel would ask again for all that a listing told it.
 		DisableReadDirPlus: fs.Cache == 0,
-		// Opening with O_TRUNC need not store an empty version first, and a
-		// descriptor that reads past the kernel's pages can still be mapped.
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		// Opening with O_TRUNC need not store an empty version first. A descriptor
+		// that reads past the kernel's pages may not be mapped shared, since those are not to be trusted.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC,
 		// Left to the kernel, locks would hold on this machine alone.
 		EnableLocks: true,
 		// Close-to-open needs no request for each read.

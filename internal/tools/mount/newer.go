@@ -134,6 +134,10 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 func (n *node) isBehind() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	return n.isBehindLocked()
+}
+
+func (n *node) isBehindLocked() bool {
 	return n.draft != nil && !n.saving && n.draft.base != contentOf(&n.attr)
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"ledgerline/client"
 	"ledgerline/internal/tools/mount/contents"
@@ -44,6 +45,11 @@ type node struct {
 	// attr has the highest version that the cell has shown.
 	attr  meta.Attr
 	times ownTimes
+	later laterTimes
+	// movedAt is when a merge last moved appended bytes.
+	movedAt time.Time
+	// asking says that keepAsking is running.
+	asking bool
 	// saving and closing are for whileSaving and whileClosing.
 	saving  bool
 	closing int
@@ -72,7 +78,7 @@ type draft struct {
 	// blank says that the contents are all zeros, and so need no blob.
 	blank bool
 	// handle is the one to store it through, and author the user to store it as.
-	// The handle is nil once no writer is left, as only a nameless file can be.
+	// The handle is nil once no writer is left, as only a destroyed file can be.
 	handle *handle
 	author *meta.User
 	// keep says which of the mtime and the mode were set after the last write, and must
@@ -128,6 +134,8 @@ func (n *node) observe(attr *meta.Attr) {
 	n.advanceTimes(&before)
 	if n.draft == nil {
 		n.keep(&before)
+	} else if !n.saving {
+		n.later.note(&before, &n.attr)
 	}
 }
 
@@ -150,10 +158,10 @@ func (n *node) withDraft() meta.Attr {
 	attr := n.attr
 	attr.Mtime = n.times.mtimeOf(&attr)
 	attr.Ctime = n.times.ctime
-	d := n.draft
-	if d == nil || showsLock(&attr) {
+	if n.draft == nil || showsLock(&attr) {
 		return attr
 	}
+	d := n.later.over(*n.draft)
 	attr.Size = uint64(d.size)
 	attr.Mtime = d.mtime
 	if d.keep&meta.SetAtime != 0 {
@@ -206,7 +214,10 @@ func (n *node) removeHandle(h *handle) {
 
 // endDraft forgets the draft, and leaves the scratch copy as it is.
 func (n *node) endDraft() {
-	n.setDraft(nil)
+	n.mu.Lock()
+	n.draft = nil
+	n.later.supersede(meta.SetAtime | meta.SetMtime)
+	n.mu.Unlock()
 	if n.edits != nil {
 		n.edits.Close()
 		n.edits = nil
@@ -216,7 +227,7 @@ func (n *node) endDraft() {
 // endSavedDraft is endDraft for one that the cell has saved, with some attributes.
 func (n *node) endSavedDraft(saved *meta.Attr) {
 	n.mu.Lock()
-	if n.draft.keep&meta.SetMtime == 0 {
+	if n.later.over(*n.draft).keep&meta.SetMtime == 0 {
 		n.times.mtime = n.draft.mtime
 		n.times.savedMtime = saved.Mtime
 	}

@@ -56,11 +56,7 @@ func (fs *filesystem) commit(n *node, closing *handle) error {
 	if n.draft.handle.session == nil {
 		return nil
 	}
-	err := fs.commitOnce(n, closing)
-	for try := 1; try < maxCommits && errors.Is(err, meta.VersionMismatch); try++ {
-		time.Sleep(rand.N(time.Duration(try) * time.Millisecond))
-		err = fs.commitOnce(n, closing)
-	}
+	err := fs.commitAmongOthers(n, closing)
 	if errors.Is(err, meta.Retained) {
 		n.frozen.Store(true)
 	}
@@ -71,6 +67,23 @@ func (fs *filesystem) commit(n *node, closing *handle) error {
 		return fmt.Errorf("storing inode %d: %v", n.inode, err)
 	}
 	return staleIfGone(err)
+}
+
+// commitAmongOthers tries again for as long as other clients change the file first.
+func (fs *filesystem) commitAmongOthers(n *node, closing *handle) error {
+	ctx, end := context.WithCancel(context.Background())
+	defer end()
+	place := newPrecedence(n.draft.size)
+	for losses := 0; ; losses++ {
+		err := fs.awaitPrecedence(ctx, place, n.draft.handle, losses)
+		if err == nil {
+			err = fs.commitOnce(n, closing)
+		}
+		if !errors.Is(err, meta.VersionMismatch) || losses+1 == maxCommits {
+			return err
+		}
+		time.Sleep(rand.N(time.Duration(losses+1) * time.Millisecond))
+	}
 }
 
 // commitOnce makes the blob durable, and then points the file at it, provided
@@ -84,9 +97,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	if err != nil {
 		return err
 	}
-	if n.stored().Nlink == 0 && closing != nil {
-		return nil // nobody can open it again, and those who have it open elsewhere go by locks and syncs
-	}
+	fs.anchorIfNeeded(n.draft.handle, n.draft.size)
 	attr, err := fs.rebase(n)
 	if err != nil {
 		return err
@@ -124,7 +135,12 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	for _, h := range n.edits.writers {
 		h.progress.unfinished = false
 	}
+	d = n.draftToSave()
 	n.endSavedDraft(&reply.Attr)
+	if d.keep&meta.SetMtime != 0 && d.mtime == attr.Mtime && d.mtime != reply.Attr.Mtime && fs.shared {
+		// The cell has dated the save itself, since its author is not the owner.
+		fs.correctMtime(n, d, meta.Request{Set: meta.SetMtime, Mtime: d.mtime, IfVersion: reply.Attr.Version, As: fs.vetted()})
+	}
 	if misdated {
 		fs.redate(n, d, reply.Attr.Version)
 	}
@@ -133,7 +149,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 
 // point has the cell point a file, which has some attributes, at the stored contents of its draft.
 func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, closing *handle) (*meta.Reply, error) {
-	d := n.draft
+	d := n.draftToSave()
 	save := fs.through
 	if d.handle == closing && fs.mayCloseEarly(closing) {
 		save = fs.saveAndClose

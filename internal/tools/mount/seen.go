@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"syscall"
+	"time"
 
 	"ledgerline/internal/tools/mount/contents"
 	"ledgerline/meta"
@@ -83,7 +84,11 @@ func (n *node) noteMerge(merged *contents.Copy, moved contents.Extent) {
 		if !h.misled && h.read.Overlaps(moved) {
 			h.misled = true
 			h.movedFrom = moved.Start
+			h.keepFormer(n.scratch)
 		}
+	}
+	if moved.Start < moved.End {
+		n.movedAt = time.Now()
 	}
 }
 
@@ -114,6 +119,8 @@ func (h *handle) noteRead(shown contents.Extent, thread uint32) {
 	n, v := h.node, h.view
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	h.reader.Store(thread)
+	h.fetched.Cover(shown)
 	for _, other := range n.handles {
 		if other.view == v && other.reads() {
 			other.read.Cover(shown)
@@ -164,13 +171,20 @@ func (h *handle) noteSync() {
 	h.unseen = h.unseen.Within(h.read)
 }
 
-// noteLock is for a lock, whose holder knows that the file may have changed.
-func (n *node) noteLock() {
+// noteLock is for a lock, whose holder knows that the file may have changed. An fcntl lock is a whole process's. It needs the work lock.
+func (n *node) noteLock(taken lock) {
+	isOfProcess := taken.owner.space == meta.Fcntl && !taken.ofDescription
+	for _, h := range n.handles {
+		h.takesLocks = h.takesLocks || h == taken.handle || isOfProcess && h.isOfProcess(taken.pid)
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, h := range n.handles {
 		h.sight = sight{read: h.read}
 		h.view.latest.unseen = nil
+		if h.takesLocks {
+			h.broken = nil
+		}
 	}
 }
 
@@ -246,6 +260,9 @@ func (h *handle) checkNotMisled(thread uint32, startOf func(systemCall) int64) e
 	call := callOf(thread)
 	if call.isFault() {
 		return nil // a mapping has no position
+	}
+	if call.isSeek() && !call.seeksFromEnd() {
+		return nil // it looks for a hole, and will read on from where it was
 	}
 	if offset := startOf(call); !call.isSeek() && (offset < 0 || offset > movedFrom) {
 		return syscall.ESTALE

@@ -42,6 +42,15 @@ func (c systemCall) appends() bool {
 	return c.known && c.number == unix.SYS_PWRITEV2 && c.args[5]&unix.RWF_APPEND != 0
 }
 
+func (c systemCall) refusesToAppend() bool {
+	return c.known && c.number == unix.SYS_PWRITEV2 && c.args[5]&unix.RWF_NOAPPEND != 0
+}
+
+// locksForProcess reports whether it is about an fcntl lock, and not of the F_OFD kind.
+func (c systemCall) locksForProcess() bool {
+	return c.known && c.number == unix.SYS_FCNTL && slices.Contains([]uint64{unix.F_GETLK, unix.F_SETLK, unix.F_SETLKW}, c.args[1])
+}
+
 func (c systemCall) isPlainRead() bool {
 	return c.known && slices.Contains([]int{unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2}, c.number)
 }
@@ -51,11 +60,26 @@ func (c systemCall) readOffset() int64 {
 	if !c.isPlainRead() {
 		return -1
 	}
-	offset := int64(c.args[3])
-	if c.number != unix.SYS_READ && c.number != unix.SYS_READV && offset != -1 {
-		return offset
+	if c.namesOffset() {
+		return int64(c.args[3])
 	}
 	return c.position()
+}
+
+// namesOffset is for a plain read.
+func (c systemCall) namesOffset() bool {
+	return c.number != unix.SYS_READ && c.number != unix.SYS_READV && int64(c.args[3]) != -1
+}
+
+// start returns where a call that reads begins, or else a guess, and whether that is its descriptor's position.
+func (c systemCall) start(guess int64) (offset int64, byPosition bool) {
+	if c.isPlainRead() {
+		return c.readOffset(), !c.namesOffset()
+	}
+	if position := c.splicePosition(); position >= 0 {
+		return position, true
+	}
+	return guess, false
 }
 
 // furthestStart is readOffset for a call that is asking for the pages from some offset on. A splice may be long, and so counts as
@@ -99,6 +123,8 @@ func (c systemCall) positionOf(descriptor uint64) (offset int64) {
 }
 
 func (c systemCall) isSeek() bool { return c.known && c.number == unix.SYS_LSEEK }
+
+func (c systemCall) seeksFromEnd() bool { return c.isSeek() && c.args[2] == unix.SEEK_END }
 
 // isFault reports whether the thread is in no call, but has touched a mapping.
 func (c systemCall) isFault() bool { return c.number < 0 }

@@ -33,6 +33,51 @@ func (t *ownTimes) mtimeOf(attr *meta.Attr) int64 {
 	return attr.Mtime
 }
 
+// laterTimes are those that another client has set since the draft's last change. They stand, as they would on a local disk.
+type laterTimes struct {
+	// changes counts those of the node's drafts, and checked is that count as of when the cell was last asked, by keepAsking.
+	changes, checked uint64
+	// set says which there are.
+	set   meta.Set
+	mtime int64
+}
+
+// note follows a change of the attributes that the cell shows. In doubt the draft's own change
+// counts as the later, since an earlier mtime over new contents would hide them from rsync and make.
+func (t *laterTimes) note(before, after *meta.Attr) {
+	if before.Size != after.Size || before.Digest != after.Digest || before.Locator != after.Locator {
+		t.set &^= meta.SetMtime // the merge will date the draft
+	} else if t.checked == t.changes && before.Mtime != after.Mtime {
+		t.set |= meta.SetMtime
+		t.mtime = after.Mtime
+	}
+	if t.checked == t.changes && before.Atime != after.Atime {
+		t.set |= meta.SetAtime
+	}
+}
+
+// supersede is for a change of the draft that gives it some times anew.
+func (t *laterTimes) supersede(times meta.Set) {
+	t.changes++
+	t.set &^= times
+}
+
+// over returns a draft with these times.
+func (t *laterTimes) over(d draft) *draft {
+	if t.set&meta.SetMtime != 0 {
+		d.mtime = t.mtime
+		d.keep |= meta.SetMtime
+	}
+	d.keep &^= t.set & meta.SetAtime // the cell has it already
+	return &d
+}
+
+func (n *node) draftToSave() *draft {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.later.over(*n.draft)
+}
+
 // cellTime clamps a time to the range that the cell can hold, as Linux does for its own file systems.
 func cellTime(seconds uint64, nanos uint32) int64 {
 	const limitSeconds = math.MaxInt64/int64(time.Second) - 1
@@ -72,6 +117,7 @@ func (n *node) stamp() int64 {
 func (n *node) date(d *draft) {
 	d.mtime = n.stamp()
 	d.keep &^= meta.SetMtime
+	n.later.supersede(meta.SetMtime)
 }
 
 // setMergedDraft is setDraft for one that has taken in another client's changes.
@@ -111,15 +157,20 @@ func (n *node) whileClosing(closeAndRefresh func()) {
 func (fs *filesystem) redate(n *node, saved *draft, version uint64) {
 	fs.Log.Warn("this machine's clock differs from the cell's, by which writes are dated from now on")
 	if saved.keep&meta.SetMtime == 0 {
-		request := meta.Request{Op: meta.OpSetAttr, Set: meta.SetMtimeNow, IfVersion: version, As: saved.author}
-		reply, err := fs.reach(n, saved.handle.place, request, fs.cell.do)
-		if err == nil { // the contents are saved either way
-			n.observe(&reply.Attr)
-		}
+		fs.correctMtime(n, saved, meta.Request{Set: meta.SetMtimeNow, IfVersion: version, As: saved.author})
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.times = ownTimes{version: n.attr.Version, ctime: n.attr.Ctime}
+}
+
+// correctMtime reports no failure, since the contents are saved either way.
+func (fs *filesystem) correctMtime(n *node, saved *draft, request meta.Request) {
+	request.Op = meta.OpSetAttr
+	reply, err := fs.reach(n, saved.handle.place, request, fs.cell.do)
+	if err == nil {
+		n.observe(&reply.Attr)
+	}
 }
 
 // timesOfDraft returns those of a request's times that describe unsaved contents, and so must wait for their save.
@@ -158,11 +209,13 @@ func (n *node) applyToDraft(request *meta.Request, deferred meta.Set) {
 	if request.Set&meta.SetMtime != 0 {
 		d.mtime = request.Mtime
 		n.stamp()
+		n.later.supersede(meta.SetMtime)
 	} else if request.Set&meta.SetMtimeNow != 0 {
 		n.date(&d)
 	}
 	if request.Set&setsAtime != 0 {
 		d.keep &^= meta.SetAtime
+		n.later.supersede(meta.SetAtime)
 	}
 	if deferred&setsAtime != 0 {
 		d.keep |= meta.SetAtime

@@ -26,6 +26,8 @@ type view struct {
 	lookups uint64
 	// telling is held, before the node's work lock, to drop the kernel's pages. That blocks a thread while a page is in use.
 	telling sync.Mutex
+	// takingBack is held while lent pages are being dropped.
+	takingBack sync.Mutex
 	// writingBack is held for reading, before the work lock, from when pages of a mapping have come until they are in the draft.
 	writingBack sync.RWMutex
 	// changing counts the calls that are changing the file through this view.
@@ -56,6 +58,8 @@ type view struct {
 
 	// kept is nil while the view follows. It goes back to nil only under the work lock too.
 	kept *version
+	// lent covers pages that the kernel must drop again soon.
+	lent contents.Extents
 	// latest is the last request to write, unless its call is known to have ended.
 	latest part
 	// shownSize is the size that the kernel was last given. The one that it goes by lies from kernelSize to kernelLimit.
@@ -112,6 +116,7 @@ func (n *node) viewForNames() (idle *view) {
 	for _, v := range n.views {
 		switch {
 		case v.kept != nil, v.isTooLong(), v.outOfReach.Load() && v.isTooShort(), locked && v.has((*handle).writes):
+		case v.has((*handle).mustBeHeard):
 		case v.has(anyHandle):
 			return v
 		case idle == nil:
@@ -161,12 +166,15 @@ func (v *view) followLocked() {
 }
 
 // followEverywhere is for a lock, since any descriptor on this machine may be working for its holder. It needs the work lock.
-func (n *node) followEverywhere() {
+func (fs *filesystem) followEverywhere(taken lock) {
+	n := taken.handle.node
 	n.retireIfReplaced()
-	for _, v := range n.viewsWith(anyHandle) {
+	n.noteLock(taken)
+	views := n.viewsWith(anyHandle)
+	fs.breakPasses(taken.handle, views...)
+	for _, v := range views {
 		v.follow()
 	}
-	n.noteLock()
 }
 
 // restIfClosed frees what a view holds once it has no handle. It needs the work lock.
@@ -311,7 +319,8 @@ func (v *view) behindDraft() *version {
 // admit decides on an open of a view that keeps a version, or is too long. After ESTALE the kernel looks the name up and tries once more.
 // If that lookup found this view, its version is as new as the call. Otherwise the call came by no
 // name, as through /proc or a bind mount, and can see the newest contents only if the view follows. It needs the work lock.
-func (fs *filesystem) admit(v *view, thread uint32) error {
+func (fs *filesystem) admit(h *handle, thread uint32) error {
+	v := h.view
 	open := refusedOpen{thread, v.node.inode}
 	newest, isSecondTry := fs.outdatedOpens.take(open)
 	kept := v.keptVersion()
@@ -322,6 +331,7 @@ func (fs *filesystem) admit(v *view, thread uint32) error {
 		fs.outdatedOpens.put(open, v.node.stored().Version)
 		return syscall.ESTALE
 	default:
+		fs.breakPasses(h, v)
 		v.follow()
 	}
 	return nil

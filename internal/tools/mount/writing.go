@@ -19,6 +19,8 @@ type part struct {
 	end  int64
 	// unseen is the handle's as of when the call began, and what merges have added.
 	unseen contents.Extents
+	// inPlace says that it was no append.
+	inPlace bool
 	// cut says that the mount found no way to wait for the rest, and went on.
 	cut bool
 }

@@ -119,3 +119,21 @@ func Differences(a, b *Copy) (found Extents) {
 
 // span reaches from the first byte of a set, which must have one, to its last.
 func (s Extents) span() Extent { return Extent{s[0].Start, s[len(s)-1].End} }
+
+// FirstDifference returns the first byte of a set in which two copies differ, or that cannot be read.
+func FirstDifference(a, b *Copy, compared Extents) (offset int64, found bool) {
+	for _, e := range compared {
+		for offset = e.Start; offset < e.End; offset += chunkBytes {
+			length := min(chunkBytes, e.End-offset)
+			inA, errA := readPadded(a, offset, length)
+			inB, errB := readPadded(b, offset, length)
+			if errA != nil || errB != nil {
+				return offset, true
+			}
+			if runs := differingRuns(inA, inB, offset); len(runs) > 0 {
+				return runs[0].Start, true
+			}
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,140 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"ledgerline/internal/tools/mount/contents"
+)
+
+// This file is about a descriptor that is partway through a version when another descriptor's lock, write or open moves its view on.
+// It may be working for that other, so a read from a place that it chooses gets the newer version. But if it just reads
+// on, its program would take parts of two versions for one. Unless the part that it has read is the same in both, it gets ESTALE.
+
+// leastPassBytes is how much a handle must have fetched in order, for any of its reads to count as reading on.
+const leastPassBytes = 256 << 10
+
+// brokenPass is what a handle had done when its view was moved on.
+type brokenPass struct {
+	// differsFrom is the first byte that it may have read, and that has changed. Size is that of its version.
+	differsFrom, size int64
+	// positions are those of the descriptors that may be its own. There are none if /proc has hidden them.
+	positions []int64
+	// fetched is how far it had fetched the file in order, if that was far, and short of the end. Otherwise it is 0.
+	fetched int64
+}
+
+// breakPasses comes before a handle's call moves on some views. A handle that takes locks
+// itself knows when the file may change, and is spared the comparison. It needs the work lock.
+func (fs *filesystem) breakPasses(by *handle, views ...*view) {
+	n := by.node
+	for _, v := range views {
+		kept := v.keptVersion()
+		if kept == nil || !v.begun {
+			continue
+		}
+		for _, h := range v.readers() {
+			if h == by || h.takesLocks || h.released.Load() || h.currentBrokenPass() != nil {
+				continue
+			}
+			pass := fs.passOf(h, kept)
+			if pass != nil && pass.fetched > 0 && h.isOfProcess(processOf(by.opener)) {
+				pass.fetched = 0 // a program that reads at offsets has chosen this order itself
+			}
+			n.mu.Lock()
+			h.broken = pass
+			n.mu.Unlock()
+		}
+	}
+}
+
+func (h *handle) isOfProcess(process uint32) bool {
+	return process != 0 && processOf(h.opener) == process
+}
+
+// passOf returns nil if the newest contents have all that a handle may have read of an older version.
+func (fs *filesystem) passOf(h *handle, old *version) *brokenPass {
+	n := h.node
+	n.mu.Lock()
+	read := slices.Clone(h.read)
+	pass := &brokenPass{size: int64(old.attr.Size)}
+	if f := h.fetched; len(f) == 1 && f[0].Start == 0 && leastPassBytes <= f[0].End && f[0].End < pass.size {
+		pass.fetched = f[0].End
+	}
+	n.mu.Unlock()
+	pass.positions = slices.Concat(fs.positionsIn(h.opener.Pid, n), fs.positionsIn(h.reader.Load(), n))
+	if len(read) == 0 || pass.fetched == 0 && len(pass.positions) > 0 && slices.Max(pass.positions) == 0 {
+		return nil
+	}
+	former, err := fs.source(h.view)
+	if err != nil || fs.load(n) != nil {
+		return pass
+	}
+	var differs bool
+	pass.differsFrom, differs = contents.FirstDifference(former, n.scratch, read)
+	if !differs {
+		return nil
+	}
+	return pass
+}
+
+// positionsIn returns those of a thread's descriptors of a file.
+func (fs *filesystem) positionsIn(thread uint32, n *node) (positions []int64) {
+	dir := fmt.Sprintf("/proc/%d/fd/", thread)
+	entries, _ := os.ReadDir(dir) // the thread may be hidden from the mount
+	for _, entry := range entries {
+		descriptor, err := strconv.ParseUint(entry.Name(), 10, 32)
+		if err == nil && fs.inodeAt(dir+entry.Name()) == n.inode {
+			positions = append(positions, systemCall{thread: thread}.positionOf(descriptor))
+		}
+	}
+	return positions
+}
+
+func (h *handle) currentBrokenPass() *brokenPass {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return h.broken
+}
+
+// checkPass fails with ESTALE if a thread's call goes on with a broken pass. Pages is the offset that it has asked for, or -1.
+// The handle recovers by reading from another position, or by taking a lock.
+func (h *handle) checkPass(thread uint32, pages int64) error {
+	pass := h.currentBrokenPass()
+	if pass == nil {
+		return nil
+	}
+	call := callOf(thread)
+	offset, byPosition := call.start(pages)
+	if call.isFault() || offset < 0 {
+		return nil
+	}
+	goesOn := offset <= pass.fetched
+	if byPosition {
+		goesOn = len(pass.positions) == 0 || slices.Contains(pass.positions, offset)
+	}
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	switch {
+	case offset >= max(pass.size, int64(h.view.attr().Size)): // both versions have ended
+	case goesOn && offset > pass.differsFrom:
+		return syscall.ESTALE
+	case byPosition, pass.fetched > 0 && offset <= pass.differsFrom:
+		h.broken = nil
+	}
+	return nil
+}
+
+// next covers the bytes with which the pass would go on.
+func (p *brokenPass) next() (next contents.Extents) {
+	next.Add(contents.Extent{Start: p.differsFrom, End: p.fetched})
+	for _, position := range p.positions {
+		if position > p.differsFrom {
+			next.Add(contents.Extent{Start: position, End: position + 1})
+		}
+	}
+	return next
+}
