@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/meta"
@@ -11,8 +12,11 @@ import (
 // This file is about what must have ended when a file's last close returns. The kernel does not say whether a close is the last,
 // and sends the release only after that call has returned. So a close leaves a note, and a later call that depends on it waits a little.
 
+// closeSlack is added to lastCloseTime. Only tests change it.
+var closeSlack atomic.Int64
+
 // lastCloseTime is how long a close may prove to have been the last.
-const lastCloseTime = 500 * time.Millisecond
+func lastCloseTime() time.Duration { return 500*time.Millisecond + time.Duration(closeSlack.Load()) }
 
 // closing lasts from a close until the handle's release has done its work, or for lastCloseTime.
 type closing struct {
@@ -52,7 +56,7 @@ func (fs *filesystem) noteClose(h *handle, failed bool) {
 	}
 	h.endClosing()
 	h.closing.Store(&closing{ended: ctx.Done(), end: end, failed: failed})
-	time.AfterFunc(lastCloseTime, end)
+	time.AfterFunc(lastCloseTime(), end)
 }
 
 // awaitFailedCloses keeps a call from showing a draft that is about to be dropped.
@@ -70,7 +74,7 @@ func (n *node) awaitFailedCloses() {
 
 // outlastClosing makes a try that may meet an fcntl lock, and repeats it while that lock may be about to end.
 func (fs *filesystem) outlastClosing(request lock, try func() error) error {
-	deadline := time.Now().Add(lastCloseTime)
+	deadline := time.Now().Add(lastCloseTime())
 	for {
 		err := try()
 		if !errors.Is(err, meta.Conflict) || time.Now().After(deadline) || fs.hasLastingRival(request) {

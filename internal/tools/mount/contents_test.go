@@ -341,8 +341,9 @@ func TestAReaderKeepsItsFileThroughALostSession(t *testing.T) {
 	r.ok(r.mount().write("f", "text"))
 	reader := r.openWith(m.path("f"), os.O_RDONLY)
 	before := m.nodeOf(reader).handleIDs()
-	must(r.client.Do(t.Context(), &meta.Request{Op: meta.OpCloseSession, Session: m.fs.cell.adopt(nil).ID()}))
-	r.ok(os.Mkdir(m.path("after"), 0o755)) // this finds the loss sooner than a keepalive would
+	r.endSession(m)
+	r.ok(m.write("after", ""))
+	r.holds(m.path("after"), "") // this finds the loss sooner than a keepalive would
 	gatewaytest.Eventually(t, "the file is opened again", func() bool { return !slices.Equal(m.nodeOf(reader).handleIDs(), before) })
 	r.ok(r.session.Unlink(t.Context(), "f"))
 	r.collect()

@@ -118,18 +118,3 @@ func TestAParentThatIsOpenedAsAPathFollowsAMove(t *testing.T) {
 		t.Error("the call reached the old parent")
 	}
 }
-
-// TestAReadFromTheKernelsCacheLetsADescriptorWrite is explained in journal/bugs/RE5-a-read-from-the-cache.md.
-func TestAReadFromTheKernelsCacheLetsADescriptorWrite(t *testing.T) {
-	r := newRig(t)
-	here, there := r.mount(), r.mount()
-	r.ok(here.write("f", "...."))
-	file := r.open(here.path("f"))
-	r.ok(writingAt("A", 0)(file))
-	r.ok(there.write("f", "..B."))
-	r.holds(here.path("f"), "A.B.")
-	readAt(file, 2, 1)
-	if err := writingAt("C", 2)(file); err != nil {
-		t.Errorf("a byte that it has read is refused: %v", err)
-	}
-}

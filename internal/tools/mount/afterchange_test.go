@@ -1,0 +1,70 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+)
+
+func (r *rig) awaitAsking(m *Mount, file *os.File) {
+	n := m.fs.nodes.get(m.fs.inodeAt(fmt.Sprint("/proc/self/fd/", file.Fd()))) // a stat would ask too
+	gatewaytest.Eventually(r.T, "the mount has asked the cell", func() bool {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return !n.asking
+	})
+}
+
+func TestTheLaterOfAWriteAndAnotherMountsMtimeStands(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for _, uid := range []int{0, 1000} {
+		for _, writesLast := range []bool{false, true} {
+			r.ok(errors.Join(here.write("f", "old"), os.Chmod(here.path("f"), 0o666)))
+			file := r.openAs(uid, here.path("f"), os.O_WRONLY)
+			must(file.WriteString("new"))
+			r.awaitAsking(here, file)
+			r.ok(os.Chtimes(there.path("f"), firstTime, firstTime))
+			if writesLast {
+				must(file.WriteString("er"))
+			}
+			r.ok(os.Chmod(there.path("f"), 0o667))
+			before := must(file.Stat()).ModTime()
+			r.ok(file.Close())
+			after := must(os.Stat(there.path("f"))).ModTime()
+			if before.Equal(firstTime) == writesLast || after.Equal(firstTime) == writesLast {
+				t.Errorf("as %d, with a write last (%v), it is dated %v and then %v", uid, writesLast, before, after)
+			}
+		}
+	}
+}
+
+func TestAnEarlierMappingLosesWhatIsWrittenToALockedFile(t *testing.T) {
+	eachLock(t, func(r *rig, writer *os.File, lock func()) {
+		reader := r.openWith(writer.Name(), os.O_RDONLY)
+		readAt(reader, 12, 3)
+		lock()
+		must(writer.WriteAt([]byte("Bob"), 12))
+		// Like a mapping, a read within the file asks nothing while the kernel has its page.
+		gatewaytest.Eventually(r.T, "the page is dropped", func() bool { return readAt(reader, 12, 3) == "Ada" })
+		r.want(writer.Close(), syscall.EPERM)
+	})
+}
+
+func TestALockedFileThatIsOpenedByNoNameSharesNoWritersPages(t *testing.T) {
+	eachLock(t, func(r *rig, writer *os.File, lock func()) {
+		lock()
+		reader := r.openWith(fmt.Sprint("/proc/self/fd/", writer.Fd()), os.O_RDONLY)
+		pages, err := unix.Mmap(int(reader.Fd()), 0, page, unix.PROT_READ, unix.MAP_SHARED)
+		if err == nil {
+			r.ok(unix.Munmap(pages))
+		}
+		r.want(err, syscall.ENODEV)
+	})
+}
