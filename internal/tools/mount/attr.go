@@ -8,9 +8,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
-	"ledgerline/client"
 	"ledgerline/meta"
 )
 
@@ -77,6 +75,9 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 		return fs.status(err)
 	}
 	err = fs.vouchForParent(n, suspected, in.Pid)
+	if err == nil {
+		err = fs.vetQuestion(n, in.Pid)
+	}
 	if err != nil {
 		return fs.status(err)
 	}
@@ -218,67 +219,5 @@ func onlyDropsPrivilege(request meta.Request, attr meta.Attr) bool {
 	return request.Set == meta.SetMode && request.Mode&^attr.Mode == 0 && (request.Mode^attr.Mode)&^privilegeBits == 0
 }
 
-// Access is called only when the kernel checks no rights, and asks the cell what the certificate's user may do.
-func (fs *filesystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	n := fs.nodes.get(in.NodeId)
-	attr := n.stored()
-	if attr.Type == meta.TypeDirectory {
-		return fs.status(staleIfGone(fs.accessDirectory(n, in.Mask)))
-	}
-	if in.Mask&unix.X_OK != 0 && !mayExecute(fs.cell.client.User(), attr) {
-		return fuse.EACCES
-	}
-	// These meet the same checks as an open, and have no effect. Opening a file
-	// for writing would put off its settling in a vault.
-	probes := []meta.Request{{Op: meta.OpStat}}
-	if in.Mask&unix.R_OK != 0 {
-		probes[0] = meta.Request{Op: meta.OpGetXattr, Name: "-"}
-	}
-	if in.Mask&unix.W_OK != 0 {
-		probes = append(probes, writeProbe)
-	}
-	for _, probe := range probes {
-		_, err := fs.ask(&in.InHeader, probe)
-		if err != nil && !errors.Is(err, meta.NoAttribute) && !errors.Is(err, meta.Exists) {
-			return fs.status(staleIfGone(err))
-		}
-	}
-	return fuse.OK
-}
 
-// mayExecute is for a mount that is not shared. The cell has no such check, and the kernel then accepts anybody's execute bit.
-func mayExecute(user meta.User, attr meta.Attr) bool {
-	switch {
-	case user.UID == 0:
-		return attr.Mode&0o111 != 0
-	case user.UID == attr.UID:
-		return attr.Mode&0o100 != 0
-	case user.GID == attr.GID || slices.Contains(user.Groups, attr.GID):
-		return attr.Mode&0o010 != 0
-	}
-	return attr.Mode&0o001 != 0
-}
 
-func (fs *filesystem) accessDirectory(n *node, mask uint32) error {
-	request := meta.Request{Op: meta.OpOpen, At: n.inode}
-	if mask&unix.R_OK != 0 {
-		request.Access |= meta.Read
-	}
-	if mask&unix.W_OK != 0 {
-		request.Access |= meta.Write
-	}
-	if mask&unix.X_OK != 0 {
-		request.Path = "."
-	}
-	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
-		reply, err := fs.cell.senderIn(session)(&request)
-		if err == nil {
-			closeHandle(session, n.inode, reply.Handle)
-		}
-		return reply, err
-	})
-	if errors.Is(err, meta.IsDirectory) {
-		return nil // the permissions are checked before the type
-	}
-	return err
-}

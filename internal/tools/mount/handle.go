@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"ledgerline/client"
 	"ledgerline/meta"
@@ -179,7 +180,7 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if err != nil {
 		return fs.status(err)
 	}
-	if in.Flags&openToExecute != 0 && !fs.shared && !mayExecute(fs.cell.client.User(), h.node.stored()) {
+	if in.Flags&openToExecute != 0 && !fs.shared && !permits(fs.cell.client.User(), h.node.stored(), unix.X_OK) {
 		_ = fs.release(h) // it has written nothing
 		return fuse.EACCES
 	}

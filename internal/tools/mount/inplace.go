@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// This file is about a program that has a blockServer to itself. The kernel asks two questions for each step of a path, and waking
+// This file is about a program that has the server to itself. The kernel asks two questions for each step of a path, and waking
 // a thread costs several times as much as answering one from the cache. So the thread that has read a question answers it, and
 // stays awake for the next. That changes when requests are read, and never what they are told. journal/mount-speed.md has the figures.
 
@@ -49,14 +49,14 @@ func isQuestion(request []byte) bool {
 }
 
 // answerInPlace reports whether it was done before another goroutine took over the reading.
-func (s *blockServer) answerInPlace(request []byte) (stillReads bool) {
+func (s *server) answerInPlace(request []byte) (stillReads bool) {
 	relief := time.AfterFunc(reliefTime, s.Serve)
 	s.answer(request)
 	return relief.Stop()
 }
 
 // awaitNext returns once there is something to read, or after lookoutTime.
-func (s *blockServer) awaitNext() {
+func (s *server) awaitNext() {
 	raw, _ := s.device.SyscallConn()   // it fails only for a nil file
 	_ = raw.Control(func(fd uintptr) { // the read reports any failure
 		device := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}

@@ -20,7 +20,7 @@ func (v *view) show() fuse.Attr {
 	defer v.node.mu.Unlock()
 	attr := v.attr()
 	v.showSize(attr.Size)
-	return kernelAttr(attr)
+	return kernelAttr(v.node.alias.shown(attr))
 }
 
 // showSize needs mu.

@@ -36,8 +36,6 @@ const (
 	lingerTime = 3 * time.Second
 
 	maxTransferBytes = 1 << 20
-	// noExec is an option for fusermount3. The kernel takes only the flag.
-	noExec = "noexec"
 )
 
 // Options say how to mount.
@@ -48,7 +46,11 @@ type Options struct {
 	ReadOnly bool
 	// NoExec has the kernel run no program from the mount.
 	NoExec bool
-	Log    *slog.Logger
+	// IgnoreSyncfs is for a mount that Linux does not tell of syncfs. It then saves at close and fsync as any other, and not at each write,
+	// which stores the whole file each time. It is off because a syncfs then succeeds and saves nothing. Turn it on
+	// where no program relies on that (journal/a-mount-that-hears-no-syncfs.md).
+	IgnoreSyncfs bool
+	Log          *slog.Logger
 	// intercept lets a test stand between the kernel and the mount.
 	intercept func(fuse.RawFileSystem) fuse.RawFileSystem
 	// guest lets a test that runs as root mount for another local user.
@@ -66,23 +68,20 @@ type Mount struct {
 type filesystem struct {
 	fuse.RawFileSystem // refuses what is not implemented
 	Options
-	server server
+	server *server
 	cell   *cell
 	store  *blob.Store
 	// shared says that every user of the machine may use the mount, each as
 	// themselves. Otherwise only its owner may, as the certificate's user.
 	shared bool
-	// kernelChecks says that the kernel checks each caller's rights too, and so asks before every step of a path.
-	// That needs its verdict to be the cell's. Any other mount has a parentGuard.
-	kernelChecks bool
+	// exceedsCertificate says that the kernel may allow the mount's user more than the cell will.
+	exceedsCertificate bool
 	// dir is the absolute path that it was mounted on.
 	dir string
 	// moving holds a value while the kernel is being shown where a directory has gone.
 	moving chan struct{}
 	// walker is the process that does so, or 0.
 	walker atomic.Uint32
-	// barrier is the highest number of a request by one of the mount's own threads that a parentGuard has seen.
-	barrier atomic.Uint64
 	// device is the number that the kernel gave this mount. It is known only once requests are being served.
 	device atomic.Uint64
 
@@ -135,7 +134,6 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 	fs.nodes = newNodes()
 	fs.tree = newKernelTree()
 	fs.moves.filesystem = fs
-	fs.nodes.remember(root)
 	_, err = c.Do(ctx, &meta.Request{Op: meta.OpStat, As: superuser})
 	if err != nil && !errors.Is(err, meta.NotPermitted) {
 		return nil, err
@@ -145,12 +143,17 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 	if err != nil {
 		return nil, err
 	}
-	fs.kernelChecks = fs.shared || haveSameRights(*cmp.Or(options.guest, &local), c.User())
+	if !fs.shared {
+		local = *cmp.Or(options.guest, &local)
+		fs.nodes.alias = newAlias(local, c.User())
+		fs.exceedsCertificate = c.User().UID != 0 && !haveSameRights(local, c.User())
+	}
+	fs.nodes.remember(root)
 
 	// Unlike a stat, this is never answered from the kernel's cache.
 	err = syscall.Statfs(dir, new(syscall.Statfs_t))
 	if errors.Is(err, syscall.ENOTCONN) {
-		_ = syscall.Unmount(dir, syscall.MNT_DETACH) // a mount that was killed left it; a failure shows below
+		_ = unmount(fs.dir, lazily) // a mount that was killed left it; a failure shows below
 	}
 	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
 		return nil, fmt.Errorf("%s is not a directory to mount on", dir)
@@ -173,28 +176,28 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 }
 
 // connect mounts the file system, in the way that hears of syncfs if it can.
-func (fs *filesystem) connect() (server, error) {
+func (fs *filesystem) connect() (*server, error) {
 	fs.moves.begin()
+	options := fs.protocolOptions()
+	s, why := newServer(fs, fs, options, fs.attachToDisk)
 	var served fuse.RawFileSystem = fs
-	if !fs.kernelChecks {
-		fs.Log.Warn(`the certificate's uid and groups are not this user's, so Linux will follow ".." without asking; a certificate with the same ones avoids that`)
-		served = newParentGuard(fs)
+	switch {
+	case why == nil:
+		return s, nil
+	case fs.ReadOnly:
+	case fs.IgnoreSyncfs:
+		fs.Log.Warn("Linux will not tell this mount of sync and syncfs, so only fsync and close save an open file", "why", why)
+	default:
+		fs.Log.Warn("Linux will not tell this mount of sync and syncfs, so it saves a file at each write. That is slow, and allows no large files "+
+			"and no writable mappings. If no program relies on syncfs, mount with --ignore-syncfs", "why", why)
+		served = &writeThrough{filesystem: fs}
+		options.ExtraCapabilities &^= fuse.CAP_DIRECT_IO_ALLOW_MMAP
 	}
-	if fs.intercept != nil {
-		served = fs.intercept(served)
-	}
-	block, err := newBlockServer(fs, served, fs.mountOptions())
-	if err == nil {
-		return block, nil
-	}
-	fs.Log.Warn("Linux will not tell this mount of sync and syncfs, so only fsync and close save an open file", "why", err)
-	return fuse.NewServer(served, fs.dir, fs.mountOptions())
+	return newServer(fs, served, options, fs.attachPlainly)
 }
 
-func (fs *filesystem) mountOptions() *fuse.MountOptions {
-	options := &fuse.MountOptions{
-		FsName: "ledgerline", Name: "ledgerline",
-		DirectMount: true, DirectMountStrict: os.Geteuid() == 0, DirectMountFlags: unix.MS_NOSUID | unix.MS_NODEV,
+func (fs *filesystem) protocolOptions() *fuse.MountOptions {
+	return &fuse.MountOptions{
 		MaxWrite: maxTransferBytes,
 		// Reads travel in the background, and each may wait for the store.
 		MaxBackground: 256,
@@ -208,20 +211,6 @@ func (fs *filesystem) mountOptions() *fuse.MountOptions {
 		// Close-to-open needs no request for each read.
 		DisabledCapabilities: fuse.CAP_AUTO_INVAL_DATA,
 	}
-	options.AllowOther = fs.shared || fs.guest != nil
-	if fs.kernelChecks {
-		// A shared mount also needs this because the cell never hears of a FIFO being opened.
-		options.Options = []string{"default_permissions"}
-	}
-	if fs.ReadOnly {
-		options.Options = append(options.Options, "ro")
-		options.DirectMountFlags |= unix.MS_RDONLY
-	}
-	if fs.NoExec {
-		options.Options = append(options.Options, noExec)
-		options.DirectMountFlags |= unix.MS_NOEXEC
-	}
-	return options
 }
 
 // Run serves until ctx ends or somebody unmounts the directory.
@@ -262,14 +251,14 @@ func (m *Mount) Run(ctx context.Context) (err error) {
 // unmount takes the mount off its directory, and detaches it if it is busy. It may
 // not return while the kernel has any use for the mount, in any mount namespace.
 func (m *Mount) unmount(busy *atomic.Bool) {
-	if m.fs.isOnItsDirectory() && m.fs.server.Unmount() == nil {
+	if m.fs.isOnItsDirectory() && unmount(m.fs.dir, unlessBusy) == nil {
 		return
 	}
 	busy.Store(true)
 	if !m.fs.isOnItsDirectory() {
 		return
 	}
-	err := unmountApart(m.fs.dir, "lazily")
+	err := unmount(m.fs.dir, lazily)
 	if err != nil {
 		m.fs.Log.Error("the mount is busy, and could not be detached", "error", err)
 	}

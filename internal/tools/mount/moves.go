@@ -40,21 +40,11 @@ func (m *moveReader) begin() {
 
 // catchUp makes a suspect of each known directory that a cell has moved before this call.
 func (m *moveReader) catchUp(cell int) error {
-	forgettings := m.tree.forgettings.Load()
-	err := m.read(cell)
-	if err == nil {
-		m.tree.dropForgotten(cell, forgettings)
-	}
-	return err
-}
-
-func (m *moveReader) read(cell int) error {
 	stored, isKnown := m.positions.Load(cell)
 	at, _ := stored.(movePosition)
 	for limit := uint32(fewMoves); ; limit = meta.MaxList {
 		moves, err := m.after(cell, at.sequence, limit)
 		if errors.Is(err, meta.Invalid) { // before Rules6 there is no list
-			m.tree.suspectAll(cell, false)
 			return nil
 		}
 		if err != nil {
@@ -67,11 +57,12 @@ func (m *moveReader) read(cell int) error {
 			if err != nil {
 				return err
 			}
-			m.tree.suspectAll(cell, false)
 		}
 		at.leap = moves.Leap
 		if !goesOn {
-			m.tree.suspectAll(cell, isKnown || moves.Count > 0)
+			if isKnown || moves.Count > 0 {
+				m.tree.suspectAll(cell)
+			}
 			at.sequence = moves.Count
 			at.tail, err = m.tailAt(cell, at.sequence)
 			if err != nil {

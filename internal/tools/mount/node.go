@@ -17,6 +17,7 @@ import (
 type node struct {
 	inode uint64
 	clock *clock
+	alias *alias
 	// denied says that the cell has denied a request by number. It is never cleared.
 	denied atomic.Bool
 	// frozen says that the cell refused a change when it was last asked, whatever the attributes show.

@@ -23,6 +23,7 @@ type nodes struct {
 	// forgotten has the times of the latest nodes to go, where those differed from the cell's.
 	forgotten notes[uint64, ownTimes]
 	clock     clock
+	alias     alias
 }
 
 func newNodes() *nodes {
@@ -35,7 +36,7 @@ func (t *nodes) remember(attr *meta.Attr) *view {
 	defer t.mu.Unlock()
 	n := t.byInode[attr.Inode]
 	if n == nil {
-		n = &node{inode: attr.Inode, clock: &t.clock}
+		n = &node{inode: attr.Inode, clock: &t.clock, alias: &t.alias}
 		n.times, _ = t.forgotten.take(n.inode)
 		t.byInode[n.inode] = n
 	}
@@ -110,7 +111,7 @@ func (fs *filesystem) Forget(id, lookups uint64) {
 		return
 	}
 	delete(t.byInode, n.inode)
-	fs.tree.forget(n.inode, !fs.kernelChecks)
+	fs.tree.forget(n.inode)
 	if n.times.ctime != n.attr.Ctime {
 		t.forgotten.put(n.inode, n.times)
 	}

@@ -7,15 +7,12 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"ledgerline/meta"
 )
 
 // This file is about a directory that another client has moved. The kernel follows ".." in its own tree without
-// asking, and moves a directory there only when it finds it under its new name. But where it checks the
+// asking, and moves a directory there only when it finds it under its new name. But since it checks the
 // caller's rights, it first asks for the directory's attributes. That answer waits until the new name has been looked up.
-// Any other mount has a parentGuard.
 
 // moveTime bounds that wait, since the caller may hold a lock of the kernel's that the lookup needs.
 const moveTime = 5 * time.Second
@@ -30,7 +27,7 @@ func (fs *filesystem) hasMoved(n *node) bool {
 }
 
 // vouchForParent follows a read of a node's attributes. It fails if the kernel, once it has those, could take a wrong "..".
-func (fs *filesystem) vouchForParent(n *node, suspected climb, caller uint32) error {
+func (fs *filesystem) vouchForParent(n *node, suspicion uint64, caller uint32) error {
 	attr := n.stored()
 	switch {
 	case attr.Type != meta.TypeDirectory:
@@ -39,10 +36,8 @@ func (fs *filesystem) vouchForParent(n *node, suspected climb, caller uint32) er
 		return nil // the walk must not wait for itself
 	case fs.hasMoved(n):
 		return fs.followMove(n)
-	case !fs.kernelChecks:
-		return nil
 	case attr.Nlink > 0:
-		fs.tree.clear(suspected)
+		fs.tree.clear(n.inode, suspicion)
 		return nil
 	}
 	err := fs.moves.catchUp(meta.CellOf(n.inode))
@@ -55,7 +50,7 @@ func (fs *filesystem) vouchForParent(n *node, suspected climb, caller uint32) er
 // followMove tries again and again, since a walk fails while a call has the old parent locked, or if it meets another move.
 func (fs *filesystem) followMove(n *node) error {
 	deadline := time.Now().Add(moveTime)
-	for !fs.showPlace(n.inode, func() bool { return fs.hasMoved(n) }) && fs.kernelChecks {
+	for !fs.showPlace(n) {
 		if !fs.isOnItsDirectory() || time.Now().After(deadline) {
 			return syscall.ESTALE
 		}
@@ -74,7 +69,7 @@ func (fs *filesystem) followMove(n *node) error {
 // showPlace has the kernel look a directory up where it is now, if that is still needed once its turn has come.
 // It reports whether the kernel has a parent that was true during the call.
 // It leaves the lookups to another process. One that waited for its own mount could not be killed.
-func (fs *filesystem) showPlace(directory uint64, isNeeded func() bool) bool {
+func (fs *filesystem) showPlace(n *node) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), moveTime)
 	defer cancel()
 	select {
@@ -83,13 +78,13 @@ func (fs *filesystem) showPlace(directory uint64, isNeeded func() bool) bool {
 	case <-ctx.Done():
 		return false
 	}
-	if !isNeeded() {
+	if !fs.hasMoved(n) {
 		return true
 	}
 	if !fs.isOnItsDirectory() {
 		return false
 	}
-	steps, parents, err := fs.stepsTo(directory)
+	steps, parents, err := fs.stepsTo(n.inode)
 	if err != nil {
 		return false
 	}
@@ -115,26 +110,8 @@ func (fs *filesystem) showPlace(directory uint64, isNeeded func() bool) bool {
 	if err != nil {
 		return false
 	}
-	fs.confirmWalk(parents)
-	return !fs.tree.mayDiffer(directory, parents[directory])
-}
-
-// confirmWalk ends the doubt about the directories that the kernel has been shown, for all calls but the stragglers.
-func (fs *filesystem) confirmWalk(parents map[uint64]uint64) {
-	if fs.kernelChecks { // its callers wait before they take ".."
-		fs.tree.confirm(parents, nil, 0)
-		return
-	}
-	fs.afterBarrier(func(threads map[uint32]bool, barrier uint64) { fs.tree.confirm(parents, threads, barrier) })
-}
-
-// afterBarrier passes on what stragglers.expect needs, unless the mount cannot be reached. It needs fs.moving.
-func (fs *filesystem) afterBarrier(expect func(threads map[uint32]bool, barrier uint64)) {
-	threads := surveyThreads()
-	onThreadApart(func() { _ = unix.Access(fs.dir, unix.F_OK) }) // only the request's number matters
-	if fs.isOnItsDirectory() {
-		expect(threads, fs.barrier.Load())
-	}
+	fs.tree.confirm(parents)
+	return !fs.tree.mayDiffer(n.inode, parents[n.inode])
 }
 
 // stepsTo returns the relative paths that lead from the root to a directory, one component each, and the parent of each directory on the way.

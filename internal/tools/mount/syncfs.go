@@ -11,7 +11,7 @@ import (
 // maxSyncs bounds the files that one syncAll saves at once. While the cell is down, each waits for the whole patience.
 const maxSyncs = 64
 
-// syncAll saves every open file, for syncfs and sync. Only a blockServer hears of those.
+// syncAll saves every open file, for syncfs and sync. Only a mount of the type fuseblk hears of those.
 func (fs *filesystem) syncAll() error {
 	var saves errgroup.Group
 	saves.SetLimit(maxSyncs)

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 	"slices"
@@ -102,3 +103,31 @@ func (c systemCall) isSeek() bool { return c.known && c.number == unix.SYS_LSEEK
 
 // isFault reports whether the thread is in no call, but has touched a mapping.
 func (c systemCall) isFault() bool { return c.number < 0 }
+
+// memory returns up to some bytes of the thread's.
+func (c systemCall) memory(address uint64, length int) []byte {
+	file, err := os.Open(fmt.Sprintf("/proc/%d/mem", c.thread))
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	data := make([]byte, length)
+	count, _ := file.ReadAt(data, int64(address)) // the mapping may end sooner
+	return data[:count]
+}
+
+// writeLength returns how many bytes the call is to write, or 0 if that cannot be told.
+func (c systemCall) writeLength() (length uint64) {
+	switch {
+	case !c.known:
+	case c.number == unix.SYS_WRITE, c.number == unix.SYS_PWRITE64:
+		return c.args[2]
+	case c.number == unix.SYS_WRITEV, c.number == unix.SYS_PWRITEV, c.number == unix.SYS_PWRITEV2:
+		const maxVectors = 1024
+		vectors := c.memory(c.args[1], int(min(c.args[2], maxVectors))*unix.SizeofIovec)
+		for ; len(vectors) >= unix.SizeofIovec; vectors = vectors[unix.SizeofIovec:] {
+			length += binary.NativeEndian.Uint64(vectors[8:])
+		}
+	}
+	return length
+}

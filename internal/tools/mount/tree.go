@@ -1,11 +1,8 @@
 package mount
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"ledgerline/meta"
 )
@@ -21,31 +18,19 @@ type kernelTree struct {
 	former map[uint64][]uint64
 	// removed are the directories that this mount has removed, and whose last parent the kernel therefore has.
 	removed map[uint64]bool
-	// children counts the directories that may be in each, and cells those of each cell.
-	children map[uint64]int
-	cells    map[int]int
 
-	// suspects are the directories that the cell may have under another parent, as far as its moves have been read.
-	// Each has the number of the latest suspicion, so that a check clears only one that is older than itself.
+	// suspects are the directories that the cell's list of moves has named, or may have in a part that was missed.
+	// Each has the number of the latest suspicion, so that a read clears only one that is older than itself.
 	suspects   map[uint64]uint64
 	suspicions uint64
-	// listed are the suspects that the cell's list of moves has named, or may have in a part that was missed.
-	listed map[uint64]bool
 	// listedUnknown are those that it named while the kernel did not know them.
 	listedUnknown notes[uint64, bool]
-	// forgotten has the directories that are kept only because a call may have come up from one before the kernel forgot it.
-	// Each has the count of forgettings at that time.
-	forgotten   map[uint64]uint64
-	forgettings atomic.Uint64
-
-	stragglers *stragglers
 }
 
 func newKernelTree() *kernelTree {
 	return &kernelTree{
-		places: map[uint64]place{}, latest: map[place]uint64{}, former: map[uint64][]uint64{}, removed: map[uint64]bool{},
-		children: map[uint64]int{}, cells: map[int]int{}, suspects: map[uint64]uint64{},
-		listed: map[uint64]bool{}, forgotten: map[uint64]uint64{}, stragglers: newStragglers(),
+		places: map[uint64]place{}, latest: map[place]uint64{}, former: map[uint64][]uint64{},
+		removed: map[uint64]bool{}, suspects: map[uint64]uint64{},
 	}
 }
 
@@ -57,37 +42,14 @@ func (t *kernelTree) put(directory uint64, p place) {
 }
 
 // confirm takes note that a process has entered each of some directories from a parent, all the way from the root.
-// The other arguments are for stragglers.expect.
-func (t *kernelTree) confirm(parents map[uint64]uint64, threads map[uint32]bool, barrier uint64) {
+func (t *kernelTree) confirm(parents map[uint64]uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var moved, mistaken []uint64
 	for directory, parent := range parents {
-		if t.places[directory].directory == parent && len(t.former[directory]) > 0 {
-			moved = append(moved, directory)
-			mistaken = append(mistaken, t.mistakenAbove(directory, parents)...)
+		if t.places[directory].directory == parent {
+			delete(t.former, directory)
 		}
 	}
-	t.stragglers.expect(mistaken, threads, barrier)
-	for _, directory := range moved {
-		t.count(directory, -1)
-		delete(t.former, directory)
-		t.count(directory, +1)
-	}
-}
-
-// mistakenAbove returns the directories to which a way up may lead the kernel, where some parents lead to another. It needs mu.
-func (t *kernelTree) mistakenAbove(from uint64, parents map[uint64]uint64) (mistaken []uint64) {
-	right := from
-	for _, level := range t.levelsAbove(from) {
-		right = cmp.Or(parents[right], meta.Root)
-		for _, directory := range level {
-			if directory != right {
-				mistaken = append(mistaken, directory)
-			}
-		}
-	}
-	return mistaken
 }
 
 func (t *kernelTree) putLocked(directory uint64, p place, former []uint64) {
@@ -95,75 +57,25 @@ func (t *kernelTree) putLocked(directory uint64, p place, former []uint64) {
 		return
 	}
 	former = slices.DeleteFunc(slices.Clone(former), func(parent uint64) bool { return parent == p.directory })
-	if t.places[directory].directory != p.directory {
-		t.suspectLocked(directory) // the reply may be older than a move that has been read already
-	}
 	if _, wasListed := t.listedUnknown.take(directory); wasListed {
-		t.listed[directory] = true
+		t.suspectLocked(directory)
 	}
 	t.unplaceLocked(directory)
-	delete(t.forgotten, directory)
 	t.places[directory] = p
 	t.latest[p] = directory
 	if len(former) > 0 {
 		t.former[directory] = former
 	}
-	t.count(directory, +1)
 }
 
-func (t *kernelTree) count(directory uint64, change int) {
-	for _, parent := range t.parentsOf(directory) {
-		addTo(t.children, parent, change)
-		addTo(t.cells, meta.CellOf(directory), change)
-	}
-}
-
-func addTo[K comparable](counts map[K]int, key K, change int) {
-	counts[key] += change
-	if counts[key] == 0 {
-		delete(counts, key)
-	}
-}
-
-// forget leaves a guarded mount's directory to dropForgotten.
-func (t *kernelTree) forget(directory uint64, isGuarded bool) {
+func (t *kernelTree) forget(directory uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if _, known := t.places[directory]; known && isGuarded {
-		t.forgotten[directory] = t.forgettings.Add(1)
-		t.vacate(directory)
-	} else {
-		t.dropLocked(directory)
-	}
-}
-
-// dropForgotten follows a reading of a cell's moves that began at some count of forgettings.
-func (t *kernelTree) dropForgotten(cell int, forgettings uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	isDue := func(directory uint64) bool {
-		count, isForgotten := t.forgotten[directory]
-		return isForgotten && count <= forgettings && meta.CellOf(directory) == cell && !t.listed[directory] && t.children[directory] == 0
-	}
-	for directory := range t.forgotten {
-		for isDue(directory) {
-			parent := t.places[directory].directory
-			t.dropLocked(directory)
-			directory = parent
-		}
-	}
-}
-
-func (t *kernelTree) dropLocked(directory uint64) {
 	t.unplaceLocked(directory)
-	delete(t.forgotten, directory)
 	delete(t.suspects, directory)
-	delete(t.listed, directory)
-	t.stragglers.forget(directory)
 }
 
 func (t *kernelTree) unplaceLocked(directory uint64) {
-	t.count(directory, -1)
 	t.vacate(directory)
 	delete(t.places, directory)
 	delete(t.former, directory)
@@ -220,27 +132,21 @@ func (t *kernelTree) mayDiffer(directory, parent uint64) bool {
 	return slices.ContainsFunc(t.parentsOf(directory), func(known uint64) bool { return known != parent })
 }
 
-// cellsBeneath returns the cells of the directories that may be beneath one. Only the root spans several.
-func (t *kernelTree) cellsBeneath(directory uint64) []int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	switch {
-	case t.children[directory] == 0:
-		return nil
-	case directory == meta.Root:
-		return slices.Collect(maps.Keys(t.cells))
-	}
-	return []int{meta.CellOf(directory)}
-}
-
 // isWithin reports whether the kernel may have a directory at or beneath another.
 func (t *kernelTree) isWithin(directory, top uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, level := range t.levelsAbove(directory) {
+	level := []uint64{directory}
+	for steps := 0; steps <= meta.MaxSteps && len(level) > 0; steps++ {
 		if slices.Contains(level, top) {
 			return true
 		}
+		var above []uint64
+		for _, child := range level {
+			above = append(above, t.parentsOf(child)...)
+		}
+		slices.Sort(above)
+		level = slices.Compact(above)
 	}
-	return directory == top
+	return false
 }
