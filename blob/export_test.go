@@ -31,6 +31,13 @@ func SendInPartsOf(t *testing.T, bytes int64) {
 	minPartBytes = bytes
 }
 
+// StageInSmallSegments lasts until the test ends, and returns how many parts each has.
+func StageInSmallSegments(t *testing.T) int {
+	t.Cleanup(func() { segmentParts = maxParts })
+	segmentParts = 2 * copiedParts
+	return segmentParts
+}
+
 // Stored returns a blob as the store has it.
 func (s *Store) Stored(ctx context.Context, name string) []byte {
 	stored := gatewaytest.Must(s.get(ctx, name))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"path"
 	"sync/atomic"
@@ -45,7 +46,7 @@ func (s *stagedFile) note(err error) error {
 	return err
 }
 
-func (s *stagedFile) partBytes(int) int { return folderPartBytes }
+func (s *stagedFile) partBytes() int { return folderPartBytes }
 
 func (s *stagedFile) putPart(_ context.Context, _ int, offset int64, data []byte) error {
 	defer beginWriteback(s.file, offset, int64(len(data)))
@@ -57,6 +58,10 @@ func (s *stagedFile) publish(_ context.Context, size int64) error {
 }
 
 func (s *stagedFile) growsOncePublished() bool { return true }
+
+func (s *stagedFile) locate(offset int64) (string, int64, int64) {
+	return s.name, offset, math.MaxInt64
+}
 
 func (s *stagedFile) saveAs(ctx context.Context, name string, size int64) error {
 	err := s.note(s.file.Sync())

@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -17,11 +16,9 @@ const (
 	// copiedParts is how many times minPartBytes one request copies inside a bucket, and copiesAtOnce how many such requests run.
 	copiedParts  = 8
 	copiesAtOnce = 8
-	// partsOfOneSize is how many parts of a stream go before they grow. Its size is not known in advance, and so 1 TiB fits in maxParts.
-	partsOfOneSize = 1800
 )
 
-// multipart is an object that is being made of parts. It is also a staging in a bucket.
+// multipart is an object that is being made of parts.
 type multipart struct {
 	bucket   *bucket
 	name, id string
@@ -95,12 +92,17 @@ func (m *multipart) abort(ctx context.Context) error { return m.bucket.abort(ctx
 
 // duplicateInParts is for an object that one request could not copy, or not in time.
 func (b *bucket) duplicateInParts(ctx context.Context, from, to string, size int64) error {
-	partBytes := max(copiedParts*minPartBytes, size/maxParts+1)
+	return b.assemble(ctx, to, size, max(copiedParts*minPartBytes, size/maxParts+1), func(offset int64) (string, int64) { return from, offset })
+}
+
+// assemble makes an object inside the bucket. Source says where the part that begins at an offset is to be copied from.
+func (b *bucket) assemble(ctx context.Context, to string, size, partBytes int64, source func(offset int64) (name string, within int64)) error {
 	err := b.makeInParts(ctx, to, putOptions(), func(m *multipart) error {
 		copies, ctx := errgroup.WithContext(ctx)
 		copies.SetLimit(copiesAtOnce)
 		for offset := int64(0); offset < size; offset += partBytes {
-			copies.Go(func() error { return m.copyPart(ctx, int(offset/partBytes), from, offset, min(partBytes, size-offset)) })
+			from, within := source(offset)
+			copies.Go(func() error { return m.copyPart(ctx, int(offset/partBytes), from, within, min(partBytes, size-offset)) })
 		}
 		return copies.Wait()
 	})
@@ -112,35 +114,4 @@ func (b *bucket) duplicateInParts(ctx context.Context, from, to string, size int
 		return errors.New("the server has made parts without copying them")
 	}
 	return err
-}
-
-func (b *bucket) stage(ctx context.Context, name string) (staging, error) {
-	return b.beginParts(ctx, name)
-}
-
-func (m *multipart) partBytes(index int) int {
-	return int(minPartBytes) << min(index/partsOfOneSize, 5)
-}
-
-func (m *multipart) putPart(ctx context.Context, index int, _ int64, data []byte) error {
-	return m.sendPart(ctx, index, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))))
-}
-
-func (m *multipart) publish(ctx context.Context, _ int64) error {
-	err := m.complete(ctx, putOptions())
-	switch codeOf(err) {
-	case minio.NoSuchUpload, minio.PreconditionFailed, conditionalConflict:
-		return m.bucket.find(ctx, m.name) // an earlier try may have arrived, and its answer not
-	}
-	return err
-}
-
-func (m *multipart) growsOncePublished() bool { return false }
-
-func (m *multipart) saveAs(ctx context.Context, name string, size int64) error {
-	return m.bucket.duplicate(ctx, m.name, name, size)
-}
-
-func (m *multipart) discard(ctx context.Context) error {
-	return errors.Join(m.abort(ctx), m.bucket.purge(ctx, m.name))
 }

@@ -21,8 +21,11 @@ const (
 	maxAhead = 16
 )
 
-// ErrPiece says that a reader could not get a piece intact. The blob may have been collected since it was opened.
+// ErrPiece says that a reader could not get a piece intact.
 var ErrPiece = errors.New("a piece cannot be read")
+
+// ErrPieceGone is the ErrPiece for a blob that the store no longer has. It may have been collected since it was opened.
+var ErrPieceGone = fmt.Errorf("%w, since its blob is gone", ErrPiece)
 
 // Read is Fetch, except that it fetches and checks a file with piece hashes only where it is read. Such
 // a reader needs no disk, works until ctx ends, and may fail with ErrPiece. Any other reader is Fetch's *os.File.
@@ -52,6 +55,8 @@ type pieceReader struct {
 	origin origin
 	size   int64
 	hashes []byte
+	// getRange is the store's, unless the blob is only staged.
+	getRange func(ctx context.Context, name string, buffer []byte, offset int64) error
 
 	// next follows the piece that was read last, and ahead is how many from there on have been asked for. The cache's mu guards both.
 	next, ahead int64
@@ -59,7 +64,7 @@ type pieceReader struct {
 
 func (s *Store) newPieceReader(ctx context.Context, o origin, size int64, hashes []byte) *pieceReader {
 	ctx, cancel := context.WithCancel(ctx)
-	return &pieceReader{store: s, ctx: ctx, cancel: cancel, origin: o, size: size, hashes: hashes, next: -1}
+	return &pieceReader{store: s, ctx: ctx, cancel: cancel, origin: o, size: size, hashes: hashes, getRange: s.getRange, next: -1}
 }
 
 func (r *pieceReader) ReadAt(buffer []byte, offset int64) (count int, err error) {
@@ -73,7 +78,11 @@ func (r *pieceReader) ReadAt(buffer []byte, offset int64) (count int, err error)
 		data, err := r.piece(offset / pieceBytes)
 		if err != nil {
 			// The cause must not pass for one about the file, which exists even if its blob does not.
-			return count, fmt.Errorf("%w: byte %d of inode %d, at %q: %v", ErrPiece, offset, r.origin.inode, r.origin.name, err)
+			kind := ErrPiece
+			if errors.Is(err, fs.ErrNotExist) {
+				kind = ErrPieceGone
+			}
+			return count, fmt.Errorf("%w: byte %d of inode %d, at %q: %v", kind, offset, r.origin.inode, r.origin.name, err)
 		}
 		copied := copy(buffer[count:], data[offset%pieceBytes:])
 		count += copied
@@ -118,7 +127,7 @@ func (r *pieceReader) fetch(index int64) ([]byte, error) {
 	data := make([]byte, min(pieceBytes, r.size-offset))
 	err := r.ctx.Err()
 	if err == nil {
-		err = r.store.getRange(r.ctx, r.origin.name, data, offset)
+		err = r.getRange(r.ctx, r.origin.name, data, offset)
 	}
 	if err != nil {
 		return nil, err

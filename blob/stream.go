@@ -26,12 +26,14 @@ var (
 // staging is a blob that arrives in parts. Each of its steps can be repeated after a failure.
 type staging interface {
 	// partBytes is the size of a part that is not the last.
-	partBytes(index int) int
+	partBytes() int
 	// putPart may run for several parts at once.
 	putPart(ctx context.Context, index int, offset int64, data []byte) error
 	// publish makes all the parts readable. More may follow only if growsOncePublished.
 	publish(ctx context.Context, size int64) error
 	growsOncePublished() bool
+	// locate says in which object a byte was published, and where. It also says how many bytes that object can have from there on.
+	locate(offset int64) (name string, within, room int64)
 	// saveAs makes a durable blob of what was published, without reading it. No part may follow.
 	saveAs(ctx context.Context, name string, size int64) error
 	discard(ctx context.Context) error
@@ -118,7 +120,7 @@ func (w *Stream) Write(data []byte) (int, error) {
 	w.closeReader()
 	for rest := data; len(rest) > 0; {
 		if w.tail == nil {
-			w.tail = make([]byte, 0, w.staging.partBytes(w.parts))
+			w.tail = make([]byte, 0, w.staging.partBytes())
 		}
 		taken := min(len(rest), cap(w.tail)-len(w.tail))
 		w.tail = append(w.tail, rest[:taken]...)
@@ -193,7 +195,21 @@ func (w *Stream) publish() error {
 		return fmt.Errorf("storing %s: %w", w.origin.name, err)
 	}
 	w.reader = w.store.newPieceReader(w.ctx, w.origin, w.size, w.hasher.hashes())
+	w.reader.getRange = w.store.rangesOf(w.staging)
 	return nil
+}
+
+// rangesOf returns a getRange for what was published, in however many objects.
+func (s *Store) rangesOf(staged staging) func(context.Context, string, []byte, int64) error {
+	return func(ctx context.Context, _ string, buffer []byte, offset int64) (err error) {
+		for len(buffer) > 0 && err == nil {
+			name, within, room := staged.locate(offset)
+			length := min(int64(len(buffer)), room)
+			err = s.getRange(ctx, name, buffer[:length], within)
+			buffer, offset = buffer[length:], offset+length
+		}
+		return err
+	}
 }
 
 // ReadAt reads back from the store, and checks every piece.
