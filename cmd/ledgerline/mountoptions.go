@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-const mountOptionNames = "ro, rw, noexec, exec, cache=TIME, store=ADDRESS, log=FILE, env.NAME=VALUE"
+const mountOptionNames = "ro, rw, noexec, exec, ignore-syncfs, cache=TIME, store=ADDRESS, log=FILE, env.NAME=VALUE"
 
 var (
 	// mountOption matches one of a list. A comma within quotes does not end it.
@@ -36,6 +36,8 @@ func (m *mounter) applyOption(name, value string, hasValue bool) (err error) {
 		m.readOnly = name == "ro"
 	case !hasValue && (name == "noexec" || name == "exec"):
 		m.noExec = name == "noexec"
+	case !hasValue && name == "ignore-syncfs":
+		m.ignoreSyncfs = true
 	case hasValue && (name == "cache" || name == "store"):
 		err = m.flags.Set(name, value)
 	case hasValue && name == "log":

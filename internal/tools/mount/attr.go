@@ -66,6 +66,7 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if !byHandle {
 		fs.collectBeside(n, nil) // they count for the times, and the close must not change those
 	}
+	fs.noteVisit(n.inode, in.Pid)
 	suspected := fs.tree.suspicionOf(n.inode)
 	err := fs.refresh(n)
 	if isRefusal(err) && slices.ContainsFunc(n.openHandles(), func(h *handle) bool { return h.made }) {
@@ -117,7 +118,7 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	n := v.node
 	v.endWriting() // the kernel has locked the inode
 	if n.stored().Type == meta.TypeDirectory {
-		fs.resumeAll() // its new mode may shut the way to a file that is open
+		fs.resumeBeforeSetAttr(n.inode)
 	}
 	request := setAttrRequest(in)
 	size, resize := in.GetSize()
@@ -183,7 +184,7 @@ func (fs *filesystem) setAttr(v *view, header *fuse.InHeader, request meta.Reque
 	n := v.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	request.As = fs.as(header.Caller)
+	request.As = fs.asSetter(header.Caller, n, &request)
 	deferred, err := fs.timesOfDraft(n, &request)
 	request.Set &^= deferred
 	if err == nil && (request.Set != 0 || deferred == 0) {
@@ -223,6 +224,3 @@ func (fs *filesystem) sendAttributes(n *node, header *fuse.InHeader, request *me
 func onlyDropsPrivilege(request meta.Request, attr meta.Attr) bool {
 	return request.Set == meta.SetMode && request.Mode&^attr.Mode == 0 && (request.Mode^attr.Mode)&^privilegeBits == 0
 }
-
-
-

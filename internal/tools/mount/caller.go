@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -14,18 +15,57 @@ import (
 
 var superuser = &meta.User{}
 
-// as returns the user to act for, which is nil for the certificate's own.
-func (fs *filesystem) as(caller fuse.Caller) *meta.User {
+// as returns the user to act for, which is nil for the certificate's own. The kernel has checked her rights to some inodes.
+// If /proc does not show her groups, its verdict stands: she is given the group of each where that can have let her pass.
+func (fs *filesystem) as(caller fuse.Caller, checked ...uint64) *meta.User {
 	if !fs.shared {
 		return nil
 	}
 	user := &meta.User{UID: caller.Uid, GID: caller.Gid}
-	if user.UID != 0 {
-		groups := threadStatus(caller.Pid, "Groups")
-		user.Groups = groups[:min(len(groups), meta.MaxGroups)]
+	if user.UID == 0 {
+		return user
+	}
+	groups := threadStatus(caller.Pid, "Groups")
+	user.Groups = groups[:min(len(groups), meta.MaxGroups)]
+	if isSeen(caller.Pid) {
+		return user
+	}
+	for _, inode := range checked {
+		if n := fs.nodes.get(inode); n != nil {
+			if attr := n.stored(); (attr.Mode>>3)&^attr.Mode&0o7 != 0 {
+				user.Groups = append(user.Groups, attr.GID)
+			}
+		}
 	}
 	return user
 }
+
+// asSetter is as for a change of attributes. The kernel has refused a group that is not the caller's, and cleared a setgid bit that she may not set.
+func (fs *filesystem) asSetter(caller fuse.Caller, n *node, request *meta.Request) *meta.User {
+	user := fs.as(caller, n.inode)
+	switch {
+	case !fs.guessesGroups(caller):
+	case request.Set&meta.SetGID != 0:
+		user.Groups = append(user.Groups, request.GID)
+	case request.Set&meta.SetMode != 0:
+		user.Groups = append(user.Groups, n.stored().GID)
+	}
+	return user
+}
+
+// guessesGroups reports whether as relies on the kernel's check for a caller.
+func (fs *filesystem) guessesGroups(caller fuse.Caller) bool {
+	return fs.shared && caller.Uid != 0 && !isSeen(caller.Pid)
+}
+
+// isSeen reports whether /proc shows a thread. Those outside the mount's PID namespace have the number 0.
+func isSeen(thread uint32) bool { return thread != 0 && hasOwnProc() }
+
+// hasOwnProc is false if /proc is that of another PID namespace, where a caller's number means some other thread.
+var hasOwnProc = sync.OnceValue(func() bool {
+	self, _ := os.Readlink("/proc/self")
+	return self == strconv.Itoa(os.Getpid())
+})
 
 // vetted returns the user for a request that the kernel has permitted by a rule
 // which the cell cannot apply, such as the mode that a directory had when opened.
@@ -67,6 +107,9 @@ func processOf(caller fuse.Caller) uint32 {
 // threadStatus returns the numbers in one field of a thread's status, which FUSE
 // does not carry. It finds none for a thread outside the mount's PID namespace.
 func threadStatus(thread uint32, field string) (numbers []uint32) {
+	if !isSeen(thread) {
+		return nil
+	}
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
 	_, rest, _ := strings.Cut(string(status), "\n"+field+":")
 	line, _, _ := strings.Cut(rest, "\n")

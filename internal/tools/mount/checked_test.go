@@ -4,17 +4,20 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/internal/tools/mount/mounttest"
 	"ledgerline/meta"
 )
 
-// These tests are about the mounts on which the kernel checks rights.
+// These tests are about what follows from the kernel's check of rights.
 
 // mountForGuest mounts for the user whom shell plays as 1000, with her own certificate.
 func (r *rig) mountForGuest() *Mount {
@@ -28,6 +31,7 @@ func onCheckedMounts(t *testing.T, test func(r *rig, here, there *Mount, work in
 	for name, mount := range map[string]func(*rig) *Mount{
 		"shared":    (*rig).mount,
 		"a guest's": (*rig).mountForGuest,
+		"another's": func(r *rig) *Mount { return r.mountAs(gatewaytest.User, 0) },
 		"one's own": func(r *rig) *Mount { return r.mountAs(meta.Caller{Name: "self", User: must(localUser())}, 0) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -92,12 +96,7 @@ func TestAMoveThatACoveredMountCannotShowGivesNoParent(t *testing.T) {
 func TestAParentFollowsAMoveWhileTheOldOneIsLocked(t *testing.T) {
 	r := newRig(t)
 	r.shell(r.mount(), 0, "mkdir old old/work new", "")
-	held := &heldLookup{name: "locker", released: make(chan struct{})}
-	r.intercept = func(served fuse.RawFileSystem) fuse.RawFileSystem {
-		held.RawFileSystem = served
-		return held
-	}
-	here := r.mount()
+	here, held := r.mountHolding("locker")
 	work := r.openWith(here.path("old/work"), unix.O_PATH)
 	old, inode := here.fs.inodeAt(here.path("old")), here.fs.inodeAt(here.path("old/work"))
 	r.ok(r.session.Rename(t.Context(), "/old/work", "/new/work", 0))
@@ -121,7 +120,7 @@ func TestAUserWithHerOwnCertificateHasItsRights(t *testing.T) {
 	r.shell(here, 1000, "cd shut", "Permission denied")
 }
 
-func TestLinuxChecksRightsOnlyIfTheyAreTheCertificates(t *testing.T) {
+func TestWhichUsersHaveTheirCertificatesRights(t *testing.T) {
 	user := func(uid, gid uint32, groups ...uint32) meta.User {
 		return meta.User{UID: uid, GID: gid, Groups: groups}
 	}
@@ -153,4 +152,137 @@ func TestACellThatIsDownStopsNoCallInAnotherWithOnesOwnCertificate(t *testing.T)
 	other.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.NoMajority })
 	defer other.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.Answered })
 	r.holds(m.path("f"), "text")
+}
+
+func TestACellThatIsDownStopsNoCallInAnotherOnAMountThatIsNotShared(t *testing.T) {
+	r := newRig(t)
+	other := r.addVolume()
+	r.ok(r.mount().write("f", "text"))
+	c := must(client.Dial(t.Context(), must(client.LoadConfig(r.cell.Config(gatewaytest.User))), client.Options{Patience: 2 * time.Second}))
+	t.Cleanup(c.Close)
+	m := r.mountWith(c, 0)
+	r.openWith(m.path("v"), unix.O_PATH)
+	haste.Store(int64(Patience))
+	defer haste.Store(0)
+	other.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.NoMajority })
+	defer other.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.Answered })
+	_, err := os.ReadFile(m.path("f"))
+	if err != nil {
+		t.Errorf("the healthy cell was out of reach: %v", err)
+	}
+}
+
+func TestAParentThatIsOpenedAsAPathFollowsAMove(t *testing.T) {
+	r := newRig(t)
+	_, work := r.movedFromOld("755")
+	parent := must(unix.Openat(work, "..", unix.O_PATH|unix.O_CLOEXEC, 0))
+	defer unix.Close(parent)
+	r.ok(unix.Fstatat(work, "..", new(unix.Stat_t), 0))
+	if unix.Fstatat(parent, "f", new(unix.Stat_t), 0) == nil {
+		t.Error("the call reached the old parent")
+	}
+}
+
+// heldLookup keeps the first lookup of a name from the mount until it is released.
+type heldLookup struct {
+	fuse.RawFileSystem
+	name    string
+	arrived atomic.Bool
+	// missed says that some lookup has found nothing.
+	missed   atomic.Bool
+	released chan struct{}
+}
+
+func (h *heldLookup) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if name == h.name && !h.arrived.Swap(true) {
+		<-h.released
+	}
+	status := h.RawFileSystem.Lookup(cancel, header, name, out)
+	h.missed.CompareAndSwap(false, status == fuse.ENOENT)
+	return status
+}
+
+func TestAUserWorksWithACertificateForAnother(t *testing.T) {
+	mounttest.NeedRoot(t, "to mount for another user")
+	for stored, caller := range map[string]meta.Caller{
+		"0:0 1000:1000":       gatewaytest.Admin,
+		"2000:2001 2000:2001": {Name: "another", User: meta.User{UID: 2000, GID: 2001}},
+	} {
+		r := newRig(t)
+		there := r.mount()
+		r.guest = &meta.User{UID: 1000, GID: 1000, Groups: []uint32{500}}
+		here := r.mountAs(caller, 0)
+		r.shell(here, 1000, "mkdir -m 700 d; echo one > d/f; echo two >> d/f; touch d/g; chown 1000:1000 d/g; echo $(cat d/f; stat -c %u:%g d/*)", "one two 1000:1000 1000:1000")
+		r.shell(there, 0, "echo $(stat -c %u:%g d/*)", stored)
+	}
+}
+
+func TestAccessAndChdirGoByTheCertificateOnRootsMount(t *testing.T) {
+	r := newRig(t)
+	r.shell(r.mount(), 0, "mkdir -m 711 way; mkdir -m 777 way/open; mkdir -m 700 shut; ln -s way link", "")
+	here := r.mountAs(gatewaytest.User, 0)
+	r.shell(here, 0, `for p in way way/open link link/open way/open/.. $PWD/way shut; do for right in r w x; do
+		test -$right $p && printf $right; done; printf ,; done`, "x,rwx,x,rwx,x,x,,")
+	r.shell(here, 0, "cd shut", denied)
+}
+
+func TestARemovedDirectoryKeepsItsParentInALaterCell(t *testing.T) {
+	r := newRig(t)
+	other := r.addVolume()
+	there := r.mount()
+	r.shell(there, 0, "cd v; mkdir a b work; mv a b", "")
+	here := r.mount()
+	work := int(r.openWith(here.path("v/work"), unix.O_PATH).Fd())
+	r.ok(os.Remove(there.path("v/work")))
+	r.leadsTo(work, "..", here.path("v"))
+	other.Recover(other.Copy())
+	r.leadsTo(work, "..", here.path("v"))
+}
+
+func TestAMovedDirectoryIsFoundWhileItsOldParentIsLocked(t *testing.T) {
+	for _, inUse := range []bool{false, true} {
+		r := newRig(t)
+		r.shell(r.mount(), 0, "mkdir old old/job new; echo text > old/job/f", "")
+		here, held := r.mountHolding("locker")
+		must(os.Stat(here.path("old/job")))
+		if inUse {
+			r.openWith(here.path("old/job"), unix.O_PATH)
+		}
+		r.ok(r.session.Rename(t.Context(), "/old/job", "/new/job", 0))
+
+		var calls sync.WaitGroup
+		calls.Go(func() { _ = unix.Mkdir(here.path("old/locker"), 0o755) }) // only its lock matters
+		gatewaytest.Eventually(t, "the old parent is locked", held.arrived.Load)
+		read := make(chan error, 1)
+		calls.Go(func() { read <- unix.Stat(here.path("new/job/f"), new(unix.Stat_t)) })
+		gatewaytest.Eventually(t, "the call has ended, or the old name is known to be gone", func() bool { return len(read) > 0 || held.missed.Load() })
+		close(held.released)
+		calls.Wait()
+		r.ok(<-read)
+	}
+}
+
+func (r *rig) mountHolding(name string) (*Mount, *heldLookup) {
+	held := &heldLookup{name: name, released: make(chan struct{})}
+	r.intercept = func(served fuse.RawFileSystem) fuse.RawFileSystem {
+		held.RawFileSystem = served
+		return held
+	}
+	defer func() { r.intercept = nil }()
+	return r.mount(), held
+}
+
+func TestSecurityAttributesNeedNoRightToTheFile(t *testing.T) {
+	r := newRig(t)
+	shared, hers := r.mount(), r.mountAs(gatewaytest.User, 0)
+	r.shell(shared, 0, "touch f; chmod 600 f", "")
+	r.ok(unix.Setxattr(shared.path("f"), "security.label", []byte("text"), 0))
+	header := &fuse.InHeader{NodeId: shared.fs.inodeAt(shared.path("f")), Caller: fuse.Caller{Owner: fuse.Owner{Uid: 1000, Gid: 1000}}}
+	for name, want := range map[string]fuse.Status{"security.label": fuse.OK, "security.absent": fuse.ENODATA, "user.absent": fuse.EACCES} {
+		if _, got := shared.fs.GetXAttr(nil, header, name, make([]byte, 4)); got != want {
+			t.Errorf("%s gave %v", name, got)
+		}
+	}
+	_, err := unix.Getxattr(hers.path("f"), "security.absent", nil)
+	r.want(err, unix.ENODATA)
 }

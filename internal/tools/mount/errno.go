@@ -54,7 +54,7 @@ func (fs *filesystem) status(err error) fuse.Status {
 // staleIfGone is for requests that name an inode by its number. ESTALE has the
 // kernel walk the path again, which may lead to a new file.
 func staleIfGone(err error) error {
-	if errors.Is(err, meta.NotFound) {
+	if isGone(err) {
 		return syscall.ESTALE
 	}
 	return err

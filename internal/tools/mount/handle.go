@@ -126,7 +126,7 @@ func (fs *filesystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 }
 
 // openExisting leaves to the kernel what it has rules of its own for: all but
-// regular files, and another user's file in a sticky directory.
+// regular files, another user's file in a sticky directory, and one where groups count that only the kernel knows.
 func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	status := fs.Lookup(nil, &in.InHeader, name, &out.EntryOut)
 	if status != fuse.OK {
@@ -134,8 +134,9 @@ func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.Cre
 	}
 	v := fs.nodes.view(out.NodeId)
 	isForeign := fs.shared && out.Uid != in.Uid && fs.nodes.get(in.NodeId).stored().Mode&syscall.S_ISVTX != 0
+	needsGroups := fs.guessesGroups(in.Caller) && out.Uid != in.Uid && out.Gid != in.Gid && (out.Mode>>3^out.Mode)&0o7 != 0
 	status = fuse.Status(syscall.ESTALE)
-	if v.node.stored().Type == meta.TypeFile && !isForeign {
+	if v.node.stored().Type == meta.TypeFile && !isForeign && !needsGroups {
 		request := fuse.OpenIn{InHeader: in.InHeader, Flags: in.Flags}
 		request.NodeId = out.NodeId
 		status = fs.Open(nil, &request, &out.OpenOut)
@@ -157,7 +158,7 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 		return fs.status(err)
 	}
 	sent := time.Now()
-	h := &handle{access: accessOf(in.Flags), user: fs.as(in.Caller), place: place{in.NodeId, name}}
+	h := &handle{access: accessOf(in.Flags), user: fs.as(in.Caller, in.NodeId), place: place{in.NodeId, name}}
 	reply, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
 		h.session = session
 		return fs.cell.change(session, &meta.Request{
@@ -267,7 +268,7 @@ func (fs *filesystem) handOver(h *handle) uint64 {
 func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*handle, error) {
 	n := v.node
 	n.awaitFailedCloses()
-	h := &handle{node: n, view: v, access: access, user: fs.as(caller), opener: caller, place: n.placeFor(caller.Pid)}
+	h := &handle{node: n, view: v, access: access, user: fs.as(caller, n.inode), opener: caller, place: n.placeFor(caller.Pid)}
 	h.thread.Store(caller.Pid)
 	if h.writes() {
 		err := fs.refuseDefaultRetention(n)
@@ -276,10 +277,7 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 		}
 	}
 	err := fs.openInCell(h)
-	if errors.Is(err, meta.NotFound) && fs.shared && (fs.Cache == 0 || !h.writes()) {
-		// The file lost its last name after this very call had found it, so the
-		// open counts as having come first. A name from a cache proves less, and
-		// must not lead a writer to a file that is gone.
+	if fs.openCameFirst(h, err) {
 		n.observeGone()
 	} else if err != nil {
 		return nil, staleIfGone(err)

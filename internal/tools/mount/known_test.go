@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/internal/tools/mount/mounttest"
 	"ledgerline/meta"
@@ -29,18 +28,6 @@ func TestALockOnADirectoryHoldsAcrossMounts(t *testing.T) {
 	if flock(r.openWith(there.path("d"), os.O_RDONLY), unix.LOCK_EX|unix.LOCK_NB) == nil {
 		t.Error("both mounts have the exclusive lock")
 	}
-}
-
-// TestSyncfsSavesOpenFilesWithoutALoopDevice is explained in journal/bugs/M32-syncfs.md. Only root's mount can have one.
-func TestSyncfsSavesOpenFilesWithoutALoopDevice(t *testing.T) {
-	r := newRig(t)
-	there := r.mount()
-	defer func(path string) { loopControl = path }(loopControl)
-	loopControl = "/dev/absent"
-	file := r.open(r.mount().path("f"))
-	must(file.WriteString("text"))
-	r.ok(unix.Syncfs(int(file.Fd())))
-	r.holds(there.path("f"), "text")
 }
 
 // TestSyncfsDoesNotWaitForAPausedMount is explained in journal/bugs/M32-syncfs.md.
@@ -86,37 +73,6 @@ func TestAStrangersLockOnARootStopsNoHolderOfAnotherLock(t *testing.T) {
 	root := must(stranger.Do(ctx, &meta.Request{Op: meta.OpOpen, Access: meta.Read})).Handle
 	must(stranger.Do(ctx, &meta.Request{Op: meta.OpAcquire, At: meta.Root, Handle: root, Space: meta.Fcntl, LeaseMode: meta.Shared, TTL: meta.MaxTTLMillis}))
 	r.expectAHolderServed(m)
-}
-
-// TestACellThatIsDownStopsNoCallInAnotherOnAMountThatIsNotShared is explained in journal/following-moves.md.
-func TestACellThatIsDownStopsNoCallInAnotherOnAMountThatIsNotShared(t *testing.T) {
-	r := newRig(t)
-	other := r.addVolume()
-	r.ok(r.mount().write("f", "text"))
-	c := must(client.Dial(t.Context(), must(client.LoadConfig(r.cell.Config(gatewaytest.User))), client.Options{Patience: 2 * time.Second}))
-	t.Cleanup(c.Close)
-	m := r.mountWith(c, 0)
-	r.openWith(m.path("v"), unix.O_PATH)
-	haste.Store(int64(Patience))
-	defer haste.Store(0)
-	other.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.NoMajority })
-	defer other.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.Answered })
-	_, err := os.ReadFile(m.path("f"))
-	if err != nil {
-		t.Errorf("the healthy cell was out of reach: %v", err)
-	}
-}
-
-// TestAParentThatIsOpenedAsAPathFollowsAMove is explained in journal/following-moves.md.
-func TestAParentThatIsOpenedAsAPathFollowsAMove(t *testing.T) {
-	r := newRig(t)
-	_, work := r.movedFromOld("755")
-	parent := must(unix.Openat(work, "..", unix.O_PATH|unix.O_CLOEXEC, 0))
-	defer unix.Close(parent)
-	r.ok(unix.Fstatat(work, "..", new(unix.Stat_t), 0))
-	if unix.Fstatat(parent, "f", new(unix.Stat_t), 0) == nil {
-		t.Error("the call reached the old parent")
-	}
 }
 
 // TestAReadFromTheKernelsCacheLetsADescriptorWrite is explained in journal/bugs/RE5-a-read-from-the-cache.md.

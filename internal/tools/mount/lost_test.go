@@ -2,7 +2,6 @@ package mount
 
 import (
 	"os"
-	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -20,22 +19,18 @@ func (r *rig) movedFromOld(modeOfNew string) (*Mount, int) {
 	return here, int(work.Fd())
 }
 
-func (r *rig) expectNoWayUp(here *Mount, work int) {
+func (r *rig) expectNoWayUp(here *Mount, work int, want error) {
 	r.Helper()
-	runtime.LockOSThread() // any other thread of this process may be busy, and so have its one refusal to come
-	r.Cleanup(runtime.UnlockOSThread)
-	err := unix.Fstatat(work, "../f", new(unix.Stat_t), 0)
-	if err != unix.ESTALE {
-		r.want(err, unix.EIO)
+	for range 2 {
+		r.want(unix.Fstatat(work, "../f", new(unix.Stat_t), 0), want)
 	}
-	r.want(unix.Fstatat(work, "../f", new(unix.Stat_t), 0), unix.EIO)
 	r.holds(here.path("old/f"), "old\n")
 }
 
 func TestADirectoryThatIsMovedOutOfReachHasNoParent(t *testing.T) {
 	r := newRig(t)
 	here, work := r.movedFromOld("700")
-	r.expectNoWayUp(here, work)
+	r.expectNoWayUp(here, work, unix.EACCES)
 	r.shell(r.mount(), 0, "chmod 755 new; echo new > new/f", "")
 	r.holds(here.dir+"/new/work/../f", "new\n")
 }
@@ -44,7 +39,7 @@ func TestADirectoryThatIsMovedAndRemovedHasNoParent(t *testing.T) {
 	r := newRig(t)
 	here, work := r.movedFromOld("755")
 	r.ok(os.Remove(r.mount().path("new/work")))
-	r.expectNoWayUp(here, work)
+	r.expectNoWayUp(here, work, unix.ESTALE)
 }
 
 func TestADirectoryThatIsOnlyRemovedKeepsItsParent(t *testing.T) {
@@ -94,6 +89,25 @@ func TestAMoveOutOfReachIsNotTakenForOneThatARecoveryLost(t *testing.T) {
 		must(os.Stat(here.dir))
 		r.cell.Recover(before)
 		moveTo("new/work")
-		r.expectNoWayUp(here, int(work.Fd()))
+		r.expectNoWayUp(here, int(work.Fd()), unix.EACCES)
 	}
+}
+
+func TestARemovalHidesNoMoveThatTookTheSequenceOfOneThatARecoveryLost(t *testing.T) {
+	r := newRig(t)
+	r.cell.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.Answered }) // no cache outlasts a real recovery
+	here := r.mount()
+	r.shell(r.mount(), 0, "mkdir first first/work old new; echo old > old/f", "")
+	plant := func(op meta.Op, from, to string) {
+		r.cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: op, Path: from, ToPath: to}})
+	}
+	before := r.cell.Copy()
+	plant(meta.OpRename, "first/work", "old/work")
+	work := r.openWith(here.path("old/work"), unix.O_PATH)
+	r.ok(here.fs.moves.catchUp(0))
+	must(work.Stat())
+	r.cell.Recover(before)
+	plant(meta.OpRename, "first/work", "new/work")
+	plant(meta.OpRmdir, "new/work", "")
+	r.expectNoWayUp(here, int(work.Fd()), unix.ESTALE)
 }

@@ -94,6 +94,11 @@ type filesystem struct {
 	whileLocked sync.Map
 
 	turnedBack turnedBack
+	sightings  sightings
+	// unshownMoves has the directory that a lookup has found in a new parent, until its thread is at that parent again.
+	unshownMoves notes[witness, unshownMove]
+	// unseenRefusals has for each file the time at which admit last refused a caller with the number 0.
+	unseenRefusals notes[uint64, time.Time]
 	// foundDirectories has the latest for each thread.
 	foundDirectories notes[uint32, foundDirectory]
 	// outdatedOpens has the file's version for each open that admit has refused, until it is tried again.
@@ -138,17 +143,18 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 	if err != nil && !errors.Is(err, meta.NotPermitted) {
 		return nil, err
 	}
-	fs.shared = err == nil && os.Geteuid() == 0
+	isAdministrator := err == nil
 	local, err := localUser()
 	if err != nil {
 		return nil, err
 	}
+	local = *cmp.Or(options.guest, &local)
+	fs.shared = isAdministrator && local.UID == 0
 	if !fs.shared {
-		local = *cmp.Or(options.guest, &local)
 		fs.nodes.alias = newAlias(local, c.User())
 		fs.exceedsCertificate = c.User().UID != 0 && !haveSameRights(local, c.User())
 	}
-	fs.nodes.remember(root)
+	fs.nodes.remember(root, false)
 
 	// Unlike a stat, this is never answered from the kernel's cache.
 	err = syscall.Statfs(dir, new(syscall.Statfs_t))
@@ -165,11 +171,11 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 	fs.server = server
 	go server.Serve()
 	if err := server.WaitMount(); err != nil {
-		return nil, errors.Join(err, server.Unmount())
+		return nil, errors.Join(err, unmount(fs.dir, lazily))
 	}
 	device, _, err := identify(dir)
 	if err != nil {
-		return nil, errors.Join(err, server.Unmount())
+		return nil, errors.Join(err, unmount(fs.dir, lazily))
 	}
 	fs.device.Store(device)
 	return &Mount{dir: dir, fs: fs}, nil

@@ -17,6 +17,8 @@ type moveReader struct {
 	*filesystem
 	// positions has a movePosition for each cell. Every move up to there has been passed on to the tree.
 	positions sync.Map
+	// begun has as its keys the cells that beginIn is done with.
+	begun sync.Map
 }
 
 type movePosition struct {
@@ -36,6 +38,18 @@ func (m *moveReader) begin() {
 	case <-ended:
 	case <-time.After(beginTime):
 	}
+}
+
+// beginIn finds the end of any other cell's list, before the kernel is given a directory there. It reports whether
+// that was still to do. If it fails, the first check takes the earlier moves for missed.
+func (m *moveReader) beginIn(cell int) (wasDue bool) {
+	_, isBegun := m.begun.Load(cell)
+	if isBegun || cell == meta.CellOf(meta.Root) {
+		return false
+	}
+	_ = m.catchUp(cell)
+	m.begun.Store(cell, nil)
+	return true
 }
 
 // catchUp makes a suspect of each known directory that a cell has moved before this call.
@@ -90,7 +104,7 @@ func (m *moveReader) outlastedLeap(cell int, at movePosition, leap uint64) (bool
 	}
 	for _, directory := range slices.Backward(tail) {
 		reply, err := m.cell.do(&meta.Request{Op: meta.OpStat, At: directory})
-		if err == nil && reply.Attr.Version < leap {
+		if err == nil && reply.Attr.Version < meta.InCell(cell, leap) {
 			return true, nil // a move stamps its directory, so this one came before the leap
 		}
 		if isRefusal(err) {

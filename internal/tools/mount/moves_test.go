@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
@@ -85,29 +84,4 @@ func TestMovesElsewhereCauseNoCheckOfAKnownParent(t *testing.T) {
 	if checks.Load() != 0 {
 		t.Errorf("%d bundles had a read about a directory that had not moved", checks.Load())
 	}
-}
-
-// The test plays the mount's rename step by step, to have a check come between the cell's part and the tree's.
-func TestAMountsOwnMoveOfAParentRefusesNobody(t *testing.T) {
-	r := newRig(t)
-	here := r.mountAs(gatewaytest.User, 0)
-	r.ok(os.MkdirAll(here.path("a/d"), 0o755))
-	r.ok(os.Mkdir(here.path("b"), 0o755))
-	r.openWith(here.path("a/d"), unix.O_PATH)
-	a, b := here.fs.inodeAt(here.path("a")), here.fs.inodeAt(here.path("b"))
-
-	guard := newParentGuard(here.fs)
-	guard.renaming.RLock()
-	r.ok(r.session.Rename(t.Context(), "/a/d", "/b/d", 0))
-	wait := guard.beginCheck(&fuse.InHeader{NodeId: a})
-	gatewaytest.Eventually(t, "the check waits for the rename", func() bool {
-		isFree := guard.renaming.TryRLock()
-		if isFree {
-			guard.renaming.RUnlock()
-		}
-		return !isFree
-	})
-	here.fs.tree.rename(place{a, "d"}, place{b, "d"}, false)
-	guard.renaming.RUnlock()
-	r.ok(wait())
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -16,10 +17,14 @@ const permissionBits = 0o7777
 
 // ask sends a request about the call's node, as its caller.
 func (fs *filesystem) ask(header *fuse.InHeader, request meta.Request) (*meta.Reply, error) {
-	request.As = fs.as(header.Caller)
 	if request.At == 0 {
 		request.At = header.NodeId
 	}
+	checked := []uint64{request.At, request.ToAt}
+	if request.Op == meta.OpRename { // a directory that gets another parent is written too
+		checked = append(checked, fs.tree.latestAt(place{request.At, request.Path}), fs.tree.latestAt(place{request.ToAt, request.ToPath}))
+	}
+	request.As = fs.as(header.Caller, checked...)
 	if request.Path == "" {
 		n := fs.nodes.get(request.At)
 		return fs.reach(n, n.placeFor(header.Pid), request, fs.cell.do)
@@ -44,7 +49,10 @@ func (fs *filesystem) askForEntry(header *fuse.InHeader, request meta.Request, o
 
 // enter gives the kernel a view that has a name in the call's directory.
 func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string, out *fuse.EntryOut) *view {
-	v := fs.nodes.remember(attr)
+	if attr.Type == meta.TypeDirectory {
+		fs.moves.beginIn(meta.CellOf(attr.Inode))
+	}
+	v := fs.nodes.remember(attr, fs.needsOwnView(header.Pid, attr.Inode))
 	if p := (place{header.NodeId, name}); attr.Type == meta.TypeDirectory {
 		fs.tree.put(attr.Inode, p)
 		fs.foundDirectories.put(header.Pid, foundDirectory{p, attr.Inode})
@@ -64,24 +72,32 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 }
 
 func (fs *filesystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.lookUp(header, name, out, func() error { return nil })
-}
-
-// lookUp calls check once the cell has answered, and gives the kernel nothing if that fails.
-func (fs *filesystem) lookUp(header *fuse.InHeader, name string, out *fuse.EntryOut, check func() error) fuse.Status {
 	if fs.enterSought(header, name, out) {
 		return fuse.OK
 	}
-	reply, err := fs.ask(header, meta.Request{Op: meta.OpStat, Path: name})
-	refusal := check()
-	if refusal != nil {
-		return fs.status(refusal)
+	asked := time.Now()
+	p, request := place{header.NodeId, name}, meta.Request{Op: meta.OpStat, Path: name}
+	reply, err := fs.ask(header, request)
+	if err == nil && fs.moves.beginIn(meta.CellOf(reply.Attr.Inode)) {
+		reply, err = fs.ask(header, request) // it may have moved before the list was read
 	}
 	fs.turnedBack.lookedUp(header.Pid)
 	if err == nil {
-		fs.enter(&reply.Attr, header, name, out)
+		err = fs.refuseFalseLink(header.Pid, p, reply.Attr.Inode, asked)
 	}
-	return fs.status(err)
+	if err != nil {
+		return fs.status(err)
+	}
+	fs.finishMoveInto(reply.Attr.Inode, header.Pid)
+	fs.expectRetry(reply.Attr.Inode, p, header.Pid)
+	fs.enter(&reply.Attr, header, name, out)
+	return fuse.OK
+}
+
+// noteVisit is called when the kernel asks for an inode's attributes, as it does at each step of a path.
+func (fs *filesystem) noteVisit(inode uint64, thread uint32) {
+	fs.sightings.refused.take(witness{thread, inode})
+	fs.finishMoveInto(inode, thread)
 }
 
 func (fs *filesystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -120,8 +136,11 @@ func (fs *filesystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte
 }
 
 func (fs *filesystem) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	fs.resumeAll()
+	fs.resumeBefore(header.NodeId)
 	_, err := fs.ask(header, meta.Request{Op: meta.OpUnlink, Path: name})
+	if err == nil {
+		fs.sightings.forget(place{header.NodeId, name})
+	}
 	return fs.status(err)
 }
 
@@ -173,9 +192,12 @@ func (fs *filesystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 	if err != nil {
 		return fs.status(err)
 	}
-	fs.resumeAll()
+	fs.resumeBefore(in.NodeId)
+	fs.resumeBefore(in.Newdir)
 	_, err = fs.ask(&in.InHeader, meta.Request{Op: meta.OpRename, Path: from, ToAt: in.Newdir, ToPath: to, Flags: flags})
 	if err == nil {
+		fs.sightings.forget(place{in.NodeId, from})
+		fs.sightings.forget(place{in.Newdir, to})
 		fs.tree.rename(place{in.NodeId, from}, place{in.Newdir, to}, flags == meta.Exchange)
 	}
 	return fs.status(err)

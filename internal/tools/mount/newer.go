@@ -70,7 +70,7 @@ func isCollected(failure error) bool { return errors.Is(failure, os.ErrNotExist)
 // staleIfReplaced gives ESTALE for a piece that a copy could not fetch, if the file has left those
 // contents behind. They may rightly be gone then, and no piece of newer ones can stand in. It needs the work lock.
 func (fs *filesystem) staleIfReplaced(n *node, source *contents.Copy, failure error) error {
-	if !errors.Is(failure, blob.ErrPiece) {
+	if !errors.Is(failure, blob.ErrPieceGone) {
 		return failure
 	}
 	if source == n.scratch && fs.refresh(n) != syscall.ESTALE && contentOf(new(n.stored())) == n.base() {

@@ -31,7 +31,8 @@ func newNodes() *nodes {
 }
 
 // remember returns the view to which an inode's names lead now. It counts one more lookup, which the kernel will forget.
-func (t *nodes) remember(attr *meta.Attr) *view {
+// Apart asks for a view that nobody has open, unless the file is being written here.
+func (t *nodes) remember(attr *meta.Attr, apart bool) *view {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := t.byInode[attr.Inode]
@@ -44,8 +45,8 @@ func (t *nodes) remember(attr *meta.Attr) *view {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	v := n.viewForNames()
-	if v == nil {
-		v = &view{node: n, id: n.inode, kernelSize: math.MaxUint64} // until the first reply shows it
+	if v == nil || apart && !slices.ContainsFunc(n.handles, (*handle).writes) {
+		v = &view{node: n, isApart: apart, id: n.inode, kernelSize: math.MaxUint64} // until the first reply shows it
 		if t.byID[v.id] != nil {
 			t.further++
 			v.id = furtherBit | t.further

@@ -21,14 +21,25 @@ func (t *notes[K, V]) put(key K, value V) {
 	t.newer[key] = value
 }
 
-// take removes an entry and returns it.
-func (t *notes[K, V]) take(key K) (value V, found bool) {
+func (t *notes[K, V]) get(key K) (V, bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.getLocked(key)
+}
+
+func (t *notes[K, V]) getLocked(key K) (value V, found bool) {
 	value, found = t.newer[key]
 	if !found {
 		value, found = t.older[key]
 	}
+	return value, found
+}
+
+// take removes an entry and returns it.
+func (t *notes[K, V]) take(key K) (value V, found bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	value, found = t.getLocked(key)
 	delete(t.newer, key)
 	delete(t.older, key)
 	return value, found

@@ -17,6 +17,9 @@ import (
 // moveTime bounds that wait, since the caller may hold a lock of the kernel's that the lookup needs.
 const moveTime = 5 * time.Second
 
+// retryTime is the rest between two walks.
+const retryTime = 20 * time.Millisecond
+
 // walk is a script that enters each of its arguments in turn, once its input has ended. It only looks up the last, whose mode may keep it out.
 const walk = `read -r go; while [ $# -gt 1 ]; do cd -P -- "$1" || exit; shift; done; test -d "$1"`
 
@@ -32,7 +35,7 @@ func (fs *filesystem) vouchForParent(n *node, suspicion uint64, caller uint32) e
 	switch {
 	case attr.Type != meta.TypeDirectory:
 		return nil
-	case caller != 0 && caller == fs.walker.Load():
+	case fs.isWalker(caller):
 		return nil // the walk must not wait for itself
 	case fs.hasMoved(n):
 		return fs.followMove(n)
@@ -46,6 +49,37 @@ func (fs *filesystem) vouchForParent(n *node, suspicion uint64, caller uint32) e
 	}
 	return err
 }
+
+// unshownMove is a directory that the kernel may still have at a former place.
+type unshownMove struct {
+	directory uint64
+	from      place
+}
+
+// expectRetry comes before a lookup gives the kernel an inode. If that is a directory whose old parent some call
+// has locked, the kernel cannot move it. It fails the lookup itself, and walks the path only once more.
+func (fs *filesystem) expectRetry(inode uint64, p place, thread uint32) {
+	if fs.tree.mayDiffer(inode, p.directory) && !fs.isWalker(thread) {
+		fs.unshownMoves.put(witness{thread, p.directory}, unshownMove{inode, fs.tree.placeOf(inode)})
+	}
+}
+
+// finishMoveInto holds that second walk up at the new parent, until the kernel has been shown the move.
+func (fs *filesystem) finishMoveInto(parent uint64, thread uint32) {
+	move, found := fs.unshownMoves.take(witness{thread, parent})
+	if !found {
+		return
+	}
+	n := fs.nodes.get(move.directory)
+	if n == nil || !fs.hasMoved(n) || fs.showPlace(n) {
+		return
+	}
+	// The old parent may never be free. But once the kernel finds the old name gone, it forgets a directory that is not in use.
+	fs.walkTo(move.from.directory, move.from.name, func() bool { return true })
+	_ = fs.followMove(n) // the kernel fails the call itself
+}
+
+func (fs *filesystem) isWalker(thread uint32) bool { return thread != 0 && thread == fs.walker.Load() }
 
 // followMove tries again and again, since a walk fails while a call has the old parent locked, or if it meets another move.
 func (fs *filesystem) followMove(n *node) error {
@@ -66,36 +100,49 @@ func (fs *filesystem) followMove(n *node) error {
 	return nil
 }
 
-// showPlace has the kernel look a directory up where it is now, if that is still needed once its turn has come.
-// It reports whether the kernel has a parent that was true during the call.
-// It leaves the lookups to another process. One that waited for its own mount could not be killed.
+// showPlace has the kernel look a directory up where it is now. It reports whether the kernel has a parent that was true during the call.
 func (fs *filesystem) showPlace(n *node) bool {
+	parents := fs.walkTo(n.inode, "", func() bool { return fs.hasMoved(n) })
+	if parents == nil {
+		return !fs.hasMoved(n)
+	}
+	fs.tree.confirm(parents)
+	return !fs.tree.mayDiffer(n.inode, parents[n.inode])
+}
+
+// walkTo has the kernel look up a directory, and any name in it, if that is still needed once its turn has come. If it succeeds it returns
+// the parent of each directory on the way. It leaves the lookups to another process. One that waited for its own mount could not be killed.
+func (fs *filesystem) walkTo(directory uint64, name string, isNeeded func() bool) (parents map[uint64]uint64) {
 	ctx, cancel := context.WithTimeout(context.Background(), moveTime)
 	defer cancel()
 	select {
 	case fs.moving <- struct{}{}:
 		defer func() { <-fs.moving }()
 	case <-ctx.Done():
-		return false
+		return nil
 	}
-	if !fs.hasMoved(n) {
-		return true
+	if !isNeeded() || !fs.isOnItsDirectory() {
+		return nil
 	}
-	if !fs.isOnItsDirectory() {
-		return false
+	steps, parents, err := fs.stepsTo(directory)
+	if name != "" {
+		steps = append(steps, "./"+name)
 	}
-	steps, parents, err := fs.stepsTo(n.inode)
-	if err != nil {
-		return false
+	if err != nil || fs.runWalker(ctx, steps) != nil {
+		return nil
 	}
+	return parents
+}
+
+func (fs *filesystem) runWalker(ctx context.Context, steps []string) error {
 	walker := exec.CommandContext(ctx, "/bin/sh", slices.Concat([]string{"-c", walk, "sh", fs.dir}, steps)...)
 	walker.Env = []string{}
 	input, err := walker.StdinPipe()
-	if err != nil {
-		return false
+	if err == nil {
+		err = walker.Start()
 	}
-	if walker.Start() != nil {
-		return false
+	if err != nil {
+		return err
 	}
 	fs.walker.Store(uint32(walker.Process.Pid))
 	defer fs.walker.Store(0)
@@ -104,14 +151,10 @@ func (fs *filesystem) showPlace(n *node) bool {
 	go func() { ended <- walker.Wait() }()
 	select {
 	case err = <-ended:
+		return err
 	case <-ctx.Done():
-		err = ctx.Err()
+		return ctx.Err()
 	}
-	if err != nil {
-		return false
-	}
-	fs.tree.confirm(parents)
-	return !fs.tree.mayDiffer(n.inode, parents[n.inode])
 }
 
 // stepsTo returns the relative paths that lead from the root to a directory, one component each, and the parent of each directory on the way.

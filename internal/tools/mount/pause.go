@@ -54,10 +54,29 @@ func (fs *filesystem) saveAndClose(h *handle, request meta.Request) (*meta.Reply
 	return reply, err
 }
 
-// resumeAll ends every pause, so that no later call on this mount can destroy or shut away a file that is open on it.
-func (fs *filesystem) resumeAll() {
+// resumeBefore ends some pauses, so that no change in a directory can destroy or shut away a file that is open on this mount.
+// It passes over the other cells, which may be down, but for the files that are named in the root.
+func (fs *filesystem) resumeBefore(directory uint64) {
+	fs.resumeIf(func(h *handle) bool {
+		return meta.CellOf(h.node.inode) == meta.CellOf(directory) || h.place.directory == directory
+	})
+}
+
+// resumeBeforeSetAttr is for a directory whose new mode may shut the way to a file. A shared mount needs no way.
+func (fs *filesystem) resumeBeforeSetAttr(directory uint64) {
+	if directory == meta.Root && !fs.shared {
+		fs.resumeIf(anyHandle)
+	} else {
+		fs.resumeBefore(directory)
+	}
+}
+
+func (fs *filesystem) resumeIf(isAtRisk func(*handle) bool) {
 	deadline := time.Now().Add(releaseTime)
 	for _, p := range fs.pauses.all() {
+		if !isAtRisk(p.handle) {
+			continue
+		}
 		select {
 		case <-p.ended:
 		case <-time.After(time.Until(deadline)):

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
-	"ledgerline/internal/tools/mount/mounttest"
 	"ledgerline/meta"
 )
 
@@ -119,9 +118,14 @@ func TestAFileThatIsClosedEarlyStaysOpen(t *testing.T) {
 
 // TestAnotherClientRemovesAFileDuringItsPause has the removal come just before the file is opened again.
 func TestAnotherClientRemovesAFileDuringItsPause(t *testing.T) {
-	mounttest.NeedRoot(t, "for a mount that serves every user")
+	for _, caller := range bothCallers {
+		t.Run(caller.Name, func(t *testing.T) { removeAFileDuringItsPause(t, caller) })
+	}
+}
+
+func removeAFileDuringItsPause(t *testing.T, caller meta.Caller) {
 	r := newRig(t)
-	m := r.mount()
+	m := r.mountAs(caller, 0)
 	file := must(os.Create(m.path("f")))
 	defer file.Close()
 	must(file.WriteString("one"))
@@ -161,4 +165,28 @@ func TestAPauseEndsByItself(t *testing.T) {
 	gatewaytest.Eventually(t, "the pause ends", func() bool { return len(m.fs.pauses.all()) == 0 })
 	r.ok(r.session.Unlink(t.Context(), "f"))
 	r.ok(file.Chmod(0o600))
+}
+
+func TestAPauseInACellThatIsDownStopsNoChangeInAnother(t *testing.T) {
+	r := newRig(t)
+	other := r.addVolume()
+	m := r.mount()
+	r.ok(os.Mkdir(m.path("d"), 0o755))
+	r.ok(m.write("d/f", "text"))
+	file := r.open(m.path("v/f"))
+	must(file.WriteString("one"))
+	other.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(call meta.Call) bool { return call.Op == meta.OpOpen }) {
+			return gatewaytest.NoMajority
+		}
+		return gatewaytest.Answered
+	})
+	defer other.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.Answered })
+	r.ok(closeCopy(file))
+	r.ok(os.Rename(m.path("d/f"), m.path("d/g")))
+	r.ok(os.Remove(m.path("d/g")))
+	r.ok(os.Chmod(m.path("d"), 0o700))
+	if len(m.fs.pauses.all()) == 0 {
+		t.Error("the changes waited until the mount gave up on the other cell")
+	}
 }

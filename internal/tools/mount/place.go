@@ -3,9 +3,12 @@ package mount
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
+
+	"golang.org/x/sys/unix"
 
 	"ledgerline/client"
 	"ledgerline/meta"
@@ -153,5 +156,37 @@ func (fs *filesystem) reach(n *node, p place, request meta.Request, send sender)
 			return reply, err
 		}
 	}
+	if p != (place{}) && fs.hasLeft(n.inode, p) {
+		return nil, errLeftPlace
+	}
 	return nil, meta.AccessDenied
+}
+
+// errLeftPlace is for a file that the user cannot reach by number, since it has lost the name that she found it by.
+var errLeftPlace = fmt.Errorf("the file has been removed or moved: %w", meta.AccessDenied)
+
+// hasLeft reports whether a place is known to lead to an inode no longer.
+func (fs *filesystem) hasLeft(inode uint64, p place) bool {
+	reply, err := fs.cell.do(&meta.Request{Op: meta.OpStat, At: p.directory, Path: p.name, As: fs.vetted()})
+	return errors.Is(err, meta.NotFound) || err == nil && reply.Attr.Inode != inode
+}
+
+// isGone is for the failure of a request that names an inode by its number.
+func isGone(err error) bool { return errors.Is(err, meta.NotFound) || errors.Is(err, errLeftPlace) }
+
+// openCameFirst reports whether an open has failed only because the file lost its name after this very call had found it. It then
+// counts as having come first, since the kernel would try only once more. A writer must be sure that no name is left, and that it
+// did not come by one from a cache.
+func (fs *filesystem) openCameFirst(h *handle, failure error) bool {
+	if !isGone(failure) || h.writes() && (fs.Cache > 0 || errors.Is(failure, errLeftPlace)) {
+		return false
+	}
+	var mask uint32
+	if h.access&meta.Read != 0 {
+		mask |= unix.R_OK
+	}
+	if h.writes() {
+		mask |= unix.W_OK
+	}
+	return fs.shared || permits(fs.cell.client.User(), h.node.stored(), mask)
 }

@@ -58,7 +58,7 @@ func TestReleasesThatWaitStopNoRead(t *testing.T) {
 	r.ok(m.write("bystander", strings.Repeat("x", 1<<20)))
 	n := m.nodeOf(r.open(m.path("f")))
 	var readers []*os.File
-	for range m.fs.mountOptions().MaxBackground + 1 {
+	for range m.fs.protocolOptions().MaxBackground + 1 {
 		readers = append(readers, must(os.Open(m.path("f"))))
 	}
 	n.work.Lock() // as a save does, for as long as the store or the cell takes

@@ -32,8 +32,10 @@ type rig struct {
 	// intercept is for the mounts that are started after it is set.
 	intercept func(fuse.RawFileSystem) fuse.RawFileSystem
 	// guest and readOnly are for the same mounts.
-	readOnly bool
 	guest    *meta.User
+	readOnly bool
+	// heedsSyncfs leaves them the default. Without it they save at close and fsync, wherever the tests run.
+	heedsSyncfs bool
 }
 
 func must[T any](value T, err error) T { return gatewaytest.Must(value, err) }
@@ -62,7 +64,7 @@ func (r *rig) mountAs(caller meta.Caller, cache time.Duration) *Mount {
 }
 
 func (r *rig) mountWith(c *client.Client, cache time.Duration) *Mount {
-	m := must(Start(r.Context(), mounttest.Dir(r.T), c, r.store, Options{Cache: cache, intercept: r.intercept, guest: r.guest, ReadOnly: r.readOnly, Log: slog.New(slog.NewTextHandler(r.Output(), nil))}))
+	m := must(Start(r.Context(), mounttest.Dir(r.T), c, r.store, Options{Cache: cache, intercept: r.intercept, guest: r.guest, ReadOnly: r.readOnly, IgnoreSyncfs: !r.heedsSyncfs, Log: slog.New(slog.NewTextHandler(r.Output(), nil))}))
 	ctx, stop := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- m.Run(ctx) }()

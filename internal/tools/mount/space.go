@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"errors"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"ledgerline/meta"
@@ -17,7 +15,7 @@ const (
 // StatFs describes the volume that a node is in. Where that has no limit on bytes, the room is the store's.
 func (fs *filesystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	reply, err := fs.ask(header, meta.Request{Op: meta.OpUsage})
-	if errors.Is(err, meta.NotFound) { // it may be a working directory that was removed
+	if isGone(err) { // it may be a working directory that was removed
 		reply, err = fs.ask(header, meta.Request{Op: meta.OpUsage, At: meta.Root})
 	}
 	if err != nil {

@@ -26,7 +26,7 @@ type systemCall struct {
 }
 
 func callOf(thread uint32) systemCall {
-	for deadline := time.Now().Add(sleepTime); time.Now().Before(deadline); time.Sleep(50 * time.Microsecond) {
+	for deadline := time.Now().Add(sleepTime); isSeen(thread) && time.Now().Before(deadline); time.Sleep(50 * time.Microsecond) {
 		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
 		if strings.HasPrefix(string(line), "running") {
 			continue
@@ -121,6 +121,10 @@ func (c systemCall) positionOf(descriptor uint64) (offset int64) {
 		return -1
 	}
 	return offset
+}
+
+func (c systemCall) isRename() bool {
+	return c.known && slices.Contains([]int{sysRename, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}, c.number)
 }
 
 func (c systemCall) isSeek() bool { return c.known && c.number == unix.SYS_LSEEK }

@@ -274,7 +274,7 @@ func TestTheTimesOfASaveOutlastTheKernelsMemory(t *testing.T) {
 	m.fs.nodes.mu.Unlock()
 	m.fs.Forget(attr.Inode, lookups)
 	for range lookups {
-		m.fs.nodes.remember(attr)
+		m.fs.nodes.remember(attr, false)
 	}
 	if effect := effectOf(before, must(os.Stat(m.path("f")))); effect != "" {
 		t.Errorf("that had the effect %q", effect)

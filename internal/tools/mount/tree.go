@@ -100,6 +100,12 @@ func (t *kernelTree) rename(from, to place, exchange bool) {
 	}
 }
 
+func (t *kernelTree) placeOf(directory uint64) place {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.places[directory]
+}
+
 // latestAt returns the directory that was last put at some place, or 0.
 func (t *kernelTree) latestAt(p place) uint64 {
 	t.mu.Lock()

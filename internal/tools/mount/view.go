@@ -22,6 +22,8 @@ type view struct {
 	node *node
 	// id is the kernel's node ID.
 	id uint64
+	// isApart says that it was made for one lookup, by needsOwnView.
+	isApart bool
 	// lookups is guarded by the lock of nodes.
 	lookups uint64
 	// telling is held, before the node's work lock, to drop the kernel's pages. That blocks a thread while a page is in use.
@@ -325,9 +327,10 @@ func (fs *filesystem) admit(h *handle, thread uint32) error {
 	newest, isSecondTry := fs.outdatedOpens.take(open)
 	kept := v.keptVersion()
 	switch {
-	case kept == nil && (isSecondTry || !v.mayShowZeros()):
+	case kept == nil && (isSecondTry || v.isApart && v.isOnlyOf(h) || !v.mayShowZeros()):
 	case isSecondTry && kept.attr.Version >= newest:
 	case !isSecondTry, thread == 0: // all callers outside the mount's PID namespace have that number
+		fs.noteRefusal(open)
 		fs.outdatedOpens.put(open, v.node.stored().Version)
 		return syscall.ESTALE
 	default:

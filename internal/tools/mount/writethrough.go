@@ -168,7 +168,12 @@ func (w *writeThrough) saveChange(h *handle) error {
 	defer w.updateKernelInChange(h.view)
 	w.lockBetweenWrites(h.node)
 	defer h.node.work.Unlock()
-	return w.commitFor(h, nil)
+	err := w.commitFor(h, nil)
+	if err != nil || !w.mayBeInVault(h.node) {
+		return err
+	}
+	// The writer has not said that this is all. An empty change keeps the vault from locking it before the close or an fsync.
+	return w.editLocked(h, 1, func(*node, *draft) (effect, error) { return effect{}, nil })
 }
 
 func (w *writeThrough) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"errors"
+	"slices"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -41,14 +43,44 @@ func (fs *filesystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 		return 0, fuse.ENOTSUP
 	}
 	reply, err := fs.ask(header, meta.Request{Op: meta.OpGetXattr, Name: name})
+	if errors.Is(err, meta.AccessDenied) && strings.HasPrefix(name, "security.") {
+		reply, err = fs.readLabel(header, name)
+	}
+	if fs.hadNoXattrs(header, err) {
+		return 0, fuse.ENODATA
+	}
 	if err != nil {
 		return 0, fs.status(staleIfGone(err))
 	}
 	return fit(buffer, reply.Value)
 }
 
+// readLabel reads a "security." attribute, for which Linux asks no right to the file. The cell shows an ordinary certificate only whether there is one.
+func (fs *filesystem) readLabel(header *fuse.InHeader, name string) (*meta.Reply, error) {
+	if fs.shared {
+		n := fs.nodes.get(header.NodeId)
+		return fs.reach(n, n.placeFor(header.Pid), meta.Request{Op: meta.OpGetXattr, Name: name, As: fs.vetted()}, fs.cell.do)
+	}
+	reply, err := fs.ask(header, meta.Request{Op: meta.OpListXattr})
+	if err != nil {
+		return nil, err
+	}
+	if slices.Contains(reply.Names, name) {
+		return nil, meta.AccessDenied
+	}
+	return nil, meta.NoAttribute
+}
+
+// hadNoXattrs reports whether a read has failed because its file is gone, and can be answered as of when that was found.
+func (fs *filesystem) hadNoXattrs(header *fuse.InHeader, failure error) bool {
+	return isGone(failure) && fs.nodes.get(header.NodeId).stored().Xattrs == 0
+}
+
 func (fs *filesystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
 	reply, err := fs.ask(header, meta.Request{Op: meta.OpListXattr})
+	if fs.hadNoXattrs(header, err) {
+		return 0, fuse.OK
+	}
 	if err != nil {
 		return 0, fs.status(staleIfGone(err))
 	}
