@@ -46,11 +46,30 @@ func (fs *filesystem) castAnchor(h *handle, request meta.Request) error {
 		reply, err := fs.sendOpen(h, session, request)
 		if err == nil {
 			go fs.closeAnchor(h.anchor, h.node.inode) // the session remembers a lost handle until then
-			h.anchor = anchor{session, reply.Handle, fs.cell.watch(session, reply)}
+			cast := anchor{session, reply.Handle, fs.cell.watch(session, reply)}
+			h.node.mu.Lock()
+			h.anchor = cast
+			h.node.mu.Unlock()
 		}
 		return reply, err
 	})
 	return err
+}
+
+// statByAnchor is for a file that the user can no longer reach, and whose other handles have ended with their session.
+func (fs *filesystem) statByAnchor(n *node) (*meta.Reply, error) {
+	n.mu.Lock()
+	var a anchor
+	for _, h := range n.handles {
+		if h.anchor.holds() {
+			a = h.anchor
+		}
+	}
+	n.mu.Unlock()
+	if a.id == 0 {
+		return nil, meta.AccessDenied
+	}
+	return fs.cell.senderIn(a.session)(&meta.Request{Op: meta.OpStat, At: n.inode, Handle: a.id})
 }
 
 // closeAnchor goes on in the background while the cell refuses, since its session outlasts that.
@@ -58,5 +77,17 @@ func (fs *filesystem) closeAnchor(a anchor, inode uint64) {
 	err := tryToClose(a.session, inode, a.id)
 	if isUnanswered(err) && a.holds() && !fs.cell.closed.Load() {
 		time.AfterFunc(time.Second, func() { fs.closeAnchor(a, inode) })
+	}
+}
+
+// keepFresh sends the lasting session's keepalives as often as the other's, so that its loss is found as soon.
+func keepFresh(session *client.Session, cell int, lost <-chan struct{}) {
+	for {
+		select {
+		case <-lost:
+			return
+		case <-time.After(sessionTTL / 3):
+			session.KeepAliveNow(cell)
+		}
 	}
 }

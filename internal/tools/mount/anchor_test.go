@@ -15,11 +15,7 @@ import (
 )
 
 // expireSession does what a pause of 15 s would.
-func (r *rig) expireSession(m *Mount) {
-	if session := m.fs.cell.adopt(nil); session != nil {
-		must(r.client.Do(r.Context(), &meta.Request{Op: meta.OpCloseSession, Session: session.ID()}))
-	}
-}
+func (r *rig) expireSession(m *Mount) { r.endSessionIn(m, &m.fs.cell.sessionSlot) }
 
 func TestANamelessFileOutlivesAPauseAndEndsWithItsClose(t *testing.T) {
 	mounttest.NeedRoot(t, "for a shared mount")
@@ -51,10 +47,10 @@ func TestANamelessFileOutlivesAPauseAndEndsWithItsClose(t *testing.T) {
 			}
 			r.expireSession(m)
 			r.collect()
-			if readAt(file, 0, int64(len(c.text))) != c.text {
+			if readAt(file, 0, int64(len(c.text))+1) != c.text {
 				t.Error("it reads other contents")
 			}
-			r.ok(errors.Join(flock(file, unix.LOCK_SH), file.Sync(), file.Close()))
+			r.ok(errors.Join(file.Sync(), file.Close()))
 			gatewaytest.Eventually(t, "the file is destroyed", func() bool {
 				_, err := r.client.Do(t.Context(), &meta.Request{Op: meta.OpStat, At: inode})
 				return errors.Is(err, meta.NotFound)

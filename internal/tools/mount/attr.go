@@ -9,9 +9,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
-	"ledgerline/client"
 	"ledgerline/meta"
 )
 
@@ -45,6 +43,9 @@ func kernelAttr(attr meta.Attr) fuse.Attr {
 // refresh asks the cell for a node's attributes.
 func (fs *filesystem) refresh(n *node) error {
 	reply, err := fs.reach(n, n.placeFor(anyThread), meta.Request{Op: meta.OpStat}, fs.cell.do)
+	if errors.Is(err, meta.AccessDenied) {
+		reply, err = fs.statByAnchor(n)
+	}
 	if err == nil {
 		n.observe(&reply.Attr)
 	} else if errors.Is(err, meta.NotFound) {
@@ -68,6 +69,7 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if !byHandle {
 		fs.collectBeside(n, nil) // they count for the times, and the close must not change those
 	}
+	fs.noteVisit(n.inode, in.Pid)
 	suspected := fs.tree.suspicionOf(n.inode)
 	err := fs.refresh(n)
 	if isRefusal(err) && slices.ContainsFunc(n.openHandles(), func(h *handle) bool { return h.made }) {
@@ -79,6 +81,9 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 		return fs.status(err)
 	}
 	err = fs.vouchForParent(n, suspected, in.Pid)
+	if err == nil {
+		err = fs.vetQuestion(n, in.Pid)
+	}
 	if err != nil {
 		return fs.status(err)
 	}
@@ -116,7 +121,7 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	n := v.node
 	v.endWriting() // the kernel has locked the inode
 	if n.stored().Type == meta.TypeDirectory {
-		fs.resumeAll() // its new mode may shut the way to a file that is open
+		fs.resumeBeforeSetAttr(n.inode)
 	}
 	request := setAttrRequest(in)
 	size, resize := in.GetSize()
@@ -182,7 +187,7 @@ func (fs *filesystem) setAttr(v *view, header *fuse.InHeader, request meta.Reque
 	n := v.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	request.As = fs.as(header.Caller)
+	request.As = fs.asSetter(header.Caller, n, &request)
 	deferred, err := fs.timesOfDraft(n, &request)
 	request.Set &^= deferred
 	if err == nil && (request.Set != 0 || deferred == 0) {
@@ -221,69 +226,4 @@ func (fs *filesystem) sendAttributes(n *node, header *fuse.InHeader, request *me
 // write, which it does in the name of a writer who need not be the owner.
 func onlyDropsPrivilege(request meta.Request, attr meta.Attr) bool {
 	return request.Set == meta.SetMode && request.Mode&^attr.Mode == 0 && (request.Mode^attr.Mode)&^privilegeBits == 0
-}
-
-// Access is called only when the kernel checks no rights, and asks the cell what the certificate's user may do.
-func (fs *filesystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	n := fs.nodes.get(in.NodeId)
-	attr := n.stored()
-	if attr.Type == meta.TypeDirectory {
-		return fs.status(staleIfGone(fs.accessDirectory(n, in.Mask)))
-	}
-	if in.Mask&unix.X_OK != 0 && !mayExecute(fs.cell.client.User(), attr) {
-		return fuse.EACCES
-	}
-	// These meet the same checks as an open, and have no effect. Opening a file
-	// for writing would put off its settling in a vault.
-	probes := []meta.Request{{Op: meta.OpStat}}
-	if in.Mask&unix.R_OK != 0 {
-		probes[0] = meta.Request{Op: meta.OpGetXattr, Name: "-"}
-	}
-	if in.Mask&unix.W_OK != 0 {
-		probes = append(probes, writeProbe)
-	}
-	for _, probe := range probes {
-		_, err := fs.ask(&in.InHeader, probe)
-		if err != nil && !errors.Is(err, meta.NoAttribute) && !errors.Is(err, meta.Exists) {
-			return fs.status(staleIfGone(err))
-		}
-	}
-	return fuse.OK
-}
-
-// mayExecute is for a mount that is not shared. The cell has no such check, and the kernel then accepts anybody's execute bit.
-func mayExecute(user meta.User, attr meta.Attr) bool {
-	switch {
-	case user.UID == 0:
-		return attr.Mode&0o111 != 0
-	case user.UID == attr.UID:
-		return attr.Mode&0o100 != 0
-	case user.GID == attr.GID || slices.Contains(user.Groups, attr.GID):
-		return attr.Mode&0o010 != 0
-	}
-	return attr.Mode&0o001 != 0
-}
-
-func (fs *filesystem) accessDirectory(n *node, mask uint32) error {
-	request := meta.Request{Op: meta.OpOpen, At: n.inode}
-	if mask&unix.R_OK != 0 {
-		request.Access |= meta.Read
-	}
-	if mask&unix.W_OK != 0 {
-		request.Access |= meta.Write
-	}
-	if mask&unix.X_OK != 0 {
-		request.Path = "."
-	}
-	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
-		reply, err := fs.cell.senderIn(session)(&request)
-		if err == nil {
-			closeHandle(session, n.inode, reply.Handle)
-		}
-		return reply, err
-	})
-	if errors.Is(err, meta.IsDirectory) {
-		return nil // the permissions are checked before the type
-	}
-	return err
 }

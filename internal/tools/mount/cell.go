@@ -139,6 +139,9 @@ func (c *cell) watch(session *client.Session, opened *meta.Reply) <-chan struct{
 		return lost
 	}
 	name := c.client.CellOf(opened.Attr.Inode)
+	if session == c.lasting.adopt(nil) {
+		go keepFresh(session, meta.CellOf(opened.Attr.Inode), lost)
+	}
 	go func() {
 		<-lost
 		c.watched.Delete(lost)

@@ -20,13 +20,13 @@ import (
 
 // endSession does what the cell does to a mount that has been silent for too long.
 func (r *rig) endSession(m *Mount) {
-	r.endSessionIn(&m.fs.cell.lasting)
-	r.endSessionIn(&m.fs.cell.sessionSlot)
+	r.endSessionIn(m, &m.fs.cell.lasting)
+	r.endSessionIn(m, &m.fs.cell.sessionSlot)
 }
 
-func (r *rig) endSessionIn(slot *sessionSlot) {
+func (r *rig) endSessionIn(m *Mount, slot *sessionSlot) {
 	if session := slot.adopt(nil); session != nil {
-		must(r.client.Do(r.Context(), &meta.Request{Op: meta.OpCloseSession, Session: session.ID()}))
+		must(m.fs.cell.client.Do(r.Context(), &meta.Request{Op: meta.OpCloseSession, Session: session.ID()}))
 	}
 }
 

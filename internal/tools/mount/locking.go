@@ -153,9 +153,15 @@ func (fs *filesystem) unlockAll(h *handle, owner lockOwner) error {
 // setLock makes one try to take, change or give up a lock.
 func (fs *filesystem) setLock(request lock) error {
 	n := request.handle.node
-	saves := n.heldLocks().weakenedBy(request).any(lock.guardsWrites)
+	weakened := n.heldLocks().weakenedBy(request)
+	saves := weakened.any(lock.guardsWrites)
+	var unsaved error
 	if saves {
+		unsaved = fs.saveBeforeUnlock(weakened)
 		fs.collectMappedWrites(n)
+	}
+	if unsaved != nil && request.mode != unlocked {
+		return unsaved
 	}
 	fs.lockToSaveIf(n, saves)
 	held := n.locks.of(request.owner)
@@ -166,7 +172,7 @@ func (fs *filesystem) setLock(request lock) error {
 	}
 	if err != nil || request.mode == unlocked {
 		fs.updateKernel(n)
-		return err
+		return cmp.Or(err, unsaved)
 	}
 	err = fs.updateKernelForLock(request.handle, request.pid)
 	if err != nil {
@@ -291,6 +297,7 @@ func (fs *filesystem) unlockHandle(h *handle) error {
 		return nil
 	}
 	if own.any(lock.guardsWrites) {
+		_ = fs.saveBeforeUnlock(own) // nobody waits for a release, and that file's own keeps trying
 		fs.collectMappedWrites(n)
 	}
 	defer fs.forgetLostLeases()

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 	"slices"
@@ -25,7 +26,7 @@ type systemCall struct {
 }
 
 func callOf(thread uint32) systemCall {
-	for deadline := time.Now().Add(sleepTime); time.Now().Before(deadline); time.Sleep(50 * time.Microsecond) {
+	for deadline := time.Now().Add(sleepTime); isSeen(thread) && time.Now().Before(deadline); time.Sleep(50 * time.Microsecond) {
 		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
 		if strings.HasPrefix(string(line), "running") {
 			continue
@@ -122,9 +123,41 @@ func (c systemCall) positionOf(descriptor uint64) (offset int64) {
 	return offset
 }
 
+func (c systemCall) isRename() bool {
+	return c.known && slices.Contains([]int{sysRename, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}, c.number)
+}
+
 func (c systemCall) isSeek() bool { return c.known && c.number == unix.SYS_LSEEK }
 
 func (c systemCall) seeksFromEnd() bool { return c.isSeek() && c.args[2] == unix.SEEK_END }
 
 // isFault reports whether the thread is in no call, but has touched a mapping.
 func (c systemCall) isFault() bool { return c.number < 0 }
+
+// memory returns up to some bytes of the thread's.
+func (c systemCall) memory(address uint64, length int) []byte {
+	file, err := os.Open(fmt.Sprintf("/proc/%d/mem", c.thread))
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	data := make([]byte, length)
+	count, _ := file.ReadAt(data, int64(address)) // the mapping may end sooner
+	return data[:count]
+}
+
+// writeLength returns how many bytes the call is to write, or 0 if that cannot be told.
+func (c systemCall) writeLength() (length uint64) {
+	switch {
+	case !c.known:
+	case c.number == unix.SYS_WRITE, c.number == unix.SYS_PWRITE64:
+		return c.args[2]
+	case c.number == unix.SYS_WRITEV, c.number == unix.SYS_PWRITEV, c.number == unix.SYS_PWRITEV2:
+		const maxVectors = 1024
+		vectors := c.memory(c.args[1], int(min(c.args[2], maxVectors))*unix.SizeofIovec)
+		for ; len(vectors) >= unix.SizeofIovec; vectors = vectors[unix.SizeofIovec:] {
+			length += binary.NativeEndian.Uint64(vectors[8:])
+		}
+	}
+	return length
+}
