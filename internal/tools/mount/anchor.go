@@ -57,7 +57,7 @@ func (fs *filesystem) castAnchor(h *handle, request meta.Request) error {
 }
 
 // statByAnchor is for a file that the user can no longer reach, and whose other handles have ended with their session.
-func (fs *filesystem) statByAnchor(n *node) (*meta.Reply, error) {
+func (fs *filesystem) statByAnchor(n *node, denial error) (*meta.Reply, error) {
 	n.mu.Lock()
 	var a anchor
 	for _, h := range n.handles {
@@ -67,7 +67,7 @@ func (fs *filesystem) statByAnchor(n *node) (*meta.Reply, error) {
 	}
 	n.mu.Unlock()
 	if a.id == 0 {
-		return nil, meta.AccessDenied
+		return nil, denial
 	}
 	return fs.cell.senderIn(a.session)(&meta.Request{Op: meta.OpStat, At: n.inode, Handle: a.id})
 }

@@ -44,7 +44,7 @@ func kernelAttr(attr meta.Attr) fuse.Attr {
 func (fs *filesystem) refresh(n *node) error {
 	reply, err := fs.reach(n, n.placeFor(anyThread), meta.Request{Op: meta.OpStat}, fs.cell.do)
 	if errors.Is(err, meta.AccessDenied) {
-		reply, err = fs.statByAnchor(n)
+		reply, err = fs.statByAnchor(n, err)
 	}
 	if err == nil {
 		n.observe(&reply.Attr)

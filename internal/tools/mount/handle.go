@@ -86,6 +86,8 @@ type handle struct {
 	answered atomic.Bool
 	// opener is the caller that opened it, or else is zero.
 	opener fuse.Caller
+	// process opened it, and may outlive that thread. It is 0 if the handle only writes, or /proc hides the caller.
+	process uint32
 	// thread is the latest to have opened, written or synced it, and so is likely to have a descriptor of it.
 	thread atomic.Uint32
 	// polls counts its calls of fstat at the end of a replaced version, since that was last read. The work lock guards it.
@@ -175,7 +177,7 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	h.id = reply.Handle
 	h.lost = fs.cell.watch(h.session, reply)
 	h.made = true
-	h.thread.Store(in.Pid)
+	h.noteOpener(in.Caller)
 	h.owner = reply.Attr.UID
 	inVault := reply.Vault.Inode != 0
 	h.node.vaulted.Store(&inVault)
@@ -269,7 +271,7 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 	n := v.node
 	n.awaitFailedCloses()
 	h := &handle{node: n, view: v, access: access, user: fs.as(caller, n.inode), opener: caller, place: n.placeFor(caller.Pid)}
-	h.thread.Store(caller.Pid)
+	h.noteOpener(caller)
 	if h.writes() {
 		err := fs.refuseDefaultRetention(n)
 		if err != nil {
@@ -307,6 +309,13 @@ func (fs *filesystem) openInCell(h *handle) error {
 		return reply, err
 	})
 	return err
+}
+
+func (h *handle) noteOpener(caller fuse.Caller) {
+	h.thread.Store(caller.Pid)
+	if h.reads() {
+		h.process = processOf(caller)
+	}
 }
 
 // attach makes a handle one of its node's.

@@ -21,7 +21,7 @@ const leastPassBytes = 256 << 10
 type brokenPass struct {
 	// differsFrom is the first byte that it may have read, and that has changed. Size is that of its version.
 	differsFrom, size int64
-	// positions are those of the descriptors that may be its own. There are none if /proc has hidden them.
+	// positions are those of the descriptors that may be its own. If /proc has shown none, its next read gives one.
 	positions []int64
 	// fetched is how far it had fetched the file in order, if that was far, and short of the end. Otherwise it is 0.
 	fetched int64
@@ -41,7 +41,7 @@ func (fs *filesystem) breakPasses(by *handle, views ...*view) {
 				continue
 			}
 			pass := fs.passOf(h, kept)
-			if pass != nil && pass.fetched > 0 && h.isOfProcess(processOf(by.opener)) {
+			if pass != nil && pass.fetched > 0 && h.isOfProcess(by.process) {
 				pass.fetched = 0 // a program that reads at offsets has chosen this order itself
 			}
 			n.mu.Lock()
@@ -52,7 +52,7 @@ func (fs *filesystem) breakPasses(by *handle, views ...*view) {
 }
 
 func (h *handle) isOfProcess(process uint32) bool {
-	return process != 0 && processOf(h.opener) == process
+	return process != 0 && h.process == process
 }
 
 // passOf returns nil if the newest contents have all that a handle may have read of an older version.
@@ -65,7 +65,7 @@ func (fs *filesystem) passOf(h *handle, old *version) *brokenPass {
 		pass.fetched = f[0].End
 	}
 	n.mu.Unlock()
-	pass.positions = slices.Concat(fs.positionsIn(h.opener.Pid, n), fs.positionsIn(h.reader.Load(), n))
+	pass.positions = slices.Concat(fs.positionsIn(h.process, n), fs.positionsIn(h.reader.Load(), n))
 	if len(read) == 0 || pass.fetched == 0 && len(pass.positions) > 0 && slices.Max(pass.positions) == 0 {
 		return nil
 	}
@@ -112,12 +112,15 @@ func (h *handle) checkPass(thread uint32, pages int64) error {
 	if call.isFault() || offset < 0 {
 		return nil
 	}
-	goesOn := offset <= pass.fetched
-	if byPosition {
-		goesOn = len(pass.positions) == 0 || slices.Contains(pass.positions, offset)
-	}
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
+	if byPosition && len(pass.positions) == 0 {
+		pass.positions = []int64{offset}
+	}
+	goesOn := offset <= pass.fetched
+	if byPosition {
+		goesOn = slices.Contains(pass.positions, offset)
+	}
 	switch {
 	case offset >= max(pass.size, int64(h.view.attr().Size)): // both versions have ended
 	case goesOn && offset > pass.differsFrom:

@@ -107,7 +107,7 @@ func (v *view) readerOf(caller fuse.Caller) *handle {
 	readers := v.readers()
 	if len(readers) > 1 {
 		process := processOf(caller)
-		readers = slices.DeleteFunc(readers, func(h *handle) bool { return processOf(h.opener) != process })
+		readers = slices.DeleteFunc(readers, func(h *handle) bool { return h.process != process })
 	}
 	if len(readers) != 1 {
 		return nil

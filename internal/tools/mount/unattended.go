@@ -161,8 +161,7 @@ func (fs *filesystem) saveBeforeUnlock(ending locks) (failure error) {
 		fs.collectMappedWrites(h.node)
 		err := fs.saveUnreported(h)
 		fs.updateKernel(h.node)
-		process := processOf(fuse.Caller{Pid: h.thread.Load()})
-		if err != nil && guards.any(func(l lock) bool { return l.pid == process }) {
+		if err != nil && guards.any(func(l lock) bool { return h.isOfProcess(l.pid) }) {
 			failure = fmt.Errorf("a lock was given up before inode %d was saved: %v", h.node.inode, err)
 		}
 	}
