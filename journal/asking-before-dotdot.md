@@ -1,5 +1,7 @@
 # Having Linux ask before `..`
 
+[Every mount has since been given the option](linux-checks-on-every-mount.md), and the guard and the tests of the proof are gone.
+
 ## The problem
 
 On a mount that was not shared, `open("..", O_PATH)` gave the old parent of a moved directory (M25d). [The guard](following-moves.md) refuses the request that follows `..`, and there is none.

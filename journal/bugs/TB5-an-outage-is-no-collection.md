@@ -20,9 +20,10 @@ Only a missing blob does. Any other failure of a read is `EIO`, and moves nothin
 
 A key that may not list the bucket can get 403 for a collected blob, and then gets `EIO`.
 
-## What remains
+## Pieces of large files
 
-A piece of a large, replaced file that cannot be fetched still gives `ESTALE` and not `EIO`, since `blob.ErrPiece` does not wrap its cause. The descriptor keeps its version, and a later read works.
+A piece of a replaced file that could not be fetched still gave `ESTALE`. Now only `blob.ErrPieceGone` does (`TestAFailedPieceOfAReplacedFileIsNotTakenForACollection`).
+That error does not wrap `fs.ErrNotExist`, since a user of `Client.FS` would take it for a missing file.
 
 ## Test
 
