@@ -146,11 +146,17 @@ func (t *tally) countPart(in *fuse.WriteIn, taken uint32) (goesOn, isCertain boo
 
 func (w *writeThrough) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	status := w.filesystem.SetAttr(cancel, in, out)
-	number, isOpen := in.GetFh()
-	if status != fuse.OK || !isOpen || in.Valid&fuse.FATTR_SIZE == 0 {
+	if status != fuse.OK {
 		return status
 	}
-	return w.status(w.saveChange(w.handles.get(number)))
+	n := w.nodes.get(in.NodeId)
+	n.mu.Lock()
+	d := n.draft // it has any new size, and times that were set on it
+	n.mu.Unlock()
+	if d == nil || d.handle == nil || in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_MTIME) == 0 {
+		return fuse.OK
+	}
+	return w.status(w.saveChange(d.handle))
 }
 
 func (w *writeThrough) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
