@@ -405,7 +405,7 @@ func (fs *filesystem) editOnce(h *handle, emptying bool, apply change) (mayRetry
 	n := h.node
 	d := draft{handle: h, author: h.user}
 	if n.edits == nil {
-		fs.breakPasses(h, n.viewsWith(anyHandle)...)
+		fs.breakPasses(h, toWrite, n.viewsWith(anyHandle)...)
 		err = fs.beginEdits(n, emptying)
 		if err != nil {
 			return false, err

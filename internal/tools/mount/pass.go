@@ -8,11 +8,13 @@ import (
 	"syscall"
 
 	"ledgerline/internal/tools/mount/contents"
+	"ledgerline/meta"
 )
 
 // This file is about a descriptor that is partway through a version when another descriptor's lock, write or open moves its view on.
 // It may be working for that other, so a read from a place that it chooses gets the newer version. But if it just reads
 // on, its program would take parts of two versions for one. Unless the part that it has read is the same in both, it gets ESTALE.
+// A file that several machines, this one among them, are changing in place has no versions to speak of, and reads as on a local disk.
 
 // leastPassBytes is how much a handle must have fetched in order, for any of its reads to count as reading on.
 const leastPassBytes = 256 << 10
@@ -27,9 +29,30 @@ type brokenPass struct {
 	fetched int64
 }
 
+// motive is why a call moves views on.
+type motive int
+
+const (
+	toRead motive = iota
+	toWrite
+)
+
+func (l lock) motive() motive {
+	if l.mode == meta.Exclusive {
+		return toWrite
+	}
+	return toRead
+}
+
+// isChangedInPlace reports whether the newest contents are known to have been made so from an older version.
+func (fs *filesystem) isChangedInPlace(n *node, old *version) bool {
+	history, _ := contents.HistoryOf(fs.store, new(n.stored())) // it then reaches back to nothing
+	return history.ReachesBackTo(&old.attr)
+}
+
 // breakPasses comes before a handle's call moves on some views. A handle that takes locks
 // itself knows when the file may change, and is spared the comparison. It needs the work lock.
-func (fs *filesystem) breakPasses(by *handle, views ...*view) {
+func (fs *filesystem) breakPasses(by *handle, why motive, views ...*view) {
 	n := by.node
 	for _, v := range views {
 		kept := v.keptVersion()
@@ -41,7 +64,10 @@ func (fs *filesystem) breakPasses(by *handle, views ...*view) {
 				continue
 			}
 			pass := fs.passOf(h, kept)
-			if pass != nil && pass.fetched > 0 && h.isOfProcess(by.process) {
+			if pass == nil || why == toWrite && fs.isChangedInPlace(n, kept) {
+				continue
+			}
+			if pass.fetched > 0 && h.isOfProcess(by.process) {
 				pass.fetched = 0 // a program that reads at offsets has chosen this order itself
 			}
 			n.mu.Lock()

@@ -54,3 +54,16 @@ func TestAReaderReadsOnIfWhatItHasReadIsUnchanged(t *testing.T) {
 		t.Errorf("it reads %q", rest)
 	}
 }
+
+func TestAReaderReadsOnBesideWritersInPlaceOnBothMachines(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("f", "one two"))
+	reader := r.openWith(here.path("f"), os.O_RDONLY)
+	must(reader.Read(make([]byte, 4)))
+	r.ok(useFile(there.path("f"), os.O_WRONLY, writingAt("ONE", 0)))
+	r.ok(useFile(here.path("f"), os.O_WRONLY, writingAt("TWO", 4)))
+	if rest := string(must(io.ReadAll(reader))); rest != "TWO" {
+		t.Errorf("it reads %q", rest)
+	}
+}

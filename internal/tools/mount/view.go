@@ -173,7 +173,7 @@ func (fs *filesystem) followEverywhere(taken lock) {
 	n.retireIfReplaced()
 	n.noteLock(taken)
 	views := n.viewsWith(anyHandle)
-	fs.breakPasses(taken.handle, views...)
+	fs.breakPasses(taken.handle, taken.motive(), views...)
 	for _, v := range views {
 		v.follow()
 	}
@@ -334,7 +334,7 @@ func (fs *filesystem) admit(h *handle, thread uint32) error {
 		fs.outdatedOpens.put(open, v.node.stored().Version)
 		return syscall.ESTALE
 	default:
-		fs.breakPasses(h, v)
+		fs.breakPasses(h, toRead, v)
 		v.follow()
 	}
 	return nil

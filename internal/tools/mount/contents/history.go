@@ -69,6 +69,11 @@ func (h History) IsLost(file *meta.Attr) bool {
 	return h.forgotten != 0 && h.forgotten == saveOf(file.Locator)
 }
 
+// ReachesBackTo reports whether every save since some contents has changed the file in place.
+func (h History) ReachesBackTo(older *meta.Attr) bool {
+	return len(h.writes) > 0 && max(h.began, h.forgotten) <= saveOf(older.Locator)
+}
+
 // writtenSince covers what was written between some base and the newer contents whose history this is.
 // A program that replaces a whole file means only what it changes, unless it changes nothing.
 func (h History) writtenSince(base, newer client.Content) (written Extents) {
