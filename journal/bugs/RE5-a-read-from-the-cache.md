@@ -1,4 +1,4 @@
-# RE5: a read from the cache is not counted
+# RE5: a read from the cache was not counted
 
 ## Who found it
 
@@ -6,7 +6,7 @@ Independent testing of the fixes to the mount, on 4aa21e20. Its script passes on
 
 ## How it showed
 
-This bug is open. After a merge, a second descriptor read the file. The first then read the other mount's byte, and got `ESTALE` for changing it. Nothing is lost, and the write works after another read.
+After a merge, a second descriptor read the file. The first then read the other mount's byte, and got `ESTALE` for changing it.
 
 ## Cause
 
@@ -14,12 +14,16 @@ The mount hears of no read that Linux answers from its pages.
 
 ## Fix
 
-None yet. Counting any descriptor's read brings U1 back. Giving later opens a view of their own would not help descriptors that share one already, and was not built.
+Later opens get another view while a writer has bytes to see. Pages with those bytes that a descriptor of the same view fetches are dropped at its close, or after 20 ms (`lent.go`). Counting any descriptor's read would bring U1 back.
 
 ## Cost
 
-A false refusal, with no lock.
+Such pages are fetched again, and `/proc` shows the writer's descriptor as deleted.
+
+## What remains
+
+The false refusal can still come within those 20 ms, or if a mapping fetched the page. Nothing is lost, and the write works after another read.
 
 ## Test
 
-`TestAReadFromTheKernelsCacheLetsADescriptorWrite` in `internal/tools/mount`. It has the build tag `known`, and fails.
+`TestAReadFromTheKernelsCacheLetsADescriptorWrite` in `internal/tools/mount`. It fails without the fix.

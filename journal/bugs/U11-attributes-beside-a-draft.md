@@ -1,4 +1,4 @@
-# U11: a close undoes another mount's mtime, and failed after its chown
+# U11: a close undid another mount's mtime, and failed after its chown
 
 ## Who found it
 
@@ -10,21 +10,22 @@ An mtime that another mount set was replaced by that of an earlier, unsaved writ
 
 ## Cause
 
-A save always sends the draft's mtime, and sent the mode again as a user who no longer owned the file.
+A save always sent the draft's mtime, and sent the mode again as a user who no longer owned the file.
 
 ## Fix
 
-Only the second half is fixed. A save that is not permitted leaves out the mode, and then the times.
+The mount asks the cell in the background just after each write (`afterchange.go`). A time that is found changed after that answer was set after the write, and stands. A save that is not permitted leaves out the mode, and then the times.
+
+Going by the cell's ctime was rejected on paper: any later `chmod` would let an earlier mtime stand over new contents, which `rsync` would then miss. Asking before each write would have writes wait while the cell is down.
 
 ## Cost
 
-One or two more requests for such a save.
+One read after a write, at most every 5 ms for a file, which the cache usually answers. One or two more requests for a save by one who is not the owner.
 
 ## What remains
 
-The mtime. The mount must know whether it was set before or after the last write. Going by the cell's ctime was rejected on paper: any later `chmod` would let an earlier mtime
-stand over new contents, which `rsync` would then miss. Asking the cell at each write would do, but writes would then wait while it is down. Neither was built.
+A time that is set before that answer counts as earlier than the write. On a mount that is not shared, the cell dates the save itself if the writer is not the owner.
 
 ## Test
 
-`TestAChangeOfOwnerDropsNoWriteOfOneWhoHadSetTheMode` in `internal/tools/mount`. It fails on 5b613b91.
+`TestTheLaterOfAWriteAndAnotherMountsMtimeStands`, `TestAChangeOfOwnerDropsNoWriteOfOneWhoHadSetTheMode` in `internal/tools/mount`. Each fails without the fix.

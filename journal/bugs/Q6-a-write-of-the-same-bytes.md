@@ -1,0 +1,29 @@
+# Q6 and J11: a saved write of the same bytes was overwritten
+
+## Who found it
+
+Independent testing of every promise on 5b613b91.
+
+## How it showed
+
+One mount wrote `state=no` and did not save. Another wrote `state=ok`, which the file held already, and synced. The first one's close overwrote that with no error.
+
+## Cause
+
+A merge found the other's writes by comparing two versions.
+
+## Fix
+
+A save in place stores which ranges were written, and by which save (`contents/history.go`). A draft conflicts where it differs from a later write. [The design](../lists-of-writes.md) has the options.
+
+## Cost
+
+One more object in the store for a file that is changed in place, and a read and a durable write of it at each save. Such a blob's name has 68 bits of chance, where others have 88. Some merges that succeeded now give `ESTALE`.
+
+## What remains
+
+A save that replaces or shortens the file counts as writing only what it changes or adds, unless it changes nothing. So does a save by 0.5.0. A mapping's store of the same value cannot be seen at all.
+
+## Test
+
+`TestASavedWriteOfTheSameBytesIsNotOverwritten`, `TestALostHistoryOnlyCausesAConflict` in `internal/tools/mount`. Each fails without the fix.

@@ -1,0 +1,30 @@
+# U15: a reader between open and read got ESTALE after a pause
+
+## Who found it
+
+Independent testing of the mount on 5b613b91.
+
+## How it showed
+
+The file was replaced and collected while its reader's mount was paused for 18 s.
+
+## Cause
+
+Contents are fetched at the first read, and the handle ended with the session.
+
+## Fix
+
+A shared mount opens its readers' files in the lasting session of [J7](J7-a-nameless-file-and-a-pause.md), and in no other. Fetching at the open was rejected, since an open for a lock or an `fstat` would cost the file.
+
+## Cost
+
+A reader's first lock opens the file in the other session too, which costs two more writes.
+
+## What remains
+
+On a mount that is not shared this holds only for large files. It could not always open a file again for a lock, and two handles for every small file would double its writes.
+There it also takes an operator who drops the trash during the pause.
+
+## Test
+
+`TestANamelessFileOutlivesAPauseAndEndsWithItsClose` in `internal/tools/mount`. It fails without the fix.
