@@ -25,6 +25,8 @@ Such a call waits half a second if the close was not the last. A long listing ta
 The offset is open, and we see no fix. Linux chooses it before it sends any request, adds the count of the reply, and answers `lseek(fd, 0, SEEK_CUR)` without asking. No notification sets it.
 The right offset is known only at the save, after the write has returned. Failing that save would break the promise that appends go after the other's. Under a lock the offset is right.
 
+If the release takes over half a second for its own try to save, `stat` shows the unsaved size until that has failed.
+
 ## Test
 
 `TestAStatAfterAFailedCloseShowsWhatIsSaved` in `internal/tools/mount`. It fails without the fix. `TestAListingKeepsABoundedNumberOfNames` and `TestALongListingKeepsItsPositionsWhenItIsReadAgain` cover the listing.

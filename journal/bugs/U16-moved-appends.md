@@ -26,7 +26,7 @@ A reader of a busy log makes a request for each read, and cannot map it shared.
 
 ## What remains
 
-If another reader has brought the pages back first, the follower gets its error only when it reaches the end. A reader that was open before the first move in 10 s still gets `ESTALE`, and so does a splice before Linux 6.5.
+If another reader has brought the pages back first, the follower gets its error only when it reaches the end. A reader that was open before the first move in 10 s still gets `ESTALE`.
 
 ## Test
 

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"io"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -69,5 +70,9 @@ func (fs *filesystem) askAtEnd(h *handle, in *fuse.ReadIn) fuse.Status {
 	if !passesEnd {
 		return fuse.OK
 	}
-	return fs.GetAttr(nil, &fuse.GetAttrIn{InHeader: in.InHeader, Flags_: fuse.FUSE_GETATTR_FH, Fh_: in.Fh}, new(fuse.AttrOut))
+	status := fs.GetAttr(nil, &fuse.GetAttrIn{InHeader: in.InHeader, Flags_: fuse.FUSE_GETATTR_FH, Fh_: in.Fh}, new(fuse.AttrOut))
+	if status == fuse.Status(syscall.ESTALE) {
+		return fuse.OK // the kernel has not taken the size, but this read does not go by that
+	}
+	return status
 }
