@@ -197,7 +197,6 @@ func (fs *filesystem) connect() (*server, error) {
 		fs.Log.Warn("Linux will not tell this mount of sync and syncfs, so it saves a file at each write. That is slow, and allows no large files "+
 			"and no writable mappings. If no program relies on syncfs, mount with --ignore-syncfs", "why", why)
 		served = &writeThrough{filesystem: fs}
-		options.ExtraCapabilities &^= fuse.CAP_DIRECT_IO_ALLOW_MMAP
 	}
 	return newServer(fs, served, options, fs.attachPlainly)
 }
