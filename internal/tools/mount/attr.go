@@ -187,6 +187,7 @@ func (fs *filesystem) setAttr(v *view, header *fuse.InHeader, request meta.Reque
 	n := v.node
 	n.work.Lock()
 	defer n.work.Unlock()
+	n.alias.translate(&request)
 	request.As = fs.asSetter(header.Caller, n, &request)
 	deferred, err := fs.timesOfDraft(n, &request)
 	request.Set &^= deferred

@@ -212,7 +212,7 @@ func TestAUserWorksWithACertificateForAnother(t *testing.T) {
 		there := r.mount()
 		r.guest = &meta.User{UID: 1000, GID: 1000, Groups: []uint32{500}}
 		here := r.mountAs(caller, 0)
-		r.shell(here, 1000, "mkdir -m 700 d; echo one > d/f; echo two >> d/f; touch d/g; chown 1000:1000 d/g; echo $(cat d/f; stat -c %u:%g d/*)", "one two 1000:1000 1000:1000")
+		r.shell(here, 1000, "mkdir -m 700 d && echo one > d/f && echo two >> d/f && touch d/g && chown 1000:1000 d/g && echo $(cat d/f; stat -c %u:%g d/*)", "one two 1000:1000 1000:1000")
 		r.shell(there, 0, "echo $(stat -c %u:%g d/*)", stored)
 	}
 }
