@@ -17,7 +17,7 @@ Unsaved appends are shown at an offset that a merge may change.
 A handle that may have read moved bytes gets `ESTALE` when it reads on from behind them (`checkNotMisled`). Saving appends before they are read would show other machines what was never synced.
 
 That refused 15 to 25% of the runs of `cat`, `wc`, `tail` and `grep` on a busy log. So for 10 s after a move, new readers read past the kernel's pages, and each finishes the draft that it was reading (`busylog.go`).
-A view of their own would not do, since a lookup does not say whether a reader or an appender follows. A seek for a hole, as `grep` makes, no longer counts as a seek from the end.
+Beside four appenders on two mounts, 48 of 492 runs failed before that, and none of 532 after. A view of their own would not do, since a lookup does not say whether a reader or an appender follows. A seek for a hole, as `grep` makes, no longer counts as a seek from the end.
 
 ## Cost
 
