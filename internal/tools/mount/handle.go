@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"ledgerline/client"
+	"ledgerline/internal/tools/mount/contents"
 	"ledgerline/meta"
 )
 
@@ -41,13 +43,17 @@ type handle struct {
 	// place is the link that it was opened by.
 	place place
 
-	// id is the cell's handle in session. Once that is lost, or id is 0 after an early close, the
+	// id is the cell's handle in session. Once that is lost, or id is 0 after an early close or openByAnchor, the
 	// inode is opened again if it still exists. There is no session if the inode was destroyed
 	// while the cell had no handle for it. Both are changed under the node's work lock and its mu.
 	session *client.Session
 	id      uint64
 	// lost is closed once id has ended with the session in its cell. The work lock guards it.
 	lost <-chan struct{}
+	// anchor is zero if it has none. It is changed as id is.
+	anchor anchor
+	// closing is that of its latest close which left something for the release to end.
+	closing atomic.Pointer[closing]
 	// closesEarly says that a save at a close may close the cell's handle too, and pause
 	// is there from then until the file is released or opened again. The work lock guards both.
 	closesEarly bool
@@ -58,6 +64,16 @@ type handle struct {
 	// the handle that was last to get its first mapping, so none that is opened after that is among them. The work lock guards it.
 	carriesFor []*handle
 	sight
+	// fetched covers what its own reads have asked for, and broken is nil unless its view has moved on under it. The node's mu guards both.
+	fetched contents.Extents
+	broken  *brokenPass
+	// takesLocks says that it has had a lock. The work lock guards it.
+	takesLocks bool
+	// reader is the latest thread whose read through it the mount has heard of.
+	reader atomic.Uint32
+	// pastPages says that it reads a busy log. It is set during the open, under the work lock, which also guards former.
+	pastPages bool
+	former    formerDraft
 	// leastEnd is at most any size that the kernel has gone by since the handle's last open, lock or fsync. The node's mu guards it.
 	leastEnd uint64
 	// unreported says that mappings have written since its last close or fsync. It is changed under the work lock.
@@ -70,6 +86,8 @@ type handle struct {
 	answered atomic.Bool
 	// opener is the caller that opened it, or else is zero.
 	opener fuse.Caller
+	// process opened it, and may outlive that thread. It is 0 if the handle only writes, or /proc hides the caller.
+	process uint32
 	// thread is the latest to have opened, written or synced it, and so is likely to have a descriptor of it.
 	thread atomic.Uint32
 	// polls counts its calls of fstat at the end of a replaced version, since that was last read. The work lock guards it.
@@ -110,7 +128,7 @@ func (fs *filesystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 }
 
 // openExisting leaves to the kernel what it has rules of its own for: all but
-// regular files, and another user's file in a sticky directory.
+// regular files, another user's file in a sticky directory, and one where groups count that only the kernel knows.
 func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	status := fs.Lookup(nil, &in.InHeader, name, &out.EntryOut)
 	if status != fuse.OK {
@@ -118,8 +136,9 @@ func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.Cre
 	}
 	v := fs.nodes.view(out.NodeId)
 	isForeign := fs.shared && out.Uid != in.Uid && fs.nodes.get(in.NodeId).stored().Mode&syscall.S_ISVTX != 0
+	needsGroups := fs.guessesGroups(in.Caller) && out.Uid != in.Uid && out.Gid != in.Gid && (out.Mode>>3^out.Mode)&0o7 != 0
 	status = fuse.Status(syscall.ESTALE)
-	if v.node.stored().Type == meta.TypeFile && !isForeign {
+	if v.node.stored().Type == meta.TypeFile && !isForeign && !needsGroups {
 		request := fuse.OpenIn{InHeader: in.InHeader, Flags: in.Flags}
 		request.NodeId = out.NodeId
 		status = fs.Open(nil, &request, &out.OpenOut)
@@ -141,7 +160,7 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 		return fs.status(err)
 	}
 	sent := time.Now()
-	h := &handle{access: accessOf(in.Flags), user: fs.as(in.Caller), place: place{in.NodeId, name}}
+	h := &handle{access: accessOf(in.Flags), user: fs.as(in.Caller, in.NodeId), place: place{in.NodeId, name}}
 	reply, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
 		h.session = session
 		return fs.cell.change(session, &meta.Request{
@@ -158,7 +177,7 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	h.id = reply.Handle
 	h.lost = fs.cell.watch(h.session, reply)
 	h.made = true
-	h.thread.Store(in.Pid)
+	h.noteOpener(in.Caller)
 	h.owner = reply.Attr.UID
 	inVault := reply.Vault.Inode != 0
 	h.node.vaulted.Store(&inVault)
@@ -179,7 +198,7 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if err != nil {
 		return fs.status(err)
 	}
-	if in.Flags&openToExecute != 0 && !fs.shared && !mayExecute(fs.cell.client.User(), h.node.stored()) {
+	if in.Flags&openToExecute != 0 && !fs.shared && !permits(fs.cell.client.User(), h.node.stored(), unix.X_OK) {
 		_ = fs.release(h) // it has written nothing
 		return fuse.EACCES
 	}
@@ -201,6 +220,9 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if err != nil {
 		return fs.status(cmp.Or(err, fs.release(h)))
 	}
+	if h.pastPages {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
 	out.Fh = fs.handOver(h)
 	return fuse.OK
 }
@@ -212,10 +234,11 @@ func (fs *filesystem) startFromNewest(h *handle, thread uint32) error {
 	fs.collectBeside(n, h.view)
 	n.work.Lock()
 	defer n.work.Unlock()
-	err := fs.admit(h.view, thread)
+	err := fs.admit(h, thread)
 	if err == nil {
 		err = fs.catchUp(n)
 		h.noteOpen()
+		h.pastPages = h.readsBusyLog()
 	}
 	if err != nil || h.session != nil {
 		return err
@@ -246,26 +269,17 @@ func (fs *filesystem) handOver(h *handle) uint64 {
 
 func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*handle, error) {
 	n := v.node
-	h := &handle{node: n, view: v, access: access, user: fs.as(caller), opener: caller, place: n.placeFor(caller.Pid)}
-	h.thread.Store(caller.Pid)
+	n.awaitFailedCloses()
+	h := &handle{node: n, view: v, access: access, user: fs.as(caller, n.inode), opener: caller, place: n.placeFor(caller.Pid)}
+	h.noteOpener(caller)
 	if h.writes() {
 		err := fs.refuseDefaultRetention(n)
 		if err != nil {
 			return nil, err
 		}
 	}
-	depositing := n.returnsToDeposit(caller) && !h.writes()
-	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
-		reply, err := fs.openIn(h, session, meta.Request{Access: access, As: h.user})
-		if err == nil && depositing {
-			fs.keepUnsettled(h)
-		}
-		return reply, err
-	})
-	if errors.Is(err, meta.NotFound) && fs.shared && (fs.Cache == 0 || !h.writes()) {
-		// The file lost its last name after this very call had found it, so the
-		// open counts as having come first. A name from a cache proves less, and
-		// must not lead a writer to a file that is gone.
+	err := fs.openInCell(h)
+	if fs.openCameFirst(h, err) {
 		n.observeGone()
 	} else if err != nil {
 		return nil, staleIfGone(err)
@@ -276,7 +290,32 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 		return nil, syscall.ESTALE
 	}
 	h.attach()
+	n.work.Lock()
+	defer n.work.Unlock()
+	fs.anchorIfNeeded(h, int64(n.stored().Size))
 	return h, nil
+}
+
+func (fs *filesystem) openInCell(h *handle) error {
+	depositing := h.node.returnsToDeposit(h.opener) && !h.writes()
+	if fs.shared && !h.writes() && !depositing {
+		return fs.openByAnchor(h)
+	}
+	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
+		reply, err := fs.openIn(h, session, meta.Request{Access: h.access, As: h.user})
+		if err == nil && depositing {
+			fs.keepUnsettled(h)
+		}
+		return reply, err
+	})
+	return err
+}
+
+func (h *handle) noteOpener(caller fuse.Caller) {
+	h.thread.Store(caller.Pid)
+	if h.reads() {
+		h.process = processOf(caller)
+	}
 }
 
 // attach makes a handle one of its node's.
@@ -301,13 +340,20 @@ func (h *handle) setID(session *client.Session, id uint64) {
 
 // openIn gets a handle its number in a session. The request gives the access, the flags and the user.
 func (fs *filesystem) openIn(h *handle, session *client.Session, request meta.Request) (*meta.Reply, error) {
+	reply, err := fs.sendOpen(h, session, request)
+	if err == nil {
+		h.setID(session, reply.Handle)
+		h.lost = fs.cell.watch(session, reply)
+	}
+	return reply, err
+}
+
+func (fs *filesystem) sendOpen(h *handle, session *client.Session, request meta.Request) (*meta.Reply, error) {
 	request.Op = meta.OpOpen
 	reply, err := fs.reach(h.node, h.place, request, fs.cell.senderIn(session))
 	if errors.Is(err, meta.OutcomeUnknown) {
 		return nil, meta.NoMajority // at worst the session holds a handle that nobody uses
 	} else if err == nil {
-		h.setID(session, reply.Handle)
-		h.lost = fs.cell.watch(session, reply)
 		h.node.observe(&reply.Attr)
 	}
 	return reply, err
@@ -319,11 +365,8 @@ func (fs *filesystem) ensureOpen(h *handle, session *client.Session) error {
 	if former == session && formerID != 0 && !isClosed(h.lost) {
 		return nil
 	}
-	request := meta.Request{Access: h.access, Flags: meta.Created, As: h.user}
-	if h.id == 0 && h.session != nil {
-		request.As = fs.vetted() // it was closed early, and the kernel's handle has been open throughout
-	}
-	_, err := fs.openIn(h, session, request)
+	// The kernel's handle has been open throughout, whatever the owner and the mode are now.
+	_, err := fs.openIn(h, session, meta.Request{Access: h.access, Flags: meta.Created, As: fs.vetted()})
 	if err == nil && former == session {
 		go closeHandle(session, h.node.inode, formerID) // the session remembers a lost handle until then
 	}
@@ -344,7 +387,7 @@ func (fs *filesystem) reopen(h *handle) error {
 	n := h.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	if h.session == nil || !slices.Contains(n.handles, h) || fs.cell.closed.Load() {
+	if h.session == nil || h.id == 0 && !h.writes() && h.anchor.holds() || !slices.Contains(n.handles, h) || fs.cell.closed.Load() {
 		return nil
 	}
 	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
@@ -386,7 +429,10 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		fs.updateKernel(h.node)
 	}
 	// Any close of a file ends the process's fcntl locks on it.
-	return fs.status(cmp.Or(err, fs.unlockAll(h, lockOwner{meta.Fcntl, in.LockOwner})))
+	unlocked := fs.unlockAll(h, lockOwner{meta.Fcntl, in.LockOwner})
+	fs.noteClose(h, err != nil)
+	fs.takeBackLent(h.view)
+	return fs.status(cmp.Or(err, unlocked))
 }
 
 func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
@@ -456,6 +502,8 @@ func (fs *filesystem) finishReleases() {
 func (fs *filesystem) release(h *handle) error {
 	err := cmp.Or(fs.unlockHandle(h), fs.detach(h))
 	fs.closedMappers.Delete(h)
+	h.endClosing()
+	fs.closeAnchor(h.anchor, h.node.inode)
 	fs.closeInCell(h)
 	return err
 }
@@ -468,6 +516,7 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	defer n.work.Unlock()
 	n.removeHandle(h)
 	h.view.restIfClosed()
+	h.keepFormer(nil)
 	successor := slices.IndexFunc(n.handles, (*handle).writes)
 	if n.draft != nil && n.draft.handle == h {
 		h.closesEarly = false
@@ -499,15 +548,18 @@ func (fs *filesystem) detach(h *handle) (err error) {
 }
 
 // closeHandle cannot report a failure, after which the handle ends with its session.
-func closeHandle(session *client.Session, inode, id uint64) {
+func closeHandle(session *client.Session, inode, id uint64) { _ = tryToClose(session, inode, id) }
+
+func tryToClose(session *client.Session, inode, id uint64) error {
 	if id == 0 {
-		return
+		return nil
 	}
-	_, _ = persist(func() (*meta.Reply, error) {
+	_, err := persist(func() (*meta.Reply, error) {
 		reply, err := session.Do(context.Background(), &meta.Request{Op: meta.OpClose, At: inode, Handle: id})
 		if errors.Is(err, meta.SessionEnded) {
 			return nil, nil
 		}
 		return reply, err
 	})
+	return err
 }
