@@ -26,12 +26,14 @@ var (
 // staging is a blob that arrives in parts. Each of its steps can be repeated after a failure.
 type staging interface {
 	// partBytes is the size of a part that is not the last.
-	partBytes(index int) int
+	partBytes() int
 	// putPart may run for several parts at once.
 	putPart(ctx context.Context, index int, offset int64, data []byte) error
 	// publish makes all the parts readable. More may follow only if growsOncePublished.
 	publish(ctx context.Context, size int64) error
 	growsOncePublished() bool
+	// locate says in which object a byte was published, and where. It also says how many bytes that object can have from there on.
+	locate(offset int64) (name string, within, room int64)
 	// saveAs makes a durable blob of what was published, without reading it. No part may follow.
 	saveAs(ctx context.Context, name string, size int64) error
 	discard(ctx context.Context) error
@@ -90,7 +92,7 @@ func (s *Store) Stream(ctx context.Context, file *meta.Attr) (_ *Stream, err err
 	if err != nil {
 		return nil, fmt.Errorf("asking the cell for its lease time: %v", err) // the code must not pass for an answer about the file
 	}
-	o, err := s.newOrigin(ctx, file, false)
+	o, err := s.newOrigin(ctx, file, false, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +120,7 @@ func (w *Stream) Write(data []byte) (int, error) {
 	w.closeReader()
 	for rest := data; len(rest) > 0; {
 		if w.tail == nil {
-			w.tail = make([]byte, 0, w.staging.partBytes(w.parts))
+			w.tail = make([]byte, 0, w.staging.partBytes())
 		}
 		taken := min(len(rest), cap(w.tail)-len(w.tail))
 		w.tail = append(w.tail, rest[:taken]...)
@@ -193,7 +195,21 @@ func (w *Stream) publish() error {
 		return fmt.Errorf("storing %s: %w", w.origin.name, err)
 	}
 	w.reader = w.store.newPieceReader(w.ctx, w.origin, w.size, w.hasher.hashes())
+	w.reader.getRange = w.store.rangesOf(w.staging)
 	return nil
+}
+
+// rangesOf returns a getRange for what was published, in however many objects.
+func (s *Store) rangesOf(staged staging) func(context.Context, string, []byte, int64) error {
+	return func(ctx context.Context, _ string, buffer []byte, offset int64) (err error) {
+		for len(buffer) > 0 && err == nil {
+			name, within, room := staged.locate(offset)
+			length := min(int64(len(buffer)), room)
+			err = s.getRange(ctx, name, buffer[:length], within)
+			buffer, offset = buffer[length:], offset+length
+		}
+		return err
+	}
 }
 
 // ReadAt reads back from the store, and checks every piece.
@@ -206,20 +222,23 @@ func (w *Stream) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // Put is Store.Put for what has been written, and can be repeated for a later version of the file.
-func (w *Stream) Put(file *meta.Attr) (client.Content, error) {
+func (w *Stream) Put(file *meta.Attr) (client.Content, error) { return w.PutWithWrites(file, nil) }
+
+// PutWithWrites is to Put as Store.PutWithWrites is to Store.Put.
+func (w *Stream) PutWithWrites(file *meta.Attr, writes []byte) (client.Content, error) {
 	w.isFull = true
 	err := w.publish()
 	if err != nil {
 		return client.Content{}, err
 	}
-	o, err := w.store.newOrigin(w.ctx, file, true)
+	o, err := w.store.newOrigin(w.ctx, file, true, writes)
 	if err != nil {
 		return client.Content{}, err
 	}
 	o.key, o.edition = w.origin.key, w.origin.edition
 	err = w.staging.saveAs(w.ctx, o.name, w.size)
 	if err != nil {
-		return w.store.Put(w.ctx, file, w.reader, w.size) // any store can do that, and it says best what is wrong
+		return w.store.PutWithWrites(w.ctx, file, w.reader, w.size, writes) // any store can do that, and it says best what is wrong
 	}
 	return w.store.finishPut(w.ctx, o, uint64(w.size), w.hasher.digest(), w.reader.hashes)
 }

@@ -17,6 +17,8 @@ type moveReader struct {
 	*filesystem
 	// positions has a movePosition for each cell. Every move up to there has been passed on to the tree.
 	positions sync.Map
+	// begun has as its keys the cells that beginIn is done with.
+	begun sync.Map
 }
 
 type movePosition struct {
@@ -38,23 +40,25 @@ func (m *moveReader) begin() {
 	}
 }
 
-// catchUp makes a suspect of each known directory that a cell has moved before this call.
-func (m *moveReader) catchUp(cell int) error {
-	forgettings := m.tree.forgettings.Load()
-	err := m.read(cell)
-	if err == nil {
-		m.tree.dropForgotten(cell, forgettings)
+// beginIn finds the end of any other cell's list, before the kernel is given a directory there. It reports whether
+// that was still to do. If it fails, the first check takes the earlier moves for missed.
+func (m *moveReader) beginIn(cell int) (wasDue bool) {
+	_, isBegun := m.begun.Load(cell)
+	if isBegun || cell == meta.CellOf(meta.Root) {
+		return false
 	}
-	return err
+	_ = m.catchUp(cell)
+	m.begun.Store(cell, nil)
+	return true
 }
 
-func (m *moveReader) read(cell int) error {
+// catchUp makes a suspect of each known directory that a cell has moved before this call.
+func (m *moveReader) catchUp(cell int) error {
 	stored, isKnown := m.positions.Load(cell)
 	at, _ := stored.(movePosition)
 	for limit := uint32(fewMoves); ; limit = meta.MaxList {
 		moves, err := m.after(cell, at.sequence, limit)
 		if errors.Is(err, meta.Invalid) { // before Rules6 there is no list
-			m.tree.suspectAll(cell, false)
 			return nil
 		}
 		if err != nil {
@@ -67,11 +71,12 @@ func (m *moveReader) read(cell int) error {
 			if err != nil {
 				return err
 			}
-			m.tree.suspectAll(cell, false)
 		}
 		at.leap = moves.Leap
 		if !goesOn {
-			m.tree.suspectAll(cell, isKnown || moves.Count > 0)
+			if isKnown || moves.Count > 0 {
+				m.tree.suspectAll(cell)
+			}
 			at.sequence = moves.Count
 			at.tail, err = m.tailAt(cell, at.sequence)
 			if err != nil {
@@ -99,7 +104,7 @@ func (m *moveReader) outlastedLeap(cell int, at movePosition, leap uint64) (bool
 	}
 	for _, directory := range slices.Backward(tail) {
 		reply, err := m.cell.do(&meta.Request{Op: meta.OpStat, At: directory})
-		if err == nil && reply.Attr.Version < leap {
+		if err == nil && reply.Attr.Version < meta.InCell(cell, leap) {
 			return true, nil // a move stamps its directory, so this one came before the leap
 		}
 		if isRefusal(err) {

@@ -23,6 +23,7 @@ type nodes struct {
 	// forgotten has the times of the latest nodes to go, where those differed from the cell's.
 	forgotten notes[uint64, ownTimes]
 	clock     clock
+	alias     alias
 }
 
 func newNodes() *nodes {
@@ -30,12 +31,13 @@ func newNodes() *nodes {
 }
 
 // remember returns the view to which an inode's names lead now. It counts one more lookup, which the kernel will forget.
-func (t *nodes) remember(attr *meta.Attr) *view {
+// Apart asks for a view that nobody has open, unless the file is being written here.
+func (t *nodes) remember(attr *meta.Attr, apart bool) *view {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := t.byInode[attr.Inode]
 	if n == nil {
-		n = &node{inode: attr.Inode, clock: &t.clock}
+		n = &node{inode: attr.Inode, clock: &t.clock, alias: &t.alias}
 		n.times, _ = t.forgotten.take(n.inode)
 		t.byInode[n.inode] = n
 	}
@@ -43,8 +45,8 @@ func (t *nodes) remember(attr *meta.Attr) *view {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	v := n.viewForNames()
-	if v == nil {
-		v = &view{node: n, id: n.inode, kernelSize: math.MaxUint64} // until the first reply shows it
+	if v == nil || apart && !slices.ContainsFunc(n.handles, (*handle).writes) {
+		v = &view{node: n, isApart: apart, id: n.inode, kernelSize: math.MaxUint64} // until the first reply shows it
 		if t.byID[v.id] != nil {
 			t.further++
 			v.id = furtherBit | t.further
@@ -110,7 +112,7 @@ func (fs *filesystem) Forget(id, lookups uint64) {
 		return
 	}
 	delete(t.byInode, n.inode)
-	fs.tree.forget(n.inode, !fs.kernelChecks)
+	fs.tree.forget(n.inode)
 	if n.times.ctime != n.attr.Ctime {
 		t.forgotten.put(n.inode, n.times)
 	}

@@ -148,6 +148,26 @@ func (fs *filesystem) saveBeforeNaming(inode uint64) error {
 	return finalError(fs.losses.takeOf(inode))
 }
 
+// saveBeforeUnlock comes before some locks are given up, which may have guarded other files that their user has mapped and closed.
+// Only the process that opened such a file is told of a failure. No work lock may be held.
+func (fs *filesystem) saveBeforeUnlock(ending locks) (failure error) {
+	for _, h := range fs.unattendedHandles() {
+		guards := ending.matching(func(l lock) bool {
+			return l.mode == meta.Exclusive && l.handle.node != h.node && (l.user == nil || l.user.UID == h.user.UID)
+		})
+		if len(guards) == 0 || !h.unreported.Load() {
+			continue
+		}
+		fs.collectMappedWrites(h.node)
+		err := fs.saveUnreported(h)
+		fs.updateKernel(h.node)
+		if err != nil && guards.any(func(l lock) bool { return h.isOfProcess(l.pid) }) {
+			failure = fmt.Errorf("a lock was given up before inode %d was saved: %v", h.node.inode, err)
+		}
+	}
+	return failure
+}
+
 // finalError is for a call by name, which the kernel would make again after ESTALE.
 func finalError(err error) error {
 	if err == syscall.ESTALE {
