@@ -152,6 +152,7 @@ func (t *task) remove(i *inode) {
 		return
 	}
 	i.membership = membership{}
+	i.filled = 0
 	i.links = 0
 	i.isVault = false
 	i.account = account

@@ -170,7 +170,7 @@ func (t *task) deliver(p post) {
 			continue
 		}
 		w := t.feedsOf(l.directory)[l.class]
-		w.jumpPast(t.globals.leap)
+		t.jump(&w)
 		t.set(t.eventKey(w.feed, w.next), nil, l.record)
 		w.next++
 		if w.next-w.first > capacities[l.class] {
@@ -195,7 +195,7 @@ func (t *task) endFeed(directory uint64, class int) {
 	t.ledger.setWatch(directory, class, watch{})
 }
 
-// A job is a change that has yet to be announced at a file's other links.
+// A job is a change that has yet to be announced at a file's other links, or above a directory.
 type job struct {
 	again bool
 	// position is zero before the first place.
@@ -237,4 +237,19 @@ func (t *task) putJob(file *inode) {
 	j.origin = backlink{file.directory, file.name}
 	j.body = t.claim(t.eventBody(t.room(), new(changeOf(file))))
 	t.saveJob(file.number, j)
+}
+
+// putDirectoryJob has the purge tell the feeds above a directory that they lack a change beneath it.
+func (t *task) putDirectoryJob(directory uint64) {
+	if t.ledger.jobs.Has(directory) {
+		return
+	}
+	e := t.room().byte(byte(meta.EventChanged)).int(t.now).string("").id(0).uint(directory)
+	body := t.claim(e.byte(byte(meta.OpSetAttr)).uint(uint64(meta.Missed)).uint(0).int(0).string(""))
+	t.saveJob(directory, job{body: body})
+}
+
+func (t *task) deleteJob(inode uint64, j job) {
+	t.set(t.key(jobTable, inode, ""), j.record, nil)
+	t.ledger.setJob(inode, false)
 }

@@ -160,15 +160,19 @@ func (changes) replyEvent(t *task, position uint64, record []byte) {
 	d.uint()  // uid
 	d.uint()  // inode
 	summary := record[:len(record)-len(d.rest)]
-	d.byte()  // operation
-	d.uint()  // flags
-	d.uint()  // detail
-	d.int()   // term
-	d.bytes() // text
-	d.uint()  // directory
-	detail := record[len(summary) : len(record)-len(d.rest)]
+	op := meta.Op(d.byte())
+	d.uint() // flags
+	d.uint() // detail
+	d.int()  // term
+	beforeText := record[len(summary) : len(record)-len(d.rest)]
+	text := d.bytes()
+	directory := d.uint()
 	t.reply = t.reply.byte(eventSection).uint(position).raw(summary).bytes(d.rest)
-	if t.has(meta.WithDetails) {
-		t.reply = t.reply.byte(detailSection).raw(detail)
+	if !t.has(meta.WithDetails) {
+		return
 	}
+	if (op == meta.OpSetXattr || op == meta.OpRemoveXattr) && t.isSince7() && t.hidesXattr(string(text)) {
+		text = nil
+	}
+	t.reply = t.reply.byte(detailSection).raw(beforeText).bytes(text).uint(directory)
 }

@@ -103,8 +103,12 @@ func (h *holdings) findRetry(slot uint16) (position int, found bool) {
 
 type handleKey struct{ session, number uint64 }
 
-// inVault joins the access of a handle that writes a file in a vault.
-const inVault meta.Access = 4
+const (
+	// inVault joins the access of a handle that writes a file in a vault.
+	inVault meta.Access = 4
+	// fromCreate joins that of a handle which Create gave.
+	fromCreate meta.Access = 8
+)
 
 type handle struct {
 	inode     uint64

@@ -41,6 +41,19 @@ func mayReplace(i *inode, asDirectory bool) meta.Code {
 	return meta.OK
 }
 
+// failsIfClosed is given the inode that would lose its name, or nil.
+func (t *task) failsIfClosed(i *inode) bool {
+	return t.has(meta.IfClosed) && i != nil && t.hasWriter(i)
+}
+
+// failsTargetGuard is given the inode at a rename's target, or nil.
+func (t *task) failsTargetGuard(i *inode) bool {
+	if i == nil {
+		return t.IfTarget != 0 || t.IfTargetVersion != 0
+	}
+	return i.differsFrom(t.IfTarget, t.IfTargetVersion)
+}
+
 func (t *task) removeEntry(asDirectory bool) meta.Code {
 	p, code := t.locate(t.At, t.Path)
 	i := p.entry
@@ -62,6 +75,9 @@ func (t *task) removeEntry(asDirectory bool) meta.Code {
 	code = mayReplace(i, asDirectory)
 	if code != meta.OK {
 		return code
+	}
+	if t.failsIfClosed(i) {
+		return meta.Conflict
 	}
 	t.billRemoval(i)
 	t.bill.disturbed.add(i.directory)
@@ -120,7 +136,7 @@ func (rename) run(t *task) meta.Code {
 		return code
 	case source.entry == nil:
 		return meta.NotFound
-	case t.failsGuard(&source.entry.node):
+	case t.failsGuard(&source.entry.node) || t.failsTargetGuard(target.entry):
 		return meta.VersionMismatch
 	case target.entry != nil && t.has(meta.NoReplace):
 		return meta.Exists
@@ -135,7 +151,7 @@ func (rename) run(t *task) meta.Code {
 	} else {
 		m.replaced = target.entry
 	}
-	for _, stage := range [...]func(move) meta.Code{move.checkWays, move.checkEntries, move.checkCrossing, move.approveBill} {
+	for _, stage := range [...]func(move) meta.Code{move.checkWays, move.checkEntries, move.checkCrossing, move.checkWriters, move.approveBill} {
 		code = stage(m)
 		if code != meta.OK {
 			return code
@@ -215,6 +231,13 @@ func (m move) checkCrossing() meta.Code {
 		return meta.CrossVolume
 	case (m.source.entry.entersDefault(m.target) || m.swapped != nil && m.swapped.entersDefault(m.source)):
 		return meta.CrossVolume
+	}
+	return meta.OK
+}
+
+func (m move) checkWriters() meta.Code {
+	if m.failsIfClosed(m.target.entry) {
+		return meta.Conflict
 	}
 	return meta.OK
 }

@@ -27,6 +27,7 @@ const (
 	partAnchor
 	partLastPinned
 	partOverwritten
+	partFilled
 
 	// plainParts lead to no other record, and protect nothing.
 	plainParts = partDigest | partLocator | partSmallXattrs | partPrefix | partOverwritten
@@ -67,6 +68,8 @@ type node struct {
 	lastPinned uint64
 	// overwritten is the long deadline of the latest overwrite (§20).
 	overwritten uint64
+	// filled is the write that last gave an empty member contents under a hold (§11).
+	filled uint64
 }
 
 // An anchor is the part that protects paths outside vaults (§11).
@@ -86,6 +89,7 @@ const (
 	plain memberState = iota
 	fixed
 	abandoned
+	closed
 )
 
 type membership struct {
@@ -198,6 +202,8 @@ func (n *node) charge() uint64 {
 	return n.largeBytes
 }
 
+func (n *node) hasContents() bool { return len(n.digest) > 0 || len(n.locator) > 0 }
+
 func (n *node) setContent(r *meta.Request) {
 	n.size = r.Size
 	n.locator = []byte(r.Value)
@@ -278,6 +284,8 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.lastPinned = d.uint()
 	case partOverwritten:
 		n.overwritten = d.uint()
+	case partFilled:
+		n.filled = d.uint()
 	default:
 		panic(inconsistent("inode %d has the unknown part %#x", n.number, part))
 	}
@@ -309,7 +317,8 @@ func (n *node) parts() uint64 {
 		bit(partAccount, n.isOrphan()) |
 		bit(partAnchor, n.anchor != anchor{}) |
 		bit(partLastPinned, n.lastPinned != n.firstPinned) |
-		bit(partOverwritten, n.overwritten != 0)
+		bit(partOverwritten, n.overwritten != 0) |
+		bit(partFilled, n.filled != 0)
 }
 
 func (n *node) hasDefault() bool { return n.defaultMode != 0 || n.defaultPeriod != 0 }
@@ -372,6 +381,8 @@ func (e encoder) part(part uint64, n *node) encoder {
 		return e.uint(n.lastPinned)
 	case partOverwritten:
 		return e.uint(n.overwritten)
+	case partFilled:
+		return e.uint(n.filled)
 	}
 	return e.uint(n.account)
 }

@@ -166,30 +166,41 @@ func (t *task) placesAfter(file uint64, j job) cursor {
 	return t.scan(t.successor(t.backlinkKey(file, j.position.directory, j.position.name)), meta.PurgeTurns)
 }
 
-func (t *task) takeTurn(file uint64) (steps int) {
-	j := t.jobOf(file)
-	next := t.placesAfter(file, j)
+func (t *task) takeTurn(number uint64) (steps int) {
+	j := t.jobOf(number)
+	parent, name, isDirectory := t.placeOfDirectory(number)
+	if isDirectory {
+		t.deleteJob(number, j)
+		return t.announceAt(parent, event{inode: number, name: name, isOfDirectory: true}, j.body)
+	}
+	next := t.placesAfter(number, j)
 	switch {
 	case next.isDone() && !j.again:
-		t.set(t.key(jobTable, file, ""), j.record, nil)
-		t.ledger.setJob(file, false)
+		t.deleteJob(number, j)
 		return 0
 	case next.isDone():
 		j.again = false
 		j.position = backlink{}
-		t.saveJob(file, j)
+		t.saveJob(number, j)
 		return 0
 	}
 	j.position.directory, j.position.name = next.place()
-	t.saveJob(file, j)
+	t.saveJob(number, j)
 	if j.position == j.origin {
 		return 0
 	}
-	w := t.nearWayInto(j.position.directory)
+	return t.announceAt(j.position.directory, event{inode: number, name: j.position.name}, j.body)
+}
+
+// announceAt announces a job's body along the near way into a directory.
+func (t *task) announceAt(directory uint64, ev event, body []byte) (steps int) {
+	ev.way = t.nearWayInto(directory)
 	t.drawNumber()
-	repeated := []event{{inode: file, way: w, name: j.position.name}}
-	t.deliver(t.address(repeated, func(e encoder, _ *event) encoder { return e.raw(j.body) }))
-	return len(w)
+	t.deliver(t.address([]event{ev}, func(e encoder, _ *event) encoder { return e.raw(body) }))
+	if ev.way[0].number != meta.Root && t.isSince7() {
+		t.putDirectoryJob(ev.way[0].number)
+	}
+	return len(ev.way)
 }
 
 // foreseePurge looks at the records of the tree that the next purge is likely to need.
@@ -197,31 +208,35 @@ func (t *task) foreseePurge() {
 	t.eachLapsed(t.trashFront, func(_ []byte, r *trashed) { footprint{t}.onDrop(r) })
 	handles, jobs := t.ledger.upcoming(t.moment)
 	var keys [][]byte
-	var closed []handle
+	var closing []handle
 	for _, key := range handles {
 		h := t.handle(key)
-		if len(closed) == 2*meta.PurgeWork/closingCost {
+		if len(closing) == 2*meta.PurgeWork/closingCost {
 			break
 		}
 		if t.isOrphan(h.inode) {
 			keys = append(keys, t.key(orphanTable, h.inode, ""))
-			closed = append(closed, h)
+			closing = append(closing, h)
 		} else if h.access&inVault != 0 {
 			keys = append(keys, t.key(entryTable, h.directory, h.name))
-			closed = append(closed, h)
+			closing = append(closing, h)
 		}
 	}
-	for _, file := range jobs {
-		keys = append(keys, t.key(jobTable, file, ""))
+	for _, number := range jobs {
+		keys = append(keys, t.key(jobTable, number, ""), t.key(parentTable, number, ""))
 	}
 	t.getAhead(keys)
-	for _, h := range closed {
+	for _, h := range closing {
 		footprint{t}.onLargeXattrs(t.inodeOf(h))
 	}
 	steps := 0
-	for _, file := range jobs {
-		j := t.jobOf(file)
-		next := t.placesAfter(file, j)
+	for _, number := range jobs {
+		parent, _, isDirectory := t.placeOfDirectory(number)
+		if isDirectory && steps < 2*meta.PurgeSteps {
+			steps += len(t.nearWayInto(parent))
+			continue
+		}
+		next := t.placesAfter(number, t.jobOf(number))
 		for turn := 0; turn < meta.PurgeTurns/len(jobs) && !next.isDone() && steps < 2*meta.PurgeSteps; turn++ {
 			directory, _ := next.place()
 			steps += len(t.nearWayInto(directory))

@@ -50,11 +50,13 @@ func (t *task) isOld(member *inode) bool {
 }
 
 func (t *task) isSettled(file *inode) bool {
-	return file.state == fixed || file.state == plain && t.isOld(file) && t.opened(file.number).writers == 0
+	return file.state == fixed || file.state != abandoned && t.isOld(file) && !t.hasWriter(file)
 }
 
+func (t *task) hasWriter(i *inode) bool { return t.opened(i.number).writers > 0 }
+
 func (t *task) effectiveRetention(i *inode) retention {
-	if i.isDraft && !t.isSince6() && t.opened(i.number).writers > 0 {
+	if i.isDraft && !t.isSince6() && t.hasWriter(i) {
 		return retention{}
 	}
 	if !i.isLooseFile() || !t.isSettled(i) {
@@ -99,7 +101,8 @@ func (t *task) isFrozen(file *inode) bool {
 	if t.isSettled(file) {
 		return true
 	}
-	predatesHold := slices.ContainsFunc(file.way, func(s stop) bool { return s.ward != nil && s.ward.holdNumber > file.number })
+	deposited := max(file.number, file.filled)
+	predatesHold := slices.ContainsFunc(file.way, func(s stop) bool { return s.ward != nil && s.ward.holdNumber > deposited })
 	return predatesHold && !(file.isRegular() && file.size == 0)
 }
 
@@ -151,10 +154,18 @@ func (t *task) fix(i *inode) {
 func (t *task) abandon(file *inode) {
 	isEmpty := file.size == 0
 	if t.isSince6() {
-		isEmpty = file.digest == nil && len(file.locator) == 0
+		isEmpty = !file.hasContents()
 	}
-	if file.isRegular() && isEmpty {
+	if file.isRegular() && file.state != closed && isEmpty {
 		file.state = abandoned
+	}
+}
+
+// finish keeps a file in a vault from being abandoned, once its last writer has closed it.
+func (t *task) finish(file *inode) {
+	if file.state == plain && !t.hasWriter(file) {
+		file.state = closed
+		t.save(file)
 	}
 }
 

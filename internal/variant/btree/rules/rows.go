@@ -205,7 +205,8 @@ func decodeWatch(d decoder) watch {
 		w.user.Groups = append(w.user.Groups, d.id())
 	}
 	if len(d.rest) > 0 {
-		w.numbering = numbering{d.uint(), d.uint(), d.uint(), d.uint(), d.uint()}
+		w.numbering = numbering{slot: d.uint(), former: d.stretch(), latest: d.stretch()}
+		w.older = string(d.rest)
 	}
 	return w
 }
@@ -219,7 +220,7 @@ func (e encoder) watch(w watch) encoder {
 	if w.slot == 0 {
 		return e
 	}
-	return e.uint(w.slot).uint(w.formerGap).uint(w.formerShift).uint(w.gap).uint(w.shift)
+	return e.uint(w.slot).stretch(w.former).stretch(w.latest).rest(w.older)
 }
 
 func decodeEndedFeed(d decoder) endedFeed {

@@ -129,7 +129,8 @@ func (s *schedule) declareAll(first, end int) {
 			// It must be admitted even if every earlier write of the stretch adds a long retry record.
 			worst := int64(position-first) * maxReplyUnits
 			hasRoom := !isRetried(t.Call) || t.headroom(retryQuota) > worst
-			if !hasRoom || t.admit() != nil {
+			refusal, _ := t.admit()
+			if !hasRoom || refusal != nil {
 				declared.pace = max(declared.pace, inTurn)
 			}
 			s.tickets[position].declaration = declared
@@ -220,8 +221,10 @@ func (s *schedule) takeTurn(position int) {
 	t := s.clerk
 	s.begin(t, position)
 	done := &s.tickets[position]
+	isExcused := false
 	if done.reply == nil {
-		refusal := t.admit()
+		var refusal []byte
+		refusal, isExcused = t.admit()
 		if refusal != nil {
 			t.machine.report.answer(refusal)
 			return
@@ -232,8 +235,7 @@ func (s *schedule) takeTurn(position int) {
 		done.bill = t.bill
 	}
 	t.pay(&done.bill)
-	code := meta.Code(done.reply[0])
-	if isRetried(t.Call) && code != meta.NeedsHeavy && code != meta.PlaceNeeded && code != meta.Cached {
+	if t.keepsAnswer(meta.Code(done.reply[0]), isExcused) {
 		kept := retry{slot: slotOf(t.Call), id: t.ID, leaseTime: t.leaseTime, reply: done.reply}
 		t.ledger.putRetry(t.Session, kept)
 		t.machine.report.putRetry(t.Session, kept)

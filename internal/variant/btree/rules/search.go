@@ -73,10 +73,15 @@ func (t *task) isOperator() bool { return t.Caller.Admin && t.isSuperuser() }
 
 func (t *task) owns(o *ownership) bool { return t.isSuperuser() || t.Caller.UID == o.uid }
 
+func (t *task) isCreator(n *node) bool { return t.has(meta.Created) && t.owns(&n.ownership) }
+
 func (t *task) maySearchAll(w way) bool { return t.Caller.Admin || w.allows(&t.Caller.User, maySearch) }
 
-func (t *task) failsGuard(n *node) bool {
-	return t.IfInode != 0 && t.IfInode != n.number || t.IfVersion != 0 && t.IfVersion != n.version
+func (t *task) failsGuard(n *node) bool { return n.differsFrom(t.IfInode, t.IfVersion) }
+
+// differsFrom takes 0 for any number, or any version.
+func (n *node) differsFrom(number, version uint64) bool {
+	return number != 0 && number != n.number || version != 0 && version != n.version
 }
 
 func (t *task) stepLimit(components int) int {
@@ -347,7 +352,7 @@ func (s *search) takeComponent() (string, meta.Code) {
 		return "", s.task.tooFar()
 	case s.isInFile:
 		return "", meta.NotDirectory
-	case s.symlinks > 0 && s.way.last().number == meta.Root && s.task.has(meta.Direct):
+	case s.mayHaveLeftCell():
 		return "", meta.Loop
 	case !s.task.may(&s.way.last().ownership, maySearch):
 		return "", meta.AccessDenied
@@ -385,7 +390,7 @@ func (s *search) step(name string, followsLast bool) (*inode, meta.Code) {
 		}
 		return nil, meta.NotFound
 	case i.kind == meta.TypeSymlink && (!isLast || followsLast):
-		return nil, s.follow(string(i.target))
+		return nil, s.follow(i)
 	case isLast:
 		return i, meta.OK
 	case i.isDirectory():
@@ -396,20 +401,40 @@ func (s *search) step(name string, followsLast bool) (*inode, meta.Code) {
 	return nil, meta.OK
 }
 
-func (s *search) follow(target string) meta.Code {
-	s.task.wandered = true
+// follow is given a symlink in the current directory.
+func (s *search) follow(link *inode) meta.Code {
+	t := s.task
+	t.wandered = true
+	isPlanted := t.isPlanted(link)
 	switch {
-	case s.task.isLight() && s.symlinks == meta.LightSymlinks:
+	case t.isLight() && s.symlinks == meta.LightSymlinks:
 		return meta.NeedsHeavy
 	case s.symlinks == meta.HeavySymlinks:
 		return meta.Loop
+	case isPlanted && link.directory == meta.Root && t.has(meta.Direct):
+		return meta.Loop
+	case isPlanted:
+		return meta.AccessDenied
 	}
 	s.symlinks++
+	target := string(link.target)
 	if strings.HasPrefix(target, "/") {
 		s.way = s.way[:1:1]
 	}
 	s.rest = strings.TrimLeft(strings.TrimRight(target, "/")+"/"+s.rest, "/")
 	return meta.OK
+}
+
+// isPlanted says that a stranger may have left a symlink for the caller to follow.
+func (t *task) isPlanted(link *inode) bool {
+	const public = sticky | mayWrite
+	directory := link.way.last()
+	return t.isSince7() && directory.mode&public == public && link.uid != t.Caller.UID && link.uid != directory.uid
+}
+
+// mayHaveLeftCell says that a symlink has led to the root a caller who alone knows which cell that stands for.
+func (s *search) mayHaveLeftCell() bool {
+	return s.symlinks > 0 && s.way.last().number == meta.Root && s.task.has(meta.Direct)
 }
 
 func hasComponent(path string) bool { return strings.TrimLeft(path, "/") != "" }
@@ -432,6 +457,8 @@ func (t *task) resolve(at uint64, path string) (*inode, meta.Code) {
 		return found, code
 	case s.orphan != nil:
 		return s.orphan, meta.OK
+	case t.isSince7() && s.mayHaveLeftCell():
+		return nil, meta.Loop
 	}
 	return t.directoryAt(s.way), meta.OK
 }

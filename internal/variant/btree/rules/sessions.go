@@ -25,17 +25,18 @@ func isRetried(call *meta.Call) bool { return call.Session != 0 && call.Op.Needs
 func slotOf(call *meta.Call) uint16 { return uint16(call.ID % meta.RetrySlots) }
 
 // admit returns the reply to a write that its session does not let run, or nil.
-func (t *task) admit() []byte {
+// It also says whether the write may run although its name has no retry units to spare.
+func (t *task) admit() (reply []byte, isExcused bool) {
 	if t.Session == 0 || t.Op == meta.OpOpenSession {
-		return nil
+		return nil, false
 	}
 	s := t.session(t.Session)
 	code := t.checkSession(s)
 	if code != meta.OK {
-		return code.Reply()
+		return code.Reply(), false
 	}
 	if !isRetried(t.Call) {
-		return nil
+		return nil, false
 	}
 	var last retry
 	position, found := s.holdings.findRetry(slotOf(t.Call))
@@ -44,15 +45,32 @@ func (t *task) admit() []byte {
 	}
 	switch {
 	case last.id == t.ID:
-		return last.reply
+		return last.reply, false
 	case last.id > t.ID || t.ID <= s.floor:
-		return meta.StaleRequest.Reply()
-	case !found && t.isOutOf(retryQuota):
-		return meta.Overloaded.Reply()
-	case !t.isOperator() && s.client.use[retryQuota] >= 2*t.allowance(retryQuota):
-		return meta.Overloaded.Reply()
+		return meta.StaleRequest.Reply(), false
+	case !t.lacksRetryUnits(s.client, found):
+		return nil, false
+	case t.isSince7() && (t.Op == meta.OpRenew || t.onlyGivesUp()):
+		return nil, true
 	}
-	return nil
+	return meta.Overloaded.Reply(), false
+}
+
+func (t *task) lacksRetryUnits(c *client, reusesSlot bool) bool {
+	return !reusesSlot && t.isOutOf(retryQuota) || !t.isOperator() && c.use[retryQuota] >= 2*t.allowance(retryQuota)
+}
+
+// onlyGivesUp says that the write does no more than end a lease or a handle.
+func (t *task) onlyGivesUp() bool {
+	return t.Op == meta.OpRelease || t.Op == meta.OpClose && !t.has(meta.AndSet)
+}
+
+// keepsAnswer says that a write which has run leaves a retry record.
+func (t *task) keepsAnswer(code meta.Code, isExcused bool) bool {
+	if isExcused {
+		return code == meta.OK && t.onlyGivesUp()
+	}
+	return isRetried(t.Call) && code != meta.NeedsHeavy && code != meta.PlaceNeeded && code != meta.Cached
 }
 
 // passesFence reports whether the write is not fenced, or still has its lease.
@@ -127,9 +145,8 @@ func (open) run(t *task) meta.Code {
 	}
 	writes := t.Access&meta.Write != 0
 	rights := uint32(bit(mayRead, t.Access&meta.Read != 0) | bit(mayWrite, writes))
-	isCreator := t.has(meta.Created) && t.owns(&i.ownership)
 	switch {
-	case !isCreator && !t.may(&i.ownership, rights):
+	case !t.isCreator(&i.node) && !t.may(&i.ownership, rights):
 		return meta.AccessDenied
 	case writes && i.isDirectory():
 		return meta.IsDirectory
@@ -157,6 +174,9 @@ func (t *task) open(i *inode) {
 	h := handle{inode: i.number, access: t.Access}
 	if h.access&meta.Write != 0 && i.isMember {
 		h.access |= inVault
+	}
+	if t.Op == meta.OpCreate && t.isSince7() {
+		h.access |= fromCreate
 	}
 	if !i.isDirectory() {
 		h.directory = i.directory
@@ -236,6 +256,10 @@ func (op closeHandle) run(t *task) meta.Code {
 		return code
 	}
 	t.close(c)
+	if c.deposit != nil && t.isSince7() {
+		// It is read again, since AndSet has changed another copy.
+		t.finish(t.inodeOf(h))
+	}
 	if t.Lease != 0 && t.ownLease().mode != 0 {
 		t.ledger.setLease(t.Lease, lease{})
 	}

@@ -12,7 +12,7 @@ func (op setAttr) run(t *task) meta.Code {
 		return code
 	}
 	if t.Set == 0 {
-		if t.has(meta.Abandon) && i.isRegular() && i.isLooseFile() && t.cameByHandle(meta.Write) {
+		if t.has(meta.Abandon) && i.isRegular() && i.isMember && i.state == plain && t.cameByHandle(meta.Write) {
 			i.state = abandoned
 			t.save(i)
 		}
@@ -37,7 +37,7 @@ func (op setAttr) change(t *task, i *inode, isDoomed bool) meta.Code {
 		op.assign(t, i)
 		t.bill.addedBytes = i.charge()
 	}
-	overwrites := t.isSince6() && i.overwrites(&before.node)
+	overwrites := t.overwrites(&before.node, &i.node)
 	if overwrites {
 		t.bill.needRoom(t.Caller.UID)
 	}
@@ -99,6 +99,13 @@ func (op setAttr) assign(t *task, i *inode) {
 	takesMtime := t.sets(meta.SetMtime) && (t.owns(&i.ownership) || i.mtime < t.Mtime && t.Mtime <= t.now)
 	if i.state == abandoned && (t.sets(meta.SetContent|meta.SetSize) || t.sets(meta.SetMode) && i.mode == 0) {
 		i.state = plain
+	}
+	if i.state == closed && t.sets(meta.SetContent|meta.SetSize) {
+		i.state = plain
+	}
+	fills := t.sets(meta.SetContent|meta.SetSize) && i.size == 0 && t.Size != 0
+	if fills && t.isSince7() && i.isMember && i.isUnderHold() {
+		i.filled = t.number
 	}
 	if t.sets(meta.SetContent) {
 		i.setContent(&t.Request)

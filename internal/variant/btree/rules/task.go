@@ -21,8 +21,10 @@ type moment struct {
 	history
 }
 
-// isSince6 says that the differences of §19 no longer apply. What only one version can have put in a record needs no such test.
+// These say that the differences of earlier versions (§19) no longer apply. What only one version can have put in a record needs no such test.
+
 func (m *moment) isSince6() bool { return m.rules >= meta.Rules6 }
+func (m *moment) isSince7() bool { return m.rules >= meta.Rules7 }
 
 type stage int
 

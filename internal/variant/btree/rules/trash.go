@@ -46,16 +46,28 @@ func (t *task) discard(kind meta.TrashKind, i *inode) {
 // discardContents is for an overwrite. The caller saves the inode.
 func (t *task) discardContents(before, after *inode) {
 	after.overwritten = t.deadlineAfter(meta.PeriodSpans)
-	if before.overwritten == after.overwritten {
+	if before.overwritten == after.overwritten && !t.isSince7() {
 		t.discard(meta.OverwrittenAgain, before)
 	} else {
 		t.discard(meta.Overwritten, before)
 	}
 }
 
-func (n *node) overwrites(old *node) bool {
-	hadContents := len(old.digest) > 0 || len(old.locator) > 0
-	return hadContents && (n.size != old.size || !bytes.Equal(n.digest, old.digest) || !bytes.Equal(n.locator, old.locator))
+// overwrites says that a change of the write's subject leaves a record.
+func (t *task) overwrites(before, after *node) bool {
+	isSame := after.size == before.size && bytes.Equal(after.digest, before.digest) && bytes.Equal(after.locator, before.locator)
+	switch {
+	case isSame:
+		return false
+	case t.isSince7():
+		return !t.isNewToCaller(before)
+	}
+	return t.isSince6() && before.hasContents()
+}
+
+// isNewToCaller says that the subject is a file which the caller has just made, and has yet to fill.
+func (t *task) isNewToCaller(n *node) bool {
+	return !n.hasContents() && n.overwritten == 0 && (t.cameByHandle(fromCreate) || t.isCreator(n))
 }
 
 // destroy has the effects of an inode's end, but for deleting its node.
@@ -73,6 +85,8 @@ func (t *task) countTrash(kind meta.TrashKind, account uint64, uid uint32, n *no
 	taken := int64(meta.RoomUnit)
 	if kind == meta.Destroyed {
 		taken = n.roomTaken()
+	} else if n.kind == meta.TypeSymlink && t.isSince7() {
+		taken += int64(n.size)
 	}
 	t.useRoom(uid, sign*taken)
 	t.raiseGauge(meta.GaugeRecords, 0, sign)

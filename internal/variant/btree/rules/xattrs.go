@@ -1,6 +1,10 @@
 package rules
 
-import "ledgerline/meta"
+import (
+	"strings"
+
+	"ledgerline/meta"
+)
 
 // An xattr is what an inode has under the request's name.
 type xattr struct {
@@ -99,10 +103,11 @@ func (ofXattr) declare(f footprint) {
 	}
 }
 
-// isExempt lets an operator name the store of contents, and the homes of volumes, even if the root is locked.
+// isExempt lets an operator name the store of contents and the homes of volumes, and keep the tools' records, even if the root is locked.
 func (ofXattr) isExempt(t *task, i *inode) bool {
 	isSetting := t.Name == meta.StoreXattr || t.Name == meta.HomesXattr && t.isSince6()
-	return i.number == meta.Root && isSetting && t.isOperator()
+	isOfTools := strings.HasPrefix(t.Name, meta.OwnXattrPrefix) && t.isSince7()
+	return i.number == meta.Root && (isSetting || isOfTools) && t.isOperator()
 }
 
 func (ofXattr) isReserved(t *task, i *inode) bool {
