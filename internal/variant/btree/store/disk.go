@@ -3,7 +3,7 @@ package store
 import (
 	"errors"
 	"io"
-	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -23,7 +23,7 @@ type disk interface {
 	syncLeaves() error
 	// replaceRoot is atomic, and durable when it returns.
 	replaceRoot(write func(io.Writer) error) error
-	// checkFiles fails with ErrCorrupt if somebody else has deleted a file. It may run beside any change.
+	// checkFiles fails with ErrCorrupt if somebody else has deleted, shortened or replaced a file. It may run beside any change.
 	checkFiles() error
 	close() error
 }
@@ -71,26 +71,42 @@ func (s *serialDisk) close() error { return s.disk.close() }
 type folder struct {
 	dir    string
 	leaves *os.File
+	left   traces
 }
 
 func (f *folder) openLeaves() (err error) {
-	f.leaves, err = os.OpenFile(filepath.Join(f.dir, leavesName), os.O_WRONLY|os.O_CREATE, 0o600)
+	f.leaves, err = os.OpenFile(filepath.Join(f.dir, leavesName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
+	}
+	err = f.findTraces()
+	if err != nil {
+		return errors.Join(err, f.close())
 	}
 	return f.syncNames()
 }
 
 // writeLeaves waits for the disk, so that others' syncs never queue behind more than one extent.
 func (f *folder) writeLeaves(blocks []byte, offset int64) error {
-	_, err := f.leaves.WriteAt(blocks, offset)
+	err := f.beginChange(math.MaxInt64)
 	if err != nil {
 		return err
 	}
+	_, err = f.leaves.WriteAt(blocks, offset)
+	if err != nil {
+		return err
+	}
+	f.noteWrite(blocks, offset)
 	return writeBack(f.leaves, offset, len(blocks))
 }
 
-func (f *folder) truncateLeaves(size int64) error { return f.leaves.Truncate(size) }
+func (f *folder) truncateLeaves(size int64) error {
+	err := f.beginChange(size)
+	if err != nil {
+		return err
+	}
+	return f.leaves.Truncate(size)
+}
 
 func (f *folder) syncLeaves() error { return f.leaves.Sync() }
 
@@ -107,36 +123,11 @@ func (f *folder) replaceRoot(write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	err = os.Rename(path, filepath.Join(f.dir, rootName))
+	err = f.renameRoot()
 	if err != nil {
 		return err
 	}
 	return f.syncNames()
-}
-
-// checkFiles asks only that there be a root, since a commit renames another over it at any time.
-func (f *folder) checkFiles() error {
-	_, err := f.stat(rootName)
-	if err != nil {
-		return err
-	}
-	named, err := f.stat(leavesName)
-	if err != nil {
-		return err
-	}
-	opened, err := f.leaves.Stat()
-	if err == nil && !os.SameFile(named, opened) {
-		return corrupt("the file %q has been replaced", leavesName)
-	}
-	return err
-}
-
-func (f *folder) stat(name string) (fs.FileInfo, error) {
-	info, err := os.Stat(filepath.Join(f.dir, name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, corrupt("the file %q has been deleted", name)
-	}
-	return info, err
 }
 
 func (f *folder) syncNames() error {
