@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync"
 
@@ -41,7 +42,7 @@ type cursor struct {
 	stored       record.Batch
 	changes      []record.Change
 	reached, end []byte
-	// bare is where those keys began, if none of them has had a record so far.
+	// bare is a key from which on it has met neither a record nor a gap, or nil.
 	bare []byte
 	// passed counts the deletions since the last record.
 	passed int
@@ -51,7 +52,7 @@ const (
 	// maxChanges bounds what a cursor takes from the overlay at a time, and so what a gap leaves to be passed again.
 	maxChanges = 256
 	// gapDeletions in a row are worth a gap.
-	gapDeletions = 128
+	gapDeletions = 16
 )
 
 // scan returns a cursor at the first record of a group whose key is start or greater.
@@ -94,32 +95,41 @@ func (c *cursor) advance() {
 			c.key = next.Key
 			c.name = next.Key[stemBytes:]
 			c.value = next.Value
+			c.noteGap(next.Key)
 			c.bare = nil
 			c.passed = 0
+			c.task.liveMet++
 			return
 		}
-		c.passed++
+		c.pass(1)
 	}
 }
 
-// passGaps is called when the keys below reached are used up. The serial stage has no gaps, since they lag behind its desk.
+func (c *cursor) pass(deletions int) {
+	c.passed += deletions
+	c.task.deadMet += deletions
+}
+
+// noteGap is told that the keys from bare up to but not including end have no record.
+func (c *cursor) noteGap(end []byte) {
+	if c.passed >= gapDeletions && c.bare != nil && !bytes.Equal(c.bare, end) {
+		c.task.gapKeeper().noteGap(c.bare, end, c.task.tick)
+		c.bare = nil
+	}
+}
+
+// passGaps is called when the keys below reached are used up.
 func (c *cursor) passGaps() {
-	t := c.task
-	if t.stage == applying {
-		return
+	beyond := c.reached
+	if !bytes.Equal(c.reached, c.end) {
+		beyond = c.task.gapKeeper().pastGaps(c.reached, c.task.tick)
 	}
-	if c.bare != nil && c.passed >= gapDeletions {
-		t.machine.overlay.noteGap(c.bare, c.reached, t.tick)
-	}
-	c.bare = nil
-	if bytes.Equal(c.reached, c.end) {
-		return
-	}
-	beyond := t.machine.overlay.pastGaps(c.reached, t.tick)
 	if !bytes.Equal(beyond, c.reached) {
-		c.reached = beyond
+		// Whatever adjoins a gap is worth adding to it.
 		c.passed += gapDeletions
 	}
+	c.noteGap(c.reached)
+	c.reached = beyond
 }
 
 func (c *cursor) refill() {
@@ -129,18 +139,25 @@ func (c *cursor) refill() {
 	overlay := &t.machine.overlay
 	if c.page == nil || !c.page.covers(start) {
 		c.page = t.pageAt(start, c.end, c.wanted)
+		c.pass(c.page.Passed)
 	}
-	changes, reached := overlay.between(t.changeRoom[t.changesLent:t.changesLent], start, c.page.Reached, t.tick, min(c.wanted, maxChanges))
+	limit := min(c.wanted, maxChanges)
+	reached := c.page.Reached
+	var latest []record.Change
+	if t.stage == applying {
+		// The desk comes first, since another lane may take an edit from it as soon as the overlay has that.
+		latest, reached = t.machine.desk.between(start, reached, limit)
+	}
+	changes, reached := overlay.between(t.changeRoom[t.changesLent:t.changesLent], start, reached, t.tick, limit)
 	t.claimChanges(len(changes))
 	if !overlay.knowsSince(c.page.stored) {
 		c.page = nil
 		return
 	}
-	if t.stage == applying {
-		changes = t.machine.desk.amend(changes, start, reached)
+	c.changes = amend(changes, latest, reached)
+	if c.bare == nil {
+		c.bare = start
 	}
-	c.changes = changes
-	c.bare = start
 	c.reached = reached
 	c.stored = c.page.Records
 	if !bytes.Equal(start, c.page.Key) {
@@ -173,6 +190,10 @@ func from(records record.Batch, key []byte) record.Batch {
 	}
 }
 
+// errMostlyDeleted ends a guess. The calls of a plan advance together, so each would pass the same
+// deletions, and keep their pages. The first of them to run passes those for all, and leaves a gap.
+var errMostlyDeleted = errors.New("the plan has met mostly deleted records")
+
 func (t *task) pageAt(start, end []byte, wanted int) *page {
 	if t.stock != nil {
 		for _, p := range t.stock.pages {
@@ -180,6 +201,9 @@ func (t *task) pageAt(start, end []byte, wanted int) *page {
 				return p
 			}
 		}
+	}
+	if t.stage == preparing && t.deadMet >= gapDeletions+t.liveMet {
+		panic(failure{errMostlyDeleted})
 	}
 	p := pages.Get().(*page)
 	p.stored = t.machine.sweeper.current.Load().stored
@@ -193,6 +217,9 @@ func (t *task) pageAt(start, end []byte, wanted int) *page {
 		p.Reached = slices.Concat(p.Reached, make([]byte, stemBytes-len(p.Reached)))
 	}
 	if t.stage == preparing && t.stock != nil {
+		if p.Count == 0 && p.Passed > 0 {
+			p.Records = nil
+		}
 		t.stock.pages = append(t.stock.pages, p)
 	} else if t.stage == reading && len(t.ownPages) < cap(t.ownPages) {
 		t.ownPages = append(t.ownPages, p)

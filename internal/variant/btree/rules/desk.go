@@ -50,14 +50,6 @@ type desk struct {
 	overlay *overlay
 }
 
-// A tray has the latest edit of each of its keys that is not filed yet, and perhaps of others.
-type tray struct {
-	mu sync.Mutex
-	// edited is the last tick that changed any key of the tray.
-	edited tick
-	first  *edit
-}
-
 // open is for a machine whose state is at the given moment.
 func (d *desk) open(o *overlay, start *view) {
 	// Apply does the filing if that is this many rounds behind.
@@ -86,11 +78,12 @@ func (d *desk) leave(v *view) {
 // sweep empties those of the next so many trays that have been filed. A forgotten edit would keep whole arenas alive.
 func (d *desk) sweep(count int) {
 	filed := d.filed.Load().tick
+	forgotten := tick(d.overlay.forgotten.Load())
 	for range count {
 		d.swept = (d.swept + 1) % deskTrays
-		if t := &d.trays[d.swept]; t.edited <= filed {
-			t.first = nil
-		}
+		t := &d.trays[d.swept]
+		t.emptyIfFiled(filed)
+		t.gaps = t.gaps.notedSince(forgotten)
 	}
 }
 
@@ -159,12 +152,11 @@ func (d *desk) get(t *tray, key []byte, seen tick) (latest []byte, isOnDesk, isU
 	if t.edited <= seen {
 		return nil, false, true
 	}
-	for e := t.first; e != nil; e = e.next {
-		if bytes.Equal(e.key, key) {
-			return e.value, true, false
-		}
+	e := t.find(key)
+	if e == nil {
+		return nil, false, false
 	}
-	return nil, false, false
+	return e.value, true, false
 }
 
 // set keeps all three slices. It returns the edit that it made, or nil if the key had one in this round already.
@@ -172,43 +164,33 @@ func (d *desk) set(key, old, value []byte, now tick) *edit {
 	t := d.trayOf(key)
 	d.lock(t)
 	defer d.unlock(t)
-	filed := d.filed.Load().tick
-	if t.edited <= filed {
-		t.first = nil
+	if value != nil {
+		t.gaps.fill(key)
 	}
-	for link := &t.first; *link != nil; {
-		e := *link
-		isSame := bytes.Equal(e.key, key)
-		switch {
-		case isSame && e.tick == now:
-			e.value = value
-			return nil
-		case isSame || e.tick <= filed:
-			*link = e.next
-		default:
-			link = &e.next
-		}
-	}
-	t.first = &edit{key: key, old: old, value: value, tick: now, next: t.first}
-	t.edited = now
-	return t.first
+	return t.set(edit{key: key, old: old, value: value, tick: now}, d.filed.Load().tick)
 }
 
-// amend brings up to date the overlay's changes to a range of one group, which is of a table that writes scan.
-func (d *desk) amend(filed []record.Change, start, end []byte) []record.Change {
+// between is that of the overlay, for a group of a table that writes scan.
+func (d *desk) between(start, end []byte, limit int) (changes []record.Change, reached []byte) {
 	t := d.trayOf(start)
 	d.lock(t)
 	defer d.unlock(t)
-	var changes []record.Change
-	for e := t.first; e != nil; e = e.next {
-		if bytes.Compare(start, e.key) <= 0 && bytes.Compare(e.key, end) < 0 {
-			changes = append(changes, e.change())
-		}
+	changes = t.from(start, end, limit+1)
+	if len(changes) > limit {
+		return changes[:limit], changes[limit].Key
 	}
-	if changes == nil {
+	return changes, end
+}
+
+func byKey(a, b record.Change) int { return bytes.Compare(a.Key, b.Key) }
+
+// amend brings the overlay's changes below some key up to date with those of the desk.
+func amend(filed, latest []record.Change, end []byte) []record.Change {
+	count, _ := slices.BinarySearchFunc(latest, record.Change{Key: end}, byKey)
+	if count == 0 {
 		return filed
 	}
-	changes = append(changes, filed...)
-	slices.SortStableFunc(changes, func(a, b record.Change) int { return bytes.Compare(a.Key, b.Key) })
+	changes := slices.Concat(latest[:count], filed)
+	slices.SortStableFunc(changes, byKey)
 	return slices.CompactFunc(changes, func(a, b record.Change) bool { return bytes.Equal(a.Key, b.Key) })
 }

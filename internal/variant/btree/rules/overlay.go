@@ -147,8 +147,8 @@ func (o *overlay) add(edits []*edit) {
 func (shard *overlayShard) add(s slot) {
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
-	if shard.gaps != nil && s.newest.value != nil {
-		shard.gaps.carve(s.newest.key, append(slices.Clip(s.newest.key), 0))
+	if s.newest.value != nil {
+		shard.gaps.fill(s.newest.key)
 	}
 	shard.unsorted = append(shard.unsorted, s)
 	if len(shard.unsorted) == maxUnsorted {
@@ -208,7 +208,7 @@ func (o *overlay) forget(through tick) {
 	for i := range o.shards {
 		shard := &o.shards[i]
 		shard.mu.Lock()
-		shard.forgetGaps(earlier)
+		shard.gaps = shard.gaps.notedSince(earlier + 1)
 		shard.unsorted = slices.DeleteFunc(shard.unsorted, isStored)
 		shard.slots.DeleteFunc(isStored)
 		shard.mu.Unlock()

@@ -205,7 +205,6 @@ func (t *task) announceAt(directory uint64, ev event, body []byte) (steps int) {
 
 // foreseePurge looks at the records of the tree that the next purge is likely to need.
 func (t *task) foreseePurge() {
-	t.eachLapsed(t.trashFront, func(_ []byte, r *trashed) { footprint{t}.onDrop(r) })
 	handles, jobs := t.ledger.upcoming(t.moment)
 	var keys [][]byte
 	var closing []handle
@@ -243,6 +242,8 @@ func (t *task) foreseePurge() {
 			next.advance()
 		}
 	}
+	// This comes last, since dropped records may end the guess.
+	t.eachLapsed(t.trashFront, func(_ []byte, r *trashed) { footprint{t}.onDrop(r) })
 }
 
 // upcoming returns the handles and the jobs that a purge would come to first, from any goroutine.

@@ -104,6 +104,8 @@ func (op list) declare(f footprint) {
 			if p.HasStubs {
 				shared = f.appendShared(shared, p.Records, wanted)
 			}
+			f.deadMet += p.Passed
+			f.liveMet += p.Count
 			wanted -= p.Count
 			length += len(p.Records)
 			start = p.Reached

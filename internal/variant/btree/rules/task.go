@@ -61,7 +61,9 @@ type task struct {
 	reply encoder
 	// wandered says that a search went another way than straight down through directories.
 	wandered bool
-	declared declaration
+	// These count the deleted records that the call has passed over, and the others that it has met on the way.
+	deadMet, liveMet int
+	declared         declaration
 
 	// The rest is for writes.
 
@@ -80,6 +82,8 @@ func (t *task) begin(call *meta.Call, s *stock) {
 	clear(t.changeRoom[:t.changesLent])
 	t.changesLent = 0
 	t.wandered = false
+	t.deadMet = 0
+	t.liveMet = 0
 	t.bill.clear()
 }
 

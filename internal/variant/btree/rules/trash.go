@@ -202,8 +202,8 @@ func (op dropTrash) run(t *task) meta.Code {
 
 // rehearse declares a read by answering it.
 func (f footprint) rehearse() {
+	defer func() { f.reply = nil }()
 	f.perform()
-	f.reply = nil
 }
 
 type listTrash struct{}

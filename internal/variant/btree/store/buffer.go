@@ -63,6 +63,18 @@ func (b *buffer) seek(from int, key []byte) (position int, exact bool) {
 	return b.seekAmongEquals(from+countBelow(b.order[from:], lead), lead, key)
 }
 
+// keyAfter returns the key that follows the first so many changes from a key on, or nil if none does.
+func (b *buffer) keyAfter(low []byte, count int) []byte {
+	if count >= len(b.order) {
+		return nil
+	}
+	position, _ := b.seek(0, low)
+	if position+count >= len(b.order) {
+		return nil
+	}
+	return bytes.Clone(b.at(position + count).Key)
+}
+
 // countBelow counts the entries with a lower lead. It looks at seven at a time, whose cache misses overlap.
 func countBelow(order []entry, lead uint32) (count int) {
 	const parts = 8

@@ -70,11 +70,12 @@ func (c *contents) load() float64 {
 // branches would make one request cost any amount, so they do not wait. Nobody lists sessions' records.
 func (c *contents) isHollow() bool {
 	const fewDeletions = 512
-	records := 0
+	tolerated := fewDeletions
 	if c.extent != nil {
-		records = c.extent.records
+		// A branch of large records, or one that has been thinned, has few in all.
+		tolerated = c.extent.records/2 + min(fewDeletions, c.extent.records/4)
 	}
-	if c.buffer.deletions <= fewDeletions+records/2 {
+	if c.buffer.deletions <= tolerated {
 		return false
 	}
 	stem := c.buffer.stem

@@ -51,6 +51,8 @@ type Query struct {
 	// Count is the number of those, and HasStubs says that the value of one begins as a stub does.
 	Count    int
 	HasStubs bool
+	// Passed counts the deleted records that lay among them.
+	Passed int
 }
 
 // Peek returns a key's value, or nil if it has none, provided that this is known without the disk.
@@ -209,7 +211,7 @@ func (t *Tree) answerKey(q *Query, w *window, edition uint64, scratch *row) erro
 func (q *Query) answerRange(w *window) error {
 	q.Records = slices.Grow(q.Records[:0], min(128*q.Limit, 2*len(w.blocks)))
 	q.Reached = w.high
-	return w.each(func(r *row) bool {
+	err := w.each(func(r *row) bool {
 		if q.Count == q.Limit || len(q.Records) >= maxRangeBytes {
 			q.Reached = bytes.Clone(r.key)
 			return false
@@ -220,6 +222,8 @@ func (q *Query) answerRange(w *window) error {
 		q.HasStubs = q.HasStubs || len(value) > 0 && value[0] == 0
 		return true
 	})
+	q.Passed = w.passed
+	return err
 }
 
 // Scan yields the records from start up to but not including end (nil: no end) from the buffers

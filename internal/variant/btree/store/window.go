@@ -17,13 +17,19 @@ type window struct {
 	first, end int
 	// blocks has those leaves, once they have been read.
 	blocks []byte
+	// passed counts the deletions that the last walk through it has passed over.
+	passed int
 }
 
+// spareChanges is how many more buffered changes a window may have than the records that are wanted of it.
+const spareChanges = 256
+
 // windowFrom returns a window that begins at low. It ends at high, at the end of the
-// branch or after about so many records, whichever comes first.
+// branch or after about so many records, deleted or not, whichever comes first.
 func (t *Tree) windowFrom(low, high []byte, records int) window {
 	b, branchHigh := t.level.Load().find(low)
 	w := window{contents: b.contents.Load(), low: low, high: lesser(high, branchHigh)}
+	w.high = lesser(w.high, w.buffer.keyAfter(low, records+spareChanges))
 	if w.extent == nil {
 		return w
 	}
@@ -59,6 +65,7 @@ func (w *window) each(yield func(*row) bool) error { return w.eachOrRun(yield, n
 // eachOrRun is each, but lets takeRun, if that is not nil, take some of what follows a record in its leaf, up to the next change.
 func (w *window) eachOrRun(yield func(*row) bool, takeRun func(r *row, rest, until []byte) []byte) error {
 	changes := w.changes()
+	defer func() { w.passed = changes.passed }()
 	r := rows.Get().(*row)
 	defer r.release()
 	for i := w.first; i < w.end; i++ {
@@ -102,6 +109,8 @@ type pendingChanges struct {
 	row      row
 	// The changes before warmed have been asked for.
 	warmed int
+	// passed counts the deletions before next.
+	passed int
 }
 
 func (w *window) changes() pendingChanges {
@@ -135,6 +144,7 @@ func (p *pendingChanges) yieldThrough(key []byte, yield func(*row) bool) (hadKey
 		hadKey = order == 0
 		change := p.upcoming
 		p.next++
+		p.passed += deletionsIn(change)
 		p.upcoming.Key = nil
 		p.row.key = change.Key
 		p.row.tail = change.Value
