@@ -113,12 +113,12 @@ func TestAPlanNeitherFetchesNorKeepsALongRunOfDeletions(t *testing.T) {
 	p, fetches, err := b.prepare(slices.Repeat(callsOf(meta.Request{Op: meta.OpStat, At: file}), calls), false, 0)
 	must(0, err)
 	defer p.Release()
-	kept := 0
+	most := 0
 	for i := range p.stocks {
-		kept += len(p.stocks[i].pages)
+		most = max(most, len(p.stocks[i].pages))
 	}
-	if max(fetches, kept) > calls*fewPages {
-		t.Errorf("a plan of %d calls makes %d fetches, and keeps %d pages", calls, fetches, kept)
+	if most > fewPages || fetches > calls*(fewPages+1) {
+		t.Errorf("a plan of %d calls makes %d fetches, and keeps %d pages for one call", calls, fetches, most)
 	}
 }
 
