@@ -145,7 +145,7 @@ Rules 4 are gone. The store's format is unchanged: a leaf keeps a node's parts a
 - **A near way is an ordinary way that does not begin at the root.** Its first directory is found by its parent record, so pins and anchors need no second walk.
 - **A view notes whether its round left a job**, since the set of jobs has no history.
 - A grant or a renewal writes its session and arms a timer only if the session's deadline rises.
-- **Each checkpoint looks up the store's two files by name**, which is three system calls at any size. The leaves must be the file that is open. The root need only exist, since a commit replaces it by an atomic rename.
+- **Each checkpoint looks up the store's two files by name**, which is three system calls at any size. The leaves must be the file that is open. At first the root had only to exist (see "Files that others harm").
   The link count of the open leaves alone would miss the root, and a file that was moved away. A root that a commit has put back before the check is no loss.
 
 The first attempt gave `Missed` to a directory that moves under rules 5 too. One of sixteen random seeds caught that.
@@ -309,6 +309,43 @@ Scaled up, the variant's 1,190 MiB become about 1,010, and the objects about 1.2
 **The writes cannot be cut simply.** Seven eighths of the drains' bytes are for entries, and such a drain rewrites 210 KB for 10 KB of changes on average. So they fall only as the buffers grow.
 A standby could lend them the 160 MiB that only a seat uses, and write a third less, on paper. It would then have to drain all that within seconds of a promotion, so this was not built.
 
+## Rules 7
+
+The store's format is unchanged. A feed's older stretches stay in the ledger as the bytes of its record, so rows can still be compared. A `Close` in a vault reads its file a second time, to mark it closed.
+
+## Walks over deleted records
+
+Calls by number on a file whose links were being removed passed every deleted backlink, and plans kept each page that they passed. So did the plans of purges over dropped trash.
+
+| Cause | Change |
+|---|---|
+| The serial stage used no gaps, since the overlay's lag behind the desk. | Each tray of the desk has gaps of its own, which a put cuts at once. |
+| All of a file's backlinks share a tray, which was a list that each change walked and each scan sorted. | A tray with more than eight edits keeps them in order. |
+| A gap needed 128 deletions in the overlay, and left out both ends of the run. | It needs 16, counts those in the store's buffers too, and reaches from the start of the walk to the next record. |
+| The calls of a plan advance together, so each passed the same run before any had noted it. | A call's plan gives up once it has passed 16 more deletions than it has found records. The first call to run passes the rest for all. |
+| One query passed all the deletions in a branch's buffer. | It stops after 256 more changes than the records that it wants. |
+| A wholly deleted branch of under 1,024 records never counted as hollow. | Three quarters of its records are now enough. A new seat thus has little dropped trash to pass, so a standby need not keep the trash's front. |
+
+Removing 20,000 links with names of 200 bytes, and touching the file by its number after each, took 1,898 µs of processor time and allocated 1.9 MB for each pair. It now takes 83 µs and 37 KB.
+By path it took 26 µs both before and after. That is one run of each, with 500 pairs to a round and a checkpoint every ten rounds (*busy*).
+
+The cost is that the serial stage, or a read, fetches what the plan gave up on. A tray has 40 bytes instead of 24, and small branches are drained sooner.
+The bound is on the sum, not on each call: the first walk over a fresh run pays for all of it. To spare it that, every deletion would have to read its neighbours.
+
+A cursor now reads the desk before the overlay. In the other order, an edit could be filed between the two, and taken from the tray by another lane. That was found by reading, and no test has shown it.
+
+Handles, leases and holders are rows of the ledger, and leave nothing behind. The search among an orphan's ended holders stops at `HeavyHolders` under rules 7. Under rules 5 and 6 the answer depends on all of them, and it still passes them all.
+
+The tests are in `rules/gaps_test.go` and `store/deletions_test.go`. They count deletions, fetches and pages.
+
+## Files that others harm
+
+The check at each checkpoint saw only that both names existed, and that the leaves were the open file. A shortened file passed, and so did another root.
+The store now remembers the root's length and first 128 bytes, the length of the leaves, and the header of the frame that it wrote last. That also finds an old copy which was written over either file.
+The leaves are checked before each write too, since a write beyond a lost end would fill that with zeros. A cut in the microseconds between that check and its write is left to the checksums, and so is other damage in place.
+
+Times are not compared, since a backup program may change those of a sound store. A checkpoint costs about five more system calls, and an extent three. The tests are in `store/traces_test.go`.
+
 ## What went wrong
 
 The suite passed at the first run, and the gate then made a listing panic. A fence between two directories can be shorter than a key's number,
@@ -328,7 +365,7 @@ It was found by reading, and no test has shown it.
 - Where directories are renamed often, the serial stage's fetches are few, but not none.
 - Disk follows the names. Drawn trees took 78 to 126 bytes a file, and a fill without `Prefix` was not measured. While writes go on, the spool and retired extents come on top.
 - Every directory is in memory, so draw 4, with 25 files to a directory, took 7.6 bytes a file at 10 million files. At 100 million it had 75, and took 3.5.
-- The first listing over a run of fresh deletions pays for all of it. Runs of fewer than about 500 may get no gap, so a long page can still pass that many for each entry.
+- The first walk over a run of fresh deletions pays for all of it. A run that follows a record may be passed for some hundreds of deletions before its gap is used, so a long page can still pass that many for each entry.
 - `Stop` reads the ledger again from the store, since the machine's may have been outvoted. With every table at its limit that took 7 s, as does `Open`, and the ledger has 0.9 GB.
 - Directories stay in memory only up to an eighth of it, about five million in 4 GB. Beyond that a cold `stat` can take two reads or more.
 - `Close` may drain for 20 s. Branches that deletions have thinned are not merged, unless they are empty.
