@@ -11,7 +11,7 @@ import (
 )
 
 func TestNoLockIsPlacedThroughAnotherUsersSymlink(t *testing.T) {
-	for _, line := range []string{"vault create %s --mode compliance --period 1d"} {
+	for _, line := range []string{"vault create %s --mode compliance --period 1d", "hold case %s", "hold -r case %s", "retain --until 2200-01-01 %s"} {
 		t.Run(line, func(t *testing.T) {
 			_, c, s := startWithSession(t)
 			ctx := t.Context()

@@ -87,12 +87,32 @@ func (p *protector) leavesAlone(attr *meta.Attr) bool {
 	return p.repeats() && attr.RetainMode == 0 && len(attr.Holds) == 0 || p.clearsDefault() && attr.DefaultMode == 0
 }
 
-func (p *protector) changeAlone(name string) error {
+// locks reports whether the run places holds or retentions.
+func (p *protector) locks() bool { return p.request.Op == meta.OpHold || p.request.RetainMode != 0 }
+
+// sendFor sends the run's request for one path, and again if another file has taken that meanwhile.
+func (p *protector) sendFor(name string) (*meta.Reply, error) {
 	request := p.request
 	request.Path = name
 	request.Flags |= meta.Follow
-	reply, err := p.session.Do(p.ctx, &request)
-	if request.Op == meta.OpUnhold && errors.Is(err, meta.NotFound) {
+	for pass := 0; ; pass++ {
+		if p.locks() {
+			found, err := p.statForLock(name)
+			if err != nil {
+				return nil, err
+			}
+			request.IfInode = found.Inode
+		}
+		reply, err := p.session.Do(p.ctx, new(request))
+		if !errors.Is(err, meta.VersionMismatch) || pass == maxPasses {
+			return reply, err
+		}
+	}
+}
+
+func (p *protector) changeAlone(name string) error {
+	reply, err := p.sendFor(name)
+	if p.request.Op == meta.OpUnhold && errors.Is(err, meta.NotFound) {
 		return p.noSuchHold()
 	}
 	if err != nil {
@@ -114,6 +134,9 @@ func (p *protector) isInVault(dir string) bool {
 func (p *protector) changeTrees(paths []string) error {
 	for _, name := range paths {
 		attr, err := p.Stat(p.ctx, name)
+		if err == nil && p.locks() {
+			attr, err = p.statForLock(name)
+		}
 		if err == nil {
 			err = p.changeTree(&walk.Entry{Name: name, Attr: *attr, Depth: p.depthOf(attr)})
 		} else {
