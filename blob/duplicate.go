@@ -29,11 +29,15 @@ func (s *Store) Duplicate(ctx context.Context, file, former *meta.Attr) (client.
 	if err != nil {
 		return client.Content{}, err
 	}
+	source := client.Content{Size: former.Size, Digest: former.Digest, Locator: former.Locator}
+	if from.key == "" && o.key != "" {
+		return s.PutCopy(ctx, file, source) // the old blob is plain text, which no new one in this store may be
+	}
 	o.key = from.key
 	err = s.duplicate(ctx, from.name, o.name, int64(former.Size))
 	if err != nil {
 		// This also says best what is wrong.
-		return s.PutCopy(ctx, file, client.Content{Size: former.Size, Digest: former.Digest, Locator: former.Locator})
+		return s.PutCopy(ctx, file, source)
 	}
 	return s.finishPut(ctx, o, former.Size, former.Digest, hashes)
 }

@@ -31,22 +31,7 @@ func (b *Bulk) RemoveAndRename(ctx context.Context, unlink, rename *meta.Request
 // MoveBeside gives a free top-level name the cell of another, so that a file which is made under the first can be renamed
 // to the second. It fails with meta.Exists if the name is taken, and with meta.CrossVolume if the caller cannot move it there.
 func (b *Bulk) MoveBeside(ctx context.Context, name, other string) error {
-	if len(b.client.cells()) == 1 {
-		return nil
-	}
-	return b.persist(ctx, 1, func() error {
-		t := newTrip(b.client, b.session, new(meta.Request))
-		_, err := t.inTime(ctx, func(ctx context.Context) (*meta.Reply, error) {
-			for ctx.Err() == nil {
-				err := t.moveBeside(ctx, name, other)
-				if err != errAgain {
-					return nil, err
-				}
-			}
-			return nil, ctx.Err()
-		})
-		return err
-	})
+	return b.amongCells(ctx, func(ctx context.Context, t *trip) error { return t.moveBeside(ctx, name, other) })
 }
 
 func (t *trip) moveBeside(ctx context.Context, name, other string) error {

@@ -32,6 +32,25 @@ func (c *Client) Gauges(ctx context.Context, cell int) (*meta.Gauges, error) {
 	return reply.Gauges, nil
 }
 
+// Gauges is Client.Gauges, but outlasts a short outage.
+func (b *Bulk) Gauges(ctx context.Context, cell int) (gauges *meta.Gauges, err error) {
+	err = b.persist(ctx, 1, func() error {
+		gauges, err = b.client.Gauges(ctx, cell)
+		return err
+	})
+	return gauges, err
+}
+
+// RecordsEveryOverwrite reports whether a cell's rules keep all former contents for the whole period, an empty file's too.
+func (c *Client) RecordsEveryOverwrite(ctx context.Context, cell int) (bool, error) {
+	k, err := c.cell(cell)
+	if err != nil {
+		return false, err
+	}
+	status, _, err := k.survey(ctx)
+	return meta.Rules(status.GetRules()) > meta.Rules6, err
+}
+
 // SetTrashPeriod sets how long every cell keeps what is removed or overwritten from now on. The shortest is 168 ms.
 func (c *Client) SetTrashPeriod(ctx context.Context, period time.Duration) error {
 	span := max((period.Milliseconds()+meta.PeriodSpans-1)/meta.PeriodSpans, 1)
@@ -64,7 +83,15 @@ func (b *Bulk) TrashPage(ctx context.Context, q TrashQuery, from meta.TrashKey) 
 	request := from.Request(meta.OpTrash)
 	request.At, request.Name = inCell(q.Cell, q.Directory), q.Name
 	request.Value = b.wayFor(q.Way)
+	if !b.client.admin {
+		request.Flags = meta.WithDetails
+	}
 	reply, err := b.Do(ctx, request)
+	// A gateway that has met only others' records gives a sealed position to go on from.
+	for err == nil && reply.Value != "" {
+		request.ToPath = reply.Value
+		reply, err = b.Do(ctx, request)
+	}
 	switch {
 	case err != nil:
 		return nil, nil, err
@@ -105,6 +132,27 @@ func (b *Bulk) Trash(ctx context.Context, q TrashQuery, deadline uint64) iter.Se
 	}
 }
 
+// OrphansEnd returns the record of the end of a file that was open when it lost its last name, or nil if there is none
+// from a deadline on. It takes the record of that name, which q has selected.
+func (b *Bulk) OrphansEnd(ctx context.Context, q TrashQuery, t *meta.Trashed, deadline uint64) (*meta.Trashed, error) {
+	q = q.Beneath(t)
+	if b.client.admin {
+		q.Directory = 0
+	}
+	for from := t.NextOfOrphan(meta.TrashKey{Deadline: deadline}); ; {
+		records, next, err := b.TrashPage(ctx, q, from)
+		for i := range records {
+			if records[i].EndsOrphan(t.Attr.Inode) {
+				return &records[i], nil
+			}
+		}
+		if next == nil {
+			return nil, err
+		}
+		from = t.NextOfOrphan(*next)
+	}
+}
+
 // TrashXattrs returns all the extended attributes of a record that q has selected. The large
 // ones are kept once for each inode, so they are its last, even if the record is of an earlier time.
 func (b *Bulk) TrashXattrs(ctx context.Context, q TrashQuery, t *meta.Trashed) ([]meta.Xattr, error) {
@@ -130,7 +178,7 @@ func (b *Bulk) TrashXattrs(ctx context.Context, q TrashQuery, t *meta.Trashed) (
 
 // Beneath returns the query for what was in a removed directory, whose record q has selected.
 func (q TrashQuery) Beneath(directory *meta.Trashed) TrashQuery {
-	return TrashQuery{Cell: q.Cell, Directory: directory.Attr.Inode, Way: append(q.Way[:len(q.Way):len(q.Way)], directory.TrashKey)}
+	return TrashQuery{Cell: meta.CellOf(directory.Attr.Inode), Directory: directory.Attr.Inode, Way: append(q.Way[:len(q.Way):len(q.Way)], directory.TrashKey)}
 }
 
 // EachTrashed visits every record of every cell that has a trash, until a visit fails. It is for administrators.
@@ -189,6 +237,9 @@ func (c *Client) EmptyTrash(ctx context.Context) error {
 	b := c.Bulk()
 	return b.DropTrash(ctx, func(drop func(*meta.Trashed) error) error { return b.EachTrashed(ctx, drop) }, nil)
 }
+
+// SeesAllTrash reports whether the client may read records wherever they are, as an administrator does.
+func (c *Client) SeesAllTrash() bool { return c.admin }
 
 // IsOperator reports whether the client is an administrator whose uid is 0.
 func (c *Client) IsOperator() bool { return c.admin && c.uid == 0 }

@@ -38,7 +38,6 @@ func modeFor(original *meta.Attr, uid, gid uint32) uint32 {
 // closedFor returns the mode and owner under which a directory that exists shows its entries to nobody whom the original
 // keeps out. Only root fills another's directory so, and takes it for that time.
 func closedFor(original, found *meta.Attr, isRoot bool) (mode, uid uint32) {
-	const seeing = 0o55
 	barred := seeing &^ modeFor(original, found.UID, found.GID)
 	if isRoot && barred != 0 && found.UID != original.UID {
 		return found.Mode &^ barred, 0

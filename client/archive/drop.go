@@ -49,17 +49,23 @@ func (d *dropper) dropFiles(ctx context.Context, path string, o Observer, drop f
 	if client.IsOutage(err) {
 		return err
 	}
-	err = d.dropBeneath(ctx, path, o, drop)
+	named, err := d.top(ctx, path, o)
+	if err == nil {
+		err = d.dropBeneath(ctx, named, o, drop)
+	}
 	if err != nil || top == nil || top.Type != meta.TypeDirectory || top.Parent != meta.Root {
 		return err
 	}
 	// A record that no path leads to still names its volume, and takes room there.
+	d.lostCells = []int{meta.CellOf(top.Inode)}
 	choose := d.choose
 	d.choose = func(t *meta.Trashed) bool { return t.Account == top.Inode && choose(t) }
-	return unlessGone(d.dropBeneath(ctx, lostAndFound, o, drop))
+	lost := madeUpDirectory(meta.Place{Directory: meta.Root, Name: lostAndFound}, lostAndFoundInode, 0)
+	lost.in = new(generation)
+	return d.dropBeneath(ctx, &walk.Entry{Name: "/" + lostAndFound, Note: &past{records: []trashed{lost}}}, o, drop)
 }
 
-func (d *dropper) dropBeneath(ctx context.Context, path string, o Observer, drop func(*meta.Trashed) error) error {
+func (d *dropper) dropBeneath(ctx context.Context, top *walk.Entry, o Observer, drop func(*meta.Trashed) error) error {
 	each := func(e *walk.Entry) (err error) {
 		for _, t := range pastOf(e).records {
 			if !t.isMadeUp {
@@ -68,7 +74,7 @@ func (d *dropper) dropBeneath(ctx context.Context, path string, o Observer, drop
 		}
 		return err
 	}
-	return d.walkAll(ctx, path, each, func(dir *walk.Entry, err error) error {
+	return d.walkAll(ctx, top, each, func(dir *walk.Entry, err error) error {
 		for _, t := range pastOf(dir).records {
 			d.needed[t.Directory] = true
 		}

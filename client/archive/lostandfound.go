@@ -26,7 +26,7 @@ const (
 )
 
 // readLost adds to a page the made-up records that a query selects.
-func (r *pastReader) readLost(q client.TrashQuery, page *pastPage) error {
+func (r *pastReader) readLost(g *generation, q client.TrashQuery, page *pastPage) error {
 	selects := func(name string) bool {
 		return (q.Name == "" || q.Name == name) && name > page.after && !page.endsBefore(name)
 	}
@@ -43,10 +43,11 @@ func (r *pastReader) readLost(q client.TrashQuery, page *pastPage) error {
 		for _, t := range records {
 			latest = max(latest, t.Time)
 		}
-		records = []trashed{madeUpDirectory(0, meta.Place{Directory: meta.Root, Name: lostAndFound}, lostAndFoundInode, latest)}
+		records = []trashed{madeUpDirectory(meta.Place{Directory: meta.Root, Name: lostAndFound}, lostAndFoundInode, latest)}
 	}
 	for _, t := range records {
 		if selects(t.Name) {
+			t.in = g
 			p := page.of(t.Name)
 			p.records = append(p.records, t)
 		}
@@ -55,11 +56,10 @@ func (r *pastReader) readLost(q client.TrashQuery, page *pastPage) error {
 }
 
 // madeUpDirectory is open to root alone, since nobody knows whom the real one kept out.
-func madeUpDirectory(cell int, place meta.Place, inode uint64, time int64) trashed {
+func madeUpDirectory(place meta.Place, inode uint64, time int64) trashed {
 	attr := meta.Attr{Inode: inode, Type: meta.TypeDirectory, Mode: 0o700, Atime: time, Mtime: time, Ctime: time}
 	return trashed{
 		Trashed:  &meta.Trashed{TrashKey: meta.TrashKey{Place: place}, Kind: meta.Destroyed, Time: time, Attr: attr},
-		query:    client.TrashQuery{Cell: cell, Directory: place.Directory},
 		isMadeUp: true,
 	}
 }
@@ -80,7 +80,7 @@ func (r *pastReader) findLost(ctx context.Context) (lost []trashed, err error) {
 		latest, isLost := unrecorded[inode]
 		if isLost {
 			place := meta.Place{Directory: lostAndFoundInode, Name: strconv.FormatUint(inode, 10)}
-			lost = append(lost, madeUpDirectory(meta.CellOf(inode), place, inode, latest))
+			lost = append(lost, madeUpDirectory(place, inode, latest))
 		}
 	}
 	return lost, err
@@ -91,19 +91,19 @@ func (r *pastReader) findLost(ctx context.Context) (lost []trashed, err error) {
 func (r *pastReader) unrecordedDirectories(ctx context.Context) (map[uint64]int64, error) {
 	latest := map[uint64]int64{}
 	recorded := map[uint64]bool{0: true, meta.Root: true}
-	err := r.bulk.EachTrashed(ctx, func(t *meta.Trashed) error {
-		expired, err := r.hasExpired(t)
-		if err != nil || expired {
-			return err
+	for _, cell := range r.lostCells {
+		err := r.eachIn(ctx, cell, func(t *meta.Trashed) {
+			latest[t.Directory] = max(latest[t.Directory], t.Time)
+			if t.Attr.Type == meta.TypeDirectory {
+				recorded[t.Attr.Inode] = true
+			}
+		})
+		if err != nil && !errors.Is(err, client.ErrNoTrash) {
+			return nil, err
 		}
-		latest[t.Directory] = max(latest[t.Directory], t.Time)
-		if t.Attr.Type == meta.TypeDirectory {
-			recorded[t.Attr.Inode] = true
-		}
-		return nil
-	})
+	}
 	maps.DeleteFunc(latest, func(inode uint64, _ int64) bool { return recorded[inode] })
-	return latest, err
+	return latest, nil
 }
 
 func (r *pastReader) goneAmong(ctx context.Context, directories []uint64) (gone []uint64, err error) {

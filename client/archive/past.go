@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -26,29 +25,58 @@ var ErrNotInTrash = fmt.Errorf("%w: the trash has nothing of it", meta.NotFound)
 
 var errCellAdded = errors.New("its cell was added meanwhile")
 
-// trashed is a record, and the query that found it.
+// trashed is a record, and the directory in which it was found.
 type trashed struct {
 	*meta.Trashed
-	query client.TrashQuery
-	// isMadeUp says that no cell has it (lostandfound.go).
+	in *generation
+	// isMadeUp says that no cell has it.
 	isMadeUp bool
 }
 
 func (t trashed) isRemoval() bool { return t.Kind == meta.Unlinked || t.Kind == meta.Destroyed }
 
+func isDirectory(a *meta.Attr) bool { return a != nil && a.Type == meta.TypeDirectory }
+
+// generation is one of the directories that have had a path.
+type generation struct {
+	query client.TrashQuery
+	attr  *meta.Attr
+	// record is nil if it is live.
+	record *trashed
+	// in is the directory that it is or was in.
+	in *generation
+
+	// bar, unless nil, says why Undelete brings back nothing from it.
+	bar error
+	// original is the generation of which it is an unfinished copy, if it is one.
+	original *generation
+}
+
 // past is the Note of each entry in a walk through the trash: all that has borne one name.
 type past struct {
-	// live is nil if nothing bears it now.
-	live *meta.Attr
+	// live is nil if nothing bears it now. It is in liveIn.
+	live   *meta.Attr
+	liveIn *generation
+	// isLink says that a symlink bears it, which the path follows. Live is then what that leads to.
+	isLink bool
 	// records are oldest first.
 	records []trashed
-	// beneath has a query for each directory among those that the walk goes into. They are listed as one.
-	beneath []client.TrashQuery
+	// beneath are the directories among those that the walk goes into. They are listed as one.
+	beneath []*generation
 	// above is the directory in which top has looked the name up.
 	above *walk.Entry
-	// chosen and target are for Undelete.
-	chosen *trashed
-	target *lazyDestination
+
+	// choice and target are for Undelete.
+	choice
+	target *restoredDirectory
+}
+
+// liveGeneration returns nil unless the walk goes into a live directory.
+func (p *past) liveGeneration() *generation {
+	if len(p.beneath) == 0 || p.beneath[0].record != nil {
+		return nil
+	}
+	return p.beneath[0]
 }
 
 func pastOf(e *walk.Entry) *past { return e.Note.(*past) }
@@ -56,26 +84,22 @@ func pastOf(e *walk.Entry) *past { return e.Note.(*past) }
 // pastReader lists directories together with what the trash has of them.
 type pastReader struct {
 	bulk *client.Bulk
-	// firstDeadline gives, by cell, the lowest that has not expired. A cell is asked only if a path leads there.
-	firstDeadline []func() (uint64, error)
+	// gauges are by cell. A cell is asked only if a path leads there.
+	gauges []func() (*meta.Gauges, error)
 	// withExpired adds the records that cannot be brought back, but still take room.
 	withExpired bool
-	// inPlace says that what is found will be brought back at the same path.
-	inPlace bool
-	// lostDirectories gives what lostAndFound holds. It is nil unless the reader shows that.
+	// lostDirectories gives what lostAndFound holds of lostCells. It is nil unless the reader shows that.
 	lostDirectories func() ([]trashed, error)
+	lostCells       []int
+	// unheard is the outage of a cell that top has done without.
+	unheard error
 }
 
 func newPastReader(ctx context.Context, bulk *client.Bulk) *pastReader {
 	r := &pastReader{bulk: bulk}
 	for cell := range bulk.Client().Cells() {
-		r.firstDeadline = append(r.firstDeadline, sync.OnceValues(func() (uint64, error) {
-			gauges, err := bulk.Client().Gauges(ctx, cell)
-			if err != nil {
-				return 0, err
-			}
-			return gauges.LeaseTime + 1, nil
-		}))
+		r.lostCells = append(r.lostCells, cell)
+		r.gauges = append(r.gauges, sync.OnceValues(func() (*meta.Gauges, error) { return bulk.Gauges(ctx, cell) }))
 	}
 	if bulk.Client().IsOperator() {
 		r.lostDirectories = sync.OnceValues(func() ([]trashed, error) { return r.findLost(ctx) })
@@ -83,31 +107,50 @@ func newPastReader(ctx context.Context, bulk *client.Bulk) *pastReader {
 	return r
 }
 
-func (r *pastReader) hasExpired(t *meta.Trashed) (bool, error) {
-	cell := meta.CellOf(t.Attr.Inode)
-	if cell >= len(r.firstDeadline) {
-		return false, errCellAdded
+// firstDeadline returns the lowest that has not expired in a cell.
+func (r *pastReader) firstDeadline(cell int) (uint64, error) {
+	if cell >= len(r.gauges) {
+		return 0, errCellAdded
 	}
-	first, err := r.firstDeadline[cell]()
+	gauges, err := r.gauges[cell]()
+	if err != nil {
+		return 0, err
+	}
+	return gauges.LeaseTime + 1, nil
+}
+
+func (r *pastReader) hasExpired(t *meta.Trashed) (bool, error) {
+	first, err := r.firstDeadline(meta.CellOf(t.Attr.Inode))
 	return t.Deadline < first, err
 }
 
-// open has the walk go into an entry's live directory, and into the directories among some of its records.
-func (r *pastReader) open(e *walk.Entry, records ...trashed) {
+// eachIn visits all the unexpired records of a cell.
+func (r *pastReader) eachIn(ctx context.Context, cell int, visit func(*meta.Trashed)) error {
+	first, err := r.firstDeadline(cell)
+	if err != nil {
+		return err
+	}
+	for t, err := range r.bulk.Trash(ctx, client.TrashQuery{Cell: cell}, first) {
+		if err != nil {
+			return err
+		}
+		visit(t)
+	}
+	return nil
+}
+
+// open has the walk go into an entry's live directory, and into those among its records.
+func (r *pastReader) open(e *walk.Entry) {
 	p := pastOf(e)
 	p.beneath = nil
-	switch {
-	case p.live == nil || p.live.Type != meta.TypeDirectory:
-	case p.live.Inode == meta.Root:
-		for cell := range r.firstDeadline {
-			p.beneath = append(p.beneath, client.TrashQuery{Cell: cell, Directory: meta.Root})
-		}
-	default:
-		p.beneath = append(p.beneath, client.TrashQuery{Cell: meta.CellOf(p.live.Inode), Directory: p.live.Inode})
+	if isDirectory(p.live) {
+		query := client.TrashQuery{Cell: meta.CellOf(p.live.Inode), Directory: p.live.Inode}
+		p.beneath = append(p.beneath, &generation{query: query, attr: detached(p.live), in: p.liveIn})
 	}
-	for _, t := range records {
-		if t.Attr.Type == meta.TypeDirectory {
-			p.beneath = append(p.beneath, t.query.Beneath(t.Trashed))
+	for _, t := range p.records {
+		if isDirectory(&t.Attr) {
+			kept := t.detached()
+			p.beneath = append(p.beneath, &generation{query: t.in.query.Beneath(kept.Trashed), attr: &kept.Attr, record: kept, in: t.in})
 		}
 	}
 	if len(p.beneath) > 0 {
@@ -115,80 +158,20 @@ func (r *pastReader) open(e *walk.Entry, records ...trashed) {
 	}
 }
 
+// detached returns a copy that keeps no reply in memory.
+func (t trashed) detached() *trashed {
+	record := *t.Trashed
+	record.Name, record.Caller, record.Attr = strings.Clone(t.Name), strings.Clone(t.Caller), *detached(&t.Attr)
+	t.Trashed = &record
+	return &t
+}
+
 // openAll is a walk.Walker's Prepare that goes into every directory, live or removed.
 func (r *pastReader) openAll(_ context.Context, page *walk.Page) error {
 	for _, e := range page.Entries {
-		r.open(e, pastOf(e).records...)
+		r.open(e)
 	}
 	return nil
-}
-
-// top looks a path up through live and removed directories alike. The caller opens it.
-func (r *pastReader) top(ctx context.Context, whole string) (*walk.Entry, error) {
-	plain, err := walk.WithoutDotDot(ctx, r.bulk.Client(), whole)
-	if err != nil {
-		return nil, walk.About(whole, err)
-	}
-	followsLast := strings.HasSuffix(plain, "/") || strings.HasSuffix(plain, "/.")
-	e := &walk.Entry{Name: "/", Note: &past{live: &meta.Attr{Inode: meta.Root, Type: meta.TypeDirectory}}}
-	names := strings.FieldsFunc(path.Join("/", plain), func(c rune) bool { return c == '/' })
-	for i, name := range names {
-		r.open(e, pastOf(e).records...)
-		p, err := r.lookUp(ctx, e, name, i+1 < len(names) || followsLast)
-		if err != nil {
-			return nil, walk.About(whole, err)
-		}
-		p.above = e
-		e = &walk.Entry{Name: path.Join(e.Name, name), Depth: i + 1, Note: p}
-	}
-	return e, nil
-}
-
-func (r *pastReader) lookUp(ctx context.Context, dir *walk.Entry, name string, follows bool) (*past, error) {
-	live, err := r.statIn(ctx, pastOf(dir).live, name, dir.Weight())
-	entry := live
-	if err == nil && follows && live.Type == meta.TypeSymlink {
-		live, err = r.statIn(ctx, pastOf(dir).live, name, dir.Weight()|meta.Follow)
-	}
-	if err != nil && !errors.Is(err, meta.NotFound) && !errors.Is(err, meta.NotDirectory) {
-		return nil, err
-	}
-	page := &pastPage{names: map[string]*past{}}
-	for _, q := range pastOf(dir).beneath {
-		q.Name = name
-		err = r.read(ctx, q, page)
-		if err != nil {
-			return nil, err
-		}
-	}
-	p := page.of(name)
-	p.live = live
-	if r.inPlace && follows && entry != nil {
-		p.records = slices.DeleteFunc(p.records, func(t trashed) bool { return !r.mayInherit(entry, &t.Attr) })
-	}
-	if live == nil && len(p.records) == 0 {
-		return nil, ErrNotInTrash
-	}
-	return p.sorted(), nil
-}
-
-// statIn goes by the directory's inode, since its path may lead elsewhere by now.
-func (r *pastReader) statIn(ctx context.Context, dir *meta.Attr, name string, flags meta.Flags) (*meta.Attr, error) {
-	if dir == nil {
-		return nil, meta.NotFound
-	}
-	reply, err := r.bulk.Do(ctx, &meta.Request{Op: meta.OpStat, At: dir.Inode, Path: name, Flags: flags})
-	if err != nil {
-		return nil, err
-	}
-	return &reply.Attr, nil
-}
-
-// mayInherit reports whether what has taken a removed directory's name may be given its files.
-// That directory may be all that kept them private, so a stranger's may not, and nor may a symlink.
-func (r *pastReader) mayInherit(live, removed *meta.Attr) bool {
-	isTrusted := live.UID == removed.UID || live.UID == r.bulk.Client().User().UID
-	return live.Type == meta.TypeDirectory && removed.Type == meta.TypeDirectory && isTrusted
 }
 
 // pastPage gathers the names that follow one, up to the last that all its sources have given whole.
@@ -212,9 +195,17 @@ func (p *pastPage) endAt(name string) {
 	maps.DeleteFunc(p.names, func(name string, _ *past) bool { return p.endsBefore(name) })
 }
 
-// sorted goes by time first, since a top-level name may have been in several cells.
+// sorted goes by versions, which no clock can confuse. Those of several directories or cells tell nothing, so there it goes by time.
 func (p *past) sorted() *past {
-	slices.SortFunc(p.records, func(a, b trashed) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Version, b.Version)) })
+	isScattered := slices.ContainsFunc(p.records, func(t trashed) bool {
+		return t.in != p.records[0].in || meta.CellOf(t.Attr.Inode) != meta.CellOf(p.records[0].Attr.Inode)
+	})
+	slices.SortFunc(p.records, func(a, b trashed) int {
+		if isScattered && a.Time != b.Time {
+			return cmp.Compare(a.Time, b.Time)
+		}
+		return cmp.Compare(a.Version, b.Version)
+	})
 	return p
 }
 
@@ -222,9 +213,11 @@ func (p *past) sorted() *past {
 func (r *pastReader) list(ctx context.Context, dir *walk.Entry, after string) (entries []*walk.Entry, last string, err error) {
 	page := &pastPage{after: after, names: map[string]*past{}}
 	err = r.readLive(ctx, dir, page)
-	for _, q := range pastOf(dir).beneath {
-		if err == nil {
-			err = r.read(ctx, q, page)
+	for _, g := range pastOf(dir).beneath {
+		for _, q := range r.queriesOf(g) {
+			if err == nil {
+				err = r.read(ctx, g, q, page)
+			}
 		}
 	}
 	if err != nil {
@@ -236,9 +229,20 @@ func (r *pastReader) list(ctx context.Context, dir *walk.Entry, after string) (e
 	return entries, page.until, nil
 }
 
+// queriesOf returns one for each cell that has a part of a directory.
+func (r *pastReader) queriesOf(g *generation) (queries []client.TrashQuery) {
+	if g.query.Directory != meta.Root {
+		return []client.TrashQuery{g.query}
+	}
+	for cell := range r.gauges {
+		queries = append(queries, client.TrashQuery{Cell: cell, Directory: meta.Root})
+	}
+	return queries
+}
+
 func (r *pastReader) readLive(ctx context.Context, dir *walk.Entry, page *pastPage) error {
 	live := pastOf(dir).live
-	if live == nil || live.Type != meta.TypeDirectory {
+	if !isDirectory(live) {
 		return nil
 	}
 	reply, err := r.bulk.Do(ctx, &meta.Request{Op: meta.OpList, At: live.Inode, Name: page.after, Flags: dir.Weight()})
@@ -246,7 +250,8 @@ func (r *pastReader) readLive(ctx context.Context, dir *walk.Entry, page *pastPa
 		return unlessGone(err)
 	}
 	for name, attr := range reply.Page.All() {
-		page.of(name).live = new(*attr)
+		p := page.of(name)
+		p.live, p.liveIn = new(*attr), pastOf(dir).liveGeneration()
 	}
 	if reply.More {
 		page.endAt(reply.Page.Last)
@@ -255,16 +260,13 @@ func (r *pastReader) readLive(ctx context.Context, dir *walk.Entry, page *pastPa
 }
 
 // read adds one directory's records to a page. They are in order of name only within each deadline, so it takes a run of each.
-func (r *pastReader) read(ctx context.Context, q client.TrashQuery, page *pastPage) error {
-	if q.Cell >= len(r.firstDeadline) {
-		return errCellAdded
-	}
-	err := r.readLost(q, page)
+func (r *pastReader) read(ctx context.Context, g *generation, q client.TrashQuery, page *pastPage) error {
+	err := r.readLost(g, q, page)
 	if err != nil || q.Directory == lostAndFoundInode {
 		return err
 	}
-	deadline, err := r.firstDeadline[q.Cell]()
-	if errors.Is(err, client.ErrNoTrash) && q.Directory == meta.Root && len(r.firstDeadline) > 1 {
+	deadline, err := r.firstDeadline(q.Cell)
+	if errors.Is(err, client.ErrNoTrash) && q.Directory == meta.Root && len(r.gauges) > 1 {
 		return nil // the path may lead to a cell that has been switched
 	}
 	if err != nil {
@@ -273,7 +275,7 @@ func (r *pastReader) read(ctx context.Context, q client.TrashQuery, page *pastPa
 	if r.withExpired {
 		deadline = 0
 	}
-	run := &pastRun{pastPage: page, query: q}
+	run := &pastRun{pastPage: page, in: g}
 	for from := run.begin(deadline); from != nil; {
 		records, next, err := r.bulk.TrashPage(ctx, q, *from)
 		if err != nil {
@@ -290,7 +292,7 @@ func (r *pastReader) read(ctx context.Context, q client.TrashQuery, page *pastPa
 // pastRun is how far a page has come in one deadline of one directory.
 type pastRun struct {
 	*pastPage
-	query    client.TrashQuery
+	in       *generation
 	deadline uint64
 	last     string
 	count    int
@@ -298,7 +300,7 @@ type pastRun struct {
 
 // begin returns the position of a deadline's first name for the page.
 func (r *pastRun) begin(deadline uint64) *meta.TrashKey {
-	return &meta.TrashKey{Deadline: deadline, Place: meta.Place{Directory: r.query.Directory, Name: r.after}, Version: math.MaxUint64}
+	return &meta.TrashKey{Deadline: deadline, Place: meta.Place{Directory: r.in.query.Directory, Name: r.after}, Version: math.MaxUint64}
 }
 
 func (r *pastRun) add(t *meta.Trashed) {
@@ -319,7 +321,7 @@ func (r *pastRun) add(t *meta.Trashed) {
 	_, _, isForward := forward.Parse(t.Attr.Text)
 	if !isForward || t.Directory != meta.Root {
 		p := r.of(t.Name)
-		p.records = append(p.records, trashed{Trashed: t, query: r.query})
+		p.records = append(p.records, trashed{Trashed: t, in: r.in})
 	}
 }
 

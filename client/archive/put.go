@@ -59,8 +59,6 @@ type putter struct {
 	topInode   uint64
 	// turns are taken, by inode, to replace the names of one file. Each changes the version that guards the next.
 	turns [61]sync.Mutex
-	// copyFile makes a regular file, and copyOther anything else but a directory, in place of what was found if that is not nil.
-	copyFile, copyOther func(e *placing, found *meta.Attr) (*meta.Attr, error)
 	// isMeant reports whether a user who asks for replacing can have meant what was found.
 	isMeant func(e *placing, found *meta.Attr) bool
 	// isThoughtSound reports whether Verify is known to have found no bad file, anywhere.
@@ -71,7 +69,6 @@ func newPutter(d *Deposit, o Observer) *putter {
 	p := &putter{Deposit: d, bulk: d.Session.Bulk(), large: make(chan struct{}, largeAtOnce), links: linkedFiles{}}
 	p.isRoot = p.bulk.Client().User().UID == 0
 	p.o = noting{o, &p.replacing.hasFailed}
-	p.copyFile, p.copyOther = p.putFile, p.putOther
 	p.isMeant = func(*placing, *meta.Attr) bool { return true }
 	p.isThoughtSound = sync.OnceValue(func() bool {
 		all, err := History(p.ctx, p.bulk.Client())
@@ -220,13 +217,13 @@ func (p *putter) put(e *placing) error {
 	if e.IsDir() {
 		return p.putTree(e)
 	}
-	p.startFile(e, e.Attr.Parent)
+	p.startFile(e)
 	return p.ctx.Err()
 }
 
-// startFile links the entries that have the same inode and origin.
-func (p *putter) startFile(e *placing, origin uint64) {
-	first, isFirst := p.links.meet(origin, e.Entry)
+// startFile links the entries that have the same inode and file system.
+func (p *putter) startFile(e *placing) {
+	first, isFirst := p.links.meet(e.Attr.Parent, e.Entry)
 	var made *meta.Attr
 	p.start(e, func() (err error) {
 		defer p.o.Add(0)

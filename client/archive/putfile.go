@@ -38,9 +38,9 @@ func (p *putter) putOne(e *placing) (*meta.Attr, error) {
 	case found != nil && found.Type == meta.TypeDirectory:
 		return nil, errOtherKind
 	case e.Attr.Type == meta.TypeFile:
-		return p.copyFile(e, found)
+		return p.putFile(e, found)
 	}
-	return p.copyOther(e, found)
+	return p.putOther(e, found)
 }
 
 // putOther copies a symlink, a FIFO, a socket or a device.
@@ -146,9 +146,6 @@ func (p *putter) putLink(e *placing, first *firstName) error {
 func (p *putter) mayLink(e *placing, first *firstName) bool {
 	if first.made == nil || e.in.inVault || p.Manifest != nil && !p.Manifest.agrees(first.entry, e.Entry) {
 		return false
-	}
-	if e.in.local == nil {
-		return true // a record of the trash never changes
 	}
 	now, err := statIn(e.in.local, e.localName)
 	return err == nil && isSameInode(&first.original, &now) && isUnchanged(&first.original, &now) && now.Ctime == first.original.Ctime

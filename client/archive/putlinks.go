@@ -34,7 +34,7 @@ func (l localLinks) add(top, dir string) {
 
 // hasSameNames reports whether each name of a copy is that of one original, so that a change of the copy reaches no other file.
 func (p *putter) hasSameNames(e *placing, found *meta.Attr) (bool, error) {
-	if e.Parent == nil || e.in.local == nil || e.Attr.Nlink < found.Nlink {
+	if e.Parent == nil || e.Attr.Nlink < found.Nlink {
 		return false, nil
 	}
 	places := map[meta.Place]bool{}

@@ -13,12 +13,8 @@ import (
 )
 
 // walkAll goes through every directory that has been at or beneath a path. One that cannot be listed goes to unlisted, and not to each.
-func (r *pastReader) walkAll(ctx context.Context, path string, each func(*walk.Entry) error, unlisted func(*walk.Entry, error) error) error {
-	top, err := r.top(ctx, path)
-	if err != nil {
-		return err
-	}
-	r.open(top, pastOf(top).records...)
+func (r *pastReader) walkAll(ctx context.Context, top *walk.Entry, each func(*walk.Entry) error, unlisted func(*walk.Entry, error) error) error {
+	r.open(top)
 	if !top.IsDir() {
 		return each(top)
 	}
@@ -44,13 +40,18 @@ func ListTrash(ctx context.Context, c *client.Client, path string, since time.Ti
 	each := func(e *walk.Entry) (err error) {
 		o.Add(0)
 		for _, t := range pastOf(e).records {
-			if err == nil && t.isSince(since) && !t.isMadeUp && !isPartial(e) {
+			if err == nil && t.isSince(since) && !t.isMadeUp && !t.isBlankScrap() {
 				err = visit(e, t.Trashed)
 			}
 		}
 		return err
 	}
-	return newPastReader(ctx, c.Bulk()).walkAll(ctx, path, each, func(dir *walk.Entry, err error) error { return fail(ctx, o, dir, err) })
+	r := newPastReader(ctx, c.Bulk())
+	top, err := r.top(ctx, path, o)
+	if err != nil {
+		return err
+	}
+	return r.walkAll(ctx, top, each, func(dir *walk.Entry, err error) error { return fail(ctx, o, dir, err) })
 }
 
 func (t trashed) isSince(since time.Time) bool { return !time.Unix(0, t.Time).Before(since) }

@@ -125,8 +125,15 @@ func TestAFileComesBackAsPrivateAsItsDirectoriesKeptIt(t *testing.T) {
 		r.send(meta.Request{Op: op, Path: "/t", Mode: 0o755, Value: "/"})
 		r.become(gatewaytest.Admin)
 		for _, name := range []string{"/t/", "/t/g"} {
-			_, err := r.undelete(Restoration{}, name, "")
-			r.equal(fmt.Sprint(name, " after a stranger's ", op), errors.Is(err, ErrNotInTrash), true)
+			r.equal(fmt.Sprint(name, " after a stranger's ", op), must(r.undelete(Restoration{}, name, "")), Totals{})
+			want := map[string]error{"/t/g": meta.Exists}
+			if name == "/t/" {
+				want["/t/private/d/f"] = meta.Exists
+			}
+			if name == "/t/" && op == meta.OpSymlink { // which leads to the root, where the tree is met again
+				want["/t/t/g"], want["/t/t/private/d/f"] = meta.Exists, meta.Exists
+			}
+			r.failed(want)
 		}
 		r.send(meta.Request{Op: meta.OpRename, Path: "/t", ToPath: op.String()})
 	}
@@ -215,9 +222,11 @@ func TestAUserSeesAndRestoresOnlyWhatWasHers(t *testing.T) {
 	r.equal("her dropping", errors.Is(r.client.Bulk().DropTrash(t.Context(), func(drop func(*meta.Trashed) error) error { return drop(records["public"]) }, nil), meta.NotPermitted), true)
 	r.equal("her period", errors.Is(r.client.SetTrashPeriod(t.Context(), 0), meta.NotPermitted), true)
 	must(r.undelete(Restoration{}, "/t", ""))
+	r.failed(map[string]error{"/t": errNotHers, "/t/shut": meta.AccessDenied})
+	must(r.undelete(Restoration{}, "/t", "/u"))
 	r.failed(map[string]error{"/t/shut": meta.AccessDenied, "/t/open/secret": meta.AccessDenied})
-	r.equal("hers now", r.find("/t", Query{}, "type", "f", "user", "1000"), []string{"/t/open/hers", "/t/open/public"})
-	r.equal("her attribute", r.send(meta.Request{Op: meta.OpGetXattr, Path: "/t/open/hers", Name: "user.large"}).Value, large)
+	r.equal("hers now", r.find("/u", Query{}, "type", "f", "user", "1000"), []string{"/u/open/hers", "/u/open/public"})
+	r.equal("her attribute", r.send(meta.Request{Op: meta.OpGetXattr, Path: "/u/open/hers", Name: "user.large"}).Value, large)
 }
 
 func TestAFormerOwnerIsNotShownAFilesLaterXattrs(t *testing.T) {

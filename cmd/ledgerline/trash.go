@@ -301,3 +301,6 @@ func trashOf(in *invocation, status *client.Status) []archive.TrashSum {
 	defer cancel()
 	return archive.SumTrash(ctx, in.Client, status)
 }
+
+// Warn implements archive.Warner.
+func (r *report) Warn(doubt error) { r.warn("%v", doubt) }

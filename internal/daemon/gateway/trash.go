@@ -19,6 +19,8 @@ const (
 type trashView struct {
 	*followUp
 	user meta.User
+	// lastName, unless nil, is the record by which a file became an orphan. The user asks for the record of its end.
+	lastName *meta.Trashed
 }
 
 func (g *gateway) submitTrashView(who *identity, r voter.Request) {
@@ -69,6 +71,9 @@ func (v *trashView) descend(way []meta.TrashKey) {
 			v.finish(meta.NotFound.Reply())
 		case len(rest) == 0 && v.request.Op == meta.OpTrashXattr:
 			v.checkXattrs(t)
+		case len(rest) == 0 && t.MakesOrphan() && v.isShown(t):
+			v.lastName = t
+			v.list()
 		case t.Attr.Type != meta.TypeDirectory || !v.may(maySearch, &t.Attr):
 			v.finish(meta.AccessDenied.Reply())
 		case len(rest) > 0:
@@ -95,28 +100,72 @@ func (v *trashView) hides(xattr string) bool {
 	return v.user.UID != 0 && strings.HasPrefix(xattr, "trusted.")
 }
 
-func (v *trashView) list() {
-	r := &v.request
-	v.listFrom(meta.TrashKey{Deadline: r.Cursor, Place: meta.Place{Directory: r.HintAt, Name: r.HintName}, Version: r.Start})
+func (v *trashView) isShown(t *meta.Trashed) bool {
+	return t.Attr.Type == meta.TypeDirectory || v.owns(&t.Attr) || t.UID == v.user.UID
 }
 
-// listFrom passes over a page that has nothing for the user, since she could not go on from a name that she is not shown.
-func (v *trashView) listFrom(from meta.TrashKey) {
+func (v *trashView) list() {
+	r := &v.request
+	from, isOurs := openBookmark(r.ToPath, r.At)
+	if !isOurs {
+		from = meta.TrashKey{Deadline: r.Cursor, Place: meta.Place{Directory: r.HintAt, Name: r.HintName}, Version: r.Start}
+	}
+	v.listFrom(from, r.Limit)
+}
+
+// listFrom never ends at a page that has nothing for the user, since she could not go on from a name that she is not shown.
+// It gives her a bookmark if she takes those, so that no request lasts long, and otherwise reads on.
+func (v *trashView) listFrom(from meta.TrashKey, limit uint32) {
 	read := from.Request(meta.OpTrash)
-	read.At, read.Name, read.Limit = v.request.At, v.request.Name, v.request.Limit
+	read.Limit = limit
+	if v.lastName == nil {
+		read.At, read.Name = v.request.At, v.request.Name
+	}
 	v.demand(operator, *read, func(page *meta.Reply) {
-		var shown []meta.Trashed
-		for _, t := range page.Trash {
-			if t.Attr.Type == meta.TypeDirectory || v.owns(&t.Attr) || t.UID == v.user.UID {
-				shown = append(shown, v.censored(t))
-			}
-		}
-		if len(shown) == 0 && len(page.Trash) > 0 && page.More && page.Cursor == 0 {
-			v.listFrom(page.Trash[len(page.Trash)-1].Next())
+		shown := v.shownOf(page.Trash)
+		if most := int(v.request.Limit); most > 0 && len(shown) > most {
+			v.finish(meta.TrashReply(shown[:most], true, 0))
 			return
 		}
-		v.finish(meta.TrashReply(shown, page.More, page.Cursor))
+		if len(shown) > 0 || len(page.Trash) == 0 || !page.More || page.Cursor != 0 {
+			v.finish(meta.TrashReply(shown, page.More, page.Cursor))
+			return
+		}
+		next := page.Trash[len(page.Trash)-1].Next()
+		if v.lastName != nil {
+			next = v.lastName.NextOfOrphan(next)
+		}
+		if v.request.Flags&meta.WithDetails != 0 {
+			v.finish(meta.TrashBookmarkReply(sealBookmark(next, v.request.At)))
+			return
+		}
+		v.listFrom(next, 0)
 	})
+}
+
+func (v *trashView) shownOf(records []meta.Trashed) (shown []meta.Trashed) {
+	for _, t := range records {
+		switch {
+		case v.lastName == nil && v.isShown(&t):
+			shown = append(shown, v.censored(t))
+		case v.lastName != nil && t.EndsOrphan(v.lastName.Attr.Inode):
+			shown = append(shown, v.censoredEnd(t))
+		}
+	}
+	return shown
+}
+
+// censoredEnd shows what became of an orphan only to its owner, as the executors do. Others learn whether its contents changed.
+func (v *trashView) censoredEnd(t meta.Trashed) meta.Trashed {
+	if v.owns(&t.Attr) {
+		return v.censored(t)
+	}
+	last, named := t.Attr, &v.lastName.Attr
+	t.Attr = v.censored(*v.lastName).Attr
+	if last.Size != named.Size || last.Digest != named.Digest {
+		t.Attr.Locator, t.Attr.Digest = "", meta.HiddenDigest
+	}
+	return t
 }
 
 // censored keeps a user from reading a file by removing it.

@@ -1,0 +1,144 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+
+	"ledgerline/client"
+	"ledgerline/client/walk"
+	"ledgerline/meta"
+)
+
+// This file looks a path up through live and removed directories alike.
+
+// Warner is an Observer that also hears of what fails no job.
+type Warner interface{ Warn(doubt error) }
+
+// danglingLink is a lookup's error at a symlink whose target is gone, and so may be in the trash.
+type danglingLink struct{ target string }
+
+func (danglingLink) Error() string { return "the symlink leads nowhere" }
+
+// namesDirectory reports whether a path asks for a directory, and so follows a final symlink.
+func namesDirectory(path string) bool {
+	return strings.HasSuffix(path, "/") || strings.HasSuffix(path, "/.")
+}
+
+// top looks a path up. The caller opens it.
+func (r *pastReader) top(ctx context.Context, whole string, o Observer) (*walk.Entry, error) {
+	e, err := r.resolve(ctx, whole, meta.HeavySymlinks)
+	if errors.Is(err, ErrNotInTrash) {
+		err = cmp.Or(r.unheard, err)
+	}
+	warner, takesWarnings := o.(Warner)
+	if err == nil && r.unheard != nil && takesWarnings {
+		warner.Warn(fmt.Errorf("if a volume of this name was once in a cell that does not answer, its trash is left out: %w", r.unheard))
+	}
+	return e, walk.About(whole, err)
+}
+
+func (r *pastReader) resolve(ctx context.Context, whole string, linksLeft int) (*walk.Entry, error) {
+	plain, err := walk.WithoutDotDot(ctx, r.bulk.Client(), whole)
+	if err != nil {
+		return nil, err
+	}
+	e := &walk.Entry{Name: "/", Note: &past{live: &meta.Attr{Inode: meta.Root, Type: meta.TypeDirectory, Mode: 0o755}}}
+	names := strings.FieldsFunc(path.Join("/", plain), func(c rune) bool { return c == '/' })
+	for i, name := range names {
+		r.open(e)
+		p, err := r.lookUp(ctx, e, name, i+1 < len(names) || namesDirectory(plain))
+		link, isDangling := errors.AsType[danglingLink](err)
+		switch {
+		case isDangling && linksLeft == 0:
+			return nil, meta.Loop
+		case isDangling && namesDirectory(plain):
+			return r.resolve(ctx, link.target+"/"+path.Join(names[i+1:]...)+"/", linksLeft-1)
+		case isDangling:
+			return r.resolve(ctx, link.target+"/"+path.Join(names[i+1:]...), linksLeft-1)
+		case err != nil:
+			return nil, err
+		}
+		p.above = e
+		e = &walk.Entry{Name: path.Join(e.Name, name), Depth: i + 1, Note: p}
+	}
+	return e, nil
+}
+
+func (r *pastReader) lookUp(ctx context.Context, dir *walk.Entry, name string, follows bool) (*past, error) {
+	entry, err := r.statIn(ctx, pastOf(dir).live, name, dir.Weight())
+	p := &past{live: entry, liveIn: pastOf(dir).liveGeneration(), isLink: follows && entry != nil && entry.Type == meta.TypeSymlink}
+	if p.isLink {
+		p.live, err = r.statIn(ctx, pastOf(dir).live, name, dir.Weight()|meta.Follow)
+	}
+	page := &pastPage{names: map[string]*past{name: p}}
+	for _, g := range pastOf(dir).beneath {
+		if err == nil {
+			err = r.readName(ctx, g, name, page)
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case p.live != nil || len(p.records) > 0 && !p.isLink || p.hadDirectory():
+		return p.sorted(), nil
+	case !p.isLink:
+		return nil, ErrNotInTrash
+	case path.IsAbs(entry.Text):
+		return nil, danglingLink{entry.Text}
+	}
+	return nil, danglingLink{dir.Name + "/" + entry.Text}
+}
+
+func (p *past) hadDirectory() bool {
+	for _, t := range p.records {
+		if isDirectory(&t.Attr) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *pastReader) readName(ctx context.Context, g *generation, name string, page *pastPage) error {
+	queries := r.queriesOf(g)
+	home := queries[0].Cell
+	var err error
+	if len(queries) > 1 {
+		home, err = r.bulk.HomeOf(ctx, name)
+	}
+	for _, q := range queries {
+		q.Name = name
+		if err == nil && (q.Cell == home || r.answers(ctx, q.Cell)) {
+			err = r.read(ctx, g, q, page)
+		}
+	}
+	return err
+}
+
+// answers asks a cell that can have had a top-level name only before it came to its present home. No volume waits for such a cell.
+func (r *pastReader) answers(ctx context.Context, cell int) bool {
+	_, err := r.bulk.Client().Gauges(ctx, cell)
+	isDown := client.IsOutage(err) && !errors.Is(err, meta.Overloaded) || errors.Is(err, client.ErrUnreachable)
+	if isDown {
+		r.unheard = err
+	}
+	return !isDown
+}
+
+// statIn returns nil for what is not there. It goes by the directory's inode, since its path may lead elsewhere by now.
+func (r *pastReader) statIn(ctx context.Context, dir *meta.Attr, name string, flags meta.Flags) (*meta.Attr, error) {
+	if !isDirectory(dir) {
+		return nil, nil
+	}
+	reply, err := r.bulk.Do(ctx, &meta.Request{Op: meta.OpStat, At: dir.Inode, Path: name, Flags: flags})
+	switch {
+	case err == nil:
+		return &reply.Attr, nil
+	case errors.Is(err, meta.NotDirectory):
+		return nil, nil
+	}
+	return nil, unlessGone(err)
+}

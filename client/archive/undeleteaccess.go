@@ -1,0 +1,120 @@
+package archive
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/client"
+	"ledgerline/client/walk"
+	"ledgerline/meta"
+)
+
+// This file keeps what comes back closed to all whom the original kept out, by its own mode or by the directories above it.
+
+// These are rights of the group and the others.
+const (
+	passing  = 0o11
+	seeing   = 0o55
+	anyRight = 0o77
+)
+
+// rightsUnder returns what the group and the others may be given under a group, so that nobody gains.
+func rightsUnder(original *meta.Attr, gid uint32) uint32 {
+	if gid == original.GID {
+		return original.Mode & anyRight
+	}
+	both := original.Mode >> 3 & original.Mode & 7
+	return both<<3 | both
+}
+
+// letsInMore reports whether an inode gives one of some rights to anybody whom another denied it. Root and trusted do not count.
+func letsInMore(now, original *meta.Attr, rights, trusted uint32) bool {
+	ownersRights := rights
+	if !isDirectory(original) {
+		ownersRights &^= passing
+	}
+	isStrangers := now.UID != original.UID && now.UID != 0 && now.UID != trusted
+	return now.Mode&rights&^rightsUnder(original, now.GID) != 0 || isStrangers && ownersRights&^original.Mode != 0
+}
+
+// mayInherit reports whether a directory may get the entries of another that has had its path. That one may be all that kept
+// them private. And another owner's entries are none that this one's has let in.
+func mayInherit(heir, former *meta.Attr) bool {
+	return heir.UID == former.UID && !letsInMore(heir, former, seeing, 0)
+}
+
+// wanted returns the attributes for a new entry. A user cannot give it a group that she is not in.
+func (u *undeleter) wanted(e *placing, original *meta.Attr) meta.Attr {
+	want := *original
+	isInherited := e.in.attr.Mode&unix.S_ISGID != 0 && e.in.attr.GID == want.GID
+	if !u.isRoot && !isInherited && u.user.GID != want.GID && !slices.Contains(u.user.Groups, want.GID) {
+		want.Mode = want.Mode&^anyRight | rightsUnder(original, u.user.GID)
+	}
+	if pastOf(e.Entry) == u.closedTop {
+		want.Mode &^= anyRight
+	}
+	return want
+}
+
+// liveDirectory is a generation of which only the number is known.
+func liveDirectory(inode uint64) *generation {
+	return &generation{query: client.TrashQuery{Cell: meta.CellOf(inode), Directory: inode}}
+}
+
+// gatesOf returns the directories that keep somebody out, among one and those above it.
+func (u *undeleter) gatesOf(g *generation) (gates []meta.Attr, err error) {
+	for ; g.record != nil; g = g.in {
+		gates = append(gates, *g.attr)
+	}
+	known, isKnown := u.liveWays.Load(g.query.Directory)
+	if !isKnown {
+		known, err = u.bulk.Client().Way(u.ctx, g.query.Directory)
+		if client.IsOutage(err) {
+			return nil, err
+		}
+		if err != nil {
+			known = []meta.Attr{{Type: meta.TypeDirectory}} // nobody knows whom it kept out
+		}
+		u.liveWays.Store(g.query.Directory, known)
+	}
+	return slices.DeleteFunc(append(gates, known.([]meta.Attr)...), func(dir meta.Attr) bool { return dir.Mode&passing == passing }), nil
+}
+
+// isEasierToReach reports whether somebody may reach one directory who could not reach another.
+func (u *undeleter) isEasierToReach(to, from *generation) (bool, error) {
+	if to.query.Directory == from.query.Directory {
+		return false, nil
+	}
+	left, err := u.gatesOf(from)
+	if err != nil || len(left) == 0 {
+		return false, err
+	}
+	kept, err := u.gatesOf(to)
+	return slices.ContainsFunc(left, func(gate meta.Attr) bool {
+		return !slices.ContainsFunc(kept, func(other meta.Attr) bool { return !letsInMore(&other, &gate, passing, u.user.UID) })
+	}), err
+}
+
+// leavesAGate reports whether a copy of the top in a directory would be easier to reach than something that goes into it.
+func (u *undeleter) leavesAGate(top *walk.Entry, to *meta.Attr) (bool, error) {
+	var sources []*generation
+	if subject := u.subjectOf(top); subject != nil {
+		sources = append(sources, subject.in)
+	}
+	for _, g := range pastOf(top).beneath {
+		if g.bar == nil && g.in != nil {
+			sources = append(sources, g.in)
+		}
+		if g.record == nil && pastOf(top).isLink {
+			sources = append(sources, liveDirectory(g.attr.Parent))
+		}
+	}
+	for _, from := range sources {
+		isEasier, err := u.isEasierToReach(liveDirectory(to.Inode), from)
+		if err != nil || isEasier {
+			return isEasier, err
+		}
+	}
+	return false, nil
+}

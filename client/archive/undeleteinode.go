@@ -1,0 +1,351 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"ledgerline/client"
+	"ledgerline/client/walk"
+	"ledgerline/meta"
+)
+
+// This file decides what each inode was, so that all its names get the same.
+
+const (
+	// purgeRest and purgeLooks bound the wait for the record of an orphan whose holder's session has just ended.
+	purgeRest  = 250 * time.Millisecond
+	purgeLooks = 8
+)
+
+var (
+	errUnrecorded = fmt.Errorf("%w: it has been written since that time, and the trash does not show what it held then; it may have been empty", meta.NotFound)
+	errNoEnd      = fmt.Errorf("%w: it is back as it was removed, but was open then, and the trash lacks what may have been saved later", meta.NotFound)
+	errWasPrivate = fmt.Errorf("%w: its former contents were in a more private directory; bring them back by the path that they had there", meta.AccessDenied)
+)
+
+// inodes is what the survey has learnt. Only the survey changes it, but for the copies that have been made.
+type inodes struct {
+	since time.Time
+	// files has those that had several names, or have changed since that time.
+	files map[uint64]*biography
+	cells map[int]*cellHistory
+}
+
+// cellHistory places the given time among a cell's numbers, which rise. So it tells whether an inode is older.
+type cellHistory struct {
+	lastBefore, firstSince uint64
+	recordsEveryOverwrite  func() (bool, error)
+}
+
+// biography is what is known of one inode from all its names.
+type biography struct {
+	// first is its earliest record, and firstInPlace the earliest of those that were chosen for names which it still has.
+	first, firstInPlace *trashed
+	// last has its latest record for each of its contents.
+	last map[contents]*trashed
+	// isShared says that it has had several names at once.
+	isShared bool
+	// steps has the version that each record's write found, and when that was made and ended.
+	steps map[uint64]step
+	// liveIn has the directory of each name that it has in the tree.
+	liveIn []*generation
+	// successors bear names that it had, and so may be an earlier run's copies.
+	successors map[uint64]*meta.Attr
+
+	// mu is held while a copy is sought or made. Copies are by the version of their record.
+	mu     sync.Mutex
+	copies map[uint64]*meta.Attr
+}
+
+type step struct{ began, ended int64 }
+
+// isRecordedUpTo reports whether every change between a record and a later state has left a record too. It then gained no name meanwhile.
+func (b *biography) isRecordedUpTo(from *trashed, to *meta.Attr) bool {
+	ended := from.Time
+	for _, version := range slices.Sorted(maps.Keys(b.steps)) {
+		if version <= from.Attr.Version || version >= to.Version {
+			continue
+		}
+		if b.steps[version].began != ended {
+			return false
+		}
+		ended = b.steps[version].ended
+	}
+	return to.Ctime == ended
+}
+
+type contents struct {
+	size   uint64
+	digest meta.Digest
+	// locator counts only where there is no digest.
+	locator string
+}
+
+func contentsOf(a *meta.Attr) contents {
+	if a.Digest == (meta.Digest{}) {
+		return contents{size: a.Size, locator: a.Locator}
+	}
+	return contents{size: a.Size, digest: a.Digest}
+}
+
+func hasSameContents(a, b *meta.Attr) bool { return isAlike(a, b) && contentsOf(a) == contentsOf(b) }
+
+func newInodes(ctx context.Context, c *client.Client, since time.Time) inodes {
+	n := inodes{since: since, files: map[uint64]*biography{}, cells: map[int]*cellHistory{}}
+	for cell := range c.Cells() {
+		ask := sync.OnceValues(func() (bool, error) { return c.RecordsEveryOverwrite(ctx, cell) })
+		n.cells[cell] = &cellHistory{firstSince: math.MaxUint64, recordsEveryOverwrite: ask}
+	}
+	return n
+}
+
+// isRecent reports whether there is a given time, and another is not before it.
+func (n *inodes) isRecent(nanos int64) bool {
+	return !n.since.IsZero() && !time.Unix(0, nanos).Before(n.since)
+}
+
+func (n *inodes) noteClock(a *meta.Attr) {
+	c, number := n.cells[meta.CellOf(a.Inode)], a.Version&meta.MaxNumber
+	switch {
+	case c == nil || number == 0 || a.Inode == meta.Root:
+	case n.isRecent(a.Ctime):
+		c.firstSince = min(c.firstSince, number)
+	default:
+		c.lastBefore = max(c.lastBefore, number)
+	}
+}
+
+// existed reports whether an inode did at the given time. Where its number does not tell, its atime is taken for its birth, since no read changes that.
+func (n *inodes) existed(a *meta.Attr) bool {
+	c, number := n.cells[meta.CellOf(a.Inode)], a.Inode&meta.MaxNumber
+	return !n.since.IsZero() && c != nil && (number <= c.lastBefore || number < c.firstSince && !n.isRecent(a.Atime))
+}
+
+// mayBeFirstFilling reports whether an overwrite may only have filled a file that was made since. If it proves older, its biography has the record.
+func (n *inodes) mayBeFirstFilling(t *trashed) bool {
+	return isEmptyFile(&t.Attr) && t.Attr.Locator == "" && n.isRecent(t.Attr.Atime)
+}
+
+func (n *inodes) of(inode uint64) *biography {
+	if n.files[inode] == nil {
+		n.files[inode] = &biography{
+			last: map[contents]*trashed{}, steps: map[uint64]step{}, successors: map[uint64]*meta.Attr{}, copies: map[uint64]*meta.Attr{},
+		}
+	}
+	return n.files[inode]
+}
+
+func earlier(known, t *trashed) *trashed {
+	if known == nil || t.Version < known.Version {
+		return t
+	}
+	return known
+}
+
+func (b *biography) add(t *trashed) {
+	t = t.detached()
+	b.first = earlier(b.first, t)
+	b.isShared = b.isShared || t.Shared
+	b.steps[t.Attr.Version] = step{t.Attr.Ctime, t.Time}
+	if known := b.last[contentsOf(&t.Attr)]; known == nil || t.Version > known.Version {
+		b.last[contentsOf(&t.Attr)] = t
+	}
+}
+
+// survey learns of the inodes in a tree. What cannot be listed is left for the second walk to name.
+func (u *undeleter) survey(above []*walk.Entry, top *walk.Entry) error {
+	for _, dir := range above {
+		if live := pastOf(dir).live; live != nil {
+			u.inodes.noteClock(live)
+		}
+	}
+	u.note(top)
+	note := func(e *walk.Entry) error {
+		u.note(e)
+		return nil
+	}
+	err := u.walk(top, note, func(*walk.Entry, error) error { return nil })
+	if err != nil || u.how.Since.IsZero() || !u.bulk.Client().SeesAllTrash() {
+		return err
+	}
+	return u.surveyElsewhere()
+}
+
+func (u *undeleter) note(e *walk.Entry) {
+	p, n := pastOf(e), &u.inodes
+	for _, t := range p.records {
+		n.noteClock(&t.Attr)
+		hasStory := t.Shared || n.isRecent(t.Attr.Ctime) || !t.isRemoval() && n.isRecent(t.Time)
+		if hasStory && t.isSince(n.since) && !isDirectory(&t.Attr) {
+			n.of(t.Attr.Inode).add(&t)
+		}
+	}
+	if p.live == nil {
+		return
+	}
+	n.noteClock(p.live)
+	if isDirectory(p.live) {
+		return
+	}
+	isOwn := p.bearer != nil && p.bearer.Attr.Inode == p.live.Inode
+	if isOwn && p.file != nil {
+		b := n.of(p.live.Inode)
+		b.firstInPlace = earlier(b.firstInPlace, p.file.detached())
+	}
+	if p.file != nil && p.live.Nlink > 1 || u.mayHaveChanged(e) {
+		b := n.of(p.live.Inode)
+		b.liveIn, b.isShared = append(b.liveIn, p.liveIn), b.isShared || p.live.Nlink > 1
+	}
+	if u.inPlace && !isOwn && p.bearer != nil && n.files[p.bearer.Attr.Inode] != nil {
+		n.of(p.bearer.Attr.Inode).successors[p.live.Inode] = detached(p.live)
+	}
+}
+
+// mayHaveChanged reports whether a live file with no record under its name is to be undone, if it was overwritten under another.
+func (u *undeleter) mayHaveChanged(e *walk.Entry) bool {
+	p := pastOf(e)
+	isFile := p.live != nil && p.live.Type == meta.TypeFile && !p.isLink && p.liveIn.bar == nil
+	return isFile && p.bearer == nil && p.passedOver == nil && (u.how.Replace || e.Parent == nil) && u.inodes.isRecent(p.live.Ctime)
+}
+
+// surveyElsewhere reads the whole trash of each cell in which a file changed before its first record in the tree, as by a name outside it.
+func (u *undeleter) surveyElsewhere() error {
+	cells := map[int]bool{}
+	for inode, b := range u.inodes.files {
+		if b.first == nil || u.inodes.isRecent(b.first.Attr.Ctime) && u.inodes.existed(&b.first.Attr) {
+			cells[meta.CellOf(inode)] = true
+		}
+	}
+	for cell := range cells {
+		err := u.past.eachIn(u.ctx, cell, func(t *meta.Trashed) {
+			u.inodes.noteClock(&t.Attr)
+			b := u.inodes.files[t.Attr.Inode]
+			if b != nil && t.Name != "" && u.inodes.isRecent(t.Time) {
+				b.add(&trashed{Trashed: t, in: liveDirectory(t.Directory)})
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// subjectOf returns the record from which a name's file is brought back, or nil if there is nothing to do or to say.
+// A live file that has none under this name stands for itself.
+func (u *undeleter) subjectOf(e *walk.Entry) *trashed {
+	p := pastOf(e)
+	if !u.mayHaveChanged(e) || !u.inodes.existed(p.live) {
+		return p.file
+	}
+	if b := u.inodes.files[p.live.Inode]; (b == nil || b.first == nil) && !u.lacksARecord(p.live) {
+		return nil
+	}
+	return &trashed{Trashed: &meta.Trashed{Attr: *p.live}, in: p.liveIn, isMadeUp: true}
+}
+
+// lacksARecord reports whether the earliest that is known of a file was written after the given time, by a write whose record may be missing.
+// Setting its mtime alone to the present looks the same, so that is believed wherever every record would have been found.
+func (u *undeleter) lacksARecord(a *meta.Attr) bool {
+	n, cell := &u.inodes, meta.CellOf(a.Inode)
+	if a.Type != meta.TypeFile || !n.existed(a) || !n.isRecent(a.Mtime) || a.Mtime > a.Ctime || n.isRecent(a.Atime) {
+		return false
+	}
+	gauges, err := u.past.gauges[cell]()
+	if err != nil || time.Since(n.since) > gauges.Period() || !u.bulk.Client().SeesAllTrash() {
+		return true
+	}
+	isComplete, err := n.cells[cell].recordsEveryOverwrite()
+	return err != nil || !isComplete
+}
+
+// stateOf returns the record that a name's file comes back as. Doubt, unless nil, says why that may not be what was asked for.
+func (u *undeleter) stateOf(own *trashed, live *meta.Attr) (state *trashed, doubt, err error) {
+	state = u.agreedFor(own, live)
+	isExposed, err := u.isEasierToReach(own.in, state.in)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case !isExposed || state.Attr.Mode&anyRight == 0:
+	case u.inodes.files[own.Attr.Inode].isRecordedUpTo(state, &own.Attr): // so it had this name too
+	case !hasSameContents(&state.Attr, &own.Attr):
+		return nil, nil, errWasPrivate
+	case letsInMore(&state.Attr, &own.Attr, anyRight, u.user.UID):
+		state = own
+	}
+	if u.how.Since.IsZero() && state.MakesOrphan() {
+		return u.asLastSaved(state)
+	}
+	if u.lacksARecord(&state.Attr) {
+		doubt = errUnrecorded
+	}
+	return state, doubt, nil
+}
+
+// agreedFor returns the record on which the names of an inode agree: what it was at the given time. If it was nothing then,
+// each keeps the contents with which it was removed, and gets the attributes that those had last.
+func (u *undeleter) agreedFor(own *trashed, live *meta.Attr) *trashed {
+	b := u.inodes.files[own.Attr.Inode]
+	switch {
+	case b == nil:
+		return own
+	case b.first != nil && u.inodes.existed(&own.Attr):
+		return b.first
+	case b.firstInPlace != nil && live != nil && live.Inode == own.Attr.Inode:
+		return b.firstInPlace
+	}
+	last := b.last[contentsOf(&own.Attr)]
+	if last == nil || !own.Shared || last.Version < own.Version {
+		return own
+	}
+	return last
+}
+
+// asLastSaved gives the record of a file that was removed while it was open the contents that were saved last.
+func (u *undeleter) asLastSaved(t *trashed) (state *trashed, doubt, err error) {
+	last, err := u.lastOfOrphan(t)
+	if errors.Is(err, meta.AccessDenied) || errors.Is(err, meta.NotFound) {
+		return t, errNoEnd, nil
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if last.Digest == meta.HiddenDigest {
+		return t, errNoEnd, nil
+	}
+	state = t.detached()
+	a := &state.Attr
+	if !hasSameContents(a, last) {
+		a.UID, a.GID, a.Mode = last.UID, last.GID, last.Mode // those that guarded these contents
+	}
+	a.Size, a.Digest, a.Locator, a.Mtime = last.Size, last.Digest, last.Locator, last.Mtime
+	return state, nil, nil
+}
+
+func (u *undeleter) lastOfOrphan(t *trashed) (*meta.Attr, error) {
+	open, err := u.change(&meta.Request{Op: meta.OpStat, At: t.Attr.Inode})
+	if !errors.Is(err, meta.NotFound) {
+		return open, err
+	}
+	deadline, err := u.past.firstDeadline(meta.CellOf(t.Attr.Inode))
+	for looks := 0; err == nil && looks < purgeLooks; looks++ {
+		var end *meta.Trashed
+		end, err = u.bulk.OrphansEnd(u.ctx, t.in.query, t.Trashed, deadline)
+		if end != nil {
+			return &end.Attr, nil
+		}
+		if err == nil {
+			err = u.rest(purgeRest)
+		}
+	}
+	if err == nil {
+		err = meta.NotFound
+	}
+	return nil, err
+}
