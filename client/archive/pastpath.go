@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path"
 	"strings"
+	"time"
 
 	"ledgerline/client"
 	"ledgerline/client/walk"
@@ -14,6 +15,9 @@ import (
 )
 
 // This file looks a path up through live and removed directories alike.
+
+// formerHomeTime is how long a lookup waits for a cell that it can do without. It outlasts an election.
+const formerHomeTime = 4 * time.Second
 
 // Warner is an Observer that also hears of what fails no job.
 type Warner interface{ Warn(doubt error) }
@@ -118,9 +122,14 @@ func (r *pastReader) readName(ctx context.Context, g *generation, name string, p
 	return err
 }
 
-// answers asks a cell that can have had a top-level name only before it came to its present home. No volume waits for such a cell.
+// answers asks a cell that can have had a top-level name only before it came to its present home. No volume depends on such a cell.
 func (r *pastReader) answers(ctx context.Context, cell int) bool {
-	_, err := r.bulk.Client().Gauges(ctx, cell)
+	limited, cancel := context.WithTimeout(ctx, formerHomeTime)
+	defer cancel()
+	_, err := r.bulk.Client().Gauges(limited, cell)
+	if err != nil && limited.Err() != nil {
+		err = fmt.Errorf("%w (in %s)", meta.NoMajority, r.bulk.Client().Cells()[cell])
+	}
 	isDown := client.IsOutage(err) && !errors.Is(err, meta.Overloaded) || errors.Is(err, client.ErrUnreachable)
 	if isDown {
 		r.unheard = err

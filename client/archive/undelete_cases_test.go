@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
