@@ -25,7 +25,7 @@ var errTargetTaken = fmt.Errorf("%w: something else has its name at the target",
 // Restoration says how Undelete works.
 type Restoration struct {
 	Session *client.Session
-	// OpenStore is called once, if any file has contents.
+	// OpenStore is called if any file has contents, and again only after an outage.
 	OpenStore func() (*blob.Store, error)
 	// Since, unless zero, chooses for each name what the first removal or overwrite from then on took, and not the last.
 	Since time.Time
@@ -36,11 +36,13 @@ type Restoration struct {
 // undeleter is one run of Undelete. It deposits as Put does, from records in place of local files.
 type undeleter struct {
 	*putter
-	past      *pastReader
-	how       *Restoration
-	openStore func() error
-	user      meta.User
-	inPlace   bool
+	past *pastReader
+	how  *Restoration
+	// opening guards the Store, and unopened, which says why there is none.
+	opening  sync.Mutex
+	unopened error
+	user     meta.User
+	inPlace  bool
 	// topDepth tells the directories above the top from those of its tree.
 	topDepth int
 	// wantsDirectory says that the top's path ends with a slash.
@@ -60,10 +62,6 @@ func Undelete(ctx context.Context, how *Restoration, path, to string, o Observer
 	u := &undeleter{putter: newPutter(&Deposit{Session: how.Session}, o), how: how, inPlace: to == "" || to == path, wantsDirectory: namesDirectory(path)}
 	u.past, u.user, u.isMeant = newPastReader(ctx, u.bulk), u.bulk.Client().User(), u.wasListed
 	u.inodes = newInodes(ctx, u.bulk.Client(), how.Since)
-	u.openStore = sync.OnceValue(func() (err error) {
-		u.Store, err = how.OpenStore()
-		return err
-	})
 	top, err := u.past.top(ctx, path, o)
 	if err != nil {
 		return Totals{}, err
@@ -96,8 +94,10 @@ func (u *undeleter) restore(top *walk.Entry, to string) error {
 	}
 	name := path.Base(top.Name)
 	if !u.inPlace && (top.IsDir() || u.subjectOf(top) != nil) {
-		in, name, err = u.locate(above, top, to)
-		err = walk.About(to, err)
+		err = walk.About(to, u.outlast(func() (err error) {
+			in, name, err = u.locate(above, top, to)
+			return err
+		}))
 	}
 	if err == nil {
 		err = u.visit(top, in, name)
@@ -112,6 +112,15 @@ func (u *undeleter) restore(top *walk.Entry, to string) error {
 		u.end(pastOf(dir).target)
 	}
 	return nil
+}
+
+func (u *undeleter) openStore() error {
+	u.opening.Lock()
+	defer u.opening.Unlock()
+	if u.Store == nil && (u.unopened == nil || client.IsOutage(u.unopened)) {
+		u.Store, u.unopened = u.how.OpenStore()
+	}
+	return u.unopened
 }
 
 // walk visits what is beneath the top, once it has been decided.
@@ -169,7 +178,8 @@ func (u *undeleter) visit(e *walk.Entry, in *restoredDirectory, name string) err
 		u.hasFound = true
 		u.begin(in)
 		file := in.place(e, name, &subject.Attr)
-		start := func() { u.start(file, func() error { return u.restoreEntry(file, in, subject) }, func() {}) }
+		restore := func() error { return u.restoreEntry(file, in, subject) }
+		start := func() { u.startPatiently(file, restore, func() { u.o.Add(0) }) }
 		if isPartial(file.Entry) {
 			in.postponed = append(in.postponed, start)
 		} else {

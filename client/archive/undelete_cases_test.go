@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -391,7 +392,11 @@ func TestTwoRunsThatMeetBothSucceed(t *testing.T) {
 		r.ln(name, name+"b")
 		want = append(want, name+" 0 644 2 f", name+"b 0 644 2 f")
 	}
-	r.removeTree("/t")
+	for _, line := range want[1:] {
+		r.removeTree(strings.Fields(line)[0])
+	}
+	// The first run's writes wait, so that the second finds all still missing.
+	r.before(meta.OpCreate, func() { time.Sleep(50 * time.Millisecond) })
 	var runs sync.WaitGroup
 	for range 2 {
 		runs.Go(func() { must(r.undelete(Restoration{}, "/t", "")) })
@@ -399,6 +404,36 @@ func TestTwoRunsThatMeetBothSucceed(t *testing.T) {
 	runs.Wait()
 	r.failed(nil)
 	r.has("/t", want...)
+}
+
+func TestARunOutlastsAnOutageThatLosesItsAnswers(t *testing.T) {
+	for _, op := range []meta.Op{meta.OpMkdir, meta.OpCreate, meta.OpRename} {
+		t.Run(op.String(), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			r.mkdir("/t", 0o755)
+			r.create("/t/f", "f", 0o644)
+			r.removeTree("/t")
+			const patience = 4 * time.Second
+			impatient := must(client.Dial(t.Context(), must(client.LoadConfig(r.cell.Config(gatewaytest.Admin))), client.Options{Patience: patience}))
+			defer impatient.Close()
+			how := &Restoration{Session: must(impatient.OpenSession(t.Context(), time.Hour))}
+			var began time.Time
+			r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+				if began.IsZero() && slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == op }) {
+					began = time.Now()
+					return gatewaytest.Doubted
+				}
+				if time.Since(began) < patience+time.Second {
+					return gatewaytest.NoMajority
+				}
+				return gatewaytest.Answered
+			})
+			must(Undelete(t.Context(), how, "/t", "", r))
+			r.failed(nil)
+			r.has("/t", "/t 0 755", "/t/f 0 644 1 f")
+		})
+	}
 }
 
 func TestNoRequestOfAUserReadsAllOfOthersRecords(t *testing.T) {

@@ -113,7 +113,7 @@ func (u *undeleter) begin(d *restoredDirectory) {
 	}
 	d.isBegun = true
 	u.begin(d.parent)
-	u.start(d.placing, func() error { return u.restoreDirectory(d) }, func() { close(d.ready) })
+	u.startPatiently(d.placing, func() error { return u.restoreDirectory(d) }, func() { close(d.ready) })
 }
 
 // end has a directory finished, once all that has been started in it has ended.
@@ -123,7 +123,7 @@ func (u *undeleter) end(d *restoredDirectory) {
 		start()
 	}
 	if d.isBegun {
-		u.start(d.placing, func() error {
+		u.startPatiently(d.placing, func() error {
 			d.wait()
 			return u.finishDirectory(d)
 		}, d.wait)
@@ -284,10 +284,6 @@ func (u *undeleter) finishDirectory(d *restoredDirectory) error {
 		return nil
 	}
 	e := d.placing
-	if e.Depth >= u.topDepth {
-		u.o.Add(0)
-		u.directories.Add(1)
-	}
 	var xattrs []meta.Xattr
 	var err error
 	if original := d.unfinished; original.record != nil {
@@ -299,5 +295,10 @@ func (u *undeleter) finishDirectory(d *restoredDirectory) error {
 		return err
 	}
 	e.Attr = u.wanted(e, d.unfinished.attr)
-	return cmp.Or(u.update(e, d.attr, xattrs, true), err)
+	unfinished := u.update(e, d.attr, xattrs, true)
+	if unfinished == nil && e.Depth >= u.topDepth {
+		u.o.Add(0)
+		u.directories.Add(1)
+	}
+	return cmp.Or(unfinished, err)
 }

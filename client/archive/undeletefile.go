@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -17,9 +15,6 @@ import (
 
 // This file brings back everything but directories.
 
-// firstRaceRest is doubled each time that a step is foiled, so that two runs which meet on one name soon part.
-const firstRaceRest = 50 * time.Millisecond
-
 var (
 	errUnreadable = fmt.Errorf("%w: only somebody who could read it can bring it back", meta.AccessDenied)
 	errNowOpen    = fmt.Errorf("%w: it is now open to somebody whom its former contents were closed to; bring those back with --to", meta.AccessDenied)
@@ -28,7 +23,6 @@ var (
 
 // restoreEntry makes a name what its record's inode was.
 func (u *undeleter) restoreEntry(e *placing, in *restoredDirectory, own *trashed) error {
-	defer u.o.Add(0)
 	live := pastOf(e.Entry).live
 	t, doubt, err := u.stateOf(own, live)
 	switch {
@@ -45,29 +39,6 @@ func (u *undeleter) restoreEntry(e *placing, in *restoredDirectory, own *trashed
 		r.shared = b
 	}
 	return cmp.Or(u.untilUndisturbed(r.try), doubt)
-}
-
-// untilUndisturbed repeats a step that another worker or run has foiled. The step looks afresh each time.
-func (u *undeleter) untilUndisturbed(step func(looks int) error) error {
-	for looks := 0; ; looks++ {
-		err := step(looks)
-		isFoiled := slices.ContainsFunc([]error{errOvertaken, errPartialGone, meta.VersionMismatch, meta.NotFound}, func(race error) bool { return errors.Is(err, race) })
-		if !isFoiled && err != meta.Exists || looks == maxLooks {
-			return err
-		}
-		err = u.rest(rand.N(firstRaceRest << looks))
-		if err != nil {
-			return err
-		}
-	}
-}
-
-func (u *undeleter) rest(d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-u.ctx.Done():
-	}
-	return u.ctx.Err()
 }
 
 // wasListed reports whether a file is as it was when a record was chosen for its name. Anything later is somebody's new work.
@@ -104,6 +75,12 @@ type restoring struct {
 func (r *restoring) try(looks int) (err error) {
 	e := r.e
 	var found *meta.Attr
+	if looks > 0 {
+		_, err = r.change(&meta.Request{Op: meta.OpStat, At: e.in.attr.Inode, Flags: e.Weight()})
+	}
+	if errors.Is(err, meta.NotFound) {
+		return errDirectoryGone
+	}
 	if !e.in.isNew || looks > 0 {
 		found, err = r.past.statIn(r.ctx, e.in.attr, e.name, e.Weight())
 	}
