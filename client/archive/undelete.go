@@ -166,6 +166,7 @@ func (u *undeleter) locate(above []*walk.Entry, top *walk.Entry, to string) (*re
 func (u *undeleter) visit(e *walk.Entry, in *restoredDirectory, name string) error {
 	p := pastOf(e)
 	u.hasFound = u.hasFound || p.isBack
+	u.noteSuccessor(p) // another run may have made it since the survey
 	if e.IsDir() {
 		dir := u.plan(e, in, name)
 		if u.wantsForItself(e) {
@@ -178,8 +179,7 @@ func (u *undeleter) visit(e *walk.Entry, in *restoredDirectory, name string) err
 		u.hasFound = true
 		u.begin(in)
 		file := in.place(e, name, &subject.Attr)
-		restore := func() error { return u.restoreEntry(file, in, subject) }
-		start := func() { u.startPatiently(file, restore, func() { u.o.Add(0) }) }
+		start := func() { u.startEntry(file, in, subject) }
 		if isPartial(file.Entry) {
 			in.postponed = append(in.postponed, start)
 		} else {

@@ -21,6 +21,25 @@ var (
 	errSplit      = errors.New("it is back as a file of its own, since it could not be linked to its other names")
 )
 
+// startEntry has the further names of a file wait for its first, so that two runs at once make no two copies.
+func (u *undeleter) startEntry(e *placing, in *restoredDirectory, own *trashed) {
+	ended := make(chan struct{})
+	first := ended
+	if b := u.inodes.files[own.Attr.Inode]; b != nil {
+		b.firstEnded = cmp.Or(b.firstEnded, ended)
+		first = b.firstEnded
+	}
+	u.startPatiently(e, func() error {
+		if first != ended {
+			<-first
+		}
+		return u.restoreEntry(e, in, own)
+	}, func() {
+		u.o.Add(0)
+		close(ended)
+	})
+}
+
 // restoreEntry makes a name what its record's inode was.
 func (u *undeleter) restoreEntry(e *placing, in *restoredDirectory, own *trashed) error {
 	live := pastOf(e.Entry).live

@@ -55,12 +55,15 @@ type biography struct {
 	steps map[uint64]step
 	// liveIn has the directory of each name that it has in the tree.
 	liveIn []*generation
-	// successors bear names that it had, and so may be an earlier run's copies.
-	successors map[uint64]*meta.Attr
+
+	// firstEnded is closed once its first name has been dealt with. It belongs to the second walk.
+	firstEnded chan struct{}
 
 	// mu is held while a copy is sought or made. Copies are by the version of their record.
 	mu     sync.Mutex
 	copies map[uint64]*meta.Attr
+	// successors bear names that it had, and so may be another run's copies.
+	successors map[uint64]*meta.Attr
 }
 
 type step struct{ began, ended int64 }
@@ -202,8 +205,18 @@ func (u *undeleter) note(e *walk.Entry) {
 		b := n.of(p.live.Inode)
 		b.liveIn, b.isShared = append(b.liveIn, p.liveIn), b.isShared || p.live.Nlink > 1
 	}
-	if u.inPlace && !isOwn && p.bearer != nil && n.files[p.bearer.Attr.Inode] != nil {
-		n.of(p.bearer.Attr.Inode).successors[p.live.Inode] = detached(p.live)
+	u.noteSuccessor(p)
+}
+
+func (u *undeleter) noteSuccessor(p *past) {
+	if !u.inPlace || p.bearer == nil || p.live == nil || p.live.Inode == p.bearer.Attr.Inode {
+		return
+	}
+	b := u.inodes.files[p.bearer.Attr.Inode]
+	if b != nil {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.successors[p.live.Inode] = detached(p.live)
 	}
 }
 

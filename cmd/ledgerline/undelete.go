@@ -17,7 +17,8 @@ func init() {
 		Long: `Bring back a removed file or tree from the trash, or a file's last former contents.
 
 For a directory, removed or not, every name beneath it that is missing comes back as it last was.
-What is there already is left alone, so running the command again resumes it.`,
+What is there already is left alone, so running the command again resumes it.
+Whatever cannot come back is named, as when a more open directory has taken the name of its own.`,
 		SuggestFor: []string{"restore"},
 		Example:    "  ledgerline undelete /deeds/1871\n  ledgerline undelete /deeds/index.csv --to /deeds/index.old.csv\n  ledgerline undelete /deeds --since 2h --replace",
 		GroupID:    namespaceGroup,
