@@ -120,6 +120,7 @@ func TestAFileComesBackAsPrivateAsItsDirectoriesKeptIt(t *testing.T) {
 	r.shell("mkdir -p t/private/d; echo secret > t/private/d/f; echo other > t/g; chmod 700 t/private")
 	r.put("t", "/t")
 	r.removeTree("/t")
+	r.give("/", 0, 0, 0o777) // in a sticky one, the cell itself may refuse to follow her symlink
 	for _, op := range []meta.Op{meta.OpMkdir, meta.OpSymlink} {
 		r.become(gatewaytest.User)
 		r.send(meta.Request{Op: op, Path: "/t", Mode: 0o755, Value: "/"})
