@@ -35,6 +35,7 @@ The seeded test makes a tree, changes it at random, kills three runs and resumes
 - The first draft refused every public name of a file that had been overwritten by a private one. The chain of ctimes now shows that the name was there before.
 - It took files at the old path for a copy's first names under `--to`, and linked to them.
 - Two runs at once each made a copy of one file, under different names. Further names now wait for the first in the walk's order.
+- On real processes, the check for a missing record took an mtime after the ctime for a chosen one. But a mount's is often a few milliseconds later.
 
 ## What is left
 

@@ -332,11 +332,13 @@ func TestAnOverwriteThatLeftNoRecordIsNamed(t *testing.T) {
 	how := Restoration{Since: time.Now(), Replace: true}
 	r.send(meta.Request{Op: meta.OpCreate, Path: "/t/new", Mode: 0o644})
 	for i, name := range []string{"/t/new", "/t/once", "/t/twice", "/t/twice"} {
-		r.send(saving(name, fmt.Sprint(i)))
+		save := saving(name, fmt.Sprint(i))
+		save.Set, save.Mtime = save.Set|meta.SetMtime, time.Now().Add(time.Second).UnixNano() // as by a mount whose clock is ahead
+		r.send(save)
 	}
 	r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t/touched", Set: meta.SetAtimeNow | meta.SetMtimeNow})
 	must(r.undelete(how, "/t", ""))
-	r.failed(map[string]error{"/t/once": meta.NotFound, "/t/twice": meta.NotFound})
+	r.failed(map[string]error{"/t/once": errUnrecorded, "/t/twice": errUnrecorded})
 	r.equal("what no record could mend", r.lstat("/t/twice").Locator, "3")
 }
 

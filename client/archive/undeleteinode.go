@@ -21,10 +21,12 @@ const (
 	// purgeRest and purgeLooks bound the wait for the record of an orphan whose holder's session has just ended.
 	purgeRest  = 250 * time.Millisecond
 	purgeLooks = 8
+	// writersLead is how far the mtime of a save, which is by its writer's clock, may be ahead of the cell's. A later one was chosen.
+	writersLead = time.Hour
 )
 
 var (
-	errUnrecorded = fmt.Errorf("%w: it has been written since that time, and the trash does not show what it held then; it may have been empty", meta.NotFound)
+	errUnrecorded = errors.New("it has been written since that time, and the trash does not show what it held then; it may have been empty")
 	errNoEnd      = fmt.Errorf("%w: it is back as it was removed, but was open then, and the trash lacks what may have been saved later", meta.NotFound)
 	errWasPrivate = fmt.Errorf("%w: its former contents were in a more private directory; bring them back by the path that they had there", meta.AccessDenied)
 )
@@ -267,7 +269,7 @@ func (u *undeleter) subjectOf(e *walk.Entry) *trashed {
 // Setting its mtime alone to the present looks the same, so that is believed wherever every record would have been found.
 func (u *undeleter) lacksARecord(a *meta.Attr) bool {
 	n, cell := &u.inodes, meta.CellOf(a.Inode)
-	if a.Type != meta.TypeFile || !n.existed(a) || !n.isRecent(a.Mtime) || a.Mtime > a.Ctime || n.isRecent(a.Atime) {
+	if a.Type != meta.TypeFile || !n.existed(a) || !n.isRecent(min(a.Mtime, a.Ctime)) || a.Mtime > a.Ctime+int64(writersLead) || n.isRecent(a.Atime) {
 		return false
 	}
 	gauges, err := u.past.gauges[cell]()
