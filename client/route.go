@@ -142,8 +142,10 @@ func belongsIn(index int, s *Session, r *meta.Request) error {
 	if meta.CellOf(r.Cached) != index {
 		r.Cached = 0 // the number may be another lease's there
 	}
-	if r.IfInode > meta.Root && meta.CellOf(r.IfInode) != index || r.IfVersion > meta.Root && meta.CellOf(r.IfVersion) != index {
-		return meta.VersionMismatch
+	for _, guard := range [...]uint64{r.IfInode, r.IfVersion, r.IfTarget, r.IfTargetVersion} {
+		if guard > meta.Root && meta.CellOf(guard) != index {
+			return meta.VersionMismatch
+		}
 	}
 	return nil
 }

@@ -22,8 +22,8 @@ A second mismatch in one call reaches the program as `ESTALE`.
 
 ## What remains
 
-By the code, a rename over a directory has the same race. It needs a rule: a rename fails with `VERSION_MISMATCH` unless its target is a given inode.
-The `rmdir` of a top-level directory in another cell is not guarded either.
+A rename over a directory had the same race ([TD4](TD4-a-rename-over-a-rotated-directory.md)).
+The `rmdir` of a top-level directory in another cell is not guarded.
 
 ## Test
 

@@ -58,6 +58,7 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 		fs.foundDirectories.put(header.Pid, foundDirectory{p, attr.Inode})
 	} else {
 		v.node.arrive(arrival{header.Pid, p})
+		fs.noteNoDirectory(p, header.Pid)
 	}
 	out.NodeId = v.id
 	out.Attr = v.show()
@@ -82,6 +83,9 @@ func (fs *filesystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		reply, err = fs.ask(header, request) // it may have moved before the list was read
 	}
 	fs.turnedBack.lookedUp(header.Pid)
+	if errors.Is(err, meta.NotFound) {
+		fs.noteNoDirectory(p, header.Pid)
+	}
 	if err == nil {
 		err = fs.refuseFalseLink(header.Pid, p, reply.Attr.Inode, asked)
 	}
@@ -150,6 +154,12 @@ type foundDirectory struct {
 	inode uint64
 }
 
+// noteNoDirectory follows a reply that shows the kernel a file at some place, or nothing.
+func (fs *filesystem) noteNoDirectory(p place, thread uint32) {
+	fs.foundDirectories.put(thread, foundDirectory{place: p})
+	fs.tree.empty(p)
+}
+
 // directoryMeant returns the directory that the kernel has at some place for a thread's call, or 0.
 func (fs *filesystem) directoryMeant(p place, thread uint32) uint64 {
 	found, _ := fs.foundDirectories.take(thread)
@@ -194,11 +204,45 @@ func (fs *filesystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 	}
 	fs.resumeBefore(in.NodeId)
 	fs.resumeBefore(in.Newdir)
-	_, err = fs.ask(&in.InHeader, meta.Request{Op: meta.OpRename, Path: from, ToAt: in.Newdir, ToPath: to, Flags: flags})
+	err = fs.renameOverMeant(&in.InHeader, meta.Request{Op: meta.OpRename, Path: from, ToAt: in.Newdir, ToPath: to, Flags: flags})
 	if err == nil {
 		fs.sightings.forget(place{in.NodeId, from})
 		fs.sightings.forget(place{in.Newdir, to})
 		fs.tree.rename(place{in.NodeId, from}, place{in.Newdir, to}, flags == meta.Exchange)
 	}
 	return fs.status(err)
+}
+
+// renameOverMeant replaces only the directory that the kernel has looked up, for the same reason as Rmdir.
+func (fs *filesystem) renameOverMeant(header *fuse.InHeader, request meta.Request) error {
+	meant := fs.directoryMeant(place{request.ToAt, request.ToPath}, header.Pid)
+	source := cmp.Or(fs.tree.latestAt(place{header.NodeId, request.Path}), header.NodeId)
+	if request.Flags == 0 && meta.CellOf(meant) == meta.CellOf(source) { // a request can name no inode of another cell
+		request.IfTarget = meant
+	}
+	_, err := fs.ask(header, request)
+	intoItself := source != header.NodeId && request.IfTarget != 0 && fs.tree.isWithin(request.ToAt, source)
+	if errors.Is(err, meta.Invalid) && request.IfTarget != 0 && !intoItself {
+		err = fs.renameAfterLook(header, request)
+	}
+	if errors.Is(err, meta.VersionMismatch) {
+		return syscall.ESTALE
+	}
+	return err
+}
+
+// renameAfterLook is for rules before 7, which lack IfTarget. Only an empty directory can then be swapped for another unnoticed.
+func (fs *filesystem) renameAfterLook(header *fuse.InHeader, request meta.Request) error {
+	reply, err := fs.ask(header, meta.Request{Op: meta.OpStat, At: request.ToAt, Path: request.ToPath})
+	switch {
+	case err != nil:
+		return staleIfGone(err)
+	case reply.Attr.Inode != request.IfTarget:
+		return meta.VersionMismatch
+	case reply.Attr.Size > 0:
+		return meta.NotEmpty
+	}
+	request.IfTarget = 0
+	_, err = fs.ask(header, request)
+	return err
 }

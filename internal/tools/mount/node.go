@@ -39,6 +39,8 @@ type node struct {
 	fetched client.Content
 	// lastSaved names what this mount last saved.
 	lastSaved client.Content
+	// savingPart says that the save which is under way is of a deposit whose writer has not finished.
+	savingPart bool
 	// edits is there exactly while there is a draft.
 	edits *edits
 

@@ -158,7 +158,14 @@ func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, cl
 		Op: meta.OpSetAttr, Set: meta.SetContent | meta.SetMtime | d.keep, IfVersion: attr.Version, As: d.author,
 		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime, Atime: d.atime,
 	}
+	if n.savingPart {
+		request.Flags |= meta.Abandon
+	}
 	reply, err := save(d.handle, request)
+	if errors.Is(err, meta.Invalid) && n.savingPart { // rules 5 lack the flag
+		request.Flags &^= meta.Abandon
+		reply, err = save(d.handle, request)
+	}
 	// The author may not be the owner, or no longer. Only the owner may give the mode, and under rules 5 a time.
 	for _, denied := range []meta.Set{meta.SetMode, meta.SetAtime, meta.SetMtime} {
 		if errors.Is(err, meta.NotPermitted) && request.Set&denied != 0 {

@@ -89,6 +89,13 @@ func (t *kernelTree) vacate(directory uint64) {
 	}
 }
 
+// empty takes note that a place has no directory.
+func (t *kernelTree) empty(p place) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.latest, p)
+}
+
 // rename follows one that this mount has made. What another client's move has left in doubt stays so until confirm.
 func (t *kernelTree) rename(from, to place, exchange bool) {
 	t.mu.Lock()

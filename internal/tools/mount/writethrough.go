@@ -11,7 +11,7 @@ import (
 
 // maxRestoredBytes bounds what the writes through one descriptor may store between two of its syncs. Each stores
 // the whole file, so a copy of 1 GiB would otherwise put 512 GiB in a store that others need. Only tests change it.
-var maxRestoredBytes uint64 = 8 << 30
+var maxRestoredBytes uint64 = 1 << 30
 
 // writeThrough serves a mount that Linux does not tell of syncfs. That call then succeeds at any moment, so
 // nothing may be unsaved once the call that changed it has returned (journal/a-mount-that-hears-no-syncfs.md).
@@ -98,7 +98,7 @@ func (w *writeThrough) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []by
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.storedBytes > maxRestoredBytes {
-		w.Log.Error("a file is too large to be saved at each write; use `ledgerline put`, or mount with --ignore-syncfs", "inode", h.node.inode)
+		w.Log.Error("a write is refused with EFBIG, since its file is too large to be saved at each write; use `ledgerline put`, or mount with --ignore-syncfs", "inode", h.node.inode)
 		w.breakOffDeposit(h, syscall.EFBIG)
 		return 0, fuse.Status(syscall.EFBIG)
 	}
@@ -174,8 +174,10 @@ func (w *writeThrough) saveChange(h *handle) error {
 	defer w.updateKernelInChange(h.view)
 	w.lockBetweenWrites(h.node)
 	defer h.node.work.Unlock()
+	h.node.savingPart = w.mayBeInVault(h.node)
+	defer func() { h.node.savingPart = false }()
 	err := w.commitFor(h, nil)
-	if err != nil || !w.mayBeInVault(h.node) {
+	if err != nil || !h.node.savingPart {
 		return err
 	}
 	// The writer has not said that this is all. An empty change keeps the vault from locking it before the close or an fsync.

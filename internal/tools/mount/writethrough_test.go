@@ -2,6 +2,7 @@ package mount
 
 import (
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -106,9 +107,20 @@ func TestASaveAtAWriteLocksNothingHalfWritten(t *testing.T) {
 	r.ok(here.write("v/whole", "text"))
 	r.awaitReleases(here)
 	file := r.open(here.path("v/part"))
+	requests := r.record()
 	must(file.WriteString("one"))
+	if !slices.ContainsFunc(requests(), func(sent meta.Request) bool { return sent.Set&meta.SetContent != 0 && sent.Flags&meta.Abandon != 0 }) {
+		t.Error("the save did not say that it is of a part")
+	}
 	here.fs.cell.close() // as when the mount dies
 	r.awaitSettlingTime("v/witness")
 	r.want(r.session.Unlink(t.Context(), "v/whole"), meta.Retained)
 	r.ok(r.session.Rename(t.Context(), "v/part", "v/unlocked", 0))
+}
+
+func TestAVaultUnderRules5TakesASaveAtAWrite(t *testing.T) {
+	r := newRigUnder(t, meta.Rules5)
+	r.makeVault("v")
+	r.ok(r.mountDeaf().write("v/f", "text"))
+	r.holds(r.mount().path("v/f"), "text")
 }
