@@ -18,7 +18,7 @@ const (
 	sessionTTL = 15 * time.Second
 	// updatePatience is how long an update gives way to other changes of the root, and updateRest the pause between its tries.
 	updatePatience = 30 * time.Second
-	updateRest = 10 * time.Millisecond
+	updateRest     = 10 * time.Millisecond
 )
 
 // assignment is what a cell knows of its store. It is kept in the meta.StoreXattr of
