@@ -24,7 +24,15 @@ func runNode(kind string) error {
 
 func buildMonitor(kit *process.Kit) (node.Actor, error) {
 	kit.Config.Cell.Authority = pki.AuthorityKey(kit.Config.Credentials.Trust)
-	return monitor.NewMarked(kit.Env, &kit.Config.Cell, kit.Note, highwater.Read(kit.Config.Dir), highwater.NewKeeper(kit.Config.Dir).Keep)
+	earlier, keeper := resumeHighWater(kit)
+	return monitor.NewMarked(kit.Env, &kit.Config.Cell, kit.Note, earlier, keeper.Keep)
+}
+
+func resumeHighWater(kit *process.Kit) ([]byte, *highwater.Keeper) {
+	go highwater.Tidy()
+	c := kit.Config
+	self := highwater.Node{Cluster: c.Credentials.Trust.Fingerprint(), Cell: c.Cell.Name, ID: kit.Env.Self().ID}
+	return highwater.Resume(self, c.Dir, c.PreviousInstance, c.Instance)
 }
 
 func buildGateway(kit *process.Kit) (node.Actor, error) {
@@ -33,6 +41,7 @@ func buildGateway(kit *process.Kit) (node.Actor, error) {
 	if err != nil {
 		return nil, err
 	}
-	gateway.KeepHighWater(actor, c.Dir)
+	earlier, keeper := resumeHighWater(kit)
+	gateway.KeepHighWater(actor, earlier, keeper.Keep)
 	return actor, nil
 }

@@ -42,6 +42,9 @@ func (v *Voter) KeepHighWater(earlier []byte, keep func(mark []byte)) {
 }
 
 func (h *highWater) raise(to Confirmed) {
+	if h.valid {
+		to.Term = max(to.Term, h.Term) // the mark outlasts a rollback of every disk, after which the terms are lower
+	}
 	if h.keep == nil || h.valid && cmp.Or(cmp.Compare(to.Term, h.Term), cmp.Compare(to.Round, h.Round)) <= 0 {
 		return
 	}

@@ -1,11 +1,8 @@
 package gateway
 
-import (
-	"ledgerline/internal/core/node"
-	"ledgerline/internal/daemon/highwater"
-)
+import "ledgerline/internal/core/node"
 
-// KeepHighWater has an actor that New has just returned note in a folder how far it has confirmed writes.
-func KeepHighWater(actor node.Actor, dir string) {
-	actor.(*gateway).KeepHighWater(highwater.Read(dir), highwater.NewKeeper(dir).Keep)
+// KeepHighWater has an actor that New has just returned note how far it has confirmed writes, going on from an earlier mark or nil.
+func KeepHighWater(actor node.Actor, earlier []byte, keep func(mark []byte)) {
+	actor.(*gateway).KeepHighWater(earlier, keep)
 }

@@ -1,159 +1,119 @@
-// Package highwater keeps a few bytes that say how far a node has got, in such a way that no old copy can
-// pass for them (journal/high-water-marks.md).
+// Package highwater keeps a few bytes that say how far a node has got, where nothing that
+// is done to its folder can bring old ones back (journal/high-water-marks.md).
 //
-// A mark is sealed to one file and one boot of its machine. So it is void once its folder has been restored
-// from a copy, and once a power cut or a snapshot of the machine can have taken its last writes.
+// A mark lies in the machine's memory under the node's name, and names the instance that wrote it. It is
+// believed only for a folder on which that very instance was the last to run. So it is void after a boot,
+// once the node has run on another folder, and once a release that keeps no marks has run on this one.
+// A void mark is always safe: it only makes a tool ask.
 package highwater
 
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
+	"encoding/binary"
 	"fmt"
 	"io"
-	"log/slog"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync"
-	"time"
-
-	"golang.org/x/sys/unix"
+	"syscall"
 )
 
 const (
-	fileName = "high-water"
-	// anchorSuffix names an empty file beside it. Only a restore touches that, so its time of change is part of the seal.
-	anchorSuffix = ".anchor"
-	// maxBytes is more than any mark with its seal.
-	maxBytes = 512
-	// A mark is written at most once in restTime, or in retryTime while that fails.
-	restTime  = 2 * time.Millisecond
-	retryTime = time.Second
+	prefix = "ledgerline-high-water-"
+	// maxBytes is more than any mark with its folder's path.
+	maxBytes = 8 << 10
 )
 
-var bootID = sync.OnceValues(func() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") })
+// memoryDir is on a file system in memory, which every user may write to.
+var memoryDir = "/dev/shm"
 
-// sealed returns a mark as a file holds it. It reports whether a write was the last change of that file, which it is not after a restore in place.
-func sealed(file *os.File, mark []byte) (contents []byte, lastWritten bool, err error) {
-	boot, err := bootID()
-	if err != nil {
-		return nil, false, err
-	}
-	var stat, anchor unix.Statx_t
-	err = unix.Statx(unix.AT_FDCWD, file.Name()+anchorSuffix, 0, unix.STATX_CTIME, &anchor)
-	if err != nil {
-		return nil, false, err
-	}
-	err = unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &stat)
-	seal := sha256.Sum256(fmt.Appendf(nil, "%s %d %d %d %d %d %x", boot, stat.Ino, stat.Btime.Sec, stat.Btime.Nsec, anchor.Ctime.Sec, anchor.Ctime.Nsec, mark))
-	return slices.Concat(seal[:], mark), stat.Mtime == stat.Ctime, err
+// Node names a monitor or a gateway of one cluster.
+type Node struct {
+	Cluster  [sha256.Size]byte
+	Cell, ID string
 }
 
-// Read returns the mark in a node's folder, or nil if there is none that can be believed.
-func Read(dir string) []byte {
-	file, err := os.Open(filepath.Join(dir, fileName))
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	found, err := io.ReadAll(io.LimitReader(file, maxBytes))
-	if err != nil || len(found) <= sha256.Size {
-		return nil
-	}
-	mark := found[sha256.Size:]
-	wanted, lastWritten, err := sealed(file, mark)
-	if err != nil || !lastWritten || !bytes.Equal(found, wanted) {
-		return nil
-	}
-	return mark
+// stem begins the path of the node's marks. It has one for each user who has run it.
+func (n Node) stem() string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%x %s %s", n.Cluster, n.Cell, n.ID))
+	return filepath.Join(memoryDir, fmt.Sprintf("%s%x.", prefix, sum[:16]))
 }
 
-// Write replaces the mark in a node's folder. All of one node's marks have the same length.
-func Write(dir string, mark []byte) error {
-	file, err := os.OpenFile(filepath.Join(dir, fileName), os.O_WRONLY|os.O_CREATE, 0o600)
+// entry is what a mark's file holds.
+type entry struct {
+	instance uint64
+	// folder serves only to tell when the file can go.
+	folder string
+	mark   []byte
+}
+
+func (e entry) append(to []byte) []byte {
+	to = binary.BigEndian.AppendUint64(to, e.instance)
+	to = binary.BigEndian.AppendUint16(to, uint16(len(e.mark)))
+	return append(append(append(to, e.mark...), e.folder...), 0)
+}
+
+func readEntry(path string) (e entry, ok bool) {
+	file, err := openOwn(path, os.O_RDONLY)
 	if err != nil {
-		return err
+		return e, false
 	}
 	defer file.Close()
+	var head struct {
+		Instance uint64
+		Length   uint16
+	}
+	if binary.Read(file, binary.BigEndian, &head) != nil {
+		return e, false
+	}
+	rest, err := io.ReadAll(io.LimitReader(file, maxBytes))
+	if err != nil || len(rest) < int(head.Length) {
+		return e, false
+	}
+	folder, _, ok := bytes.Cut(rest[head.Length:], []byte{0})
+	return entry{instance: head.Instance, folder: string(folder), mark: rest[:head.Length]}, ok
+}
+
+// openOwn refuses whatever another user has put under the name.
+func openOwn(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, flags|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if !isOwn(file) {
+		file.Close()
+		return nil, fmt.Errorf("%s: %w", path, fs.ErrPermission)
+	}
+	return file, nil
+}
+
+// isOwn reports whether a file is this user's, and has just one name.
+func isOwn(file *os.File) bool {
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return false
 	}
-	if err = ensureAnchor(file.Name() + anchorSuffix); err != nil {
-		return err
-	}
-	contents, _, err := sealed(file, mark)
-	if err != nil {
-		return err
-	}
-	if _, err = file.WriteAt(contents, 0); err != nil || info.Size() == int64(len(contents)) {
-		return err
-	}
-	// The file takes its block now, so that later marks fit on a full disk.
-	return errors.Join(file.Truncate(int64(len(contents))), file.Sync())
+	stat := info.Sys().(*syscall.Stat_t)
+	return info.Mode().IsRegular() && int(stat.Uid) == os.Geteuid() && stat.Nlink == 1
 }
 
-func ensureAnchor(name string) error {
-	anchor, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, os.ErrExist) {
+// Read returns the node's last mark on this machine if the given instance wrote it, and else nil.
+func Read(n Node, instance uint64) []byte {
+	paths, _ := filepath.Glob(n.stem() + "*") // the pattern is well formed
+	var last fs.FileInfo
+	for _, path := range paths {
+		info, err := os.Lstat(path)
+		if err == nil && (last == nil || info.ModTime().After(last.ModTime())) {
+			last = info
+		}
+	}
+	if last == nil {
 		return nil
 	}
-	if err != nil {
-		return err
-	}
-	return errors.Join(anchor.Sync(), anchor.Close())
-}
-
-// Keeper writes a node's marks in the background, since its actor must not wait for a disk.
-type Keeper struct {
-	dir string
-
-	mu     sync.Mutex
-	newest []byte
-	// owed is set until the newest is being written, and busy while a goroutine sees to that.
-	owed, busy bool
-}
-
-// NewKeeper writes nothing yet.
-func NewKeeper(dir string) *Keeper { return &Keeper{dir: dir} }
-
-// Keep returns at once.
-func (k *Keeper) Keep(mark []byte) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.newest = append(k.newest[:0], mark...)
-	k.owed = true
-	if !k.busy {
-		k.busy = true
-		go k.write()
-	}
-}
-
-func (k *Keeper) next(again bool) []byte {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.busy = k.owed || again
-	k.owed = false
-	if !k.busy {
+	e, ok := readEntry(filepath.Join(memoryDir, last.Name()))
+	if !ok || e.instance != instance {
 		return nil
 	}
-	return slices.Clone(k.newest)
-}
-
-func (k *Keeper) write() {
-	failed := false
-	for mark := k.next(false); mark != nil; mark = k.next(failed) {
-		rest := restTime
-		err := Write(k.dir, mark)
-		if err != nil {
-			rest = retryTime
-			_ = os.Remove(filepath.Join(k.dir, fileName)) // no mark is better than a low one, and nothing else can be done
-		}
-		if err != nil && !failed {
-			slog.Warn("the high-water mark cannot be written", "error", err)
-		}
-		failed = err != nil
-		time.Sleep(rest)
-	}
+	return e.mark
 }

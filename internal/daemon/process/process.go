@@ -38,6 +38,8 @@ type Config struct {
 	Credentials *pki.Credentials
 	Instance    uint64 `json:"Life"` // every release knows it by this name
 	Dir         string
+	// PreviousInstance is the one for which Dir was last prepared before this, or 0 if that is not known.
+	PreviousInstance uint64
 	// MemoryBytes bounds an executor's process. It is 0 for other nodes.
 	MemoryBytes int64
 	// Cells is what a gateway tells its clients of the cluster (api.CellsHeader).

@@ -33,10 +33,11 @@ type child struct {
 
 // spawn binds the node's sockets for it, so that a port that is taken is the
 // warden's failure and not a crash of the node.
-func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, instance uint64, output io.Writer) (*child, error) {
+func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, previous, instance uint64, output io.Writer) (*child, error) {
 	version, _ := p.configVersion() // the program has passed its check
 	first := process.Config{
 		Version: version, Cell: cfg.described, Nodes: cfg.addressesFor(sv.node.ID), Credentials: sv.credentials, Instance: instance, Dir: string(sv.folder),
+		PreviousInstance: previous,
 	}
 	addresses := []string{sv.node.Links, sv.node.Metrics} // in the order that package process expects
 	switch sv.node.Kind {

@@ -55,6 +55,9 @@ func (f folder) lastInstance() uint64 {
 	return instance
 }
 
+// LastInstance returns the instance of a monitor or a gateway that last ran on a folder, or 0.
+func LastInstance(dir string) uint64 { return folder(dir).lastInstance() }
+
 // plausibleInstance is lastInstance for an executor of which the warden has no record, as after an upgrade. The number
 // is whatever the executor likes, so it is believed only as far as a clock may have gone back.
 func (f folder) plausibleInstance() uint64 {

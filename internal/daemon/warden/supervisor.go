@@ -204,6 +204,7 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	}
 	s := sv.read()
 	instance := max(s.instance+1, s.terminated+1, uint64(max(time.Now().UnixMilli(), 0)))
+	previous := sv.folder.lastInstance()
 	if err := sv.folder.prepare(ctx, instance); err != nil {
 		return err
 	}
@@ -218,7 +219,7 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	if err := build.program.check(s.versions.rules); err != nil {
 		return err
 	}
-	c, err := sv.spawn(ctx, config, build.program, instance, output)
+	c, err := sv.spawn(ctx, config, build.program, previous, instance, output)
 	if err != nil {
 		return err
 	}

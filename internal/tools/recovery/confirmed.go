@@ -19,7 +19,8 @@ func gatherConfirmed(m Machine) map[string]voter.Confirmed {
 		if n.Kind != node.Gateway || n.Machine != m.Name {
 			continue
 		}
-		mark, ok := voter.DecodeConfirmed(highwater.Read(warden.DataDir(m.Dir, m.Cell.Name, n.ID)))
+		gateway := highwater.Node{Cluster: m.Trust.Fingerprint(), Cell: m.Cell.Name, ID: n.ID}
+		mark, ok := voter.DecodeConfirmed(highwater.Read(gateway, warden.LastInstance(warden.DataDir(m.Dir, m.Cell.Name, n.ID))))
 		if ok {
 			marks[n.ID] = mark
 		}
@@ -46,7 +47,7 @@ func (p *Plan) gatewaysDoubts() (lines []string) {
 	}
 	if len(unknown) > 0 {
 		lines = append(lines, fmt.Sprintf("Nothing shows how far %s confirmed writes, so the folders could be old copies. "+
-			"A gateway's note of that holds only in its own folder, until its machine boots.", list(unknown)))
+			"A gateway's note of that holds only for the folder that it last ran on, until its machine boots.", list(unknown)))
 	}
 	return lines
 }

@@ -88,6 +88,7 @@ func (p *Plan) losses() []string {
 		return []string{
 			fmt.Sprintf("Nothing. Every confirmed write is in the journals of two seats. Those of all the last seats (%s) are here, and the other executors' folders show that none of them took over.", list(p.seats)),
 			"That holds even if one variant lies. The gateways' notes show that they confirmed no write after the log's last round.",
+			"No machine can tell of a copy of the cell that ran elsewhere, or that it was itself put back with its memory. So check the time above.",
 		}
 	}
 	return append(reasons,
