@@ -104,11 +104,15 @@ func (f folder) create() error {
 	if err != nil {
 		return err
 	}
-	parent, err := os.Open(filepath.Dir(target))
+	return syncDir(filepath.Dir(target))
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func withoutPath(err error) error {

@@ -14,25 +14,44 @@ import (
 	"ledgerline/internal/daemon/osdisk"
 )
 
-// folder is a node's data folder. The warden keeps one file of its own there,
+// folder is a node's data folder. The warden keeps a file of its own there,
 // with the number of the instance that is using it. That file is only a hint, and
 // is not synced. An executor's shows no more than that the folder has not been replaced.
 type folder string
 
 const instanceName = "life"
 
-func (f folder) instanceFile() string { return filepath.Join(string(f), instanceName) }
+// readSmall returns the start of a file that an executor may have made anything, or nil.
+func (f folder) readSmall(name string, limit int64) []byte {
+	file, err := os.OpenFile(filepath.Join(string(f), name), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	text, _ := io.ReadAll(io.LimitReader(file, limit)) // the caller checks what it gets
+	return text
+}
+
+// createAnew replaces whatever an executor has left under a name, and creates the folder if it is gone.
+func (f folder) createAnew(ctx context.Context, name string) (*os.File, error) {
+	err := osdisk.Dir(f).RemoveUntil(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	err = osdisk.MakeDir(string(f))
+	if err != nil {
+		return nil, err
+	}
+	return os.OpenFile(filepath.Join(string(f), name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+}
 
 // prepare creates the folder if it is gone, and marks it as the given instance's.
 func (f folder) prepare(ctx context.Context, instance uint64) error {
-	// An executor may have left anything under that name.
-	if err := osdisk.Dir(f).RemoveUntil(ctx, instanceName); err != nil {
-		return err
-	}
-	if err := osdisk.MakeDir(string(f)); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(f.instanceFile(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := f.createAnew(ctx, instanceName)
 	if err != nil {
 		return err
 	}
@@ -42,13 +61,7 @@ func (f folder) prepare(ctx context.Context, instance uint64) error {
 
 // lastInstance returns the instance number that the folder was last prepared for, or 0.
 func (f folder) lastInstance() uint64 {
-	file, err := os.OpenFile(f.instanceFile(), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return 0
-	}
-	defer file.Close()
-	text, _ := io.ReadAll(io.LimitReader(file, maxInstanceDigits)) // an executor can make it any size
-	instance, err := strconv.ParseUint(string(text), 10, 64)
+	instance, err := strconv.ParseUint(string(f.readSmall(instanceName, maxInstanceDigits)), 10, 64)
 	if err != nil {
 		return 0
 	}

@@ -115,7 +115,7 @@ func hasData(dir string, cell cluster.Cell) bool {
 	for _, n := range nodes {
 		held, _ := os.ReadDir(DataDir(dir, cell.Name, n.Name()))
 		for _, entry := range held {
-			if entry.Name() != instanceName && entry.Name() != "lost+found" {
+			if entry.Name() != instanceName && entry.Name() != labelName && entry.Name() != "lost+found" {
 				return true
 			}
 		}

@@ -62,7 +62,7 @@ func TestAnExecutorsCountOfInstancesIsNotTakenFromItsFolder(t *testing.T) {
 	m.direct("e1", 0, first.Instance+uint64(time.Hour.Milliseconds())) // as if the clock had gone back
 	second := m.after("e1", first)
 	m.stop()
-	m.check(os.WriteFile(folder(second.Dir).instanceFile(), fmt.Append(nil, 1<<43-1), 0o600))
+	m.check(os.WriteFile(filepath.Join(second.Dir, instanceName), fmt.Append(nil, 1<<43-1), 0o600))
 	m.start()
 	third := m.after("e1", nil)
 	if third.Instance <= second.Instance || third.Instance >= 1<<43 {
@@ -71,7 +71,7 @@ func TestAnExecutorsCountOfInstancesIsNotTakenFromItsFolder(t *testing.T) {
 	// An older warden kept no record, and the next must neither go back nor be led astray.
 	for _, left := range []uint64{third.Instance, 1<<43 - 1} {
 		m.stop()
-		m.check(errors.Join(os.RemoveAll(filepath.Join(m.dir, instancesDir)), os.WriteFile(folder(third.Dir).instanceFile(), fmt.Append(nil, left), 0o600)))
+		m.check(errors.Join(os.RemoveAll(filepath.Join(m.dir, instancesDir)), os.WriteFile(filepath.Join(third.Dir, instanceName), fmt.Append(nil, left), 0o600)))
 		m.start()
 		next := m.after("e1", nil)
 		if (next.Instance > left) != (left == third.Instance) {

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"os"
 	"path/filepath"
+	"strconv"
 
+	"ledgerline/internal/core/layout"
 	"ledgerline/internal/daemon/pki"
 )
 
@@ -78,12 +81,34 @@ func (w *Warden) keyPath(n pki.Node) string { return keyPathIn(w.dir, n) }
 
 func keyPathIn(dir string, n pki.Node) string { return filepath.Join(dir, "keys", n.Cell, n.ID+".pem") }
 
-// Incarnation returns that of a node's key in a warden's folder, or else the first, which it is given.
-func Incarnation(dir string, n pki.Node) uint64 {
+// Incarnation returns the one that a node has in a warden's folder, or would be given there if its key is lost.
+func Incarnation(dir string, trust pki.Trust, n pki.Node) uint64 {
+	least := leastIncarnation(dir, trust, n)
 	credentials, err := pki.ReadCredentials(keyPathIn(dir, n))
 	if err != nil {
-		return n.Incarnation
+		return least
 	}
 	stated, _ := pki.NodeOf(credentials.Certificate) // a key that is no node's has none
-	return max(stated.Incarnation, n.Incarnation)
+	return max(stated.Incarnation, least)
+}
+
+// leastIncarnation is the node's first, or a later one that its folder's label or a recovery names.
+func leastIncarnation(dir string, trust pki.Trust, n pki.Node) uint64 {
+	text, _ := os.ReadFile(keyPathIn(dir, n) + leastSuffix) // most nodes have none
+	ordered, _ := strconv.ParseUint(string(text), 10, 64)
+	least := n.Incarnation
+	for _, named := range []uint64{ordered, folder(DataDir(dir, n.Cell, n.ID)).labelled(trust, n)} {
+		if !layout.HasLeft(n.Incarnation, named) {
+			least = max(least, named)
+		}
+	}
+	return least
+}
+
+// leastSuffix follows a key's path in that of the note which RaiseIncarnation leaves.
+const leastSuffix = ".least"
+
+// RaiseIncarnation has a stopped warden give an executor a key of at least an incarnation, and leave it its store.
+func RaiseIncarnation(dir string, n pki.Node, least uint64) error {
+	return pki.WritePrivate(keyPathIn(dir, n)+leastSuffix, strconv.AppendUint(nil, least, 10))
 }

@@ -107,7 +107,9 @@ func newSupervisor(w *Warden, g *cellGroup, n cluster.Node, programs Programs) (
 	}
 	// A crash may have come between setting a store aside and making the next key.
 	sv.state.decommissioned = sv.folder.oldStore().incarnation
-	sv.credentials, sv.state.incarnation, err = w.keyOf(n.Identity(g.name), sv.hosts()...)
+	identity := n.Identity(g.name)
+	identity.Incarnation = leastIncarnation(w.dir, w.Authority().Trust(), identity)
+	sv.credentials, sv.state.incarnation, err = w.keyOf(identity, sv.hosts()...)
 	return sv, err
 }
 
@@ -212,6 +214,7 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	if err := sv.followRotation(config.authority, s.incarnation); err != nil {
 		return err
 	}
+	sv.labelFolder(ctx)
 	build, err := sv.build(config)
 	if err != nil {
 		return err

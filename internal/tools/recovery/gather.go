@@ -43,7 +43,7 @@ type Folder struct {
 	Machine string
 	// Variant is empty for a monitor.
 	Variant string
-	// Incarnation is that of the node's present key on the machine.
+	// Incarnation is that of the node's present key on the machine, or of the one that takes the place of a lost key.
 	Incarnation uint64
 	// Trouble says why some of it could not be read.
 	Trouble string
@@ -114,7 +114,7 @@ func (g *Gathered) add(m Machine, n cluster.Node, name, path string) {
 		return
 	}
 	f := &Folder{Name: name, Node: n.ID, Machine: g.Machine, Variant: n.Variant}
-	f.Incarnation = warden.Incarnation(m.Dir, n.Identity(m.Cell.Name))
+	f.Incarnation = warden.Incarnation(m.Dir, m.Trust, n.Identity(m.Cell.Name))
 	g.Folders = append(g.Folders, f)
 	if err != nil {
 		f.Trouble = err.Error()

@@ -14,6 +14,7 @@ import (
 
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/monitor"
+	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
@@ -96,6 +97,14 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 				return steps, fmt.Errorf("keeping %s%s: %w", n.ID, suffix, err)
 			}
 			steps = append(steps, fmt.Sprintf("%s%s is kept as %s", n.ID, suffix, to))
+		}
+		if n.Machine == m.Name && (restored >= 0 || slices.Contains(log.Restored, n.ID)) {
+			// Every retired key stays refused, so the store needs a new one, or its warden would set it aside again.
+			retired := (&state.State{State: first}).DirectiveOf(n.ID).GetDecommissioned()
+			err = warden.RaiseIncarnation(m.Dir, n.Identity(m.Cell.Name), retired+1)
+			if err != nil {
+				return steps, fmt.Errorf("ordering a new key for %s: %w", n.ID, err)
+			}
 		}
 		switch {
 		case n.Machine != m.Name:

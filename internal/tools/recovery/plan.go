@@ -396,7 +396,6 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 		return nil, err
 	}
 	first.Revoked = p.revoked
-	p.pardonRestored(first)
 	encoded, err := proto.Marshal(first.State)
 	if err != nil {
 		return nil, err
@@ -406,16 +405,4 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 		log.Rounds = append(log.Rounds, round.Round)
 	}
 	return log, nil
-}
-
-// pardonRestored withdraws a directive against the present key of each executor whose store is
-// restored, since its warden would set that store aside again. Earlier keys stay fenced.
-func (p *Plan) pardonRestored(s *state.State) {
-	for _, directive := range s.Directives {
-		f := p.restored[directive.Id]
-		if f != nil && directive.Decommissioned >= f.Incarnation {
-			directive.Decommissioned = f.Incarnation - 1
-			directive.Wrong = false
-		}
-	}
 }

@@ -29,10 +29,21 @@ func TestADecommissionedStoreIsRestoredInPlace(t *testing.T) {
 	waiting.Incarnation = 2
 	folders := []*Folder{waiting, setAside(p.folder("e2", 2, 25), 1), p.folder("e3", 3, 33)}
 	p.expectObstacle("condemned: e1, e2.aside-1, e3.", acceptLoss, folders...)
-	recovered := p.expectLog(33, Choices{Restore: []string{"e1"}, Trust: []string{"e1"}, AcceptLoss: true}, folders...)
-	for _, id := range []string{"e1", "e2", "e3"} {
-		if got := recovered.DirectiveOf(id).GetDecommissioned(); got != 1 {
+	choices := Choices{Restore: []string{"e1"}, Trust: []string{"e1"}, AcceptLoss: true}
+	recovered := p.expectLog(33, choices, folders...)
+	for id, retired := range map[string]uint64{"e1": 2, "e2": 1, "e3": 1} {
+		if got := recovered.DirectiveOf(id).GetDecommissioned(); got != retired {
 			t.Errorf("%s is decommissioned through incarnation %d", id, got)
+		}
+	}
+
+	// The machine has no keys left.
+	log, _ := p.decide(choices, folders...)
+	machine := p.machine(t.TempDir())
+	_, err := Install(machine, log)
+	for id, want := range map[string]uint64{"e1": 3, "e3": 1} {
+		if got := warden.Incarnation(machine.Dir, machine.Trust, p.cell.Node(id).Identity(p.cell.Name)); err != nil || got != want {
+			t.Errorf("%s starts as incarnation %d (%v)", id, got, err)
 		}
 	}
 }
