@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -83,6 +84,12 @@ func (f folder) plausibleInstance() uint64 {
 
 // maxInstanceDigits is enough for any number of 64 bits.
 const maxInstanceDigits = 20
+
+// hasData reports whether the folder holds more than its warden and its file system put there.
+func (f folder) hasData() bool {
+	names, _ := osdisk.Dir(f).List(".") // a folder that cannot be read serves no node either
+	return slices.ContainsFunc(names, func(name string) bool { return name != instanceName && name != labelName && name != "lost+found" })
+}
 
 // leastRoomBytes is about what an engine writes to one file, which it may remove again when that fails.
 const leastRoomBytes = 64 << 20

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -112,13 +113,5 @@ func HasAuthority(dir string) bool {
 // hasData also counts a store that was set aside, which a recovery can use.
 func hasData(dir string, cell cluster.Cell) bool {
 	nodes, _ := os.ReadDir(DataDir(dir, cell.Name, ""))
-	for _, n := range nodes {
-		held, _ := os.ReadDir(DataDir(dir, cell.Name, n.Name()))
-		for _, entry := range held {
-			if entry.Name() != instanceName && entry.Name() != labelName && entry.Name() != "lost+found" {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(nodes, func(n fs.DirEntry) bool { return folder(DataDir(dir, cell.Name, n.Name())).hasData() })
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"ledgerline/internal/core/node"
 )
 
 // instancesDir holds an instanceRecord for each executor, where none can reach it.
@@ -27,6 +29,8 @@ type instanceRecord struct {
 	PID    int
 	Began  uint64
 	Charge string
+	// Known is the edition of the program that made the store, or else last ran well on it. Only its crashes can be the data's fault.
+	Known string
 }
 
 // recordBytes is the size of every record, so that the next needs no room on a full disk.
@@ -123,4 +127,17 @@ func (sv *supervisor) recordPath() string {
 func (sv *supervisor) recordInstance(instance uint64, pid int) error {
 	sv.record.Instance, sv.record.PID, sv.record.Began, sv.record.Charge = instance, pid, beganAt(pid), sv.warden.charge
 	return sv.record.write(sv.recordPath())
+}
+
+// recordKnown is called when an instance has lasted.
+func (sv *supervisor) recordKnown() {
+	edition := sv.read().build.program.edition()
+	if sv.node.Kind != node.Executor || sv.record.Known == edition {
+		return
+	}
+	sv.record.Known = edition
+	err := sv.record.write(sv.recordPath())
+	if err != nil {
+		sv.log.Warn("cannot record that the program runs well", "error", err)
+	}
 }

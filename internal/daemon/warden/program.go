@@ -15,9 +15,13 @@ import (
 type program struct {
 	inode    uint64
 	modified int64
+	size     int64
 	// stamp is zero if the file has none, as while it is being copied.
 	stamp release.Stamp
 }
+
+// edition tells the file from every other that has had its name.
+func (p program) edition() string { return fmt.Sprintf("%x/%x/%x", p.inode, p.modified, p.size) }
 
 // programFile is where a node's program is installed. Any goroutine may read it.
 type programFile struct {
@@ -39,10 +43,10 @@ func (f *programFile) read() (program, error) {
 	if err != nil {
 		return program{}, err
 	}
-	p := program{inode: info.Sys().(*syscall.Stat_t).Ino, modified: info.ModTime().UnixNano()}
+	p := program{inode: info.Sys().(*syscall.Stat_t).Ino, modified: info.ModTime().UnixNano(), size: info.Size()}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if p.inode == f.last.inode && p.modified == f.last.modified && f.last.stamp != (release.Stamp{}) {
+	if p.edition() == f.last.edition() && f.last.stamp != (release.Stamp{}) {
 		return f.last, nil
 	}
 	p.stamp, err = release.Read(file)
@@ -82,9 +86,6 @@ type versions struct {
 	// stopped is the program that last met the work of another release, or that kept
 	// crashing before it was known, until an instance lasts.
 	stopped program
-	// known is the program of the last instance that lasted, or else of this warden's first.
-	// Only its crashes can be the data's fault.
-	known program
 }
 
 // unfit says why the installed program is the wrong one, or is empty.

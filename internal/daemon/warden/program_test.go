@@ -54,6 +54,24 @@ func TestANewProgramThatCrashesSaysNothingAgainstTheData(t *testing.T) {
 	m.await("e1", func(p *wire.Process) bool { return p.Damaged })
 }
 
+func TestAWardenRemembersWhichProgramRanWellOnAStore(t *testing.T) {
+	m := newMachine(t)
+	last, kept := m.leave("e1", "crash")
+	m.leave("e2", "crash")
+	m.stop()
+	installed := filepath.Join(m.programs.ExecutorDir, "ledgerline-executor-a")
+	m.check(exec.Command("cp", m.programs.Daemon, installed+".new").Run())
+	m.check(os.Rename(installed+".new", installed))
+	m.start()
+	for range crashesForDamage + 2 {
+		last = m.await("e1", func(p *wire.Process) bool { return p.Exited > last.Exited })
+	}
+	if last.Damaged || last.Unfit == "" || !kept() {
+		t.Fatalf("it became %v; data kept: %v", last, kept())
+	}
+	m.await("e2", func(p *wire.Process) bool { return p.Damaged })
+}
+
 func TestAWardenAttestsWhatANodeRunsAndWhatItWouldRun(t *testing.T) {
 	with := func(newest meta.Rules) program {
 		return program{stamp: release.Stamp{Rules: release.Range[meta.Rules]{Oldest: 1, Newest: newest}}}

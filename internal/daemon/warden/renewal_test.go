@@ -28,7 +28,7 @@ func TestAKeyOfANewSeriesKeepsItsIncarnation(t *testing.T) {
 		if sv.credentials.Key.Equal(old.Key) {
 			t.Error("the key was not replaced")
 		}
-		onDisk := Incarnation(w.dir, sv.identity(1))
+		onDisk := Incarnation(w.dir, authority.Trust(), sv.identity(1))
 		if stated != identity || onDisk != identity.Incarnation {
 			t.Errorf("%+v became %+v, and incarnation %d on disk", identity, stated, onDisk)
 		}

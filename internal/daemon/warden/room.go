@@ -104,6 +104,23 @@ func hogged(sizes map[string]uint64, own string) (excess uint64) {
 	return excess
 }
 
+// onlyLacksRoom reports whether a want of room explains an executor's failures, and its folder is of an honest size
+// beside the machine's other variants. Such a store is sound, and one that was rebuilt would fit no better.
+func (sv *supervisor) onlyLacksRoom(ctx context.Context) bool {
+	var space syscall.Statfs_t
+	own := sizeOf(ctx, string(sv.folder))
+	if syscall.Statfs(string(sv.folder), &space) != nil || !sv.folder.isFull() && space.Bavail*uint64(space.Bsize) >= own/storeParts {
+		return false
+	}
+	var others uint64
+	for _, n := range sv.group.config.Load().cell.Nodes {
+		if n.Kind == node.Executor && n.Machine == sv.node.Machine && n.Variant != sv.node.Variant {
+			others += sizeOf(ctx, DataDir(sv.warden.dir, sv.group.name, n.ID))
+		}
+	}
+	return others == 0 || own <= hogFactor*others
+}
+
 func onOneDisk(a, b string) bool {
 	var first, second syscall.Stat_t
 	return syscall.Stat(a, &first) == nil && syscall.Stat(b, &second) == nil && first.Dev == second.Dev

@@ -24,8 +24,8 @@ const (
 	minUptime = 5 * time.Second
 	// An executor that crashes within minUptime so many times in a row is reported as damaged.
 	crashesForDamage = 3
-	// A full or failing disk often heals, and fails all its nodes at once. It counts
-	// only after so many failures in a row, which take about a minute.
+	// A failing disk often heals, and fails all its nodes at once. It counts only after so
+	// many failures in a row, which take about a minute. So does one that the executor has hogged.
 	diskFailuresForDamage = 35
 	// The first failure costs no wait. From the second on, the wait doubles.
 	firstBackoff = 50 * time.Millisecond
@@ -185,7 +185,7 @@ func (sv *supervisor) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		if err := sv.live(ctx, output); err != nil && ctx.Err() == nil {
 			sv.log.Error("cannot start the node", "error", err)
-			sv.recordFailedStart(err)
+			sv.recordFailedStart(ctx, err)
 		}
 		if sv.failures > 1 {
 			select {
@@ -222,6 +222,9 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	if err := build.program.check(s.versions.rules); err != nil {
 		return err
 	}
+	if sv.record.Known == "" && !sv.folder.hasData() {
+		sv.record.Known = build.program.edition()
+	}
 	c, err := sv.spawn(ctx, config, build.program, previous, instance, output)
 	if err != nil {
 		return err
@@ -230,7 +233,6 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	sv.update(func(s *state) {
 		s.pid, s.instance, s.build, s.cells, s.outdated = c.process.Pid, instance, build, len(config.directory), false
 		s.unconfined = c.unconfined
-		s.versions.known = cmp.Or(s.versions.known, build.program)
 	})
 
 	reason := sv.supervise(ctx, c, instance)
@@ -239,7 +241,7 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 		return nil
 	}
 	sv.log.Warn("ended", "instance", instance, "status", c.status, "reason", reason)
-	return sv.recordExit(c, instance, reason)
+	return sv.recordExit(ctx, c, instance, reason)
 }
 
 // rebuild empties the folder before it re-keys. If it is interrupted, the old
@@ -283,8 +285,8 @@ func (sv *supervisor) supervise(ctx context.Context, c *child, instance uint64) 
 			sv.update(func(s *state) {
 				s.damaged = false
 				s.versions.stopped = program{}
-				s.versions.known = s.build.program
 			})
+			sv.recordKnown()
 		case <-c.dead:
 			return errors.New("it exited")
 		case <-ctx.Done():
@@ -295,20 +297,20 @@ func (sv *supervisor) supervise(ctx context.Context, c *child, instance uint64) 
 
 // recordFailedStart takes a failure for the warden's own trouble, which says nothing about the
 // node's data, unless an executor has left its folder so that no instance can begin there.
-func (sv *supervisor) recordFailedStart(err error) {
+func (sv *supervisor) recordFailedStart(ctx context.Context, err error) {
 	sv.failures++
 	if sv.node.Kind != node.Executor {
 		return
 	}
 	lasts := sv.failures >= diskFailuresForDamage
-	if errors.Is(err, osdisk.ErrOvergrown) || lasts && (errors.Is(err, confine.ErrNotHandedOver) || confine.FillsDisk(string(sv.folder))) {
+	if errors.Is(err, osdisk.ErrOvergrown) || lasts && (errors.Is(err, confine.ErrNotHandedOver) || confine.FillsDisk(string(sv.folder))) && !sv.onlyLacksRoom(ctx) {
 		sv.update(func(s *state) { s.damaged = true })
 	}
 }
 
 // recordExit reports the end of an instance. A node that was killed did not fail, unless
 // it was for filling the disk.
-func (sv *supervisor) recordExit(c *child, instance uint64, reason error) error {
+func (sv *supervisor) recordExit(ctx context.Context, c *child, instance uint64, reason error) error {
 	diskFailed := c.status.ExitCode() == process.ExitDiskFailed || errors.Is(reason, confine.ErrDiskShare)
 	if c.status.ExitCode() == process.ExitForeign {
 		// However often that happens, it says nothing against the data.
@@ -317,13 +319,13 @@ func (sv *supervisor) recordExit(c *child, instance uint64, reason error) error 
 	} else if !c.wasKilled() || diskFailed {
 		sv.failures++
 		// An engine may hide the system's error, or panic on it.
-		if !diskFailed && !sv.folder.isFull() || sv.failures >= diskFailuresForDamage {
+		if !diskFailed && !sv.folder.isFull() || sv.failures >= diskFailuresForDamage && !sv.onlyLacksRoom(ctx) {
 			sv.crashes++
 		}
 	}
 	damaged := c.status.ExitCode() == process.ExitDamaged
 	keepsCrashing := sv.node.Kind == node.Executor && sv.crashes >= crashesForDamage
-	if s := sv.read(); keepsCrashing && s.build.program != s.versions.known {
+	if keepsCrashing && sv.read().build.program.edition() != sv.record.Known {
 		// A bad upgrade would otherwise decommission every store that it reaches.
 		keepsCrashing = false
 		sv.crashes = 0
