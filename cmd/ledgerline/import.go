@@ -204,6 +204,7 @@ func awaitNextSecond() time.Time {
 
 func markImported(layout *cluster.Layout, digest string, cells []backup.Report) {
 	layout.Backup = digest
+	layout.SeedsAreMigrated = true
 	layout.ImportedAt = awaitNextSecond().Unix()
 	for i, cell := range cells {
 		layout.Cells[i].Imported = true

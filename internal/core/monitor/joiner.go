@@ -56,6 +56,7 @@ type joiner struct {
 	refilling bool
 	// skippedTo is the term that this instance entered on an operator's word, or 0. See skippedTerms.
 	skippedTo rejoin.Term
+	words     words
 
 	ticks node.Ticks
 	// leaderless is how long this monitor has neither led nor followed.
@@ -88,7 +89,7 @@ func newInstance(env node.Env) rejoin.Nonce { return rejoin.Nonce(node.Draw(env)
 func (j *joiner) begin() error {
 	j.gate.KnowOfRecovery(rejoin.Term(j.m.cell.RecoveredAt))
 	refuted := j.takeWardensWord()
-	err := j.beginStint()
+	err := errors.Join(j.beginStint(), j.readWord())
 	if err != nil {
 		return err
 	}
@@ -100,11 +101,7 @@ func (j *joiner) begin() error {
 	if !j.refilling || len(marks) > 0 {
 		return nil
 	}
-	mark, err := j.m.env.Disk().Open(refillingDir + "/log")
-	if err != nil {
-		return err
-	}
-	return mark.Close()
+	return touch(j.m.env.Disk(), refillingDir+"/log")
 }
 
 // takeWardensWord starts Raft at once if the folder holds all that an earlier instance noted.
@@ -262,6 +259,7 @@ func (j *joiner) told(peer rejoin.ID, encoded []uint64) {
 // stamp adds what must go with each message that counts towards a majority.
 func (j *joiner) stamp(message *wire.Message) *wire.Message {
 	message.Stints = j.stints.encoded
+	message.OnAWord = j.words[j.m.self()]
 	if !j.starts.Relays() {
 		return message
 	}
@@ -370,9 +368,11 @@ func (j *joiner) waive() error {
 	through, admits := j.gate.Waive(own)
 	switch {
 	case admits:
+		j.noteWord()
 		j.skippedTo = through + skippedTerms
 		j.m.replica.start(j.skippedTo, j.m.self())
 	case j.gate.Floor() != gate.Floor():
+		j.noteWord()
 		j.skippedTo = through + skippedTerms
 		j.m.replica.enterTerm(uint64(j.skippedTo))
 	}

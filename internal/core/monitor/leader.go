@@ -42,11 +42,14 @@ type leader struct {
 	obligations *obligation.Book
 	control     *control.Control
 	// orders are those of the control entry in flight, and then those of the next.
-	orders []unanswered
-	judge  *judge.Judge
-	gate   *flow.Gate
-	check  *logcheck.Check
-	dating dating
+	orders  []unanswered
+	judge   *judge.Judge
+	gate    *flow.Gate
+	check   *logcheck.Check
+	dating  dating
+	drawing drawing
+	// electedOnAWord says that a monitor which had taken an operator's word may have voted for this leader.
+	electedOnAWord bool
 	// rules are those of the next round. They are never older than the state's.
 	rules meta.Rules
 	// migrated says that an administrator has reported the end of the migration.
@@ -83,7 +86,8 @@ type leader struct {
 	roundDue bool
 	// copied is set once it has sent the executors a copy of the state. It first commits
 	// a round, so that a leader whose log they refute sends none.
-	copied bool
+	copied         bool
+	copiedSettings settings
 
 	// holders are those whose reports the tally counts.
 	holders    [wire.SeatCount]*wire.Seat
@@ -136,6 +140,11 @@ func newLeader(m *Monitor) *leader {
 	l.control = control.New(m.cell, m.state, m.census, func() uint64 { return node.Draw(m.env) })
 	l.judge = l.control.Judge
 	l.rules = firstRules(m.state)
+	if m.state.Round == 0 && m.cell.MayNeedMigration {
+		l.rules = meta.Rules6
+	}
+	l.drawing.since = m.env.Now()
+	l.electedOnAWord = m.joiner.words.any()
 	l.cells = m.state.Cells
 	l.check = logcheck.New(m.cell, m.env.Self().ID, node.Draw(m.env))
 	l.check.HearMonitor(m.env.Self().ID, m.proof.Proven())
@@ -297,8 +306,8 @@ func (l *leader) committed(round *wire.Round, delivery *wire.Delivery) {
 	c := round.Control
 	began := !l.copied || l.state.Era().GetBegan() == round.WallTime // after a leap, the era begins a round later
 	l.answerOrders(len(c.GetOrders()))
-	if !l.copied || changesStateCopy(c) {
-		l.copied = true
+	if !l.copied || changesStateCopy(c) || l.settings() != l.copiedSettings {
+		l.copied, l.copiedSettings = true, l.settings()
 		l.sendStateCopy(l.cell.Executors...)
 	}
 	if changed := began || len(c.GetEjections())+len(c.GetRestorations())+len(c.GetRevoke()) > 0; changed || c.ChangesSeats() {

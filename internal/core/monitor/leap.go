@@ -21,7 +21,22 @@ import (
 const skippedTerms = 200
 
 // owesLeap reports whether this leader's next round must be a leap. Only its first can be.
-func (l *leader) owesLeap() bool { return len(l.inFlight) == 0 && l.mayLackRounds() }
+func (l *leader) owesLeap() bool { return len(l.inFlight) == 0 && (l.mayLackRounds() || l.founds()) }
+
+// founds reports whether the cell is about to begin in an imported cluster. The backup may lack it, its seeds may have
+// been used before, and one clock dated them. So it leaps too, past all that an earlier cell of its name can have drawn.
+func (l *leader) founds() bool { return l.state.Round == 0 && l.cell.ImportedAt != 0 }
+
+// leaptAt is as in wire.View.
+func (l *leader) leaptAt() int64 {
+	if l.mayLackRounds() {
+		return wire.LeapIsOwed
+	}
+	return l.state.LeaptAt
+}
+
+// seededMillis of the line are more than the numbers that an import draws for its forwards.
+const seededMillis = 250
 
 // lostBelow is as in wire.View. Only executors know the numbers, so the monitors can name no lower bound that is sure.
 func (l *leader) lostBelow() uint64 {
@@ -38,7 +53,7 @@ func (l *leader) mayLackRounds() bool {
 	recovered := l.state.RecoveredAt != 0 && l.state.Round == l.state.RecoveredThrough
 	// Half the gap will do, since the log may end in a later term than the monitor that skipped knew of.
 	skipped := l.term-l.state.Era().GetTerm() > skippedTerms/2
-	return recovered || skipped || l.check.RestsOnAWord()
+	return recovered || skipped || l.electedOnAWord || l.check.RestsOnAWord()
 }
 
 // awaitsClocks reports whether a leap is owed, and cannot be dated yet.
@@ -64,6 +79,11 @@ func (l *leader) leap() {
 		round.WallTime = l.state.WallTime + int64(time.Microsecond)
 	}
 	round.LeapAt = max(time.Unix(0, now).UnixMilli(), 0) + 1
+	if l.founds() {
+		round.LeapFounds = !l.mayLackRounds()
+		// Package numbering would take a date before the round's or the seeds' for a wrong clock, and skip a day.
+		round.LeapAt = max(round.LeapAt, time.Unix(0, round.WallTime).UnixMilli()+1, 1000*l.cell.ImportedAt+seededMillis)
+	}
 	l.env.Log().Info("leaping past the numbers of any rounds that were lost", "to", time.UnixMilli(round.LeapAt))
 	l.placed.leap = l.nextRound()
 	err := l.submit(round, nil)

@@ -49,7 +49,7 @@ func (l *leader) flush() {
 		return
 	}
 	l.resolve()
-	for l.hasRoom() && l.clock.Ready() && !l.spacesRound() && !l.replica.handingOver() {
+	for l.hasRoom() && l.clock.Ready() && !l.spacesRound() && !l.awaitsLine() && !l.replica.handingOver() {
 		round := &wire.Round{LeaseTime: l.clock.LeaseTime(), Control: l.control.Decide(), Purge: l.purgeAgreed()}
 		if round.Control == nil && !round.Purge && l.nextToOrder() == nil && !l.timers.Due(l.clock.Decidable()) && !l.roundDue {
 			return
@@ -94,6 +94,7 @@ func (l *leader) stamp(round *wire.Round) {
 	round.UnprovenMs = uint32(round.LeaseTime - l.clock.Decidable())
 	round.Rules = uint32(l.rules)
 	round.Migrated = l.migrated && l.state.Migrating
+	round.Unmigrated = l.nextRound() == 1 && l.cell.MayNeedMigration
 	round.Cells = l.cells
 }
 
@@ -115,6 +116,7 @@ func (l *leader) submit(round *wire.Round, reads [][]byte) error {
 	l.signCertificate(round.Control.GetCertify())
 	proposed := proposal{at: l.ticks, reads: reads}
 	l.pauseAfter(number, round)
+	l.drawing.count(round, l.env.Now())
 	data, err := proto.Marshal(round)
 	if err != nil {
 		return err

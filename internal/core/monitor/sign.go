@@ -35,6 +35,16 @@ func changesStateCopy(c *wire.Control) bool {
 	return c != nil && proto.Size(c) > proto.Size(routine)
 }
 
+// settings are what a recovery takes from a copy of the state, and a round changes without a control entry.
+type settings struct {
+	rules, cells uint32
+	migrating    bool
+}
+
+func (l *leader) settings() settings {
+	return settings{l.state.Rules, l.state.Cells, l.state.Migrating}
+}
+
 func (l *leader) sendStateCopy(to ...node.Member) {
 	encoded, err := proto.Marshal(l.state.Copy())
 	if err != nil {

@@ -62,7 +62,11 @@ type Cell struct {
 	MaxUntrimmed uint64
 	// Imported says that the cell began from a backup, at ImportedCheckpoint.
 	Imported bool
-	// FirstLeaseMillis is the lease time of that backup, by which its vaults tell the age of their files.
+	// MayNeedMigration says that a release which does not name the rules of its seeds made that import.
+	MayNeedMigration bool
+	// ImportedAt is when the cluster was imported, in seconds since 1970, or 0. It is set also in a cell that the backup lacked.
+	ImportedAt int64
+	// FirstLeaseMillis is the lease time of the backup, by which its vaults tell the age of their files.
 	FirstLeaseMillis uint64
 	// Added says that the cell joined a cluster that had begun, and so must copy its revocations before it serves.
 	Added bool

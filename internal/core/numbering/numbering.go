@@ -1,8 +1,8 @@
 // Package numbering says where a cell's numbers go on after an import, a recovery or an admission, when
 // nobody knows which have been drawn: by the rounds that were lost, or by an earlier import.
 //
-// All clusters share one line, which rises with the date faster than any cell draws. A cell
-// stays below it, so the line at this moment is above every number that was drawn before.
+// All clusters share one line, which rises with the date faster than most cells can draw. Its monitors
+// keep a cell below it, so the line at this moment is above every number that was drawn before.
 //
 // Executors must agree on the result, so a change here is a change of the protocol.
 package numbering
@@ -66,4 +66,9 @@ func LineAt(t time.Time) uint64 {
 		return 0
 	}
 	return uint64(millis) * perSecond / 1000
+}
+
+// TimeToRise returns how long the line takes to rise by so many numbers.
+func TimeToRise(numbers uint64) time.Duration {
+	return time.Duration(numbers/perSecond)*time.Second + time.Duration(numbers%perSecond)*time.Second/perSecond
 }

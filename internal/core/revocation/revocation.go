@@ -5,6 +5,7 @@
 //	ENTRY@TIME       says that all which ENTRY bars has expired by then, in seconds since 1970
 //	ENTRY@by:HASH    says which administrator added ENTRY, and is forgotten with it
 //	inherited        says that an added cell has copied the first cell's list
+//	forwards@C:TIME  says that cell C has written the forwards that it lost before its leap at that time
 //
 // An earlier release takes each for a serial number, and so keeps it.
 package revocation
@@ -20,6 +21,11 @@ import (
 
 // Inherited is the last entry that an added cell needs before it serves.
 const Inherited = "inherited"
+
+// ForwardsMended returns the entry which says that a cell has compared its root with the others' since a leap.
+func ForwardsMended(cell int, leaptAt int64) string {
+	return fmt.Sprintf("forwards@%d:%d", cell, leaptAt)
+}
 
 // MaxEntries is the room in a list, which is part of every snapshot. A revocation takes three, until its certificates expire.
 const MaxEntries = 40_000

@@ -548,7 +548,9 @@ type Message struct {
 	// With raft, lead_check and lead_answer, among five monitors: the last instance of each that the sender has answered (rejoin.Instances).
 	Instances []uint64 `protobuf:"fixed64,63,rep,packed,name=instances,proto3" json:"instances,omitempty"`
 	// With those, inquiry and standing: the rank and the draw of each monitor's stint (rejoin.Stints). Earlier releases send none.
-	Stints        []uint64 `protobuf:"fixed64,1500,rep,packed,name=stints,proto3" json:"stints,omitempty"`
+	Stints []uint64 `protobuf:"fixed64,1500,rep,packed,name=stints,proto3" json:"stints,omitempty"`
+	// With raft: the sender votes on an operator's word, so a leader that it helps to elect must leap.
+	OnAWord       bool `protobuf:"varint,1510,opt,name=on_a_word,json=onAWord,proto3" json:"on_a_word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +955,13 @@ func (x *Message) GetStints() []uint64 {
 		return x.Stints
 	}
 	return nil
+}
+
+func (x *Message) GetOnAWord() bool {
+	if x != nil {
+		return x.OnAWord
+	}
+	return false
 }
 
 type isMessage_Body interface {
@@ -2177,6 +2186,10 @@ type Round struct {
 	// Only in the first round after a recovery or an admission: its time, in milliseconds since 1970. The base leaps to
 	// where package numbering puts it for that time. Such a round cuts a checkpoint, and has no requests, timers or purge.
 	LeapAt int64 `protobuf:"varint,330,opt,name=leap_at,json=leapAt,proto3" json:"leap_at,omitempty"`
+	// The leap is the first round of a cell in an imported cluster, and follows no loss.
+	LeapFounds bool `protobuf:"varint,335,opt,name=leap_founds,json=leapFounds,proto3" json:"leap_founds,omitempty"`
+	// It begins State.migrating, in a cell whose seeds may be of rules 5.
+	Unmigrated bool `protobuf:"varint,336,opt,name=unmigrated,proto3" json:"unmigrated,omitempty"`
 	// How many of the cluster's cells a gateway must tell its clients of, to be served. It never falls.
 	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	// It replaces State.layout.
@@ -2311,6 +2324,20 @@ func (x *Round) GetLeapAt() int64 {
 		return x.LeapAt
 	}
 	return 0
+}
+
+func (x *Round) GetLeapFounds() bool {
+	if x != nil {
+		return x.LeapFounds
+	}
+	return false
+}
+
+func (x *Round) GetUnmigrated() bool {
+	if x != nil {
+		return x.Unmigrated
+	}
+	return false
 }
 
 func (x *Round) GetCells() uint32 {
@@ -3982,6 +4009,8 @@ type State struct {
 	RecoveredThrough uint64 `protobuf:"varint,91,opt,name=recovered_through,json=recoveredThrough,proto3" json:"recovered_through,omitempty"`
 	// Not 0 once a recovery or an admission may have lost rounds.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
+	// The Round.leap_at of the last of those.
+	LeaptAt int64 `protobuf:"varint,335,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`
 	// The most that any round has named.
 	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	// That of the last round.
@@ -4193,6 +4222,13 @@ func (x *State) GetRecoveredThrough() uint64 {
 func (x *State) GetLostBelow() uint64 {
 	if x != nil {
 		return x.LostBelow
+	}
+	return 0
+}
+
+func (x *State) GetLeaptAt() int64 {
+	if x != nil {
+		return x.LeaptAt
 	}
 	return 0
 }
@@ -7559,6 +7595,8 @@ type View struct {
 	Budget *Budget `protobuf:"bytes,840,opt,name=budget,proto3" json:"budget,omitempty"`
 	// The highest number once a recovery or an admission may have lost rounds, and otherwise 0.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
+	// As in State, or wire.LeapIsOwed.
+	LeaptAt int64 `protobuf:"varint,335,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`
 	// As in State.
 	Unchecked []*Unchecked `protobuf:"bytes,703,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// The id of the last round's era.
@@ -7784,6 +7822,13 @@ func (x *View) GetBudget() *Budget {
 func (x *View) GetLostBelow() uint64 {
 	if x != nil {
 		return x.LostBelow
+	}
+	return 0
+}
+
+func (x *View) GetLeaptAt() int64 {
+	if x != nil {
+		return x.LeaptAt
 	}
 	return 0
 }
@@ -8560,7 +8605,7 @@ var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xe3\x11\n" +
+	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\x80\x12\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
 	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
@@ -8611,7 +8656,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x04ping\x18\xaa\x01 \x01(\v2\x15.ledgerline.wire.PingH\x00R\x04ping\x12,\n" +
 	"\x04echo\x18\xab\x01 \x01(\v2\x15.ledgerline.wire.EchoH\x00R\x04echo\x12\x1c\n" +
 	"\tinstances\x18? \x03(\x06R\tinstances\x12\x17\n" +
-	"\x06stints\x18\xdc\v \x03(\x06R\x06stintsB\x06\n" +
+	"\x06stints\x18\xdc\v \x03(\x06R\x06stints\x12\x1b\n" +
+	"\ton_a_word\x18\xe6\v \x01(\bR\aonAWordB\x06\n" +
 	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xe7\x01\n" +
 	"\x06Bundle\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
@@ -8694,7 +8740,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\xa6\x04\n" +
+	"\vNO_MAJORITY\x10\x02\"\xe9\x04\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -8711,7 +8757,12 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\bmigrated\x18R \x01(\bR\bmigrated\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
 	"unprovenMs\x12\x18\n" +
-	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12\x15\n" +
+	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12 \n" +
+	"\vleap_founds\x18\xcf\x02 \x01(\bR\n" +
+	"leapFounds\x12\x1f\n" +
+	"\n" +
+	"unmigrated\x18\xd0\x02 \x01(\bR\n" +
+	"unmigrated\x12\x15\n" +
 	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x124\n" +
 	"\x06layout\x18\x8e\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layoutJ\x06\b\xcb\x02\x10\xcc\x02J\x06\b\xe7\x01\x10\xe8\x01\"\x81\x03\n" +
 	"\n" +
@@ -8901,7 +8952,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\x8a\n" +
+	"restoredMs\"\xa6\n" +
 	"\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
@@ -8933,7 +8984,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\frecovered_at\x18Z \x01(\x04R\vrecoveredAt\x12+\n" +
 	"\x11recovered_through\x18[ \x01(\x04R\x10recoveredThrough\x12\x1e\n" +
 	"\n" +
-	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\x15\n" +
+	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\x1a\n" +
+	"\bleapt_at\x18\xcf\x02 \x01(\x03R\aleaptAt\x12\x15\n" +
 	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
 	"unprovenMs\x12)\n" +
@@ -9245,7 +9297,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"keep_bytes\x18\xa2\a \x01(\x04H\x01R\tkeepBytes\x88\x01\x01\x12*\n" +
 	"\x10founding_unnoted\x18\xdd\v \x01(\bR\x0ffoundingUnnotedB\r\n" +
 	"\v_room_bytesB\r\n" +
-	"\v_keep_bytes\"\xd2\a\n" +
+	"\v_keep_bytes\"\xee\a\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -9278,7 +9330,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\astarved\x18\xa5\x02 \x01(\bR\astarved\x120\n" +
 	"\x06budget\x18\xc8\x06 \x01(\v2\x17.ledgerline.wire.BudgetR\x06budget\x12\x1e\n" +
 	"\n" +
-	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x129\n" +
+	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\x1a\n" +
+	"\bleapt_at\x18\xcf\x02 \x01(\x03R\aleaptAt\x129\n" +
 	"\tunchecked\x18\xbf\x05 \x03(\v2\x1a.ledgerline.wire.UncheckedR\tunchecked\x12\x11\n" +
 	"\x03era\x18\x9c\x04 \x01(\x06R\x03era\x12 \n" +
 	"\vbinds_terms\x18\xb4\x06 \x01(\bR\n" +

@@ -45,9 +45,11 @@ type Layout struct {
 	// Backup is the SHA-256 of the file that the imported cells began from.
 	Backup string `toml:"backup,omitempty"`
 	// ImportedAt is when that was imported, in seconds since 1970. It decides how many numbers the cells skip.
-	ImportedAt int64     `toml:"imported_at,omitzero"`
-	Machines   []Machine `toml:"machines"`
-	Cells      []Cell    `toml:"cells"`
+	ImportedAt int64 `toml:"imported_at,omitzero"`
+	// SeedsAreMigrated says that the import makes seeds of rules 6 or later. A release that might not refuses this field.
+	SeedsAreMigrated bool      `toml:"seeds_are_migrated,omitempty"`
+	Machines         []Machine `toml:"machines"`
+	Cells            []Cell    `toml:"cells"`
 	// Signature is the authority's, over all the rest. It is nil under `up`, and in the last release's layouts.
 	Signature []byte `toml:"-"`
 }
@@ -186,6 +188,14 @@ func (c *Cell) Describe() node.Cell {
 			described.Executors = append(described.Executors, node.Member{ID: n.ID, Variant: n.Variant, Machine: n.Machine})
 		}
 	}
+	return described
+}
+
+// Describe is Cell.Describe, with what a cell's nodes are told of the cluster's import.
+func (l *Layout) Describe(c *Cell) node.Cell {
+	described := c.Describe()
+	described.ImportedAt = l.ImportedAt
+	described.MayNeedMigration = c.Imported && !l.SeedsAreMigrated
 	return described
 }
 

@@ -81,6 +81,7 @@ func (p *placer) inherit(running *Layout) error {
 	p.layout.Serial, p.layout.Secret = running.Serial+1, cmp.Or(running.Secret, p.layout.Secret)
 	p.layout.Backup = running.Backup
 	p.layout.ImportedAt = running.ImportedAt
+	p.layout.SeedsAreMigrated = running.SeedsAreMigrated
 	for i := range p.layout.Cells {
 		p.layout.Cells[i].Added = i >= len(running.Cells) || running.Cells[i].Added
 	}

@@ -79,6 +79,9 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 	case settingsProtocol:
 		go d.gateway.serveSettings(conn)
 		return nil, nil, credentials.ErrConnDispatched
+	case topsProtocol:
+		go d.gateway.serveTops(conn)
+		return nil, nil, credentials.ErrConnDispatched
 	case rootProtocol:
 		go d.gateway.serveRoot(conn)
 		return nil, nil, credentials.ErrConnDispatched

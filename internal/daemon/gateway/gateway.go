@@ -61,7 +61,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
+// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, unmendedLeap, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
 type gateway struct {
 	*voter.Voter
 	id        string
@@ -78,6 +78,9 @@ type gateway struct {
 	cursorsHaveSlots atomic.Bool
 	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations and settings.
 	awaitsList atomic.Bool
+	// unmendedLeap is View.LeaptAt until the forwards have been mended, and then 0. ownNames are the root's meanwhile.
+	unmendedLeap atomic.Int64
+	ownNames     map[string]bool
 	// hasSettings says that this gateway has copied the settings. It belongs to followFirstCell.
 	hasSettings      bool
 	receipts         receipts
@@ -150,7 +153,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 		gateway: g, accounts: map[string]*account{}, addressThrottle: newAddressThrottle(), handshakes: handshakes{turn: make(chan struct{}, 1)},
 		pass: setting.Credentials.Trust.Pass(), sisters: g.openConns.guard(setting.Credentials.SisterConfig()),
 	}
-	d.sisters.NextProtos = []string{listProtocol, rootProtocol, settingsProtocol}
+	d.sisters.NextProtos = []string{listProtocol, rootProtocol, settingsProtocol, topsProtocol}
 	config.GetConfigForClient = d.hear
 	d.TransportCredentials = credentials.NewTLS(config)
 	server := grpc.NewServer(
@@ -171,6 +174,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	go g.followDirectory(serving, setting.Directories)
 	go g.followFirstCell(serving, setting)
 	go g.keepVouching(serving)
+	go g.keepMending(serving)
 	go func() {
 		err := server.Serve(listener)
 		stop()
@@ -205,12 +209,14 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.openConns.expire(time.Unix(0, view.WallTime))
 		g.queue.See(view, g.id)
 		g.receipts.renew(view, history, g.openConns)
+		g.noteLeap()
 	}
 	if refusal := m.GetRefusal(); refusal != nil && refusal.Reason != wire.Refusal_NOT_LEADER {
 		g.answering.unheardFor = 0 // no other gateway would fare better
 	}
 	if history := m.GetHistory(); history != nil {
 		g.openConns.revoke(history.Revoked)
+		g.noteLeap()
 		if g.openConns.isRevoked(revocation.Inherited) {
 			g.awaitsList.Store(false)
 		}
@@ -257,7 +263,7 @@ func (g *gateway) submitNow(who *identity, r voter.Request) {
 // would hold it, and send it on at the very moment that the gateway found out.
 func (g *gateway) vote(who *identity, r voter.Request) {
 	view, history, _ := g.View()
-	if !g.knowsWhoIsBarred() || who.barred.Load() || g.missesCells() || g.receipts.mayHaveForgotten(who, view, history) {
+	if !g.knowsWhoIsBarred() || who.barred.Load() || g.missesCells() || g.receipts.mayHaveForgotten(who, view, history) || g.mayMeetLostForward(who, r) {
 		g.turnedAway++
 		r.To.Deliver(r.Tag, meta.NoMajority.Reply())
 		return

@@ -56,6 +56,9 @@ func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellSta
 		status.NotAnswering = true
 		status.Alarms = append(status.Alarms, errNotInherited.Error())
 	}
+	if heard.fresh && s.mayLackForwards() {
+		status.Alarms = append(status.Alarms, lostForwardsAlarm)
+	}
 	if !heard.fresh {
 		status.Leader, status.Voting = "", 0
 		status.Alarms = append([]string{"the monitor has no leader that gateway " + s.id + " can hear"}, status.Alarms...)

@@ -37,7 +37,7 @@ type config struct {
 
 func (o orders) configOf(cell *cluster.Cell) *config {
 	return &config{
-		layout: o.layout, cell: cell, machine: o.machine, authority: o.authority, described: cell.Describe(),
+		layout: o.layout, cell: cell, machine: o.machine, authority: o.authority, described: o.layout.Describe(cell),
 		linkPorts: o.layout.LinkPorts(cell), directory: o.layout.Directory(), superseded: make(chan struct{}),
 		disposal: disposalOf(cell, o.authority.Trust()),
 	}

@@ -106,7 +106,7 @@ func (s *State) DirectiveOf(executor string) *wire.Directive {
 
 func (s *State) followRules(round *wire.Round) {
 	switches := wire.RulesOf(s) == meta.Rules5 && wire.RulesOf(round) > meta.Rules5
-	s.Migrating = (s.Migrating || switches) && !round.Migrated
+	s.Migrating = (s.Migrating || switches || round.Unmigrated) && !round.Migrated
 	s.Rules = round.Rules
 }
 
@@ -119,10 +119,10 @@ func (s *State) Apply(round *wire.Round, data []byte) {
 	s.followRules(round)
 	s.Cells = max(s.Cells, round.Cells)
 	s.followLayout(round.Layout)
-	if round.LeapAt != 0 {
+	if round.LeapAt != 0 && !round.LeapFounds {
 		// A lost write may point at a blob of any earlier era, and "collect" spares those of eras that the cell does not know.
 		s.Eras = nil
-		s.LostBelow = meta.MaxNumber
+		s.LostBelow, s.LeaptAt = meta.MaxNumber, round.LeapAt
 	}
 	s.count(round)
 	if round.Control != nil {

@@ -1,0 +1,194 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"ledgerline/internal/core/forward"
+	"ledgerline/internal/core/revocation"
+	"ledgerline/internal/core/voter"
+	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
+)
+
+// A recovery or an admission may lose a forward, while the volume that it led to lives on in another cell. So after
+// each, the cell's gateways read the other roots and write the forwards that are missing, and then note that in
+// the log. Until then they answer for no top-level name that their root lacks, and let nobody take one.
+
+const (
+	// doubtEvery is how often a gateway looks whether there is anything to mend.
+	doubtEvery = 50 * time.Millisecond
+
+	lostForwardsAlarm = "since its recovery or admission, this cell has yet to compare its root with those of the others, whose gateways it must reach: " +
+		"until then it refuses the top-level names that it lacks"
+)
+
+// forwardsNote returns the entry that the log lacks until the forwards have been mended, or "".
+func (g *gateway) forwardsNote(leaptAt int64) string {
+	if leaptAt == 0 {
+		return ""
+	}
+	note := revocation.ForwardsMended(g.cellIndex, leaptAt)
+	if g.openConns.isRevoked(note) {
+		return ""
+	}
+	return note
+}
+
+// noteLeap follows a view or a history. It is for the actor.
+func (g *gateway) noteLeap() {
+	view, _, _ := g.View()
+	leaptAt := view.GetLeaptAt()
+	if g.forwardsNote(leaptAt) == "" {
+		leaptAt = 0
+	}
+	if g.unmendedLeap.Swap(leaptAt) != leaptAt {
+		g.ownNames = nil
+	}
+}
+
+// mayLackForwards is false for a cell that is alone. That makes its note all the same, for when it gets a second.
+func (g *gateway) mayLackForwards() bool { return g.unmendedLeap.Load() != 0 && len(g.cells()) > 1 }
+
+// mayMeetLostForward reports whether a request must wait for the mending. It is for the actor.
+func (g *gateway) mayMeetLostForward(who *identity, r voter.Request) bool {
+	return g.mayLackForwards() && !keepsTo(g.ownNames, requestIn(who, r))
+}
+
+// keepsTo reports whether a request can neither ask for a top-level name other than these, nor make one.
+func keepsTo(names map[string]bool, r *meta.Request) bool {
+	makesName := slices.Contains([]meta.Op{meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink, meta.OpLink, meta.OpRename}, r.Op)
+	keeps := func(at uint64, path string) bool {
+		steps := slices.DeleteFunc(strings.Split(path, "/"), func(step string) bool { return step == "" || step == "." })
+		mayReturn := slices.Contains(steps, "..") || makesName && len(steps) > 1 && r.Flags&meta.Direct == 0
+		return !mayReturn && (at > meta.Root || len(steps) == 0 || names[steps[0]])
+	}
+	return keeps(r.At, r.Path) && keeps(r.ToAt, r.ToPath)
+}
+
+// keepMending returns when ctx ends.
+func (g *gateway) keepMending(ctx context.Context) {
+	var reported string
+	for rest := doubtEvery; pause(ctx, rest) == nil; {
+		leaptAt := g.unmendedLeap.Load()
+		if leaptAt == 0 || leaptAt == wire.LeapIsOwed {
+			rest = doubtEvery
+			continue
+		}
+		err := g.mendAfter(ctx, leaptAt)
+		if err != nil && err.Error() != reported {
+			reported = err.Error()
+			slog.Warn("the root has yet to be compared with the other cells'", "error", err)
+		}
+		rest = min(2*rest, listEvery)
+	}
+}
+
+func (g *gateway) mendAfter(ctx context.Context, leaptAt int64) error {
+	heard, err := g.picture(ctx)
+	note := g.forwardsNote(leaptAt)
+	if err != nil || heard.history == nil || note == "" {
+		return err
+	}
+	if len(g.cells()) < 2 {
+		return g.commit(ctx, note)
+	}
+	own := map[string]bool{}
+	err = g.listRoot(ctx, func(entries []meta.Entry) {
+		for _, entry := range entries {
+			own[entry.Name] = true
+		}
+	})
+	if err != nil {
+		return err
+	}
+	g.post(func() {
+		if g.unmendedLeap.Load() == leaptAt {
+			g.ownNames = own
+		}
+	})
+	err = g.mendForwards(ctx)
+	if err != nil {
+		return err
+	}
+	return g.commit(ctx, note)
+}
+
+// mendForwards gives a name that several cells have to the entry with a voucher.
+func (g *gateway) mendForwards(ctx context.Context) error {
+	var vouched, others []top
+	for cell := range g.cells() {
+		if cell == g.cellIndex {
+			continue
+		}
+		tops, err := g.fetchTops(ctx, cell)
+		if err != nil {
+			return err
+		}
+		for _, t := range tops {
+			if t.vouched {
+				vouched = append(vouched, t)
+			} else {
+				others = append(others, t)
+			}
+		}
+	}
+	roots := &otherRoots{gateway: g, byCell: map[int]*otherRoot{}}
+	defer roots.close()
+	for _, t := range slices.Concat(vouched, others) {
+		err := g.leadTo(ctx, roots, t)
+		if err != nil {
+			return fmt.Errorf("leading /%s to its cell: %w", t.name, err)
+		}
+	}
+	return nil
+}
+
+// leadTo writes a forward to another cell's entry, if the way of its name ends here, where it is free.
+func (g *gateway) leadTo(ctx context.Context, roots *otherRoots, t top) error {
+	var here *meta.Attr
+	home, err := forward.Follow(t.name, 0, len(g.cells()), func(cell int) (_ *meta.Attr, err error) {
+		here, err = g.lookAt(ctx, roots, cell, t.name)
+		if err != nil {
+			return nil, err
+		}
+		seen := *here
+		seen.Inode = meta.InCell(cell, here.Inode)
+		return &seen, nil
+	})
+	switch {
+	case errors.Is(err, meta.Loop):
+		return nil // a user can forge such a way, which must not hold up the cell
+	case err != nil && err != meta.NotFound:
+		return err
+	case home != g.cellIndex:
+		return nil
+	case here != nil && !forward.Is(here):
+		slog.Error("another cell has an entry under one of this root's names: run `ledgerline fsck`", "name", t.name, "cell", t.cell)
+		return nil
+	case here != nil:
+		_, err = g.doOwn(ctx, meta.Request{Op: meta.OpUnlink, Path: t.name, IfInode: here.Inode})
+		if err != nil {
+			return err
+		}
+	}
+	slog.Warn("writing a forward that was lost", "name", t.name, "cell", t.cell)
+	_, err = g.doOwn(ctx, meta.Request{Op: meta.OpSymlink, Path: t.name, Value: forward.Target(t.name, t.cell, 0)})
+	return err
+}
+
+func (g *gateway) lookAt(ctx context.Context, roots *otherRoots, cell int, name string) (*meta.Attr, error) {
+	if cell != g.cellIndex {
+		return roots.look(ctx, cell, name)
+	}
+	reply, err := g.doOwn(ctx, meta.Request{Op: meta.OpStat, Path: name})
+	if err != nil {
+		return nil, err
+	}
+	return &reply.Attr, nil
+}
