@@ -38,6 +38,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.cell }} believes one copy without a vote"}
 
+      - alert: UncheckedRounds
+        expr: max by (cell, first_round) (ledgerline_cell_unchecked_rounds) > 0
+        labels: {severity: ticket}
+        annotations: {summary: '{{ printf "%.0f" $value }} rounds of {{ $labels.cell }}, from round {{ $labels.first_round }} on, rest on two seats alone'}
+
       - alert: MonitorAlarm
         expr: max by (cell) (ledgerline_cell_alarms - ledgerline_cell_quarantine) > 0
         for: 30s

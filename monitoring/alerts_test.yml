@@ -26,6 +26,17 @@ tests:
           - exp_labels: {cell: c, variant: btree, severity: ticket}
             exp_annotations: {summary: c has no btree standby ready}
 
+  - name: unchecked rounds are named for good
+    interval: 1m
+    input_series:
+      - {series: 'ledgerline_cell_unchecked_rounds{cell="c",node="g1",first_round="700"}', values: "40x300"}
+    alert_rule_test:
+      - alertname: UncheckedRounds
+        eval_time: 5h
+        exp_alerts:
+          - exp_labels: {cell: c, first_round: "700", severity: ticket}
+            exp_annotations: {summary: "40 rounds of c, from round 700 on, rest on two seats alone"}
+
   - name: a failed audit shows for an hour
     interval: 1m
     input_series:

@@ -61,6 +61,8 @@ type executor struct {
 	reports *wire.Reports
 	// head is its answer to a leader that checks its log. While it is nil, it gives none.
 	head *wire.Head
+	// kept is the last copy of the monitors' state that it was sent.
+	kept *wire.StateCopy
 }
 
 // newCell returns a cell in which three seats are voting.
@@ -194,6 +196,8 @@ func (c *cell) tellExecutor(e *executor, from *node.Peer, m *wire.Message) {
 				e.subscribe(seat.AfterRound + 1)
 			}
 		}
+	case *wire.Message_StateCopy:
+		e.kept = body.StateCopy
 	case *wire.Message_Deliveries:
 		e.receive(body.Deliveries)
 	}

@@ -56,7 +56,6 @@ type joiner struct {
 	refilling bool
 	// skippedTo is the term that this instance entered on an operator's word, or 0. See skippedTerms.
 	skippedTo rejoin.Term
-	words     words
 
 	ticks node.Ticks
 	// leaderless is how long this monitor has neither led nor followed.
@@ -89,7 +88,7 @@ func newInstance(env node.Env) rejoin.Nonce { return rejoin.Nonce(node.Draw(env)
 func (j *joiner) begin() error {
 	j.gate.KnowOfRecovery(rejoin.Term(j.m.cell.RecoveredAt))
 	refuted := j.takeWardensWord()
-	err := errors.Join(j.beginStint(), j.readWord())
+	err := errors.Join(j.beginStint(), j.m.readWord())
 	if err != nil {
 		return err
 	}
@@ -259,7 +258,7 @@ func (j *joiner) told(peer rejoin.ID, encoded []uint64) {
 // stamp adds what must go with each message that counts towards a majority.
 func (j *joiner) stamp(message *wire.Message) *wire.Message {
 	message.Stints = j.stints.encoded
-	message.OnAWord = j.words[j.m.self()]
+	message.OnAWord = j.m.words[j.m.self()]
 	if !j.starts.Relays() {
 		return message
 	}
@@ -368,11 +367,11 @@ func (j *joiner) waive() error {
 	through, admits := j.gate.Waive(own)
 	switch {
 	case admits:
-		j.noteWord()
+		j.m.noteWord()
 		j.skippedTo = through + skippedTerms
 		j.m.replica.start(j.skippedTo, j.m.self())
 	case j.gate.Floor() != gate.Floor():
-		j.noteWord()
+		j.m.noteWord()
 		j.skippedTo = through + skippedTerms
 		j.m.replica.enterTerm(uint64(j.skippedTo))
 	}

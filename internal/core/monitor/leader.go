@@ -144,7 +144,7 @@ func newLeader(m *Monitor) *leader {
 		l.rules = meta.Rules6
 	}
 	l.drawing.since = m.env.Now()
-	l.electedOnAWord = m.joiner.words.any()
+	l.electedOnAWord = m.words.any()
 	l.cells = m.state.Cells
 	l.check = logcheck.New(m.cell, m.env.Self().ID, node.Draw(m.env))
 	l.check.HearMonitor(m.env.Self().ID, m.proof.Proven())

@@ -65,10 +65,16 @@ func (l *leader) awaitsClocks() bool {
 	return !agreed
 }
 
+// mayMeetLostCacheLease reports whether a client may still hold a cache lease that a lost round granted. No write would wait
+// for it. A recovery stops every monitor, and an admission follows alarmTicks without a leader, so only a young monitor can meet one.
+func (l *leader) mayMeetLostCacheLease() bool {
+	return l.joiner.ticks.Duration() <= meta.MaxCacheMillis*time.Millisecond
+}
+
 // leap proposes the leap once it can be dated. That round has no requests, timers or purge.
 func (l *leader) leap() {
 	now, agreed := l.dating.agreed()
-	if !agreed || !l.clock.Ready() || l.replica.handingOver() {
+	if !agreed || l.mayMeetLostCacheLease() || !l.clock.Ready() || l.replica.handingOver() {
 		return
 	}
 	l.control.Cut()

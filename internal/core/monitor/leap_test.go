@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/numbering"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 var admitCommand = &wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_ADMIT}}}
@@ -248,4 +249,33 @@ func TestAnAdmissionForgetsEveryEarlierEra(t *testing.T) {
 			t.Errorf("the cell still claims %v, of which it may have lost rounds", old)
 		}
 	}
+}
+
+func TestARecoveredCellMakesNoRoundWhileALostCacheLeaseCanLast(t *testing.T) {
+	c := newCell(t)
+	c.recoverOnto(c.monitors...)
+	startedAt := c.monitor("m2").env.Wall()
+	c.openMonitors()
+	for len(c.roundsSaved(1)) == 0 {
+		c.run(1)
+	}
+	if waited := c.monitor("m2").env.Wall().Sub(startedAt); waited <= meta.MaxCacheMillis*time.Millisecond {
+		t.Errorf("its first round came after %v", waited)
+	}
+}
+
+// A stale log may end so near the term that the other monitor skipped to that its leader sees no gap.
+func TestALeaderThatIsElectedOnAnothersWordLeapsWithoutAGapInTheTerms(t *testing.T) {
+	c := newCell(t)
+	last := c.lastRound()
+	for _, id := range []string{"m2", "m3"} {
+		note, err := c.monitor(id).env.Disk().Open("word/taken")
+		if err != nil || note.Close() != nil {
+			t.Fatal(err)
+		}
+	}
+	c.rebootAll()
+	c.expectOneLeap(last + 1)
+	c.rebootAll()
+	c.expectOneLeap(last + 1)
 }

@@ -52,6 +52,7 @@ type Monitor struct {
 	proof    logcheck.Proof
 	reckoner clock.Reckoner
 	joiner   *joiner
+	words    words
 	// leader is set while this monitor leads and has applied all earlier terms' rounds.
 	leader *leader
 }
@@ -159,7 +160,7 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 		delivery := &wire.Delivery{Number: m.state.Round + 1, PreviousHash: m.state.Hash, Round: entry.Data, Position: m.applied}
 		m.state.Apply(round, entry.Data)
 		m.state.NoteEra(eraTerm(round, entry.GetTerm()))
-		m.joiner.forgetWords(entry.GetTerm())
+		m.forgetWords(entry.GetTerm())
 		delivery.Hash = m.state.Hash
 		if round.GetControl().GetCut() {
 			delivery.Cuts = m.state.LastCut()
@@ -213,7 +214,7 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	switch body := message.Body.(type) {
 	case *wire.Message_Raft:
 		m.joiner.told(m.idOf(from.ID), message.Instances)
-		m.joiner.words[m.idOf(from.ID)] = message.OnAWord
+		m.words[m.idOf(from.ID)] = message.OnAWord
 		m.replica.receive(m.idOf(from.ID), body.Raft)
 	case *wire.Message_LeadCheck:
 		m.answerCheck(from.ID, message)

@@ -16,27 +16,27 @@ type words [rejoin.MaxMonitors + 1]bool
 
 func (w *words) any() bool { return slices.Contains(w[:], true) }
 
-func (j *joiner) readWord() error {
-	marks, err := j.m.env.Disk().List(wordDir)
-	j.words[j.m.self()] = len(marks) > 0
+func (m *Monitor) readWord() error {
+	marks, err := m.env.Disk().List(wordDir)
+	m.words[m.self()] = len(marks) > 0
 	return err
 }
 
 // noteWord reaches the disk before the term in which this monitor can vote does.
-func (j *joiner) noteWord() {
-	j.words[j.m.self()] = true
-	j.m.replica.disk.Do(func() error { return touch(j.m.env.Disk(), wordDir+"/taken") }, nil)
+func (m *Monitor) noteWord() {
+	m.words[m.self()] = true
+	m.replica.disk.Do(func() error { return touch(m.env.Disk(), wordDir+"/taken") }, nil)
 }
 
 // forgetWords follows a committed round of a term. If that is the present one, its leader has leapt, or needed no such vote.
-func (j *joiner) forgetWords(term uint64) {
-	if !j.words.any() || term != j.m.replica.term() {
+func (m *Monitor) forgetWords(term uint64) {
+	if !m.words.any() || term != m.replica.term() {
 		return
 	}
-	if j.words[j.m.self()] {
-		j.m.replica.disk.Do(func() error { return j.m.env.Disk().Remove(wordDir) }, nil)
+	if m.words[m.self()] {
+		m.replica.disk.Do(func() error { return m.env.Disk().Remove(wordDir) }, nil)
 	}
-	j.words = words{}
+	m.words = words{}
 }
 
 func touch(fs disk.FS, name string) error {

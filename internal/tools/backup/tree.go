@@ -271,7 +271,14 @@ func (t *tree) fileSlot(value *decoder, next uint64) (sound bool) {
 		return false
 	}
 	t.slots[slot] = true
-	return formerGap <= gap && gap <= next
+	sound = formerGap <= gap && gap <= next
+	// Rules 7 add older stretches, newest first.
+	for later := formerGap; sound && len(value.left) > 0; {
+		older := value.uint()
+		value.uint()
+		sound, later = older <= later, older
+	}
+	return sound
 }
 
 func (t *tree) countChild(directory uint64, child *node) {

@@ -74,6 +74,7 @@ type Cell struct {
 	term     uint64
 	fate     func(gateway int, calls []meta.Call) Fate
 	commands []*wire.Command
+	leaptAt  int64
 	recalls  []*wire.Notice
 	uncached bool
 	// process is that of its monitor.
@@ -151,6 +152,13 @@ func (c *Cell) Recover(records record.Batch) {
 	Must(0, store.Load(records))
 	now := time.Since(c.began) + c.skipped
 	c.machine = store.NewMachine(uint64(now.Milliseconds()), now)
+}
+
+// Leap has the cell's views say that it may have lost rounds.
+func (c *Cell) Leap() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.leaptAt++
 }
 
 // Elect has the cell begin an era, and returns the earlier ones.
@@ -389,9 +397,15 @@ func (c *Cell) view() (*wire.View, *wire.History) {
 	view := &wire.View{Term: c.term, Leader: "m1", Round: c.round, Epoch: 4, Seats: seats, Voting: 3, Members: members}
 	view.Era = c.eras[len(c.eras)-1].Id
 	view.Cells = c.cells.Load()
+	view.LeaptAt = c.leaptAt
 	view.Rules = uint32(c.rules)
 	told := proto.CloneOf(history)
 	told.Eras = c.eras
+	for _, command := range c.commands {
+		if strings.HasPrefix(command.Serial, "forwards@") {
+			told.Revoked = append(told.Revoked, command.Serial)
+		}
+	}
 	return view, told
 }
 

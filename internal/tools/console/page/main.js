@@ -35,6 +35,7 @@ function alarms(state, cell) {
   return [
     state.error && `The cluster cannot be heard: ${state.error}`, cell?.error, ...(cell?.alarms ?? []),
     cell?.trusted && `The copy of ${cell.trusted} is trusted on its own`,
+    ...(cell?.unchecked ?? []).map((u) => `Rounds ${u.first_round} to ${u.last_round} rest on two seats alone`),
     cell?.unconfined && `Confinement that could not be applied: ${cell.unconfined.join(", ")}`,
   ].filter(Boolean).map((text) => html("p.alarm", text));
 }

@@ -1,0 +1,56 @@
+package gateway_test
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"ledgerline/api"
+	"ledgerline/internal/core/forward"
+	"ledgerline/internal/daemon/gateway"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+func TestARecoveredCellWritesItsLostForwardsBeforeItAnswersForAFreeName(t *testing.T) {
+	cells := gatewaytest.Start(t, 1).Grow(2)
+	mkdir := func(cell int, name string) {
+		cells[cell].Plant(meta.Call{Caller: gatewaytest.User, Request: meta.Request{Op: meta.OpMkdir, Path: name, Mode: 0o755}})
+	}
+	mkdir(0, "maps")
+	before := cells[0].Copy()
+	cells[0].Plant(meta.Call{Caller: gatewaytest.User, Request: meta.Request{Op: meta.OpSymlink, Path: "deeds", Value: forward.Target("deeds", 2, 0)}})
+	mkdir(2, "deeds")
+	must(0, gateway.Sweep(t.Context(), cells[2].Gateways[0].Actor))
+	for _, stray := range []string{"deeds", "maps", "unvouched"} {
+		mkdir(1, stray)
+	}
+	cells[2].Gateways[0].Kill()
+	cells[0].Recover(before)
+	cells[0].Leap()
+
+	conn := dial(t, cells[0], gatewaytest.User)
+	user := api.NewMetadataClient(conn)
+	stat := func(path string) error { return errorOf(user.Stat(t.Context(), &api.PathRequest{Path: path})) }
+	isAlarmed := func() bool {
+		status := must(api.NewCellClient(conn).Status(t.Context(), new(emptypb.Empty)))
+		return strings.Contains(strings.Join(status.Alarms, ""), "compare its root")
+	}
+	gatewaytest.Eventually(t, "an alarm, and service in the cell's own volume", func() bool { return isAlarmed() && stat("/maps") == nil })
+	expect(t, stat("/maps/none"), meta.NotFound)
+	for _, path := range []string{"/deeds", "./deeds", "maps/../deeds"} {
+		expect(t, stat(path), meta.NoMajority)
+		expect(t, errorOf(user.Mkdir(t.Context(), &api.MkdirRequest{Path: path})), meta.NoMajority)
+	}
+
+	cells[2].Gateways[0].Start()
+	gatewaytest.Eventually(t, "the end of the alarm", func() bool { return !isAlarmed() })
+	expect(t, stat("/free"), meta.NotFound)
+	for name, want := range map[string]int{"deeds": 2, "unvouched": 1, "maps": 0} {
+		entry := must(gateway.DoOwn(t.Context(), cells[0].Gateways[0].Actor, meta.Request{Op: meta.OpStat, Path: name}))
+		if home, _, _ := forward.Parse(entry.Attr.Text); home != want {
+			t.Errorf("/%s leads to cell %d", name, home)
+		}
+	}
+}
