@@ -614,7 +614,9 @@ type CopyRangeRequest struct {
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// Ask every copy, and not just three variants. That outvotes one that lies or is silent.
-	EveryVariant  bool `protobuf:"varint,3,opt,name=every_variant,json=everyVariant,proto3" json:"every_variant,omitempty"`
+	EveryVariant bool `protobuf:"varint,3,opt,name=every_variant,json=everyVariant,proto3" json:"every_variant,omitempty"`
+	// The newest rules whose records the caller can read. 0 stands for 6. A cell of later rules answers INVALID.
+	NewestRules   uint32 `protobuf:"varint,4,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +670,13 @@ func (x *CopyRangeRequest) GetEveryVariant() bool {
 		return x.EveryVariant
 	}
 	return false
+}
+
+func (x *CopyRangeRequest) GetNewestRules() uint32 {
+	if x != nil {
+		return x.NewestRules
+	}
+	return 0
 }
 
 type CopyRangeReply struct {
@@ -5449,11 +5458,12 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x12SwitchRulesRequest\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x1a\n" +
 	"\bmigrated\x18\x02 \x01(\bR\bmigrated\x12!\n" +
-	"\fstore_marked\x18\x03 \x01(\bR\vstoreMarked\"_\n" +
+	"\fstore_marked\x18\x03 \x01(\bR\vstoreMarked\"\x82\x01\n" +
 	"\x10CopyRangeRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12#\n" +
-	"\revery_variant\x18\x03 \x01(\bR\feveryVariant\"\x8a\x01\n" +
+	"\revery_variant\x18\x03 \x01(\bR\feveryVariant\x12!\n" +
+	"\fnewest_rules\x18\x04 \x01(\rR\vnewestRules\"\x8a\x01\n" +
 	"\x0eCopyRangeReply\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\x04R\n" +

@@ -7,33 +7,30 @@ Nothing inside a folder can show that it is the last.
 
 ## The options
 
-Only the last was built.
+The last two were built.
 
 | Option | Verdict |
 |---|---|
 | Always demand `--accept-loss` | Honest, but the flag would mean nothing, and every documented use would break. |
 | Compare with the latest blob in the store | It sees no write of metadata alone, and needs the store. |
-| A note in `/dev/shm` | No disk brings it back. But any user can take its name, systemd may remove it, and nothing would tidy it. |
 | A note that is synced before each reply | A sync more for each write, and a hung disk would stop a gateway. A copy of the folder would still pass. |
-| A note that is sealed to its file and to the boot | Chosen. |
+| A note in the folder, sealed to its file and to the boot | Built first. The seal covered the inode and its birth, and then an anchor's time of change ([RD2](bugs/RD2-cp-put-back-a-valid-mark.md)). It still passed an original that came back ([RD3](bugs/RD3-an-original-keeps-its-mark.md)), a file system's snapshot, and a time under 0.5.0. |
+| A note in `/dev/shm` | Chosen. It was first turned down because any user can take its name and systemd may remove it. But both only make it void, and so make the tool ask. |
 
 ## The design
 
-A node overwrites one small file in the background, at most every 2 ms, with no sync. The seal covers the boot's id, and the file's inode and time of birth.
-Within one boot the page cache keeps every write, so a valid mark is the last one. A copy has another inode or birth, and a restore in place leaves the two times of change apart.
-One that sets no times, as `cp -r`, also rewrites an empty file beside the mark, whose time of change is in the seal.
-A machine that comes back from a snapshot of its disk has booted. In each case the mark is void, and the tool asks.
+A node overwrites one small file in `/dev/shm` before it answers. The file is named after the cluster, the cell and the node, and holds the number of the instance that wrote it.
+Every release's warden writes that number into the folder at each start. A mark counts only if the two agree, so only for the folder that the node last ran on, and a new instance takes it over only then.
+No disk holds it, so no copy or snapshot brings back an old one. A node that starts removes those that are an hour old and whose folders are gone.
 
 A void mark is begun anew only once the cell serves. Otherwise one start after the disaster would make old folders look proven.
 A gateway's then starts at the first round that it heard of from that leader, which covers all that the void one did.
 
 ## What it does not see
 
-- A file system's snapshot that is put back without a boot, or a machine that is restored with its memory.
-- An original folder that comes back without a boot, after its node has run on a copy ([RD3](bugs/RD3-an-original-keeps-its-mark.md)).
-- What release 0.5.0 did, if the node went back to it and its machine has not booted.
-- The last milliseconds before a kill, or longer if the node's disk hung. That is why a mark admits no monitor by itself.
+- A machine that is restored with its memory.
+- A copy of the cell that has run on other machines, or in a container with another `/dev/shm`.
 
 ## The cost
 
-Up to 500 small writes a second to the page cache, for each gateway and monitor. That was not measured.
+One small write to memory for each round with writes, in each gateway, and for each save in a monitor. That was not measured.

@@ -35,6 +35,10 @@ Once a store has a trash or a mark, no such run can begin ([B2](B2-a-switch-that
 | The run loses its connection after its last question about a file, and before its listing. | Only by refusing `ls /` to administrators of 0.4.0, since the new connection shows nothing else. |
 | The `export` of 0.4.0 leaves no mark. | Not at the gateway, which sees gRPC calls alone. This case was read, not run. |
 
+No later release can close the first case. Stop the old run just before it removes a blob, when it has made its last request and its last reading of the store. Whatever other programs do from then on, its next act is that removal, with its own keys.
+A backup can survive that only by not naming the blob, or by a second copy which the run has not listed. And `export` cannot know whether such a run exists, since a stopped one and a dead one leave the same traces.
+So it would have to refuse, or copy the whole store, on every cell that ever had an older gateway. The `export` of 0.5.0 on such a cell runs none of this release's code at all. Only the operator can end the run, or withdraw its keys.
+
 ## Cost
 
 The plain `collect` of 0.4.0 is refused too whenever it has found garbage, since the flag does not show in its requests. The refusal has only a code, as `ledgerline/1` carries no more.

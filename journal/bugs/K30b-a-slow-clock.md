@@ -16,9 +16,15 @@ This is only a part. Each machine of a deployment records its time when it is ga
 
 One field in a gathered file, which the last release ignores.
 
-## Why an import cannot be mended
+## An import onto several machines
 
-An import knows a backup and one clock. The old cluster may be gone, and the new one has a new folder and a new authority. So its base is some function f(backup, clock).
+This is fixed with [B1](B1-an-added-cell-drew-numbers-again.md): each cell leaps again when it first starts, by two monitors' clocks, so the importer's no longer matters.
+
+## Why an import onto one machine cannot be mended
+
+The store of contents is no second witness, since writes of metadata alone leave no trace there. To have the operator type the date would only name another clock, and a script would read the same one.
+
+Such an import knows a backup and one clock. The old cluster may be gone, and the new one has a new folder and a new authority. So its base is some function f(backup, clock).
 
 1. The same backup may be imported twice, the second time an hour later by a clock that is an hour slow. Both get the same base. No f avoids that.
 2. Nor can f allow for a clock that is slow by a bounded time, by leaping past the line. Let a right clock import one backup to line(t) + margin. Another backup, which knows nothing of that one, may be imported a moment later, and must begin higher.

@@ -6,7 +6,8 @@
 
 **Cause.** A dissent without a dissenter was closed, or never opened, when too few could replay it.
 
-**Fix.** Its rounds and times now go on a list in the monitors' state, which `status` shows for good. The list is not among the alarms. A plain crash in a small pool adds to it and no action can clear it, so it would leave such cells `DEGRADED` for ever and hide real alarms.
+**Fix.** Its rounds and times now go on a list in the monitors' state, which `status` shows for good. Each span is also a lasting alarm on the console, and fires the alert UncheckedRounds, which names its rounds (`monitoring/alerts_test.yml`).
+It does not make the cell `DEGRADED`. A plain crash in a small pool adds to the list and no action can clear it, so that would hide real alarms for ever. An alert can be silenced span by span.
 
 **Cost.** At most 16 spans in the state and in each view. A monitor of an earlier release keeps no list.
 

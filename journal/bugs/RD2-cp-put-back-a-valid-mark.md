@@ -11,3 +11,5 @@
 **Cost.** One more file, and two system calls for each mark. A restore that rewrites the mark alone, and sets no times, still passes.
 
 **Test.** `highwater.TestOnlyTheFileThatWasWrittenInThisBootIsBelieved`.
+
+The fix of [RD3](RD3-an-original-keeps-its-mark.md) has since replaced the seal and its test.

@@ -12,7 +12,7 @@ import (
 )
 
 // marked is a monitor that copies its warden's note to a high-water mark, which outlasts the warden. A mark admits
-// nobody, since it is written a moment late. It decides whether an operator's admission must accept a loss.
+// nobody. It decides whether an operator's admission must accept a loss.
 type marked struct {
 	*Monitor
 	// note is nil if the warden keeps none.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -216,6 +217,14 @@ func sources(view *wire.View, fit func(*wire.Status) bool) (firsts, others []str
 func (s cellService) CopyRange(ctx context.Context, in *api.CopyRangeRequest) (*api.CopyRangeReply, error) {
 	if err := needAdmin(ctx, "copy the cell"); err != nil {
 		return nil, err
+	}
+	heard, err := s.picture(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// An older program would take sound records for damage, and leave whole tables out of a backup.
+	if rules := heard.view.GetRules(); rules > cmp.Or(in.NewestRules, uint32(meta.Rules6)) {
+		return nil, api.StatusError(fmt.Errorf("%w: the cell follows rules %d, which this program lacks: use that of the cell's release", meta.Invalid, rules))
 	}
 	return s.copyRange(ctx, in)
 }

@@ -305,7 +305,7 @@ func (s *snapshot) fetchRange(ctx context.Context, keys span) (reply *api.CopyRa
 	err = persist(ctx, func(again bool) error {
 		began := time.Now()
 		everyVariant := again || began.UnixNano() < s.waryUntil.Load()
-		reply, err = s.Range(ctx, &api.CopyRangeRequest{Start: keys.start, End: keys.end, EveryVariant: everyVariant})
+		reply, err = s.Range(ctx, &api.CopyRangeRequest{Start: keys.start, End: keys.end, EveryVariant: everyVariant, NewestRules: uint32(meta.NewestRules)})
 		if !everyVariant && (err != nil || time.Since(began) >= slowRange) {
 			s.waryUntil.Store(time.Now().Add(waryFor).UnixNano())
 		}

@@ -147,6 +147,16 @@ func TestSoundTreePasses(t *testing.T) {
 	}
 }
 
+func TestAFeedMayHaveOlderStretchesInOrder(t *testing.T) {
+	for stretches, sound := range map[string]bool{"": true, numbers(7, 1, 7, 2, 0, 0): true, numbers(7, 1, 8, 2): false, numbers(7): false} {
+		s := soundState()
+		s[keyOf(watchTable, 2, "\x00")] += numbers(1, 9, 0, 9, 0) + stretches
+		if r := s.check(t); (r.Problems == 0) != sound {
+			t.Errorf("with %x: %v", stretches, r.Listed)
+		}
+	}
+}
+
 func TestEachDamageIsFound(t *testing.T) {
 	altered := func(inode uint64, change func(*node)) func(state) { return func(s state) { s.alter(inode, change) } }
 	without := func(key string) func(state) { return func(s state) { delete(s, key) } }

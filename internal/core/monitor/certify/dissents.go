@@ -73,6 +73,9 @@ func (c *Certifier) decideDissents(entry *wire.Control) {
 	}
 	maps.DeleteFunc(c.waits, func(serial uint64, _ replayWait) bool { return slices.Contains(entry.Closed, serial) })
 	for i, d := range c.newDissents(entry) {
+		if !c.passFoundingLeap(d) {
+			continue
+		}
 		d.Serial = (c.state.Round+1)<<serialBits + uint64(i)
 		d.Checks = c.chooseReplayers(d, entry)
 		if d.NeedsProof || len(c.state.Dissents) < maxDissents && (d.Outvoted() || c.awaitsReplay(d)) {
@@ -81,6 +84,17 @@ func (c *Certifier) decideDissents(entry *wire.Control) {
 			c.noteUnchecked(entry, d)
 		}
 	}
+}
+
+// passFoundingLeap has a dissent without an answer begin after the leap with which a cell of an imported cluster
+// begins, since that holds no request and no replay can pass it. It reports whether the dissent has any rounds left.
+func (c *Certifier) passFoundingLeap(d *wire.Dissent) bool {
+	base := c.state.Checkpoint(d.Base)
+	if c.cell.ImportedAt == 0 || d.Outvoted() || base == nil || base.Round > 0 {
+		return true
+	}
+	d.Base, d.Round = d.Base+1, max(d.Round, 2)
+	return d.Through > d.Base
 }
 
 // newDissents returns those that begin with an entry.
