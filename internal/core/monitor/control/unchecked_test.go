@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"ledgerline/internal/core/wire"
@@ -39,5 +40,20 @@ func TestNoRoundWithoutAThirdSeatIsLeftOffTheRecord(t *testing.T) {
 		if len(c.state.Unchecked) != 1 {
 			t.Errorf("after %q, one outage is on record as %v", phase, c.state.Unchecked)
 		}
+	}
+}
+
+func TestNoReplayForALateSeatBeginsBeforeAnImportedCellsFirstLeap(t *testing.T) {
+	c := newCell(strings.Fields(threeVariants))
+	c.layout.ImportedAt = 1
+	var bases []uint64
+	c.onCommit = func(entry *wire.Control, _ []*wire.Seat) {
+		for _, d := range entry.GetDissents() {
+			bases = append(bases, d.Base)
+		}
+	}
+	c.obey(t, "b: become hung", "run 10s")
+	if len(bases) == 0 || slices.Contains(bases, 0) {
+		t.Errorf("the replays begin at the checkpoints %v", bases)
 	}
 }
