@@ -39,5 +39,5 @@ func TestRecoverAsksBeforeItBelievesOldCopiesOfAllFolders(t *testing.T) {
 	d.switchOff()
 	r.heal(rollback...)
 	d.lose(d.monitors()...)
-	d.expectObstacle(nil, "could be old copies", "--accept-loss")
+	d.expectObstacle(nil, "Writes ARE lost", "--accept-loss")
 }
