@@ -7,7 +7,7 @@
 **Cause.** Only an import wrote missing forwards.
 
 **Fix.** After each leap that may follow a loss, the cell's gateways list the other roots, and write a forward for each entry whose name is free here. An entry with a voucher comes first.
-They then note that in the list of revocations, which every gateway has before it serves, and which a locked root cannot refuse. Until then they refuse what could meet or make a top-level name that their root lacks.
+They then note that in the list of revocations, which a locked root cannot refuse. Until then `up` is not ready, and they refuse what could meet or make a top-level name that their root lacks.
 
 **Cost.** One field in the state and the view, and one protocol between cells, which gateways of 0.5.0 lack. While another cell is down, the recovered one also refuses paths with `..`, and new names by a longer path without `Direct`. A stray with a free name becomes a volume, as in an import.
 

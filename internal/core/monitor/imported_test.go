@@ -36,7 +36,7 @@ func TestEveryCellOfAnImportedClusterBeginsWithALeapThatNoOneClockDates(t *testi
 			c.startMonitors()
 			date := c.expectOneLeap(1)
 			stamp := time.Unix(0, c.roundsSaved(1)[0].WallTime)
-			if date.Before(startedAt) || date.Before(stamp) || date.After(right.Wall()) || c.view.LostBelow != 0 || c.view.LeaptAt != 0 {
+			if date.Before(startedAt) || date.Before(stamp) || date.After(right.Wall()) || c.view.LostBelow != 0 || c.view.UnmendedLeap != 0 {
 				t.Errorf("with clock %d wrong by %v, a cell that started at %v leapt to %v: %v", wrong, wrongBy, startedAt, date, c.view)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
 )
@@ -27,10 +28,13 @@ func (l *leader) owesLeap() bool { return len(l.inFlight) == 0 && (l.mayLackRoun
 // been used before, and one clock dated them. So it leaps too, past all that an earlier cell of its name can have drawn.
 func (l *leader) founds() bool { return l.state.Round == 0 && l.cell.ImportedAt != 0 }
 
-// leaptAt is as in wire.View.
-func (l *leader) leaptAt() int64 {
+// unmendedLeap is as in wire.View.
+func (l *leader) unmendedLeap() int64 {
 	if l.mayLackRounds() {
 		return wire.LeapIsOwed
+	}
+	if l.state.LeaptAt == 0 || slices.Contains(l.state.Revoked, revocation.ForwardsMended(l.cell.Name, l.state.LeaptAt)) {
+		return 0
 	}
 	return l.state.LeaptAt
 }

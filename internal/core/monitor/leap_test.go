@@ -13,6 +13,7 @@ import (
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/numbering"
+	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
 )
@@ -278,4 +279,22 @@ func TestALeaderThatIsElectedOnAnothersWordLeapsWithoutAGapInTheTerms(t *testing
 	c.expectOneLeap(last + 1)
 	c.rebootAll()
 	c.expectOneLeap(last + 1)
+}
+
+func TestViewsNameALeapUntilAGatewayHasMendedTheForwards(t *testing.T) {
+	c, last := waitingForM1(t)
+	c.admit()
+	c.run(node.Second)
+	leaptAt := c.expectOneLeap(last + 1).UnixMilli()
+	for _, mended := range []int64{leaptAt - 1, leaptAt} {
+		if c.view.UnmendedLeap != leaptAt {
+			t.Fatalf("the view names the leap of %d, want %d", c.view.UnmendedLeap, leaptAt)
+		}
+		note := &wire.Command{Kind: wire.Command_REVOKE, Serial: revocation.ForwardsMended(c.layout.Name, mended)}
+		c.tellLeader(&wire.Message{Body: &wire.Message_Command{Command: note}})
+		c.run(node.Second)
+	}
+	if c.view.UnmendedLeap != 0 {
+		t.Error("the view still names the leap")
+	}
 }

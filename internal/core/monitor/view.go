@@ -19,7 +19,7 @@ func (l *leader) announce(withHistory bool) {
 	view := l.control.View()
 	view.Term, view.Leader, view.WaitMs = l.term, l.env.Self().ID, uint32(l.wait.Milliseconds())
 	view.BindsTerms = true
-	view.LostBelow, view.LeaptAt = l.lostBelow(), l.leaptAt()
+	view.LostBelow, view.UnmendedLeap = l.lostBelow(), l.unmendedLeap()
 	view.Era = l.state.Era().GetId()
 	view.Members = append(l.monitors(), view.Members...)
 	view.Alarms = append(view.Alarms, l.absenceAlarms()...)

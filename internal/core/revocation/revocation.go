@@ -23,8 +23,8 @@ import (
 const Inherited = "inherited"
 
 // ForwardsMended returns the entry which says that a cell has compared its root with the others' since a leap.
-func ForwardsMended(cell int, leaptAt int64) string {
-	return fmt.Sprintf("forwards@%d:%d", cell, leaptAt)
+func ForwardsMended(cell string, leaptAt int64) string {
+	return fmt.Sprintf("forwards@%s:%d", cell, leaptAt)
 }
 
 // MaxEntries is the room in a list, which is part of every snapshot. A revocation takes three, until its certificates expire.

@@ -1,4 +1,4 @@
 package wire
 
-// LeapIsOwed is View.LeaptAt while rounds may have been lost, and the leap has yet to be committed.
+// LeapIsOwed is View.UnmendedLeap while rounds may have been lost, and the leap has yet to be committed.
 const LeapIsOwed = -1

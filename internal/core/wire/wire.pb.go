@@ -7595,8 +7595,8 @@ type View struct {
 	Budget *Budget `protobuf:"bytes,840,opt,name=budget,proto3" json:"budget,omitempty"`
 	// The highest number once a recovery or an admission may have lost rounds, and otherwise 0.
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
-	// As in State, or wire.LeapIsOwed.
-	LeaptAt int64 `protobuf:"varint,335,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`
+	// State.leapt_at until a gateway has noted that it has mended the forwards, and then 0. Or wire.LeapIsOwed.
+	UnmendedLeap int64 `protobuf:"varint,335,opt,name=unmended_leap,json=unmendedLeap,proto3" json:"unmended_leap,omitempty"`
 	// As in State.
 	Unchecked []*Unchecked `protobuf:"bytes,703,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// The id of the last round's era.
@@ -7826,9 +7826,9 @@ func (x *View) GetLostBelow() uint64 {
 	return 0
 }
 
-func (x *View) GetLeaptAt() int64 {
+func (x *View) GetUnmendedLeap() int64 {
 	if x != nil {
-		return x.LeaptAt
+		return x.UnmendedLeap
 	}
 	return 0
 }
@@ -9297,7 +9297,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"keep_bytes\x18\xa2\a \x01(\x04H\x01R\tkeepBytes\x88\x01\x01\x12*\n" +
 	"\x10founding_unnoted\x18\xdd\v \x01(\bR\x0ffoundingUnnotedB\r\n" +
 	"\v_room_bytesB\r\n" +
-	"\v_keep_bytes\"\xee\a\n" +
+	"\v_keep_bytes\"\xf8\a\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -9330,8 +9330,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\astarved\x18\xa5\x02 \x01(\bR\astarved\x120\n" +
 	"\x06budget\x18\xc8\x06 \x01(\v2\x17.ledgerline.wire.BudgetR\x06budget\x12\x1e\n" +
 	"\n" +
-	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\x1a\n" +
-	"\bleapt_at\x18\xcf\x02 \x01(\x03R\aleaptAt\x129\n" +
+	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12$\n" +
+	"\runmended_leap\x18\xcf\x02 \x01(\x03R\funmendedLeap\x129\n" +
 	"\tunchecked\x18\xbf\x05 \x03(\v2\x1a.ledgerline.wire.UncheckedR\tunchecked\x12\x11\n" +
 	"\x03era\x18\x9c\x04 \x01(\x06R\x03era\x12 \n" +
 	"\vbinds_terms\x18\xb4\x06 \x01(\bR\n" +

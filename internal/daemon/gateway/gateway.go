@@ -78,7 +78,7 @@ type gateway struct {
 	cursorsHaveSlots atomic.Bool
 	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations and settings.
 	awaitsList atomic.Bool
-	// unmendedLeap is View.LeaptAt until the forwards have been mended, and then 0. ownNames are the root's meanwhile.
+	// unmendedLeap is as in wire.View. While it is not 0, ownNames are the root's.
 	unmendedLeap atomic.Int64
 	ownNames     map[string]bool
 	// hasSettings says that this gateway has copied the settings. It belongs to followFirstCell.
@@ -174,7 +174,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	go g.followDirectory(serving, setting.Directories)
 	go g.followFirstCell(serving, setting)
 	go g.keepVouching(serving)
-	go g.keepMending(serving)
+	go g.keepMending(serving, setting.Cell)
 	go func() {
 		err := server.Serve(listener)
 		stop()
@@ -209,14 +209,13 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.openConns.expire(time.Unix(0, view.WallTime))
 		g.queue.See(view, g.id)
 		g.receipts.renew(view, history, g.openConns)
-		g.noteLeap()
+		g.noteLeap(view.UnmendedLeap)
 	}
 	if refusal := m.GetRefusal(); refusal != nil && refusal.Reason != wire.Refusal_NOT_LEADER {
 		g.answering.unheardFor = 0 // no other gateway would fare better
 	}
 	if history := m.GetHistory(); history != nil {
 		g.openConns.revoke(history.Revoked)
-		g.noteLeap()
 		if g.openConns.isRevoked(revocation.Inherited) {
 			g.awaitsList.Store(false)
 		}

@@ -28,25 +28,8 @@ const (
 		"until then it refuses the top-level names that it lacks"
 )
 
-// forwardsNote returns the entry that the log lacks until the forwards have been mended, or "".
-func (g *gateway) forwardsNote(leaptAt int64) string {
-	if leaptAt == 0 {
-		return ""
-	}
-	note := revocation.ForwardsMended(g.cellIndex, leaptAt)
-	if g.openConns.isRevoked(note) {
-		return ""
-	}
-	return note
-}
-
-// noteLeap follows a view or a history. It is for the actor.
-func (g *gateway) noteLeap() {
-	view, _, _ := g.View()
-	leaptAt := view.GetLeaptAt()
-	if g.forwardsNote(leaptAt) == "" {
-		leaptAt = 0
-	}
+// noteLeap follows a view. It is for the actor.
+func (g *gateway) noteLeap(leaptAt int64) {
 	if g.unmendedLeap.Swap(leaptAt) != leaptAt {
 		g.ownNames = nil
 	}
@@ -72,7 +55,7 @@ func keepsTo(names map[string]bool, r *meta.Request) bool {
 }
 
 // keepMending returns when ctx ends.
-func (g *gateway) keepMending(ctx context.Context) {
+func (g *gateway) keepMending(ctx context.Context, cell string) {
 	var reported string
 	for rest := doubtEvery; pause(ctx, rest) == nil; {
 		leaptAt := g.unmendedLeap.Load()
@@ -80,7 +63,7 @@ func (g *gateway) keepMending(ctx context.Context) {
 			rest = doubtEvery
 			continue
 		}
-		err := g.mendAfter(ctx, leaptAt)
+		err := g.mendAfter(ctx, cell, leaptAt)
 		if err != nil && err.Error() != reported {
 			reported = err.Error()
 			slog.Warn("the root has yet to be compared with the other cells'", "error", err)
@@ -89,17 +72,13 @@ func (g *gateway) keepMending(ctx context.Context) {
 	}
 }
 
-func (g *gateway) mendAfter(ctx context.Context, leaptAt int64) error {
-	heard, err := g.picture(ctx)
-	note := g.forwardsNote(leaptAt)
-	if err != nil || heard.history == nil || note == "" {
-		return err
-	}
+func (g *gateway) mendAfter(ctx context.Context, cell string, leaptAt int64) error {
+	note := revocation.ForwardsMended(cell, leaptAt)
 	if len(g.cells()) < 2 {
 		return g.commit(ctx, note)
 	}
 	own := map[string]bool{}
-	err = g.listRoot(ctx, func(entries []meta.Entry) {
+	err := g.listRoot(ctx, func(entries []meta.Entry) {
 		for _, entry := range entries {
 			own[entry.Name] = true
 		}

@@ -34,7 +34,7 @@ func (a *Announcer) observe(cell *cluster.Cell, view *wire.View) {
 		a.mentionOnce("warning: confinement that could not be applied:", needed)
 		a.mentionOnce("further hardening not in use:", further)
 	}
-	if a.whole[cell.Name] = true; !view.Whole() {
+	if a.whole[cell.Name] = true; !view.Whole() || view.UnmendedLeap != 0 {
 		delete(a.whole, cell.Name)
 	}
 	if len(a.whole) >= a.cells {

@@ -154,11 +154,11 @@ func (c *Cell) Recover(records record.Batch) {
 	c.machine = store.NewMachine(uint64(now.Milliseconds()), now)
 }
 
-// Leap has the cell's views say that it may have lost rounds.
+// Leap has the cell's views say that it may have lost rounds, until a gateway has mended its forwards.
 func (c *Cell) Leap() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.leaptAt++
+	c.leaptAt = 1
 }
 
 // Elect has the cell begin an era, and returns the earlier ones.
@@ -397,13 +397,14 @@ func (c *Cell) view() (*wire.View, *wire.History) {
 	view := &wire.View{Term: c.term, Leader: "m1", Round: c.round, Epoch: 4, Seats: seats, Voting: 3, Members: members}
 	view.Era = c.eras[len(c.eras)-1].Id
 	view.Cells = c.cells.Load()
-	view.LeaptAt = c.leaptAt
+	view.UnmendedLeap = c.leaptAt
 	view.Rules = uint32(c.rules)
 	told := proto.CloneOf(history)
 	told.Eras = c.eras
 	for _, command := range c.commands {
 		if strings.HasPrefix(command.Serial, "forwards@") {
 			told.Revoked = append(told.Revoked, command.Serial)
+			view.UnmendedLeap = 0
 		}
 	}
 	return view, told
