@@ -104,15 +104,15 @@ func (f folder) create() error {
 	if err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(target))
+	return syncPath(filepath.Dir(target))
 }
 
-func syncDir(path string) error {
-	dir, err := os.Open(path)
+func syncPath(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(file.Sync(), file.Close())
 }
 
 func withoutPath(err error) error {

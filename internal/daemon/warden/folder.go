@@ -16,8 +16,8 @@ import (
 )
 
 // folder is a node's data folder. The warden keeps a file of its own there,
-// with the number of the instance that is using it. That file is only a hint, and
-// is not synced. An executor's shows no more than that the folder has not been replaced.
+// with the number of the instance that is using it. It ties a high-water mark to the folder.
+// An executor's is not synced, and shows no more than that the folder has not been replaced.
 type folder string
 
 const instanceName = "life"
@@ -58,6 +58,11 @@ func (f folder) prepare(ctx context.Context, instance uint64) error {
 	}
 	_, err = file.Write(strconv.AppendUint(nil, instance, 10))
 	return errors.Join(err, file.Close())
+}
+
+// syncInstance lets a high-water mark outlast a disk that loses its power while the machine runs on. A failure only makes that void.
+func (f folder) syncInstance() {
+	_ = errors.Join(syncPath(filepath.Join(string(f), instanceName)), syncPath(string(f)))
 }
 
 // lastInstance returns the instance number that the folder was last prepared for, or 0.

@@ -33,7 +33,7 @@ func (f folder) label(ctx context.Context, key *pki.Credentials) error {
 		return err
 	}
 	_, err = file.Write(label)
-	return errors.Join(err, file.Sync(), file.Close(), syncDir(string(f)))
+	return errors.Join(err, file.Sync(), file.Close(), syncPath(string(f)))
 }
 
 // labelled returns the incarnation of an executor that the folder's label proves, or 0.

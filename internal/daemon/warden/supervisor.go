@@ -210,6 +210,9 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	if err := sv.folder.prepare(ctx, instance); err != nil {
 		return err
 	}
+	if sv.node.Kind != node.Executor {
+		sv.folder.syncInstance()
+	}
 	config := sv.group.config.Load()
 	if err := sv.followRotation(config.authority, s.incarnation); err != nil {
 		return err
