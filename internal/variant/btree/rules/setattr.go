@@ -12,7 +12,7 @@ func (op setAttr) run(t *task) meta.Code {
 		return code
 	}
 	if t.Set == 0 {
-		if t.has(meta.Abandon) && i.isRegular() && i.isMember && i.state == plain && t.cameByHandle(meta.Write) {
+		if op.abandons(t, i) {
 			i.state = abandoned
 			t.save(i)
 		}
@@ -20,6 +20,11 @@ func (op setAttr) run(t *task) meta.Code {
 		return meta.OK
 	}
 	return op.change(t, i, false)
+}
+
+// abandons says that a writer calls the contents of a file in a vault only a part.
+func (setAttr) abandons(t *task, i *inode) bool {
+	return t.Op == meta.OpSetAttr && t.has(meta.Abandon) && i.isRegular() && i.isMember && i.state == plain && t.cameByHandle(meta.Write)
 }
 
 // change is the operation from its third refusal on. The inode may be about to be destroyed by the same write.
@@ -52,6 +57,9 @@ func (op setAttr) change(t *task, i *inode, isDoomed bool) meta.Code {
 		t.useRoom(before.uid, -i.roomTaken())
 		t.useRoom(i.uid, i.roomTaken())
 		t.reshape(i)
+	}
+	if t.isSince7() && t.sets(meta.SetContent) && op.abandons(t, i) {
+		i.state = abandoned
 	}
 	t.restamp(i)
 	t.replyAttr(i)
