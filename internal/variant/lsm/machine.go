@@ -51,7 +51,7 @@ func (m *machine) Apply(round *variant.Round, handed variant.Plan, now time.Dura
 		defer p.Release()
 	}
 	stage := serialStage{
-		Round: m.history.Begin(round.Number, round.WallTime, len(round.Writes), p.pin),
+		Round: m.history.Begin(round, p.pin),
 		round: round, plan: p, spare: &m.spare, live: m.history.Live(), out: out,
 	}
 	err := stage.run()

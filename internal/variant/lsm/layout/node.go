@@ -30,6 +30,7 @@ const (
 	HasAnchor
 	HasLastPinned
 	HasOverwritten
+	HasFilled
 )
 
 // Access is what decides who may use an inode.
@@ -53,6 +54,7 @@ const (
 	Plain MemberState = iota
 	Fixed
 	Abandoned
+	Closed
 )
 
 // Retention is a mode and a wall time.
@@ -107,6 +109,8 @@ type Node struct {
 	LastPinned uint64
 	// Overwritten is the deadline of the last trash record of kind 3.
 	Overwritten uint64
+	// Filled is the last write that gave an empty member contents while it was under a hold.
+	Filled uint64
 }
 
 // SecondFor returns the field that says until when a directory is anchored in a mode other than 0.
@@ -264,6 +268,8 @@ func (n *Node) parsePart(part Parts, in *Reader) {
 		n.LastPinned = in.Uint()
 	case HasOverwritten:
 		n.Overwritten = in.Uint()
+	case HasFilled:
+		n.Filled = in.Uint()
 	}
 }
 
@@ -301,7 +307,8 @@ func (n *Node) parts() Parts {
 		HasAccount.when(n.Account != 0) |
 		HasAnchor.when(n.GovernanceSecond|n.ComplianceSecond|n.FirstPinned != 0 || n.IsDraft) |
 		HasLastPinned.when(n.LastPinned != n.FirstPinned) |
-		HasOverwritten.when(n.Overwritten != 0)
+		HasOverwritten.when(n.Overwritten != 0) |
+		HasFilled.when(n.Filled != 0)
 }
 
 // Encode returns the node as a new value.
@@ -359,6 +366,8 @@ func (n *Node) appendPart(part Parts, out Writer) Writer {
 		return out.Uint(n.LastPinned)
 	case HasOverwritten:
 		return out.Uint(n.Overwritten)
+	case HasFilled:
+		return out.Uint(n.Filled)
 	}
 	return out.Uint(n.Account)
 }

@@ -73,8 +73,13 @@ func (g GlobalValues) Encode() []byte {
 	return out
 }
 
-// Depositing is the bit in a handle's access that says that it may write a file in a vault.
-const Depositing meta.Access = 4
+// The further bits of a handle's access.
+const (
+	// Depositing says that it may write a file in a vault.
+	Depositing meta.Access = 4
+	// Creating says that it came with the making of its file.
+	Creating meta.Access = 8
+)
 
 // Handle is an open file.
 type Handle struct {
@@ -208,8 +213,9 @@ func ParseWatch(value []byte) (w Watch) {
 	in.skipWatcher()
 	w.Watcher = from[:len(from)-len(in.Rest)]
 	w.Slot = in.Uint()
-	w.former = stretch{in.Uint(), in.Uint()}
-	w.present = stretch{in.Uint(), in.Uint()}
+	w.former = in.stretch()
+	w.present = in.stretch()
+	w.older = in.Rest
 	return w
 }
 
@@ -224,9 +230,9 @@ func (r *Reader) skipWatcher() {
 
 // Encode returns the record.
 func (w Watch) Encode() []byte {
-	out := NewWriter(56 + len(w.Watcher)).Uint(w.Number).Uint(w.First).Uint(w.Next).Raw(w.Watcher)
+	out := NewWriter(56 + len(w.Watcher) + len(w.older)).Uint(w.Number).Uint(w.First).Uint(w.Next).Raw(w.Watcher)
 	if w.Slot != 0 {
-		out = out.Uint(w.Slot).Uint(w.former.gap).Uint(w.former.shift).Uint(w.present.gap).Uint(w.present.shift)
+		out = out.Uint(w.Slot).stretch(w.former).stretch(w.present).Raw(w.older)
 	}
 	return out
 }

@@ -151,6 +151,9 @@ func (t *Tables) relink(number uint64, change func(*lease)) {
 // HandlesOn returns how many handle records name an inode.
 func (t *Tables) HandlesOn(inode uint64) int { return int(t.tenantsOf(inode).handles) }
 
+// WritersOn returns how many of those have write access.
+func (t *Tables) WritersOn(inode uint64) int { return int(t.tenantsOf(inode).writers) }
+
 // Contested reports whether an inode's leases stand in the way of one of this mode.
 func (t *Tables) Contested(inode uint64, wanted meta.LeaseMode) bool {
 	on := t.tenantsOf(inode)

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"slices"
+	"strings"
 
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/meta"
@@ -43,7 +44,14 @@ func (r *request) setAttr() {
 	before := subject.Charge()
 	taken := footprintOf(&subject.Node)
 	if r.gives(resizing) {
+		wasEmpty := subject.Size == 0
 		r.resize(subject)
+		if r.hasRules7() && wasEmpty && subject.Size != 0 && subject.IsMember && subject.way.hasHold() {
+			subject.Filled = r.number()
+		}
+		if subject.State == layout.Closed {
+			subject.State = layout.Plain
+		}
 		// The writer that closes has finished, and no other may change what it stored.
 		r.seal(subject, r.Op != meta.OpClose && subject.handle&meta.Write != 0)
 	}
@@ -60,7 +68,7 @@ func (r *request) setAttr() {
 // abandonPart keeps a deposit from settling if its writer says that what it has saved is not the whole file.
 func (r *request) abandonPart(file *inode) {
 	asked := r.hasRules6() && r.Op == meta.OpSetAttr && r.has(meta.Abandon)
-	if asked && file.Type == meta.TypeFile && file.isUnfixedDeposit() && file.handle&meta.Write != 0 {
+	if asked && file.Type == meta.TypeFile && file.IsMember && file.State == layout.Plain && file.handle&meta.Write != 0 {
 		file.State = layout.Abandoned
 		r.putNode(file)
 	}
@@ -181,8 +189,11 @@ func (r *request) listXattr() {
 	}
 }
 
-// storeXattr is the xattr of the root that an operator may change whatever locks it has (§8).
-const storeXattr = "system.ledgerline.store"
+// namesServiceXattr reports whether the request's xattr is one that an operator may change on the root, whatever locks that has (§8).
+func (r *request) namesServiceXattr() bool {
+	const storeXattr = "system.ledgerline.store"
+	return r.Name == storeXattr || r.hasRules6() && r.Name == meta.HomesXattr || r.hasRules7() && strings.HasPrefix(r.Name, meta.OwnXattrPrefix)
+}
 
 // changeXattr is SetXattr and RemoveXattr.
 func (r *request) changeXattr() {
@@ -193,7 +204,7 @@ func (r *request) changeXattr() {
 	sets := r.Op == meta.OpSetXattr
 	small, large := r.findXattr(&subject.Node)
 	exists := small != nil || large != nil
-	isExempt := subject.Inode == meta.Root && (r.Name == storeXattr || r.hasRules6() && r.Name == meta.HomesXattr) && r.isOperator()
+	isExempt := subject.Inode == meta.Root && r.namesServiceXattr() && r.isOperator()
 	r.refuse(meta.Retained, !isExempt && r.isProtectedFromChange(subject))
 	r.refuse(meta.NotPermitted, subject.Type == meta.TypeSymlink && !r.owns(subject.Access))
 	r.refuse(meta.NotPermitted, meta.IsPrivilegedXattr(r.Name) && !r.isSuperuser())

@@ -81,33 +81,52 @@ func (r *request) otherPlaces(file *inode, spread int) (others []place, fit bool
 	return others, true
 }
 
+func (r *request) hasJob(i *inode) bool {
+	key := layout.Jobs.Of(i.Inode)
+	if i.IsDirectory() {
+		// Reading a job would make every guess about a directory wait for the end of a round.
+		return r.hasRules7() && r.Unusually(func(t *live.Tables) bool { return t.Get(key) != nil })
+	}
+	return i.IsShared() && r.Get(key) != nil
+}
+
+// deed is what an event's body says that its write did.
+type deed struct {
+	operation meta.Op
+	flags     meta.Flags
+	detail    uint64
+	term      int64
+	text      string
+}
+
+func (r *request) encodeBody(kind meta.EventKind, inode uint64, done deed) []byte {
+	body := layout.NewWriter(64).Byte(byte(kind)).Int(r.Now).String(r.Caller.Name).Uint(uint64(r.Caller.UID)).Uint(inode)
+	return body.Byte(byte(done.operation)).Uint(uint64(done.flags)).Uint(done.detail).Int(done.term).String(done.text)
+}
+
 func (r *request) eventBody(kind meta.EventKind, about *inode) []byte {
 	flags := r.Flags & (meta.Override | meta.Default)
-	if about.IsShared() && r.Get(layout.Jobs.Of(about.Inode)) != nil {
+	if r.hasJob(about) {
 		flags |= meta.Missed
 	}
 	if r.hasRules6() && kind == meta.EventMovedFrom && about.IsDirectory() && r.Unusually((*live.Tables).HasJobs) {
 		flags |= meta.Missed
 	}
-	operation := r.Op
-	var detail uint64
-	var term int64
-	var text string
+	done := deed{operation: r.Op, flags: flags}
 	switch {
 	case r.Op == meta.OpSetAttr || r.Op == meta.OpClose:
-		operation = meta.OpSetAttr
-		detail = uint64(r.Set)
+		done.operation = meta.OpSetAttr
+		done.detail = uint64(r.Set)
 	case r.Op == meta.OpSetXattr || r.Op == meta.OpRemoveXattr || r.Op == meta.OpHold || r.Op == meta.OpUnhold:
-		text = r.Name
+		done.text = r.Name
 	case r.Op == meta.OpRetain && !r.has(meta.Default):
-		detail = uint64(r.RetainMode)
-		term = r.Until
+		done.detail = uint64(r.RetainMode)
+		done.term = r.Until
 	case r.Op == meta.OpRetain || r.Op == meta.OpMakeVault:
-		detail = uint64(r.RetainMode)
-		term = int64(r.Period)
+		done.detail = uint64(r.RetainMode)
+		done.term = int64(r.Period)
 	}
-	body := layout.NewWriter(64).Byte(byte(kind)).Int(r.Now).String(r.Caller.Name).Uint(uint64(r.Caller.UID)).Uint(about.Inode)
-	return body.Byte(byte(operation)).Uint(uint64(flags)).Uint(detail).Int(term).String(text)
+	return r.encodeBody(kind, about.Inode, done)
 }
 
 // broadcast offers an event to the feeds on the way to its place, and then to those of changed, if that is a directory and not 0.

@@ -162,10 +162,13 @@ func (r *request) changes() {
 func (r *request) replyEvent(cursor uint64, event []byte) {
 	in := layout.Reader{Rest: event}
 	r.reply = r.reply.Byte(eventTag).Uint(cursor).Byte(in.Byte()).Int(in.Int()).Bytes(in.Bytes()).Uint(in.Uint()).Uint(in.Uint())
-	var buffer [64]byte
-	detail := layout.Writer(buffer[:0]).Byte(detailTag).Byte(in.Byte()).Uint(in.Uint()).Uint(in.Uint()).Int(in.Int()).Bytes(in.Bytes()).Uint(in.Uint())
+	operation, flags, detail, term, text, directory := meta.Op(in.Byte()), in.Uint(), in.Uint(), in.Int(), in.Bytes(), in.Uint()
 	r.reply = r.reply.Bytes(in.Rest)
-	if r.has(meta.WithDetails) {
-		r.reply = r.reply.Raw(detail)
+	if !r.has(meta.WithDetails) {
+		return
 	}
+	if r.hasRules7() && (operation == meta.OpSetXattr || operation == meta.OpRemoveXattr) && r.hidesXattr(string(text)) {
+		text = nil
+	}
+	r.reply = r.reply.Byte(detailTag).Byte(byte(operation)).Uint(flags).Uint(detail).Int(term).Bytes(text).Uint(directory)
 }

@@ -319,10 +319,13 @@ func (r *request) refuseUnheld(orphan uint64) {
 	next := func(holder uint64) uint64 { return layout.ParseUint(r.Get(layout.Holders.Pair(orphan, holder))) }
 	allEnded := true
 	holders := 0
-	// A light request has to count them, and a heavy one only to find one that has not ended.
+	// A light request has to count them, and a heavy one only until it finds one that has not ended.
 	for holder := next(0); holder != 0 && !r.refused() && (allEnded || !r.heavy); holder = next(holder) {
 		holders++
 		r.refuse(meta.NeedsHeavy, !r.heavy && holders > meta.LightHolders)
+		if r.hasRules7() && holders > meta.HeavyHolders {
+			return
+		}
 		allEnded = allEnded && r.hasEnded(holder)
 	}
 	r.refuse(meta.NotFound, allEnded)
@@ -349,7 +352,7 @@ func (s *search) approach(component string) {
 	s.steps++
 	s.refuse(s.tooMuchWork(), s.isTooFar(s.steps))
 	if s.leaf == nil {
-		s.refuse(meta.Loop, s.symlinks > 0 && len(s.way) == 1 && s.has(meta.Direct))
+		s.refuse(meta.Loop, s.isAstrayAtRoot())
 		s.refuse(meta.AccessDenied, !s.may(toSearch, s.way.last().Access))
 	} else {
 		s.refuse(meta.NotDirectory, !s.leaf.IsDirectory())
@@ -388,7 +391,7 @@ func (s *search) step(component string, continues bool) {
 	}
 	found := s.newInode(s.behind(file), place{s.way, component})
 	if found.Type == meta.TypeSymlink && (continues || s.has(meta.Follow)) {
-		s.follow(string(found.Target), continues)
+		s.follow(found, continues)
 	} else {
 		s.leaf = found
 	}
@@ -420,14 +423,31 @@ func (s *search) lookUp(name string, continues bool) (directory, file []byte) {
 	return s.GetShape(layout.Directories.Named(in, name)), nil
 }
 
-func (s *search) follow(target string, continues bool) {
+func (s *search) follow(link *inode, continues bool) {
 	s.refuse(meta.NeedsHeavy, !s.heavy && s.symlinks == meta.LightSymlinks)
 	s.refuse(meta.Loop, s.symlinks == meta.HeavySymlinks)
+	if s.hasRules7() && s.isPlanted(link) {
+		s.refuse(meta.Loop, len(s.way) == 1 && s.has(meta.Direct))
+		s.refuse(meta.AccessDenied, true)
+	}
 	s.symlinks++
+	target := string(link.Target)
 	if strings.HasPrefix(target, "/") {
 		s.way = s.way[:1]
 	}
 	s.walk(target, continues)
+}
+
+// isPlanted reports whether a stranger may have put a symlink in the caller's path.
+func (r *request) isPlanted(link *inode) bool {
+	const openToAll = sticky | othersWrite
+	directory := link.way.last().Access
+	return directory.Mode&openToAll == openToAll && link.UID != r.Caller.UID && link.UID != directory.UID
+}
+
+// isAstrayAtRoot reports whether a path that must stay in its cell stands in the root after a symlink.
+func (s *search) isAstrayAtRoot() bool {
+	return s.symlinks > 0 && s.leaf == nil && len(s.way) == 1 && s.has(meta.Direct)
 }
 
 // found returns the inode on which the search stands, or nil after a refusal.
@@ -452,6 +472,7 @@ func (r *request) subject() *inode {
 	leading, last := cutLast(r.Path)
 	s.cross(leading)
 	s.walk(last, false)
+	r.refuse(meta.Loop, r.hasRules7() && s.isAstrayAtRoot())
 	return s.found()
 }
 

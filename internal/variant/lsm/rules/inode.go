@@ -251,6 +251,7 @@ func (r *request) removeEntry(i *inode) {
 	orphan.Links = 0
 	orphan.IsMember = false
 	orphan.IsVault = false
+	orphan.Filled = 0
 	orphan.Account = r.charge.Account
 	r.stamp(&orphan)
 	r.Insert(layout.Orphans.Of(i.Inode), orphan.Encode())

@@ -207,6 +207,11 @@ func (p *purge) jobs() {
 
 // advance gives a job one turn, and returns the steps that it counts.
 func (p *purge) advance(key layout.Key, job layout.Job) (steps int) {
+	parent := p.Get(layout.Parents.Of(key.Major))
+	if parent != nil {
+		p.Delete(key)
+		return p.announceAt(layout.ParsePlace(parent), job.Body, key.Major)
+	}
 	backlink := p.Scan(layout.Backlink(key.Major, job.Position).Successor(), 1)
 	switch {
 	case !backlink.Valid() && !job.Again:
@@ -221,8 +226,19 @@ func (p *purge) advance(key layout.Key, job layout.Job) (steps int) {
 	if job.Position == job.Origin {
 		return 0
 	}
-	w := p.anyWayInto(job.Position.Directory).near()
+	return p.announceAt(job.Position, job.Body, 0)
+}
+
+// announceAt is broadcast along a place's near way, and returns the steps that this counts. The feeds higher up are left to a job.
+func (p *purge) announceAt(at layout.Place, body []byte, changed uint64) (steps int) {
+	whole := p.anyWayInto(at.Directory)
+	near := whole.near()
 	p.draw()
-	p.broadcast(job.Body, place{w, job.Position.Name}, 0)
-	return len(w)
+	p.broadcast(body, place{near, at.Name}, changed)
+	key := layout.Jobs.Of(near[0].Inode)
+	if p.hasRules7() && len(whole) > len(near) && p.Get(key) == nil {
+		missed := p.encodeBody(meta.EventChanged, key.Major, deed{operation: meta.OpSetAttr, flags: meta.Missed})
+		p.Put(key, layout.Job{Body: missed}.Encode())
+	}
+	return len(near)
 }

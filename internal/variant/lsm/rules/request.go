@@ -25,8 +25,11 @@ type Clock struct {
 // ClockOf returns a round's clock.
 func ClockOf(round *variant.Round) Clock { return Clock{round.WallTime, round.LeaseTime, round.Rules} }
 
-// hasRules6 is false where §19 applies.
+// hasRules6 is false where §19 says how version 5 differs.
 func (c Clock) hasRules6() bool { return c.Rules >= meta.Rules6 }
+
+// hasRules7 is false where §19 says how version 6 differs.
+func (c Clock) hasRules7() bool { return c.Rules >= meta.Rules7 }
 
 // Outcome is the result of one run of a call, beside the effects in its transaction.
 type Outcome struct {
@@ -63,6 +66,8 @@ type request struct {
 	overworked bool
 	// repeating says that its one event is being announced at further places.
 	repeating bool
+	// excused says that it runs although its caller has no room for a retry record.
+	excused bool
 
 	spare                *spare
 	waysUsed, inodesUsed int
@@ -195,12 +200,24 @@ func (r *request) write() {
 		return
 	}
 	r.perform()
-	if r.Op.NeedsID() && r.code != meta.NeedsHeavy && r.code != meta.PlaceNeeded && r.code != meta.Cached {
+	if r.keepsAnswer() {
 		r.Put(slot, layout.Retry{ID: r.ID, LeaseTime: r.LeaseTime, Reply: r.encodedReply()}.Encode())
 	}
 }
 
-// admit refuses a write, or repeats the answer that was kept for it, or else reports that it is to be performed. It must agree with live.Tables.Admits.
+func (r *request) keepsAnswer() bool {
+	if r.excused {
+		return r.Op != meta.OpRenew && !r.refused()
+	}
+	return r.Op.NeedsID() && r.code != meta.NeedsHeavy && r.code != meta.PlaceNeeded && r.code != meta.Cached
+}
+
+// onlyKeepsOrGivesUp reports whether the write does nothing but keep or give up what its session holds.
+func (r *request) onlyKeepsOrGivesUp() bool {
+	return r.Op == meta.OpRenew || r.Op == meta.OpRelease || r.Op == meta.OpClose && !r.has(meta.AndSet)
+}
+
+// admit refuses a write, or repeats the answer that was kept for it, or else reports that it is to be performed. It must admit, with no excuse, all that live.Tables.Admits does.
 func (r *request) admit(slot layout.Key) bool {
 	session := r.ownSession()
 	if r.refused() || !r.Op.NeedsID() {
@@ -212,7 +229,9 @@ func (r *request) admit(slot layout.Key) bool {
 		return false
 	}
 	r.refuse(meta.StaleRequest, kept.ID > r.ID || r.ID <= session.Floor)
-	r.refuse(meta.Overloaded, kept.Reply == nil && r.isOutOf(live.RetryUnits) || r.Is(&r.Caller, live.Overdrawn))
+	lacksRoom := kept.Reply == nil && r.isOutOf(live.RetryUnits) || r.Is(&r.Caller, live.Overdrawn)
+	r.excused = lacksRoom && r.hasRules7() && r.onlyKeepsOrGivesUp()
+	r.refuse(meta.Overloaded, lacksRoom && !r.excused)
 	return !r.refused()
 }
 
@@ -256,6 +275,7 @@ const (
 	toWrite  = 2
 	toSearch = 1
 
+	othersWrite = 0o0002
 	groupSearch = 0o0010
 	sticky      = 0o1000
 	setgid      = 0o2000

@@ -50,7 +50,7 @@ func (r *request) isOld(member *inode) bool {
 }
 
 func (r *request) isSettled(file *inode) bool {
-	return file.State == layout.Fixed || file.State == layout.Plain && r.isOld(file) && !r.hasWriter(file)
+	return file.State == layout.Fixed || file.State != layout.Abandoned && r.isOld(file) && !r.hasWriter(file)
 }
 
 // hasWriter counts a handle that the request makes, and also one that it closes.
@@ -60,7 +60,7 @@ func (r *request) hasWriter(file *inode) bool {
 
 func (r *request) isFrozen(file *inode) bool {
 	isEmpty := file.Type == meta.TypeFile && file.Size == 0
-	return r.isSettled(file) || !isEmpty && file.way.hasHoldAfter(file.Inode)
+	return r.isSettled(file) || !isEmpty && file.way.hasHoldAfter(max(file.Inode, file.Filled))
 }
 
 // retentionFrom returns the retention that a vault gives from a wall time on.

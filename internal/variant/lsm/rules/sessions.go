@@ -88,6 +88,9 @@ func (r *request) grantHandle(i *inode) {
 	if r.Access&meta.Write != 0 && i.IsMember {
 		handle.Access |= layout.Depositing
 	}
+	if r.hasRules7() && r.Op == meta.OpCreate {
+		handle.Access |= layout.Creating
+	}
 	if !i.IsDirectory() {
 		handle.Place = i.plain()
 	}
@@ -119,9 +122,18 @@ func (r *request) close() {
 	if r.refused() {
 		return
 	}
-	r.closeHandle(key, r.stamp)
+	r.closeHandle(key, r.stampClosed)
 	if r.Lease != 0 && r.holdsLease() {
 		r.Delete(layout.Leases.Of(r.Lease))
+	}
+}
+
+// stampClosed stamps a deposit that a writer closes, and notes it as finished if that is its last.
+func (r *request) stampClosed(file *layout.Node) {
+	r.stamp(file)
+	number := file.Inode
+	if r.hasRules7() && file.State == layout.Plain && !r.Unusually(func(t *live.Tables) bool { return t.WritersOn(number) > 1 }) {
+		file.State = layout.Closed
 	}
 }
 

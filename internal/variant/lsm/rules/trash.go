@@ -38,8 +38,11 @@ func (r *request) putTrash(record layout.Trashed, node *layout.Node, at layout.P
 // countTrash moves the gauges for a record that is put, or with -1 dropped.
 func (r *request) countTrash(record layout.Trashed, node *layout.Node, sign int64) {
 	room := uint64(meta.RoomUnit)
-	if record.Kind == meta.Destroyed {
+	switch {
+	case record.Kind == meta.Destroyed:
 		room = node.Footprint()
+	case r.hasRules7() && node.Type == meta.TypeSymlink:
+		room += node.Size
 	}
 	r.Raise(layout.Used(record.UID), sign*int64(room))
 	r.Raise(layout.Gauge{Kind: meta.GaugeRecords}, sign)
@@ -53,18 +56,24 @@ func (r *request) countTrash(record layout.Trashed, node *layout.Node, sign int6
 func (r *request) resize(file *inode) {
 	old := file.Node
 	r.setSize(&file.Node)
-	hadContents := len(old.Digest) != 0 || len(old.Locator) != 0
 	isSame := file.Size == old.Size && bytes.Equal(file.Digest, old.Digest) && bytes.Equal(file.Locator, old.Locator)
-	if !r.hasRules6() || !hadContents || isSame {
+	if !r.hasRules6() || isSame || !r.isWorthKeeping(&old, file.handle) {
 		return
 	}
 	file.Overwritten = r.trashDeadline(meta.PeriodSpans)
 	record := r.byCaller(meta.Overwritten, r.accountOf(file))
-	if old.Overwritten == file.Overwritten {
+	if !r.hasRules7() && old.Overwritten == file.Overwritten {
 		record.Kind = meta.OverwrittenAgain
 	}
 	r.putTrash(record, &old, file.plain())
 	r.needRoom(r.Caller.UID, record.Account)
+}
+
+// isWorthKeeping reports whether a change of a file's contents overwrites it, and does not just fill a new file (§20).
+func (r *request) isWorthKeeping(old *layout.Node, handle meta.Access) bool {
+	hadContents := len(old.Digest) != 0 || len(old.Locator) != 0
+	byItsMaker := handle&layout.Creating != 0 || r.has(meta.Created) && r.owns(old.Access)
+	return hadContents || r.hasRules7() && (old.Overwritten != 0 || !byItsMaker)
 }
 
 func (r *request) trashPosition() layout.Key { return layout.TrashKey(r.Cursor, r.hint(), r.Start) }

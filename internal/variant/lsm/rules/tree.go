@@ -192,6 +192,17 @@ func (r *request) refuseMismatch(i *inode, asDirectory bool) {
 	r.refuse(meta.NotEmpty, i.IsDirectory() && i.Size > 0)
 }
 
+// refuseUnclosed is the refusal of IfClosed, for an inode or nil.
+func (r *request) refuseUnclosed(i *inode) {
+	r.refuse(meta.Conflict, r.has(meta.IfClosed) && i != nil && r.hasWriter(i))
+}
+
+// guardTarget is guard for what a rename finds at its new place, which may be nil.
+func (r *request) guardTarget(target *inode) {
+	r.refuse(meta.VersionMismatch, r.IfTarget != 0 && (target == nil || target.Inode != r.IfTarget))
+	r.refuse(meta.VersionMismatch, r.IfTargetVersion != 0 && (target == nil || target.Version != r.IfTargetVersion))
+}
+
 // remove is Unlink and Rmdir.
 func (r *request) remove() {
 	_, doomed := r.locate(r.At, r.hint(), r.Path)
@@ -203,6 +214,7 @@ func (r *request) remove() {
 	r.refuseTaking(doomed)
 	r.refuse(meta.Retained, r.isProtectedFromRemoval(doomed))
 	r.refuseMismatch(doomed, r.Op == meta.OpRmdir)
+	r.refuseUnclosed(doomed)
 	if r.refused() {
 		return
 	}
@@ -225,6 +237,7 @@ func (r *request) rename() {
 		return
 	}
 	r.guard(&source.Node)
+	r.guardTarget(target)
 	r.refuse(meta.Exists, target != nil && r.has(meta.NoReplace))
 	r.refuse(meta.NotFound, target == nil && r.has(meta.Exchange))
 	if r.refused() || target != nil && target.Inode == source.Inode {
@@ -303,4 +316,5 @@ func (r *request) refuseRename(moves []move, target *inode) {
 	r.refuse(meta.AccessDenied, crossing(func(m move) bool { return m.IsDirectory() && !r.may(toWrite, m.Access) }))
 	r.refuse(meta.CrossVolume, sourceVault != 0 && crossing(func(m move) bool { return m.IsDirectory() }))
 	r.refuse(meta.CrossVolume, crossing(func(m move) bool { return m.to.way.defaultOfLast().mode != 0 }))
+	r.refuseUnclosed(target)
 }

@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/internal/variant/lsm/live"
+	"ledgerline/meta"
 )
 
 // Round is the serial stage at work on one round. It holds the lock of the live tables, and no other reader sees its changes until End.
@@ -14,6 +16,7 @@ type Round struct {
 	history  *History
 	pin      Pin
 	wallTime int64
+	rules    meta.Rules
 	// sorted is how many of its changes a scan can already find.
 	sorted int
 	// Fetches counts what its transactions asked of the store.
@@ -21,12 +24,12 @@ type Round struct {
 }
 
 // Begin opens the next round. Its transactions read the store under the given pin, which is the one that their guesses had.
-func (h *History) Begin(number uint64, wallTime int64, writes int, pin Pin) *Round {
+func (h *History) Begin(next *variant.Round, pin Pin) *Round {
 	const usualChangesInWrite = 4
 	h.live.Lock()
-	r := &Round{history: h, pin: pin, wallTime: wallTime}
-	r.Snapshot = Snapshot{Tick: h.Latest().Tick + 1, Round: number}
-	r.changes = make([]*change, 0, usualChangesInWrite*writes)
+	r := &Round{history: h, pin: pin, wallTime: next.WallTime, rules: next.Rules}
+	r.Snapshot = Snapshot{Tick: h.Latest().Tick + 1, Round: next.Number}
+	r.changes = make([]*change, 0, usualChangesInWrite*len(next.Writes))
 	return r
 }
 

@@ -159,7 +159,7 @@ func (r *Round) applyPosts(tx *Tx) {
 			continue
 		}
 		watch := layout.ParseWatch(r.history.live.Get(p.watch))
-		watch.Jump(r.history.live.Settings().Leap)
+		watch.Jump(r.history.live.Settings().Leap, r.rules)
 		for i, other := range tx.posts {
 			if other.watch.Equal(p.watch) {
 				changes[i].set(r.history, layout.Events.Pair(watch.Number, watch.Next), nil, events[other.start:other.end:other.end])
