@@ -126,13 +126,13 @@ func (p *purge) stampAbandoned(file *layout.Node) {
 	p.abandon(file)
 }
 
-// abandon keeps a deposit that has no contents from settling (§13).
+// abandon keeps an unfinished deposit that has no contents from settling (§13).
 func (p *purge) abandon(file *layout.Node) {
 	lacksContents := len(file.Digest) == 0 && len(file.Locator) == 0
 	if !p.hasRules6() {
 		lacksContents = file.Size == 0
 	}
-	if file.Type == meta.TypeFile && lacksContents {
+	if file.Type == meta.TypeFile && file.State != layout.Closed && lacksContents {
 		file.State = layout.Abandoned
 	}
 }
