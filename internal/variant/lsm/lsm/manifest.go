@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/lsm/layout"
 )
 
@@ -57,12 +58,12 @@ func (t *Tree) save() error {
 		return err
 	}
 	binary.LittleEndian.PutUint32(out, checksum(0, 0, out[4:]))
-	// The first sync of the folder is for the names of new tables.
-	err = errors.Join(os.WriteFile(t.pathOf(draftName), out, 0o600), Sync(t.pathOf(draftName)), Sync(t.pathOf("")))
-	if err != nil {
-		return err
+	t.manifests.Store(new(append(slices.Clone(*t.manifests.Load()), out)))
+	err = t.putManifest(out)
+	if errors.Is(err, variant.ErrCorrupt) {
+		// Somebody harmed it on its way, and the last one is gone.
+		err = t.putManifest(out)
 	}
-	err = errors.Join(os.Rename(t.pathOf(draftName), t.pathOf(manifestName)), Sync(t.pathOf("")))
 	if err != nil {
 		return err
 	}
@@ -70,6 +71,20 @@ func (t *Tree) save() error {
 	t.named.Store(new(slices.Clone(runs)))
 	t.synced.Store(mark)
 	return nil
+}
+
+func (t *Tree) putManifest(contents []byte) error {
+	// The first sync of the folder is for the names of new tables.
+	err := errors.Join(os.WriteFile(t.pathOf(draftName), contents, 0o600), Sync(t.pathOf(draftName)), Sync(t.pathOf("")))
+	if err != nil {
+		return err
+	}
+	err = errors.Join(os.Rename(t.pathOf(draftName), t.pathOf(manifestName)), Sync(t.pathOf("")))
+	if err != nil {
+		return err
+	}
+	t.manifests.Store(&[][]byte{contents})
+	return CheckContents(t.pathOf(manifestName), contents)
 }
 
 // restore opens the tables that the manifest names, and removes those that a crash or Close cut short.
@@ -99,6 +114,7 @@ func (t *Tree) restore() error {
 	if err != nil {
 		return err
 	}
+	t.manifests.Store(&[][]byte{manifest})
 	named, err := t.openRuns(layout.Reader{Rest: manifest[4:]})
 	for _, file := range files {
 		if err == nil && !named[file.Name()] {

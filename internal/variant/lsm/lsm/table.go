@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -31,6 +32,8 @@ type table struct {
 	blocks     [][]byte
 	blockBytes int64
 	file       variant.File
+	// lastSound describes the file as it was when it was last known to be sound.
+	lastSound atomic.Pointer[fs.FileInfo]
 	// awaitSync, unless nil, returns once the file is durable.
 	awaitSync func() error
 	// detached says that nobody will read the file again.
@@ -134,6 +137,13 @@ func (t *table) trailer() []byte {
 	return padded(out)
 }
 
+func (t *table) checkTrailer(trailer []byte, path string) error {
+	if checksum(t.number, t.dataPages, trailer) != t.seal {
+		return damage("the trailer of %s fails its checksum", path)
+	}
+	return nil
+}
+
 func (t *table) parseTrailer(trailer []byte) {
 	in := layout.Reader{Rest: trailer}
 	t.records = int(in.Uint())
@@ -183,7 +193,13 @@ func (t *Tree) detach(table *table) {
 
 func (t *Tree) openTable(listed entry, isOldest bool) (*table, error) {
 	opened := &table{entry: listed}
-	err := t.attach(opened)
+	path := t.pathOf(tableName(listed.number))
+	found, err := os.Stat(path)
+	if err != nil {
+		return nil, MissingIsDamage(err)
+	}
+	opened.lastSound.Store(&found)
+	err = t.attach(opened)
 	if err != nil {
 		return nil, err
 	}
@@ -191,8 +207,8 @@ func (t *Tree) openTable(listed entry, isOldest bool) (*table, error) {
 	defer t.disk.giveBack(buffer)
 	trailer := (*buffer)[:int(listed.trailerPages)*pageBytes]
 	err = readAll(t.disk.reader, []variant.Read{{File: opened.file, Offset: opened.bytes(), Into: trailer}})
-	if err == nil && checksum(listed.number, listed.dataPages, trailer) != listed.seal {
-		err = damage("the trailer of %s fails its checksum", t.pathOf(tableName(listed.number)))
+	if err == nil {
+		err = opened.checkTrailer(trailer, path)
 	}
 	if err != nil {
 		t.detach(opened)

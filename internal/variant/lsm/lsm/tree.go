@@ -48,6 +48,8 @@ type Tree struct {
 	current    atomic.Pointer[version]
 	// named has the runs that Open would need after a crash: those of the manifest, and of the next while that is being saved.
 	named atomic.Pointer[[]*run]
+	// manifests has what the manifest may hold: that of the last save, and of the next while that is under way.
+	manifests atomic.Pointer[[][]byte]
 	// wasted counts the deletions that scans of families have stepped over since the last merge into the oldest run began.
 	wasted atomic.Int64
 
@@ -87,6 +89,7 @@ func Open(disk *Disk, options Options) (*Tree, error) {
 	t.current.Store(new(version))
 	t.current.Load().holders.Store(1)
 	t.named.Store(new([]*run))
+	t.manifests.Store(new([][]byte))
 	err := t.restore()
 	if err != nil {
 		t.Close()

@@ -163,7 +163,8 @@ func (w *writer) create() {
 	if w.chunk == nil {
 		w.chunk = w.tree.disk.borrow(chunkPages)
 		w.table.number = w.tree.lastNumber.Add(1)
-		w.file, w.err = os.OpenFile(w.tree.pathOf(tableName(w.table.number)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		// Appending leaves no hole if somebody shortens the file meanwhile, so its size will show that.
+		w.file, w.err = os.OpenFile(w.tree.pathOf(tableName(w.table.number)), os.O_WRONLY|os.O_APPEND|os.O_CREATE|os.O_EXCL, 0o600)
 	}
 }
 
@@ -219,6 +220,11 @@ func (w *writer) finish(err error) (*table, error) {
 	if w.err != nil {
 		return nil, w.err
 	}
+	written, err := w.file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	t.lastSound.Store(&written)
 	err = w.sync()
 	if err != nil {
 		return nil, err

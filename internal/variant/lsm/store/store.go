@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -116,11 +115,10 @@ func (s *Store) Apply(checkpoint uint64, changes record.Batch) error {
 	})
 }
 
-// checkFiles looks for deleted files in one tree a call. There are four, which is as many calls as variant.Store allows.
+// checkFiles looks for deleted, shortened or replaced files in one tree a call. There are four, which is as many calls as variant.Store allows.
 func (s *Store) checkFiles() error {
 	s.checked = (s.checked + 1) % len(s.engines)
-	_, err := os.Stat(filepath.Join(s.dir, formatFile))
-	return errors.Join(lsm.MissingIsDamage(err), s.engines[s.checked].CheckFiles())
+	return errors.Join(lsm.CheckContents(filepath.Join(s.dir, formatFile), []byte(format)), s.engines[s.checked].CheckFiles())
 }
 
 // Load implements variant.Store.
