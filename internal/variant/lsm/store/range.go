@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sort"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -49,6 +50,16 @@ func (r *Range) Key(i int) layout.Key {
 func (r *Range) Value(i int) []byte {
 	at := &r.spans[i]
 	return r.packed[at.value:at.end:at.end]
+}
+
+// Covers reports whether a key lies in the stretch of which the range has every record.
+func (r *Range) Covers(key layout.Key) bool {
+	return r.From.SameFamily(key) && r.From.Compare(key) <= 0 && (!r.More || key.Compare(r.Next) < 0)
+}
+
+// Below returns how many records are below a key.
+func (r *Range) Below(key layout.Key) int {
+	return sort.Search(r.Len(), func(i int) bool { return r.Key(i).Compare(key) >= 0 })
 }
 
 func (r *Range) add(encoded, value []byte) {

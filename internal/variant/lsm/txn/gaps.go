@@ -10,16 +10,22 @@ import (
 const (
 	// leastGap is how many deleted records in a row are worth remembering.
 	leastGap = 32
-	// Beyond these bounds the gaps of a shelf, or all, are forgotten. Scans then step over deletions again, which makes the tree merge them away.
+	// Beyond these bounds half the gaps of a shelf, or all gaps, are forgotten. Scans then step over deletions again, which makes the tree merge them away.
 	maxGapsOnShelf = 1 << 11
 	maxGaps        = 1 << 15
 )
 
 // gap is keys of one family where a scan found only deleted records, so that later scans need not step over them.
 // From its tick through the last that has been sorted, there is no record from its first key up to but not including its end.
+//
+// That need not be true of a tick that the store has passed. No view is so old, and a guess that is does not hold if its shelf has changed since.
 type gap struct {
 	first, end layout.Key
 	tick       Tick
+}
+
+func (g gap) continuesInto(next gap) bool {
+	return g.tick == next.tick && g.end.Equal(next.first) && g.first.SameFamily(next.first)
 }
 
 // gapsAbove returns the position of the first gap that ends above a key.
@@ -28,35 +34,59 @@ func (s *shelf) gapsAbove(key layout.Key) int {
 }
 
 // skip returns the first key from one on that no gap rules out at a tick. That may be of the next family.
-// No view is older than settled, so gaps from before then that touch can be joined.
+// The store has reached settled.
 func (o *order) skip(from layout.Key, at, settled Tick) layout.Key {
 	s := o.shelfOf(from)
 	s.Lock()
 	defer s.Unlock()
 	first := s.gapsAbove(from)
 	end := first
-	var latest Tick
-	for ; end < len(s.gaps) && s.gaps[end].first.SameFamily(from) && s.gaps[end].first.Compare(from) <= 0 && s.gaps[end].tick <= at; end++ {
-		latest = max(latest, s.gaps[end].tick)
-		from = s.gaps[end].end
-		if !from.SameFamily(s.gaps[end].first) {
-			return from
+	reached := from
+	for ; end < len(s.gaps) && s.gaps[end].first.SameFamily(from) && s.gaps[end].first.Compare(reached) <= 0 && s.gaps[end].tick <= at; end++ {
+		reached = s.gaps[end].end
+	}
+	if end-first > 1 {
+		o.replaceGaps(s, first, end, joined(s.gaps[first:end], settled)...)
+	}
+	return reached
+}
+
+// joined makes one of the gaps that touch and serve the same views, in place.
+func joined(gaps []gap, settled Tick) []gap {
+	kept := gaps[:0]
+	for _, g := range gaps {
+		if g.tick <= settled {
+			g.tick = 0
+		}
+		last := len(kept) - 1
+		if last >= 0 && kept[last].continuesInto(g) {
+			kept[last].end = g.end
+		} else {
+			kept = append(kept, g)
 		}
 	}
-	if end-first > 1 && latest <= settled {
-		o.replaceGaps(s, first, end, gap{s.gaps[first].first, from, latest})
-	}
-	return from
+	return kept
 }
 
 func (o *order) replaceGaps(s *shelf, first, end int, with ...gap) {
+	before := len(s.gaps)
 	with = slices.DeleteFunc(with, func(g gap) bool { return g.first.Compare(g.end) >= 0 })
-	o.gaps.Add(int64(len(with) - (end - first)))
 	s.gaps = slices.Replace(s.gaps, first, end, with...)
-	if len(s.gaps) == 0 || len(s.gaps) > maxGapsOnShelf {
-		o.gaps.Add(-int64(len(s.gaps)))
+	switch {
+	case len(s.gaps) == 0:
 		s.gaps = nil
+	case len(s.gaps) > maxGapsOnShelf:
+		// Most scans begin at the front of a family.
+		s.gaps = slices.Delete(s.gaps, maxGapsOnShelf/2, len(s.gaps))
 	}
+	o.gaps.Add(int64(len(s.gaps) - before))
+}
+
+// revive takes out of its gap a key that the open round has deleted and then put again, which is no new change for add to see.
+func (o *order) revive(c *change) {
+	c.shelf.Lock()
+	defer c.shelf.Unlock()
+	o.split(c.shelf, c.key)
 }
 
 // split takes a key that has been added out of its gap. The caller has the shelf's lock.
@@ -70,8 +100,8 @@ func (o *order) split(s *shelf, key layout.Key) {
 	o.replaceGaps(s, at, at+1, gap{whole.first, key, whole.tick}, gap{key.Successor(), whole.end, whole.tick})
 }
 
-// addGap takes what a view has found. Its pin must keep the changes after the gap's tick.
-func (o *order) addGap(found gap) {
+// addGap takes what a scan has found at a tick. Its pin must keep the changes after that.
+func (o *order) addGap(found gap, at Tick) {
 	const mostSplits = 256
 	if o.gaps.Load() > maxGaps {
 		o.forgetGaps()
@@ -85,7 +115,7 @@ func (o *order) addGap(found gap) {
 	if found.end.SameFamily(found.first) {
 		end = &found.end
 	}
-	later := s.from(found.first, end, mostSplits, found.tick)
+	later := s.from(found.first, end, mostSplits, at)
 	if len(later) == mostSplits {
 		found.end = later[mostSplits-1].Key.Successor()
 	}
@@ -99,6 +129,11 @@ func (o *order) addGap(found gap) {
 func (o *order) fillBetweenGaps(s *shelf, found gap) {
 	first := s.gapsAbove(found.first)
 	end := first
+	// A long walk tells of its gap a window at a time.
+	if first > 0 && s.gaps[first-1].continuesInto(found) {
+		first--
+		found.first = s.gaps[first].first
+	}
 	var filled []gap
 	for ; end < len(s.gaps) && s.gaps[end].first.Compare(found.end) < 0; end++ {
 		filled = append(filled, gap{found.first, s.gaps[end].first, found.tick}, s.gaps[end])

@@ -1,10 +1,12 @@
 package txn
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"ledgerline/internal/variant/lsm/layout"
+	"ledgerline/internal/variant/lsm/lsm"
 	"ledgerline/internal/variant/lsm/store"
 )
 
@@ -75,12 +77,24 @@ func (s *rangeSlot) offer(fetched *store.Range, hash uint64, limit int, stored T
 	s.stored = stored
 }
 
-func (tx *Tx) fetchRange(from layout.Key, limit, patience int) *store.Range {
+// knownRange returns a range of the memo that reaches from a key, or from before it, to beyond it. It may return nil.
+func (tx *Tx) knownRange(from layout.Key) *store.Range {
 	for _, known := range tx.memo.ranges {
-		if known.From.Equal(from) {
+		if known.Covers(from) {
 			return known
 		}
 	}
+	return nil
+}
+
+func (tx *Tx) dropLastRange() {
+	last := len(tx.memo.ranges) - 1
+	tx.memo.ranges[last].Release()
+	tx.memo.ranges = slices.Delete(tx.memo.ranges, last, last+1)
+}
+
+// fetchRange adds a range to the memo.
+func (tx *Tx) fetchRange(source lsm.Source, from layout.Key, limit, patience int) *store.Range {
 	h := tx.pin.history
 	hash := from.Hash()
 	slot := &h.ranges[hash%uint64(len(h.ranges))]
@@ -89,7 +103,7 @@ func (tx *Tx) fetchRange(from layout.Key, limit, patience int) *store.Range {
 	if fetched == nil {
 		tx.countFetch()
 		var err error
-		fetched, err = h.store.FetchRange(tx.source, from, limit, patience)
+		fetched, err = h.store.FetchRange(source, from, limit, patience)
 		check(err)
 		slot.offer(fetched, hash, limit, tx.pin.stored.Tick)
 	}

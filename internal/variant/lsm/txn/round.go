@@ -132,6 +132,9 @@ func (r *Round) apply(c *change) {
 func (r *Round) note(c *change) {
 	earlier := r.history.changeAt(c.key, c.hash, r.Tick)
 	if earlier != nil {
+		if c.shelf != nil && earlier.value == nil && c.value != nil {
+			r.history.order.revive(c)
+		}
 		earlier.value = c.value
 		return
 	}

@@ -1,12 +1,13 @@
 package txn
 
 import (
-	"sort"
-
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/internal/variant/lsm/store"
 	"ledgerline/internal/variant/lsm/warm"
 )
+
+// mostBatch bounds how far deletions make a window grow.
+const mostBatch = 1024
 
 // Cursor reads one family in order. It does not see the transaction's own writes. The zero Cursor has no records.
 //
@@ -33,6 +34,10 @@ type Cursor struct {
 	// No record exists from deadFrom on, or from just after it if isAfter is set, as far as the cursor has come.
 	deadFrom layout.Key
 	isAfter  bool
+	// diedAt is the last tick at which the history has one of those deleted.
+	diedAt Tick
+	// isBarren says that the cursor added stored to the memo, and has found no record since.
+	isBarren bool
 
 	// Record is the current record. At the end its value is nil, and no further record is below its key.
 	// Its value lasts until the transaction is released, and so does the key of an entry. Any other key may be kept.
@@ -74,12 +79,13 @@ func (c *Cursor) Next() {
 			c.take()
 		case c.more && c.hasReachedEnd(c.from):
 			c.Key = c.from
+			c.endWindow(c.Key)
 			return
 		case c.more:
 			c.refill()
 		default:
 			c.Key = c.deadFrom.NextFamily()
-			c.noteGap(c.Key)
+			c.endWindow(c.Key)
 			return
 		}
 	}
@@ -87,6 +93,8 @@ func (c *Cursor) Next() {
 	c.dead = 0
 	c.deadFrom = c.Key
 	c.isAfter = true
+	c.diedAt = 0
+	c.isBarren = false
 	if c.hasReachedEnd(c.Key) {
 		c.Value = nil
 	}
@@ -117,6 +125,9 @@ func (c *Cursor) take() {
 		last, _ := c.tx.pin.history.around(c.Key, c.Key.Hash(), c.tx.at)
 		if last != nil {
 			c.Value = last.value
+		}
+		if last != nil && last.value == nil {
+			c.diedAt = max(c.diedAt, last.tick)
 		}
 	}
 	if c.Value == nil {
@@ -154,9 +165,9 @@ func (c *Cursor) suspectNext() bool {
 	return suspect
 }
 
-// noteGap tells of the deleted records up to a key. Only a view does, since a guess may see a torn state, and the serial stage half a round.
+// noteGap tells of the deleted records up to a key.
 func (c *Cursor) noteGap(end layout.Key) {
-	if c.dead < leastGap || c.tx.guessing || c.tx.serial != nil {
+	if c.dead < leastGap {
 		return
 	}
 	first := c.deadFrom
@@ -164,18 +175,29 @@ func (c *Cursor) noteGap(end layout.Key) {
 		first = first.Successor()
 	}
 	if first.Compare(end) < 0 {
-		c.tx.pin.history.order.addGap(gap{first, end, c.tx.at})
+		c.tx.pin.history.order.addGap(gap{first, end, c.diedAt}, c.tx.at)
 	}
+	c.diedAt = 0
 	c.deadFrom = end
 	c.isAfter = false
 }
 
+// endWindow leaves a window that reaches up to a key, and whose records have all been taken.
+func (c *Cursor) endWindow(end layout.Key) {
+	c.dead += c.trailing
+	c.trailing = 0
+	c.noteGap(end)
+	if c.isBarren && c.dead >= leastGap {
+		// A gap has taken its place, for a second run too.
+		c.tx.dropLastRange()
+	}
+	c.isBarren = false
+}
+
 // refill moves to the next window. Windows grow with the deletions that have been met, as there may be very many.
 func (c *Cursor) refill() {
-	const mostBatch = 1024
 	tx := c.tx
-	c.dead += c.trailing
-	c.noteGap(c.from)
+	c.endWindow(c.from)
 	first := tx.skipGaps(c.from)
 	c.more = first.SameFamily(c.from)
 	if !first.Equal(c.from) {
@@ -189,19 +211,32 @@ func (c *Cursor) refill() {
 	batch := max(c.batch, min(c.dead, mostBatch))
 	c.batch = max(c.batch, leastGap)
 	c.more = false
-	c.trailing = 0
 	if !tx.isNewerThanStore(first) {
-		fetched := tx.fetchRange(first, batch, max(leastGap, min(c.dead, 4*mostBatch)))
-		c.stored = fetched
-		c.next = 0
-		c.stop = fetched.Len()
-		c.from = fetched.Next
-		c.more = fetched.More
-		c.trailing = fetched.Trailing
+		c.fetch(first, batch)
 	}
 	if c.changed {
 		c.addFromHistory(first, batch)
 	}
+}
+
+// fetch gives the window what the store has from a key on.
+func (c *Cursor) fetch(first layout.Key, batch int) {
+	tx := c.tx
+	source := tx.source
+	if c.dead >= leastGap {
+		// Guesses that read in batches advance in step, and each would pass every deletion. One that goes ahead alone leaves the others a gap.
+		source = nil
+	}
+	c.stored = tx.knownRange(first)
+	c.isBarren = c.stored == nil
+	if c.stored == nil {
+		c.stored = tx.fetchRange(source, first, batch, max(leastGap, min(c.dead, 4*mostBatch)))
+	}
+	c.next = c.stored.Below(first)
+	c.stop = c.stored.Len()
+	c.from = c.stored.Next
+	c.more = c.stored.More
+	c.trailing = c.stored.Trailing
 }
 
 // addFromHistory ends the window early if more than a batch was added to it.
@@ -217,7 +252,9 @@ func (c *Cursor) addFromHistory(first layout.Key, batch int) {
 	c.from = c.added[batch-1].Key.Successor()
 	c.more = true
 	c.trailing = 0
-	c.stop = c.next + sort.Search(c.stop-c.next, func(i int) bool { return c.stored.Key(c.next+i).Compare(c.from) >= 0 })
+	if c.next < c.stop {
+		c.stop = c.stored.Below(c.from)
+	}
 }
 
 func (tx *Tx) skipGaps(from layout.Key) layout.Key {
@@ -234,5 +271,5 @@ func (tx *Tx) Rehearse(from layout.Key, expected int) *store.Range {
 	if expected == 0 || tx.isNewerThanStore(from) || !first.SameFamily(from) {
 		return nil
 	}
-	return tx.fetchRange(first, expected, leastGap)
+	return tx.fetchRange(tx.source, first, expected, leastGap)
 }
