@@ -19,7 +19,10 @@ func (r *request) setAttr() {
 		return
 	}
 	if r.Set == 0 {
-		r.abandonPart(subject)
+		if r.hasRules6() && r.abandons(subject) {
+			subject.State = layout.Abandoned
+			r.putNode(subject)
+		}
 		r.replyAttr(subject)
 		return
 	}
@@ -58,6 +61,9 @@ func (r *request) setAttr() {
 	if subject.State == layout.Abandoned && (r.gives(resizing) || r.gives(meta.SetMode) && subject.Mode == 0) {
 		subject.State = layout.Plain
 	}
+	if r.hasRules7() && r.gives(meta.SetContent) && r.abandons(subject) {
+		subject.State = layout.Abandoned
+	}
 	r.setAccess(&subject.Node)
 	r.setTimes(&subject.Node, owner)
 	r.recharge(subject, before)
@@ -65,13 +71,10 @@ func (r *request) setAttr() {
 	r.saveAndReply(subject)
 }
 
-// abandonPart keeps a deposit from settling if its writer says that what it has saved is not the whole file.
-func (r *request) abandonPart(file *inode) {
-	asked := r.hasRules6() && r.Op == meta.OpSetAttr && r.has(meta.Abandon)
-	if asked && file.Type == meta.TypeFile && file.IsMember && file.State == layout.Plain && file.handle&meta.Write != 0 {
-		file.State = layout.Abandoned
-		r.putNode(file)
-	}
+// abandons reports whether a deposit's writer says that what it has saved is not the whole file, which must then not settle.
+func (r *request) abandons(file *inode) bool {
+	asked := r.Op == meta.OpSetAttr && r.has(meta.Abandon)
+	return asked && file.Type == meta.TypeFile && file.IsMember && file.State == layout.Plain && file.handle&meta.Write != 0
 }
 
 // beliesDigest reports whether the request would give a file another size, and leave it the digest of the old one.
