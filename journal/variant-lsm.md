@@ -266,6 +266,43 @@ With 10 million files in 107 MiB, an operation made 1.2 reads before and after. 
 None of these changes was timed in a cell, with a limited page cache, or for its p99. The gate's lock on a file with the most locks became dearer in four runs of four, from 0.03–0.06 ms to 0.05–0.10.
 Its exchange with 16 events took 32 to 52 µs a weight before and 26 to 51 after, against a limit of 50.
 
+## Rules 7
+
+Nothing in the store's files changed: a new part of a node is packed as any other is. A guess assumes that a directory has no job, and that a writer who closes is the file's last, so neither waits for the end of a round.
+A write that is excused from the limit on retry records is always run again, since its guess assumed that there was room.
+
+**A slip:** the first version's purge still abandoned a closed file. The cases and the random suite both caught it.
+
+## Files that somebody has shortened or replaced
+
+Listing a folder showed only deletions. Each `Apply` now compares the format file, and one tree's manifest, with what was written, and takes a `stat` of each table of that tree.
+
+- A table that is too short is damage. One with another inode or mtime has its trailer read again by its path, as `Open` would, and is synced. So a faithful copy or a `touch` is no damage.
+  Blocks are not read again, which could hold `Apply` up for minutes. Their checksums show harm when they are used.
+- Tables are written with `O_APPEND`, so that one which is shortened meanwhile ends short, and not with a hole.
+- A new manifest is read back once it is in place, and put again if it was harmed on its way.
+
+At 200 GB that is about 3,200 calls of `stat` in every fourth checkpoint and in each save, where there was one listing. It was not timed.
+
+## Walks over deleted records
+
+Only views noted gaps. So each guess, and each second run, of a call by number passed every deleted backlink of its file, and kept all the ranges that it had fetched.
+
+- **Every stage notes gaps.** The fear had been that a guess sees a torn state. But it then errs only about ticks that the store has passed, of which no view is left.
+  The serial stage sees half a round, so a key that the same round deletes and puts again must leave its gap (`revive`).
+- **A gap dates from the last deletion in it**, not from the scan, so older views can use it. Gaps that touch are joined once the store has passed them. Before, one recent gap kept a whole chain from being joined.
+- **A range with no live record leaves the memo** as soon as its gap is noted. A second run uses any range that covers its key.
+- **A guess that has met many deletions reads alone.** In a batch, 128 guesses advance in step, and each would pass them all.
+- A shelf with too many gaps keeps the lower half, not none.
+
+| With 12,000 links of 205 bytes, one run each on a busy machine | Before | After |
+|---|---|---|
+| Each is removed, and the file touched by number, in rounds of 100 writes | 199,461 reads; 17 s | 85,042 reads; 2.1 s |
+| The same in one round | 47,406 reads; 46 s | 37,726 reads; 1.3 s |
+| 128 guesses of a `stat` in a new machine, after all but one were removed | 3,084 reads | 400 reads |
+
+The trash already had a front that standbys keep, and the live tables keep nothing of a deleted handle.
+
 ## What still misses
 
 - The purge and the exchange passed in the last run at 100 million files, but took 0.6 to 2.5 ms, and 65 to 120 µs, in six before it. At 1 million they take 0.5 ms and 29 µs. The gate counts the whole process, and flushes
@@ -274,7 +311,8 @@ Its exchange with 16 events took 32 to 52 µs a weight before and 26 to 51 after
 - Directories cost a standby about 110 bytes each and their names, until they fill a twelfth of the memory. At 10 million files, drawn workloads 4, 101 and 103 took 5.2 to 7.5 bytes of memory a file.
   Long names are stored as they are, and 101 and 103 took 171 and 157 bytes of disk.
 - The disk figure is that of a fresh fill. Old values may add a half before the oldest run is merged, and more while that goes on. A page costs a read for each run that has some of its directory, so one that is written to all the time costs more than three.
-- The *first* listing over a long stretch of deletions still steps over all of them, about 70 ns each, and so is not bounded by 2 ms. Gaps are lost with the machine.
+- The *first* scan over a long stretch of deletions still steps over all of them, about 70 ns each, and so is not bounded by 2 ms. Gaps are lost with the machine, and past 32,768 of them.
+- Under rules 5 and 6, a heavy request for an orphan by number passes all its ended holders. Rules 7 bound that at 512.
 - Indexes, about 0.4 bytes a file, always stay in memory, and so are not bounded by `MemoryBytes`. Filters are: past a quarter of it, the oldest run does without, and a missing name costs a read.
 - With every live table at its limit at once those took 1.1 GB, before they became open tables.
 - A page of 100 entries costs over 100 µs in all, which is most of `browse`.

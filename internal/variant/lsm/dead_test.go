@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 
@@ -11,8 +12,9 @@ import (
 const (
 	linkedFile = 2
 	manyLinks  = 12_000
-	// mostReads is what a call may cost, on average, however many deleted records lie before the one that it wants.
-	mostReads = 6
+	// These are what a call may cost, on average, however many deleted records lie before the one that it wants.
+	// Passing one that the store still has takes an allocation, for its key.
+	mostReads, mostAllocations = 6, 200
 )
 
 func linkName(number int) string { return nameOf(number) + strings.Repeat("x", 200) }
@@ -35,14 +37,18 @@ func unlinking(number int) meta.Request {
 	return meta.Request{Op: meta.OpUnlink, Path: linkName(number)}
 }
 
-func (b *bench) expectFewReads(calls int, work func()) {
+func (b *bench) expectLittleWork(calls uint64, work func()) {
 	b.Helper()
-	before := b.reader.Reads()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	readsBefore := b.reader.Reads()
 	work()
-	reads := int(b.reader.Reads() - before)
-	b.Logf("%d calls took %d reads", calls, reads)
-	if reads > mostReads*calls {
-		b.Errorf("that is more than %d each", mostReads)
+	runtime.ReadMemStats(&after)
+	reads := uint64(b.reader.Reads()-readsBefore) / calls
+	allocations := (after.Mallocs - before.Mallocs) / calls
+	b.Logf("a call took %d reads and %d allocations", reads, allocations)
+	if reads > mostReads || allocations > mostAllocations {
+		b.Errorf("want at most %d reads and %d allocations", mostReads, mostAllocations)
 	}
 }
 
@@ -50,7 +56,7 @@ func TestWritesByNumberDoNotPassRemovedLinksAgain(t *testing.T) {
 	for name, linksInRound := range map[string]int{"many rounds": 50, "one round": manyLinks} {
 		t.Run(name, func(t *testing.T) {
 			b := newLinkedBench(t)
-			b.expectFewReads(2*manyLinks, func() {
+			b.expectLittleWork(2*manyLinks, func() {
 				for first := 0; first < manyLinks; first += linksInRound {
 					var requests []meta.Request
 					for number := first; number < min(first+linksInRound, manyLinks-1); number++ {
@@ -78,7 +84,7 @@ func TestANewMachinesGuessesShareOneWalk(t *testing.T) {
 	for i := range calls {
 		calls[i].Request = meta.Request{Op: meta.OpStat, At: linkedFile}
 	}
-	b.expectFewReads(len(calls), func() {
+	b.expectLittleWork(callsInShift, func() {
 		plan, err := b.machine.PrepareReads(calls)
 		b.check(err)
 		plan.Release()
