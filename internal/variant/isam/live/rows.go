@@ -1,6 +1,7 @@
 package live
 
 import (
+	"iter"
 	"math"
 
 	"ledgerline/internal/variant/isam/field"
@@ -234,10 +235,28 @@ type Watch struct {
 	// Slot is 0 under rules 5, whose record ends after the groups.
 	Slot            uint64
 	Former, Present Stretch
+	// Older is the stretches before Former, as the record has them.
+	Older string
 }
 
 // Stretch is a feed's sequences from Gap on, whose cursors are higher by Shift.
 type Stretch struct{ Gap, Shift uint64 }
+
+// Stretches yields each of the feed's with its end, from the newest.
+func (w *Watch) Stretches() iter.Seq2[Stretch, uint64] {
+	return func(yield func(Stretch, uint64) bool) {
+		more := yield(w.Present, w.Next) && yield(w.Former, w.Present.Gap)
+		if !more {
+			return
+		}
+		end := w.Former.Gap
+		for older := field.Reader(w.Older); more && len(older) > 0; {
+			s := Stretch{older.Uint(), older.Uint()}
+			more = yield(s, end)
+			end = s.Gap
+		}
+	}
+}
 
 // Exists reports whether there is such a feed.
 func (w Watch) Exists() bool { return w.Groups != "" }
@@ -263,12 +282,13 @@ var watchForm = form[WatchKey, Watch]{
 		for _, n := range [...]uint64{watch.Slot, watch.Former.Gap, watch.Former.Shift, watch.Present.Gap, watch.Present.Shift} {
 			w.Uint(n)
 		}
+		w.Rest(watch.Older)
 	},
 	readValue: func(r *field.Reader) Watch {
 		return Watch{
 			Feed: r.Uint(), First: r.Uint(), Next: r.Uint(), Name: string(r.Bytes()),
 			UID: uint32(r.Uint()), GID: uint32(r.Uint()), Groups: readGroups(r),
-			Slot: r.Uint(), Former: Stretch{r.Uint(), r.Uint()}, Present: Stretch{r.Uint(), r.Uint()},
+			Slot: r.Uint(), Former: Stretch{r.Uint(), r.Uint()}, Present: Stretch{r.Uint(), r.Uint()}, Older: r.Rest(),
 		}
 	},
 }

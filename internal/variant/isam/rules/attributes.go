@@ -22,7 +22,11 @@ var settings = []struct {
 	given meta.Set
 	apply func(*request, *found)
 }{
-	{meta.SetSize | meta.SetContent, func(_ *request, f *found) { f.resume() }},
+	{meta.SetSize | meta.SetContent, func(_ *request, f *found) {
+		if f.state != fixed {
+			f.state = plain
+		}
+	}},
 	{meta.SetMode, func(_ *request, f *found) {
 		if f.mode == 0 {
 			f.resume()
@@ -70,9 +74,17 @@ func draftAttributes(r *request) {
 	}
 	hadContents := len(digest) > 0 || len(locator) > 0
 	keepsContents := f.size == size && bytes.Equal(f.digest, digest) && bytes.Equal(f.locator, locator)
-	if hadContents && !keepsContents && underRules6(r, f) {
+	if !keepsContents && (hadContents && underRules6(r, f) || !isNewToCaller(r, f) && underRules7(r, f)) {
 		draftOverwrite(r)
 	}
+	if size == 0 && f.size != 0 && f.isMember && isUnderHold(r, f) && underRules7(r, f) {
+		f.filled = r.number
+	}
+}
+
+// isNewToCaller says that nobody can miss the subject's having been empty (§20).
+func isNewToCaller(r *request, f *found) bool {
+	return f.overwritten == 0 && (r.handle.Access&creating != 0 || r.has(meta.Created) && isOwned(r, f))
 }
 
 func (n *node) resize(size uint64) {

@@ -1,14 +1,17 @@
 package rules
 
 import (
+	"strings"
+
 	"ledgerline/internal/variant/isam/live"
 	"ledgerline/meta"
 )
 
-// Of the round.
+// Of the round. All but the first hold under later rules too.
 
 func underRules5(r *request, _ *found) bool { return r.rules < meta.Rules6 }
 func underRules6(r *request, _ *found) bool { return r.rules >= meta.Rules6 }
+func underRules7(r *request, _ *found) bool { return r.rules >= meta.Rules7 }
 
 // Of the request.
 
@@ -29,6 +32,15 @@ func wants(mode meta.LeaseMode) condition {
 func wantsLease(r *request, _ *found) bool { return r.call.LeaseMode != 0 }
 func creates(r *request, _ *found) bool    { return r.call.Op == meta.OpCreate }
 func opensToo(r *request, f *found) bool   { return creates(r, f) && r.has(meta.AndOpen) }
+
+// givesUp says that the write only lets go of a lease or a handle.
+func givesUp(r *request, _ *found) bool {
+	return r.call.Op == meta.OpRelease || r.call.Op == meta.OpClose && !r.has(meta.AndSet)
+}
+
+func needsNoRetryUnit(r *request, f *found) bool {
+	return underRules7(r, f) && (r.call.Op == meta.OpRenew || givesUp(r, f))
+}
 
 func makesDevice(r *request, _ *found) bool {
 	return r.call.Type == meta.TypeCharDevice || r.call.Type == meta.TypeBlockDevice
@@ -97,8 +109,19 @@ func hasMostLinks(_ *request, f *found) bool      { return f.links >= meta.MaxLi
 func isStickyDirectory(_ *request, f *found) bool { return f.isDirectory() && f.mode&sticky != 0 }
 
 func failsGuard(r *request, f *found) bool {
-	return r.call.IfInode != 0 && r.call.IfInode != f.inode || r.call.IfVersion != 0 && r.call.IfVersion != f.version
+	return f.differsFrom(r.call.IfInode, r.call.IfVersion)
 }
+
+// failsTargetGuard relies on a place without an entry having the number and the version 0.
+func failsTargetGuard(r *request, f *found) bool {
+	return f.differsFrom(r.call.IfTarget, r.call.IfTargetVersion)
+}
+
+func (n *node) differsFrom(inode, version uint64) bool {
+	return inode != 0 && inode != n.inode || version != 0 && version != n.version
+}
+
+func hasWriter(r *request, f *found) bool { return r.live.Openers.At(r.epoch, f.inode).Writers > 0 }
 
 func hasXattr(r *request, _ *found) bool    { return r.xattr.isSmall || r.xattr.length != nil }
 func xattrIsLong(r *request, _ *found) bool { return r.xattr.largeBytes() > meta.LightValue }
@@ -107,6 +130,10 @@ func xattrIsTrusted(r *request, _ *found) bool    { return meta.IsTrustedXattr(r
 func xattrIsPrivileged(r *request, _ *found) bool { return meta.IsPrivilegedXattr(r.call.Name) }
 func xattrNamesStore(r *request, _ *found) bool   { return r.call.Name == meta.StoreXattr }
 func xattrNamesHomes(r *request, _ *found) bool   { return r.call.Name == meta.HomesXattr }
+
+func xattrIsOfTools(r *request, _ *found) bool {
+	return strings.HasPrefix(r.call.Name, meta.OwnXattrPrefix)
+}
 
 // resizesContents says that the new size would not be that of the contents which the digest names.
 func resizesContents(r *request, f *found) bool {
@@ -137,6 +164,12 @@ func directoryFailsGuard(r *request, f *found) bool {
 // isStuck says that a sticky directory keeps the entry from the caller.
 func isStuck(r *request, f *found) bool {
 	return f.way.mode&sticky != 0 && !f.way.ownedBy(r.user()) && !f.ownedBy(r.user())
+}
+
+// isPlanted says that anybody may have left the entry for the caller to stumble on.
+func isPlanted(r *request, f *found) bool {
+	const public = sticky | uint32(toWrite)
+	return f.way.mode&public == public && f.uid != r.call.Caller.UID && f.uid != f.way.uid
 }
 
 // Of the two places of a Link or a Rename.

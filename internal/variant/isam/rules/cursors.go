@@ -3,27 +3,32 @@ package rules
 import (
 	"slices"
 
+	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/live"
 	"ledgerline/meta"
 )
 
 // The cursors by which readers know a feed's sequences (§12).
 
-func cursorOf(watch *live.Watch, sequence uint64) uint64 {
-	if sequence < watch.Present.Gap {
-		return sequence + watch.Former.Shift
+func cursorOf(watch *live.Watch, sequence uint64) (cursor uint64) {
+	for s := range watch.Stretches() {
+		cursor = sequence + s.Shift
+		if s.Gap <= sequence {
+			break
+		}
 	}
-	return sequence + watch.Present.Shift
+	return cursor
 }
 
 // sequenceOf returns the sequence that a cursor names, if it names one.
 func sequenceOf(watch *live.Watch, cursor uint64) (sequence uint64, named bool) {
-	within := func(s live.Stretch, last uint64) bool {
+	for s, end := range watch.Stretches() {
 		sequence = cursor - s.Shift
-		return cursor >= s.Shift && sequence >= max(s.Gap, watch.First) && sequence <= last
+		if cursor >= s.Shift && sequence >= max(s.Gap, watch.First) && sequence <= end {
+			return sequence, true
+		}
 	}
-	named = within(watch.Present, watch.Next) || within(watch.Former, watch.Present.Gap)
-	return sequence, named
+	return 0, false
 }
 
 func cursorNamesSequence(r *request, _ *found) bool {
@@ -39,10 +44,30 @@ func cursorIsAhead(r *request, _ *found) bool { return r.call.Cursor > r.watch.N
 // jumpLeap keeps a feed's next event from getting a cursor that a lost round may have given out.
 func (r *request) jumpLeap(watch *live.Watch) {
 	least := watch.Slot*meta.SlotCursors + mostEventsOfWrite*r.leap
-	if watch.Slot != 0 && cursorOf(watch, watch.Next) < least {
-		watch.Former = watch.Present
-		watch.Present = live.Stretch{Gap: watch.Next, Shift: least - watch.Next}
+	if watch.Slot == 0 || cursorOf(watch, watch.Next) >= least {
+		return
 	}
+	if underRules7(r, nil) {
+		watch.Older = olderAfterJump(watch)
+	}
+	watch.Former = watch.Present
+	watch.Present = live.Stretch{Gap: watch.Next, Shift: least - watch.Next}
+}
+
+// olderAfterJump returns the stretches, from the former on, in which a reader may still be.
+func olderAfterJump(watch *live.Watch) string {
+	var older field.Writer
+	isPresent := true
+	kept := 0
+	for s, end := range watch.Stretches() {
+		if !isPresent && end >= watch.First && kept < meta.OlderStretches {
+			older.Uint(s.Gap)
+			older.Uint(s.Shift)
+			kept++
+		}
+		isPresent = false
+	}
+	return string(older)
 }
 
 // freeSlot returns the lowest, which is at most one more than the number of feeds.

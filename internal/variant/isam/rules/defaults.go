@@ -35,7 +35,7 @@ func (n *node) endDraft() {
 
 // isOpenDraft counts the handle by which the subject was found, even once the write has closed it.
 func isOpenDraft(r *request, f *found) bool {
-	return f.anchor.isDraft && underRules5(r, f) && (r.accessTo(f)&meta.Write != 0 || r.live.Openers.At(r.epoch, f.inode).Writers > 0)
+	return f.anchor.isDraft && underRules5(r, f) && (r.accessTo(f)&meta.Write != 0 || hasWriter(r, f))
 }
 
 // defaultOf leaves out that of a draft, which rules 6 take to have been applied.

@@ -201,9 +201,10 @@ func (r *request) otherPlaces(f *found) (others []link, spread int) {
 	return others, spread
 }
 
-// hasJob is for an inode that has a place, of which only a shared file can.
+// hasJob is for an inode that has a place, of which only a shared file or a directory can.
 func (r *request) hasJob(f *found) bool {
-	return f.home == field.Shared && r.get(r.key(field.Jobs, f.inode, "")) != nil
+	mayHave := f.home == field.Shared || f.isDirectory() && r.hasJobs
+	return mayHave && r.get(r.key(field.Jobs, f.inode, "")) != nil
 }
 
 func (r *request) eventBody(kind meta.EventKind, about *found) []byte {
@@ -226,13 +227,17 @@ func (r *request) eventBody(kind meta.EventKind, about *found) []byte {
 	if r.hasJobs && (mayCarryLinks || r.hasJob(about)) {
 		d.Flags |= meta.Missed
 	}
+	return r.encodeBody(kind, &call.Caller, about.inode, d)
+}
+
+func (r *request) encodeBody(kind meta.EventKind, caller *meta.Caller, inode uint64, d meta.EventDetail) []byte {
 	w := &r.arena
 	from := len(*w)
 	w.Byte(byte(kind))
 	w.Int(r.now)
-	w.String(call.Caller.Name)
-	w.Uint(uint64(call.Caller.UID))
-	w.Uint(about.inode)
+	w.String(caller.Name)
+	w.Uint(uint64(caller.UID))
+	w.Uint(inode)
 	w.Byte(byte(d.Op))
 	w.Uint(uint64(d.Flags))
 	w.Uint(d.Detail)
@@ -337,7 +342,7 @@ func (r *request) deleteEvent(feed, sequence uint64) {
 	r.changes.Write(r.longKey(field.Events, feed, sequence, ""), present, nil)
 }
 
-// job is a change that has yet to be announced at a file's other links.
+// job is a change that has yet to be announced at a file's other links, or above a directory.
 type job struct {
 	inode            uint64
 	again            bool

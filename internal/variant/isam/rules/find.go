@@ -223,8 +223,12 @@ func (s *search) stillHeld(orphan uint64) meta.Code {
 	if s.planning {
 		return meta.OK
 	}
-	if !s.isHeavy() && s.live.Openers.At(s.epoch, orphan).Holders > meta.LightHolders {
+	holders := s.live.Openers.At(s.epoch, orphan).Holders
+	if !s.isHeavy() && holders > meta.LightHolders {
 		return meta.NeedsHeavy
+	}
+	if holders > meta.HeavyHolders && underRules7(s.request, nil) {
+		return meta.OK
 	}
 	for session := range s.live.Holders(s.epoch, orphan) {
 		if !s.live.Sessions.At(s.epoch, session).Ended() {
@@ -307,10 +311,18 @@ func (s *search) follow(at uint64, hint place, locating bool, planned *trail) me
 			*planned = trail{len(path) - len(rest), s.in}
 		}
 	}
+	if s.mayLeaveCell() && underRules7(s.request, nil) {
+		return meta.Loop
+	}
 	if !s.in.isOrphan {
 		s.readDirectory(s.into, s.in)
 	}
 	return meta.OK
+}
+
+// mayLeaveCell says that a symlink has led to the root, where a client of several cells wants to go on by itself.
+func (s *search) mayLeaveCell() bool {
+	return s.symlinks > 0 && s.in.inode == meta.Root && s.has(meta.Direct)
 }
 
 func (s *search) mayStep(name string) meta.Code {
@@ -319,7 +331,7 @@ func (s *search) mayStep(name string) meta.Code {
 	switch {
 	case code != meta.OK:
 		return code
-	case s.symlinks > 0 && s.in.inode == meta.Root && s.has(meta.Direct):
+	case s.mayLeaveCell():
 		return meta.Loop
 	case !s.in.grants(s.user(), toSearch):
 		return meta.AccessDenied
@@ -371,7 +383,7 @@ func (s *search) descend(name, rest string) (string, meta.Code) {
 	case !exists:
 		return "", meta.NotFound
 	case f.kind == meta.TypeSymlink && (rest != "" || s.has(meta.Follow)):
-		return s.expand(string(f.target), rest)
+		return s.expand(f, rest)
 	case rest == "":
 		s.in = nil
 		return "", meta.OK
@@ -394,7 +406,7 @@ func (s *search) anticipate(at place) meta.Code {
 	return meta.OK
 }
 
-func (s *search) expand(target, rest string) (string, meta.Code) {
+func (s *search) expand(symlink *found, rest string) (string, meta.Code) {
 	if !s.isHeavy() && s.symlinks == meta.LightSymlinks {
 		return "", meta.NeedsHeavy
 	}
@@ -402,7 +414,14 @@ func (s *search) expand(target, rest string) (string, meta.Code) {
 		return "", meta.Loop
 	}
 	s.symlinks++
+	if isPlanted(s.request, symlink) && underRules7(s.request, symlink) {
+		if s.mayLeaveCell() {
+			return "", meta.Loop
+		}
+		return "", meta.AccessDenied
+	}
 	s.detoured = true
+	target := string(symlink.target)
 	for strings.HasPrefix(target, "/") && s.in.up != nil {
 		s.in = s.in.up
 	}

@@ -215,12 +215,17 @@ func (r *request) write() {
 		r.out.Rest(r.retry.Reply)
 		return
 	}
-	if answer != carryOn {
+	isExcused := answer == meta.Overloaded && needsNoRetryUnit(r, nil)
+	if answer != carryOn && !isExcused {
 		r.out.Byte(byte(answer))
 		return
 	}
 	answer = r.interpret(op)
-	if call.Op.NeedsID() && answer != meta.NeedsHeavy && answer != meta.PlaceNeeded && answer != meta.Cached {
+	isKept := call.Op.NeedsID() && answer != meta.NeedsHeavy && answer != meta.PlaceNeeded && answer != meta.Cached
+	if isExcused {
+		isKept = answer == meta.OK && givesUp(r, nil)
+	}
+	if isKept {
 		r.live.Retries.Set(slot, live.Retry{ID: call.ID, LeaseTime: r.leaseTime, Reply: string(r.out[r.replyStart:])})
 	}
 }

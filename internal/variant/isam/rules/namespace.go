@@ -261,6 +261,7 @@ func (r *request) orphan(f *found) {
 	f.isMember = false
 	f.isVault = false
 	f.links = 0
+	f.filled = 0
 	r.stamp(f)
 	r.save(f)
 }

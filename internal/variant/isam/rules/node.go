@@ -51,6 +51,8 @@ type node struct {
 	anchor  anchor
 	// overwritten is the deadline of the trash record that has its earlier contents (§20).
 	overwritten uint64
+	// filled is the write that gave contents to an empty member under a hold, so that only later holds freeze it (§11).
+	filled uint64
 }
 
 // anchor is what protects the paths of locks outside vaults (§11).
@@ -69,6 +71,7 @@ const (
 	plain memberState = iota
 	fixed
 	abandoned
+	closed
 )
 
 type retention struct {
@@ -107,6 +110,7 @@ const (
 	anchorPart
 	lastPinnedPart
 	overwrittenPart
+	filledPart
 )
 
 func (n *node) isDirectory() bool { return n.kind == meta.TypeDirectory }
@@ -187,6 +191,8 @@ func (n *node) decodePart(part uint64, r *field.Reader) {
 		n.anchor.lastPinned = r.Uint()
 	case overwrittenPart:
 		n.overwritten = r.Uint()
+	case filledPart:
+		n.filled = r.Uint()
 	}
 }
 
@@ -215,7 +221,8 @@ func (n *node) parts() uint64 {
 		bit(accountPart, n.account != 0) |
 		bit(anchorPart, n.anchor != anchor{}) |
 		bit(lastPinnedPart, n.anchor.pinsSeveral()) |
-		bit(overwrittenPart, n.overwritten != 0)
+		bit(overwrittenPart, n.overwritten != 0) |
+		bit(filledPart, n.filled != 0)
 }
 
 func (n *node) encode(w *field.Writer) {
@@ -282,6 +289,8 @@ func (n *node) encodePart(part uint64, w *field.Writer) {
 		w.Uint(n.anchor.lastPinned)
 	case overwrittenPart:
 		w.Uint(n.overwritten)
+	case filledPart:
+		w.Uint(n.filled)
 	}
 }
 

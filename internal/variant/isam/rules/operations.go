@@ -54,6 +54,10 @@ var (
 	guard    = clauses{{failsGuard, meta.VersionMismatch}}
 	operator = clauses{{not(byOperator), meta.NotPermitted}}
 
+	stillWritten = clauses{{all(flag(meta.IfClosed), hasWriter), meta.Conflict}}
+
+	xattrEscapesLock = either(xattrNamesStore, either(all(xattrNamesHomes, underRules6), all(xattrIsOfTools, underRules7)))
+
 	intoDefault = clauses{{all(directoryHasDefault, underRules6), meta.Retained}}
 
 	mayNotTake = clauses{
@@ -95,7 +99,7 @@ var (
 		{all(hasDefault, underRules6, setsContents), meta.Retained},
 	})
 	xattrsAreClosed = join(fenced, subject, guard, clauses{
-		{all(protectedFromChange, not(all(isRoot, byOperator, either(xattrNamesStore, all(xattrNamesHomes, underRules6))))), meta.Retained},
+		{all(protectedFromChange, not(all(isRoot, byOperator, xattrEscapesLock))), meta.Retained},
 		{all(is(meta.TypeSymlink), not(isOwned)), meta.NotPermitted},
 		{all(xattrIsPrivileged, not(bySuperuser)), meta.NotPermitted},
 		{all(isStickyDirectory, not(isOwned)), meta.NotPermitted},
@@ -136,7 +140,7 @@ func changing(edits ...step) steps {
 func removing(further clauses) operation {
 	return operation{
 		find:     steps{thePlace},
-		refuse:   join(notRemovable, further),
+		refuse:   join(notRemovable, further, stillWritten),
 		draft:    steps{draftRemoval},
 		disturbs: directories{ofThePlace, coveringSubject},
 		effects:  steps{removeSubject},
@@ -227,6 +231,7 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpRename: {
 		find: steps{thePlace, theTarget},
 		refuse: join(fenced, subject, target, clauses{{not(exists), meta.NotFound}}, guard, clauses{
+			{ofTarget(failsTargetGuard), meta.VersionMismatch},
 			{all(flag(meta.NoReplace), ofTarget(exists)), meta.Exists},
 			{all(flag(meta.Exchange), not(ofTarget(exists))), meta.NotFound},
 			{isTheTarget, meta.OK},
@@ -250,7 +255,7 @@ var operations = [meta.LastOp + 1]operation{
 			{all(placeIsInVault, aMover(is(meta.TypeDirectory))), meta.CrossVolume},
 			{entersDefault, meta.CrossVolume},
 			{all(flag(meta.Exchange), directoryHasDefault), meta.CrossVolume},
-		})),
+		}), aboutTarget(stillWritten)),
 		draft:    steps{only(replaces, draftReplacement), announceMoves, only(underRules6, protectNewPaths)},
 		disturbs: directories{ofThePlace, ofTheTargetsPlace, coveringSubject, coveringTarget},
 		effects:  steps{only(replaces, removeTarget), move, only(all(crosses, underRules6), recordMoves)},
@@ -340,7 +345,7 @@ var operations = [meta.LastOp + 1]operation{
 		find:    steps{theHandle, theLease},
 		refuse:  clauses{{not(handleExists), meta.BadHandle}},
 		draft:   steps{noteCharge, recharge, draftClosing},
-		effects: steps{closeHandle, only(leaseIsHeld, releaseLease)},
+		effects: steps{closeHandle, finishDeposit, only(leaseIsHeld, releaseLease)},
 		ahead:   steps{only(isOrphan, fetchBelongings)},
 	},
 
@@ -549,7 +554,7 @@ var (
 	abandonPart = operation{
 		find:    steps{theSubject},
 		refuse:  join(fenced, subject, guard),
-		effects: steps{only(all(is(meta.TypeFile), isMember, not(isFixed), handleMay(meta.Write)), abandon, saveSubject)},
+		effects: steps{only(all(is(meta.TypeFile), isMember, isPlain, handleMay(meta.Write)), abandon, saveSubject)},
 		reply:   steps{attrSection},
 	}
 	setAndClose = operation{
@@ -557,7 +562,7 @@ var (
 		refuse:   notSettable,
 		draft:    slices.Concat(draftSetting, steps{draftClosing}),
 		disturbs: directories{coveringSubject},
-		effects:  slices.Concat(saveSetting, steps{closeHandle, only(leaseIsHeld, releaseLease)}),
+		effects:  slices.Concat(saveSetting, steps{closeHandle, finishDeposit, only(leaseIsHeld, releaseLease)}),
 		reply:    steps{attrSection},
 		ahead:    slices.Concat(fetchSetting, steps{only(isOrphan, fetchBelongings)}),
 	}

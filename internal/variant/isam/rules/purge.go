@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 
 	"ledgerline/internal/variant/isam/field"
@@ -50,7 +51,7 @@ func (r *request) purgeRecord(session uint64) int {
 }
 
 // abandonBrokenDeposit lets a deposit be repeated whose session ended before it gave contents.
-var abandonBrokenDeposit = only(all(closingStamps, is(meta.TypeFile), lacksContents), abandon, saveSubject)
+var abandonBrokenDeposit = only(all(closingStamps, is(meta.TypeFile), not(isClosed), lacksContents), abandon, saveSubject)
 
 func (r *request) purgeHandle(session, handle uint64) (cost int) {
 	r.ownCall = meta.Call{Request: meta.Request{Session: session, Handle: handle}}
@@ -159,10 +160,15 @@ func purgeJobs(r *request) {
 
 // turn moves a job on by one place, and returns the steps that it counts.
 func (r *request) turn(j *job) int {
+	own, _ := r.placeOf(j.inode)
+	if own.parent != 0 {
+		r.deleteJob(j)
+		return r.announceJob(j, own, true)
+	}
 	j.position = r.backlinkAfter(j.inode, j.position)
 	isOver := j.position == place{}
 	if isOver && !j.again {
-		r.changes.Write(r.key(field.Jobs, j.inode, ""), j.stored, nil)
+		r.deleteJob(j)
 		return 0
 	}
 	j.again = j.again && !isOver
@@ -170,15 +176,37 @@ func (r *request) turn(j *job) int {
 	if isOver || j.position == j.origin {
 		return 0
 	}
-	way := r.nearWay(j.position.parent)
+	return r.announceJob(j, j.position, false)
+}
+
+func (r *request) deleteJob(j *job) { r.changes.Write(r.key(field.Jobs, j.inode, ""), j.stored, nil) }
+
+// announceJob returns the steps that it counts.
+func (r *request) announceJob(j *job, at place, isDirectory bool) int {
+	way := r.nearWay(at.parent)
 	if way == nil {
 		return meta.MaxSteps
 	}
 	r.drawNumber()
 	r.draft.reset()
-	r.address(&event{body: j.body, at: j.position}, way)
+	e := &event{body: j.body, at: at}
+	r.address(e, way)
+	if isDirectory {
+		r.offer(e, j.inode, nil)
+	}
 	deliverEvents(r)
+	if first := way.first(); first.inode != meta.Root && underRules7(r, nil) {
+		r.reportMissed(first.inode)
+	}
 	return way.depth + 1
+}
+
+// reportMissed has a later turn tell the feeds above a directory that they lack a change beneath it (§12).
+func (r *request) reportMissed(directory uint64) {
+	if r.get(r.key(field.Jobs, directory, "")) == nil {
+		detail := meta.EventDetail{Op: meta.OpSetAttr, Flags: meta.Missed}
+		r.saveJob(&job{inode: directory, body: r.encodeBody(meta.EventChanged, &meta.Caller{}, directory, detail)})
+	}
 }
 
 // foreseePurge fetches what the purge would read if it ran now.
@@ -205,6 +233,10 @@ func (r *request) foreseePurge() {
 			position = j.position
 		}
 		positions[j.inode] = r.backlinkAfter(j.inode, position)
-		r.nearWay(positions[j.inode].parent)
+		own, _ := r.placeOf(j.inode)
+		way := r.nearWay(cmp.Or(own.parent, positions[j.inode].parent))
+		if way != nil && way.first().inode != meta.Root {
+			r.get(r.key(field.Jobs, way.first().inode, ""))
+		}
 	}
 }

@@ -339,7 +339,7 @@ func (r *request) eventsFrom(sequence uint64) uint64 {
 		w.Raw(head)
 		w.Bytes(path)
 		if r.has(meta.WithDetails) {
-			r.section(detailTag).Raw(detail)
+			r.detailSection(detail)
 		}
 		sequence++
 		s.advance()
@@ -347,8 +347,26 @@ func (r *request) eventsFrom(sequence uint64) uint64 {
 	return sequence
 }
 
+// eventDetail is the runs of an event's fields that its detail section copies.
+type eventDetail struct {
+	op                       meta.Op
+	numbers, text, directory []byte
+}
+
+func (r *request) detailSection(d eventDetail) {
+	namesXattr := d.op == meta.OpSetXattr || d.op == meta.OpRemoveXattr
+	if namesXattr && underRules7(r, nil) && r.hidesXattr(d.text) {
+		d.text = nil
+	}
+	w := r.section(detailTag)
+	w.Byte(byte(d.op))
+	w.Raw(d.numbers)
+	w.Bytes(d.text)
+	w.Raw(d.directory)
+}
+
 // splitEvent cuts an event's record into the runs of fields that its two sections copy.
-func splitEvent(record []byte) (head, detail, path []byte) {
+func splitEvent(record []byte) (head []byte, detail eventDetail, path []byte) {
 	r := field.Reader(record)
 	r.Byte()  // kind
 	r.Int()   // time
@@ -356,11 +374,9 @@ func splitEvent(record []byte) (head, detail, path []byte) {
 	r.Uint()  // uid
 	r.Uint()  // inode
 	head = record[:len(record)-len(r)]
-	r.Byte()  // operation
-	r.Uint()  // flags
-	r.Uint()  // detail
-	r.Int()   // term
-	r.Bytes() // text
-	r.Uint()  // directory
-	return head, record[len(head) : len(record)-len(r)], r
+	detail.op = meta.Op(r.Byte())
+	detail.numbers = r.Numbers(3) // flags, detail and term
+	detail.text = r.Bytes()
+	detail.directory = r.Numbers(1)
+	return head, detail, r
 }

@@ -44,12 +44,12 @@ func isMember(_ *request, f *found) bool { return f.isMember }
 func isOld(r *request, f *found) bool { return f.since+f.vault().settleMillis <= r.leaseTime }
 
 func isSettled(r *request, f *found) bool {
-	return f.state == fixed || f.state == plain && isOld(r, f) && r.live.Openers.At(r.epoch, f.inode).Writers == 0
+	return f.state == fixed || f.state != abandoned && isOld(r, f) && !hasWriter(r, f)
 }
 
 func isFrozen(r *request, f *found) bool {
 	isEmpty := f.kind == meta.TypeFile && f.size == 0
-	return f.way.holdNumber > f.inode && !isEmpty || isSettled(r, f)
+	return f.way.holdNumber > max(f.inode, f.filled) && !isEmpty || isSettled(r, f)
 }
 
 // isLoose says that a file's retention comes from its vault, and is not in its node.
@@ -85,6 +85,8 @@ func isKept(r *request, f *found) bool { return isHeld(r, f) || r.inForce(f.rete
 func isHeld(_ *request, f *found) bool      { return f.holds.count > 0 }
 func isUnderHold(_ *request, f *found) bool { return f.way.held }
 func isFixed(_ *request, f *found) bool     { return f.state == fixed }
+func isPlain(_ *request, f *found) bool     { return f.state == plain }
+func isClosed(_ *request, f *found) bool    { return f.state == closed }
 func isPinned(_ *request, f *found) bool    { return f.pins > 0 }
 func inRename(r *request, _ *found) bool    { return r.call.Op == meta.OpRename }
 func always(*request, *found) bool          { return true }

@@ -12,8 +12,12 @@ import (
 
 // The effects on sessions, handles and leases (§9).
 
-// depositing is the access of a handle that may write a file in a vault.
-const depositing meta.Access = 4
+const (
+	// depositing is in the access of a handle that may write a file in a vault.
+	depositing meta.Access = 4
+	// creating is in the access of a handle that a Create gave.
+	creating meta.Access = 8
+)
 
 // keep copies a string of the call's, whose memory the host will reuse.
 func keep(s string) string { return strings.Clone(s) }
@@ -141,6 +145,9 @@ func openSubject(r *request) {
 	if f.isMember && handle.Access&meta.Write != 0 {
 		handle.Access |= depositing
 	}
+	if creates(r, f) && underRules7(r, f) {
+		handle.Access |= creating
+	}
 	if !f.isDirectory() {
 		handle.Directory = f.parent
 		handle.Name = keep(f.name)
@@ -176,6 +183,12 @@ func closeHandle(r *request) {
 	r.stamp(f)
 	r.save(f)
 }
+
+// finishDeposit follows closeHandle in a Close. It keeps a later writer's failure from abandoning what the last one finished.
+var finishDeposit = only(all(closingStamps, underRules7, isPlain, not(hasWriter)), func(r *request) {
+	r.subject.state = closed
+	r.save(&r.subject)
+})
 
 func lacksContents(r *request, f *found) bool {
 	if underRules5(r, f) {

@@ -59,6 +59,8 @@ func (r *request) countTrashed(t trashed, n *node, sign int64) {
 	taken := footprint{t.uid, meta.RoomUnit}
 	if t.kind == meta.Destroyed {
 		taken.bytes = n.footprint().bytes
+	} else if n.kind == meta.TypeSymlink && underRules7(r, nil) {
+		taken.bytes += n.size
 	}
 	r.occupy(taken, sign)
 	r.moveGauge(meta.GaugeRecords, 0, sign)
@@ -110,13 +112,13 @@ func (r *request) trashOrphan(f *found) {
 	}
 }
 
-// draftOverwrite is for a write that has changed the contents which its subject had.
+// draftOverwrite is for a write that overwrites its subject.
 func draftOverwrite(r *request) {
 	f := &r.subject
 	long := r.trashDeadline(meta.Overwritten)
 	r.draft.need = need{r.call.Caller.UID, f}
 	r.draft.overwrite = meta.Overwritten
-	if f.overwritten == long {
+	if f.overwritten == long && !underRules7(r, f) {
 		r.draft.overwrite = meta.OverwrittenAgain
 	}
 	f.overwritten = long

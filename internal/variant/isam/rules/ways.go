@@ -104,6 +104,14 @@ func (d *directory) searchable(user *meta.User, fromDepth int) bool {
 	return true
 }
 
+// first returns the root, or the directory at which a near way is cut off.
+func (d *directory) first() *directory {
+	for d.up != nil {
+		d = d.up
+	}
+	return d
+}
+
 func (d *directory) passes(inode uint64) bool {
 	for ; d != nil; d = d.up {
 		if d.inode == inode {
