@@ -97,12 +97,11 @@ func decodeCatalog(encoded []byte) (*catalog, error) {
 	return c, nil
 }
 
-func (c *catalog) save(f folder) error {
+func saveCatalog(f folder, encoded []byte) error {
 	draft, err := f.open(newCatalogName)
 	if err != nil {
 		return err
 	}
-	encoded := c.encode()
 	_, err = draft.WriteAt(encoded, 0)
 	err = errors.Join(err, draft.Truncate(int64(len(encoded))), draft.Sync(), draft.Close())
 	if err != nil {

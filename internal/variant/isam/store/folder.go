@@ -17,8 +17,10 @@ type folder interface {
 }
 
 type file interface {
+	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	Stat() (os.FileInfo, error)
 	Truncate(size int64) error
 	Sync() error
 	// writeBack waits for some bytes to reach the disk, and makes nothing durable. A sync of
@@ -34,7 +36,7 @@ type diskFolder string
 func (d diskFolder) path(name string) string { return filepath.Join(string(d), name) }
 
 func (d diskFolder) open(name string) (file, error) {
-	opened, err := os.OpenFile(d.path(name), os.O_WRONLY|os.O_CREATE, 0o600)
+	opened, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE, 0o600)
 	return diskFile{opened}, err
 }
 

@@ -24,21 +24,32 @@ func extentsFor(blocks int) int { return (blocks + extentBlocks - 1) / extentBlo
 // pageFile is the one file that holds every area. It is written and read through the kernel's cache.
 type pageFile struct {
 	writing file
+	written writtenPages
 	reader  variant.Reader
 	reading variant.File
 	space   space
 }
 
-func openPageFile(f folder, reader variant.Reader) (*pageFile, error) {
+func openPageFile(f folder, options variant.Options) (*pageFile, error) {
 	writing, err := f.open(pagesName)
 	if err != nil {
 		return nil, err
 	}
-	reading, err := reader.Open(pagesName)
+	info, err := writing.Stat()
 	if err != nil {
 		return nil, errors.Join(err, writing.Close())
 	}
-	return &pageFile{writing: writing, reader: reader, reading: reading, space: space{visitors: map[era]int{}}}, nil
+	reading, err := options.Reader.Open(pagesName)
+	if err != nil {
+		return nil, errors.Join(err, writing.Close())
+	}
+	return &pageFile{
+		writing: writing,
+		written: writtenPages{dir: options.Dir, file: writing, leastBytes: info.Size()},
+		reader:  options.Reader,
+		reading: reading,
+		space:   space{visitors: map[era]int{}},
+	}, nil
 }
 
 func (p *pageFile) close() error { return errors.Join(p.reading.Close(), p.writing.Close()) }
@@ -92,7 +103,7 @@ func (p *pageFile) write(image []byte, areas ...*area) error {
 	}
 	for done := 0; done < len(image); {
 		offset, length := whole.stretch(done/blockBytes, min(len(image)-done, mostBytesInFlight))
-		_, err := p.writing.WriteAt(image[done:done+length], offset)
+		err := p.written.writeAt(image[done:done+length], offset)
 		err = errors.Join(err, p.writing.writeBack(offset, length))
 		if err != nil {
 			return err

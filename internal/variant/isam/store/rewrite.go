@@ -179,7 +179,7 @@ func (t *Tables) commit(oldest uint64, replaced []*area) error {
 	c := catalog{secret: t.secret, nextArea: areaID(t.nextArea.Load()), sections: t.layout()}
 	c.marks = marks{oldest, max(t.durable.newest, t.applied)}
 	t.mu.Unlock()
-	err := c.save(t.folder)
+	err := t.onDisk.replace(t.folder, c.encode())
 	if err != nil {
 		return err
 	}

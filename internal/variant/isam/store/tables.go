@@ -76,8 +76,8 @@ type Tables struct {
 	pendingBytes int
 	sectionBytes int
 
-	dir       string
 	folder    folder
+	onDisk    *savedCatalog
 	file      *pageFile
 	rowCache  *cache
 	slabs     sync.Pool
@@ -110,11 +110,12 @@ func Open(options variant.Options, schema Schema) (*Tables, error) {
 }
 
 func openIn(f folder, options variant.Options, schema Schema) (*Tables, error) {
-	c, err := findCatalog(f, options.Dir)
+	onDisk := &savedCatalog{dir: options.Dir}
+	c, err := findCatalog(f, onDisk)
 	if err != nil {
 		return nil, err
 	}
-	pages, err := openPageFile(f, options.Reader)
+	pages, err := openPageFile(f, options)
 	if err != nil {
 		return nil, err
 	}
@@ -124,8 +125,8 @@ func openIn(f folder, options variant.Options, schema Schema) (*Tables, error) {
 		secret:       c.secret,
 		pendingBytes: min(memoryBytes/5, 448<<20),
 		sectionBytes: min(memoryBytes/512, 4<<20),
-		dir:          options.Dir,
 		folder:       f,
+		onDisk:       onDisk,
 		file:         pages,
 		rowCache:     newCache(memoryBytes/32, 128),
 		residence:    allowances{left: slices.Clone(schema.Resident)},
@@ -148,15 +149,16 @@ func openIn(f folder, options variant.Options, schema Schema) (*Tables, error) {
 	return t, nil
 }
 
-func findCatalog(f folder, dir string) (*catalog, error) {
-	encoded, err := os.ReadFile(filepath.Join(dir, catalogName))
+func findCatalog(f folder, onDisk *savedCatalog) (*catalog, error) {
+	encoded, err := os.ReadFile(filepath.Join(onDisk.dir, catalogName))
 	if err == nil {
+		onDisk.expect(signatureOf(encoded), signatureOf(encoded))
 		return decodeCatalog(encoded)
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	entries, err := os.ReadDir(dir)
+	entries, err := os.ReadDir(onDisk.dir)
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +170,7 @@ func findCatalog(f folder, dir string) (*catalog, error) {
 		return nil, fmt.Errorf("%w: the folder holds %s, and no catalog", variant.ErrForeignFormat, entries[0].Name())
 	}
 	c := &catalog{secret: newSecret(), nextArea: 1, sections: newLayout()}
-	return c, c.save(f)
+	return c, onDisk.replace(f, c.encode())
 }
 
 func (t *Tables) recover(c *catalog) error {
@@ -198,21 +200,6 @@ func (t *Tables) Append(checkpoint uint64, changes record.Batch) error {
 	}
 	t.applied = max(t.applied, checkpoint)
 	return t.failure
-}
-
-// checkFiles notices a deletion, which reads and writes through open descriptors never would.
-// The store itself never leaves either name empty, since it replaces the catalog by one rename.
-func (t *Tables) checkFiles() error {
-	for _, name := range [...]string{catalogName, pagesName} {
-		_, err := os.Stat(filepath.Join(t.dir, name))
-		if errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%w: the file %q has been deleted", variant.ErrCorrupt, name)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func wake(worker chan<- struct{}) {
