@@ -54,7 +54,7 @@ func Open(options variant.Options) (variant.Store, error) {
 	paged, err := store.Open(options, store.Schema{
 		Unfiltered: string([]byte{field.Events, field.Backlinks, field.Trash}),
 		SeldomRead: string(field.Trash),
-		Ranged:     string([]byte{field.Directories, field.Entries, field.Jobs, field.Backlinks, field.Trash}),
+		Ranged:     string([]byte{field.Directories, field.Entries, field.Jobs, field.Backlinks, field.Trash, field.LargeXattrs, field.LargeValues}),
 		Churning:   live.Letters,
 		Packed:     string([]byte{field.Directories, field.Entries, field.Shared}),
 		Columns:    nodeColumns,

@@ -4,22 +4,28 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/live"
 )
 
 const (
 	mostSurveys = 1024
-	mostGaps    = 32
+	// mostGaps has one for each view of a run that grows, and some for other runs.
+	mostGaps = variant.MaxViews + 32
 	// idleCheckpoints is how long a survey that nobody uses is kept.
 	idleCheckpoints = 256
 )
 
 // Gaps remembers ranges in which scans found only deletions, here and in the store, so that later scans need not step over them.
 //
-// A gap has no row at any epoch from its asOf on, since each row is cut out of the gaps before anybody can see it.
+// A gap has no row at any epoch from its asOf through its until, since each row is cut out of the gaps before anybody can see it.
 type Gaps struct {
+	// Passed counts the deletions that scans have stepped over all the same, but for the last few of each run.
+	Passed atomic.Int64
+
 	mu sync.Mutex
 	// surveys has one for each owner of rows that has had a gap of late.
 	surveys map[string]*survey
@@ -41,8 +47,14 @@ type survey struct {
 // gap runs up to but not including to.
 type gap struct {
 	from, to string
-	asOf     live.Epoch
-	lastUse  uint64
+	// until is live.Head, unless the survey does not know what has arrived since asOf.
+	asOf, until live.Epoch
+	lastUse     uint64
+}
+
+// covers leaves the gaps of later epochs alone, since arrivals may cut this one to pieces.
+func (g gap) covers(other gap) bool {
+	return g.asOf == other.asOf && other.until <= g.until && g.from <= other.from && other.to <= g.to
 }
 
 type arrival struct {
@@ -61,7 +73,7 @@ func (g *Gaps) Beyond(key []byte, epoch live.Epoch) string {
 	best := &gap{}
 	for i := range s.gaps {
 		other := &s.gaps[i]
-		if other.asOf <= epoch && other.from <= string(key) && string(key) < other.to && other.to > best.to {
+		if other.asOf <= epoch && epoch <= other.until && other.from <= string(key) && string(key) < other.to && other.to > best.to {
 			best = other
 		}
 	}
@@ -72,15 +84,21 @@ func (g *Gaps) Beyond(key []byte, epoch live.Epoch) string {
 }
 
 // Add is told of a range of one owner's keys that had no row after a round that is over.
+// The writer gives live.Head, for a range that has none among all that it has published.
 func (g *Gaps) Add(from, to []byte, epoch live.Epoch) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.surveyOf(string(field.OwnerOf(from)))
-	if epoch < s.since {
-		return
+	if epoch == live.Head {
+		epoch = g.published
 	}
 	g.uses++
-	found := survey{gaps: []gap{{string(from), string(to), epoch, g.uses}}}
+	added := gap{string(from), string(to), epoch, live.Head, g.uses}
+	if epoch < s.since {
+		added.until = epoch
+	}
+	s.gaps = slices.DeleteFunc(s.gaps, added.covers)
+	found := survey{gaps: []gap{added}}
 	for i := len(s.arrivals) - 1; i >= 0 && s.arrivals[i].epoch > epoch; i-- {
 		found.cut(s.arrivals[i].key)
 	}
@@ -104,7 +122,7 @@ func (g *Gaps) surveyOf(owner string) *survey {
 
 func (s *survey) cut(key string) {
 	for i := range len(s.gaps) {
-		if s.gaps[i].from <= key && key < s.gaps[i].to {
+		if s.gaps[i].until == live.Head && s.gaps[i].from <= key && key < s.gaps[i].to {
 			upper := s.gaps[i]
 			upper.from = key + "\x00"
 			s.gaps[i].to = key
@@ -115,10 +133,9 @@ func (s *survey) cut(key string) {
 }
 
 func (s *survey) trim() {
-	for len(s.gaps) > mostGaps {
-		stalest := slices.MinFunc(s.gaps, func(a, b gap) int { return cmp.Compare(a.lastUse, b.lastUse) })
-		at := slices.Index(s.gaps, stalest)
-		s.gaps = slices.Delete(s.gaps, at, at+1)
+	if len(s.gaps) > mostGaps {
+		slices.SortFunc(s.gaps, func(a, b gap) int { return cmp.Compare(b.lastUse, a.lastUse) })
+		s.gaps = slices.Delete(s.gaps, mostGaps, len(s.gaps))
 	}
 }
 

@@ -219,7 +219,10 @@ func (r *request) foreseePurge() {
 			fetchBelongings(r)
 		}
 	}
+	// A scan that lacks a page ends early, so the next try must begin where this one does.
+	trashFrom := r.trashFrom
 	r.findLapsed(func([]byte) { fetchTrashedXattrs(r) })
+	r.trashFrom = trashFrom
 	cursor := r.live.Globals.At(r.epoch, struct{}{}).JobCursor
 	positions := map[uint64]place{}
 	for range meta.PurgeTurns {

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"math"
 
 	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/live"
@@ -142,34 +143,50 @@ func (s *scan) advance() {
 
 func (s *scan) atDeletion() bool { return s.key != nil && s.value == nil }
 
-// passDeletions leaps over the gaps that earlier scans have found, and adds one if that still took long.
+// passDeletions leaps over the gaps that earlier scans have found. If that still takes long, it goes
+// through to the end without keeping pages or stalling for them, and leaves a gap for all who follow.
 func (s *scan) passDeletions() {
-	// These are counted in steps.
-	const askEvery, costOfLeap, worthRemembering = 16, 32, 128
-	r := s.over
+	const worthRemembering = 128
 	s.firstDeleted = append(s.firstDeleted[:0], s.key...)
-	cost := 0
-	for s.atDeletion() {
-		cost++
+	s.passDeletionsFor(worthRemembering)
+	if !s.atDeletion() {
+		return
+	}
+	r := s.over
+	r.query.BeginSkimming()
+	s.passDeletionsFor(math.MaxInt)
+	lostPages := r.query.EndSkimming()
+	switch {
+	case r.query.Err != nil:
+		s.key = nil
+	case s.key == nil:
+		r.gaps.Add(s.firstDeleted, s.end, r.epoch)
+	default:
+		r.gaps.Add(s.firstDeleted, s.key, r.epoch)
+		if lostPages {
+			s.leapTo(string(s.key))
+		}
+	}
+}
+
+// passDeletionsFor stops once it has spent so many steps.
+func (s *scan) passDeletionsFor(budget int) {
+	const askEvery, costOfLeap = 16, 32
+	r := s.over
+	passed := 0
+	for ; budget > 0 && s.atDeletion(); budget-- {
+		passed++
 		beyond := ""
-		if cost%askEvery == 0 {
+		if passed%askEvery == 0 {
 			beyond = r.gaps.Beyond(s.key, r.epoch)
+			r.gaps.Passed.Add(askEvery)
 		}
 		if beyond == "" {
 			s.step()
 			continue
 		}
-		cost += costOfLeap
+		budget -= costOfLeap
 		s.leapTo(beyond)
-	}
-	// The worker's round is not over, and a stalled scan has not seen everything.
-	if cost < worthRemembering || r.epoch == live.Head || s.stored.Stalled() {
-		return
-	}
-	if s.key == nil {
-		r.gaps.Add(s.firstDeleted, s.end, r.epoch)
-	} else {
-		r.gaps.Add(s.firstDeleted, s.key, r.epoch)
 	}
 }
 

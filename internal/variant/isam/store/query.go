@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"ledgerline/internal/variant"
@@ -44,6 +45,8 @@ type Query struct {
 	copies []byte
 	slabs  []*[]byte
 	spare  []byte
+	// skimmer, unless nil, reads the pages that the query does not have.
+	skimmer *sweep
 }
 
 // Begin starts a query of the tables as they are now.
@@ -167,6 +170,20 @@ func (q *Query) Expect(start, end []byte, expectedRows int) {
 	}
 }
 
+// BeginSkimming has one cursor read its pages at once, each over an earlier one, until EndSkimming. Nothing else uses the query meanwhile.
+func (q *Query) BeginSkimming() { q.skimmer = &sweep{file: q.tables.file} }
+
+// EndSkimming reports whether a page was read so. The cursor must then be opened again, for its values to last.
+func (q *Query) EndSkimming() (lostPages bool) {
+	lostPages = q.skimmer.runs[0].area != nil
+	if lostPages {
+		q.Fetches++
+	}
+	q.Err = cmp.Or(q.Err, q.skimmer.err)
+	q.skimmer = nil
+	return lostPages
+}
+
 // page implements pager.
 func (q *Query) page(a *area, page, last, blocks int) []byte {
 	if a.resident != nil {
@@ -184,6 +201,9 @@ func (q *Query) page(a *area, page, last, blocks int) []byte {
 	body, asked := q.pages[id]
 	if body != nil {
 		return body
+	}
+	if q.skimmer != nil {
+		return q.skimmer.page(a, page, last, blocks)
 	}
 	if !asked {
 		q.pages[id] = nil

@@ -28,7 +28,11 @@ type rewrite struct {
 
 // isLittered holds for a section that is mostly deleted too, unless it is its table's first, so that no scan has to cross many of those.
 func (s *section) isLittered() bool {
-	return s.pending.deletions >= mostDeletions || len(s.low) > 1 && 2*s.pending.deletions > s.primary.rowCount()
+	rows := s.primary.rowCount()
+	// Any row of the overflow may be a deletion. It has at most three quarters as many, so a few more never call for a rewrite.
+	mayBeDeleted := s.pending.deletions + s.overflow.rowCount()
+	isMostlyDeleted := 2*s.pending.deletions > rows || mayBeDeleted > rows*7/8
+	return s.pending.deletions >= mostDeletions || len(s.low) > 1 && isMostlyDeleted
 }
 
 func planRewrite(s *section) rewrite {

@@ -32,3 +32,15 @@ func TestPassIsAskedForExactlyWhenItHasWork(t *testing.T) {
 		})
 	}
 }
+
+func TestASectionIsLitteredThoughMostOfItsDeletionsWereSpilled(t *testing.T) {
+	s := section{low: []byte("e1"), primary: &area{rows: 1000}, overflow: &area{rows: 700}}
+	s.pending.deletions = 1
+	if s.isLittered() {
+		t.Error("one deletion calls for a rewrite")
+	}
+	s.pending.deletions = 300
+	if !s.isLittered() {
+		t.Error("a section may stay though all its rows are deleted")
+	}
+}
