@@ -115,6 +115,12 @@ var (
 	fetchSetting = steps{fetchAudience, only(all(underRules5, hasDefault, setsContents), fetchWay)}
 )
 
+// What the flag Abandon depends on (§8).
+var (
+	mayBeAbandoned = all(is(meta.TypeFile), isMember, isPlain, handleMay(meta.Write))
+	savesPart      = all(flag(meta.Abandon), sets(meta.SetContent), underRules7)
+)
+
 // askForPins ends the reply about a lock whose other paths Pin has yet to protect.
 var askForPins = only(all(underRules6, hasOtherLinks), moreSection, firstParentSection)
 
@@ -267,7 +273,7 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpSetAttr: {
 		find:     steps{theSubject},
 		refuse:   notSettable,
-		draft:    draftSetting,
+		draft:    slices.Concat(draftSetting, steps{only(all(savesPart, mayBeAbandoned), abandon)}),
 		disturbs: directories{coveringSubject},
 		effects:  saveSetting,
 		reply:    steps{attrSection},
@@ -554,7 +560,7 @@ var (
 	abandonPart = operation{
 		find:    steps{theSubject},
 		refuse:  join(fenced, subject, guard),
-		effects: steps{only(all(is(meta.TypeFile), isMember, isPlain, handleMay(meta.Write)), abandon, saveSubject)},
+		effects: steps{only(mayBeAbandoned, abandon, saveSubject)},
 		reply:   steps{attrSection},
 	}
 	setAndClose = operation{
