@@ -175,7 +175,7 @@ Rules 4 are gone, and `underRules5` now means those rules alone, beside `underRu
 ## Deleted files
 
 The store went on writing to a deleted file of pages through its descriptor, and the loss showed only at the next `Open`. It has two files at any size, so every `Apply` now calls `stat` on both.
-The catalog is replaced by one rename, so the check needs no lock and cannot fire falsely. A file that somebody replaces with another of the same name is not noticed by this check.
+The catalog is replaced by one rename, so the check needs no lock and cannot fire falsely. That check missed a file that was replaced: see "Replaced and shortened files".
 
 ## Waking the rewriter
 
@@ -271,3 +271,39 @@ That trial has a fifth of the bytes, and 200 million files were not tried again.
 - The slowest rounds took 3 to 12 ms. Eleven of the twelve that I looked at had page faults, from a heap that was still growing into new huge pages.
 - With 200 million files and 2 GiB the live heap was 1.3 GB, where it should be under 1. Outlines and pending rows are most of it, and hold no pointers. The collector took 3% of the processor, so it was left as it is.
 - A cache of pages or of whole paths was not built. By the profiles either might save 5 to 10%, and only on a tree that nearly fits in memory.
+
+## Rules 7
+
+They are further clauses and steps behind `underRules7`. The store's format is as it was. A watch row keeps its older stretches as the bytes of its record, so that rows can still be compared.
+A directory may now have a job, but is asked for one only while the state has some job. Speed was not measured again.
+
+## Replaced and shortened files
+
+With its file of pages replaced by a copy, the store went on writing to the old one, and could not open again (J17). Every `Apply` now compares both files with what the store left in them (`store/tampering.go`).
+
+| File | What is compared | Why |
+|---|---|---|
+| `catalog` | Its length and checksum. During a save, those of the old and the new one both pass. | It is not held open, so another file may get its inode number. An exact copy does no harm, and passes. |
+| `pages` | The inode at its name with the open one, its length, and 64 bytes of the latest write | Extents are reused, so an old copy that is written over it in place may have the same inode and length. |
+
+The file of pages is also checked before each write, since a write beyond the end would make a shortened file long again. No lock is held over a write or a sync, so `Apply` waits for neither.
+It costs about ten system calls for each `Apply`, where it cost two, and three for each write of up to 512 KiB. A truncation between a write's check and that write is left to checksums and the audit, like damage within a file.
+
+## Walks over deleted rows
+
+Scans already left *gaps*, which let later scans leap over a run of deletions. Counting the deletions that they still passed (X1, X2; `rules/deletions_test.go`) showed who left none.
+
+| Case, with 4,000 deleted rows | Before | After | The change |
+|---|---|---|---|
+| One round removes the links, and touches the file by number after each | 8,002,000 steps | 199,000 | The worker leaves gaps too. |
+| 200 reads in a view that is not the latest | 800,000 steps | 7,200 | A gap that is older than its owner's survey is kept for its own epoch, where it was thrown away. |
+| A new seat's first purge, after that much trash was dropped | 4,096 blocks of memory | at most two buffers of 256 in use | After 128 steps a scan *skims*: it reads each run of pages over the last. |
+
+A scan that skims waits for its pages even in a plan, so it always reaches the end and leaves its gap. Before, each call of a plan walked as far as the first page that was lacking, and remembered nothing.
+The purge's plan also took such a page for the end of the trash, which left the whole walk to the serial stage.
+
+The first scan of a run still passes all of it, so the store must keep runs short. It counted only a section's pending deletions, and so could keep any number of sections that were wholly deleted, if most of each had been spilled.
+It now counts the overflow's rows too, and treats the two tables of large xattrs as ranged. Once the rewriter has caught up, a run is at most about three sections long, plus what the unstored rounds deleted.
+That walk is made again if its gap is forgotten: there are 96 for each of 1,024 owners, and a new machine has none.
+
+An orphan's holders (X3) are a ring in memory that has no dead rows. Rules 7 end the search at 512. Rules 5 and 6 still demand all of it, and a count of the holders that have not ended would only move the work to the end of a session.

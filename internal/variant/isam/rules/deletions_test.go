@@ -211,3 +211,37 @@ func TestANewSeatsPurgesShareOneWalkOverDroppedTrashAndKeepNoPagesOfIt(t *testin
 		t.Errorf("the plans took %d blocks of memory, for %d dropped records of one each", blocks, records)
 	}
 }
+
+func TestAGapThatTheWorkerLeftHidesNoLinkFromAnyView(t *testing.T) {
+	const links = 4000
+	name := func(i int) string { return fmt.Sprintf("%05d%s", i, strings.Repeat("n", 100)) }
+	r := newRig(t)
+	r.apply(repeated(1, meta.Request{Op: meta.OpMkdir, Path: "d"}))
+	file := r.apply(repeated(1, meta.Request{Op: meta.OpCreate, Path: "d/last"})).Attr
+	linking := calls(links, func(i int) meta.Request { return meta.Request{Op: meta.OpLink, Path: "d/last", ToPath: name(i)} })
+	unlinking := calls(links, func(i int) meta.Request { return meta.Request{Op: meta.OpUnlink, Path: name(i)} })
+	touch := repeated(1, meta.Request{Op: meta.OpSetAttr, At: file.Inode, Set: meta.SetMtimeNow})
+	stat := repeated(1, meta.Request{Op: meta.OpStat, At: file.Inode})
+	r.apply(linking)
+	r.writePages()
+
+	// The parent tells by which link the file came.
+	parents := map[*view]uint64{}
+	expect := func(parent uint64, writes ...[]meta.Call) {
+		got := r.apply(append(slices.Concat(writes...), touch...)).Attr.Parent
+		if got != parent {
+			t.Errorf("round %d found the file in %d, want %d", r.round, got, parent)
+		}
+		parents[r.latest.Load()] = parent
+	}
+	expect(meta.Root, unlinking, touch, linking[links/2:][:1])
+	expect(file.Parent, unlinking[links/2:][:1])
+	expect(meta.Root, linking[links-1:])
+	for v, parent := range parents {
+		encoded, err := v.Read(&stat[0], nil, 0, nil)
+		check(t, err)
+		if got := r.success(encoded).Attr.Parent; got != parent {
+			t.Errorf("the view of epoch %d found the file in %d, want %d", v.epoch, got, parent)
+		}
+	}
+}
