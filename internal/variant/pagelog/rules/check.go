@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"ledgerline/internal/variant/pagelog/roster"
 	"ledgerline/meta"
@@ -12,7 +13,7 @@ import (
 func (w *writer) checkAll() {
 	r := &w.run
 	for i := range r.calls {
-		r.admissions[i], r.refusals[i] = r.admit(i)
+		r.admissions[i], r.refusals[i] = w.admit(i)
 	}
 	for i := range r.calls {
 		c := &r.calls[i]
@@ -28,8 +29,10 @@ func (w *writer) checkAll() {
 	}
 }
 
-func (r *run) admit(i int) (admission, meta.Code) {
+func (w *writer) admit(i int) (admission, meta.Code) {
+	r := &w.run
 	c := &r.calls[i]
+	r.overloaded[i] = false
 	if !isInSession(c) {
 		return admitted, meta.OK
 	}
@@ -39,15 +42,20 @@ func (r *run) admit(i int) (admission, meta.Code) {
 		if kept.id == c.ID {
 			return repeated, meta.OK
 		}
+		r.overloaded[i] = r.retries[i] == "" && r.allowances[i].outOf(retryQuota) || r.allowances[i].overdrawn
 		refusal = cmp.Or(
 			refuse(kept.id > c.ID || c.ID <= r.sessions[i].floor, meta.StaleRequest),
-			refuse(r.retries[i] == "" && r.allowances[i].outOf(retryQuota), meta.Overloaded),
-			refuse(r.allowances[i].overdrawn, meta.Overloaded))
+			refuse(r.overloaded[i] && !(w.isVersion7() && keepsOrGivesUp(c)), meta.Overloaded))
 	}
 	if refusal != meta.OK {
 		return turnedAway, refusal
 	}
 	return admitted, meta.OK
+}
+
+// keepsOrGivesUp reports whether a write does no more than that to what its session holds.
+func keepsOrGivesUp(c *meta.Call) bool {
+	return c.Op == meta.OpRenew || c.Op == meta.OpRelease || c.Op == meta.OpClose && c.Flags&meta.AndSet == 0
 }
 
 func isFenced(c *meta.Call) bool {
@@ -117,6 +125,11 @@ func (w *writer) check(i int) meta.Code {
 
 func guard(c *meta.Call, n *node) meta.Code {
 	return refuse(c.IfInode != 0 && c.IfInode != n.inode || c.IfVersion != 0 && c.IfVersion != n.version, meta.VersionMismatch)
+}
+
+// guardTarget is given a node of zeros if there is no target, and that meets no condition.
+func guardTarget(c *meta.Call, n *node) meta.Code {
+	return refuse(c.IfTarget != 0 && c.IfTarget != n.inode || c.IfTargetVersion != 0 && c.IfTargetVersion != n.version, meta.VersionMismatch)
 }
 
 // refuseEntry is for a caller who wants to make or remove an entry at a place.
@@ -191,7 +204,12 @@ func (w *writer) checkRemove(c *meta.Call, f *found) meta.Code {
 	if !f.exists() {
 		return meta.NotFound
 	}
-	return cmp.Or(guard(c, &f.node), w.refuseTaking(c, f), w.refuseRemoval(c, f), refuseKind(f, c.Op == meta.OpRmdir))
+	return cmp.Or(guard(c, &f.node), w.refuseTaking(c, f), w.refuseRemoval(c, f), refuseKind(f, c.Op == meta.OpRmdir), w.refuseOpen(c, f))
+}
+
+// refuseOpen is for the place whose entry a write may take only if it has no writer.
+func (w *writer) refuseOpen(c *meta.Call, f *found) meta.Code {
+	return refuse(c.Flags&meta.IfClosed != 0 && f.exists() && w.hasWriter(f.inode), meta.Conflict)
 }
 
 func (w *writer) checkRename(c *meta.Call, from, to *found) meta.Code {
@@ -200,6 +218,7 @@ func (w *writer) checkRename(c *meta.Call, from, to *found) meta.Code {
 		to.refusal,
 		refuse(!from.exists(), meta.NotFound),
 		guard(c, &from.node),
+		guardTarget(c, &to.node),
 		refuse(to.exists() && c.Flags&meta.NoReplace != 0, meta.Exists),
 		refuse(!to.exists() && exchanges, meta.NotFound))
 	if refusal != meta.OK || from.inode == to.inode {
@@ -224,7 +243,8 @@ func (w *writer) checkRename(c *meta.Call, from, to *found) meta.Code {
 		w.refuseTarget(c, from, to),
 		refuse(carries(func(f *found) bool { return !f.allow(&c.Caller.User, mayWrite) }), meta.AccessDenied),
 		refuse(carries(func(*found) bool { return fromVault != 0 }), meta.CrossVolume),
-		refuse((entersDefault(from, to) || exchanges && entersDefault(to, from)), meta.CrossVolume))
+		refuse((entersDefault(from, to) || exchanges && entersDefault(to, from)), meta.CrossVolume),
+		w.refuseOpen(c, to))
 }
 
 func (w *writer) refuseTarget(c *meta.Call, from, to *found) meta.Code {
@@ -271,7 +291,7 @@ func (w *writer) checkXattr(c *meta.Call, f *found) meta.Code {
 	_, isLarge := w.largeXattr(&f.node, c.Name)
 	has := isSmall || isLarge
 	removes := c.Op == meta.OpRemoveXattr
-	isSetting := c.Name == storeXattr || c.Name == meta.HomesXattr && !w.isVersion5()
+	isSetting := c.Name == storeXattr || c.Name == meta.HomesXattr && !w.isVersion5() || strings.HasPrefix(c.Name, meta.OwnXattrPrefix) && w.isVersion7()
 	exempt := f.inode == meta.Root && isSetting && isOperator(&c.Caller)
 	reserved := f.kind == meta.TypeSymlink && !f.ownedBy(&c.Caller.User) || meta.IsPrivilegedXattr(c.Name) && c.Caller.UID != 0
 	return cmp.Or(

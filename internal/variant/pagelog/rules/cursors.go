@@ -6,33 +6,58 @@ import (
 	"ledgerline/meta"
 )
 
-// numbering gives cursors to a feed's sequences from gap on, by adding shift (§12).
+// numbering gives cursors to a feed's sequences from gap on, by adding shift. It is a stretch of §12.
 type numbering struct{ gap, shift uint64 }
 
-func (w *watch) cursorOf(sequence uint64) uint64 {
-	if sequence < w.current.gap {
-		return sequence + w.former.shift
+// numberings yields each with its last sequence, the latest first.
+func (w *watch) numberings(yield func(n numbering, end uint64) bool) {
+	if !yield(w.current, w.next) || !yield(w.former, w.current.gap) {
+		return
 	}
-	return sequence + w.current.shift
+	end := w.former.gap
+	for _, n := range w.older {
+		if !yield(n, end) {
+			return
+		}
+		end = n.gap
+	}
+}
+
+func (w *watch) cursorOf(sequence uint64) (cursor uint64) {
+	for n := range w.numberings {
+		cursor = sequence + n.shift
+		if n.gap <= sequence {
+			break
+		}
+	}
+	return cursor
 }
 
 // sequenceOf returns the sequence that a cursor names, if any. One that is below a shift wraps to far above the feed's next.
 func (w *watch) sequenceOf(cursor uint64) (sequence uint64, ok bool) {
-	sequence = cursor - w.current.shift
-	if max(w.first, w.current.gap) <= sequence && sequence <= w.next {
-		return sequence, true
+	for n, end := range w.numberings {
+		sequence = cursor - n.shift
+		if max(w.first, n.gap) <= sequence && sequence <= end {
+			return sequence, true
+		}
 	}
-	sequence = cursor - w.former.shift
-	return sequence, max(w.first, w.former.gap) <= sequence && sequence <= w.current.gap
+	return 0, false
 }
 
 // jumpPast keeps the next event from a cursor that a round which was lost before the leap may have given out.
-func (w *watch) jumpPast(leap uint64) {
+// It keeps at most so many older numberings, of those that still name a sequence.
+func (w *watch) jumpPast(leap, mostOlder uint64) {
 	lowest := w.slot*meta.SlotCursors + 4*leap
-	if w.slot != 0 && w.cursorOf(w.next) < lowest {
-		w.former = w.current
-		w.current = numbering{w.next, lowest - w.next}
+	if w.slot == 0 || w.cursorOf(w.next) >= lowest {
+		return
 	}
+	var naming []numbering
+	for n, end := range w.numberings {
+		if end >= w.first && uint64(len(naming)) <= mostOlder {
+			naming = append(naming, n)
+		}
+	}
+	w.current, w.former, w.older = numbering{w.next, lowest - w.next}, naming[0], naming[1:]
 }
 
 // slotSet says which slots are taken, from slot 1 on. A feed is made only while there are fewer than MaxWatches, so no higher slot is ever the lowest that is free.

@@ -27,10 +27,21 @@ func (w *writer) emitAll(out *variant.Results) {
 			out.Replies = append(out.Replies[:start], byte(refusal))
 		}
 		out.Ends = append(out.Ends, len(out.Replies))
-		if r.admissions[i] == admitted && r.retryKeys[i] != "" && refusal != meta.NeedsHeavy && refusal != meta.PlaceNeeded && refusal != meta.Cached {
+		if r.keepsAnswer(i, refusal) {
 			w.keepReply(i, text.Of(out.Replies[start:]))
 		}
 	}
+}
+
+// keepsAnswer reports whether a write leaves a retry record (§6).
+func (r *run) keepsAnswer(i int, answer meta.Code) bool {
+	switch {
+	case r.admissions[i] != admitted || r.retryKeys[i] == "":
+		return false
+	case r.overloaded[i]:
+		return answer == meta.OK && r.calls[i].Op != meta.OpRenew
+	}
+	return answer != meta.NeedsHeavy && answer != meta.PlaceNeeded && answer != meta.Cached
 }
 
 func (w *writer) keepReply(i int, reply string) {
@@ -295,7 +306,7 @@ func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, d
 	if destroys || changed.charge() != f.charge() {
 		t = toll{account: w.accountOf(f), addedBytes: bit(changed.charge(), !destroys), removedBytes: f.charge()}
 	}
-	overwrites := w.overwrites(&f.node, &changed)
+	overwrites := w.overwrites(c, f, &changed)
 	if overwrites {
 		t.lacksRoom = w.lacksRoom(c, c.Caller.UID, w.accountOf(f))
 	} else if setsLargeXattr(c, &changed) {
@@ -349,6 +360,9 @@ func (w *writer) changedNode(c *meta.Call, f *found, number uint64) node {
 	case meta.OpSetAttr, meta.OpClose:
 		n.setAttributes(c, w.now)
 		w.seal(c, &n, f.way, f.access)
+		if w.fillsUnderHold(f, &n) {
+			n.filled = number
+		}
 	case meta.OpSetXattr, meta.OpRemoveXattr:
 		w.changeXattr(c, &n)
 	case meta.OpRetain:
@@ -452,6 +466,9 @@ func (w *writer) emitOpen(dst []byte, i int) []byte {
 	if c.Access&meta.Write != 0 && f.membership != outside {
 		h.access |= depositing
 	}
+	if c.Op == meta.OpCreate && w.isVersion7() {
+		h.access |= creating
+	}
 	if !f.isDirectory() && !f.isOrphan() {
 		h.place = f.place
 	}
@@ -506,7 +523,7 @@ func (w *writer) emitClose(dst []byte, i int) ([]byte, meta.Code) {
 		w.destroyOrphan(f)
 	}
 	if closingStamps(readHandle(r.handles[i]), f) {
-		w.stampClosed(f, r.number(i), false)
+		w.finishDeposit(f, r.number(i))
 	}
 	if r.leases[i] != "" {
 		w.deleteLease(c.Lease, r.leases[i], c.Caller.Name)

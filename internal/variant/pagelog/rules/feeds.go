@@ -121,33 +121,51 @@ func (p *post) reset() {
 	p.told = nil
 }
 
+// body is the part of an event that is the same for every feed.
+type body struct {
+	kind   meta.EventKind
+	time   int64
+	caller string
+	uid    uint32
+	inode  uint64
+	op     meta.Op
+	flags  meta.Flags
+	detail uint64
+	term   int64
+	text   string
+}
+
+func (b body) appendTo(dst []byte) []byte {
+	dst = text.AppendInt(append(dst, byte(b.kind)), b.time)
+	dst = appendUints(text.AppendString(dst, b.caller), uint64(b.uid), b.inode)
+	dst = appendUints(append(dst, byte(b.op)), uint64(b.flags), b.detail)
+	return text.AppendString(text.AppendInt(dst, b.term), b.text)
+}
+
 func (w *writer) eventBody(c *meta.Call, kind meta.EventKind, about *node) string {
-	op := c.Op
-	var detail uint64
-	var term int64
-	var name string
-	switch op {
+	b := body{kind: kind, time: w.now, caller: c.Caller.Name, uid: c.Caller.UID, inode: about.inode, op: c.Op, flags: c.Flags & (meta.Override | meta.Default)}
+	switch c.Op {
 	case meta.OpSetAttr, meta.OpClose:
-		op = meta.OpSetAttr
-		detail = uint64(c.Set)
+		b.op = meta.OpSetAttr
+		b.detail = uint64(c.Set)
 	case meta.OpSetXattr, meta.OpRemoveXattr, meta.OpHold, meta.OpUnhold:
-		name = c.Name
+		b.text = c.Name
 	case meta.OpRetain, meta.OpMakeVault:
-		detail = uint64(c.RetainMode)
-		term = int64(c.Period)
+		b.detail = uint64(c.RetainMode)
+		b.term = int64(c.Period)
 	}
-	if op == meta.OpRetain && c.Flags&meta.Default == 0 {
-		term = c.Until
+	if c.Op == meta.OpRetain && c.Flags&meta.Default == 0 {
+		b.term = c.Until
 	}
-	flags := c.Flags & (meta.Override | meta.Default)
 	mayCarryLinks := kind == meta.EventMovedFrom && about.isDirectory()
-	if w.hasJobs && (mayCarryLinks && !w.isVersion5() || about.isShared() && w.value(w.key(jobs, about.inode)) != "") {
-		flags |= meta.Missed
+	if w.hasJobs && (mayCarryLinks && !w.isVersion5() || c.Op != meta.OpMkdir && w.hasJob(about)) {
+		b.flags |= meta.Missed
 	}
-	body := text.AppendInt(append(w.Begin(), byte(kind)), w.now)
-	body = appendUints(text.AppendString(body, c.Caller.Name), uint64(c.Caller.UID), about.inode)
-	body = appendUints(append(body, byte(op)), uint64(flags), detail)
-	return w.End(text.AppendString(text.AppendInt(body, term), name))
+	return encode(&w.scribe, b)
+}
+
+func (r *reader) hasJob(n *node) bool {
+	return (n.isShared() || n.isDirectory() && r.isVersion7()) && r.value(r.key(jobs, n.inode)) != ""
 }
 
 // announce adds to the post an event about an inode at the place of f.
@@ -279,7 +297,7 @@ func (w *writer) sendPost() {
 	for _, l := range w.post.letters {
 		record := w.watchRecord(l.to)
 		feed := readWatch(record)
-		feed.jumpPast(w.globals.leap)
+		feed.jumpPast(w.globals.leap, bit(meta.OlderStretches, w.isVersion7()))
 		w.set(w.key(events, feed.feed, feed.next), "", l.event)
 		feed.next++
 		if feed.next-feed.first > feedCapacity[l.to.class] {
@@ -305,4 +323,14 @@ func (w *writer) putJob(c *meta.Call, f *found) {
 	j.body = w.eventBody(c, meta.EventChanged, &f.node)
 	w.set(key, before, encode(&w.scribe, j))
 	w.hasJobs = true
+}
+
+// putMissedJob has the purge tell the feeds above a directory that they lack a change beneath it.
+func (w *writer) putMissedJob(directory uint64) {
+	key := w.key(jobs, directory)
+	if w.value(key) != "" {
+		return
+	}
+	missed := encode(&w.scribe, body{kind: meta.EventChanged, time: w.now, inode: directory, op: meta.OpSetAttr, flags: meta.Missed})
+	w.set(key, "", encode(&w.scribe, job{body: missed}))
 }

@@ -371,6 +371,9 @@ func (s *search) walk(f *found, locating bool, t *trail) meta.Code {
 			return refusal
 		}
 	}
+	if s.isDiverted() && s.isVersion7() {
+		return meta.Loop
+	}
 	return s.arrive(f)
 }
 
@@ -489,12 +492,23 @@ func (s *search) arrive(f *found) meta.Code {
 	return meta.OK
 }
 
+// isPlanted reports whether anybody could have put a symlink in a directory, and one whom the user need not trust did (§5).
+func isPlanted(link *node, in *directory, u *meta.User) bool {
+	const openToAll = sticky | mayWrite
+	return in.mode&openToAll == openToAll && link.uid != u.UID && link.uid != in.uid
+}
+
 func (s *search) follow(link *found) meta.Code {
+	planted := s.isVersion7() && isPlanted(&link.node, s.path.last(), &s.call.Caller.User)
 	switch {
 	case isLight(s.call) && s.symlinks >= meta.LightSymlinks:
 		return meta.NeedsHeavy
 	case s.symlinks >= meta.HeavySymlinks:
 		return meta.Loop
+	case planted && s.path.last().inode == meta.Root && s.call.Flags&meta.Direct != 0:
+		return meta.Loop
+	case planted:
+		return meta.AccessDenied
 	}
 	s.symlinks++
 	s.straight = false

@@ -125,8 +125,8 @@ func (m *machine) Prepare(round *variant.Round) (variant.Plan, error) {
 
 func (m *machine) PrepareReads(calls []meta.Call) (variant.Plan, error) {
 	var discarded []byte
-	// The view's rules are not known yet. A read needs no more of the disk under older rules than under the newest.
-	return m.makePlan(meta.NewestRules, calls, len(calls), func(r *reader, index int) {
+	// The view's rules are not known yet. A read needs no more of the disk under any than under version 6, which refuses fewer paths than 7.
+	return m.makePlan(meta.Rules6, calls, len(calls), func(r *reader, index int) {
 		r.notes.onlyFinds = calls[index].Op == meta.OpStat
 		discarded = r.answer(discarded[:0], &calls[index])
 	})

@@ -27,6 +27,7 @@ const (
 	partAnchor
 	partLastPinned
 	partOverwritten
+	partFilled
 )
 
 const (
@@ -99,6 +100,7 @@ const (
 	plain
 	fixed
 	abandoned
+	closed
 )
 
 // node is the attributes of an inode. A part is absent if its fields are zero, and kind is 0 if there is no inode.
@@ -112,9 +114,9 @@ type node struct {
 	digest, locator, target string
 	smallXattrs, holds      list
 
-	prefix, since, subdirectories, links, device uint64
-	largeXattrs, largeXattrBytes                 uint64
-	holdNumber, pins, account, overwritten       uint64
+	prefix, since, subdirectories, links, device   uint64
+	largeXattrs, largeXattrBytes                   uint64
+	holdNumber, pins, account, overwritten, filled uint64
 
 	retention retention
 	inherited term
@@ -210,6 +212,8 @@ func (n *node) readPart(part uint64, f *text.Fields) {
 		n.anchor.lastPinned = f.Uint()
 	case partOverwritten:
 		n.overwritten = f.Uint()
+	case partFilled:
+		n.filled = f.Uint()
 	}
 }
 
@@ -239,7 +243,8 @@ func (n *node) parts() uint64 {
 		bit(partAccount, n.isOrphan()) |
 		bit(partAnchor, n.anchor != anchor{}) |
 		bit(partLastPinned, n.anchor.lastPinned != n.anchor.firstPinned) |
-		bit(partOverwritten, n.overwritten != 0)
+		bit(partOverwritten, n.overwritten != 0) |
+		bit(partFilled, n.filled != 0)
 }
 
 func (s *scribe) encodeNode(n *node) string {
@@ -295,6 +300,8 @@ func (n *node) appendPart(dst []byte, part uint64) []byte {
 		return text.AppendUint(dst, n.anchor.lastPinned)
 	case partOverwritten:
 		return text.AppendUint(dst, n.overwritten)
+	case partFilled:
+		return text.AppendUint(dst, n.filled)
 	}
 	return text.AppendUint(dst, n.account)
 }

@@ -1,8 +1,8 @@
 package rules
 
 import (
+	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"ledgerline/meta"
 )
@@ -27,33 +27,33 @@ func (r *reader) nextOpener(inode uint64, writes meta.Access, after uint64) (ses
 
 func (r *reader) hasWriter(inode uint64) bool { return r.nextOpener(inode, meta.Write, 0) != 0 }
 
-// holders yields the sessions that have an inode open. One that has handles of both kinds comes twice.
+// holders yields the sessions that have an inode open, ascending.
 func (r *reader) holders(inode uint64, yield func(session uint64) bool) {
-	for _, writes := range [...]meta.Access{0, meta.Write} {
-		for session := r.nextOpener(inode, writes, 0); session != 0; session = r.nextOpener(inode, writes, session) {
-			if !yield(session) {
-				return
-			}
+	reading, writing := r.nextOpener(inode, 0, 0), r.nextOpener(inode, meta.Write, 0)
+	for reading != 0 || writing != 0 {
+		session := min(cmp.Or(reading, writing), cmp.Or(writing, reading))
+		if !yield(session) {
+			return
+		}
+		if reading == session {
+			reading = r.nextOpener(inode, 0, session)
+		}
+		if writing == session {
+			writing = r.nextOpener(inode, meta.Write, session)
 		}
 	}
 }
 
 // refuseOrphan is the two rows about holders at the start of a search (§5).
 func (r *reader) refuseOrphan(c *meta.Call, inode uint64) meta.Code {
-	held := false
-	var counted []uint64
+	held, count := false, 0
 	r.holders(inode, func(session uint64) bool {
-		held = held || !r.isDead(session)
-		if !isLight(c) {
-			return !held
+		count++
+		held = held || count > meta.HeavyHolders && r.isVersion7() || !r.isDead(session)
+		if isLight(c) {
+			return count <= meta.LightHolders
 		}
-		if !slices.Contains(counted, session) {
-			counted = append(counted, session)
-		}
-		return len(counted) <= meta.LightHolders
+		return !held
 	})
-	if len(counted) > meta.LightHolders {
-		return meta.NeedsHeavy
-	}
-	return refuse(!held, meta.NotFound)
+	return cmp.Or(refuse(isLight(c) && count > meta.LightHolders, meta.NeedsHeavy), refuse(!held, meta.NotFound))
 }

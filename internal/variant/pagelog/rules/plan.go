@@ -197,9 +197,7 @@ func (r *reader) rehearseEntry(f *found) {
 	if f.isVault() {
 		r.rehearseWay(f.way)
 	}
-	if f.isShared() {
-		r.value(r.key(jobs, f.inode))
-	}
+	r.hasJob(&f.node)
 }
 
 func (r *reader) rehearseChange(c *meta.Call, f *found) {
@@ -218,9 +216,7 @@ func (r *reader) rehearseChange(c *meta.Call, f *found) {
 	case meta.OpClose:
 		r.largeXattrsOf(&f.node)
 	}
-	if f.isShared() {
-		r.value(r.key(jobs, f.inode))
-	}
+	r.hasJob(&f.node)
 	if f.links > 1 {
 		r.rehearseSpread(c, f)
 	}
@@ -334,9 +330,21 @@ func (r *reader) rehearseJobs(cursor uint64) {
 		upcoming = r.collect(upcoming, startOf(jobs), r.key(jobs, cursor+1), meta.PurgeTurns+1-len(upcoming))
 	}
 	for _, record := range upcoming {
+		d := r.directoryNumbered(numberIn(record.Key, 0))
+		if d != nil {
+			r.rehearseTurn(d.place)
+			continue
+		}
 		turns := meta.PurgeTurns/len(upcoming) + 1
 		for _, backlink := range r.backlinksAfter(numberIn(record.Key, 0), readJob(record.Value).position, turns) {
-			r.climb(r.directoryNumbered(placeIn(backlink.Key).directory), meta.PurgeSteps)
+			r.rehearseTurn(placeIn(backlink.Key))
 		}
+	}
+}
+
+func (r *reader) rehearseTurn(p place) {
+	near := r.nearWay(p.directory)
+	if len(near) > 0 && near[0].inode != meta.Root {
+		r.value(r.key(jobs, near[0].inode))
 	}
 }

@@ -87,7 +87,7 @@ func (w *writer) purgeHandles(session uint64, name string, left int) int {
 			left -= int(f.largeXattrs)
 		}
 		if closingStamps(h, &f) {
-			w.stampClosed(&f, w.draw(), true)
+			w.breakOffDeposit(&f, w.draw())
 		}
 		if h.access&depositing != 0 || f.isOrphan() {
 			left -= costlyHandle
@@ -186,6 +186,11 @@ func (w *writer) purgeJobs() {
 // takeTurn moves a job on by one place, and returns the steps that this counts.
 func (w *writer) takeTurn(record shelf.Entry) (steps int) {
 	j := readJob(record.Value)
+	d := w.directoryNumbered(numberIn(record.Key, 0))
+	if d != nil {
+		w.set(record.Key, record.Value, "")
+		return w.announceNear(j.body, d.place, d.inode)
+	}
 	following := w.backlinksAfter(numberIn(record.Key, 0), j.position, 1)
 	switch {
 	case len(following) == 0 && j.again == 0:
@@ -201,10 +206,19 @@ func (w *writer) takeTurn(record shelf.Entry) (steps int) {
 	if len(following) == 0 || j.position == j.origin {
 		return 0
 	}
-	near := w.nearWay(j.position.directory)
+	return w.announceNear(j.body, j.position, 0)
+}
+
+// announceNear announces a job's body along the near way of a place, and returns the steps that this counts.
+// Unless itself is 0, it is a change of that directory.
+func (w *writer) announceNear(body string, p place, itself uint64) (steps int) {
+	near := w.nearWay(p.directory)
 	w.draw()
 	w.post.reset()
-	w.address(j.body, near, j.position, 0)
+	w.address(body, near, p, itself)
 	w.sendPost()
+	if near[0].inode != meta.Root && w.isVersion7() {
+		w.putMissedJob(near[0].inode)
+	}
 	return len(near)
 }

@@ -26,8 +26,11 @@ type moment struct {
 
 func (m *moment) precedes(inode uint64) bool { return m.base != 0 && inode >= m.base }
 
-// isVersion5 reports whether the differences of §19 apply.
+// isVersion5 reports whether all the differences of §19 apply.
 func (m *moment) isVersion5() bool { return m.rules < meta.Rules6 }
+
+// isVersion7 reports whether none of them does.
+func (m *moment) isVersion7() bool { return m.rules >= meta.Rules7 }
 
 // reader reads the state for one goroutine: as of a view, as of the write in hand, or for a plan.
 // A plan's reader sees rounds pass, and may be told that a record is absent when it is only not at hand.

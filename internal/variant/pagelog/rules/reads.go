@@ -362,7 +362,7 @@ func (r *reader) changes(dst []byte, c *meta.Call, f *found) ([]byte, meta.Code)
 	pager := newPager(dst, c)
 	count := min(feed.next-next, uint64(pager.left))
 	r.scan(r.key(events, feed.feed, next), r.key(events, feed.feed, next+count), int(count), func(_, value string) bool {
-		dst = appendEvent(dst, feed.cursorOf(next), value, c.Flags&meta.WithDetails != 0)
+		dst = r.appendEvent(dst, c, feed.cursorOf(next), value)
 		next++
 		pager.left--
 		return !pager.isFull(dst)
@@ -376,7 +376,7 @@ func (r *reader) changes(dst []byte, c *meta.Call, f *found) ([]byte, meta.Code)
 func (r *reader) findsJob() bool { return r.first(startOf(jobs), endOf(jobs)).Key != "" }
 
 // appendEvent copies the sections of an event from its record, which has their fields in nearly the same order.
-func appendEvent(dst []byte, cursor uint64, record string, withDetail bool) []byte {
+func (m *moment) appendEvent(dst []byte, c *meta.Call, cursor uint64, record string) []byte {
 	f := text.Fields(record)
 	f.Byte() // kind
 	f.Int()  // time
@@ -384,17 +384,21 @@ func appendEvent(dst []byte, cursor uint64, record string, withDetail bool) []by
 	f.Uint() // uid
 	f.Uint() // inode
 	detailAt := len(record) - len(f)
-	f.Byte() // operation
+	op := meta.Op(f.Byte())
 	f.Uint() // flags
 	f.Uint() // detail
 	f.Int()  // term
-	f.Text() // text
-	f.Uint() // directory
-	pathAt := len(record) - len(f)
+	textAt := len(record) - len(f)
+	name := f.Text()
+	directory := f.Uint()
 	dst = append(appendNumber(dst, tagEvent, cursor), record[:detailAt]...)
-	dst = text.AppendString(dst, record[pathAt:])
-	if withDetail {
-		dst = append(append(dst, tagDetail), record[detailAt:pathAt]...)
+	dst = text.AppendString(dst, string(f))
+	if c.Flags&meta.WithDetails == 0 {
+		return dst
 	}
-	return dst
+	if m.isVersion7() && (op == meta.OpSetXattr || op == meta.OpRemoveXattr) && hidesXattr(c, name) {
+		name = ""
+	}
+	dst = append(append(dst, tagDetail), record[detailAt:textAt]...)
+	return text.AppendUint(text.AppendString(dst, name), directory)
 }

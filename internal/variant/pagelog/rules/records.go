@@ -66,8 +66,13 @@ type handle struct {
 	place  place
 }
 
-// depositing is the bit of a handle's access that says that it writes a file in a vault.
-const depositing meta.Access = 4
+// The bits of a handle's access that no request gives.
+const (
+	// depositing says that it writes a file in a vault.
+	depositing meta.Access = 4
+	// creating says that the file's Create gave it.
+	creating meta.Access = 8
+)
 
 func readHandle(value string) handle {
 	f := text.Fields(value)
@@ -170,6 +175,8 @@ type watch struct {
 	// These are zero under version 5, which makes each cursor its sequence, and are then not on record.
 	slot            uint64
 	former, current numbering
+	// older are the numberings before the former, the latest first.
+	older []numbering
 }
 
 func readWatch(value string) watch {
@@ -182,6 +189,9 @@ func readWatch(value string) watch {
 	w.slot = f.Uint()
 	w.former = numbering{f.Uint(), f.Uint()}
 	w.current = numbering{f.Uint(), f.Uint()}
+	for f != "" {
+		w.older = append(w.older, numbering{f.Uint(), f.Uint()})
+	}
 	return w
 }
 
@@ -203,7 +213,11 @@ func (w watch) appendTo(dst []byte) []byte {
 	if w.slot == 0 {
 		return dst
 	}
-	return appendUints(dst, w.slot, w.former.gap, w.former.shift, w.current.gap, w.current.shift)
+	dst = appendUints(dst, w.slot, w.former.gap, w.former.shift, w.current.gap, w.current.shift)
+	for _, n := range w.older {
+		dst = appendUints(dst, n.gap, n.shift)
+	}
+	return dst
 }
 
 type endedFeed struct {

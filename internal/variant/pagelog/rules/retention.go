@@ -17,7 +17,7 @@ func (r *reader) isOld(f *found) bool {
 
 // isSettled is for a file in a vault.
 func (r *reader) isSettled(f *found) bool {
-	return f.membership == fixed || f.membership == plain && r.isOld(f) && !r.hasWriter(f.inode)
+	return f.membership == fixed || (f.membership == plain || f.membership == closed) && r.isOld(f) && !r.hasWriter(f.inode)
 }
 
 // isUnfixed reports whether an inode is a file whose retention still comes from its vault.
@@ -77,7 +77,16 @@ func (r *reader) staysPut(c *meta.Call, f *found) bool {
 func (r *reader) isFrozen(f *found) bool {
 	_, holdNumber := f.way.holds()
 	isEmpty := f.kind == meta.TypeFile && f.size == 0
-	return holdNumber > f.inode && !isEmpty || r.isSettled(f)
+	return holdNumber > max(f.inode, f.filled) && !isEmpty || r.isSettled(f)
+}
+
+// fillsUnderHold reports whether a write gives contents to a member that was empty when a hold came, so that the hold must not freeze it yet.
+func (m *moment) fillsUnderHold(f *found, changed *node) bool {
+	if !m.isVersion7() || f.membership == outside || f.size != 0 || changed.size == 0 {
+		return false
+	}
+	underHold, _ := f.way.holds()
+	return underHold
 }
 
 func (r *reader) refuseChange(c *meta.Call, f *found) meta.Code {

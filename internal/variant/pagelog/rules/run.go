@@ -36,6 +36,7 @@ type run struct {
 	// Checking fills these.
 	admissions [maxRun]admission
 	refusals   [maxRun]meta.Code
+	overloaded [maxRun]bool // the caller has no retry unit for the answer
 
 	// claims has a bit for the hash of everything that a write of the run may change. A false match only ends the run early.
 	claims [claimWords]uint64

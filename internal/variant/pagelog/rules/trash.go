@@ -95,6 +95,8 @@ func (w *writer) countTrash(t *trashed, n *node, sign int64) {
 	footprint := int64(meta.RoomUnit)
 	if t.kind == meta.Destroyed {
 		footprint = n.footprint()
+	} else if n.kind == meta.TypeSymlink && w.isVersion7() {
+		footprint += int64(n.size)
 	}
 	contents := int64(bit(n.size, n.locator != "" && (t.kind == meta.Destroyed || t.kind == meta.Overwritten)))
 	w.occupy(t.uid, sign*footprint)
@@ -103,15 +105,21 @@ func (w *writer) countTrash(t *trashed, n *node, sign int64) {
 	w.moveGauge(meta.GaugeRecords, 0, sign)
 }
 
-func (m *moment) overwrites(old, changed *node) bool {
-	hadContents := old.digest != "" || old.locator != ""
-	return hadContents && !m.isVersion5() && (old.size != changed.size || old.digest != changed.digest || old.locator != changed.locator)
+func (m *moment) overwrites(c *meta.Call, f *found, changed *node) bool {
+	switch {
+	case m.isVersion5() || f.size == changed.size && f.digest == changed.digest && f.locator == changed.locator:
+		return false
+	case f.digest != "" || f.locator != "":
+		return true
+	}
+	byMaker := f.access&creating != 0 || c.Flags&meta.Created != 0 && f.ownedBy(&c.Caller.User)
+	return m.isVersion7() && (f.overwritten != 0 || !byMaker)
 }
 
 // discardContents is for a write that overwrites its subject.
 func (w *writer) discardContents(c *meta.Call, f *found, changed *node) {
 	changed.overwritten = w.span().deadline(w.leaseTime, meta.PeriodSpans)
-	if f.overwritten == changed.overwritten {
+	if f.overwritten == changed.overwritten && !w.isVersion7() {
 		w.discard(c, f, meta.OverwrittenAgain)
 	} else {
 		w.discard(c, f, meta.Overwritten)

@@ -165,6 +165,7 @@ func (w *writer) remove(c *meta.Call, f *found, destroys bool, number uint64) {
 	f.membership = outside
 	f.links = 0
 	f.vault = vault{}
+	f.filled = 0
 	w.stamp(&f.node, number)
 	w.set(w.key(orphans, f.inode), "", w.encodeNode(&f.node))
 }
@@ -202,14 +203,23 @@ func closingStamps(h handle, f *found) bool {
 	return h.access&depositing != 0 && !f.isOrphan() && f.membership != fixed
 }
 
-// stampClosed stamps a file whose handle is closed. If the deposit failed and left no contents, the file is abandoned (§13).
-func (w *writer) stampClosed(f *found, number uint64, failed bool) {
+// finishDeposit stamps a file whose handle a Close has closed. Its last writer leaves it closed (§9).
+func (w *writer) finishDeposit(f *found, number uint64) {
+	w.stamp(&f.node, number)
+	if w.isVersion7() && f.membership == plain && !w.hasWriter(f.inode) {
+		f.membership = closed
+	}
+	w.save(f)
+}
+
+// breakOffDeposit stamps a file whose handle the purge has closed. If that leaves no contents, the file is abandoned (§13).
+func (w *writer) breakOffDeposit(f *found, number uint64) {
 	w.stamp(&f.node, number)
 	isEmpty := f.digest == "" && f.locator == ""
 	if w.isVersion5() {
 		isEmpty = f.size == 0
 	}
-	if failed && f.kind == meta.TypeFile && isEmpty {
+	if f.membership != closed && f.kind == meta.TypeFile && isEmpty {
 		f.membership = abandoned
 	}
 	w.save(f)
@@ -299,7 +309,7 @@ func (n *node) setAttributes(c *meta.Call, now int64) {
 	rewritten := given(meta.SetContent | meta.SetSize)
 	// These two depend on the node as it was.
 	heedsMtime := n.ownedBy(&c.Caller.User) || n.mtime < c.Mtime && c.Mtime <= now
-	if n.membership == abandoned && (rewritten || given(meta.SetMode) && n.mode == 0) {
+	if n.membership == abandoned && (rewritten || given(meta.SetMode) && n.mode == 0) || n.membership == closed && rewritten {
 		n.membership = plain
 	}
 	if rewritten {
