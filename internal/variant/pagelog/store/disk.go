@@ -7,14 +7,13 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
-	"path/filepath"
 
 	"ledgerline/internal/variant"
 )
 
 // Disk is the folder that a store writes. A test puts one in its place that forgets what was not synced.
 type Disk interface {
-	// List returns the names in ascending order.
+	// List returns the names in ascending order. It comes before any file is written.
 	List() ([]string, error)
 	Open(name string) (io.ReadCloser, error)
 	Create(name string) (Appender, error)
@@ -25,6 +24,8 @@ type Disk interface {
 	Remove(name string) error
 	// Sync makes the folder's names durable.
 	Sync() error
+	// Check fails with ErrCorrupt if somebody else has deleted, shortened or replaced a file since it was listed or written.
+	Check(name string) error
 }
 
 // Appender is a file that is being written. Sync may be called during a Write.
@@ -33,46 +34,6 @@ type Appender interface {
 	// Wait returns once the disk has taken all but the last piece or so. It makes nothing durable.
 	Wait() error
 	Sync() error
-}
-
-// Folder is a Disk in the file system.
-type Folder string
-
-func (f Folder) path(name string) string { return filepath.Join(string(f), name) }
-
-// List implements Disk.
-func (f Folder) List() (names []string, err error) {
-	entries, err := os.ReadDir(string(f))
-	for _, entry := range entries {
-		names = append(names, entry.Name())
-	}
-	return names, err
-}
-
-// Open implements Disk.
-func (f Folder) Open(name string) (io.ReadCloser, error) { return os.Open(f.path(name)) }
-
-// Create implements Disk.
-func (f Folder) Create(name string) (Appender, error) {
-	return openSteady(f.path(name), os.O_CREATE|os.O_TRUNC)
-}
-
-// Overwrite implements Disk.
-func (f Folder) Overwrite(name string) (Appender, error) { return openSteady(f.path(name), 0) }
-
-// Rename implements Disk.
-func (f Folder) Rename(from, to string) error { return os.Rename(f.path(from), f.path(to)) }
-
-// Remove implements Disk.
-func (f Folder) Remove(name string) error { return removeSlowly(f.path(name)) }
-
-// Sync implements Disk.
-func (f Folder) Sync() error {
-	folder, err := os.Open(string(f))
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }
 
 // fileNumber names a segment or a journal. Numbers rise with age, and the manifest never lists one twice.

@@ -76,6 +76,11 @@ func (d *memoryDisk) Open(name string) (io.ReadCloser, error) {
 	return io.NopCloser(bytes.NewReader(d.names[name].data)), nil
 }
 
+func (d *memoryDisk) Check(name string) error {
+	_, err := d.Open(name)
+	return expected(name, err)
+}
+
 func (d *memoryDisk) Create(name string) (Appender, error) {
 	file := &memoryFile{disk: d}
 	return file, d.change(func() { d.names[name] = file })

@@ -1,12 +1,8 @@
 package store
 
-import (
-	"errors"
-	"os"
-	"slices"
-)
+import "slices"
 
-// checkEvery is the most checkpoints that may pass before a deleted file is noticed (variant.Store).
+// checkEvery is the most checkpoints that may pass before the loss of a file is noticed (variant.Store).
 const checkEvery = 4
 
 // neededFiles names the files that Open needs, or will after the next commit. Each joins them after it has
@@ -24,27 +20,13 @@ func (s *Store) neededFiles() []string {
 	return names
 }
 
-// checkFiles fails if somebody else has deleted a needed file, which reads and writes through its descriptor
-// would never show. It holds no lock while it asks the disk, so laps and commits go on meanwhile.
+// checkFiles fails if somebody else has deleted, shortened or replaced a needed file, which reads and writes through its
+// descriptor might never show. It holds no lock while it asks the disk, so laps and commits go on meanwhile.
 func (s *Store) checkFiles() error {
-	needed := s.neededFiles()
-	listed, err := s.disk.List()
-	if err != nil {
-		return expected("the folder", err)
-	}
-	for _, name := range needed {
-		_, ok := slices.BinarySearch(listed, name)
-		if ok {
-			continue
-		}
-		// A listing can miss a name that is being replaced, as the manifest is. Opening cannot.
-		file, err := s.disk.Open(name)
-		if err == nil {
-			_ = file.Close() // nothing was written
-			continue
-		}
-		if !errors.Is(err, os.ErrNotExist) || slices.Contains(s.neededFiles(), name) {
-			return expected(name, err)
+	for _, name := range s.neededFiles() {
+		err := s.disk.Check(name)
+		if err != nil && slices.Contains(s.neededFiles(), name) {
+			return err
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -10,27 +11,28 @@ import (
 	"ledgerline/internal/variant"
 )
 
-// listingDisk has a test's function in the place of List.
-type listingDisk struct {
+// checkingDisk has a test's function in the place of Check.
+type checkingDisk struct {
 	*memoryDisk
-	list func() ([]string, error)
+	check func(name string) error
 }
 
-func (d *listingDisk) List() ([]string, error) { return d.list() }
+func (d *checkingDisk) Check(name string) error { return d.check(name) }
 
 func TestItsOwnRemovalsAreNoLoss(t *testing.T) {
 	memory := newMemoryDisk()
-	disk := &listingDisk{memory, memory.List}
+	disk := &checkingDisk{memory, memory.Check}
 	s, err := Open(Options{Disk: disk, Reader: memoryReader{memory}, MemoryBytes: 1 << 30})
 	must(t, err)
 	removed := 0
-	// A whole lap passes during each check, and the listing misses the manifest.
-	disk.list = func() ([]string, error) {
-		needed := s.neededFiles()
+	// A whole lap passes before each file is checked.
+	disk.check = func(name string) error {
 		must(t, s.withLog(s.sweep))
-		names, err := memory.List()
-		removed += len(slices.DeleteFunc(needed, func(name string) bool { return slices.Contains(names, name) }))
-		return slices.DeleteFunc(names, func(name string) bool { return name == manifestName }), err
+		err := memory.Check(name)
+		if err != nil {
+			removed++
+		}
+		return err
 	}
 	const checks = 3
 	for number := range uint64(checks * checkEvery) {
@@ -75,5 +77,55 @@ func TestADeletedFileIsNoticed(t *testing.T) {
 			t.Errorf("without %s: %v", victim, err)
 		}
 		_ = s.Close() // it fails for the same loss
+	}
+}
+
+func TestItsOwnWritesAndRenamesAreNoLoss(t *testing.T) {
+	disk := Folder(t.TempDir())
+	replace := func() error {
+		file, err := disk.Create(draftName)
+		if err != nil {
+			return err
+		}
+		_, early := file.Write([]byte("early"))
+		renamed := disk.Rename(draftName, manifestName)
+		_, late := file.Write([]byte("late"))
+		return errors.Join(early, renamed, late, file.Close())
+	}
+	must(t, replace())
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		for range 500 {
+			err = errors.Join(err, replace())
+		}
+		done <- err
+	}()
+	var err error
+	for len(done) == 0 && err == nil {
+		err = disk.Check(manifestName)
+	}
+	must(t, errors.Join(err, <-done))
+}
+
+func TestALossThatLeavesTheSizeIsNoticed(t *testing.T) {
+	dir := t.TempDir()
+	disk := Folder(dir)
+	name := fileNumber(1).name(journalSuffix)
+	file, err := disk.Create(name)
+	must(t, err)
+	defer file.Close()
+	_, err = file.Write([]byte("newer\x00\x00"))
+	must(t, err)
+	must(t, disk.Check(name))
+	must(t, os.WriteFile(filepath.Join(dir, name), []byte("older\x00\x00"), 0o600))
+	err = disk.Check(name)
+	if !errors.Is(err, variant.ErrCorrupt) {
+		t.Errorf("with an older copy written over it: %v", err)
+	}
+	must(t, os.Truncate(filepath.Join(dir, name), 0))
+	_, err = file.Write([]byte("more"))
+	if !errors.Is(err, variant.ErrCorrupt) {
+		t.Errorf("a write beyond a hole: %v", err)
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -20,19 +21,13 @@ const (
 // steadyFile sends each piece to the disk as it is written, so that a sync finds little left.
 type steadyFile struct {
 	*os.File
+	imprint                 *imprint
 	writtenBytes, sentBytes int64
-}
-
-func openSteady(path string, flags int) (Appender, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	return &steadyFile{File: file}, nil
 }
 
 func (f *steadyFile) Write(data []byte) (int, error) {
 	count, err := f.File.Write(data)
+	err = cmp.Or(err, f.imprint.extend(f.File, data[:count]))
 	f.writtenBytes += int64(count)
 	from := f.sentBytes
 	f.sentBytes = f.writtenBytes / pieceBytes * pieceBytes

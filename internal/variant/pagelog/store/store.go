@@ -99,7 +99,7 @@ type Store struct {
 // Mark returns the checkpoint that is durable.
 func (s *Store) Mark() uint64 { return s.mark.Load() }
 
-// Apply moves the store to a checkpoint. Every few times it checks that the files are still there, and after any failure, which their loss may have caused.
+// Apply moves the store to a checkpoint. Every few times it checks that the files are still whole, and after any failure, which their loss may have caused.
 func (s *Store) Apply(checkpoint uint64, changes record.Batch) error {
 	err := s.apply(checkpoint, changes)
 	s.applied++
