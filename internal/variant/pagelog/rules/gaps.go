@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -14,11 +15,16 @@ const (
 	worthyWork = 512
 )
 
-// gap is a span of keys in which there was no record once the history had a certain change. Until a checkpoint has been stored, a
+// gap is a span of keys that has no record but for those put after a certain change. Until the store has rewritten their pages, a
 // scan meets every key that was deleted, and anybody can delete thousands. So a scan that has passed many leaves a gap for the next.
 type gap struct {
 	start, end string
 	at         sequence
+	// from is the oldest version that may rely on it. The serial stage's gap counts on the deletions of the
+	// round in hand. A plan sees no one state, so its gap is only for other plans, which may be wrong.
+	from version
+	// born is how many keys the round in hand had made, if the serial stage left it.
+	born int
 	// keys is about how many deleted keys it has.
 	keys int
 }
@@ -29,14 +35,17 @@ type gaps struct {
 	added atomic.Uint64
 }
 
-// best returns the gap that leads furthest from a key, of those that are no newer than a change and quicker to check than to pass, or nil.
-func (g *gaps) best(key string, last, dropped sequence) (best *gap) {
+// best returns the gap that leads furthest from a key, of those that hold at a moment and are quicker to check than to pass, or nil.
+func (g *gaps) best(key string, m *moment, dropped sequence) (best *gap) {
 	for i := range g.ring {
 		next := g.ring[i].Load()
-		if next == nil || next.at > last || next.at < dropped || int(last-next.at) > keyWork*next.keys || key < next.start || key >= next.end {
+		if next == nil || next.from > m.version || next.at > m.last || next.at < dropped {
 			continue
 		}
-		if best == nil || next.end > best.end || next.end == best.end && next.at > best.at {
+		if int(m.last-next.at) > keyWork*next.keys || key < next.start || key >= next.end {
+			continue
+		}
+		if best == nil || cmp.Or(cmp.Compare(next.end, best.end), cmp.Compare(next.at, best.at), cmp.Compare(next.born, best.born)) > 0 {
 			best = next
 		}
 	}
@@ -54,20 +63,16 @@ type void struct {
 	doubtful []string
 }
 
-// passDeleted ends a void at a key that the round in hand has touched, since others may yet see a record there.
-func (r *reader) passDeleted(v *void, key string) {
-	if r.touched != nil && r.touched.find(key, r.cache.mixer.Key(key)) != nil {
-		r.endVoid(v, key)
-		return
-	}
+func (r *reader) passDeleted(v *void) {
+	r.passed++
 	v.keys++
 	v.work += keyWork
 }
 
-// endVoid begins the next after a key. A plan leaves no gap, since it sees no one state.
+// endVoid begins the next after a key.
 func (r *reader) endVoid(v *void, key string) {
-	if v.work >= worthyWork && r.version != newest {
-		found := &gap{start: strings.Clone(v.start), end: strings.Clone(key), at: r.last, keys: v.keys}
+	if v.work >= worthyWork {
+		found := &gap{start: strings.Clone(v.start), end: strings.Clone(key), at: r.last, from: r.version, born: len(r.bornInRound()), keys: v.keys}
 		if v.afterStart {
 			found.start += "\x00"
 		}
@@ -87,13 +92,17 @@ func (r *reader) leap(v *void, key string) string {
 	}
 	if v.taken == nil || key >= v.taken.end {
 		kept := r.history.kept.Load()
-		v.taken = r.history.gaps.best(key, r.last, kept.dropped)
+		v.taken = r.history.gaps.best(key, &r.moment, kept.dropped)
 		if v.taken == nil {
 			return key
 		}
-		v.doubtful = r.putSince(v.taken, kept)
+		born := r.bornInRound()
+		if r.touched != nil && v.taken.from == r.version {
+			born = born[min(v.taken.born, len(born)):] // none is left between two rounds
+		}
+		v.doubtful = r.putSince(v.taken, kept, born)
 		v.keys += v.taken.keys
-		v.work += int(r.last - v.taken.at)
+		v.work += int(r.last-v.taken.at) + len(born)
 	}
 	i, _ := slices.BinarySearch(v.doubtful, key)
 	if i < len(v.doubtful) {
@@ -103,19 +112,23 @@ func (r *reader) leap(v *void, key string) string {
 	return v.taken.end
 }
 
-func (r *reader) putSince(g *gap, kept *stretch) (keys []string) {
+func (r *reader) bornInRound() []string {
+	if r.touched == nil {
+		return nil
+	}
+	return r.touched.born
+}
+
+func (r *reader) putSince(g *gap, kept *stretch, born []string) (keys []string) {
 	for number := g.at + 1; number <= r.last; number++ {
 		c := kept.at(number)
 		if !c.Deleted && g.start <= c.Key && c.Key < g.end {
 			keys = append(keys, c.Key)
 		}
 	}
-	if r.touched != nil {
-		for i := range r.touched.rows {
-			after := &r.touched.rows[i].after
-			if !after.Deleted && g.start <= after.Key && after.Key < g.end {
-				keys = append(keys, after.Key)
-			}
+	for _, key := range born {
+		if g.start <= key && key < g.end {
+			keys = append(keys, key)
 		}
 	}
 	slices.Sort(keys)

@@ -126,7 +126,7 @@ func (h *history) publish(touched []touch, round version) sequence {
 	kept := h.makeRoom(last + sequence(len(touched)))
 	for i := range touched {
 		t := &touched[i]
-		if !t.isChange() {
+		if !t.isChange() && !t.revived {
 			continue
 		}
 		last++

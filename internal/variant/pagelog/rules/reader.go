@@ -69,6 +69,8 @@ type reader struct {
 	// windows is room for what scans have read ahead. One may run within another.
 	windows []shelf.Entry
 	hashes  []uint64
+	// passed counts the deleted keys that scans have stepped over.
+	passed int
 }
 
 // notes are what a plan found for one request.
@@ -196,12 +198,20 @@ func (r *reader) scan(start, end string, expected int, yield shelf.Yield) {
 	if r.touched != nil {
 		r.history.births.queue(start[0])
 	}
+	if r.version == newest {
+		// Rounds pass while a plan is made, and it needs the gaps that they leave.
+		r.last = sequence(r.history.last.Load())
+	}
 	base := len(r.windows)
 	v := void{start: start}
 	more := true
 	// A window that falls short has passed deleted records, and the next may have to pass more.
 	for least := 1; more && start < end; {
 		stored, born, stop := r.readWindow(start, end, min(max(expected, least), maxWindow), expected)
+		if stop == "" {
+			end = start
+			break
+		}
 		r.amendAll(stored)
 		r.amendAll(born)
 		for more && len(stored)+len(born) > 0 {
@@ -211,7 +221,7 @@ func (r *reader) scan(start, end string, expected int, yield shelf.Yield) {
 				break
 			}
 			if next.Deleted {
-				r.passDeleted(&v, next.Key)
+				r.passDeleted(&v)
 				continue
 			}
 			r.endVoid(&v, next.Key)
@@ -229,24 +239,27 @@ func (r *reader) scan(start, end string, expected int, yield shelf.Yield) {
 	r.endVoid(&v, end)
 }
 
-// readWindow returns at most so many of the store's records, and of the keys that it may lack, as deleted. They are all that lie below stop.
+// readWindow returns at most so many of the store's records and deletions, and of the keys that it may lack, as deleted.
+// They are all that lie below stop, which is empty if they are not at hand.
 func (r *reader) readWindow(start, end string, size, expected int) (stored, born []shelf.Entry, stop string) {
 	table := start[0]
 	base := len(r.windows)
-	keep := func(key, value string) bool {
-		r.windows = append(r.windows, shelf.Entry{Key: key, Value: value})
+	keep := func(e shelf.Entry) bool {
+		r.windows = append(r.windows, e)
 		return len(r.windows)-base < size
 	}
 	var finished bool
 	if isDerived(table) {
-		finished = r.resident.derived[table].Scan(start, end, keep)
+		finished = r.resident.derived[table].Scan(start, end, func(key, value string) bool { return keep(shelf.Entry{Key: key, Value: value}) })
 	} else {
-		finished = r.disk.Scan(start, end, max(expected, size), func(key, value string) bool { return keep(r.Copy(key), value) })
+		finished = r.disk.ScanWithDeleted(start, end, max(expected, size),
+			func(key, value string) bool { return keep(shelf.Entry{Key: r.Copy(key), Value: value}) },
+			func(key string) bool { return keep(shelf.Entry{Key: key, Deleted: true}) })
 	}
 	count := len(r.windows) - base
 	stop = end
 	if !finished && count < size {
-		return nil, nil, stop // the rest is not at hand
+		return nil, nil, ""
 	}
 	if !finished {
 		stop = r.after(r.windows[base+count-1].Key)

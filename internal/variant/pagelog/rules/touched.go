@@ -13,6 +13,8 @@ const touchedBuckets = 1 << 12
 // touched is the records that the round in hand has written. It is small enough to stay in the processor's cache.
 type touched struct {
 	rows []touch
+	// born has the keys that it has made in the tables that are scanned, in that order.
+	born []string
 	// latest and a touch's older are one more than a row, or 0.
 	latest [touchedBuckets]int32
 }
@@ -22,6 +24,8 @@ type touch struct {
 	before, after shelf.Entry
 	hash          uint64
 	older         int32
+	// revived says that it was put after it was deleted. The history shows that even if it is no change, since a gap may span it.
+	revived bool
 }
 
 // isChange is the rule of §3.
@@ -43,10 +47,11 @@ func (t *touched) find(key string, hash uint64) *touch {
 func (t *touched) add(before, after shelf.Entry, hash uint64) {
 	earlier := t.find(after.Key, hash)
 	if earlier != nil {
+		earlier.revived = !after.Deleted && (earlier.revived || earlier.after.Deleted)
 		earlier.after = after
 		return
 	}
-	t.rows = append(t.rows, touch{before, after, hash, t.latest[hash%touchedBuckets]})
+	t.rows = append(t.rows, touch{before: before, after: after, hash: hash, older: t.latest[hash%touchedBuckets]})
 	t.latest[hash%touchedBuckets] = int32(len(t.rows))
 }
 
@@ -72,4 +77,5 @@ func (t *touched) reset() {
 	}
 	clear(t.rows)
 	t.rows = t.rows[:0]
+	t.born = emptied(t.born)
 }

@@ -70,6 +70,7 @@ func (w *writer) change(before, after shelf.Entry) {
 	w.touched.add(before, after, hash)
 	if before.Deleted && isScanned[after.Key[0]] {
 		w.history.births.note(after.Key, w.version)
+		w.touched.born = append(w.touched.born, after.Key)
 	}
 }
 

@@ -92,13 +92,18 @@ func (r *Reader) lookIn(p page, key string) string {
 // Scan yields the records from start up to but not including end, which lie in one table, and returns false if it stopped
 // before that. It reads ahead for as many as are expected. A key is valid only until yield returns, and a value as Get's.
 func (r *Reader) Scan(start, end string, expected int, yield shelf.Yield) bool {
+	return r.ScanWithDeleted(start, end, expected, yield, func(string) bool { return true })
+}
+
+// ScanWithDeleted also tells pass of each key that a delta deletes, so that its caller can stop in a long row of them.
+func (r *Reader) ScanWithDeleted(start, end string, expected int, yield shelf.Yield, pass func(key string) bool) bool {
 	s := pageScan{Reader: r, table: &r.store.tables[start[0]], end: end, expected: expected}
 	spare := len(r.spareKeys) - 1
 	if spare >= 0 {
 		s.cursor.key = r.spareKeys[spare]
 		r.spareKeys = r.spareKeys[:spare]
 	}
-	finished := s.run(start, yield)
+	finished := s.run(start, yield, pass)
 	r.spareKeys = append(r.spareKeys, s.cursor.key)
 	return finished
 }
@@ -124,7 +129,7 @@ type pageScan struct {
 }
 
 // run asks the index for each page anew, since pages may be replaced meanwhile.
-func (s *pageScan) run(start string, yield shelf.Yield) bool {
+func (s *pageScan) run(start string, yield shelf.Yield, pass func(key string) bool) bool {
 	for start < s.end && s.Err == nil {
 		at := s.table.find(start)
 		upper, l := at.read()
@@ -139,7 +144,7 @@ func (s *pageScan) run(start string, yield shelf.Yield) bool {
 				continue
 			}
 		}
-		more := s.merge(p, at.delta(), start, yield)
+		more := s.merge(p, at.delta(), start, yield, pass)
 		if !more {
 			return false
 		}
@@ -149,7 +154,7 @@ func (s *pageScan) run(start string, yield shelf.Yield) bool {
 }
 
 // merge yields the records of one page as its delta amends them.
-func (s *pageScan) merge(p page, changes delta, start string, yield shelf.Yield) bool {
+func (s *pageScan) merge(p page, changes delta, start string, yield shelf.Yield, pass func(key string) bool) bool {
 	c := &s.cursor
 	c.open(p, start)
 	if s.expected > 1 {
@@ -175,11 +180,13 @@ func (s *pageScan) merge(p page, changes delta, start string, yield shelf.Yield)
 		if text.Of(c.key) == change.Key {
 			c.next()
 		}
+		var more bool
 		if change.Deleted {
-			continue
+			more = pass(change.Key)
+		} else {
+			s.yielded++
+			more = yield(change.Key, change.Value)
 		}
-		s.yielded++
-		more := yield(change.Key, change.Value)
 		if !more {
 			return false
 		}

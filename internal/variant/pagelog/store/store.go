@@ -264,12 +264,19 @@ func (s *Store) hold(b *deltaBuilder, changes record.Batch, has func(address) bo
 				continue
 			}
 			merged := s.holdInPage(b, next.at, own)
-			if merged.size() > 2*int(l.bytes)+spareDeltaBytes || merged.deletions() > l.records/2+spareDeletions {
+			if merged.size() > 2*int(l.bytes)+spareDeltaBytes || isHollow(upper, l, merged) {
 				bloated = append(bloated, strings.Clone(next.Key))
 			}
 		}
 	}
 	return bloated
+}
+
+// isHollow reports whether a page is mostly deleted. One of large records has too few for spareDeletions, and any number of those
+// could lie in a row. The last page makes no row, and is all that a small, busy table has.
+func isHollow(upper string, l label, changes delta) bool {
+	deletions := changes.deletions()
+	return deletions > l.records/2+spareDeletions || upper != shelf.Top && deletions >= max(l.records, 1)
 }
 
 // takeBelow takes those of a sorted batch's changes that belong to the same page as the first, which has an upper bound.

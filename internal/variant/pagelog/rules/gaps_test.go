@@ -1,0 +1,151 @@
+package rules
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/daemon/pagecache"
+	"ledgerline/internal/variant"
+	"ledgerline/internal/variant/pagelog/store"
+	"ledgerline/meta"
+)
+
+// graveyard is a machine with a file of many links, whose first backlink is sought while they are removed in order.
+type graveyard struct {
+	*testing.T
+	*machine
+	rounds uint64
+	// stalled, until it is closed, keeps the store from rewriting pages.
+	stalled chan struct{}
+}
+
+const (
+	manyLinks  = 3000
+	linkedFile = 2
+	// passedPerCall is twice what a scan passes, at the most, before it leaves a gap for the next.
+	passedPerCall = 2 * worthyWork / keyWork
+)
+
+// stalledDisk makes no segment for a while.
+type stalledDisk struct {
+	store.Disk
+	stalled chan struct{}
+}
+
+func (d stalledDisk) Create(name string) (store.Appender, error) {
+	if strings.HasSuffix(name, ".pages") {
+		<-d.stalled
+	}
+	return d.Disk.Create(name)
+}
+
+func linkName(i int) string { return fmt.Sprintf("%05d", i) }
+
+func newGraveyard(t *testing.T) *graveyard {
+	g := &graveyard{T: t, stalled: make(chan struct{})}
+	dir := t.TempDir()
+	disk, err := store.Open(store.Options{Disk: stalledDisk{store.Folder(dir), g.stalled}, Reader: pagecache.New(dir), MemoryBytes: 64 << 20})
+	g.must(err)
+	resident, err := LoadResident(disk, 64<<20)
+	g.must(err)
+	g.start(disk, resident)
+	t.Cleanup(func() {
+		g.Stop()
+		close(g.stalled)
+		g.must(disk.Close())
+	})
+	return g
+}
+
+func (g *graveyard) must(err error) {
+	g.Helper()
+	if err != nil {
+		g.Fatal(err)
+	}
+}
+
+func (g *graveyard) start(disk *store.Store, resident *Resident) {
+	started, err := Start(disk, resident, 0, 0)
+	g.must(err)
+	g.machine = started.(*machine)
+}
+
+// round gives its changes to the store, if it is told to, and never to the machine's Stored.
+func (g *graveyard) round(stores bool, requests []meta.Request) {
+	g.rounds++
+	round := &variant.Round{Number: g.rounds, Rules: meta.NewestRules}
+	for _, request := range requests {
+		round.Writes = append(round.Writes, meta.Call{Request: request})
+	}
+	var results variant.Results
+	view, err := g.Apply(round, nil, 0, &results)
+	g.must(err)
+	view.Release()
+	if stores {
+		g.must(g.disk.Apply(g.rounds, results.Changes.Sorted()))
+	}
+}
+
+// linksAndUnlinks leave only the last link, and have some requests after each Unlink.
+func linksAndUnlinks(between ...meta.Request) (links, unlinks []meta.Request) {
+	links = []meta.Request{{Op: meta.OpCreate, Path: "last"}}
+	for i := range manyLinks {
+		links = append(links, meta.Request{Op: meta.OpLink, Path: "last", ToPath: linkName(i)})
+		unlinks = append(append(unlinks, meta.Request{Op: meta.OpUnlink, Path: linkName(i)}), between...)
+	}
+	return links, unlinks
+}
+
+func TestTheSerialStagePassesItsOwnDeletionsOnce(t *testing.T) {
+	g := newGraveyard(t)
+	links, unlinks := linksAndUnlinks(meta.Request{Op: meta.OpSetAttr, At: linkedFile, Set: meta.SetMtimeNow})
+	g.round(false, links)
+	g.round(false, unlinks)
+	if g.writer.passed > manyLinks*passedPerCall {
+		t.Fatalf("%d calls passed %d deleted keys", manyLinks, g.writer.passed)
+	}
+}
+
+func TestPlansAndViewsPassDeletionsOnce(t *testing.T) {
+	const calls = 50
+	for _, restarts := range []bool{false, true} {
+		g := newGraveyard(t)
+		links, unlinks := linksAndUnlinks()
+		g.round(restarts, links)
+		g.round(restarts, unlinks)
+		if restarts { // so that only the store has the deletions
+			g.Stop()
+			g.start(g.disk, g.resident)
+			g.round(false, nil)
+		}
+		for _, at := range []moment{{version: newest}, g.writer.moment} {
+			r := new(reader)
+			g.equip(r)
+			r.moment = at
+			for range calls {
+				var f found
+				r.findNumbered(&f, linkedFile, place{})
+				if f.place.name != "last" {
+					t.Fatalf("found the file at %v", f.place)
+				}
+			}
+			if r.passed < manyLinks || r.passed > manyLinks+calls*passedPerCall {
+				t.Errorf("restarts %v, version %d: %d calls passed %d keys, of %d deleted ones", restarts, at.version, calls, r.passed, manyLinks)
+			}
+		}
+	}
+}
+
+func TestAGapHidesNoKeyThatItsRoundPutsBack(t *testing.T) {
+	g := newGraveyard(t)
+	links, unlinks := linksAndUnlinks()
+	g.round(false, links)
+	back := linkName(manyLinks / 2)
+	g.round(false, append(unlinks, meta.Request{Op: meta.OpSetAttr, At: linkedFile}, meta.Request{Op: meta.OpLink, Path: "last", ToPath: back}))
+	var f found
+	g.borrowReader(g.writer.moment).findNumbered(&f, linkedFile, place{})
+	if f.place.name != back {
+		t.Fatalf("the first backlink is %v, want %s", f.place, back)
+	}
+}
