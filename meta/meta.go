@@ -156,7 +156,7 @@ const (
 	AndSet      // Close: first set attributes through the handle
 	WithXattrs  // List: add each entry's small xattrs
 	WithDetails // Changes: add what each event's write did
-	Abandon     // SetAttr that sets nothing: the contents are only a part, so a vault must not lock them; needs Rules6
+	Abandon     // SetAttr of nothing, or under Rules7 of contents: they are only a part, so a vault must not lock them; needs Rules6
 	IfClosed    // Unlink, Rename: fail if what would lose its name is open for writing; needs Rules7
 
 	allFlags = IfClosed<<1 - 1

@@ -36,6 +36,10 @@ func (r *request) setAttr() meta.Code {
 	if n.state == closed && r.given(setsContents) {
 		n.state = plain
 	}
+	savesPart := r.Op == meta.OpSetAttr && r.given(meta.SetContent) && r.flag(meta.Abandon) && !r.isBeforeVersion7()
+	if savesPart && r.mayAbandon(&inode{n, subject.place}) {
+		n.state = abandoned
+	}
 	if !r.isBeforeVersion7() && subject.member && subject.isUnderHold() && subject.size == 0 && n.size != 0 {
 		n.filled = r.number
 	}

@@ -126,10 +126,14 @@ func (s *state) abandon(file *inode) {
 
 // abandonPart keeps a file from settling on the word of its writer, who has more to save.
 func (r *request) abandonPart(file *inode) {
-	if file.kind == meta.TypeFile && file.member && file.state == plain && r.accessByHandle(file)&meta.Write != 0 {
+	if r.mayAbandon(file) {
 		file.state = abandoned
 		r.save(file)
 	}
+}
+
+func (r *request) mayAbandon(file *inode) bool {
+	return file.kind == meta.TypeFile && file.member && file.state == plain && r.accessByHandle(file)&meta.Write != 0
 }
 
 // checkHolders refuses to start at an orphan that only ended sessions hold (§5).
