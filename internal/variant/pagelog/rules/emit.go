@@ -298,7 +298,10 @@ func (w *writer) move(f *found, to place, number uint64) {
 // emitChange is for the writes that announce a change of their subject. The last handle of an orphan may be about to close.
 func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, destroys bool) ([]byte, meta.Code) {
 	if c.Op == meta.OpSetAttr && c.Set == 0 {
-		w.abandonPart(c, f)
+		if abandons(c, &f.node, f.access) {
+			f.membership = abandoned
+			w.save(f)
+		}
 		return w.appendAttr(dst, c, f), meta.OK
 	}
 	changed := w.changedNode(c, f, number)
@@ -362,6 +365,9 @@ func (w *writer) changedNode(c *meta.Call, f *found, number uint64) node {
 		w.seal(c, &n, f.way, f.access)
 		if w.fillsUnderHold(f, &n) {
 			n.filled = number
+		}
+		if c.Set&meta.SetContent != 0 && w.isVersion7() && abandons(c, &n, f.access) {
+			n.membership = abandoned
 		}
 	case meta.OpSetXattr, meta.OpRemoveXattr:
 		w.changeXattr(c, &n)

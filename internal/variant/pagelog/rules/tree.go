@@ -225,12 +225,9 @@ func (w *writer) breakOffDeposit(f *found, number uint64) {
 	w.save(f)
 }
 
-// abandonPart keeps a file from settling if its writer says that what it has saved is not the whole (§8). Version 5 never sees the flag.
-func (w *writer) abandonPart(c *meta.Call, f *found) {
-	if c.Flags&meta.Abandon != 0 && f.kind == meta.TypeFile && f.membership == plain && f.access&meta.Write != 0 {
-		f.membership = abandoned
-		w.save(f)
-	}
+// abandons reports whether a file's writer says that what it has saved is not the whole, so that it must not settle (§8). Version 5 never sees the flag.
+func abandons(c *meta.Call, n *node, access meta.Access) bool {
+	return c.Op == meta.OpSetAttr && c.Flags&meta.Abandon != 0 && n.kind == meta.TypeFile && n.membership == plain && access&meta.Write != 0
 }
 
 func (w *writer) deleteHandle(key, record, holder string) {
