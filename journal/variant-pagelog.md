@@ -294,3 +294,33 @@ The price is a seventh more disk after long scattered writing, and up to 113 MB 
 
 A standby of 200 million files had 1.2 GB live under `ingest`: 460 MB of index, 425 of deltas and 200 of cached pages. That is over half of its 2 GiB, and nothing here lowers those bounds.
 Each delta is an object for the collector. A listing still copies every entry three times.
+
+## Rules 7
+
+`isVersion7` marks each difference from rules 6. The store's files are as they were, and so is the cutting of runs: `IfClosed` and a `Close` in a vault read the handles of an inode that their write has claimed.
+Plans for reads now rehearse rules 6, which follow more symlinks than rules 7 and so read more.
+
+## Files that are shortened or replaced
+
+Listing the folder saw only a name that was gone. The folder now keeps an **imprint** of each file: its inode, how far it was written, and the last 16 bytes written, without trailing zeros.
+Every fourth `Apply` compares each needed file with its imprint, so the `stat` of each file that was avoided above is now paid. Only the tails of the journals and the manifest are read there.
+
+Sizes alone would not do. A file that is shortened and then written again has its full size, around a hole. So each write reads back the tail of the one before, which costs one small read, nearly always from the page cache.
+A doubt is confirmed under the lock of renames, and counts only if the file is still needed, so the store's own work is never taken for harm. A file that is replaced by an exact copy does count as harm,
+since telling would take reading all of it. Bytes changed in the middle of a file are left to the checksums, as before. Neither cost was measured.
+
+## Walks over deleted records
+
+The gaps spared only views, and only the deletions that the history still had. There were four holes.
+
+| Hole | Now | Test: before | After |
+|---|---|---|---|
+| The serial stage ended a gap at each key of the round in hand. | A gap says from which version it holds. | 3,000 unlinks in one round, each followed by a call by number, passed 9,000,000 keys | 382,232 |
+| A plan left no gap, and took none newer than its own start. | It takes any, and leaves gaps that only plans take. | 50 calls after 3,000 unlinks passed 150,000 | 4,029 |
+| The store passed a delta's deletions by itself, so no gap covered them, as after a promotion. | It reports them to the scan. | the same, by reading | 4,029 |
+| A page was rewritten at once only with 16 deletions beyond half its records, which one of 32 or fewer records need never have. | A page with as many deletions as records goes at once too, unless it is its table's last. | of 2,000 deleted records of 1.2 KB, all stayed in pages | at most 16 |
+
+The tests are in `rules/gaps_test.go` and `store/hollow_test.go`. A gap may now span a key that its round deletes and then puts back as it was. That is no change, but the history must show it (`TestAGapHidesNoKeyThatItsRoundPutsBack`).
+
+What is left: the first scan over a fresh row of deletions passes it once, as does a scan whose gap has left the ring of 256 or the history. Such a row lasts until its checkpoint is stored and its pages are rewritten.
+Under rules 5 and 6 a heavy call on an orphan still visits its ended holders until it meets another, since those rules make the answer depend on all of them. Rules 7 stop at 513.
