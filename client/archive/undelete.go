@@ -52,6 +52,9 @@ type undeleter struct {
 	inodes    inodes
 	// liveWays has the way, as a []meta.Attr, of each live directory whose gates have been asked for.
 	liveWays sync.Map
+	// linksBehind has what linksBeneath has found, by directory. Searching guards it.
+	linksBehind map[uint64]map[uint64][]*generation
+	searching   sync.Mutex
 	// hasFound says that the walk has met something to bring back, or that is back.
 	hasFound bool
 }
@@ -61,7 +64,7 @@ type undeleter struct {
 func Undelete(ctx context.Context, how *Restoration, path, to string, o Observer) (Totals, error) {
 	u := &undeleter{putter: newPutter(&Deposit{Session: how.Session}, o), how: how, inPlace: to == "" || to == path, wantsDirectory: namesDirectory(path)}
 	u.past, u.user, u.isMeant = newPastReader(ctx, u.bulk), u.bulk.Client().User(), u.wasListed
-	u.inodes = newInodes(ctx, u.bulk.Client(), how.Since)
+	u.inodes, u.linksBehind = newInodes(ctx, u.bulk.Client(), how.Since), map[uint64]map[uint64][]*generation{}
 	top, err := u.past.top(ctx, path, o)
 	if err != nil {
 		return Totals{}, err

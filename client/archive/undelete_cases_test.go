@@ -463,3 +463,99 @@ func TestNoRequestOfAUserReadsAllOfOthersRecords(t *testing.T) {
 	})
 	r.equal("her listing", r.trash("/inbox"), []string{"/inbox/z ada"})
 }
+
+func emptying(name string) meta.Request {
+	return meta.Request{Op: meta.OpSetAttr, Path: name, Set: meta.SetContent}
+}
+
+func TestTheTruncationThatBeginsAWritingIsNoFormerContents(t *testing.T) {
+	r := newRig(t)
+	r.create("/f", "good", 0o644)
+	undo := func(wanted ...string) {
+		for _, want := range wanted {
+			must(r.undelete(Restoration{}, "/f", ""))
+			r.has("/f", "/f 0 644 1 "+want)
+		}
+	}
+	r.send(emptying("/f"))
+	r.send(saving("/f", "bad"))
+	undo("good", "bad", "good")
+	r.send(emptying("/f"))
+	undo("good", "", "good")
+	r.failed(nil)
+}
+
+func TestANewFileIsNotCutDownToItsFirstPiece(t *testing.T) {
+	r := newRig(t)
+	r.mkdir("/t", 0o755)
+	write := func(name string, texts ...string) {
+		r.send(meta.Request{Op: meta.OpCreate, Path: name, Mode: 0o644})
+		for _, text := range texts {
+			r.overwrite(name, text)
+		}
+	}
+	write("/t/old", "1")
+	since := time.Now()
+	r.overwrite("/t/old", "12")
+	write("/t/live", "1", "12", "123")
+	write("/t/removed", "1", "12", "123")
+	write("/t/spoilt", "1", "12", "123", "1bad", "1badly")
+	write("/t/moved", "1", "12", "123")
+	r.mkdir("/t/private", 0o700)
+	must(0, r.session.Rename(t.Context(), "/t/moved", "/t/private/moved", 0))
+	r.overwrite("/t/private/moved", "123 secret")
+	r.removeTree("/t/private/moved")
+	r.removeTree("/t/removed")
+	must(r.undelete(Restoration{Since: since}, "/t", ""))
+	r.equal("the removed one", r.text("/t/removed"), "123")
+	for range 2 {
+		must(r.undelete(Restoration{Since: since, Replace: true}, "/t", ""))
+		for name, want := range map[string]string{"/t/old": "1", "/t/live": "123", "/t/removed": "123", "/t/spoilt": "123", "/t/moved": "12"} {
+			r.equal(name, r.text(name), want)
+		}
+	}
+	must(r.undelete(Restoration{Since: since}, "/t/live", ""))
+	r.equal("the one that was named", r.text("/t/live"), "1")
+	r.failed(nil)
+}
+
+func TestLinksInOnePrivateTreeBarNoFormerContents(t *testing.T) {
+	r := newRig(t)
+	r.mkdir("/home", 0o750)
+	r.mkdir("/home/snapshot", 0o755)
+	r.mkdir("/home/secret", 0o700)
+	for name, link := range map[string]string{"/home/f": "/home/snapshot/f", "/home/secret/g": "/home/snapshot/g"} {
+		r.create(name, "good", 0o644)
+		r.send(saving(name, "bad"))
+		r.ln(name, link)
+		must(r.undelete(Restoration{}, name, ""))
+	}
+	r.failed(map[string]error{"/home/secret/g": errNowOpen})
+	r.has("/home/snapshot", "/home/snapshot 0 755", "/home/snapshot/f 0 644 2 good", "/home/snapshot/g 0 644 2 bad")
+}
+
+func TestAUsersNewCopyWithAnOldAtimeLacksNoRecord(t *testing.T) {
+	r := newRig(t)
+	r.become(gatewaytest.User)
+	r.mkdir("/t", 0o755)
+	how := Restoration{Since: time.Now(), Replace: true}
+	r.create("/t/new", "new", 0o644)
+	r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t/new", Set: meta.SetAtime, Atime: 1})
+	r.create("/t/f", "f", 0o644)
+	r.removeTree("/t/f")
+	must(r.undelete(how, "/t", ""))
+	r.failed(nil)
+}
+
+func TestAFileThatWasEmptiedAfterItsRemovalComesBackAsItWasRemoved(t *testing.T) {
+	r := newRig(t)
+	r.create("/log", "good", 0o644)
+	empty := emptying("")
+	empty.Handle = r.send(meta.Request{Op: meta.OpOpen, Path: "/log", Access: meta.Write}).Handle
+	r.removeTree("/log")
+	r.send(empty)
+	r.send(meta.Request{Op: meta.OpClose, Handle: empty.Handle})
+	must(r.undelete(Restoration{}, "/log", ""))
+	r.failed(nil)
+	r.has("/log", "/log 0 644 1 good")
+}

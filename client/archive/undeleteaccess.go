@@ -96,6 +96,54 @@ func (u *undeleter) isEasierToReach(to, from *generation) (bool, error) {
 	}), err
 }
 
+// placesOf returns the directory of each name of a live file, or the root if one may be anywhere.
+// Those outside the tree are sought behind the outermost live gate of a directory.
+func (u *undeleter) placesOf(file *meta.Attr, near *generation) ([]*generation, error) {
+	if b := u.inodes.files[file.Inode]; b != nil && uint64(len(b.liveIn)) >= file.Nlink {
+		return b.liveIn, nil
+	}
+	for near.record != nil {
+		near = near.in
+	}
+	gates, err := u.gatesOf(near)
+	var links map[uint64][]*generation
+	if len(gates) > 0 && gates[0].Inode != 0 {
+		links, err = u.linksBeneath(&gates[0])
+	}
+	if uint64(len(links[file.Inode])) == file.Nlink {
+		return links[file.Inode], err
+	}
+	return []*generation{liveDirectory(meta.Root)}, err
+}
+
+// linksBeneath returns the directories of the names that the surveyed files have beneath a directory, as far as that can be listed.
+func (u *undeleter) linksBeneath(dir *meta.Attr) (map[uint64][]*generation, error) {
+	u.searching.Lock()
+	defer u.searching.Unlock()
+	if known := u.linksBehind[dir.Inode]; known != nil {
+		return known, nil
+	}
+	links := map[uint64][]*generation{}
+	w := walk.Walker{Bulk: u.bulk}
+	w.Visit = func(e *walk.Entry) error {
+		if u.inodes.files[e.Attr.Inode] != nil {
+			links[e.Attr.Inode] = append(links[e.Attr.Inode], liveDirectory(e.Parent.Attr.Inode))
+		}
+		return nil
+	}
+	w.Leave = func(_ *walk.Entry, failure error) error {
+		if client.IsOutage(failure) {
+			return failure
+		}
+		return nil
+	}
+	err := w.Walk(u.ctx, &walk.Entry{Name: dir.Text, Attr: *dir})
+	if err == nil {
+		u.linksBehind[dir.Inode] = links
+	}
+	return links, err
+}
+
 // leavesAGate reports whether a copy of the top in a directory would be easier to reach than something that goes into it.
 func (u *undeleter) leavesAGate(top *walk.Entry, to *meta.Attr) (bool, error) {
 	var sources []*generation

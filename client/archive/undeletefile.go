@@ -43,7 +43,7 @@ func (u *undeleter) startEntry(e *placing, in *restoredDirectory, own *trashed) 
 // restoreEntry makes a name what its record's inode was.
 func (u *undeleter) restoreEntry(e *placing, in *restoredDirectory, own *trashed) error {
 	live := pastOf(e.Entry).live
-	t, doubt, err := u.stateOf(own, live)
+	t, doubt, err := u.stateOf(own, e.Entry)
 	switch {
 	case err != nil:
 		return err
@@ -140,10 +140,10 @@ func (r *restoring) checkClosed(file *meta.Attr) error {
 	if file.Nlink == 1 || file.Mode&anyRight == 0 || b != nil && b.isRecordedUpTo(r.state, file) {
 		return nil
 	}
-	// It may have gained a name since. One that is outside the tree may be anywhere.
-	places := []*generation{liveDirectory(meta.Root)}
-	if b != nil && uint64(len(b.liveIn)) >= file.Nlink {
-		places = b.liveIn
+	// It may have gained a name since.
+	places, err := r.placesOf(file, r.state.in)
+	if err != nil {
+		return err
 	}
 	for _, place := range places {
 		isEasier, err := r.isEasierToReach(place, r.state.in)

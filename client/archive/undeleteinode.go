@@ -26,7 +26,7 @@ const (
 )
 
 var (
-	errUnrecorded = errors.New("it has been written since that time, and the trash does not show what it held then; it may have been empty")
+	errUnrecorded = errors.New("it has been written since that time, and the trash does not show what it held then; it may have been empty, or be a new copy with an old atime")
 	errNoEnd      = fmt.Errorf("%w: it is back as it was removed, but was open then, and the trash lacks what may have been saved later", meta.NotFound)
 	errWasPrivate = fmt.Errorf("%w: its former contents were in a more private directory; bring them back by the path that they had there", meta.AccessDenied)
 )
@@ -53,8 +53,8 @@ type biography struct {
 	last map[contents]*trashed
 	// isShared says that it has had several names at once.
 	isShared bool
-	// steps has the version that each record's write found, and when that was made and ended.
-	steps map[uint64]step
+	// steps has all its records, by the version that each one's write found.
+	steps map[uint64]*trashed
 	// liveIn has the directory of each name that it has in the tree.
 	liveIn []*generation
 
@@ -68,8 +68,6 @@ type biography struct {
 	successors map[uint64]*meta.Attr
 }
 
-type step struct{ began, ended int64 }
-
 // isRecordedUpTo reports whether every change between a record and a later state has left a record too. It then gained no name meanwhile.
 func (b *biography) isRecordedUpTo(from *trashed, to *meta.Attr) bool {
 	ended := from.Time
@@ -77,10 +75,10 @@ func (b *biography) isRecordedUpTo(from *trashed, to *meta.Attr) bool {
 		if version <= from.Attr.Version || version >= to.Version {
 			continue
 		}
-		if b.steps[version].began != ended {
+		if b.steps[version].Attr.Ctime != ended {
 			return false
 		}
-		ended = b.steps[version].ended
+		ended = b.steps[version].Time
 	}
 	return to.Ctime == ended
 }
@@ -134,13 +132,13 @@ func (n *inodes) existed(a *meta.Attr) bool {
 
 // mayBeFirstFilling reports whether an overwrite may only have filled a file that was made since. If it proves older, its biography has the record.
 func (n *inodes) mayBeFirstFilling(t *trashed) bool {
-	return isEmptyFile(&t.Attr) && t.Attr.Locator == "" && n.isRecent(t.Attr.Atime)
+	return t.isFilling() && n.isRecent(t.Attr.Atime)
 }
 
 func (n *inodes) of(inode uint64) *biography {
 	if n.files[inode] == nil {
 		n.files[inode] = &biography{
-			last: map[contents]*trashed{}, steps: map[uint64]step{}, successors: map[uint64]*meta.Attr{}, copies: map[uint64]*meta.Attr{},
+			last: map[contents]*trashed{}, steps: map[uint64]*trashed{}, successors: map[uint64]*meta.Attr{}, copies: map[uint64]*meta.Attr{},
 		}
 	}
 	return n.files[inode]
@@ -157,7 +155,7 @@ func (b *biography) add(t *trashed) {
 	t = t.detached()
 	b.first = earlier(b.first, t)
 	b.isShared = b.isShared || t.Shared
-	b.steps[t.Attr.Version] = step{t.Attr.Ctime, t.Time}
+	b.steps[t.Attr.Version] = t
 	if known := b.last[contentsOf(&t.Attr)]; known == nil || t.Version > known.Version {
 		b.last[contentsOf(&t.Attr)] = t
 	}
@@ -262,6 +260,10 @@ func (u *undeleter) subjectOf(e *walk.Entry) *trashed {
 	if b := u.inodes.files[p.live.Inode]; (b == nil || b.first == nil) && !u.lacksARecord(p.live) {
 		return nil
 	}
+	return p.liveAsRecord()
+}
+
+func (p *past) liveAsRecord() *trashed {
 	return &trashed{Trashed: &meta.Trashed{Attr: *p.live}, in: p.liveIn, isMadeUp: true}
 }
 
@@ -273,7 +275,10 @@ func (u *undeleter) lacksARecord(a *meta.Attr) bool {
 		return false
 	}
 	gauges, err := u.past.gauges[cell]()
-	if err != nil || time.Since(n.since) > gauges.Period() || !u.bulk.Client().SeesAllTrash() {
+	// A user is shown each overwrite of her own file under a name in the tree.
+	b := n.files[a.Inode]
+	isShown := u.bulk.Client().SeesAllTrash() || u.owns(a) && (b == nil || !b.isShared)
+	if err != nil || time.Since(n.since) > gauges.Period() || !isShown {
 		return true
 	}
 	isComplete, err := n.cells[cell].recordsEveryOverwrite()
@@ -281,8 +286,14 @@ func (u *undeleter) lacksARecord(a *meta.Attr) bool {
 }
 
 // stateOf returns the record that a name's file comes back as. Doubt, unless nil, says why that may not be what was asked for.
-func (u *undeleter) stateOf(own *trashed, live *meta.Attr) (state *trashed, doubt, err error) {
-	state = u.agreedFor(own, live)
+func (u *undeleter) stateOf(own *trashed, e *walk.Entry) (state *trashed, doubt, err error) {
+	state = u.agreedFor(own, pastOf(e).live)
+	if !own.isRemoval() {
+		state, err = u.whole(state, e)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
 	isExposed, err := u.isEasierToReach(own.in, state.in)
 	switch {
 	case err != nil:
@@ -310,7 +321,7 @@ func (u *undeleter) agreedFor(own *trashed, live *meta.Attr) *trashed {
 	switch {
 	case b == nil:
 		return own
-	case b.first != nil && u.inodes.existed(&own.Attr):
+	case b.first != nil && u.inodes.existed(&b.first.Attr):
 		return b.first
 	case b.firstInPlace != nil && live != nil && live.Inode == own.Attr.Inode:
 		return b.firstInPlace
@@ -333,6 +344,9 @@ func (u *undeleter) asLastSaved(t *trashed) (state *trashed, doubt, err error) {
 	}
 	if last.Digest == meta.HiddenDigest {
 		return t, errNoEnd, nil
+	}
+	if last.Size == 0 {
+		return t, nil, nil // that is how the room of a removed log is freed
 	}
 	state = t.detached()
 	a := &state.Attr

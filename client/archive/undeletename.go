@@ -141,7 +141,7 @@ func (u *undeleter) candidates(ctx context.Context, e *walk.Entry) (fitting []*t
 	for i, t := range p.records {
 		switch {
 		case !t.isSince(since):
-		case !t.isRemoval() && (!takesOverwrites || u.inodes.mayBeFirstFilling(&t)):
+		case !t.isRemoval() && !takesOverwrites, u.inodes.mayBeFirstFilling(&t):
 		case e.Parent == nil && u.wantsDirectory && !isDirectory(&t.Attr):
 		case isLeftEmpty(&t.Attr) && len(p.records) > 1:
 		default:
@@ -152,6 +152,7 @@ func (u *undeleter) candidates(ctx context.Context, e *walk.Entry) (fitting []*t
 		return fitting, nil
 	}
 	slices.Reverse(fitting)
+	fitting = withoutTruncation(fitting, p.live)
 	// A directory that was only made and removed must not keep out the entries of an earlier one.
 	for len(fitting) > 1 && isDirectory(&fitting[0].Attr) && isDirectory(&fitting[1].Attr) && u.takesName(e, fitting[0]) {
 		isUnused, err := u.past.isUnused(ctx, p.generationOf(fitting[0]))
