@@ -16,10 +16,7 @@ In the last column, **read** means that the mechanism was seen in the named file
 | ID | What may happen | Source |
 |---|---|---|
 | J21 | A client in a virtual machine that is paused with all its clocks still believes in its leases when it wakes. *Inferred:* its cache and its mount then give stale names and attributes for up to 400 ms, and no fencing token guards a read. CACHE.md says that a paused holder has stopped in time. | bugs/C24, Cost; promise-checks.md, What the new scenarios can show. **read** (`client/suspension.go`, `client/cachelease.go`) |
-| J23 | `recover` and `admit` can lose the grant of a cache lease, and nothing then makes writes wait for its holder. Its cache stays right only because those steps take over a second and a lease 400 ms. No stale answer has been seen. | cache-leases.md, Recoveries and elections; promise-checks.md, commits 96ebafb8 to 87c6b4bb. **read** (`monitor/joiner.go`, `spec/SPEC.md`) |
 | J24 | After a mistaken `admit`, inode numbers, fencing tokens and cursors are given out again if a monitor of 0.4.0 leads. So they are if the stale log has a round from over 100 terms after any that the admitted monitor knew. O2b says that none is used twice. | no-demotion.md, Why it is safe ("Not covered"). **read** (`monitor/leap.go`) |
-| J25 | *Inferred:* an import skips 262,144 numbers for each second, but fills have run at 270,000 to 323,000 writes a second. If an imported cluster is filled that fast, a second import of the same backup soon afterwards gives out numbers again, although the clock is right. | BACKUPS.md, An imported cell; the-stand-in.md, the fills. **read** (`numbering/numbering.go`) |
-| J28 | When another machine has made a file shorter, Linux clears the tail of the last page a moment before it drops that page. A lock waits for that and a read does not, so (*inferred*) a reader without a lock can see zeros. | an-inode-for-each-version.md, Attacked. **unconfirmed** |
 | J33 | A reader that takes `cursor` from `watch --json` as a JSON number can have it rounded, since cursors now pass 2^53. Two cells' cursors can also collide after a leap of one of them, with a chance of at most 2^-20. | CHANGELOG.md, In programs; moving-to-rules-6.md, Cursors of different cells. **read** (`meta/cursor.go`) |
 | J35 | With `--cache`, a name can lead to the file that it used to name. SQLite on several machines is then not safe, nor is it in WAL mode on any mount. | MOUNT.md, What you can rely on and Locks. **unconfirmed** |
 | J37 | After the switch, the `fsck` of 0.4.0 reports damage in a sound cell, and its `collect` says that the cluster has forgotten contents. BACKUP.md's advice for a failed `fsck` is to restore an older backup. | UPGRADING.md, From rules 5 to 6; moving-to-rules-6.md, Attacked. **unconfirmed** |
@@ -34,7 +31,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 | J42 | While lease time stands still, a cache lease that is not released makes every write in its directory fail after 2 s, an administrator's too. Whoever may search the directory can take one, and a dead mount leaves them behind. | cache-leases.md, Hints and repeats ("The fourth is open"); SECURITY.md, Cache leases; against CACHE3. **read** (`gateway/blocked.go`) |
 | J43 | A few users whose renewals together fill the cell stop lease time for 30 s, again under each new leader, and then slow it to a fifth. Dead clients' locks last that much longer, vaults settle late, and an honest name with many leases can lose some. This is what is left of F5, whose row was removed. | one-flow-controller.md, A bound on that stop; SECURITY.md, Clients; against TIME5. **read** (`flow/renewals.go`) See `TestAFewUsersCannotStopLeaseTimeForGood`. |
 | J44 | While the first cell is down, a new client believes a user's forged volume if that was made before the root was closed. It also believes a voucher that she wrote while the root lacked its sticky bit. | CELLS.md, While a cell is down; bugs/C4, What remains and Attacked. **read** (`client/stray.go`) |
-| J45 | With several cells, `hold -r /` or `retain -r /` can exit 0 and leave a file unlocked, if the root takes more than one page and the owner keeps moving the file between top-level names. Found on paper. | bugs/C12, Attacked. **read** (`cmd/ledgerline/protect.go`) |
 | J46 | If `hold` or `retain` ends with `OUTCOME_UNKNOWN`, the file can show its lock while some of its links' paths are unprotected, until the command is repeated. Another file can be put at those. | VAULTS.md, Outside a vault; rules-6.md, Attacked. **unconfirmed** |
 | J47 | A compromised executor can read all metadata and send it out, by DNS, by UDP or to a link's port on any host. *Inferred:* that includes every locator, and so the key of each blob in a bucket. | SECURITY.md, Containment's gaps; STORE.md, Buckets. **unconfirmed** |
 | J48 | About 36,100 trusted lines can make the service lie. The host and the request decoder are in every executor, so one flaw there wins the vote, though the brief asks for independent implementations. A lying gateway or monitor can stop the cell, and a lying leader can have any executor decommissioned. | SECURITY.md, What is trusted and Judging; independence.md; bugs/O1-stores-ahead-of-the-history. **unconfirmed** |
@@ -57,7 +53,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 |---|---|---|
 | J62 | With three monitors, the whole cell stops if one's machine reboots just after another's move was committed. It stays down with every machine back, until `admit`. A real run stopped so for 77 s, and `deploy --watch` makes such moves unattended. | promise-checks.md ("That stop is not mended"); DEPLOYMENT.md, Monitors. **read** (`monitor/rejoin/roster.go`) |
 | J63 | With one of three monitors away, a reboot of another's machine, or only a restart of its warden, stops the cell until `admit`. No disk need be lost, so O11 does not cover it. Release 0.4.0 went on by itself. | no-demotion.md; CHANGELOG.md, What breaks; BACK4, BACK9. **read** (`warden/note.go`) See `TestOneMachineDoesNotBootAfterAPowerCut`. |
-| J64 | A warden kills an honest executor whose folder is 20 times the free space, and again at each start, so that it can free nothing. After about a minute the sound store counts as damaged, and is deleted. At 200 million files, on disks of half the advised size with 1.4 GB still free, that took both copies of one variant. | the-stand-in.md, The third question; room-held-in-advance.md, What it does not do. **read** (`confine/share.go`, `warden/supervisor.go`) |
 | J65 | The live tables at their limits take 0.9 to 2.2 GB in a variant, and all users' retry records 190 MB, while an executor may be given as little as 256 MiB. So load within the quotas may make executors run out of memory. That was not tried. | bugs/S3, Cost; the last sections of variant-lsm.md, -btree, -isam and -pagelog; memory-outside-the-heap.md. **unconfirmed** |
 | J66 | A round on which all three variants differ is never dropped. So one such request stops the cell until a variant is fixed and upgraded. | ALERTS.md, Seats and voting. **unconfirmed** |
 | J67 | A liar beside one damaged standby can make a tie, which refuses all writes until an operator chooses a side. Reads stop too once the log is full. | rearguard.md, Every round without a third matching vote; ALERTS.md, An unresolved dissent. **read** (`monitor/certify/dissents.go`) |
@@ -101,7 +96,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 
 | ID | What may happen | Source |
 |---|---|---|
-| J100 | Two tests of "an open file outlives its name" pass only on a shared mount. On a user's own they give `ENOENT` and `ESTALE`, which "was not looked into". They are marked as needing root. | ci.md, Not done. **unconfirmed** See `TestAFileThatIsRemovedAsItIsOpenedOutlivesACollection`, `TestAnotherClientRemovesAFileDuringItsPause`. |
 | J101 | After simulated power cuts, 23 nodes found their data damaged. The lab's own unsynced rollbacks are the likely cause, but "this could hide a store that does not survive a power cut". The variants have been rewritten since. | long-outages.md, Left as it is. **unconfirmed** |
 | J102 | The differential test runs out of 32 GB after about 140 seeds, since stopped machines of two variants stay reachable. If the variants hold them, an executor that is often seated leaks. | what-remains.md, The second specification and its variants. **unconfirmed** See `TestDifferential`. |
 | J103 | Eight simulator seeds ended with an executor still `REBUILDING`, and were never traced. They passed later. Two others like them were traced to a bug that is now fixed. | An earlier sweep. **unconfirmed** See the simulator's sweeps. |

@@ -1,5 +1,3 @@
-//go:build known
-
 package test
 
 import (
@@ -8,7 +6,6 @@ import (
 	"ledgerline/meta"
 )
 
-// A feed remembers the cursors of only one stretch before its latest gap, though it still has the older events.
 func TestACursorOutlivesTwoRecoveriesThatLoseNothing(t *testing.T) {
 	d, cursor := watchBeforeDisaster(t)
 	for _, name := range []string{"first", "second"} {
