@@ -26,5 +26,5 @@ Nothing was timed.
 - Other machines see files that are half written, and so does everybody after a crash.
 - A file is stored whole, so n writes store about n/2 times its size, and the trash may keep those versions. A copy of 1 GiB would take 512 GiB of a store that others need. So a descriptor gets `EFBIG` after 1 GiB.
 - Linux does not wait for a mapping's pages in such a `syncfs`. So read-write descriptors get `FOPEN_DIRECT_IO`, and a shared mapping of one gives `ENODEV`.
-- In a vault each save is followed by `Abandon`, and the close saves once more. A mount that dies between the two leaves a part that settles. The save carries that flag too, which closes the gap only under rules that heed it there. Rules 6 do not.
+- In a vault each save is followed by `Abandon`, and the close saves once more. A mount that dies between the two leaves a part that settles. The save carries that flag too, which closes the gap under rules 7.
 - The mount reads the length of a long call from `/proc`, and saves after its last part. It saves each part if it cannot see the caller. A call that Linux cuts short for a bad address is saved only by the next write or the close.
