@@ -193,7 +193,7 @@ func (getLease) testLock(t *task) meta.Code {
 	if code != meta.OK {
 		return code
 	}
-	if t.ownHandle().access == 0 && !t.isOpenToLocks(i) {
+	if t.ownHandle().access&(meta.Read|meta.Write) == 0 && !t.isOpenToLocks(i) {
 		return meta.AccessDenied
 	}
 	number := t.rivalLock(t.wantedLock(i))
