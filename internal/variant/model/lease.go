@@ -151,7 +151,7 @@ func (r *request) testLock() meta.Code {
 	switch {
 	case code != meta.OK:
 		return code
-	case h.access == 0 && !r.isOpenToLocks(subject):
+	case h.access&(meta.Read|meta.Write) == 0 && !r.isOpenToLocks(subject):
 		return meta.AccessDenied
 	}
 	number := r.conflictingLock(subject)
