@@ -132,7 +132,7 @@ func (r *request) testLock() {
 		return
 	}
 	rival := r.firstRival(r.wantedLock(subject))
-	r.refuse(meta.AccessDenied, subject.handle&(meta.Read|meta.Write|layout.Creating) == 0 && !r.isOpenToAll(subject.Inode))
+	r.refuse(meta.AccessDenied, subject.handle&(meta.Read|meta.Write) == 0 && !r.isOpenToAll(subject.Inode))
 	if rival == 0 {
 		return
 	}
