@@ -44,6 +44,8 @@ type usageRecord struct {
 	Bytes     int64  `json:"bytes"`
 	FileLimit uint64 `json:"file_limit"`
 	ByteLimit uint64 `json:"byte_limit"`
+	// AwaitsCount says that the figures lack what the volume held before its first quota.
+	AwaitsCount bool `json:"awaits_count,omitempty"`
 }
 
 func (in *invocation) showUsage(path string) error {
@@ -55,6 +57,7 @@ func (in *invocation) showUsage(path string) error {
 	if err != nil {
 		return err
 	}
+	awaitsCount := unmark(&u)
 	subject := printable(volume)
 	if filepath.Join("/", path) != volume {
 		subject = printable(path) + " is counted with " + subject
@@ -63,7 +66,10 @@ func (in *invocation) showUsage(path string) error {
 	if u.Account == meta.Root {
 		text += " (all that is in no volume)"
 	}
-	return in.out.record(usageRecord{path, volume, u.Account, u.Files, u.Bytes, u.FileLimit, u.ByteLimit}, text)
+	if awaitsCount {
+		text += " (without what it held before, since its first count has not ended; `ledgerline quota recount` does that)"
+	}
+	return in.out.record(usageRecord{path, volume, u.Account, u.Files, u.Bytes, u.FileLimit, u.ByteLimit, awaitsCount}, text)
 }
 
 func hasLostCount(figure int64) bool { return figure < 0 || figure == meta.Uncounted }
@@ -104,7 +110,18 @@ can then be renamed or linked across its edge. What it holds by then is counted 
 				limits.ByteLimit = uint64(bytes)
 			}
 		}
-		return about(in.args[0], in.setQuota(in.args[0], change))
+		path := in.args[0]
+		before, _, err := in.Usage(in.ctx, path)
+		if err == nil {
+			err = in.setQuota(path, change)
+		}
+		if err == nil && (hasLostCount(before.Files) || hasLostCount(before.Bytes)) {
+			err = in.addOrphans(cmd, before)
+		}
+		if err == nil {
+			err = in.showUsage(path)
+		}
+		return about(path, err)
 	})
 }
 
@@ -124,13 +141,17 @@ func (in *invocation) setQuota(path string, change func(limits *meta.Usage)) err
 	if isNew {
 		limits = meta.Usage{}
 	}
+	awaitsCount := unmark(&limits) || isNew && dir.Size > 0
 	change(&limits)
+	if awaitsCount {
+		limits.FileLimit = markAwaiting(limits.FileLimit)
+	}
 	err = in.session.SetQuota(in.ctx, path, limits.FileLimit, limits.ByteLimit)
 	if err != nil {
 		return err
 	}
 	// A directory that was empty when its account was made is counted exactly, and a recount could only spoil that.
-	if isNew && !in.isEmptySince(path, dir) || hasLostCount(limits.Files) || hasLostCount(limits.Bytes) {
+	if awaitsCount || isNew && !in.isEmptySince(path, dir) || hasLostCount(limits.Files) || hasLostCount(limits.Bytes) {
 		err = in.recount(path)
 	}
 	// The quota binds, just as one does that is below what the volume holds.
@@ -141,7 +162,7 @@ func (in *invocation) setQuota(path string, change func(limits *meta.Usage)) err
 	if err != nil {
 		return fmt.Errorf("%w (the quota is set, but needs `ledgerline quota recount`)", err)
 	}
-	return in.showUsage(path)
+	return nil
 }
 
 func (in *invocation) isEmptySince(path string, before *meta.Attr) bool {
@@ -150,20 +171,28 @@ func (in *invocation) isEmptySince(path string, before *meta.Attr) bool {
 }
 
 func recountCommand() *cobra.Command {
-	return writing(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "recount DIRECTORY",
 		Short: "Count a volume's files and bytes afresh",
 		Long: `Count a volume's files and bytes afresh, by listing all of it.
 
-Changes that are made meanwhile are counted too. Removed files that are still open are not.
+Changes that are made meanwhile are counted too. If the bytes come out otherwise than they
+stood, it copies the cell to $TMPDIR as fsck does, to add the removed files that are still open.
 
 A volume that cannot be counted is full until it can: its writers never pause, a part of it
 lies too deep, or one of its files has a hard link outside it.
 The root's count is of all that is in no volume.`,
 		Args: cobra.ExactArgs(1),
-	}, func(in *invocation) error {
+	}
+	return writing(cmd, func(in *invocation) error {
 		path := in.args[0]
-		err := in.recount(path)
+		before, _, err := in.Usage(in.ctx, path)
+		if err == nil {
+			err = in.recount(path)
+		}
+		if err == nil {
+			err = in.addOrphans(cmd, before)
+		}
 		if err == nil {
 			err = in.showUsage(path)
 		}

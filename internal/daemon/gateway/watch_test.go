@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -84,4 +86,50 @@ func TestACursorOfRules5IsTakenOnlyWithAnInode(t *testing.T) {
 	}
 	must(m.Changes(ctx, byInode))
 	must(must(m.Watch(ctx, byInode)).Recv())
+}
+
+func TestAReaderIsToldThatARemovedDirectoryTookEventsWithIt(t *testing.T) {
+	ctx, m := t.Context(), api.NewMetadataClient(dial(t, gatewaytest.Start(t, 1), gatewaytest.Admin))
+	must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/d"}))
+	stream := must(m.Watch(ctx, &api.ChangesRequest{Path: "/d"}))
+	resumed := &api.ChangesRequest{Path: "/d", Cursor: must(stream.Recv()).Cursor}
+	must(m.Rmdir(ctx, &api.RemoveRequest{Path: "/d"}))
+	for _, err := range []error{errorOf(stream.Recv()), errorOf(m.Changes(ctx, resumed)), errorOf(must(m.Watch(ctx, resumed)).Recv())} {
+		expect(t, err, meta.NotFound)
+		if !strings.Contains(fmt.Sprint(err), "missed") {
+			t.Errorf("%q does not tell of the loss", err)
+		}
+	}
+}
+
+func TestAnOldClientGoesOnAtTheSwitchButCannotResume(t *testing.T) {
+	cell, ctx := gatewaytest.StartUnder(t, 1, meta.Rules5), t.Context()
+	conn := dial(t, cell, gatewaytest.Admin)
+	m := api.NewMetadataClient(conn)
+	read := meta.Request{Op: meta.OpChanges, Limit: 7, At: must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/d"})).Inode}
+	read.Cursor = must(must(m.Watch(ctx, &api.ChangesRequest{Path: "/d"})).Recv()).Cursor
+	demand := func(who *bareClient, want meta.Code) {
+		t.Helper()
+		who.send(read, 1)
+		if got := who.collect(); len(got) != 1 || got[want] == 0 {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+	running := must(tryProtocol(t, cell, cell.Credentials(gatewaytest.Admin), api.BareProtocol))
+	var hasRead atomic.Bool
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Limit == read.Limit }) {
+			hasRead.Store(true)
+		}
+		return gatewaytest.Answered
+	})
+	running.send(read, 1)
+	gatewaytest.Eventually(t, "it reads under rules 5", hasRead.Load)
+	cell.Follow(meta.Rules6)
+	gatewaytest.Eventually(t, "the gateway hears of the switch", func() bool {
+		return meta.Rules(must(api.NewCellClient(conn).Status(ctx, &emptypb.Empty{})).Rules) == meta.Rules6
+	})
+	demand(running, meta.OK)
+	demand(must(tryProtocol(t, cell, cell.Credentials(gatewaytest.Admin), api.BareProtocol)), meta.CursorExpired)
+	demand(must(tryProtocol(t, cell, cell.Credentials(gatewaytest.Admin), api.ExplainingProtocol)), meta.OK)
 }

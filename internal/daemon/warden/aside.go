@@ -104,11 +104,15 @@ func (f folder) create() error {
 	if err != nil {
 		return err
 	}
-	parent, err := os.Open(filepath.Dir(target))
+	return syncPath(filepath.Dir(target))
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(file.Sync(), file.Close())
 }
 
 func withoutPath(err error) error {

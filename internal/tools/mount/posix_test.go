@@ -197,11 +197,30 @@ func TestAListingKeepsABoundedNumberOfNames(t *testing.T) {
 	for range 3 * maxMarks {
 		l.mark(fmt.Sprint(l.next() + 1))
 	}
-	recent := l.next() - maxMarks/4
-	if name := l.backUp(recent); len(l.marks) > maxMarks || name != fmt.Sprint(recent) {
-		t.Errorf("backing up to %d reached %s, with %d marks", recent, name, len(l.marks))
+	defer l.rewind()
+	last := l.next()
+	for _, position := range []uint64{last - maxMarks/4, 10, last, maxMarks + dots, maxMarks + dots - 1} {
+		if name := must(l.backUp(position)); len(l.marks) > maxMarks || name != fmt.Sprint(position) {
+			t.Errorf("going to %d reached %q, with %d marks", position, name, len(l.marks))
+		}
 	}
-	if l.backUp(10); l.next() != dots {
-		t.Errorf("backing up past the marks reached %d", l.next())
+}
+
+func TestALongListingKeepsItsPositionsWhenItIsReadAgain(t *testing.T) {
+	var l listing
+	l.rewind()
+	defer l.rewind()
+	nameAt := func(position uint64) string { return fmt.Sprintf("%07d", position) }
+	for range 2 {
+		for range maxMarks + 100 {
+			l.mark(nameAt(l.last + 1))
+		}
+		must(l.backUp(10))
+		for _, position := range []uint64{11, maxMarks, l.last} {
+			must(0, l.advanceTo(nameAt(position)))
+			if name := l.marks[position-l.first]; len(l.marks) > maxMarks || name != nameAt(position) {
+				t.Fatalf("position %d has %q, among %d marks", position, name, len(l.marks))
+			}
+		}
 	}
 }

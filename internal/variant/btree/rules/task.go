@@ -21,8 +21,10 @@ type moment struct {
 	history
 }
 
-// isSince6 says that the differences of §19 no longer apply. What only one version can have put in a record needs no such test.
+// These say that the differences of earlier versions (§19) no longer apply. What only one version can have put in a record needs no such test.
+
 func (m *moment) isSince6() bool { return m.rules >= meta.Rules6 }
+func (m *moment) isSince7() bool { return m.rules >= meta.Rules7 }
 
 type stage int
 
@@ -59,7 +61,9 @@ type task struct {
 	reply encoder
 	// wandered says that a search went another way than straight down through directories.
 	wandered bool
-	declared declaration
+	// These count the deleted records that the call has passed over, and the others that it has met on the way.
+	deadMet, liveMet int
+	declared         declaration
 
 	// The rest is for writes.
 
@@ -78,6 +82,8 @@ func (t *task) begin(call *meta.Call, s *stock) {
 	clear(t.changeRoom[:t.changesLent])
 	t.changesLent = 0
 	t.wandered = false
+	t.deadMet = 0
+	t.liveMet = 0
 	t.bill.clear()
 }
 

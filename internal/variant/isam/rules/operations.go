@@ -54,6 +54,10 @@ var (
 	guard    = clauses{{failsGuard, meta.VersionMismatch}}
 	operator = clauses{{not(byOperator), meta.NotPermitted}}
 
+	stillWritten = clauses{{all(flag(meta.IfClosed), hasWriter), meta.Conflict}}
+
+	xattrEscapesLock = either(xattrNamesStore, either(all(xattrNamesHomes, underRules6), all(xattrIsOfTools, underRules7)))
+
 	intoDefault = clauses{{all(directoryHasDefault, underRules6), meta.Retained}}
 
 	mayNotTake = clauses{
@@ -95,7 +99,7 @@ var (
 		{all(hasDefault, underRules6, setsContents), meta.Retained},
 	})
 	xattrsAreClosed = join(fenced, subject, guard, clauses{
-		{all(protectedFromChange, not(all(isRoot, byOperator, either(xattrNamesStore, all(xattrNamesHomes, underRules6))))), meta.Retained},
+		{all(protectedFromChange, not(all(isRoot, byOperator, xattrEscapesLock))), meta.Retained},
 		{all(is(meta.TypeSymlink), not(isOwned)), meta.NotPermitted},
 		{all(xattrIsPrivileged, not(bySuperuser)), meta.NotPermitted},
 		{all(isStickyDirectory, not(isOwned)), meta.NotPermitted},
@@ -109,6 +113,12 @@ var (
 	draftSetting = changing(draftAttributes, only(all(underRules5, setsContents), seal))
 	saveSetting  = steps{trashOverwritten, saveSubject, followFootprint}
 	fetchSetting = steps{fetchAudience, only(all(underRules5, hasDefault, setsContents), fetchWay)}
+)
+
+// What the flag Abandon depends on (§8).
+var (
+	mayBeAbandoned = all(is(meta.TypeFile), isMember, isPlain, handleMay(meta.Write))
+	savesPart      = all(flag(meta.Abandon), sets(meta.SetContent), underRules7)
 )
 
 // askForPins ends the reply about a lock whose other paths Pin has yet to protect.
@@ -136,7 +146,7 @@ func changing(edits ...step) steps {
 func removing(further clauses) operation {
 	return operation{
 		find:     steps{thePlace},
-		refuse:   join(notRemovable, further),
+		refuse:   join(notRemovable, further, stillWritten),
 		draft:    steps{draftRemoval},
 		disturbs: directories{ofThePlace, coveringSubject},
 		effects:  steps{removeSubject},
@@ -227,6 +237,7 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpRename: {
 		find: steps{thePlace, theTarget},
 		refuse: join(fenced, subject, target, clauses{{not(exists), meta.NotFound}}, guard, clauses{
+			{ofTarget(failsTargetGuard), meta.VersionMismatch},
 			{all(flag(meta.NoReplace), ofTarget(exists)), meta.Exists},
 			{all(flag(meta.Exchange), not(ofTarget(exists))), meta.NotFound},
 			{isTheTarget, meta.OK},
@@ -250,7 +261,7 @@ var operations = [meta.LastOp + 1]operation{
 			{all(placeIsInVault, aMover(is(meta.TypeDirectory))), meta.CrossVolume},
 			{entersDefault, meta.CrossVolume},
 			{all(flag(meta.Exchange), directoryHasDefault), meta.CrossVolume},
-		})),
+		}), aboutTarget(stillWritten)),
 		draft:    steps{only(replaces, draftReplacement), announceMoves, only(underRules6, protectNewPaths)},
 		disturbs: directories{ofThePlace, ofTheTargetsPlace, coveringSubject, coveringTarget},
 		effects:  steps{only(replaces, removeTarget), move, only(all(crosses, underRules6), recordMoves)},
@@ -262,7 +273,7 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpSetAttr: {
 		find:     steps{theSubject},
 		refuse:   notSettable,
-		draft:    draftSetting,
+		draft:    slices.Concat(draftSetting, steps{only(all(savesPart, mayBeAbandoned), abandon)}),
 		disturbs: directories{coveringSubject},
 		effects:  saveSetting,
 		reply:    steps{attrSection},
@@ -340,7 +351,7 @@ var operations = [meta.LastOp + 1]operation{
 		find:    steps{theHandle, theLease},
 		refuse:  clauses{{not(handleExists), meta.BadHandle}},
 		draft:   steps{noteCharge, recharge, draftClosing},
-		effects: steps{closeHandle, only(leaseIsHeld, releaseLease)},
+		effects: steps{closeHandle, finishDeposit, only(leaseIsHeld, releaseLease)},
 		ahead:   steps{only(isOrphan, fetchBelongings)},
 	},
 
@@ -535,7 +546,7 @@ var (
 	}
 	testLock = operation{
 		find:   steps{theSubject, theRivalLock},
-		refuse: join(subject, clauses{{not(either(handleMay(meta.Read|meta.Write), all(isRoot, underRules6))), meta.AccessDenied}}),
+		refuse: join(subject, clauses{{not(either(handleMay(meta.Read|meta.Write|creating), all(isRoot, underRules6))), meta.AccessDenied}}),
 		reply:  steps{only(leaseExists, holderSection, leaseSection, rangeSection)},
 	}
 	pinFurther = operation{
@@ -549,7 +560,7 @@ var (
 	abandonPart = operation{
 		find:    steps{theSubject},
 		refuse:  join(fenced, subject, guard),
-		effects: steps{only(all(is(meta.TypeFile), isMember, not(isFixed), handleMay(meta.Write)), abandon, saveSubject)},
+		effects: steps{only(mayBeAbandoned, abandon, saveSubject)},
 		reply:   steps{attrSection},
 	}
 	setAndClose = operation{
@@ -557,7 +568,7 @@ var (
 		refuse:   notSettable,
 		draft:    slices.Concat(draftSetting, steps{draftClosing}),
 		disturbs: directories{coveringSubject},
-		effects:  slices.Concat(saveSetting, steps{closeHandle, only(leaseIsHeld, releaseLease)}),
+		effects:  slices.Concat(saveSetting, steps{closeHandle, finishDeposit, only(leaseIsHeld, releaseLease)}),
 		reply:    steps{attrSection},
 		ahead:    slices.Concat(fetchSetting, steps{only(isOrphan, fetchBelongings)}),
 	}
