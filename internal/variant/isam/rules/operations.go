@@ -546,7 +546,7 @@ var (
 	}
 	testLock = operation{
 		find:   steps{theSubject, theRivalLock},
-		refuse: join(subject, clauses{{not(either(handleMay(meta.Read|meta.Write|creating), all(isRoot, underRules6))), meta.AccessDenied}}),
+		refuse: join(subject, clauses{{not(either(handleMay(meta.Read|meta.Write), all(isRoot, underRules6))), meta.AccessDenied}}),
 		reply:  steps{only(leaseExists, holderSection, leaseSection, rangeSection)},
 	}
 	pinFurther = operation{
