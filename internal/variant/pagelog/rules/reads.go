@@ -311,7 +311,7 @@ func (r *reader) getLease(dst []byte, c *meta.Call) ([]byte, meta.Code) {
 func (m *moment) isOpenToLocks(f *found) bool { return f.inode == meta.Root && !m.isVersion5() }
 
 func (r *reader) testLock(dst []byte, c *meta.Call, f *found) ([]byte, meta.Code) {
-	if f.access == 0 && !r.isOpenToLocks(f) {
+	if f.access&(meta.Read|meta.Write) == 0 && !r.isOpenToLocks(f) {
 		return nil, meta.AccessDenied
 	}
 	id, _ := r.conflictingLock(c, f.inode)
