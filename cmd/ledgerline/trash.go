@@ -30,8 +30,9 @@ func init() {
 	cmd.Long = `List what has been removed or overwritten at or beneath each path, by whom and when.
 "ledgerline undelete" brings it back. A user sees the files that she owned or removed.
 
-Everything is kept for the period, which starts as a week. But contents that are overwritten
-again within a 168th of that, an hour at first, are kept only for so long.
+Everything is kept for the period, which starts as a week. So a file that is saved often, such as
+a log or a database, takes its whole size for each save, and can soon fill its volume's trash.
+A cell that still follows rules 6 keeps only each hour's first overwrite of a file for so long.
 Each change needs an administrator with uid 0.`
 	cmd.GroupID = namespaceGroup
 	cmd.AddCommand(listTrashCommand("list [PATH...]"), trashUsageCommand(), trashPeriodCommand(), trashLimitCommand(), dropTrashCommand())

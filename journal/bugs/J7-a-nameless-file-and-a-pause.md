@@ -29,3 +29,7 @@ A small file that has not been saved since it lost its name is still destroyed w
 ## Test
 
 `TestANamelessFileOutlivesAPauseAndEndsWithItsClose` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+On rules 7 its script passes, with and without its trigger. Truncating the nameless file found RI5.

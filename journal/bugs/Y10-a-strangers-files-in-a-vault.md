@@ -19,3 +19,7 @@ A directory that root has made again for a user must first be given to her, or `
 ## Test
 
 In `client/archive`, and failing without the fix: `TestALiveDirectoryGetsNeitherAStrangersFilesNorOtherAttributes`.
+
+## Attacked
+
+On rules 7 its script passes, with and without its trigger.

@@ -19,3 +19,7 @@ Some runs are refused that worked before. No record has the earlier mode or plac
 ## Test
 
 In `client/archive`, and failing without the fix: `TestFormerContentsAreOpenToNobodyWhomTheyWereClosedTo`, `TestAPrivateDirectorysFilesComeIntoNoOpenOne`, `TestAUsersFileOfAGroupThatSheHasLeftIsOpenToNoOther`, `TestAnyHistoryIsUndoneByRunsThatAreKilledAndResumed`.
+
+## Attacked
+
+On rules 7 its script passes, with and without its trigger. Linked files in a private tree were tried for false refusals, which found RI3.

@@ -19,3 +19,7 @@ A page with such a record costs a listing of its directory. A user's killed `put
 ## Test
 
 In `client/archive`, and failing without the fix: `TestAPartialNameHidesNoContents`.
+
+## Attacked
+
+On rules 7 its script passes, with and without its trigger.

@@ -19,3 +19,7 @@ The records of an earlier volume of that name in the silent cell wait for a late
 ## Test
 
 In `client/archive`, and failing without the fix: `TestTheTrashOfAVolumeNeedsNoOtherCell`.
+
+## Attacked
+
+On rules 7 its script passes, with and without its trigger.

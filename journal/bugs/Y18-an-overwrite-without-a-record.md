@@ -19,3 +19,7 @@ Setting a file's mtime alone to the present looks the same. It is named too, unl
 ## Test
 
 In `client/archive`, and failing without the fix: `TestAnOverwriteThatLeftNoRecordIsNamed`.
+
+## Attacked
+
+On rules 7 its script passes, with and without its trigger. Redirections found RI1, and new copies RI4. An empty file that a shell overwrote comes back with the mtime of that `O_TRUNC`, which leaves no record.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestAFileThatWasOverwrittenAndThenRemovedComesBackAsItWasAtTheTime`, `TestAnyHistoryIsUndoneByRunsThatAreKilledAndResumed`.
+
+## Attacked
+
+On rules 7 its script passes, with and without its trigger. Files that were made since the time, rotated or renamed were tried, which found RI2. Random shell commands spoilt trees with links, and killed runs undid that beside `collect` while servers were killed and paused, also on a trash of 5b613b91. All contents, modes and owners came back.

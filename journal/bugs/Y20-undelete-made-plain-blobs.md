@@ -19,3 +19,7 @@ Its contents pass through the client.
 ## Test
 
 `TestADuplicateOfAPlainBlobIsEncryptedInABucket` in `blob`, which fails without the fix.
+
+## Attacked
+
+On rules 7 its script finds the blob that `undelete` made encrypted.

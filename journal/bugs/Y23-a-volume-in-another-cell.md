@@ -19,3 +19,7 @@ None.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestAVolumeComesBackInItsCell`.
+
+## Attacked
+
+On rules 7 its script passes, with and without its trigger.

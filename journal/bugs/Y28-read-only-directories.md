@@ -19,3 +19,7 @@ After a killed run, its atime becomes its mtime.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestAUsersReadOnlyDirectoriesStaySo`.
+
+## Attacked
+
+On rules 7 its script passes, with and without its trigger.

@@ -19,3 +19,7 @@ A run exits 1 for as long as the trash has files beneath the path that cannot co
 ## Test
 
 In `client/archive`, and failing without the fix: `TestATreeWhoseNameWasUsedAgainComesBackOrIsNamed`, `TestAnyHistoryIsUndoneByRunsThatAreKilledAndResumed`.
+
+## Attacked
+
+On rules 7 its script passes, with and without its trigger. A directory that was removed, made again with another mode and removed came back whole, also with `--to`.

@@ -19,3 +19,7 @@ The tree is listed twice.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestLinksComeBackWithTheAttributesThatTheirFileHadLast`.
+
+## Attacked
+
+On rules 7 its script passes, with and without its trigger.

@@ -19,3 +19,7 @@ One more write for each directory.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestARunThatIsKilledAtAnyStepIsResumedToTheSameTree`, `TestARunOutlastsAnOutageThatLosesItsAnswers`, `TestAnyHistoryIsUndoneByRunsThatAreKilledAndResumed`.
+
+## Attacked
+
+On rules 7 its script passes, with and without its trigger. Random shell commands spoilt trees with links, and killed runs undid that beside `collect` while servers were killed and paused, also on a trash of 5b613b91. All contents, modes and owners came back.

@@ -19,3 +19,7 @@ A user whose file was in another's removed directory needs `--to`, or root.
 ## Test
 
 In `client/archive`, and failing without the fix: `TestAUserTakesNoOthersDirectory`.
+
+## Attacked
+
+On rules 7 its script passes, with and without its trigger.

@@ -1,0 +1,21 @@
+# RI4: `undelete` took a new copy for an overwritten file
+
+## How it showed
+
+Independent testing of the redesigned `undelete` found it. A file with an old atime and a recent mtime was `put` since the time. `undelete --since` brought everything back, but named that file and exited 1.
+
+## Cause
+
+Where numbers do not tell a file's age, its atime does. A recent mtime without a record then suggests Y18, and no user's view of the trash was trusted to be whole.
+
+## Fix
+
+On rules 7 a user's view is trusted for her own file, if it has one name.
+
+## Cost
+
+The false alarm stays on rules 6, for a time more than a period ago, and for a user with another's file or a linked one. No node has a time of birth, and silence there would bring Y18 back.
+
+## Test
+
+In `client/archive`, and failing without the fix: `TestAUsersNewCopyWithAnOldAtimeLacksNoRecord`.
