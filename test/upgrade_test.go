@@ -45,16 +45,16 @@ func TestACellIsUpgradedAndRolledBackAcrossNewRulesLinksAndStores(t *testing.T) 
 	r.expectSwitchRefused(laggard.ID)
 	r.upgrade(witness, executorOf(laggard.Variant))
 	r.awaitAttested(nextRules)
-	if printed := r.ledgerline("status"); !strings.Contains(printed, "`ledgerline switch-rules 7`") {
+	if printed := r.ledgerline("status"); !strings.Contains(printed, fmt.Sprintf("`ledgerline switch-rules %d`", nextRules)) {
 		t.Errorf("status does not offer the switch:\n%s", printed)
 	}
 
 	if slices.ContainsFunc(executorsOf(r.Status()), knowsOfTheSwitch) {
 		t.Error("a store was told of the switch before it")
 	}
-	r.mustCommand("switch-rules", "7")
+	r.mustCommand("switch-rules", fmt.Sprint(nextRules))
 	witness.expect(nextRules)
-	if _, err := r.command("switch-rules", "6"); err == nil {
+	if _, err := r.command("switch-rules", fmt.Sprint(meta.NewestRules)); err == nil {
 		t.Error("the cell took an order to go back")
 	}
 	r.convertStores("btree")
@@ -269,7 +269,7 @@ func (r *rig) awaitAttested(rules meta.Rules) {
 func (r *rig) expectSwitchRefused(becauseOf string) {
 	r.Helper()
 	r.await("the old program of "+becauseOf+" to be seen", func(s cell.Status) bool { return s.Node(becauseOf).NewestRules == meta.NewestRules })
-	printed, err := r.command("switch-rules", "7")
+	printed, err := r.command("switch-rules", fmt.Sprint(nextRules))
 	if err == nil || !strings.Contains(printed, becauseOf) {
 		r.Fatalf("the switch was not refused because of %s: %v: %s", becauseOf, err, printed)
 	}
