@@ -288,11 +288,11 @@ func (h *fixtures) rollTo(to release) {
 			h.demand(meta.OK, meta.Request{Op: meta.OpUnhold, Path: "/busy/f", Name: "passing"})
 			if s.Rules == meta.Rules5 {
 				h.demand(meta.OK, meta.Request{Op: meta.OpRetain, Path: "/busy/f", RetainMode: meta.Governance, Until: 1})
+				h.expectFormerNames(s)
 			}
 			h.demand(meta.OK, meta.Request{Op: meta.OpSetAttr, Path: "/busy/f", Set: meta.SetSize, Size: uint64(len(h.cursors))})
 			h.demand(meta.Invalid, meta.Request{Op: meta.OpUnlink, Path: "/busy/f", Flags: meta.IfClosed})
 			h.addEvent()
-			h.expectFormerNames(s)
 			return s.Node(n.ID).Release != former && s.Node(n.ID).Release != ""
 		})
 	}
