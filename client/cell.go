@@ -57,6 +57,8 @@ type cell struct {
 	dialError error // why there is no link
 	// rolledBack says that a gateway has refused this client's receipt, and none has honoured it since.
 	rolledBack bool
+	// unlinkedAt is since when it has not been served, if it has no link.
+	unlinkedAt time.Duration
 	// dialTime is how long the first link took to make.
 	dialTime time.Duration
 	choice
@@ -125,7 +127,7 @@ func newCell(client *Client, index int, to gateways) *cell {
 		client: client, index: index, gateways: to, patience: client.patience, credit: maxCredit,
 		calls: map[uint64]*call{}, cellSessions: map[*cellSession]struct{}{}, leases: map[uint64]*Lease{},
 		dial: to.dial, lacking: make(chan struct{}, 1), links: make([]*link, len(to.all())), dialling: make([]bool, len(to.all())),
-		choice: choice{hedgeCredit: hedgeGift}, refusedUntil: map[int]time.Duration{},
+		choice: choice{hedgeCredit: hedgeGift}, refusedUntil: map[int]time.Duration{}, unlinkedAt: now(),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c

@@ -97,6 +97,20 @@ func (c *cell) headStart() time.Duration {
 	return hedgeAfter
 }
 
+// untilDown is how much longer a cell may leave calls unanswered before it counts as down.
+// That leaves a call a quarter of its patience for another cell.
+func (c *cell) untilDown() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	unserved, least := c.trouble, time.Millisecond
+	if c.link == nil {
+		unserved = now() - c.unlinkedAt
+	} else if !c.link.isSilent() {
+		least = hedgeAfter // it may be back
+	}
+	return max(min(c.patience, defaultPatience)*3/4-unserved, least)
+}
+
 // hedge returns the answer of first. But if that is slow or refused, it settles
 // for the first answer to a read, from any cell, that suffices.
 func (c *Client) hedge(ctx context.Context, first func(context.Context) answer, read *meta.Request, suffices func(answer) bool) answer {

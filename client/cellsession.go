@@ -28,6 +28,8 @@ type cellSession struct {
 	// says that the session had lost another in this cell. The session's lock guards both.
 	locks         map[uint64]bool
 	isReplacement bool
+	// wantedAt is when its opening began, by leaseClock. It has the same guard.
+	wantedAt time.Duration
 
 	// The cell's lock guards the rest.
 	slots slots
@@ -41,6 +43,9 @@ type cellSession struct {
 }
 
 func (c *cell) openCellSession(ctx context.Context, session *Session) (*cellSession, error) {
+	if session.isLost() {
+		return nil, meta.SessionEnded
+	}
 	sentAt, ttl := leaseClock(), session.ttl
 	reply, err := c.do(ctx, nil, &meta.Request{Op: meta.OpOpenSession, TTL: millis(ttl)})
 	if err != nil {
@@ -103,6 +108,7 @@ func (s *cellSession) keepAlive() {
 		switch {
 		case err == nil:
 			s.vouchedUntil = max(s.vouchedUntil, sentAt+s.ttl)
+			s.noteAlive(sentAt)
 		case errors.Is(err, ErrClosed):
 			s.lose()
 		case s.ttl/3 > leaseClock()-sentAt+longestRest:

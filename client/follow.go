@@ -117,7 +117,7 @@ func (t *trip) guarded(inode uint64) *trip {
 // sendOnlyTo guards a write, unless that could keep it from ever running. The path may be replaced
 // within every round trip, and a cell repeats its refusal of a request that the caller has numbered.
 func (t *trip) sendOnlyTo(ctx context.Context, inode uint64) (*meta.Reply, error) {
-	if t.hasLooked || t.session == nil && t.Session != 0 {
+	if t.hasLooked || t.isNumbered() {
 		return t.sendUnguarded(ctx)
 	}
 	reply, err := t.take(ctx, t.guarded(inode))
@@ -139,7 +139,7 @@ func (t *trip) sendUnguarded(ctx context.Context) (*meta.Reply, error) {
 		return t.unlessMoved(ctx, nil, err, isRoot)
 	case err != nil || !isRoot(cmp.Or(reply.Attr.Inode, reply.Lease.Inode)):
 		return reply, err
-	case leg.sentTo.index == 0 && !concernsEveryRoot(t.Op):
+	case leg.sentTo.index == 0 && !concernsEveryRoot(&t.Request):
 		return reply, nil
 	case t.Op != meta.OpOpen && t.Op != meta.OpAcquire:
 		reply, err = t.take(ctx, t.redirected(meta.Root))

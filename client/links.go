@@ -182,6 +182,7 @@ func (c *cell) drop(l *link) {
 		c.links[l.gateway] = nil
 	}
 	if c.link == l {
+		c.unlinkedAt = now() - c.trouble
 		c.use(c.bestLink())
 	}
 	for _, tag := range c.callsOn(l) {

@@ -1,6 +1,10 @@
 package client
 
 import (
+	"context"
+	"sync"
+	"time"
+
 	"ledgerline/meta"
 )
 
@@ -64,13 +68,51 @@ func (s *Session) loseIn(lost *cellSession) {
 	}
 	survives := false
 	for _, other := range s.cellSessions {
-		survives = survives || other != lost && !other.isLost()
+		survives = survives || other != lost && other.sustains()
 	}
 	if !survives {
 		s.lose()
 	}
 	s.endWhole()
 	lost.end(errSessionLost)
+}
+
+// sustains reports whether a cell session keeps its session from being lost. One that replaced another
+// does so only once a third is known to have outlived that. It needs the session's lock.
+func (s *cellSession) sustains() bool {
+	return !s.isLost() && (!s.isReplacement || s.session.aliveAt >= s.wantedAt)
+}
+
+// noteAlive is told of a keepalive that succeeded, and reports whether that shows the whole session to be alive.
+func (s *cellSession) noteAlive(sentAt time.Duration) bool {
+	s.session.mu.Lock()
+	defer s.session.mu.Unlock()
+	if !s.sustains() {
+		return false
+	}
+	s.session.aliveAt = max(s.session.aliveAt, sentAt)
+	return true
+}
+
+// askIfAlive loses a session that has ended in all its cells, though some have yet to say so.
+// It does not wait long for a cell that may be down, which must not stop the others.
+func (s *Session) askIfAlive(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, min(s.client.patience, defaultPatience)/4)
+	defer cancel()
+	sentAt := leaseClock()
+	var asking sync.WaitGroup
+	for _, other := range s.allCellSessions() {
+		if other.isLost() {
+			continue
+		}
+		asking.Go(func() {
+			_, err := other.cell.doWith(ctx, nil, other, &meta.Request{Op: meta.OpKeepAlive})
+			if err == nil && other.noteAlive(sentAt) {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
 }
 
 // mayBeReplaced needs the session's lock.

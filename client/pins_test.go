@@ -218,3 +218,20 @@ func TestARetentionThatAnOperatorMovesProtectsItsPathThoughItsParentMovesAtOnce(
 	expect(t, admin.Rename(ctx, "/box", "/new/box", meta.Override), meta.OK)
 	expect(t, ada.Rename(ctx, "/new", "/gone", 0), meta.Retained)
 }
+
+func TestARetriedHoldOrUnholdGetsItsFirstAnswerOnceTheFileIsGone(t *testing.T) {
+	u, ctx := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample), t.Context()
+	linkEverywhere(t, u.Session)
+	file, own := must(u.Hold(ctx, "/d0/f", "case")), u.ownSession(t)
+	hold := meta.Request{Op: meta.OpHold, Path: "/d0/f", Name: "case", Session: own, ID: 1}
+	unhold := meta.Request{Op: meta.OpUnhold, Path: "/d0/f", Name: "case", Session: own, ID: 2}
+	expect(t, errorOf(u.client.Do(ctx, &hold)), meta.Exists)
+	must(u.client.Do(ctx, &unhold))
+	for _, dir := range linkedDirectories {
+		must(0, u.Unlink(ctx, dir+"/f"))
+	}
+	expect(t, errorOf(u.client.Do(ctx, &hold)), meta.Exists)
+	if again := must(u.client.Do(ctx, &unhold)); again.Attr.Inode != file.Inode || again.Attr.Mode != file.Mode || again.Attr.Holds != nil || again.More {
+		t.Errorf("the retry got %+v", again)
+	}
+}

@@ -34,13 +34,24 @@ func (t *trip) atTop(ctx context.Context, p place) (*meta.Reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.sendGuarded(ctx, cell, r)
+	reply, err := t.sendGuarded(ctx, cell, r)
+	if p.follow || guardsEntry(t.Op) || !isVoted(err) && (err != nil || !t.Op.IsRead() || t.Op == meta.OpList) {
+		return reply, err
+	}
+	// It had no guard and no effect, and the answer may be about a forward.
+	if err := t.checkHome(ctx, name, cell); err != nil {
+		return nil, err
+	}
+	return reply, err
 }
+
+// guardsEntry reports whether IfInode is about the entry that the path names. Of the other writes, none succeeds on a symlink.
+func guardsEntry(op meta.Op) bool { return locates(op) || heedsGuard(op) || op == meta.OpLink }
 
 // errNoEntry is the meta.NotFound that needs no explaining.
 var errNoEntry = fmt.Errorf("%w", meta.NotFound)
 
-// aim returns the cell of a top-level entry, and makes r miss whatever takes its place.
+// aim returns the cell of a top-level entry, and makes r miss whatever takes its place, if it can be guarded.
 func (t *trip) aim(ctx context.Context, r *meta.Request, name string) (*cell, error) {
 	h, err := t.find(ctx, name)
 	switch {
@@ -48,13 +59,8 @@ func (t *trip) aim(ctx context.Context, r *meta.Request, name string) (*cell, er
 		return nil, err
 	case h.entry == nil:
 		return nil, errNoEntry
-	case locates(r.Op):
+	case locates(r.Op), guardsEntry(r.Op) && r.Flags&meta.Follow == 0:
 		r.IfInode = cmp.Or(r.IfInode, h.entry.Inode)
-	case r.Flags&meta.Follow == 0:
-		r.At = h.entry.Inode
-		r.Path = ""
-		r.HintAt = meta.Root
-		r.HintName = name
 	}
 	return h.cell, nil
 }
@@ -177,8 +183,11 @@ func (t *trip) byHandle(ctx context.Context, in *cell) (*meta.Reply, error) {
 }
 
 // concernsEveryRoot reports whether a write to the root goes to every cell, and not only to the first.
-func concernsEveryRoot(op meta.Op) bool {
-	return op == meta.OpSetAttr || op == meta.OpRetain || op == meta.OpHold || op == meta.OpUnhold
+func concernsEveryRoot(r *meta.Request) bool {
+	if r.Op == meta.OpSetAttr || r.Op == meta.OpClose && !isPlainClose(r) {
+		return r.Set&meta.SetContent == 0 // no directory has contents
+	}
+	return r.Op == meta.OpRetain || r.Op == meta.OpHold || r.Op == meta.OpUnhold
 }
 
 // atRoot routes a request for the root itself, of which every cell has one. A write goes first to the given cell.
@@ -187,12 +196,12 @@ func (t *trip) atRoot(ctx context.Context, first *cell) (*meta.Reply, error) {
 	case meta.OpList:
 		return t.listRoot(ctx)
 	case meta.OpStat:
-		return t.client.askAnyRoot(ctx, &meta.Request{Op: meta.OpStat, As: t.As})
+		return t.statRoot(ctx)
 	case meta.OpWatch, meta.OpChanges:
 		return nil, fmt.Errorf("%w: each cell has its own feed, so watch the volumes", meta.CrossVolume)
 	}
 	reply, err := t.send(ctx, first, t.Request)
-	if !concernsEveryRoot(t.Op) {
+	if !concernsEveryRoot(&t.Request) {
 		return reply, err
 	}
 	// A hold that one cell has as wanted may be missing in another, after a failure or a new cell.
@@ -203,18 +212,21 @@ func (t *trip) atRoot(ctx context.Context, first *cell) (*meta.Reply, error) {
 	case meta.OpUnhold:
 		asWanted = meta.NotFound
 	}
-	if err != nil && err != asWanted {
+	if err != nil && err != asWanted && err != (keptRefusal{asWanted}) {
 		return nil, err
 	}
 	// What volumes inherit, and who may make them, must be alike everywhere.
-	r := t.Request
-	r.Session, r.IfVersion, r.Lease = 0, 0, 0
-	r.Handle, r.At, r.Path = 0, 0, ""
+	r, failure := t.forOtherRoots(ctx, first)
+	if failure != nil {
+		return nil, partlyDone(failure)
+	} else if r == nil {
+		return reply, err
+	}
 	for cell := range t.client.everyCell {
 		if cell == first {
 			continue
 		}
-		other, failure := t.send(ctx, cell, r)
+		other, failure := t.send(ctx, cell, *r)
 		switch {
 		case failure != nil && failure != asWanted:
 			return nil, partlyDone(fmt.Errorf("the root has changed in some cells, but %s said: %w", cell.gateways.cell, failure))
@@ -223,6 +235,50 @@ func (t *trip) atRoot(ctx context.Context, first *cell) (*meta.Reply, error) {
 		}
 	}
 	return reply, err
+}
+
+// forOtherRoots returns what the other cells are sent once the first has taken a write to its root, or nil.
+func (t *trip) forOtherRoots(ctx context.Context, first *cell) (*meta.Request, error) {
+	r := t.Request
+	r.Session, r.ID, r.IfVersion, r.Lease = 0, 0, 0, 0
+	r.Handle, r.At, r.Path = 0, 0, ""
+	if r.Op == meta.OpClose {
+		r.Op, r.Flags = meta.OpSetAttr, r.Flags&^meta.AndSet
+	}
+	if !t.isNumbered() {
+		return &r, nil
+	}
+	// The answer may be from a retry record, and the others must not go back on what has been changed since.
+	root, err := t.lstat(ctx, first, meta.Root, "")
+	if err != nil {
+		return nil, err
+	}
+	switch r.Op {
+	case meta.OpSetAttr:
+		r.Mode, r.UID, r.GID = root.Mode, root.UID, root.GID
+	case meta.OpRetain:
+		if r.Flags&meta.Default == 0 {
+			r.RetainMode, r.Until = root.RetainMode, root.RetainUntil
+		}
+	default:
+		if slices.Contains(root.Holds, r.Name) != (r.Op == meta.OpHold) {
+			return nil, nil
+		}
+	}
+	return &r, nil
+}
+
+// statRoot reads the first cell's root, which alone has the times, the size and the xattrs.
+// Another stands in only for a cell that is down, since every path of a mount passes the root.
+func (t *trip) statRoot(ctx context.Context) (*meta.Reply, error) {
+	first, read := t.client.cells()[0], &meta.Request{Op: meta.OpStat, As: t.As}
+	limited, cancel := context.WithTimeoutCause(ctx, first.untilDown(), errTripOver)
+	defer cancel()
+	reply, err := first.do(limited, nil, read)
+	if !mayBeDown(err) {
+		return reply, err
+	}
+	return t.client.askAnyRoot(ctx, read)
 }
 
 // askAnyRoot reads the first cell's root, or another's if that is slow or down.

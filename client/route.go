@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"ledgerline/meta"
@@ -50,13 +51,12 @@ func usesHandle(r *meta.Request) bool { return r.Handle != 0 && !locates(r.Op) }
 
 // mayBeOnRoot reports whether a request names its subject by a handle, and would concern every cell if that were the root.
 func mayBeOnRoot(r *meta.Request) bool {
-	switch r.Op {
-	case meta.OpList, meta.OpRetain, meta.OpWatch, meta.OpChanges:
-		return usesHandle(r)
-	case meta.OpSetAttr:
-		return usesHandle(r) && r.Set&meta.SetContent == 0 // no directory has contents
-	}
-	return false
+	return usesHandle(r) && (concernsEveryRoot(r) || r.Op == meta.OpList || r.Op == meta.OpWatch || r.Op == meta.OpChanges)
+}
+
+// climbs reports whether a component of the path is "..".
+func (p place) climbs() bool {
+	return strings.Contains(*p.path, "..") && slices.Contains(p.components(), "..")
 }
 
 func (p place) startsAtRoot() bool { return *p.at <= meta.Root }
@@ -99,7 +99,7 @@ func (c *Client) cellByNumber(s *Session, r *meta.Request) int {
 // guess returns the cell of a request whose way seems plain, or else nil. A
 // wrong guess is harmless: it meets a forward.
 func (c *Client) guess(s *Session, r *meta.Request) *cell {
-	if mayBeOnRoot(r) {
+	if mayBeOnRoot(r) && !s.isBelowRoot(r.Handle) || s.closesInTwoCells(r) {
 		return nil
 	}
 	places, count := placesOf(r)
@@ -115,7 +115,7 @@ func (c *Client) guess(s *Session, r *meta.Request) *cell {
 				return nil
 			}
 		}
-		if index >= 0 && here != index || strings.Contains(*p.path, "..") {
+		if index >= 0 && here != index || p.climbs() {
 			return nil
 		}
 		index = here
@@ -129,15 +129,15 @@ func (c *Client) guess(s *Session, r *meta.Request) *cell {
 // belongsIn refuses a request that holds a number of another cell than its own.
 func belongsIn(index int, s *Session, r *meta.Request) error {
 	switch {
-	case r.Lease != 0 && meta.CellOf(r.Lease) != index && r.Op != meta.OpClose:
+	case r.Lease != 0 && meta.CellOf(r.Lease) != index && !isPlainClose(r):
 		return fmt.Errorf("%w: a lease fences only writes to its own cell", meta.CrossVolume)
 	case r.Lease != 0 && meta.CellOf(r.Lease) != index:
-		r.Lease = 0 // Close ignores a lease that is not the session's
+		r.Lease = 0 // the number may be another lease's there
 	case s == nil && r.Session != 0 && meta.CellOf(r.Session) != index:
 		return fmt.Errorf("%w: the session is another cell's", meta.CrossVolume)
 	}
-	if r.Op.IsRead() {
-		return nil
+	if r.Op.IsRead() || r.Op == meta.OpWatch || r.Op == meta.OpUnwatch {
+		return nil // these heed no guard
 	}
 	if meta.CellOf(r.Cached) != index {
 		r.Cached = 0 // the number may be another lease's there
@@ -153,7 +153,7 @@ func (c *Client) route(s *Session, request *meta.Request, done func(*meta.Reply,
 	t := newTrip(c, s, request)
 	cell := c.guess(s, &t.Request)
 	cellSession := s.sessionFor(cell, &t.Request)
-	if cell == nil || s != nil && cellSession == nil || needsLook(request) {
+	if cell == nil || s != nil && cellSession == nil || needsLook(request) || t.isNumbered() && t.Path+t.ToPath != "" {
 		t.detach(done, nil, t.travel)
 		return
 	}

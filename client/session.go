@@ -37,12 +37,16 @@ type Session struct {
 	// handles has the cell session of each open handle, unless it was opened while the client knew of one cell.
 	// Handles are random throughout, so they have no bits to spare for it.
 	handles map[uint64]*cellSession
+	// onRoot has those of them that are the root's.
+	onRoot map[uint64]bool
+	// aliveAt is when the last keepalive was sent that shows it never to have ended in every cell, by leaseClock.
+	aliveAt time.Duration
 }
 
 // OpenSession opens a session that a cell ends once it has not heard from it for ttl.
 // From rules 6 on, it also lasts until the TTL of each of its leases has passed.
 func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, error) {
-	s := &Session{client: c, ttl: ttl, cellSessions: map[*cell]*cellSession{}}
+	s := &Session{client: c, ttl: ttl, cellSessions: map[*cell]*cellSession{}, onRoot: map[uint64]bool{}}
 	s.live, s.end = context.WithCancelCause(context.Background())
 	s.whole, s.endWhole = context.WithCancel(s.live)
 	err := (&meta.Request{Op: meta.OpOpenSession, TTL: millis(ttl)}).Check()
@@ -122,13 +126,17 @@ func (s *Session) open(ctx context.Context, c *cell) (*cellSession, error) {
 		s.opening = map[*cell]chan struct{}{}
 	}
 	s.opening[c] = ended
+	isReplacement, began := s.cellSessions[c] != nil, leaseClock()
 	s.mu.Unlock()
 
+	if isReplacement {
+		s.askIfAlive(ctx)
+	}
 	cellSession, err := c.openCellSession(ctx, s)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if delete(s.opening, c); err == nil {
-		cellSession.isReplacement = s.cellSessions[c] != nil
+		cellSession.isReplacement, cellSession.wantedAt = isReplacement, began
 		s.cellSessions[c] = cellSession
 		s.first.CompareAndSwap(nil, cellSession)
 	}
@@ -270,9 +278,23 @@ func (s *Session) noteHandle(r *meta.Request, in *cellSession, reply *meta.Reply
 			s.handles = map[uint64]*cellSession{}
 		}
 		s.handles[reply.Handle] = in
+		if reply.Attr.Inode == meta.Root {
+			s.onRoot[reply.Handle] = true
+		}
 	case r.Op == meta.OpClose && (err == nil || err == meta.BadHandle || in.isLost()):
 		delete(s.handles, r.Handle)
+		delete(s.onRoot, r.Handle)
 	}
+}
+
+// isBelowRoot reports whether a handle is known not to be the root's. The session may be nil.
+func (s *Session) isBelowRoot(handle uint64) bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.handles[handle] != nil && !s.onRoot[handle]
 }
 
 func (s *Session) ownerOf(handle uint64) *cellSession {

@@ -79,6 +79,14 @@ func (t *trip) travel(ctx context.Context) (*meta.Reply, error) {
 	if err := checked.Check(); err != nil {
 		return nil, err
 	}
+	if t.isNumbered() {
+		return t.travelNumbered(ctx)
+	}
+	return t.findAndSend(ctx)
+}
+
+// findAndSend is travel for a request that has been checked.
+func (t *trip) findAndSend(ctx context.Context) (*meta.Reply, error) {
 	if needsLook(&t.Request) {
 		return untilSettled(ctx, t.lookAndSend)
 	}
@@ -138,6 +146,9 @@ func (t *trip) attempt(ctx context.Context) (*meta.Reply, error) {
 		cell, err := t.client.cell(t.client.cellByNumber(t.session, &t.Request))
 		if err != nil {
 			return nil, err
+		}
+		if t.session.closesInTwoCells(&t.Request) {
+			return t.closeAndRelease(ctx, cell)
 		}
 		if mayBeOnRoot(&t.Request) {
 			return t.byHandle(ctx, cell)
@@ -206,6 +217,9 @@ func (t *trip) send(ctx context.Context, to *cell, r meta.Request) (*meta.Reply,
 	t.sentIn, t.sentTo = cellSession, to
 	reply, err := to.do(ctx, cellSession, &r)
 	t.session.noteHandle(&r, cellSession, reply, err)
+	if t.isNumbered() && r.ID != 0 && isVerdict(err) {
+		return nil, keptRefusal{err}
+	}
 	return reply, err
 }
 
@@ -413,13 +427,14 @@ func (t *trip) connect(ctx context.Context) (*meta.Reply, error) {
 		return nil, err
 	}
 	to := place{at: &r.ToAt, path: &r.ToPath}
-	if err := t.pin(ctx, to); err != nil {
+	directory, err := t.straighten(ctx, to)
+	if err != nil {
 		return nil, err
 	}
-	if to.startsAtRoot() {
+	if directory <= meta.Root {
 		return t.connectAtTop(ctx, from, r)
 	}
-	if meta.CellOf(r.ToAt) != from.index {
+	if meta.CellOf(directory) != from.index {
 		return nil, meta.CrossVolume
 	}
 	return t.sendGuarded(ctx, from, r)
@@ -430,30 +445,42 @@ func (t *trip) source(ctx context.Context, r *meta.Request) (*cell, error) {
 	if usesHandle(r) {
 		return t.client.cell(t.client.cellByNumber(t.session, r))
 	}
-	if r.Op == meta.OpLink && r.Flags&meta.Follow != 0 {
-		side := &trip{Request: meta.Request{Op: meta.OpStat, At: r.At, Path: r.Path, Flags: meta.Follow, As: r.As}, client: t.client}
-		attr, err := attrOf(side.travel(ctx))
-		if err != nil {
-			return nil, err
-		}
-		r.At, r.Path, r.Flags = attr.Inode, "", r.Flags&^meta.Follow
-	}
-	p := place{at: &r.At, path: &r.Path}
-	if err := t.pin(ctx, p); err != nil {
+	places, _ := placesOf(r)
+	p := places[0]
+	inode, err := t.straighten(ctx, p)
+	if err != nil {
 		return nil, err
 	}
-	if name, _ := p.top(); p.startsAtRoot() && name != "" {
+	if name, _ := p.top(); !p.follow && p.topLevel() && name != "" {
 		return t.aim(ctx, r, name)
 	}
-	return t.client.cell(meta.CellOf(r.At))
+	return t.client.cell(meta.CellOf(inode))
 }
 
-// pin reduces a place to a directory and one name, so that its cell is certain.
-func (t *trip) pin(ctx context.Context, p place) (err error) {
-	if components := p.components(); len(components) > 1 {
-		last := len(components) - 1
-		*p.at, err = t.directory(ctx, *p.at, components[:last])
-		*p.path = components[last]
+// straighten reads the directory of a place's last name, or what that leads to if it is followed, and returns its number.
+// It rewrites only as much of the place as no one cell can resolve, so that the rest is still resolved in one step with the request.
+func (t *trip) straighten(ctx context.Context, p place) (uint64, error) {
+	components := p.components()
+	if len(components) == 0 || len(components) == 1 && !p.follow {
+		return *p.at, nil
 	}
-	return err
+	last := components[len(components)-1]
+	if !p.follow {
+		components[len(components)-1] = "."
+	}
+	path := strings.Join(components, "/")
+	side := &trip{Request: meta.Request{Op: meta.OpStat, At: *p.at, Path: path, Flags: meta.Follow, As: t.As}, client: t.client}
+	attr, err := attrOf(side.pursue(ctx))
+	switch {
+	case p.follow:
+		*p.at, *p.path = side.At, side.Path
+	case err == nil && attr.Inode == meta.Root:
+		*p.at, *p.path = meta.Root, last
+	default:
+		*p.at, *p.path = side.At, strings.TrimSuffix(side.Path, ".")+last
+	}
+	if err != nil {
+		return 0, err
+	}
+	return attr.Inode, nil
 }

@@ -17,15 +17,15 @@ import (
 //   - Forwards lead from any such cell to the home.
 //   - The home is the first cell on that way that holds no forward.
 //
-// A cell knows nothing of the others, so it lets any user make a name whose home is
-// elsewhere. No forward leads to such a stray, and only an operator can remove a forward.
+// A cell knows nothing of the others, so it is its gateways that keep a forward which counts, and refuse
+// a user a name whose home is elsewhere. An administrator can make such a stray, to which no forward leads.
 //
 // A forward is a symlink that leads through itself, so a request that a stale
 // client sends to a former home fails with meta.Loop, and takes no effect.
 type forward struct {
 	cell int
 	// obsoletes is the inode of the forward that this cell held when it last had the
-	// volume, or 0. That one no longer counts, and any operator may remove it.
+	// volume, or 0. That one no longer counts, and a gateway removes it for anybody.
 	obsoletes uint64
 }
 
@@ -147,7 +147,7 @@ func (t *trip) move(ctx context.Context, name string, from, to *cell) error {
 		if _, ok := forwardIn(old); !ok {
 			return errAgain
 		}
-		if next.obsolete = old.Inode; !t.isOperator() || old.RetainMode != 0 {
+		if next.obsolete = old.Inode; !t.mayBringBack() || old.RetainMode != 0 {
 			return errKept
 		}
 	} else if err != meta.NotFound {
@@ -186,8 +186,11 @@ func (c *cell) checkAnnounced(ctx context.Context, to *cell) error {
 	return nil
 }
 
-// isOperator reports whether the request's user may remove a forward.
-func (t *trip) isOperator() bool {
+// mayBringBack reports whether the request may move a name to a cell that it has left. A user's may only if no other cell would do.
+func (t *trip) mayBringBack() bool {
+	if t.Op == meta.OpRename || t.Op == meta.OpLink {
+		return true
+	}
 	uid := t.client.uid
 	if t.As != nil {
 		uid = t.As.UID

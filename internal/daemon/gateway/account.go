@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -33,6 +34,9 @@ var (
 // account is what a caller holds now, and what it has lately used. It is never forgotten, or
 // hanging up would clear a caller's debts. There is at most one for each certificate issued.
 type account struct {
+	// following is held while the forwards of a name are followed for the caller.
+	following sync.Mutex
+
 	name  string
 	quota quota
 

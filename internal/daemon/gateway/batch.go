@@ -28,6 +28,7 @@ type batched struct {
 	weight         meta.Weight
 	start, end     int // in calls
 	caching        *cacheUse
+	topCheck       topCheck
 }
 
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
@@ -76,7 +77,7 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 		return meta.Overloaded
 	}
 	b.calls = calls
-	b.requests = append(b.requests, batched{tag, op, mayNeedVoucher, weight, start, len(calls), caching})
+	b.requests = append(b.requests, batched{tag, op, mayNeedVoucher, weight, start, len(calls), caching, b.pipeline.gateway.topCheckFor(who, &decoded.Request)})
 	return meta.OK
 }
 
@@ -108,7 +109,7 @@ func (b *batch) submit() {
 		if r.mayNeedVoucher {
 			request.To = g.withVoucher(who, request)
 		}
-		g.submit(who, request)
+		g.submitChecked(who, request, r.topCheck)
 	}
 }
 

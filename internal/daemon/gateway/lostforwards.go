@@ -2,11 +2,9 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"ledgerline/internal/core/forward"
@@ -47,7 +45,7 @@ func (g *gateway) mayMeetLostForward(who *identity, r voter.Request) bool {
 func keepsTo(names map[string]bool, r *meta.Request) bool {
 	makesName := slices.Contains([]meta.Op{meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink, meta.OpLink, meta.OpRename}, r.Op)
 	keeps := func(at uint64, path string) bool {
-		steps := slices.DeleteFunc(strings.Split(path, "/"), func(step string) bool { return step == "" || step == "." })
+		steps := writtenName{at, path}.steps()
 		mayReturn := slices.Contains(steps, "..") || makesName && len(steps) > 1 && r.Flags&meta.Direct == 0
 		return !mayReturn && (at > meta.Root || len(steps) == 0 || names[steps[0]])
 	}
@@ -131,22 +129,16 @@ func (g *gateway) mendForwards(ctx context.Context) error {
 // leadTo writes a forward to another cell's entry, if the way of its name ends here, where it is free.
 func (g *gateway) leadTo(ctx context.Context, roots *otherRoots, t top) error {
 	var here *meta.Attr
-	home, err := forward.Follow(t.name, 0, len(g.cells()), func(cell int) (_ *meta.Attr, err error) {
-		here, err = g.lookAt(ctx, roots, cell, t.name)
-		if err != nil {
-			return nil, err
-		}
-		seen := *here
-		seen.Inode = meta.InCell(cell, here.Inode)
-		return &seen, nil
-	})
-	switch {
-	case errors.Is(err, meta.Loop):
-		return nil // a user can forge such a way, which must not hold up the cell
-	case err != nil && err != meta.NotFound:
+	reply, err := g.doOwn(ctx, meta.Request{Op: meta.OpStat, Path: t.name})
+	if err == nil {
+		here = &reply.Attr
+	} else if err != meta.NotFound {
 		return err
-	case home != g.cellIndex:
-		return nil
+	}
+	home, _, err := roots.follow(ctx, t.name, here)
+	switch {
+	case err != nil || home != g.cellIndex:
+		return err
 	case here != nil && !forward.Is(here):
 		slog.Error("another cell has an entry under one of this root's names: run `ledgerline fsck`", "name", t.name, "cell", t.cell)
 		return nil
@@ -159,15 +151,4 @@ func (g *gateway) leadTo(ctx context.Context, roots *otherRoots, t top) error {
 	slog.Warn("writing a forward that was lost", "name", t.name, "cell", t.cell)
 	_, err = g.doOwn(ctx, meta.Request{Op: meta.OpSymlink, Path: t.name, Value: forward.Target(t.name, t.cell, 0)})
 	return err
-}
-
-func (g *gateway) lookAt(ctx context.Context, roots *otherRoots, cell int, name string) (*meta.Attr, error) {
-	if cell != g.cellIndex {
-		return roots.look(ctx, cell, name)
-	}
-	reply, err := g.doOwn(ctx, meta.Request{Op: meta.OpStat, Path: name})
-	if err != nil {
-		return nil, err
-	}
-	return &reply.Attr, nil
 }

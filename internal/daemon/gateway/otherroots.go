@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -11,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"ledgerline/internal/core/forward"
 	"ledgerline/internal/core/voter"
 	"ledgerline/meta"
 )
@@ -118,6 +121,34 @@ func (o *otherRoots) look(ctx context.Context, cell int, name string) (*meta.Att
 		root.hangUp()
 	}
 	return nil, fmt.Errorf("no gateway of %s answers", root.cell)
+}
+
+// nowhere is the home of a name whose forwards were forged, and lead in a circle or to no cell.
+const nowhere = -1
+
+// follow returns a name's home, and whether its way passes this cell, which has the given entry or nil.
+func (o *otherRoots) follow(ctx context.Context, name string, own *meta.Attr) (home int, passed bool, err error) {
+	g := o.gateway
+	home, err = forward.Follow(name, 0, len(g.cells()), func(cell int) (entry *meta.Attr, err error) {
+		if cell == g.cellIndex {
+			entry, passed = own, true
+		} else {
+			entry, err = o.look(ctx, cell, name)
+		}
+		if entry == nil {
+			return nil, cmp.Or[error](err, meta.NotFound)
+		}
+		seen := *entry
+		seen.Inode = meta.InCell(cell, entry.Inode) // as a forward names the one that it makes obsolete
+		return &seen, nil
+	})
+	switch {
+	case errors.Is(err, meta.Loop) || home >= len(g.cells()):
+		return nowhere, passed, nil
+	case err == meta.NotFound:
+		return home, passed, nil
+	}
+	return home, passed, err
 }
 
 func (o *otherRoots) close() {

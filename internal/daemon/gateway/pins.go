@@ -74,7 +74,8 @@ func (p *pinning) pinLinks(inode, cursor uint64, then func()) {
 }
 
 // findSubject passes on the inode that the client's write named, when the answer does not show it.
-// If another has taken its place, only a repetition of the write can tell what is left to do.
+// If another has taken its place, only a repetition of the write can tell what is left to do. But in a session
+// that would get the same answer from its retry record, which is all that the client can ever learn.
 func (p *pinning) findSubject(then func(*meta.Attr)) {
 	w := &p.write
 	p.request = meta.Request{
@@ -82,11 +83,14 @@ func (p *pinning) findSubject(then func(*meta.Attr)) {
 		At: w.At, Path: w.Path, Handle: w.Handle, HintAt: w.HintAt, HintName: w.HintName,
 	}
 	p.pursue(func(reply *meta.Reply) {
-		if reply.Code != meta.OK || w.IfInode != 0 && w.IfInode != reply.Attr.Inode {
+		switch {
+		case reply.Code == meta.OK && (w.IfInode == 0 || w.IfInode == reply.Attr.Inode):
+			then(&reply.Attr)
+		case w.Session != 0 && w.Op == meta.OpHold:
+			p.confirm()
+		default:
 			p.finish(meta.OutcomeUnknown.Reply())
-			return
 		}
-		then(&reply.Attr)
 	})
 }
 
@@ -141,6 +145,10 @@ func (p *pinning) heedUnhold(reply *meta.Reply) {
 func (p *pinning) heedChanged(reply *meta.Reply) {
 	if reply.Code == meta.OK && !slices.Contains(reply.Attr.Holds, p.write.Name) {
 		p.finish(p.reply)
+		return
+	}
+	if reply.Code == meta.NotFound { // no held file can be removed
+		p.finish(meta.AttrUnheld(p.answer, p.write.Name))
 		return
 	}
 	// The hold has stayed, or has been lifted and placed again. Either way it needs its pins.

@@ -54,6 +54,22 @@ func serveWith[Out any](ctx context.Context, s metadataService, op meta.Op, flag
 
 // do submits one request and waits for its reply. Its errors are gRPC statuses.
 func (s metadataService) do(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
+	if len(s.cells()) < 2 {
+		return s.doLocal(ctx, request)
+	}
+	request, err := s.localized(*request)
+	if err != nil {
+		return nil, api.StatusError(err)
+	}
+	reply, err := s.doLocal(ctx, request)
+	if err == nil {
+		reply.Globalize(s.cellIndex)
+	}
+	return reply, err
+}
+
+// doLocal is do in the cell's own numbers.
+func (s metadataService) doLocal(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
 	who := identityOf(ctx)
 	ifVersion, err := locatorCondition(request, s.cellIndex, who.admin)
 	if err != nil {
@@ -73,11 +89,12 @@ func (s metadataService) do(ctx context.Context, request *meta.Request) (*meta.R
 		return nil, api.StatusError(tooManyCalls)
 	}
 	rpcOf(ctx).wrote = !request.Op.IsRead()
+	topCheck := s.topCheckFor(who, request)
 	voted, err := await(ctx, s.gateway, func(answer func([]byte)) {
-		s.submit(who, voter.Request{Op: request.Op, Weight: weight, Call: call, To: recipient(func(reply []byte) {
+		s.submitChecked(who, voter.Request{Op: request.Op, Weight: weight, Call: call, To: recipient(func(reply []byte) {
 			who.account.settle(1, len(call))
 			answer(reply)
-		})})
+		})}, topCheck)
 	})
 	if err != nil {
 		return nil, err
@@ -109,7 +126,7 @@ func (s metadataService) Watch(in *api.ChangesRequest, stream api.Metadata_Watch
 	if err = s.beginWatch(ctx, request); err != nil {
 		return withLoss(err, request.Cursor)
 	}
-	changed, leave := s.watchers.join(request.At)
+	changed, leave := s.watchers.join(request.At & meta.MaxNumber)
 	defer leave()
 	for first, idle := true, false; ; first = false {
 		reply, err := s.nextPage(ctx, request, idle)

@@ -166,17 +166,11 @@ func (g *gateway) vouch(ctx context.Context, shares *voucherShares, entries ...m
 		if slices.Contains(recorded, g.voucherOf(entry)) {
 			continue
 		}
-		home, err := forward.Follow(entry.Name, 0, len(g.cells()), func(cell int) (*meta.Attr, error) {
-			if cell == g.cellIndex {
-				return &entry.Attr, nil
-			}
-			return roots.look(ctx, cell, entry.Name)
-		})
+		home, _, err := roots.follow(ctx, entry.Name, &entry.Attr)
 		if err == nil && home == g.cellIndex {
 			genuine = append(genuine, entry)
-		} else if err != meta.NotFound {
-			unreached = cmp.Or(unreached, err)
 		}
+		unreached = cmp.Or(unreached, err)
 	}
 	if len(genuine) == 0 {
 		return unreached

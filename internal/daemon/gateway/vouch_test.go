@@ -49,7 +49,7 @@ func TestASweepVouchesOnlyForVolumesThatForwardsLeadTo(t *testing.T) {
 	lead("elsewhere", 0, 1, 0)
 	lead("nowhere", 0, 7, 0)
 	lead("obsolete", 1, 2, 0)
-	lead("obsolete", 0, 1, inodeOf(1, "obsolete"))
+	lead("obsolete", 0, 1, meta.InCell(1, inodeOf(1, "obsolete")))
 	expectVouched("direct", "indirect", odd)
 
 	plant(2, meta.Request{Op: meta.OpRmdir, Path: "direct"})

@@ -1,0 +1,94 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+
+	"ledgerline/api"
+	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+// byGRPC is a program that talks to one cell, beside the Go client.
+func byGRPC(t *testing.T, cells []*gatewaytest.Cell, index int, caller meta.Caller) api.MetadataClient {
+	identity := cells[index].Credentials(caller).ClientConfig(fmt.Sprint("cell-", index))
+	soon := grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 20 * time.Millisecond, MaxDelay: time.Second, Multiplier: 1}, MinConnectTimeout: ample})
+	conn := must(grpc.NewClient(cells[index].Gateways[0].Address, soon, grpc.WithTransportCredentials(credentials.NewTLS(identity))))
+	t.Cleanup(func() { conn.Close() })
+	return api.NewMetadataClient(conn)
+}
+
+func codeIn[T any](_ T, err error) error {
+	if err == nil {
+		return nil
+	}
+	return api.CodeError(err)
+}
+
+func TestNoProgramTakesAwayAForwardThatCounts(t *testing.T) {
+	cells, u := threeCells(t)
+	ctx, first := t.Context(), byGRPC(t, cells, 0, gatewaytest.Admin)
+	must(u.MakeVolume(ctx, "/v", 0o755, "cell-0"))
+	must(u.Symlink(ctx, "/", "/v/up"))
+	must(u.Create(ctx, "/deeds", 0o644, client.Content{}))
+	earlier := &api.RemoveRequest{Path: "/deeds", Session: u.ownSession(t), RequestId: 1}
+	must(first.Unlink(ctx, earlier))
+	must(u.MakeVolume(ctx, "/deeds", 0o755, "cell-1"))
+	expect(t, codeIn(first.Unlink(ctx, earlier)), meta.OK)
+
+	forward := must(first.Stat(ctx, &api.PathRequest{Path: "/deeds"})).Inode
+	for _, path := range []string{"/deeds", "./deeds/", "/v/../deeds", "/v/up/deeds"} {
+		expect(t, codeIn(first.Unlink(ctx, &api.RemoveRequest{Path: path, Override: true})), meta.NotPermitted)
+		expect(t, codeIn(first.Unlink(ctx, &api.RemoveRequest{Path: path, IfInode: forward})), meta.NotPermitted)
+		expect(t, codeIn(first.Rename(ctx, &api.RenameRequest{Path: path, ToPath: "/old"})), meta.NotPermitted)
+		expect(t, codeIn(first.Rename(ctx, &api.RenameRequest{Path: "/v/up", ToPath: path})), meta.NotPermitted)
+		expect(t, codeIn(first.Rename(ctx, &api.RenameRequest{Path: "/v", ToPath: path, Exchange: true})), meta.NotPermitted)
+	}
+	if cell := join(t, cells[0], gatewaytest.User, ample).cellOf(t, "/deeds"); cell != "cell-1" {
+		t.Errorf("the name leads to %s", cell)
+	}
+
+	// Once the name is back, the forward that led there is on nobody's way.
+	must(0, u.Rmdir(ctx, "/deeds"))
+	must(u.MakeVolume(ctx, "/deeds", 0o755, "cell-0"))
+	must(byGRPC(t, cells, 1, gatewaytest.Admin).Unlink(ctx, &api.RemoveRequest{Path: "/deeds"}))
+}
+
+func TestNoUsersProgramMakesAStray(t *testing.T) {
+	cells, admin := threeCells(t)
+	ctx, ada, second := t.Context(), join(t, cells[0], gatewaytest.User, ample), byGRPC(t, cells, 1, gatewaytest.User)
+	must(admin.MakeVolume(ctx, "/deeds", 0o755, "cell-0"))
+	must(ada.MakeVolume(ctx, "/hers", 0o755, "cell-1"))
+	must(second.Symlink(ctx, &api.SymlinkRequest{Path: "/hers/up", Target: "/"}))
+	must(second.Create(ctx, &api.CreateRequest{Path: "/hers/up/hers/f"}))
+	expect(t, codeIn(second.Create(ctx, &api.CreateRequest{Path: "/hers/up/missing/f"})), meta.NotFound)
+	for _, path := range []string{"/deeds", "free", "/hers/../deeds", "/hers/up/deeds"} {
+		expect(t, codeIn(second.Mkdir(ctx, &api.MkdirRequest{Path: path})), meta.NotPermitted)
+		expect(t, codeIn(second.Link(ctx, &api.LinkRequest{Path: "/hers/f", ToPath: path})), meta.NotPermitted)
+		expect(t, codeIn(second.Rename(ctx, &api.RenameRequest{Path: "/hers/f", ToPath: path})), meta.NotPermitted)
+	}
+}
+
+func TestAGRPCProgramAndTheGoClientAgreeOnNumbers(t *testing.T) {
+	cells, u := threeCells(t)
+	ctx, second := t.Context(), byGRPC(t, cells, 1, gatewaytest.Admin)
+	films, far := must(u.MakeVolume(ctx, "/films", 0o755, "cell-1")), must(u.MakeVolume(ctx, "/far", 0o755, "cell-2"))
+	earlier := must(u.Acquire(ctx, "/films", meta.Exclusive, ample))
+	must(0, earlier.Release(ctx))
+	session := must(second.OpenSession(ctx, &api.OpenSessionRequest{TtlMs: 600_000})).Session
+	later := must(second.Acquire(ctx, &api.AcquireRequest{Path: "/films", LeaseMode: api.LeaseMode_EXCLUSIVE, TtlMs: 600_000, Session: session, RequestId: 1}))
+	if later.Lease <= earlier.ID || later.Inode != films.Inode {
+		t.Fatalf("%v was granted after %+v", later, earlier.Lease)
+	}
+	if holder := must(u.client.Do(ctx, &meta.Request{Op: meta.OpGetLease, Lease: later.Lease})).Session; holder != session {
+		t.Errorf("the holder is %d, and not %d", holder, session)
+	}
+	must(second.Mkdir(ctx, &api.MkdirRequest{At: films.Inode, Path: "d", Fence: later.Lease, Session: session, RequestId: 2}))
+	expect(t, codeIn(second.Stat(ctx, &api.PathRequest{At: far.Inode})), meta.CrossVolume)
+}

@@ -1,0 +1,239 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"ledgerline/internal/core/forward"
+	"ledgerline/internal/core/voter"
+	"ledgerline/meta"
+)
+
+// No executor knows of the other cells, so it is the gateways that keep each top-level name in one home,
+// whatever program a client runs. Before a write that may give or take such a name, they follow its forwards:
+//
+//   - Nobody removes, moves or replaces a forward that counts. The paths beyond it may be locked.
+//   - No user makes a name whose home is elsewhere.
+//   - Anybody may have an obsolete forward removed.
+
+const (
+	// topPatience is how long those reads may take.
+	topPatience = 3 * time.Second
+	// nobody is a user who is no operator.
+	nobody = 65534
+)
+
+var (
+	errBreaksWay = errors.New("the write would give a top-level name another home")
+	errCleared   = errors.New("the gateway has removed the forward itself")
+)
+
+// writtenName is a place whose entry a write would make or remove.
+type writtenName struct {
+	at   uint64
+	path string
+}
+
+func (n writtenName) steps() []string {
+	return slices.DeleteFunc(strings.Split(n.path, "/"), func(step string) bool { return step == "" || step == "." })
+}
+
+func (n writtenName) isPlainlyTop() bool { return n.at <= meta.Root && len(n.steps()) == 1 }
+
+func (n writtenName) mayBeTop(flags meta.Flags) bool {
+	steps := n.steps()
+	return n.at <= meta.Root && len(steps) == 1 || len(steps) > 1 && (flags&meta.Direct == 0 || slices.Contains(steps, ".."))
+}
+
+// split returns a path to the directory, and the name in it.
+func (n writtenName) split() (directory, name string) {
+	path := strings.TrimRight(n.path, "/")
+	i := strings.LastIndexByte(path, '/') + 1
+	return path[:i] + ".", path[i:]
+}
+
+// nameGivenBy has no path if the request gives none.
+func nameGivenBy(r *meta.Request) writtenName {
+	switch r.Op {
+	case meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink:
+		return writtenName{r.At, r.Path}
+	case meta.OpLink, meta.OpRename:
+		return writtenName{r.ToAt, r.ToPath}
+	}
+	return writtenName{}
+}
+
+// topWrite is a client's write that awaits those reads. It is not for the actor.
+type topWrite struct {
+	*meta.Request
+	who *identity
+}
+
+// topCheck returns nil if its write may go ahead, perhaps with a guard that it has added.
+type topCheck func(topWrite, context.Context) error
+
+// topCheckFor returns nil for a request that needs none.
+func (g *gateway) topCheckFor(who *identity, r *meta.Request) topCheck {
+	if len(g.cells()) < 2 {
+		return nil
+	}
+	source := writtenName{r.At, r.Path}
+	takesName := r.Op == meta.OpUnlink || r.Op == meta.OpRename
+	switch {
+	case isClearing(r), who.admin && takesName && (source.mayBeTop(r.Flags) || nameGivenBy(r).mayBeTop(r.Flags)):
+		return topWrite.keepForwards
+	case !who.admin && g.cellIndex > 0 && nameGivenBy(r).path != "" && nameGivenBy(r).mayBeTop(r.Flags):
+		return topWrite.keepHome
+	}
+	return nil
+}
+
+// isClearing reports whether a request has the form in which a client removes an obsolete forward.
+func isClearing(r *meta.Request) bool {
+	return r.Op == meta.OpUnlink && r.IfInode != 0 && r.Session == 0 && writtenName{r.At, r.Path}.isPlainlyTop()
+}
+
+// submitChecked is submit for a request that may need a check. It is for the actor.
+func (g *gateway) submitChecked(who *identity, r voter.Request, check topCheck) {
+	if check == nil {
+		g.submit(who, r)
+		return
+	}
+	w := topWrite{requestIn(who, r), who}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), topPatience)
+		defer cancel()
+		err := check(w, ctx)
+		g.post(func() { w.conclude(r, err) })
+	}()
+}
+
+// conclude acts on the outcome of a check. It is for the actor.
+func (w topWrite) conclude(r voter.Request, outcome error) {
+	request := w.Request
+	switch {
+	case outcome == errBreaksWay:
+		// The cell must do the refusing, and keep that: this may be the retry of a write that has run.
+		request = &meta.Request{Op: meta.OpUnhold, Name: meta.HomesXattr, Session: w.Session, ID: w.ID}
+		if w.who.admin {
+			request.As = &meta.User{UID: nobody, GID: nobody}
+		}
+	case outcome == errCleared:
+		r.To.Deliver(r.Tag, meta.OK.Reply())
+		return
+	case errors.Is(outcome, meta.Overloaded):
+		r.To.Deliver(r.Tag, meta.Overloaded.Reply())
+		return
+	case outcome != nil:
+		r.To.Deliver(r.Tag, meta.NoMajority.Reply())
+		return
+	}
+	r.Op, r.Weight, r.Call = request.Op, request.Weight(), request.Append(slices.Clone(w.who.encoded))
+	w.who.gateway.submit(w.who, r)
+}
+
+// lstat reads as the writer, and at her cost. It returns nil for a path at which the write would fail or find nothing.
+func (w topWrite) lstat(ctx context.Context, at uint64, path string) (*meta.Attr, error) {
+	g := w.who.gateway
+	read := meta.Request{Op: meta.OpStat, At: at, Path: path, Flags: w.Flags & meta.Direct, As: w.As}
+	call := read.Append(slices.Clone(w.who.encoded))
+	reply, err := decodeAnswer(await(ctx, g, func(answer func(string)) {
+		g.submit(w.who, voter.Request{Op: read.Op, Weight: read.Weight(), Call: call, To: recipient(func(reply []byte) { answer(string(reply)) })})
+	}))
+	if err == nil {
+		return &reply.Attr, nil
+	}
+	if code, ok := err.(meta.Code); ok && !code.Refused() && code != meta.OutcomeUnknown {
+		return nil, nil
+	}
+	return nil, err
+}
+
+// follow is forward.Follow from the first cell. A caller's walks take turns, since each costs the other cells a handshake.
+func (w topWrite) follow(ctx context.Context, name string, own *meta.Attr) (home int, passed bool, err error) {
+	w.who.account.following.Lock()
+	defer w.who.account.following.Unlock()
+	g := w.who.gateway
+	roots := &otherRoots{gateway: g, byCell: map[int]*otherRoot{}}
+	defer roots.close()
+	return roots.follow(ctx, name, own)
+}
+
+// keepHome checks a write that gives a name.
+func (w topWrite) keepHome(ctx context.Context) error {
+	given := nameGivenBy(w.Request)
+	path, name := given.split()
+	directory, err := w.lstat(ctx, given.at, path)
+	if directory == nil || directory.Inode != meta.Root || name == "." || name == ".." || len(name) > meta.MaxName {
+		return err
+	}
+	home, _, err := w.follow(ctx, name, nil)
+	if err != nil || home == w.who.gateway.cellIndex {
+		return err
+	}
+	// The name may have just left, and then the write must meet its forward.
+	entry, err := w.lstat(ctx, meta.Root, name)
+	if entry != nil && forward.Is(entry) {
+		return nil
+	}
+	return cmp.Or(err, errBreaksWay)
+}
+
+// keepForwards checks an Unlink or a Rename. At the top it guards the write against a forward that is made meanwhile.
+func (w topWrite) keepForwards(ctx context.Context) error {
+	from, to := writtenName{w.At, w.Path}, nameGivenBy(w.Request)
+	source, err := w.spare(ctx, from, w.IfInode)
+	if err != nil {
+		return err
+	}
+	isDirectory := source != nil && source.Type == meta.TypeDirectory
+	if from.isPlainlyTop() {
+		w.IfInode = cmp.Or(w.IfInode, cmp.Or(source, &meta.Attr{Inode: meta.MaxNumber}).Inode)
+	}
+	exchanges := w.Flags&meta.Exchange != 0
+	if !to.mayBeTop(w.Flags) || w.Flags&meta.NoReplace != 0 || isDirectory && !exchanges {
+		return nil // it can replace no symlink in the root
+	}
+	target, err := w.spare(ctx, to, 0)
+	if target == nil && to.isPlainlyTop() && !exchanges {
+		w.Flags |= meta.NoReplace
+	}
+	return err
+}
+
+// spare returns the entry that the write would take, if any, or errBreaksWay if that is a forward which counts.
+func (w topWrite) spare(ctx context.Context, taken writtenName, guard uint64) (*meta.Attr, error) {
+	g := w.who.gateway
+	_, name := taken.split()
+	// A walk is not atomic, so it shows that a forward counts only if that is still there afterwards.
+	for counted := uint64(0); ; {
+		entry, err := w.lstat(ctx, taken.at, taken.path)
+		if entry == nil || !forward.Is(entry) || cmp.Or(guard, entry.Inode) != entry.Inode {
+			return entry, err
+		}
+		if entry.Inode == counted {
+			return nil, errBreaksWay
+		}
+		home, passed, err := w.follow(ctx, name, entry)
+		switch {
+		case err == nil && home == g.cellIndex && isClearing(w.Request):
+			return entry, w.clear(ctx, name)
+		case err != nil || !passed || home == g.cellIndex || home == nowhere:
+			return entry, err
+		}
+		counted = entry.Inode
+	}
+}
+
+// clear removes an obsolete forward, which the rules leave to operators.
+func (w topWrite) clear(ctx context.Context, name string) error {
+	_, err := w.who.gateway.doOwn(ctx, meta.Request{Op: meta.OpUnlink, Path: name, IfInode: w.IfInode, IfVersion: w.IfVersion})
+	if err == meta.NotFound || err == meta.VersionMismatch || err == meta.Retained {
+		return nil // the write itself is refused too
+	}
+	return cmp.Or(err, errCleared)
+}
