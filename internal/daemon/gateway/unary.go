@@ -71,11 +71,10 @@ func (s metadataService) do(ctx context.Context, request *meta.Request) (*meta.R
 // doLocal is do in the cell's own numbers.
 func (s metadataService) doLocal(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
 	who := identityOf(ctx)
-	ifVersion, err := locatorCondition(request, s.cellIndex, who.admin)
+	err := bindLocator(request, s.cellIndex, who.admin)
 	if err != nil {
 		return nil, api.StatusError(err)
 	}
-	request.IfVersion = ifVersion
 	if s.refusesCursor(request) {
 		return nil, api.StatusError(errAmbiguousCursor) // the bare code would not say what to do
 	}
