@@ -22,6 +22,9 @@
 //   override      An administrator overrides governance retention.
 //   as            An administrator acts for another user.
 //
+// The numbers of inodes, versions, leases and sessions have their cell's index above
+// bit 48. Only Pipeline carries them without it (docs/operating/CELLS.md).
+//
 // Protobuf strings are UTF-8, which names need not be. Unary replies show other
 // bytes as U+FFFD; Pipeline carries every name exactly.
 

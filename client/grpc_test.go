@@ -92,3 +92,24 @@ func TestAGRPCProgramAndTheGoClientAgreeOnNumbers(t *testing.T) {
 	must(second.Mkdir(ctx, &api.MkdirRequest{At: films.Inode, Path: "d", Fence: later.Lease, Session: session, RequestId: 2}))
 	expect(t, codeIn(second.Stat(ctx, &api.PathRequest{At: far.Inode})), meta.CrossVolume)
 }
+
+func TestAForwardThatIsMadeWhileAWriteIsCheckedIsKept(t *testing.T) {
+	for _, write := range []meta.Request{{Op: meta.OpUnlink, Path: "name"}, {Op: meta.OpRename, Path: "other", ToPath: "name"}} {
+		cells, u := threeCells(t)
+		must(u.Create(t.Context(), "/name", 0o644, client.Content{}))
+		must(u.Create(t.Context(), "/other", 0o644, client.Content{}))
+		interposeOnce(cells[0], func(call meta.Call) bool { return call.Op == write.Op },
+			meta.Request{Op: meta.OpUnlink, Path: "name"},
+			meta.Request{Op: meta.OpSymlink, Path: "name", Value: "name/moved-to-cell-1/in-place-of-0"})
+		expect(t, errorOf(must(u.client.Admin("cell-0")).Do(t.Context(), &write)), meta.NotPermitted)
+	}
+}
+
+func TestNoWriteOvertakesTheMakingOfItsVolumeInOneFrame(t *testing.T) {
+	cells, _ := threeCells(t)
+	bulk := join(t, cells[0], gatewaytest.User, ample).Bulk()
+	for _, outcome := range bulk.MakeVolumeTogether(t.Context(), 1,
+		&meta.Request{Op: meta.OpMkdir, Path: "hers", Mode: 0o755}, &meta.Request{Op: meta.OpSetXattr, Path: "hers", Name: "user.note"}) {
+		expect(t, outcome.Err, meta.OK)
+	}
+}

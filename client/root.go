@@ -68,7 +68,7 @@ func (t *trip) aim(ctx context.Context, r *meta.Request, name string) (*cell, er
 // sendGuarded is send for a request to which aim may have added a guard.
 func (t *trip) sendGuarded(ctx context.Context, to *cell, r meta.Request) (*meta.Reply, error) {
 	reply, err := t.send(ctx, to, r)
-	if err == meta.VersionMismatch && r.IfInode != t.IfInode && t.IfVersion == 0 {
+	if err == meta.VersionMismatch && r.IfInode != t.IfInode && t.IfVersion|t.IfTarget|t.IfTargetVersion == 0 {
 		err = errAgain
 	}
 	return reply, err
@@ -160,6 +160,9 @@ func (t *trip) renameOntoItself(ctx context.Context, from *cell, both *meta.Attr
 			return nil, errAgain // the guard is aim's, and the source has been replaced since
 		}
 		return nil, meta.VersionMismatch // as the voted read of the source shows
+	}
+	if cmp.Or(r.IfTarget, both.Inode) != both.Inode || cmp.Or(r.IfTargetVersion, both.Version) != both.Version {
+		return nil, meta.VersionMismatch
 	}
 	r.IfInode = both.Inode
 	r.IfVersion = both.Version

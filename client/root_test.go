@@ -29,7 +29,7 @@ func TestARenameToTheTopThatIsConfirmedHasHappened(t *testing.T) {
 	ctx := t.Context()
 	dir := must(u.MakeVolume(ctx, "/v", 0o755, "cell-0"))
 	must(u.Create(ctx, "/file", 0o644, client.Content{}))
-	readsSource := func(call meta.Call) bool { return call.At == dir.Inode }
+	readsSource := func(call meta.Call) bool { return call.At == dir.Inode || call.Path == "v/file" }
 	interposeOnce(cells[0], readsSource, meta.Request{Op: meta.OpRename, Path: "/file", ToPath: "/v/file"})
 	expect(t, u.Rename(ctx, "/v/file", "/file", 0), meta.OK)
 	expect(t, errorOf(u.client.Stat(ctx, "/file")), meta.OK)

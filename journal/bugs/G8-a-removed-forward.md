@@ -19,7 +19,7 @@ The client remembers the entry's inode, and trusts its memory only while that en
 A name that is free costs reads of the first cell, and gives `NO_MAJORITY` while that is down, as it does for a new client.
 
 Paths below a remembered name still go straight to its cell. So if an administrator unlinks a forward by gRPC while its volume exists, or a stray is then made in the former home, a running client goes on using that.
-Only a gateway's refusal to remove a forward that still counts would close this. It was not built.
+Only a gateway's refusal to remove a forward that still counts would close this. [TE7](TE7-moved-forward.md) brought that.
 
 ## Test
 

@@ -104,13 +104,15 @@ func (b *batch) submit() {
 	if cap(calls) > maxSpareBytes {
 		b.calls = nil
 	}
+	held := heldBack{who: who}
 	for i, r := range b.requests {
 		request := voter.Request{Op: r.op, Weight: r.weight, Call: calls[r.start:r.end], To: b, Tag: uint64(i)}
 		if r.mayNeedVoucher {
 			request.To = g.withVoucher(who, request)
 		}
-		g.submitChecked(who, request, r.topCheck)
+		held.submit(request, r.topCheck)
 	}
+	held.release()
 }
 
 // Deliver implements voter.Recipient.

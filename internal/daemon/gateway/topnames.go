@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"ledgerline/internal/core/forward"
 	"ledgerline/internal/core/voter"
@@ -19,13 +18,6 @@ import (
 //   - Nobody removes, moves or replaces a forward that counts. The paths beyond it may be locked.
 //   - No user makes a name whose home is elsewhere.
 //   - Anybody may have an obsolete forward removed.
-
-const (
-	// topPatience is how long those reads may take.
-	topPatience = 3 * time.Second
-	// nobody is a user who is no operator.
-	nobody = 65534
-)
 
 var (
 	errBreaksWay = errors.New("the write would give a top-level name another home")
@@ -97,45 +89,6 @@ func isClearing(r *meta.Request) bool {
 	return r.Op == meta.OpUnlink && r.IfInode != 0 && r.Session == 0 && writtenName{r.At, r.Path}.isPlainlyTop()
 }
 
-// submitChecked is submit for a request that may need a check. It is for the actor.
-func (g *gateway) submitChecked(who *identity, r voter.Request, check topCheck) {
-	if check == nil {
-		g.submit(who, r)
-		return
-	}
-	w := topWrite{requestIn(who, r), who}
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), topPatience)
-		defer cancel()
-		err := check(w, ctx)
-		g.post(func() { w.conclude(r, err) })
-	}()
-}
-
-// conclude acts on the outcome of a check. It is for the actor.
-func (w topWrite) conclude(r voter.Request, outcome error) {
-	request := w.Request
-	switch {
-	case outcome == errBreaksWay:
-		// The cell must do the refusing, and keep that: this may be the retry of a write that has run.
-		request = &meta.Request{Op: meta.OpUnhold, Name: meta.HomesXattr, Session: w.Session, ID: w.ID}
-		if w.who.admin {
-			request.As = &meta.User{UID: nobody, GID: nobody}
-		}
-	case outcome == errCleared:
-		r.To.Deliver(r.Tag, meta.OK.Reply())
-		return
-	case errors.Is(outcome, meta.Overloaded):
-		r.To.Deliver(r.Tag, meta.Overloaded.Reply())
-		return
-	case outcome != nil:
-		r.To.Deliver(r.Tag, meta.NoMajority.Reply())
-		return
-	}
-	r.Op, r.Weight, r.Call = request.Op, request.Weight(), request.Append(slices.Clone(w.who.encoded))
-	w.who.gateway.submit(w.who, r)
-}
-
 // lstat reads as the writer, and at her cost. It returns nil for a path at which the write would fail or find nothing.
 func (w topWrite) lstat(ctx context.Context, at uint64, path string) (*meta.Attr, error) {
 	g := w.who.gateway
@@ -192,17 +145,29 @@ func (w topWrite) keepForwards(ctx context.Context) error {
 	}
 	isDirectory := source != nil && source.Type == meta.TypeDirectory
 	if from.isPlainlyTop() {
-		w.IfInode = cmp.Or(w.IfInode, cmp.Or(source, &meta.Attr{Inode: meta.MaxNumber}).Inode)
+		w.IfInode = cmp.Or(w.IfInode, guardFor(source))
 	}
 	exchanges := w.Flags&meta.Exchange != 0
 	if !to.mayBeTop(w.Flags) || w.Flags&meta.NoReplace != 0 || isDirectory && !exchanges {
 		return nil // it can replace no symlink in the root
 	}
 	target, err := w.spare(ctx, to, 0)
-	if target == nil && to.isPlainlyTop() && !exchanges {
+	switch {
+	case !to.isPlainlyTop():
+	case target == nil && !exchanges:
 		w.Flags |= meta.NoReplace
+	case w.who.gateway.guardsTargets.Load():
+		w.IfTarget = cmp.Or(w.IfTarget, guardFor(target))
 	}
 	return err
+}
+
+// guardFor returns a number that no inode has if the entry is nil.
+func guardFor(entry *meta.Attr) uint64 {
+	if entry == nil {
+		return meta.MaxNumber
+	}
+	return entry.Inode
 }
 
 // spare returns the entry that the write would take, if any, or errBreaksWay if that is a forward which counts.

@@ -90,10 +90,12 @@ func (s metadataService) doLocal(ctx context.Context, request *meta.Request) (*m
 	rpcOf(ctx).wrote = !request.Op.IsRead()
 	topCheck := s.topCheckFor(who, request)
 	voted, err := await(ctx, s.gateway, func(answer func([]byte)) {
-		s.submitChecked(who, voter.Request{Op: request.Op, Weight: weight, Call: call, To: recipient(func(reply []byte) {
+		held := heldBack{who: who}
+		held.submit(voter.Request{Op: request.Op, Weight: weight, Call: call, To: recipient(func(reply []byte) {
 			who.account.settle(1, len(call))
 			answer(reply)
 		})}, topCheck)
+		held.release()
 	})
 	if err != nil {
 		return nil, err

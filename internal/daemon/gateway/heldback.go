@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"ledgerline/internal/core/voter"
+	"ledgerline/meta"
+)
+
+const (
+	// topPatience is how long the checks of topnames.go may take.
+	topPatience = 3 * time.Second
+	// maxRechecks is how often a write is checked again, because it has failed a guard that its check had added.
+	maxRechecks = 8
+	// nobody is a user who is no operator.
+	nobody = 65534
+)
+
+// heldBack are those requests of one frame or call that await a check, and the
+// later ones whose paths begin alike, which must not overtake them. It belongs to the actor.
+type heldBack struct {
+	who        *identity
+	requests   []heldRequest
+	beginnings map[writtenName]bool
+}
+
+type heldRequest struct {
+	voter.Request
+	write topWrite
+	// check is nil if the request only keeps its turn.
+	check    topCheck
+	rechecks int
+}
+
+// submit is gateway.submit, unless it holds the request until release.
+func (h *heldBack) submit(r voter.Request, check topCheck) {
+	if check == nil && h.requests == nil {
+		h.who.gateway.submit(h.who, r)
+		return
+	}
+	request := requestIn(h.who, r)
+	beginnings := beginningsOf(request)
+	if check == nil && !slices.ContainsFunc(beginnings, func(n writtenName) bool { return h.beginnings[n] }) {
+		h.who.gateway.submit(h.who, r)
+		return
+	}
+	if h.beginnings == nil {
+		h.beginnings = map[writtenName]bool{}
+	}
+	for _, beginning := range beginnings {
+		h.beginnings[beginning] = true
+	}
+	h.requests = append(h.requests, heldRequest{Request: r, write: topWrite{request, h.who}, check: check})
+}
+
+func beginningsOf(r *meta.Request) (beginnings []writtenName) {
+	for _, name := range [...]writtenName{{r.At, r.Path}, {r.ToAt, r.ToPath}} {
+		if steps := name.steps(); len(steps) > 0 {
+			beginnings = append(beginnings, writtenName{max(name.at, meta.Root), steps[0]})
+		}
+	}
+	return beginnings
+}
+
+// release begins the checks.
+func (h *heldBack) release() {
+	if h.requests != nil {
+		go h.who.gateway.checkAndConclude(h.requests)
+	}
+}
+
+// checkAndConclude runs the checks side by side, and then has the actor take the requests in their order.
+func (g *gateway) checkAndConclude(requests []heldRequest) {
+	ctx, cancel := context.WithTimeout(context.Background(), topPatience)
+	defer cancel()
+	ended := make([]chan error, len(requests))
+	for i, r := range requests {
+		if r.check != nil {
+			ended[i] = make(chan error, 1)
+			go func() { ended[i] <- r.check(r.write, ctx) }()
+		}
+	}
+	outcomes := make([]error, len(requests))
+	for i := range requests {
+		if ended[i] == nil {
+			continue
+		}
+		select {
+		case outcomes[i] = <-ended[i]:
+		case <-ctx.Done():
+			outcomes[i] = ctx.Err()
+		}
+	}
+	g.post(func() {
+		for i, r := range requests {
+			r.conclude(outcomes[i])
+		}
+	})
+}
+
+func (r heldRequest) conclude(outcome error) {
+	w := r.write
+	switch {
+	case outcome == nil:
+		r.send(w.Request)
+	case outcome == errBreaksWay:
+		// The cell must do the refusing, and keep that: this may be the retry of a write that has run.
+		forbidden := &meta.Request{Op: meta.OpUnhold, Name: meta.HomesXattr, Session: w.Session, ID: w.ID}
+		if w.who.admin {
+			forbidden.As = &meta.User{UID: nobody, GID: nobody}
+		}
+		r.send(forbidden)
+	case outcome == errCleared:
+		r.To.Deliver(r.Tag, meta.OK.Reply())
+	case errors.Is(outcome, meta.Overloaded):
+		r.To.Deliver(r.Tag, meta.Overloaded.Reply())
+	default:
+		r.To.Deliver(r.Tag, meta.NoMajority.Reply())
+	}
+}
+
+// send submits a request in place of the client's own.
+func (r heldRequest) send(request *meta.Request) {
+	who, sent := r.write.who, r.Request
+	sent.Op, sent.Weight, sent.Call = request.Op, request.Weight(), request.Append(slices.Clone(who.encoded))
+	// In a session the cell would only repeat its answer.
+	if r.check != nil && request.Session == 0 && r.rechecks < maxRechecks && !bytes.Equal(sent.Call, r.Call) {
+		sent.To = recipient(r.heedGuard)
+	}
+	who.gateway.submit(who, sent)
+}
+
+func (r heldRequest) heedGuard(reply []byte) {
+	if code := codeOf(reply); code != meta.VersionMismatch && code != meta.Exists {
+		r.To.Deliver(r.Tag, reply)
+		return
+	}
+	who := r.write.who
+	r.write.Request = requestIn(who, r.Request)
+	r.rechecks++
+	go who.gateway.checkAndConclude([]heldRequest{r})
+}

@@ -1,0 +1,24 @@
+# G10: a retried `Hold` or `Unhold` got `OUTCOME_UNKNOWN` for ever
+
+Found by independent testing of the Go client on 5b613b91.
+
+## How it showed
+
+Once the file had been removed, no retry got the first reply.
+
+## Cause
+
+The retry record has only the first step's reply, and the gateway gave up when it could not repeat the later steps.
+
+## Fix
+
+No held file can be removed, so one that is gone shows that the `Unhold` is done. It gets the recorded attributes without the hold. A `Hold` in a session whose path is gone gets its recorded `EXISTS`.
+
+## Cost, and what remains
+
+A retried `Unhold` of a file with links in several directories still gets `OUTCOME_UNKNOWN` while a hold of that name has been placed again, since nothing tells that from one that stayed. If the file exists, it gets the present attributes.
+Both need the retry record to hold the last step's reply, which is a change of the rules.
+
+## Test
+
+`TestARetriedHoldOrUnholdGetsItsFirstAnswerOnceTheFileIsGone`.

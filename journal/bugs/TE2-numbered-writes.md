@@ -1,0 +1,25 @@
+# TE2: a repeated write was refused although it had run
+
+Found by independent testing of clients and several cells on 1bceb6ac.
+
+## How it showed
+
+A top-level `Mkdir` with the caller's own session and ID got `EXISTS` when it was repeated. A `Create` through an absolute symlink got `LOOP`.
+
+## Cause
+
+The client answered from its own reads, and so never asked the retry record. It also sent the write on a guess, whose refusal the cell kept under that ID.
+
+## Fix
+
+`client/numbered.go` reads the way first, sends once, and takes the cell's answer as final. Where the client would refuse by itself, it sends a write that can only fail, under the same ID. That gets the first reply if there is one.
+A repeated change of the root gives the other cells what the first has now.
+
+## Cost, and what remains
+
+One more read for each path of several components, and `Client.Go` sends such writes in no particular order.
+A name or symlink that changes between the read and the write can give a refusal that one cell would not. If the client refused with another code than `NOT_FOUND`, `EXISTS` or `VERSION_MISMATCH`, and the cause has gone, a retry gets `INVALID`. Neither has any effect.
+
+## Test
+
+`TestAWriteThatItsCallerNumbersAlwaysGetsItsFirstAnswer`.

@@ -1,0 +1,23 @@
+# TE4: a pause of 0.4 s gave a stale root
+
+Found by independent testing of clients and several cells on 1bceb6ac.
+
+## How it showed
+
+`Stat` of `/` lacked a confirmed xattr, and had an earlier ctime.
+
+## Cause
+
+Another cell's root was taken after 250 ms.
+
+## Fix
+
+It stands in only once the first cell has not served the client for 3 s. To refuse even then was rejected: mounts are promised to start, and to pass the root, while the first cell is down.
+
+## Cost, and what remains
+
+The first such reads of an outage wait 3 s. In a longer outage the root's size, times and count of xattrs are still the other cell's.
+
+## Test
+
+`TestASlowFirstCellGivesNoStaleRoot`.

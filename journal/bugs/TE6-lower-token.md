@@ -1,0 +1,23 @@
+# TE6: a later holder got a lower fencing token
+
+Found by independent testing of clients and several cells on 1bceb6ac.
+
+## How it showed
+
+In the second cell `lease hold` got 281474976710672, and the next holder, by gRPC, got 20.
+
+## Cause
+
+Only the Go client added the cell's index to numbers.
+
+## Fix
+
+Gateways do so for every typed call (`gateway/numbers.go`). They still take a number without it, so that sessions outlast an upgrade.
+
+## Cost, and what remains
+
+Outside the first cell a gRPC program sees other numbers than before, which a gateway that has yet to be upgraded does not know. `Pipeline` still carries the cell's own, as the specification's bytes.
+
+## Test
+
+`TestAGRPCProgramAndTheGoClientAgreeOnNumbers`.

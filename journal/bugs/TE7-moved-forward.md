@@ -1,0 +1,27 @@
+# TE7: a held and retained path came to name another file
+
+Found by independent testing of clients and several cells on 1bceb6ac.
+
+## How it showed
+
+An administrator renamed `/deeds` by gRPC at the first cell, which moved its forward, and made another `/deeds/will`.
+
+## Cause
+
+A lock pins directories only in its own cell, and the rules let an operator take a forward.
+
+## Fix
+
+A gateway reads what an administrator's `Unlink` or `Rename` would take, follows the name's forwards, and refuses if it is on the way (`gateway/topnames.go`). It does so even if the name is free, since a `Mkdir` may be under way.
+It refuses by sending a forbidden write under the same ID, so that a retry gets its first reply.
+
+The vouching now shares that walk. Its own compared a cell's inode numbers with the cluster's, and so went on through an obsolete forward, and could vouch for a stray.
+
+## Cost, and what remains
+
+One or two more reads for such a write, unless its paths plainly stay below the top. A forward that counts can no longer be unlinked.
+At the top the write is guarded by what was read, so in a session a race can give it `VERSION_MISMATCH` or `EXISTS`. A forward that is made between the read and the write is not protected if the path passes a symlink or `..`, or, before rules 7, if it takes the place of a rename's target.
+
+## Test
+
+`TestNoProgramTakesAwayAForwardThatCounts`, `TestAForwardThatIsMadeWhileAWriteIsCheckedIsKept`, `TestASweepVouchesOnlyForVolumesThatForwardsLeadTo`.
