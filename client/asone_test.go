@@ -81,8 +81,8 @@ func TestASessionThatHasEndedInEveryCellIsNotOpenedAgain(t *testing.T) {
 }
 
 func TestASessionThatWasOpenedAgainBesideASilentCellEndsIfItHadEndedThere(t *testing.T) {
-	cells, u := threeCells(t)
-	ctx := t.Context()
+	cells, _ := threeCells(t)
+	ctx, u := t.Context(), join(t, cells[0], gatewaytest.Admin, 12*time.Second)
 	must(u.MakeVolume(ctx, "/zero", 0o755, "cell-0"))
 	must(u.MakeVolume(ctx, "/one", 0o755, "cell-1"))
 	cells[1].Gateways[0].Kill()

@@ -97,7 +97,7 @@ func (s *cellSession) noteAlive(sentAt time.Duration) bool {
 // askIfAlive loses a session that has ended in all its cells, though some have yet to say so.
 // It does not wait long for a cell that may be down, which must not stop the others.
 func (s *Session) askIfAlive(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, min(s.client.patience, defaultPatience)/4)
+	ctx, cancel := context.WithTimeout(ctx, s.client.patience/4)
 	defer cancel()
 	sentAt := leaseClock()
 	var asking sync.WaitGroup

@@ -12,11 +12,11 @@ It was opened again in one cell on the strength of another whose end had not bee
 
 ## Fix
 
-The other cells get a keepalive first. If none answers within a second the write goes on, since a cell that is down must not stop another. But the replacement sustains the session only once another cell has shown that it lived.
+The other cells get a keepalive first. If none answers within a quarter of the client's patience the write goes on, since a cell that is down must not stop another. But the replacement sustains the session only once another cell has shown that it lived.
 
 ## Cost, and what remains
 
-A reopening takes one more round trip, or a second while the other cells are down.
+A reopening takes one more round trip, or that wait while the other cells are down.
 
 ## Test
 
