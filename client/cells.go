@@ -102,7 +102,7 @@ func (c *cell) headStart() time.Duration {
 func (c *cell) untilDown() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	unserved, least := c.trouble, time.Millisecond
+	unserved, least := c.trouble, time.Duration(0)
 	if c.link == nil {
 		unserved = now() - c.unlinkedAt
 	} else if !c.link.isSilent() {

@@ -278,7 +278,7 @@ func (t *trip) statRoot(ctx context.Context) (*meta.Reply, error) {
 	limited, cancel := context.WithTimeoutCause(ctx, first.untilDown(), errTripOver)
 	defer cancel()
 	reply, err := first.do(limited, nil, read)
-	if !mayBeDown(err) {
+	if !mayBeDown(err) && err != context.DeadlineExceeded { // which is the answer if the time was up before the call
 		return reply, err
 	}
 	return t.client.askAnyRoot(ctx, read)
