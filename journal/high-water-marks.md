@@ -23,6 +23,8 @@ A node overwrites one small file in `/dev/shm` before it answers. The file is na
 Every release's warden writes that number into the folder at each start. A mark counts only if the two agree, so only for the folder that the node last ran on, and a new instance takes it over only then.
 No disk holds it, so no copy or snapshot brings back an old one. A node that starts removes those that are an hour old and whose folders are gone.
 
+A copy that is put back names the same instance, though an earlier release may have run on the original meanwhile. So if that file is younger than the mark, the mark can show a loss, but not that there is none, until it next rises.
+
 A void mark is begun anew only once the cell serves. Otherwise one start after the disaster would make old folders look proven.
 A gateway's then starts at the first round that it heard of from that leader, which covers all that the void one did.
 
@@ -30,6 +32,7 @@ A gateway's then starts at the first round that it heard of from that leader, wh
 
 - A machine that is restored with its memory.
 - A copy of the cell that has run on other machines, or in a container with another `/dev/shm`.
+- A time under an earlier release, which writes no marks, if it ran on a copy and the original comes back, or if a file system's snapshot undoes it. That ends with the switch to rules 7.
 
 ## The cost
 

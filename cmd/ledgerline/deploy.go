@@ -145,11 +145,17 @@ func (o *deployOptions) step(command *cobra.Command, plan *cluster.Plan) error {
 	}
 	var state *clusterState
 	var obstacle error
-	if !slices.EqualFunc(layout.Cells[:len(running.Cells)], running.Cells, sameNodes) {
+	if !slices.EqualFunc(layout.Cells, running.Cells, sameNodes) {
 		state, obstacle = stateOf(command.Context(), folder, running, len(moves) > 0)
 	}
 	if errors.Is(obstacle, errOvertaken) {
 		return obstacle
+	}
+	if state != nil && state.survey != nil {
+		err = state.survey.CheckGrowth(running, layout)
+		if err != nil {
+			return err
+		}
 	}
 	if len(moves) > 0 && obstacle == nil {
 		layout, moves, err = plan.Avoiding(state.isOff).Place(running)

@@ -24,15 +24,18 @@ func runNode(kind string) error {
 
 func buildMonitor(kit *process.Kit) (node.Actor, error) {
 	kit.Config.Cell.Authority = pki.AuthorityKey(kit.Config.Credentials.Trust)
-	earlier, keeper := resumeHighWater(kit)
+	earlier, mayBeLow, keeper := resumeHighWater(kit)
+	if mayBeLow {
+		earlier = nil // a monitor's mark serves only to show that nothing is lost
+	}
 	return monitor.NewMarked(kit.Env, &kit.Config.Cell, kit.Note, earlier, keeper.Keep)
 }
 
-func resumeHighWater(kit *process.Kit) ([]byte, *highwater.Keeper) {
+func resumeHighWater(kit *process.Kit) (earlier []byte, mayBeLow bool, _ *highwater.Keeper) {
 	go highwater.Tidy()
 	c := kit.Config
 	self := highwater.Node{Cluster: c.Credentials.Trust.Fingerprint(), Cell: c.Cell.Name, ID: kit.Env.Self().ID}
-	return highwater.Resume(self, c.Dir, c.PreviousInstance, c.Instance)
+	return highwater.Resume(self, c.Dir, highwater.LastRun{Instance: c.PreviousInstance, NotedAt: c.PreviousNotedAt}, c.Instance)
 }
 
 func buildGateway(kit *process.Kit) (node.Actor, error) {
@@ -41,7 +44,7 @@ func buildGateway(kit *process.Kit) (node.Actor, error) {
 	if err != nil {
 		return nil, err
 	}
-	earlier, keeper := resumeHighWater(kit)
+	earlier, _, keeper := resumeHighWater(kit)
 	gateway.KeepHighWater(actor, earlier, keeper.Keep)
 	return actor, nil
 }

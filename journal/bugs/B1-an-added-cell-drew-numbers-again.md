@@ -12,3 +12,7 @@ Such a leap marks no loss. No replay can pass a leap, so one for a late third se
 **Cost.** One field in that round. The first start waits for two clocks to agree, and restarts the seats' machines once. A leader of 0.5.0 makes no such leap. A feed from a backup of rules 5 needs the older stretches of rules 7 to keep its old cursors past its first new event.
 
 **Test.** `monitor.TestEveryCellOfAnImportedClusterBeginsWithALeapThatNoOneClockDates`.
+
+## Attacked
+
+Clusters that each earlier release had imported were upgraded under load, switched to rules 7, killed, recovered, exported and imported. Inodes only rose, and a feed's first and last cursors went on. Under old wardens an added cell made no leap ([RK4](RK4-old-wardens-added-a-cell-without-a-leap.md)).

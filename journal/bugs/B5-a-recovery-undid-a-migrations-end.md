@@ -11,3 +11,7 @@
 **Cost.** None to speak of.
 
 **Test.** `monitor.TestACellThatAnOlderReleaseImportedAsksForItsMigrationAndExecutorsHearOfTheEnd`.
+
+## Attacked
+
+Cells of both earlier releases were switched to rules 7, killed at once and recovered. They kept those rules, and had no alarm.

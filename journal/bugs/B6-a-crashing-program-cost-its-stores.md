@@ -11,3 +11,7 @@
 **Cost.** A store that crashes a program from its first start there, without being found corrupt, waits for `ledgerline rebuild`, with an alarm.
 
 **Test.** `warden.TestAWardenRemembersWhichProgramRanWellOnAStore`.
+
+## Attacked
+
+By reading, and by its first case again, with and without the trigger. Nothing was found.

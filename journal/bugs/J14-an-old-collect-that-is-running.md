@@ -48,3 +48,7 @@ An administrator's program of 0.4.0 that asks for nothing but inodes by number o
 
 `gateway.TestOnlyAnOldCollectionIsRefusedItsWalk`. The script `J14-an-old-collect-ignores-a-new-mark` shows the first open case, and is expected to fail.
 With `--upgraded --restart` it lost 2,214 of 3,000 blobs before the fix. It now loses none, with or without the restart.
+
+## Attacked
+
+By reading. The argument holds that nothing can stop the old run. It does not show that a new `export` must lose by it: one that refused every cell of rules 5, or kept a second copy, would not. So that part is a choice of cost.

@@ -11,3 +11,7 @@
 **Cost.** At most 400 ms at the start after a recovery or an import.
 
 **Test.** `monitor.TestARecoveredCellMakesNoRoundWhileALostCacheLeaseCanLast`.
+
+## Attacked
+
+Only by reading. Nothing was found.

@@ -13,3 +13,7 @@
 **Test.** `monitor.TestALeaderThatIsElectedOnAnothersWordLeapsWithoutAGapInTheTerms`.
 
 **What remains.** A leader of 0.4.0 has no leap after `admit`, and one of 0.5.0 goes by the gap alone. That ends with their upgrade.
+
+## Attacked
+
+Only by reading. Nothing was found.

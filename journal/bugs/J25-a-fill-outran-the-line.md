@@ -11,3 +11,7 @@
 **Cost.** Such a cell averages at most 262,144 writes a second over each leader's time.
 
 **Test.** `monitor.TestACellThatHasLeaptStaysBelowTheLine`.
+
+## Attacked
+
+Only by reading. Nothing was found.

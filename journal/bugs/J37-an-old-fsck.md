@@ -13,3 +13,7 @@
 **Test.** `gateway.TestAProgramThatLacksTheCellsRulesGetsNoCopy`.
 
 **What remains.** While the cell follows rules 6, the `fsck` of 0.4.0 still errs. Its requests for a copy are those of 0.5.0, whose `export` must work until the switch.
+
+## Attacked
+
+The new `fsck` and `export` work on cells that were switched from both earlier releases. The refusal itself was only read.

@@ -13,3 +13,7 @@
 **Test.** `warden.TestAStoreThatOutgrowsItsDiskIsDamagedOnlyIfItIsFarLargerThanTheOthers`.
 
 **What remains.** The executor is still ended at each start, which keeps the last room for the monitor, so it frees nothing by itself.
+
+## Attacked
+
+Only by reading. Nothing was found.

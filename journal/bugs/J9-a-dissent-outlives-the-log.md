@@ -27,3 +27,7 @@ Commit d0e45250 kept the log for up to 68 minutes or 256 MiB. That only moves th
 The other side's stores are kept by such a recovery, and she can export that side first. So the later writes can be copied back by hand.
 
 **Test.** `control.TestTheLogWaitsForAnOperatorToChooseASideWhileItHasRoom` is expected to fail.
+
+## Attacked
+
+By reading. The argument holds for a dissent that lasts without bound. It does not show that 30 s is the most that could be kept: that bound is a choice, which two tests of liars fix.

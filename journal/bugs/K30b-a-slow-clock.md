@@ -41,3 +41,4 @@ A random base would make a collision unlikely, but fencing tokens must rise. A r
 
 By reading, the fix needs two right clocks among those gathered. If one machine of three is lost, and the recovery is decided on a survivor whose clock is slow, the second latest time is that slow one.
 To take the latest instead would let one fast clock use up the numbers, so this stays part of K30b.
+The first leap of an imported cell was read, and run only under right clocks.

@@ -20,3 +20,4 @@ J9 is open. Without a tie the log is trimmed after 30 s, so a recovery from the 
 ## Attacked
 
 On separate processes and under load, a seat of three stayed down for 40 s. The list outlasted an election, a restart and a recovery, but had a gap ([RD6](RD6-a-gap-in-the-unchecked-rounds.md)).
+A rolling upgrade under load of a cell with no standby left three spans, each of which fires the alert.

@@ -14,3 +14,7 @@ That also covers a file system's snapshot, a time under 0.5.0, and the last mill
 **Test.** `TestRecoverAsksWhenOriginalsComeBackAfterTheCellRanOnTheirCopies`, `highwater.TestAMarkIsBelievedOnlyForTheFolderThatItsNodeLastRanOn`.
 
 **What remains.** If a copy ran on other machines, or these were put back with their memory, every bit that `recover` can read is as if nothing had happened. The report says that it cannot see those two.
+
+## Attacked
+
+A copy that was put back after a time under 0.5.0 passed for the last folder ([RK3](RK3-a-copy-outlived-a-time-under-the-last-release.md)). Under the wardens of both earlier releases, a recovery after a kill under load needed no `--accept-loss`, and lost nothing.

@@ -12,3 +12,7 @@ Earlier releases refuse the new field, so none can seed one machine differently 
 **Cost.** A field in the layout, and one in the first round. A cluster that 0.5.0 imported and never started needs `switch-rules 6` too. One that this release imports cannot be run by 0.5.0.
 
 **Test.** `monitor.TestACellThatAnOlderReleaseImportedAsksForItsMigrationAndExecutorsHearOfTheEnd`.
+
+## Attacked
+
+By reading, and by its first case again, with and without the trigger. Nothing was found.

@@ -14,3 +14,7 @@ An executor cannot forge a later certificate. A restore lowers no directive: `re
 **Test.** `warden.TestAStoreKeepsItsIncarnationWhenItsKeyIsLost`, `recovery.TestADecommissionedStoreIsRestoredInPlace`.
 
 **What remains.** A store that only 0.5.0 has run has no label, and still needs `--restore`, which is now safe.
+
+## Attacked
+
+By reading, and by its first case again, with and without the trigger. Nothing was found.

@@ -14,3 +14,7 @@ They then note that in the list of revocations, which a locked root cannot refus
 **Test.** `gateway.TestARecoveredCellWritesItsLostForwardsBeforeItAnswersForAFreeName`.
 
 **What remains.** If the lost rounds had also freed the name, the entry that comes back keeps it. The gateway logs that, and `fsck` names both. A vault's reservation that was lost must be made again.
+
+## Attacked
+
+On real programs: names with odd bytes, a forward to no cell, a held root, and a second cell that stays down did no harm. A full quota stalled the mending ([RK1](RK1-a-full-root-stalled-the-mending.md)), and a stray gets a forward even if nothing was lost ([RK2](RK2-a-recovery-leads-clients-to-a-stray.md)).

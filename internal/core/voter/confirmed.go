@@ -11,6 +11,8 @@ type Confirmed struct {
 	Term, Round uint64
 	// AtMost says that the gateway only saw that round, and knows nothing of the writes that it confirmed before.
 	AtMost bool
+	// MayBeLow is set by a reader who finds that the gateway's folder was put back after the mark was written.
+	MayBeLow bool
 }
 
 // Encode returns the mark.

@@ -61,7 +61,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, unmendedLeap, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
+// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, awaitsList, unmendedLeap, lacksRoomForForward, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
 type gateway struct {
 	*voter.Voter
 	id        string
@@ -81,6 +81,8 @@ type gateway struct {
 	// unmendedLeap is as in wire.View. While it is not 0, ownNames are the root's.
 	unmendedLeap atomic.Int64
 	ownNames     map[string]bool
+	// lacksRoomForForward says that the root's quota stopped the last try at the mending.
+	lacksRoomForForward atomic.Bool
 	// hasSettings says that this gateway has copied the settings. It belongs to followFirstCell.
 	hasSettings      bool
 	receipts         receipts

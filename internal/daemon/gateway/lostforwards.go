@@ -20,13 +20,16 @@ import (
 // each, the cell's gateways read the other roots and write the forwards that are missing, and then note that in
 // the log. Until then they answer for no top-level name that their root lacks, and let nobody take one.
 
-const (
-	// doubtEvery is how often a gateway looks whether there is anything to mend.
-	doubtEvery = 50 * time.Millisecond
+// doubtEvery is how often a gateway looks whether there is anything to mend.
+const doubtEvery = 50 * time.Millisecond
 
-	lostForwardsAlarm = "since its recovery or admission, this cell has yet to compare its root with those of the others, whose gateways it must reach: " +
-		"until then it refuses the top-level names that it lacks"
-)
+func (g *gateway) lostForwardsAlarm() string {
+	task := "compare its root with those of the others, whose gateways it must reach"
+	if g.lacksRoomForForward.Load() {
+		task = "write a forward, and gets NO_SPACE (raise the limit of files with `ledgerline quota set /`)"
+	}
+	return "since its recovery or admission, this cell has yet to " + task + ": until then it refuses the top-level names that it lacks"
+}
 
 // noteLeap follows a view. It is for the actor.
 func (g *gateway) noteLeap(leaptAt int64) {
@@ -64,6 +67,7 @@ func (g *gateway) keepMending(ctx context.Context, cell string) {
 			continue
 		}
 		err := g.mendAfter(ctx, cell, leaptAt)
+		g.lacksRoomForForward.Store(errors.Is(err, meta.NoSpace))
 		if err != nil && err.Error() != reported {
 			reported = err.Error()
 			slog.Warn("the root has yet to be compared with the other cells'", "error", err)
@@ -152,6 +156,9 @@ func (g *gateway) leadTo(ctx context.Context, roots *otherRoots, t top) error {
 		return nil
 	case here != nil:
 		_, err = g.doOwn(ctx, meta.Request{Op: meta.OpUnlink, Path: t.name, IfInode: here.Inode})
+		if err == meta.Retained {
+			return nil // no client makes a locked forward obsolete, so this way is forged too
+		}
 		if err != nil {
 			return err
 		}

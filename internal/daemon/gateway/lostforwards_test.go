@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -53,4 +54,43 @@ func TestARecoveredCellWritesItsLostForwardsBeforeItAnswersForAFreeName(t *testi
 			t.Errorf("/%s leads to cell %d", name, home)
 		}
 	}
+}
+
+func awaitAlarms(t *testing.T, cell *gatewaytest.Cell, what string, wanted func(alarms string) bool) {
+	user := api.NewCellClient(dial(t, cell, gatewaytest.User))
+	gatewaytest.Eventually(t, what, func() bool {
+		return wanted(strings.Join(must(user.Status(t.Context(), new(emptypb.Empty))).Alarms, ""))
+	})
+}
+
+func awaitForward(t *testing.T, cell *gatewaytest.Cell, name string) {
+	gatewaytest.Eventually(t, "the forward", func() bool {
+		return errorOf(gateway.DoOwn(t.Context(), cell.Gateways[0].Actor, meta.Request{Op: meta.OpStat, Path: name})) == nil
+	})
+}
+
+func TestARootWithNoRoomForALostForwardSaysSo(t *testing.T) {
+	cells := gatewaytest.Start(t, 1).Grow(1)
+	do := func(cell int, r meta.Request) { must(gateway.DoOwn(t.Context(), cells[cell].Gateways[0].Actor, r)) }
+	do(0, meta.Request{Op: meta.OpMkdir, Path: "maps"})
+	do(0, meta.Request{Op: meta.OpSetQuota, Files: 1})
+	do(1, meta.Request{Op: meta.OpMkdir, Path: "deeds"})
+	cells[0].Leap()
+	awaitAlarms(t, cells[0], "an alarm that names the quota", func(alarms string) bool { return strings.Contains(alarms, "quota set /") })
+	do(0, meta.Request{Op: meta.OpSetQuota, Files: 2})
+	awaitForward(t, cells[0], "deeds")
+}
+
+func TestALockedForgeryHoldsUpNoLostForward(t *testing.T) {
+	cells := gatewaytest.Start(t, 1).Grow(2)
+	do := func(cell int, r meta.Request) *meta.Reply {
+		return must(gateway.DoOwn(t.Context(), cells[cell].Gateways[0].Actor, r))
+	}
+	forged := do(0, meta.Request{Op: meta.OpSymlink, Path: "bait", Value: forward.Target("bait", 1, 0)}).Attr
+	do(0, meta.Request{Op: meta.OpRetain, Path: "bait", RetainMode: meta.Compliance, Until: forged.Ctime + int64(time.Hour)})
+	do(1, meta.Request{Op: meta.OpSymlink, Path: "bait", Value: forward.Target("bait", 0, forged.Inode)})
+	do(2, meta.Request{Op: meta.OpMkdir, Path: "bait"})
+	do(2, meta.Request{Op: meta.OpMkdir, Path: "deeds"})
+	cells[0].Leap()
+	awaitForward(t, cells[0], "deeds")
 }

@@ -57,7 +57,7 @@ func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellSta
 		status.Alarms = append(status.Alarms, errNotInherited.Error())
 	}
 	if heard.fresh && s.mayLackForwards() {
-		status.Alarms = append(status.Alarms, lostForwardsAlarm)
+		status.Alarms = append(status.Alarms, s.lostForwardsAlarm())
 	}
 	if !heard.fresh {
 		status.Leader, status.Voting = "", 0

@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 )
 
 const (
@@ -40,17 +41,27 @@ func (n Node) stem() string {
 	return filepath.Join(memoryDir, fmt.Sprintf("%s%x.", prefix, sum[:16]))
 }
 
+// LastRun is what a folder says of the last instance that ran on it.
+type LastRun struct {
+	Instance uint64
+	// NotedAt is when the file that says so last changed.
+	NotedAt time.Time
+}
+
 // entry is what a mark's file holds.
 type entry struct {
 	instance uint64
 	// folder serves only to tell when the file can go.
 	folder string
 	mark   []byte
+	// mayBeLow is as in Read.
+	mayBeLow bool
 }
 
 func (e entry) append(to []byte) []byte {
 	to = binary.BigEndian.AppendUint64(to, e.instance)
 	to = binary.BigEndian.AppendUint16(to, uint16(len(e.mark)))
+	to, _ = binary.Append(to, binary.BigEndian, e.mayBeLow) // its size is fixed, so this cannot fail
 	return append(append(append(to, e.mark...), e.folder...), 0)
 }
 
@@ -63,6 +74,7 @@ func readEntry(path string) (e entry, ok bool) {
 	var head struct {
 		Instance uint64
 		Length   uint16
+		MayBeLow bool
 	}
 	if binary.Read(file, binary.BigEndian, &head) != nil {
 		return e, false
@@ -72,7 +84,7 @@ func readEntry(path string) (e entry, ok bool) {
 		return e, false
 	}
 	folder, _, ok := bytes.Cut(rest[head.Length:], []byte{0})
-	return entry{instance: head.Instance, folder: string(folder), mark: rest[:head.Length]}, ok
+	return entry{instance: head.Instance, folder: string(folder), mark: rest[:head.Length], mayBeLow: head.MayBeLow}, ok
 }
 
 // openOwn refuses whatever another user has put under the name.
@@ -98,8 +110,9 @@ func isOwn(file *os.File) bool {
 	return info.Mode().IsRegular() && int(stat.Uid) == os.Geteuid() && stat.Nlink == 1
 }
 
-// Read returns the node's last mark on this machine if the given instance wrote it, and else nil.
-func Read(n Node, instance uint64) []byte {
+// Read returns the node's last mark on this machine if that run wrote it, and else nil. It may be low if the folder
+// has been put back from a copy since: a release that keeps no marks may have run on the one that is gone.
+func Read(n Node, run LastRun) (mark []byte, mayBeLow bool) {
 	paths, _ := filepath.Glob(n.stem() + "*") // the pattern is well formed
 	var last fs.FileInfo
 	for _, path := range paths {
@@ -109,11 +122,11 @@ func Read(n Node, instance uint64) []byte {
 		}
 	}
 	if last == nil {
-		return nil
+		return nil, false
 	}
 	e, ok := readEntry(filepath.Join(memoryDir, last.Name()))
-	if !ok || e.instance != instance {
-		return nil
+	if !ok || e.instance != run.Instance {
+		return nil, false
 	}
-	return e.mark
+	return e.mark, e.mayBeLow || run.NotedAt.After(last.ModTime())
 }

@@ -17,8 +17,13 @@ func boot(t *testing.T) {
 	t.Cleanup(func() { memoryDir = former })
 }
 
+func markOf(instance uint64) []byte {
+	mark, _ := Read(gateway, LastRun{Instance: instance})
+	return mark
+}
+
 func run(t *testing.T, folder string, previous, instance uint64, marks ...string) *Keeper {
-	_, k := Resume(gateway, folder, previous, instance)
+	_, _, k := Resume(gateway, folder, LastRun{Instance: previous}, instance)
 	t.Cleanup(k.close)
 	for _, mark := range marks {
 		k.Keep([]byte(mark))
@@ -30,7 +35,7 @@ func TestTheLastMarkIsThereAtOnceAndPassesToTheNextInstance(t *testing.T) {
 	boot(t)
 	run(t, "folder", 0, 1, "earlier", "last")
 	run(t, "folder", 1, 2)
-	if got := Read(gateway, 2); string(got) != "last" {
+	if got := markOf(2); string(got) != "last" {
 		t.Errorf("the mark is %q", got)
 	}
 }
@@ -56,11 +61,11 @@ func TestAMarkIsBelievedOnlyForTheFolderThatItsNodeLastRanOn(t *testing.T) {
 	} {
 		boot(t)
 		k := run(t, "folder", 0, 1, "mark")
-		if string(Read(gateway, 1)) != "mark" || Read(gateway, 2) != nil {
-			t.Fatalf("it reads as %q, and after an instance that kept none as %q", Read(gateway, 1), Read(gateway, 2))
+		if string(markOf(1)) != "mark" || markOf(2) != nil {
+			t.Fatalf("it reads as %q, and after an instance that kept none as %q", markOf(1), markOf(2))
 		}
-		if err := spoil(k.path); err != nil || Read(gateway, 1) != nil {
-			t.Errorf("%s, it reads as %q (%v)", name, Read(gateway, 1), err)
+		if err := spoil(k.path); err != nil || markOf(1) != nil {
+			t.Errorf("%s, it reads as %q (%v)", name, markOf(1), err)
 		}
 	}
 }
@@ -75,8 +80,25 @@ func TestOnlyTheOldMarkOfAFolderThatIsGoneIsTidiedAway(t *testing.T) {
 		k := run(t, c.folder, 0, 1, "mark")
 		err := os.Chtimes(k.path, time.Time{}, time.Now().Add(-c.age))
 		Tidy()
-		if err != nil || (Read(gateway, 1) != nil) != c.stays {
-			t.Errorf("%+v: it reads as %q (%v)", c, Read(gateway, 1), err)
+		if err != nil || (markOf(1) != nil) != c.stays {
+			t.Errorf("%+v: it reads as %q (%v)", c, markOf(1), err)
 		}
+	}
+}
+
+func TestTheMarkOfAFolderThatWasPutBackMayBeLowUntilItRises(t *testing.T) {
+	boot(t)
+	k := run(t, "folder", 0, 1, "mark")
+	for _, previous := range []LastRun{{Instance: 1, NotedAt: time.Now().Add(time.Minute)}, {Instance: 2}} {
+		earlier, mayBeLow, next := Resume(gateway, "folder", previous, previous.Instance+1)
+		k = next
+		t.Cleanup(k.close)
+		if string(earlier) != "mark" || !mayBeLow {
+			t.Errorf("after instance %d the mark is %q, and may be low: %v", previous.Instance, earlier, mayBeLow)
+		}
+	}
+	k.Keep([]byte("more"))
+	if mark, mayBeLow := Read(gateway, LastRun{Instance: 3}); string(mark) != "more" || mayBeLow {
+		t.Errorf("the mark is %q, and may be low: %v", mark, mayBeLow)
 	}
 }

@@ -28,25 +28,27 @@ type Keeper struct {
 	encoded  []byte
 }
 
-// Resume returns the mark of the instance that ran on a folder before this one, or nil, and takes it over.
-func Resume(n Node, folder string, previous, instance uint64) (earlier []byte, k *Keeper) {
+// Resume reads the mark of the instance that ran on a folder before this one, and takes it over.
+func Resume(n Node, folder string, previous LastRun, instance uint64) (earlier []byte, mayBeLow bool, k *Keeper) {
 	k = &Keeper{path: fmt.Sprint(n.stem(), os.Geteuid()), entry: entry{instance: instance, folder: folder}}
-	earlier = Read(n, previous)
+	earlier, mayBeLow = Read(n, previous)
 	if earlier != nil {
-		k.Keep(earlier)
+		k.keep(earlier, mayBeLow)
 	}
-	return earlier, k
+	return earlier, mayBeLow, k
 }
 
 // Keep replaces the mark, or else leaves none, since a low one would do harm.
-func (k *Keeper) Keep(mark []byte) {
+func (k *Keeper) Keep(mark []byte) { k.keep(mark, false) }
+
+func (k *Keeper) keep(mark []byte, mayBeLow bool) {
 	if time.Since(k.openedAt) >= reopenEvery {
 		k.reopen()
 	}
 	if k.file == nil {
 		return
 	}
-	k.entry.mark = mark
+	k.entry.mark, k.entry.mayBeLow = mark, mayBeLow
 	k.encoded = k.entry.append(k.encoded[:0])
 	_, err := k.file.WriteAt(k.encoded, 0)
 	if err != nil {

@@ -45,6 +45,8 @@ type Answer struct {
 	Layout string
 	Series pki.Series
 	Cells  map[string]warden.CellState
+	// TellsOfImport says that its nodes are given node.Cell.ImportedAt, which a warden of 0.5.0 leaves out.
+	TellsOfImport bool
 }
 
 // server answers for one warden.
@@ -145,7 +147,7 @@ func (s *server) answer(request *Request) *Answer {
 	}
 	s.folder.Lock()
 	defer s.folder.Unlock()
-	answer := new(Answer)
+	answer := &Answer{TellsOfImport: true}
 	present := s.orders.Load()
 	if request.Delivery != nil {
 		err := request.Delivery.accept(present)

@@ -17,6 +17,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/link"
@@ -40,6 +41,8 @@ type Config struct {
 	Dir         string
 	// PreviousInstance is the one for which Dir was last prepared before this, or 0 if that is not known.
 	PreviousInstance uint64
+	// PreviousNotedAt is as in highwater.LastRun.
+	PreviousNotedAt time.Time
 	// MemoryBytes bounds an executor's process. It is 0 for other nodes.
 	MemoryBytes int64
 	// Cells is what a gateway tells its clients of the cluster (api.CellsHeader).

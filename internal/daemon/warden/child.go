@@ -17,6 +17,7 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/confine"
+	"ledgerline/internal/daemon/highwater"
 	"ledgerline/internal/daemon/process"
 )
 
@@ -33,11 +34,11 @@ type child struct {
 
 // spawn binds the node's sockets for it, so that a port that is taken is the
 // warden's failure and not a crash of the node.
-func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, previous, instance uint64, output io.Writer) (*child, error) {
+func (sv *supervisor) spawn(ctx context.Context, cfg *config, p program, previous highwater.LastRun, instance uint64, output io.Writer) (*child, error) {
 	version, _ := p.configVersion() // the program has passed its check
 	first := process.Config{
 		Version: version, Cell: cfg.described, Nodes: cfg.addressesFor(sv.node.ID), Credentials: sv.credentials, Instance: instance, Dir: string(sv.folder),
-		PreviousInstance: previous,
+		PreviousInstance: previous.Instance, PreviousNotedAt: previous.NotedAt,
 	}
 	addresses := []string{sv.node.Links, sv.node.Metrics} // in the order that package process expects
 	switch sv.node.Kind {

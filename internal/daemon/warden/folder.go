@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"ledgerline/internal/daemon/highwater"
 	"ledgerline/internal/daemon/osdisk"
 )
 
@@ -74,8 +75,14 @@ func (f folder) lastInstance() uint64 {
 	return instance
 }
 
-// LastInstance returns the instance of a monitor or a gateway that last ran on a folder, or 0.
-func LastInstance(dir string) uint64 { return folder(dir).lastInstance() }
+// LastRun returns that of a monitor or a gateway on a folder. It is zero if there was none.
+func LastRun(dir string) highwater.LastRun {
+	var stat syscall.Stat_t
+	if syscall.Lstat(filepath.Join(dir, instanceName), &stat) != nil {
+		return highwater.LastRun{}
+	}
+	return highwater.LastRun{Instance: folder(dir).lastInstance(), NotedAt: time.Unix(stat.Ctim.Unix())}
+}
 
 // plausibleInstance is lastInstance for an executor of which the warden has no record, as after an upgrade. The number
 // is whatever the executor likes, so it is believed only as far as a clock may have gone back.

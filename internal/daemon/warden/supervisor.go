@@ -206,7 +206,7 @@ func (sv *supervisor) live(ctx context.Context, output io.Writer) error {
 	}
 	s := sv.read()
 	instance := max(s.instance+1, s.terminated+1, uint64(max(time.Now().UnixMilli(), 0)))
-	previous := sv.folder.lastInstance()
+	previous := LastRun(string(sv.folder))
 	if err := sv.folder.prepare(ctx, instance); err != nil {
 		return err
 	}

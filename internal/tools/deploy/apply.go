@@ -109,6 +109,9 @@ func (a *applying) act(ctx context.Context) error {
 	plan := a.plan.Avoiding(a.isOff)
 	prepared, err := plan.Prepare(a.layout)
 	if err == nil {
+		err = a.survey.CheckGrowth(a.layout, prepared)
+	}
+	if err == nil {
 		err = a.planChange(plan, prepared)
 	}
 	if err == nil {

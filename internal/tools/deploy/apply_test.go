@@ -2,7 +2,9 @@ package deploy
 
 import (
 	"fmt"
+	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"ledgerline/internal/daemon/cluster"
@@ -74,6 +76,32 @@ func TestAChangeAllowsForAMonitorThatAnotherRunHasMoved(t *testing.T) {
 		}
 		if !d.layout.IsEmpty(d.drained) {
 			t.Errorf("once %v, the change %v never empties %s", rival, d.change.Moves, d.drained)
+		}
+	}
+}
+
+func TestNoCellIsAddedToAnImportedClusterUnderAnOldWarden(t *testing.T) {
+	for _, c := range []struct {
+		importedAt     int64
+		added          int
+		tells, refused bool
+	}{{1, 1, false, true}, {1, 1, true, false}, {1, 0, false, false}, {0, 1, false, false}} {
+		d := newDrainTrial(t)
+		d.out, d.layout.ImportedAt = io.Discard, c.importedAt
+		d.plan.Cells += c.added
+		for name, answer := range d.survey.answers {
+			answer.TellsOfImport = c.tells || name != "n3"
+		}
+		next, err := d.plan.Prepare(d.layout)
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = d.survey.CheckGrowth(d.layout, next)
+		if c.refused && err != nil {
+			err = d.act(t.Context())
+		}
+		if strings.Contains(fmt.Sprint(err), "old warden of n3") != c.refused {
+			t.Errorf("%+v: %v", c, err)
 		}
 	}
 }

@@ -124,6 +124,20 @@ func (s *Survey) Answers(machine string) bool { return s.answers[machine] != nil
 // IsEmpty reports whether no warden has answered.
 func (s *Survey) IsEmpty() bool { return len(s.answers) == 0 }
 
+// CheckGrowth refuses to add a cell to an imported cluster under a warden that would have it begin without a leap.
+func (s *Survey) CheckGrowth(running, next *cluster.Layout) error {
+	if running.ImportedAt == 0 || len(next.Cells) <= len(running.Cells) {
+		return nil
+	}
+	for _, m := range running.Machines {
+		if s.Answers(m.Name) && !s.answers[m.Name].TellsOfImport {
+			return fmt.Errorf("no cell was added, because under the old warden of %s it would use the numbers of the cluster "+
+				"that this one was imported from: upgrade and restart the wardens first", m.Name)
+		}
+	}
+	return nil
+}
+
 // committed returns the latest layout that any warden knows a cell to have, or nil.
 func (s *Survey) committed(cell string) (latest *wire.CellLayout) {
 	key := pki.AuthorityKey(s.authority.Trust().Ever())

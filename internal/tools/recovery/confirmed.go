@@ -20,8 +20,10 @@ func gatherConfirmed(m Machine) map[string]voter.Confirmed {
 			continue
 		}
 		gateway := highwater.Node{Cluster: m.Trust.Fingerprint(), Cell: m.Cell.Name, ID: n.ID}
-		mark, ok := voter.DecodeConfirmed(highwater.Read(gateway, warden.LastInstance(warden.DataDir(m.Dir, m.Cell.Name, n.ID))))
+		encoded, mayBeLow := highwater.Read(gateway, warden.LastRun(warden.DataDir(m.Dir, m.Cell.Name, n.ID)))
+		mark, ok := voter.DecodeConfirmed(encoded)
 		if ok {
+			mark.MayBeLow = mayBeLow
 			marks[n.ID] = mark
 		}
 	}
@@ -34,11 +36,12 @@ func (p *Plan) gatewaysDoubts() (lines []string) {
 	var unknown []string
 	for _, n := range p.cell.Nodes {
 		mark, known := p.confirmed[n.ID]
+		answered := mark.Term < p.kept.GetRecoveredAt() // by an earlier recovery
 		switch {
 		case n.Kind != node.Gateway:
-		case !known:
+		case !known, mark.MayBeLow && (answered || mark.Round <= end):
 			unknown = append(unknown, n.ID)
-		case mark.Term < p.kept.GetRecoveredAt(): // an earlier recovery has answered for that history
+		case answered:
 		case mark.Round > end && mark.AtMost:
 			lines = append(lines, fmt.Sprintf("%s saw round %d, and the folders end with round %d, so they could be old copies.", n.ID, mark.Round, end))
 		case mark.Round > end:

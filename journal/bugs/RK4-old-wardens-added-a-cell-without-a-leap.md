@@ -1,0 +1,15 @@
+# RK4: old wardens added a cell without a leap
+
+**Found by** independent testing of the fixes to recovery, import and wardens.
+
+**How it showed.** An imported deployment was upgraded, but for the restart of its wardens, which may wait. A cell that `deploy --apply` then added drew numbers from 2, as in [B1](B1-an-added-cell-drew-numbers-again.md).
+
+**Cause.** A monitor learns of the import from its warden, and one of 0.5.0 does not say.
+
+**Fix.** A warden tells `deploy` that it does. With or without `--apply`, that adds no cell to an imported cluster while one answers otherwise.
+
+**Cost.** One field in a warden's answer. A plain `deploy` that adds a cell now asks the wardens.
+
+**Test.** `deploy.TestNoCellIsAddedToAnImportedClusterUnderAnOldWarden`.
+
+**What remains.** A plain `deploy` cannot tell a warden of 0.4.0, or one that it cannot reach, from one that is stopped.
