@@ -60,7 +60,7 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	v := fs.nodes.view(in.NodeId)
 	n := v.node
 	if isApart(in.Pid) { // a read or a lock is waiting for this
-		out.Attr = v.show()
+		out.Attr = v.showToAsker(in.Pid)
 		return fuse.OK
 	}
 	n.awaitFailedCloses()
@@ -107,11 +107,15 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	} else {
 		fs.noteStat(v, in.Caller)
 	}
-	err = fs.readyForSize(v, in.Pid, byHandle, notices)
+	given, err := fs.readyForSize(v, in.Pid, byHandle, notices)
 	if err != nil {
 		return fs.status(err)
 	}
-	out.Attr = v.show()
+	if given {
+		out.Attr = fs.showInPassing(v)
+	} else {
+		out.Attr = v.showForGood()
+	}
 	out.SetTimeout(fs.Cache)
 	return fuse.OK
 }
@@ -128,6 +132,7 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	var err error
 	if resize {
 		request.Set &^= meta.SetMtimeNow // the new contents bring their own
+		v.expectGap(size)
 		v.truncating.Store(true)
 		defer v.truncating.Store(false)
 		v.changing.Add(1) // the kernel writes back no page until it has the reply
@@ -149,7 +154,7 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	if resize && err == nil {
 		out.Attr = v.showResized()
 	} else {
-		out.Attr = v.show()
+		out.Attr = v.showForGood()
 	}
 	out.SetTimeout(fs.Cache)
 	return fs.status(err)

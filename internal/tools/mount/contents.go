@@ -102,6 +102,7 @@ func (fs *filesystem) read(h *handle, in *fuse.ReadIn, buffer []byte) (count int
 	if isIntoPages(in) {
 		h.view.fills.note(contents.Extent{Start: offset, End: offset + int64(in.Size)}, in.Pid)
 		fs.rememberPages(h.view, h.view.pages.NoteRead, buffer[:count], offset)
+		h.view.markKernelEnd()
 		fs.lendIfAwaited(h, contents.Extent{Start: offset, End: offset + int64(count)}, in.Pid)
 	}
 	return count, err == io.EOF && h.view.showEnd(in.Offset+uint64(count)), nil
@@ -124,6 +125,7 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	pages := contents.Extent{Start: offset, End: offset + int64(len(data))}
 	defer h.view.hasPages.Store(true)
 	continues := h.beginPart(in)
+	h.view.expectGap(in.Offset)
 	lock := func(*node) {
 		fs.lockToWrite(h.view)
 		// The kernel has put the bytes in its pages, whatever becomes of them here, unless it names an owner.
@@ -244,6 +246,7 @@ func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	end := in.Offset + in.Length
 	h := fs.handles.get(in.Fh)
 	h.view.endWriting() // the kernel has locked the inode
+	h.view.expectGap(end)
 	known := h.node.stored()
 	err := fs.takeInNewest(h.node)
 	if err != nil {

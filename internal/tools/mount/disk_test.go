@@ -18,8 +18,7 @@ var (
 	diskFirstSeed = flag.Uint64("disk-seed", 1, "the first seed of TestAgainstADisk")
 	diskSeeds     = flag.Uint64("disk-seeds", 1, "how many seeds it tries")
 	diskMounts    = flag.String("disk-mounts", "", "DIR,DIR: one directory on two running mounts, for it to use in place of its own")
-	// The scenes "header" and "tails" are left out because they can meet the open bug TD3 by chance. Make the default empty once that is fixed.
-	diskScenes = flag.String("disk-scenes", "turns|growth|stripes|sums|log|unseen|replace", "a pattern for the scenes that it plays")
+	diskScenes    = flag.String("disk-scenes", "", "a pattern for the scenes that it plays")
 )
 
 const (

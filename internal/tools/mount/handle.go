@@ -150,7 +150,7 @@ func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.Cre
 		fs.Forget(v.id, 1)
 		return status
 	}
-	out.Attr = v.show()
+	out.Attr = v.showForGood()
 	return fuse.OK
 }
 

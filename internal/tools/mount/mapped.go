@@ -44,6 +44,7 @@ func (fs *filesystem) rememberPages(v *view, note func(data []byte, offset, now 
 	added := max(int64(len(data)), contents.PageBytes)
 	now := fs.remembered.Add(added)
 	note(data, offset, now)
+	v.markCuts()
 	if now/forgetEveryBytes != (now-added)/forgetEveryBytes {
 		fs.forgetPagesBefore(now - rememberedBytes)
 	}
@@ -177,8 +178,9 @@ func fail(handles []*handle, failure error) {
 // exchangePages leaves Before nil for a page that is not remembered.
 func (v *view) exchangePages(data []byte, offset int64) (pages []contents.MappedPage) {
 	for at, now := range contents.ByPage(data, offset) {
-		pages = append(pages, contents.MappedPage{Offset: at, Before: v.pages.Exchange(now, at), Now: now})
+		pages = append(pages, v.pages.Exchange(now, at))
 	}
+	v.noteWriteBack(offset + int64(len(data)))
 	return pages
 }
 

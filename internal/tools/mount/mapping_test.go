@@ -59,6 +59,8 @@ func serveMapping() {
 			}
 		case "write":
 			copy(mapping[number:], text)
+		case "zero": // as many bytes as the text has
+			clear(mapping[number:][:len(text)])
 		case "expect":
 			if !strings.HasPrefix(string(mapping[number:]), text) {
 				err = syscall.EBADMSG

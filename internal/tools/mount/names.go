@@ -42,7 +42,8 @@ func (fs *filesystem) askForEntry(header *fuse.InHeader, request meta.Request, o
 	}
 	reply, err := fs.ask(header, request)
 	if err == nil {
-		fs.enter(&reply.Attr, header, cmp.Or(request.ToPath, request.Path), out)
+		v := fs.enter(&reply.Attr, header, cmp.Or(request.ToPath, request.Path), out)
+		out.Attr = v.showForGood() // the kernel never ignores that of a link
 	}
 	return fs.status(err)
 }
@@ -60,7 +61,7 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 		v.node.arrive(arrival{header.Pid, p})
 	}
 	out.NodeId = v.id
-	out.Attr = v.show()
+	out.Attr = fs.showInPassing(v)
 	// Only a lookup tells which of several links a call came by, so the kernel must keep none of them.
 	if !hasSeveralLinks(attr) {
 		out.SetEntryTimeout(fs.Cache)

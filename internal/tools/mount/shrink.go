@@ -53,9 +53,11 @@ func (v *view) noteLowered(end uint64) {
 
 // askForSize has the kernel request a view's size, which GetAttr gives at once. If the kernel
 // takes it, this then waits for every page that is being read, as a notification does.
-func (fs *filesystem) askForSize(k kernelInode) {
+func (fs *filesystem) askForSize(v *view, k kernelInode) {
 	k.callApart(func(path string) {
-		_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, new(unix.Statx_t))
+		v.whileAsking(uint32(unix.Gettid()), func() {
+			_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, new(unix.Statx_t))
+		})
 	})
 }
 
@@ -71,7 +73,7 @@ func (fs *filesystem) lowerSizeTo(v *view, end uint64, thread uint32) (bool, err
 		waiting, answered := context.WithTimeout(context.Background(), sizeTime)
 		go func() {
 			defer answered()
-			fs.askForSize(k)
+			fs.askForSize(v, k)
 		}()
 		for waiting.Err() == nil && k.size() == before {
 			time.Sleep(sizePoll)

@@ -41,6 +41,14 @@ func (v *view) leastKernelSize() uint64 {
 // giveSize returns nil once the kernel goes by the view's size. The thread is that of the call which needs it, or 0.
 // That call may hold no page of the view, and the work lock must be free.
 func (fs *filesystem) giveSize(v *view, thread uint32) error {
+	err := fs.askUntilTaken(v, thread)
+	if err == nil && v.mayBeMapped() {
+		fs.dropOutdatedPages(v) // one that was read meanwhile may have been cut, and the caller may now write beyond that
+	}
+	return err
+}
+
+func (fs *filesystem) askUntilTaken(v *view, thread uint32) error {
 	if !v.isSizeInDoubt() {
 		return nil
 	}
@@ -50,8 +58,12 @@ func (fs *filesystem) giveSize(v *view, thread uint32) error {
 		return errOutOfReach
 	}
 	defer k.Close()
+	if v.mayBeMapped() { // the kernel must have cut its pages to one size before it takes the next
+		v.sizing.Lock()
+		defer v.sizing.Unlock()
+	}
 	for range maxAsks {
-		fs.askForSize(k) // even if the size is right, since this overtakes any older reply that is still on its way
+		fs.askForSize(v, k) // even if the size is right, since this overtakes any older reply that is still on its way
 		if v.confirmSize(k) {
 			return nil
 		}
@@ -70,6 +82,7 @@ func (v *view) confirmSize(k kernelInode) bool {
 		return false
 	}
 	v.kernelSize = v.shownSize
+	v.cuts.unconfirmed = nil
 	return true
 }
 
@@ -125,19 +138,20 @@ func (v *view) awaitComingSize() {
 
 // readyForSize comes before the reply to a thread's request for an open view's attributes. Notices is the view's count
 // from when that came. A stat goes by the reply, but a seek goes by the kernel's own size, and so fails if that may be wrong.
-func (fs *filesystem) readyForSize(v *view, thread uint32, maySeek bool, notices uint64) error {
+// It reports whether the kernel has been given the size.
+func (fs *filesystem) readyForSize(v *view, thread uint32, maySeek bool, notices uint64) (given bool, err error) {
 	fs.dropOutdatedPages(v) // a larger size would show the zeros that follow the former end in its page
 	if !v.isOpen() {
-		return nil
+		return false, nil
 	}
-	err := fs.giveSize(v, thread)
+	err = fs.giveSize(v, thread)
+	given = err == nil
 	switch {
 	case !maySeek, err == errBeingWritten: // a seek keeps writes out
-		return nil
 	case err == errOutOfReach && v.notices.Load() == notices: // the reply will do
-		return nil
 	case err == errSizeIgnored && callOf(thread).isPlainRead():
-		return nil
+	default:
+		return given, fs.staleWithoutSize(v, err)
 	}
-	return fs.staleWithoutSize(v, err)
+	return given, nil
 }

@@ -28,6 +28,8 @@ type view struct {
 	lookups uint64
 	// telling is held, before the node's work lock, to drop the kernel's pages. That blocks a thread while a page is in use.
 	telling sync.Mutex
+	// sizing is held, before the work lock, while the kernel is given a size.
+	sizing sync.Mutex
 	// takingBack is held while lent pages are being dropped.
 	takingBack sync.Mutex
 	// writingBack is held for reading, before the work lock, from when pages of a mapping have come until they are in the draft.
@@ -66,6 +68,7 @@ type view struct {
 	latest part
 	// shownSize is the size that the kernel was last given. The one that it goes by lies from kernelSize to kernelLimit.
 	shownSize, kernelSize, kernelLimit uint64
+	cuts                               comingCuts
 	// hasShrunk says that a read has found the end below kernelLimit. It is never cleared, since a late reply may bring back a former size.
 	hasShrunk bool
 	// formerEnds are the other sizes that the kernel may have gone by when its next write began.

@@ -2,6 +2,7 @@ package contents
 
 import (
 	"bytes"
+	"fmt"
 	"iter"
 	"maps"
 	"os"
@@ -23,6 +24,8 @@ type Pages struct {
 	held, leaving map[int64]*group
 	// doubtful has the pages that may lack a write, as they were before it. The kernel is being made to drop those too.
 	doubtful map[int64][]byte
+	// cuts has those that may have changed each page since it was read.
+	cuts map[int64][]Cut
 	// forgot says that some have left.
 	forgot bool
 }
@@ -81,6 +84,7 @@ func (p *Pages) NoteRead(data []byte, offset, now int64) {
 	defer p.mu.Unlock()
 	for at, part := range ByPage(data, offset) {
 		delete(p.doubtful, at)
+		delete(p.cuts, at)
 		p.put(at, part, now)
 	}
 }
@@ -115,18 +119,19 @@ func (p *Pages) NoteDoubtfulWrite(data []byte, offset, now int64) {
 // write needs mu.
 func (p *Pages) write(at int64, part []byte, now int64) {
 	if int64(len(part)) == PageBytes {
+		delete(p.cuts, at)
 		p.put(at, part, now)
 	} else {
 		copy(p.find(at), part)
 	}
 }
 
-// Exchange takes note of a page that the kernel has written back, and returns what that held before, or nil if it is not known.
-func (p *Pages) Exchange(page []byte, offset int64) (before []byte) {
+// Exchange takes note of a page that the kernel has written back. It leaves Before nil if that is not known.
+func (p *Pages) Exchange(page []byte, offset int64) MappedPage {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	known := p.find(offset)
-	before = append(before, known...)
+	before := bytes.Clone(known)
 	for i, former := range p.doubtful[offset] {
 		if i < min(len(page), len(before)) && page[i] == former {
 			before[i] = former
@@ -134,7 +139,9 @@ func (p *Pages) Exchange(page []byte, offset int64) (before []byte) {
 	}
 	delete(p.doubtful, offset)
 	copy(known, page)
-	return before
+	mapped := MappedPage{Offset: offset, Before: before, Now: page}
+	mapped.discount(p.cuts[offset])
+	return mapped
 }
 
 // HasForgotten reports whether a page that is not known may once have been.
@@ -152,6 +159,7 @@ func (p *Pages) ForgetBefore(time int64, drop func(Extent)) {
 		p.mu.Lock()
 		delete(p.leaving, offset)
 		maps.DeleteFunc(p.doubtful, func(at int64, _ []byte) bool { return p.find(at) == nil })
+		maps.DeleteFunc(p.cuts, func(at int64, _ []Cut) bool { return p.find(at) == nil })
 		p.mu.Unlock()
 	}
 }
@@ -187,6 +195,7 @@ func (p *Pages) Clear() {
 	defer p.mu.Unlock()
 	p.held = nil
 	p.doubtful = nil
+	p.cuts = nil
 	p.forgot = false
 }
 
@@ -195,6 +204,8 @@ type MappedPage struct {
 	Offset int64
 	// Before is what it held until a mapping wrote to it.
 	Before, Now []byte
+	// Unclear says that it has new zeros which may be a mapping's, or the kernel's own.
+	Unclear bool
 }
 
 // Extent returns where it lies in its file.
@@ -203,6 +214,9 @@ func (p MappedPage) Extent() Extent { return Extent{p.Offset, p.Offset + int64(l
 // MappedChanges returns a page of the draft with just those changes made that a mapping has made, and what of that counts as written:
 // those bytes if exact is set, and otherwise all of it. It fails with ErrConflict if the draft no longer has what the mapping has replaced.
 func (e *Edits) MappedChanges(draft *Copy, p MappedPage, exact bool) (merged []byte, written Extents, err error) {
+	if p.Unclear {
+		return nil, nil, fmt.Errorf("%w: Linux may have zeroed a mapped page at a former end", ErrConflict)
+	}
 	written = differingRuns(p.Now, p.Before, p.Offset)
 	gone := Extent{draft.size, p.Extent().End}
 	if written.Overlaps(gone) && !e.shortened {
