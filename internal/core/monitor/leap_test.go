@@ -13,7 +13,9 @@ import (
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/numbering"
+	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 var admitCommand = &wire.Message{Body: &wire.Message_Command{Command: &wire.Command{Kind: wire.Command_ADMIT}}}
@@ -247,5 +249,52 @@ func TestAnAdmissionForgetsEveryEarlierEra(t *testing.T) {
 		if slices.ContainsFunc(after, func(r *wire.Era) bool { return r.Id == old.Id }) {
 			t.Errorf("the cell still claims %v, of which it may have lost rounds", old)
 		}
+	}
+}
+
+func TestARecoveredCellMakesNoRoundWhileALostCacheLeaseCanLast(t *testing.T) {
+	c := newCell(t)
+	c.recoverOnto(c.monitors...)
+	startedAt := c.monitor("m2").env.Wall()
+	c.openMonitors()
+	for len(c.roundsSaved(1)) == 0 {
+		c.run(1)
+	}
+	if waited := c.monitor("m2").env.Wall().Sub(startedAt); waited <= meta.MaxCacheMillis*time.Millisecond {
+		t.Errorf("its first round came after %v", waited)
+	}
+}
+
+// A stale log may end so near the term that the other monitor skipped to that its leader sees no gap.
+func TestALeaderThatIsElectedOnAnothersWordLeapsWithoutAGapInTheTerms(t *testing.T) {
+	c := newCell(t)
+	last := c.lastRound()
+	for _, id := range []string{"m2", "m3"} {
+		note, err := c.monitor(id).env.Disk().Open("word/taken")
+		if err != nil || note.Close() != nil {
+			t.Fatal(err)
+		}
+	}
+	c.rebootAll()
+	c.expectOneLeap(last + 1)
+	c.rebootAll()
+	c.expectOneLeap(last + 1)
+}
+
+func TestViewsNameALeapUntilAGatewayHasMendedTheForwards(t *testing.T) {
+	c, last := waitingForM1(t)
+	c.admit()
+	c.run(node.Second)
+	leaptAt := c.expectOneLeap(last + 1).UnixMilli()
+	for _, mended := range []int64{leaptAt - 1, leaptAt} {
+		if c.view.UnmendedLeap != leaptAt {
+			t.Fatalf("the view names the leap of %d, want %d", c.view.UnmendedLeap, leaptAt)
+		}
+		note := &wire.Command{Kind: wire.Command_REVOKE, Serial: revocation.ForwardsMended(c.layout.Name, mended)}
+		c.tellLeader(&wire.Message{Body: &wire.Message_Command{Command: note}})
+		c.run(node.Second)
+	}
+	if c.view.UnmendedLeap != 0 {
+		t.Error("the view still names the leap")
 	}
 }

@@ -56,6 +56,9 @@ func (s cellService) Status(ctx context.Context, _ *emptypb.Empty) (*api.CellSta
 		status.NotAnswering = true
 		status.Alarms = append(status.Alarms, errNotInherited.Error())
 	}
+	if heard.fresh && s.mayLackForwards() {
+		status.Alarms = append(status.Alarms, lostForwardsAlarm)
+	}
 	if !heard.fresh {
 		status.Leader, status.Voting = "", 0
 		status.Alarms = append([]string{"the monitor has no leader that gateway " + s.id + " can hear"}, status.Alarms...)
@@ -78,6 +81,7 @@ func (p picture) describe(s *api.CellStatus, admin bool) {
 	}
 	s.Rules = v.Rules
 	s.AttestedRules = v.AttestedRules
+	s.Migrating = v.Migrating
 	for _, member := range v.Members {
 		s.Nodes = append(s.Nodes, nodeOf(member, admin))
 		// The last release's leader keeps no record. A gateway that is down may only be cut off, and come back as it was.
