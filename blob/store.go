@@ -16,6 +16,7 @@ import (
 	"iter"
 	"math"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -156,6 +157,21 @@ func (s *Store) Confirm(ctx context.Context, file *meta.Attr) error {
 	}
 	return nil
 }
+
+// Withdraw is called with the outcome of the only request to point a file at what Put stored. If the cell has turned that
+// down, it removes the blob. No collection could, since the file keeps the version that the blob was to replace.
+func (s *Store) Withdraw(ctx context.Context, content client.Content, outcome error) {
+	var code meta.Code
+	if !errors.As(outcome, &code) || errors.Is(outcome, meta.OutcomeUnknown) || !slices.Contains(verdicts, code) {
+		return
+	}
+	if name := nameOf(content.Locator); s.takeUnconfirmed(name) != nil { // no other is surely the caller's own
+		tidy(ctx, func(ctx context.Context) error { return removeBlob(ctx, name, s.discard) })
+	}
+}
+
+// verdicts are the answers which show that a save has not been made, and never will be.
+var verdicts = []meta.Code{meta.NoSpace, meta.Retained, meta.AccessDenied, meta.NotPermitted, meta.IsDirectory, meta.Invalid}
 
 // Fetch returns a private, nameless copy of a file's contents, all of which has
 // been checked against its digest. A file with no digest holds only zeros.

@@ -36,6 +36,7 @@ func (p *putter) fillEmpty(s *source, partial meta.Attr, file *meta.Attr) (*meta
 	save.Set |= meta.SetContent
 	save.Size, save.Digest, save.Value = content.Size, content.Digest, content.Locator
 	file, err = p.applyGuarded(s.placing, file, save)
+	p.Store.Withdraw(p.ctx, content, err)
 	if err != nil {
 		return nil, err
 	}

@@ -323,6 +323,9 @@ func (r *restoring) rewrite(file *meta.Attr) (err error) {
 	save.Set, save.Mtime = meta.SetContent|meta.SetMtime, e.Attr.Mtime
 	save.Size, save.Digest, save.Value = content.Size, content.Digest, content.Locator
 	file, err = r.change(save)
+	if isBlob(content.Locator) {
+		r.Store.Withdraw(r.ctx, content, err)
+	}
 	if err == nil && isBlob(content.Locator) {
 		err = r.Store.Confirm(r.ctx, file)
 	}

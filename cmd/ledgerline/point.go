@@ -79,6 +79,7 @@ func pointAtCopy(in *invocation, store *blob.Store, path string, request meta.Re
 	request.IfInode, request.IfVersion = file.Inode, file.Version
 	request.Flags |= meta.Follow
 	reply, err := in.session.Do(in.ctx, &request)
+	store.Withdraw(in.ctx, content, err)
 	if err != nil {
 		return nil, err
 	}

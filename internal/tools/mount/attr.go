@@ -105,7 +105,10 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 		fs.noteSizeRequest(h, in.Pid)
 		h.noteEndReached()
 	} else {
-		fs.noteStat(v, in.Caller)
+		err = fs.noteStat(v, in.Caller)
+		if err != nil {
+			return fs.status(err)
+		}
 	}
 	given, err := fs.readyForSize(v, in.Pid, byHandle, notices)
 	if err != nil {
@@ -154,6 +157,9 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	if resize && err == nil {
 		out.Attr = v.showResized()
 	} else {
+		if !resize && v.mayBeMapped() {
+			fs.updateView(v) // so that the reply seldom brings a size
+		}
 		out.Attr = v.showForGood()
 	}
 	out.SetTimeout(fs.Cache)

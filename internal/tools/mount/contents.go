@@ -227,6 +227,9 @@ func (fs *filesystem) appendTo(n *node, d *draft, data []byte) (int, error) {
 }
 
 func (fs *filesystem) writeDraft(n *node, data []byte, offset int64) (int, error) {
+	if n.scratch.Size() >= blob.LargeBytes && fs.outgrewQuota(n) {
+		return n.scratch.WriteOnce(data, offset) // a stream would take room in the store that its volume does not have
+	}
 	return n.scratch.Write(data, offset, fs.streamOf(n))
 }
 
@@ -366,6 +369,9 @@ func (fs *filesystem) withdraw(h *handle, why error) error {
 
 // change changes the scratch copy, and a draft to match.
 type change func(*node, *draft) (effect, error)
+
+// noChange only has a draft begun.
+func noChange(*node, *draft) (effect, error) { return effect{}, nil }
 
 // edit applies a change that reaches up to the offset end to the draft, which
 // it starts if need be. A change that ends at 0 needs none of the old contents. Lock takes the work lock.

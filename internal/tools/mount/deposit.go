@@ -109,6 +109,15 @@ func (fs *filesystem) keepPartUnlocked(h *handle) {
 	}
 }
 
+// finishDeposit comes before a close or an fsync. If all that a writer has asked for since its last save was refused, the call has
+// nothing to save, and would succeed although the file could never settle. So the same contents are saved again. It needs the work lock.
+func (fs *filesystem) finishDeposit(h *handle) error {
+	if h.node.draft != nil || h.failure != nil || !fs.isPartOfDeposit(h, new(h.node.stored())) {
+		return nil
+	}
+	return fs.editLocked(h, 1, noChange)
+}
+
 // breakOffDeposit follows a write that failed. Otherwise the close would save the part before it, and the vault would lock that.
 func (fs *filesystem) breakOffDeposit(h *handle, why error) {
 	n := h.node

@@ -92,6 +92,8 @@ type handle struct {
 	thread atomic.Uint32
 	// polls counts its calls of fstat at the end of a replaced version, since that was last read. The work lock guards it.
 	polls int
+	// waitingSince is when those made it a waiter.
+	waitingSince time.Time
 	// failure says why what was written through the handle is lost. The work lock guards it too.
 	failure error
 	// dropped says why changes were dropped under the locks that it has now, whoever wrote them.

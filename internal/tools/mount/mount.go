@@ -119,6 +119,8 @@ type filesystem struct {
 	// closedMappers has as its keys each *handle that may be mapped, from its first close to the end of its release.
 	closedMappers sync.Map
 	losses        losses
+	// foundViews has the ID of the view that a thread last looked up, of a file that may be mapped.
+	foundViews notes[witness, uint64]
 }
 
 // Start mounts the namespace at dir. It is shared if root mounts it with an

@@ -59,6 +59,7 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 		fs.foundDirectories.put(header.Pid, foundDirectory{p, attr.Inode})
 	} else {
 		v.node.arrive(arrival{header.Pid, p})
+		fs.noteFoundView(v, header.Pid)
 		fs.noteNoDirectory(p, header.Pid)
 	}
 	out.NodeId = v.id
@@ -128,7 +129,7 @@ func (fs *filesystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 
 func (fs *filesystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	inode := fs.nodes.get(in.Oldnodeid).inode
-	err := fs.saveBeforeNaming(inode)
+	err := fs.saveBeforeNaming(inode, in.Oldnodeid, in.NodeId)
 	if err != nil {
 		return fs.status(err)
 	}
@@ -196,9 +197,9 @@ func (fs *filesystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 	if !known {
 		return fuse.EINVAL
 	}
-	err := fs.saveBeforeRename(&in.InHeader, place{in.NodeId, from})
+	err := fs.saveBeforeRename(&in.InHeader, place{in.NodeId, from}, in.Newdir)
 	if err == nil && flags == meta.Exchange {
-		err = fs.saveBeforeRename(&in.InHeader, place{in.Newdir, to})
+		err = fs.saveBeforeRename(&in.InHeader, place{in.Newdir, to}, in.NodeId)
 	}
 	if err != nil {
 		return fs.status(err)

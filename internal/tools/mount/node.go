@@ -64,6 +64,8 @@ type node struct {
 	linked bool
 	// arrivals has at most one lookup for each thread, the latest last. A directory needs none.
 	arrivals []arrival
+	// namedIn has the directories in which this mount has given it a name while it was unattended.
+	namedIn []uint64
 	// draft, locks and handles are changed under both work and mu, and so may be read under either.
 	draft *draft
 	locks locks
@@ -94,6 +96,9 @@ type edits struct {
 	*contents.Edits
 	// changes counts the calls that have changed the draft.
 	changes int
+	// room is the largest size that the quota allowed when the cell was last asked, and isTooLarge says that the draft was beyond it.
+	room       uint64
+	isTooLarge bool
 	// writers have written to the draft, and must be told if it is lost.
 	writers []*handle
 }

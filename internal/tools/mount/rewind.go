@@ -2,6 +2,8 @@ package mount
 
 import (
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -72,18 +74,22 @@ func (fs *filesystem) notePageRequest(h *handle, thread uint32) {
 // there. A copier may call it once, to see whether the file has changed, and glibc does so to seek from the end.
 const pollsOfAWaiter = 2
 
+// waiterTime leaves other readers time to finish, or to prove waiters too.
+const waiterTime = 5 * time.Second
+
 // noteStat moves a view on once all its readers are waiting at its end, as "tail -f" does. Its version will never grow.
-func (fs *filesystem) noteStat(v *view, caller fuse.Caller) {
+// The kernel can show no other to just one of them, so one that idle readers have held back for waiterTime gets ESTALE.
+func (fs *filesystem) noteStat(v *view, caller fuse.Caller) error {
 	if len(v.readers()) > 0 {
 		v.sizeAsked.Store(true)
 	}
 	kept := v.keptVersion()
 	if kept == nil {
-		return
+		return nil
 	}
 	call, h := callOf(caller.Pid), v.readerOf(caller)
 	if h == nil || h.access != meta.Read || !call.isStat() || call.position() < int64(kept.attr.Size) {
-		return
+		return nil
 	}
 	if v.hasPages.Load() {
 		fs.dropPages(v) // so that the mount hears of the next read
@@ -92,10 +98,16 @@ func (fs *filesystem) noteStat(v *view, caller fuse.Caller) {
 	n.work.Lock()
 	defer n.work.Unlock()
 	h.polls++
+	if h.polls == pollsOfAWaiter {
+		h.waitingSince = time.Now()
+	}
 	if !slices.ContainsFunc(v.readers(), func(h *handle) bool { return h.polls < pollsOfAWaiter }) {
 		n.retireIfReplaced()
 		v.follow()
+	} else if h.polls > 2*pollsOfAWaiter && time.Since(h.waitingSince) > waiterTime {
+		return syscall.ESTALE
 	}
+	return nil
 }
 
 func (v *view) readers() []*handle {

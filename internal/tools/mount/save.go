@@ -24,6 +24,10 @@ func (fs *filesystem) save(h, closing *handle) error {
 	if n.draft == nil && h.failure == nil && fs.wasDestroyed(h) {
 		return syscall.ESTALE
 	}
+	err := fs.finishDeposit(h)
+	if err != nil {
+		return err
+	}
 	return fs.commitFor(h, closing)
 }
 
@@ -113,6 +117,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	var reply *meta.Reply
 	sent := time.Now()
 	n.whileSaving(func() { reply, err = fs.point(n, &attr, content, closing) })
+	fs.store.Withdraw(context.Background(), content, err)
 	if err == nil || errors.Is(err, meta.OutcomeUnknown) {
 		for _, h := range n.edits.writers {
 			h.progress.noteSent(content, err == nil)

@@ -52,7 +52,12 @@ func (fs *filesystem) noteChangesSince(v *view, old *version) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, h := range n.handles {
+	v.miss(changes)
+}
+
+// miss comes before a view moves on to other clients' changes, unless a lock moves it. It needs mu.
+func (v *view) miss(changes contents.Extents) {
+	for _, h := range v.node.handles {
 		if h.view == v {
 			h.miss(changes)
 		}

@@ -75,7 +75,7 @@ func TestAMountCanBeKilledWhileItAsksItselfForASize(t *testing.T) {
 		r.ok(unix.Mknod(m.path("f"), unix.S_IFREG|0o644, 0))
 		k := kernelInode{r.openWith(m.path("f"), unix.O_PATH)}
 		m.fs.nodes.view(nodeIDOf(int(k.Fd()))).node.mu.Lock()
-		go m.fs.askForSize(k)
+		go m.fs.askForSize(&view{node: new(node)}, k)
 		r.awaitCall("mount.(*view).show")
 		r.ok(unix.Kill(os.Getpid(), unix.SIGKILL))
 	}

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"math"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"ledgerline/meta"
@@ -41,6 +43,20 @@ func (fs *filesystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 		Blocks: total / blockBytes, Bfree: free / blockBytes, Bavail: available / blockBytes,
 	}
 	return fuse.OK
+}
+
+// outgrewQuota reports whether a draft has become too large to be saved. It needs the work lock.
+func (fs *filesystem) outgrewQuota(n *node) bool {
+	e, size := n.edits, uint64(n.scratch.Size())
+	if size > e.room && !e.isTooLarge {
+		e.room = math.MaxUint64
+		reply, err := fs.reach(n, n.placeFor(anyThread), meta.Request{Op: meta.OpUsage}, fs.cell.do)
+		if err == nil && reply.Usage.ByteLimit != 0 { // a failure is the save's to report
+			e.room = e.Base().Size + min(roomLeft(reply.Usage.ByteLimit, reply.Usage.Bytes), maxFileBytes)
+		}
+		e.isTooLarge = size > e.room
+	}
+	return size > e.room
 }
 
 // roomLeft allows for a figure that is over its limit, or below zero after a count that was not exact.

@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -116,8 +117,8 @@ func (fs *filesystem) finishRetries() (err error) {
 	return nil
 }
 
-// saveBeforeRename comes before a rename of what is at some place.
-func (fs *filesystem) saveBeforeRename(header *fuse.InHeader, p place) error {
+// saveBeforeRename comes before a rename of what is at some place into a directory.
+func (fs *filesystem) saveBeforeRename(header *fuse.InHeader, p place, into uint64) error {
 	if len(fs.unattendedHandles()) == 0 && fs.losses.ofFiles.isEmpty() {
 		return nil
 	}
@@ -125,19 +126,49 @@ func (fs *filesystem) saveBeforeRename(header *fuse.InHeader, p place) error {
 	if err != nil {
 		return err
 	}
-	return fs.saveBeforeNaming(reply.Attr.Inode)
+	found, _ := fs.foundViews.take(witness{header.Pid, reply.Attr.Inode})
+	return fs.saveBeforeNaming(reply.Attr.Inode, found, into)
+}
+
+// noteFoundView is for a thread's lookup. A rename does not say which view it has locked, but has just looked that up unless the kernel keeps names.
+func (fs *filesystem) noteFoundView(v *view, thread uint32) {
+	if thread != 0 && fs.Cache == 0 && len(v.node.viewsWith(mayMap)) > 0 {
+		fs.foundViews.put(witness{thread, v.node.inode}, v.id)
+	}
+}
+
+// noteNaming is for a call that gives a node a name in a directory. It has locked the view with some ID, or else an unknown one.
+func (n *node) noteNaming(locked, directory uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !slices.Contains(n.namedIn, directory) {
+		n.namedIn = append(n.namedIn, directory)
+	}
+	for _, v := range n.views {
+		if v.id == locked || len(n.views) == 1 {
+			v.endWritingLocked()
+		}
+	}
+}
+
+// mayBeWithin reports whether a handle's file was opened beneath a directory, or has been given a name there.
+func (fs *filesystem) mayBeWithin(h *handle, top uint64) bool {
+	h.node.mu.Lock()
+	directories := append([]uint64{h.place.directory}, h.node.namedIn...)
+	h.node.mu.Unlock()
+	return slices.ContainsFunc(directories, func(directory uint64) bool { return fs.tree.isWithin(directory, top) })
 }
 
 // saveBeforeNaming keeps a new name from showing a file without what was written through its mappings, or a directory with such a file.
-func (fs *filesystem) saveBeforeNaming(inode uint64) error {
+// Locked and into are as for noteNaming.
+func (fs *filesystem) saveBeforeNaming(inode, locked, into uint64) error {
 	for _, h := range fs.unattendedHandles() {
-		if h.node.inode != inode && !fs.tree.isWithin(h.place.directory, inode) {
+		if h.node.inode == inode {
+			h.node.noteNaming(locked, into)
+		} else if !fs.mayBeWithin(h, inode) {
 			continue
 		}
 		err := fs.saveMappedWrites(h)
-		if errors.Is(err, errBeingWritten) {
-			continue // the close of that descriptor will save them, and say so
-		}
 		if err == nil {
 			err = fs.losses.takeOf(h.node.inode)
 		}
@@ -176,21 +207,25 @@ func finalError(err error) error {
 	return err
 }
 
-// saveMappedWrites is for a call that may have locked the inode, and so can wait for no write. It fails with errBeingWritten instead.
+// saveMappedWrites is for a call that may have locked the inode.
 func (fs *filesystem) saveMappedWrites(h *handle) error {
 	n := h.node
-	if n.currentWriting() != nil {
-		return errBeingWritten
+	err := fs.lockUnlessStuck(n)
+	if err != nil {
+		return err
 	}
-	fs.collectBeside(n, nil)
+	n.work.Unlock() // no write can be waiting for the caller now, and so no page
+	for _, v := range n.viewsWith(mayMap) {
+		fs.dropPages(v)
+	}
 	if !awaitsWrittenPages(kernelRelease) {
 		h.view.awaitLastPage(h.released.Load) // the release comes after the last
 	}
-	n.work.Lock()
-	defer n.work.Unlock()
-	if n.currentWriting() != nil {
-		return errBeingWritten
+	err = fs.lockUnlessStuck(n)
+	if err != nil {
+		return err
 	}
+	defer n.work.Unlock()
 	defer func() { go fs.updateKernel(n) }()
 	return fs.commitUnreported(h)
 }

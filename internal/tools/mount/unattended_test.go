@@ -97,3 +97,32 @@ func TestALockFileIsNotGivenUpInSilenceBeforeWhatWasMappedIsSaved(t *testing.T) 
 	r.ok(flock(guard, syscall.LOCK_UN))
 	r.holdsLarge(there.path("new"), []byte(linked))
 }
+
+func TestANewNameShowsWhatWasMappedThoughAnotherDescriptorHasWritten(t *testing.T) {
+	for name, publish := range map[string]func(m *Mount) error{
+		"renamed": func(m *Mount) error { return syscall.Rename(m.path("d/new"), m.path("renamed")) },
+		"linked":  func(m *Mount) error { return os.Link(m.path("d/new"), m.path("linked")) },
+		"e/new":   func(m *Mount) error { return syscall.Rename(m.path("d"), m.path("e")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			here, there := r.mount(), r.mount()
+			r.ok(os.Mkdir(here.path("d"), 0o755))
+			r.link(here.path("d/new"))
+			r.ok(writingAt("end", page)(r.openWith(here.path("d/new"), os.O_WRONLY)))
+			r.ok(publish(here))
+			r.holdsLarge(there.path(name), []byte(linked+"end"))
+		})
+	}
+}
+
+func TestRenamingADirectorySavesAMappedFileThatWasMovedIntoIt(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(os.Mkdir(here.path("d"), 0o755))
+	mapping := r.link(here.path("new"))
+	r.ok(syscall.Rename(here.path("new"), here.path("d/new")))
+	r.ok(mapping.write(0, "later"))
+	r.ok(syscall.Rename(here.path("d"), here.path("e")))
+	r.holdsLarge(there.path("e/new"), []byte("later"+linked[5:]))
+}

@@ -306,6 +306,7 @@ func (fs *filesystem) followAppends(v *view) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	v.miss(contents.Extents{{Start: int64(kept.attr.Size), End: int64(n.fetched.Size)}})
 	v.followLocked()
 	// The file may have been saved again during the comparison.
 	attr.Size, attr.Digest, attr.Locator = n.fetched.Size, n.fetched.Digest, n.fetched.Locator
@@ -338,6 +339,13 @@ func (fs *filesystem) admit(h *handle, thread uint32) error {
 		return syscall.ESTALE
 	default:
 		fs.breakPasses(h, toRead, v)
+		if kept != nil && slices.Contains(v.node.viewsWith(func(other *handle) bool { return other != h && other.writes() }), v) {
+			err := fs.load(v.node)
+			if err != nil {
+				return err
+			}
+			fs.noteChangesSince(v, kept)
+		}
 		v.follow()
 	}
 	return nil

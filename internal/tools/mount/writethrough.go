@@ -181,7 +181,7 @@ func (w *writeThrough) saveChange(h *handle) error {
 		return err
 	}
 	// The writer has not said that this is all. An empty change keeps the vault from locking it before the close or an fsync.
-	return w.editLocked(h, 1, func(*node, *draft) (effect, error) { return effect{}, nil })
+	return w.editLocked(h, 1, noChange)
 }
 
 func (w *writeThrough) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

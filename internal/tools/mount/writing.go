@@ -1,6 +1,9 @@
 package mount
 
 import (
+	"syscall"
+	"time"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"ledgerline/internal/tools/mount/contents"
@@ -55,6 +58,33 @@ func (fs *filesystem) lockBetweenWrites(n *node) {
 	defer n.queue.Unlock()
 	fs.awaitWriting(n)
 	n.work.Lock()
+}
+
+// lockUnlessStuck is lockBetweenWrites for a call that may have locked a view's inode, and cannot tell which.
+// It fails with EBUSY if a turn does not end. That then ends once the call has returned, so a repeated call succeeds.
+func (fs *filesystem) lockUnlessStuck(n *node) error {
+	locked, left := make(chan struct{}), make(chan struct{})
+	defer close(left)
+	go func() {
+		fs.lockBetweenWrites(n)
+		select {
+		case locked <- struct{}{}:
+		case <-left:
+			n.work.Unlock()
+		}
+	}()
+	for {
+		awaited := n.currentWriting()
+		select {
+		case <-locked:
+			return nil
+		case <-time.After(2 * findTime):
+		}
+		if awaited != nil && awaited == n.currentWriting() {
+			fs.Log.Error("a file got no new name, since what was written through its mappings could not be saved first", "inode", n.inode)
+			return syscall.EBUSY
+		}
+	}
 }
 
 // lockToSaveIf takes the work lock, and waits for writes only if a save may follow.

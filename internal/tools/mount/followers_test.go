@@ -1,0 +1,61 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestAnothersReadLetsNoWriterUndoWhatItHasNotSeen(t *testing.T) {
+	for name, moveOn := range map[string]func(*rig, *os.File){
+		"a follower": func(_ *rig, follower *os.File) { must(io.ReadAll(follower)) },
+		"an open through /proc": func(r *rig, follower *os.File) {
+			r.openWith(fmt.Sprint("/proc/self/fd/", follower.Fd()), os.O_RDONLY)
+		},
+	} {
+		for offset, saved := range map[int]string{5: "firsttheirs", 4: "firstheirs"} {
+			t.Run(name+"/"+saved, func(t *testing.T) {
+				r := newRig(t)
+				here, there := r.mount(), r.mount()
+				r.ok(there.write("f", "first"))
+				file, follower := r.openWith(here.path("f"), os.O_RDWR), r.openWith(here.path("f"), os.O_RDONLY)
+				must(io.ReadAll(file))
+				must(io.ReadAll(follower))
+				r.ok(useFile(there.path("f"), os.O_WRONLY, writingAt("theirs", offset)))
+				moveOn(r, follower)
+				r.want(file.Truncate(5), syscall.ESTALE)
+				r.want(writingAt("mine", 5)(file), syscall.ESTALE)
+				r.ok(file.Close())
+				r.holds(there.path("f"), saved)
+			})
+		}
+	}
+}
+
+func TestAWaiterThatAnIdleReaderHoldsBackIsTold(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("log", "an old line"))
+	idle := r.openWith(here.path("log"), os.O_RDONLY)
+	h := here.fs.handles.get(here.lastHandle())
+	h.node.mu.Lock()
+	h.process = 0 // it stands for another program's
+	h.node.mu.Unlock()
+	waiter := r.openWith(here.path("log"), os.O_RDONLY)
+	must(io.ReadAll(waiter))
+	r.ok(there.write("log", "new"))
+	for range 2 * pollsOfAWaiter {
+		must(waiter.Stat())
+	}
+	time.Sleep(waiterTime)
+	if _, err := waiter.Stat(); !errors.Is(err, syscall.ESTALE) {
+		t.Errorf("the waiter's fstat gives %v", err)
+	}
+	if got := string(must(io.ReadAll(idle))); got != "an old line" {
+		t.Errorf("the idle reader gets %q", got)
+	}
+}
