@@ -52,12 +52,12 @@ func ownerOf(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid
 func isOwnerOrRoot(uid int, top fs.FileInfo) bool { return uid == 0 || uid == ownerOf(top) }
 
 // openFolder refuses other users at once, even where the store is still open to them, and not at their first save.
-func openFolder(path string) (*folder, error) {
+func openFolder(path string) (backend, error) {
 	top, err := os.Stat(path)
 	if errors.Is(err, fs.ErrPermission) || err == nil && !isOwnerOrRoot(os.Geteuid(), top) {
 		return nil, fmt.Errorf("%s: %w: %w", path, fs.ErrPermission, ErrNotOwner)
 	}
-	return &folder{path: path}, nil
+	return (&folder{path: path}).bounded(), nil
 }
 
 // prepare goes from the top down, so that no folder can be swapped once it has been seen to.

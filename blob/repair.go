@@ -103,7 +103,7 @@ func (s *Store) OpenReplica(ctx context.Context, where string) (*Replica, error)
 	if err != nil {
 		return nil, err
 	}
-	if _, isFolder := other.backend.(*folder); isFolder {
+	if _, isBucket := other.backend.(*bucket); !isBucket {
 		_, err = os.Stat(other.where)
 	}
 	return &Replica{other}, err

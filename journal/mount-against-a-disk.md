@@ -52,7 +52,7 @@ Seed 5 of `log` also failed on two mounts, which fits U2. A run stops at its fir
 ## What it finds on 1bceb6ac
 
 `-disk-scenes header` fails on two mounts for each of the seeds 1 to 3: appended and synced bytes are saved as zeros (TD3).
-`tails` passed ten seeds, but makes the same kinds of call. So both are left out by default until that is fixed.
+`tails` passed ten seeds, but makes the same kinds of call. Both run by default since [that was fixed](bugs/TD3-zeros-beyond-a-former-end.md).
 
 The other scenes passed every run, on Linux 7.3. The times are from four cores of a shared machine with a load of 100 to 200, with several runs at once.
 

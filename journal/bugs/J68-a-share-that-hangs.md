@@ -1,6 +1,30 @@
 # J68: a folder store on a share that hangs
 
-This bug is open, and is known from the code alone. The mount's calls on a folder have no time limit, so they wait as long as the share does. Nothing is lost, and no answer is wrong.
+## Who found it
 
-A bucket's request can be cancelled, and shows its progress. A system call cannot be taken back, and an `fsync` shows none. So a limit would fail the save of a large file on a slow disk, and leave a thread behind for each call that it gives up.
-None was built. A share that is mounted `soft` fails such calls itself, and the mount then gives `EIO`.
+It was suspected from the code.
+
+## How it showed
+
+Calls on a folder whose FUSE server had stopped answering waited as long as it did.
+
+## Cause
+
+Only buckets had a time limit.
+
+## Fix
+
+On NFS, SMB, Ceph, 9P and FUSE, the calls that read and save contents run aside (`blob/networkshare.go`). A limit on the call itself would fail the `fsync` of a large file on a slow disk.
+So a call that takes a second has a `statfs` sent, and is given up if that has no answer for 30 s. Further calls then fail at once until it has, so few threads are left behind.
+
+## Cost
+
+A goroutine for each call and a copy of each read, on those file systems only.
+
+## What remains
+
+Opening a store, listing it, copying within it, and the truncation that ends a stream still wait, the last only if the hang begins just then. So does any call on a server that hangs but answers `statfs`. Only FUSE was tried.
+
+## Test
+
+`TestCallsOnAShareThatHangsEndAndWorkAgainLater` in `blob`. It fails without the fix.

@@ -1,13 +1,34 @@
-# J95: `tail -f` misses a rewrite beside an idle reader
+# J95: `tail -f` missed a rewrite beside an idle reader
 
-This bug is open. It was suspected from the code, and showed at the first try on two real mounts: `tail -f` printed nothing for 8 s after the other mount had rewritten its file.
+## Who found it
 
-The two descriptors are one inode to Linux, with one size and one set of pages. The idle one is promised its version, so the view does not move on. These were judged on paper:
+It was suspected from the code, and showed at the first try on two real mounts.
 
-| Option | Verdict |
+## How it showed
+
+`tail -f` printed nothing for 8 s after the other mount had rewritten its file.
+
+## Cause
+
+The two descriptors are one inode to Linux, with one size and one set of pages. The idle one is promised its version, so the view does not move on.
+
+## Fix
+
+No answer is right for both, so the waiter is told: its `fstat` gives `ESTALE` once it has been held back for 5 s and five calls. Any reader's request for pages begins that count anew.
+
+| Other option | Verdict, on paper |
 |---|---|
 | Move the view on, and refuse the idle reader as in [Q5](Q5-a-neighbours-lock.md) | It breaks that promise, and a mapping would change with no error. |
-| Fail the waiter's `fstat` | It ends a `tail` that would go on once a passing `cp` has finished, and fails any program that calls `fstat` twice at the end. |
 | A view for every open | A lookup does not say that an open follows, and every reader would cache the file anew. |
 
-`tail` goes on when the other reader closes the file.
+## Cost
+
+It ends a `tail` that would have gone on once the other reader had closed the file.
+
+## What remains
+
+A waiter that the mount cannot see, or whose process has two such descriptors, keeps its version and is not told.
+
+## Test
+
+`TestAWaiterThatAnIdleReaderHoldsBackIsTold`. It fails without the fix.
