@@ -33,7 +33,7 @@ More pages are dropped while a file that is open for reading and writing grows b
 ## What remains
 
 If Linux takes over 2 s to act on a reply, its cut is not expected. A mapping that clears bytes beyond every size that its machine has shown is ignored, like any write beyond the end.
-The kernel's part is inferred from its behaviour on 7.3 and from an older source. The fix does not depend on whether a write-back zeroes anything, but was not run on 6.1.
+The kernel's part is inferred from its behaviour on 7.3 and from an older source. The fix does not depend on whether a write-back zeroes anything. Its tests and one seed of `header` pass on 6.1 under qemu.
 
 ## Test
 
