@@ -17,7 +17,7 @@ In the last column, **read** means that the mechanism was seen in the named file
 |---|---|---|
 | J21 | A client in a virtual machine that is paused with all its clocks still believes in its leases when it wakes. *Inferred:* its cache and its mount then give stale names and attributes for up to 400 ms, and no fencing token guards a read. CACHE.md says that a paused holder has stopped in time. | bugs/C24, Cost; promise-checks.md, What the new scenarios can show. **read** (`client/suspension.go`, `client/cachelease.go`) |
 | J24 | After a mistaken `admit`, inode numbers, fencing tokens and cursors are given out again if a monitor of 0.4.0 leads. So they are if the stale log has a round from over 100 terms after any that the admitted monitor knew. O2b says that none is used twice. | no-demotion.md, Why it is safe ("Not covered"). **read** (`monitor/leap.go`) |
-| J33 | A reader that takes `cursor` from `watch --json` as a JSON number can have it rounded, since cursors now pass 2^53. Two cells' cursors can also collide after a leap of one of them, with a chance of at most 2^-20. | CHANGELOG.md, In programs; moving-to-rules-6.md, Cursors of different cells. **read** (`meta/cursor.go`) |
+| J33 | Two cells' cursors can collide after a leap of one of them, with a chance of at most 2^-20. | CHANGELOG.md, In programs; moving-to-rules-6.md, Cursors of different cells. **read** (`meta/cursor.go`) |
 | J35 | With `--cache`, a name can lead to the file that it used to name. SQLite on several machines is then not safe, nor is it in WAL mode on any mount. | MOUNT.md, What you can rely on and Locks. **unconfirmed** |
 | J37 | After the switch, the `fsck` of 0.4.0 reports damage in a sound cell, and its `collect` says that the cluster has forgotten contents. BACKUP.md's advice for a failed `fsck` is to restore an older backup. | UPGRADING.md, From rules 5 to 6; moving-to-rules-6.md, Attacked. **unconfirmed** |
 
@@ -56,7 +56,7 @@ In the last column, **read** means that the mechanism was seen in the named file
 | J65 | The live tables at their limits take 0.9 to 2.2 GB in a variant, and all users' retry records 190 MB, while an executor may be given as little as 256 MiB. So load within the quotas may make executors run out of memory. That was not tried. | bugs/S3, Cost; the last sections of variant-lsm.md, -btree, -isam and -pagelog; memory-outside-the-heap.md. **unconfirmed** |
 | J66 | A round on which all three variants differ is never dropped. So one such request stops the cell until a variant is fixed and upgraded. | ALERTS.md, Seats and voting. **unconfirmed** |
 | J67 | A liar beside one damaged standby can make a tie, which refuses all writes until an operator chooses a side. Reads stop too once the log is full. | rearguard.md, Every round without a third matching vote; ALERTS.md, An unresolved dissent. **read** (`monitor/certify/dissents.go`) |
-| J68 | If a folder store lies on a network share that hangs, calls on the mount hang with no limit, and hold up later opens of that file. Only buckets have the limit of 30 s. | bugs/M18, Cost. **read** (`blob/stall.go`) |
+| J68 | Opening or listing a folder store on a network share that hangs waits with no limit. Reads and saves are [bounded](bugs/J68-a-share-that-hangs.md). | **read** (`blob/networkshare.go`) |
 | J69 | When another program fills two machines' disks, the monitors' reserved room runs out, in about eleven minutes at a light load, and the cell stops. A monitor that restarts on a full disk may not start at all. | room-held-in-advance.md, What it does not do; QUOTAS.md, Full disks; against DISK1. **unconfirmed** |
 | J70 | In a small pool, one absent executor, or a liar that confirms nothing, keeps the log from being trimmed. The cell refuses all requests at 1 GiB of log, or after 2.3 to 8.6 hours if it is quiet, and cannot be exported. | bugs/L1, Cost; ALERTS.md, The monitors' log. **read** (`monitor/loadcontrol.go`, `monitor/certify/pace.go`) See `TestAFullLogSaysSoAndTakesNoIdleRounds`. |
 | J71 | With a round trip of 600 ms between monitors, one lease ended 3.4 s late, and in another simulated run none expired. Syncs of over 1.2 s stretch leases too. TIME5 says "however far apart the monitors are". | bugs/P13, Attacked; bugs/O7, Cost; stamps-ahead-of-proof.md, What remains. **read** (`monitor/clock/clock.go`) |
@@ -88,7 +88,7 @@ In the last column, **read** means that the mechanism was seen in the named file
 | J92 | With one monitor away, one clock that has stopped and one that races end leases early, so two clients hold one. Before the fix of P12 they only stopped time. That is one bad clock more than is promised for. | bugs/P12, Attacked. **read** (`monitor/clock/clock.go`) |
 | J93 | With the default four variants and fewer than three standbys, two seats can share a machine for good. The promise is that such seats are moved apart. | four-by-default.md; commit 3e24e4f3. **unconfirmed** |
 | J94 | Two needless `ESTALE`s: locks and changes of attributes give it on an open new file that another client removes within 0.1 s of its first `close`. And `open` with `O_CREAT` can, if it loses a race twice over another user's file in a sticky directory. | MOUNT.md, Open files; bugs/M28, Fix. **read** (`mount/pause.go`, `mount/handle.go`) See `TestAnotherClientRemovesAFileDuringItsPause`. |
-| J95 | `tail -f` does not notice that another machine has truncated or rewritten its file while any other reader on its machine idly holds the same version, or if the mount cannot see it. | an-inode-for-each-version.md, Attacked; MOUNT.md, A reader and a writer. **read** (`mount/rewind.go`) |
+| J95 | `tail -f` is not told that another machine has rewritten its file, if the mount cannot see it or its process has two such descriptors. The other cases are [fixed](bugs/J95-tail-beside-an-idle-reader.md). | **read** (`mount/rewind.go`) |
 | J96 | `collect` never frees contents from before an import, and frees those from before a `recover` or `admit` only with `--accept-loss`. On MinIO it left a killed mount's unfinished uploads. TRASH4 says that it frees all that nothing needs. | STORE.md, Collection; contents-by-ranges.md, What is worse. **read** (`blob/collect.go`) |
 | J99 | MOUNT.md says that `SetSize` alone leaves the old digest and makes a file unreadable. The rules refuse that request as `INVALID`, so the page is wrong. | MOUNT.md, Other differences. **read** (`spec/SPEC.md`) |
 
@@ -117,10 +117,12 @@ In the last column, **read** means that the mechanism was seen in the named file
 
 Those who made or tested the fixes saw these by reading, unless a line says otherwise. Each bug's file in [bugs/](bugs/) also says what remains of it.
 
-- **Mount.** A mapped file's save that is tried again may come after its separate lock file was released. Linux's zeroing of a page beyond a stale size may be another case of RE1. A link, rename and unlink in the root once stalled for over 5 s on a busy machine.
+- **Mount.** Linux's zeroing of a page beyond a stale size may be another case of RE1. A link, rename and unlink in the root once stalled for over 5 s on a busy machine. On an emulated Linux 6.1, at a load of 500, `TestMappingsOnTwoMountsShareAPageUnderLocksOnRanges` once hung for nine minutes, and no stack was taken.
 - **Copies.** A file whose stored contents are lost gets a new inode while a writer may have the old one open. A directory whose attribute is refused stays at mode 1700. Keys that cannot list a bucket may see a missing blob as denied. The `syncfs` that ends a `get` onto root's mount saves other programs' half-written files.
-- **Store.** The assignment is written unguarded after 16 conflicts on a busy root. `Confirm` does not check the store's edition for write-only files. An external locator in a mark may make `store set` refuse. The `store set` of 0.5.0 drops the cell's list of marks. A bucket that throttles only reads would have `verify` blame files.
-- **Trash.** A user who makes `/ledgerline-lost+found` may have `undelete /` pass over the lost records. `status` leaves out the trash of a cell that is slow, and with it the alarm about periods.
+- **Store.** `Confirm` does not check the store's edition for write-only files. An external locator in a mark may make `store set` refuse. The `store set` of 0.5.0 drops the cell's list of marks. A bucket that throttles only reads would have `verify` blame files.
+- **Trash.** A plain `undelete FILE` after one writing in several saves gives the save before the last. An empty file that was overwritten before the switch to rules 7 may be passed over in silence afterwards. A user who makes `/ledgerline-lost+found` may have `undelete /` pass over the lost records. `status` leaves out the trash of a cell that is slow, and with it the alarm about periods.
 - **`verify`.** A root with no room for attributes raises no alarm. No alert fires when `ledgerline_verify_bad_files` is absent. The `verify` of 0.5.0 may evict the set of bad files.
-- **Recovery.** Going back to 0.5.0 with no boot leaves a stale high-water mark that still counts. A rollback that also sets the clocks back may pass a client's receipt. One run of the outside check with power cuts, on an overloaded machine, had six violations of feeds; they fit K30e, but no control was run.
+- **Recovery.** A gateway that moves away and back may resume an old, low mark. A rolling upgrade under load with no standby left three spans of unchecked rounds. A rollback that also sets the clocks back may pass a client's receipt. One run of the outside check with power cuts, on an overloaded machine, had six violations of feeds; they fit K30e, but no control was run.
 - **Membership.** A machine's folder that is read-only cannot give up its permit, so a new cell would wait. A bad sector in a monitor's `stints` keeps it down, as in E6.
+- **Several cells.** A request with two faults often gets another error than from one cell. `..` at the root needs no right to search it. A refused rename to the top leaves its forward.
+- **Vaults.** A period runs from a file's ctime, but settling by lease time, so after a long outage a file may settle with none of its period left.
