@@ -42,7 +42,8 @@ func (fs *filesystem) askForEntry(header *fuse.InHeader, request meta.Request, o
 	}
 	reply, err := fs.ask(header, request)
 	if err == nil {
-		fs.enter(&reply.Attr, header, cmp.Or(request.ToPath, request.Path), out)
+		v := fs.enter(&reply.Attr, header, cmp.Or(request.ToPath, request.Path), out)
+		out.Attr = v.showForGood() // the kernel never ignores that of a link
 	}
 	return fs.status(err)
 }
@@ -58,10 +59,11 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 		fs.foundDirectories.put(header.Pid, foundDirectory{p, attr.Inode})
 	} else {
 		v.node.arrive(arrival{header.Pid, p})
+		fs.noteFoundView(v, header.Pid)
 		fs.noteNoDirectory(p, header.Pid)
 	}
 	out.NodeId = v.id
-	out.Attr = v.show()
+	out.Attr = fs.showInPassing(v)
 	// Only a lookup tells which of several links a call came by, so the kernel must keep none of them.
 	if !hasSeveralLinks(attr) {
 		out.SetEntryTimeout(fs.Cache)
@@ -127,7 +129,7 @@ func (fs *filesystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 
 func (fs *filesystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	inode := fs.nodes.get(in.Oldnodeid).inode
-	err := fs.saveBeforeNaming(inode)
+	err := fs.saveBeforeNaming(inode, in.Oldnodeid, in.NodeId)
 	if err != nil {
 		return fs.status(err)
 	}
@@ -195,9 +197,9 @@ func (fs *filesystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 	if !known {
 		return fuse.EINVAL
 	}
-	err := fs.saveBeforeRename(&in.InHeader, place{in.NodeId, from})
+	err := fs.saveBeforeRename(&in.InHeader, place{in.NodeId, from}, in.Newdir)
 	if err == nil && flags == meta.Exchange {
-		err = fs.saveBeforeRename(&in.InHeader, place{in.Newdir, to})
+		err = fs.saveBeforeRename(&in.InHeader, place{in.Newdir, to}, in.NodeId)
 	}
 	if err != nil {
 		return fs.status(err)
