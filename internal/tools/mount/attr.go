@@ -119,7 +119,7 @@ func (fs *filesystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	} else {
 		out.Attr = v.showForGood()
 	}
-	out.SetTimeout(fs.Cache)
+	out.SetTimeout(fs.attributeTime(n))
 	return fuse.OK
 }
 
@@ -162,7 +162,7 @@ func (fs *filesystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 		}
 		out.Attr = v.showForGood()
 	}
-	out.SetTimeout(fs.Cache)
+	out.SetTimeout(fs.attributeTime(n))
 	return fs.status(err)
 }
 

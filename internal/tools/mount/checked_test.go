@@ -286,3 +286,11 @@ func TestSecurityAttributesNeedNoRightToTheFile(t *testing.T) {
 	_, err := unix.Getxattr(hers.path("f"), "security.absent", nil)
 	r.want(err, unix.ENODATA)
 }
+
+func TestAccessAndChdirGoByTheCertificateWithACache(t *testing.T) {
+	r := newRig(t)
+	r.shell(r.mount(), 0, "mkdir -m 700 shut; touch f; chmod 604 f", "")
+	here := r.mountAs(gatewaytest.User, time.Hour)
+	r.shell(here, 0, "ls -l > /dev/null; for right in w r; do test -$right f && printf $right; done", "r")
+	r.shell(here, 0, "cd shut", denied)
+}

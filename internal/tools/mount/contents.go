@@ -370,9 +370,6 @@ func (fs *filesystem) withdraw(h *handle, why error) error {
 // change changes the scratch copy, and a draft to match.
 type change func(*node, *draft) (effect, error)
 
-// noChange only has a draft begun.
-func noChange(*node, *draft) (effect, error) { return effect{}, nil }
-
 // edit applies a change that reaches up to the offset end to the draft, which
 // it starts if need be. A change that ends at 0 needs none of the old contents. Lock takes the work lock.
 func (fs *filesystem) edit(h *handle, end uint64, lock func(*node), apply change) error {

@@ -109,13 +109,16 @@ func (fs *filesystem) keepPartUnlocked(h *handle) {
 	}
 }
 
-// finishDeposit comes before a close or an fsync. If all that a writer has asked for since its last save was refused, the call has
-// nothing to save, and would succeed although the file could never settle. So the same contents are saved again. It needs the work lock.
+// finishDeposit comes before a close or an fsync. If a writer's last changes were refused, or saved as parts, the call has nothing to save,
+// and would succeed although the file could never settle. So the same contents are saved again, with the same times. It needs the work lock.
 func (fs *filesystem) finishDeposit(h *handle) error {
 	if h.node.draft != nil || h.failure != nil || !fs.isPartOfDeposit(h, new(h.node.stored())) {
 		return nil
 	}
-	return fs.editLocked(h, 1, noChange)
+	return fs.editLocked(h, 1, func(_ *node, d *draft) (effect, error) {
+		d.repeats, d.keep = true, meta.SetMode|meta.SetMtime
+		return effect{}, nil
+	})
 }
 
 // breakOffDeposit follows a write that failed. Otherwise the close would save the part before it, and the vault would lock that.

@@ -69,7 +69,7 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 		out.SetEntryTimeout(fs.Cache)
 	}
 	if !v.node.isBehind() { // or else a stat must ask, and so have the draft merged
-		out.SetAttrTimeout(fs.Cache)
+		out.SetAttrTimeout(fs.attributeTime(v.node))
 	}
 	return v
 }

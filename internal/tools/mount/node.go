@@ -89,6 +89,8 @@ type draft struct {
 	// keep says which of the mtime and the mode were set after the last write, and must
 	// survive storing it, and whether an atime waits for that.
 	keep meta.Set
+	// repeats says that it changes nothing, and so has whichever mtime the file has.
+	repeats bool
 }
 
 // edits is what a draft has had done to it, and by whom.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"runtime"
@@ -167,5 +168,18 @@ func TestARenameExpectsNoDirectoryThatIsGone(t *testing.T) {
 		r.shell(here, 0, "mkdir a b c d d/e d/e/f; rmdir b; mv -T a b && rmdir c && touch c g && mv g c", "")
 		r.want(unix.Rename(here.path("b"), here.path("d")), unix.ENOTEMPTY)
 		r.ok(unix.Rename(here.path("b"), here.path("d/e/f")))
+	}
+}
+
+func TestASecondRenameLeavesAnOpenFileItsName(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	r := newRig(t)
+	here := r.mount()
+	file := r.open(here.path("a"))
+	r.ok(unix.Rename(here.path("a"), here.path("b")))
+	r.ok(unix.Rename(here.path("b"), here.path("c")))
+	if shown := must(os.Readlink(fmt.Sprint("/proc/self/fd/", file.Fd()))); shown != here.path("c") {
+		t.Errorf("Linux has it at %q", shown)
 	}
 }

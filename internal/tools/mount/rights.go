@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -38,7 +39,7 @@ func (fs *filesystem) vetQuestion(n *node, thread uint32) error {
 		return nil
 	}
 	user, attr := fs.cell.client.User(), n.stored()
-	if attr.Type == meta.TypeSymlink || permits(user, attr, unix.R_OK|unix.W_OK|unix.X_OK) {
+	if !fs.lacksSomeRight(attr) {
 		return nil
 	}
 	path, mask := callOf(thread).rightsAsked()
@@ -54,6 +55,20 @@ func (fs *filesystem) vetQuestion(n *node, thread uint32) error {
 		return syscall.EACCES
 	}
 	return nil
+}
+
+// attributeTime is how long the kernel may reuse some attributes. It must ask each time if vetQuestion could refuse.
+func (fs *filesystem) attributeTime(n *node) time.Duration {
+	if fs.exceedsCertificate && fs.lacksSomeRight(n.stored()) {
+		return 0
+	}
+	return fs.Cache
+}
+
+// lacksSomeRight reports whether the certificate's user may do less with a file than root.
+func (fs *filesystem) lacksSomeRight(attr meta.Attr) bool {
+	user := fs.cell.client.User()
+	return attr.Type != meta.TypeSymlink && (!permits(user, attr, unix.R_OK|unix.W_OK) || permits(user, attr, unix.X_OK) != permits(*superuser, attr, unix.X_OK))
 }
 
 // rightsAsked returns the mask of a call that only needs rights, or else 0. For an access it also returns a path that leads this process to the same file.

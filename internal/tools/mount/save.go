@@ -140,7 +140,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	for _, h := range n.edits.writers {
 		h.progress.unfinished = false
 	}
-	d = n.draftToSave()
+	d = n.draftToSave(&attr)
 	n.endSavedDraft(&reply.Attr)
 	if d.keep&meta.SetMtime != 0 && d.mtime == attr.Mtime && d.mtime != reply.Attr.Mtime && fs.shared {
 		// The cell has dated the save itself, since its author is not the owner.
@@ -154,7 +154,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 
 // point has the cell point a file, which has some attributes, at the stored contents of its draft.
 func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, closing *handle) (*meta.Reply, error) {
-	d := n.draftToSave()
+	d := n.draftToSave(attr)
 	save := fs.through
 	if d.handle == closing && fs.mayCloseEarly(closing) {
 		save = fs.saveAndClose

@@ -27,32 +27,29 @@ type witness struct {
 // sightings has each witness's latest.
 type sightings struct {
 	latest notes[witness, sighting]
-	// unseen has the witness with the number 0 for each place.
-	unseen notes[place, witness]
+	// removed has the time at which this mount last took a name away.
+	removed notes[place, time.Time]
 	// refused has the name that a thread was refused in a directory, until it walks to that directory again. If the
 	// kernel was only confirming a name that it had, it takes the refusal for a change, and asks again at once.
 	refused notes[witness, string]
 }
 
-// swap records a sighting, and returns the one before.
+// swap records a sighting, and returns the one before, unless that is forgotten.
 func (s *sightings) swap(thread uint32, now sighting) sighting {
 	w := witness{thread: thread}
 	if thread == 0 {
 		w.inode = now.inode
-		s.unseen.put(now.place, w)
 	}
 	before, _ := s.latest.take(w)
 	s.latest.put(w, now)
+	if removed, _ := s.removed.get(before.place); removed.After(before.time) {
+		return sighting{}
+	}
 	return before
 }
 
 // forget follows the mount's own removal of a name, which the kernel lets fall within no other rename.
-func (s *sightings) forget(p place) {
-	w, found := s.unseen.take(p)
-	if found {
-		s.latest.take(w)
-	}
-}
+func (s *sightings) forget(p place) { s.removed.put(p, time.Now()) }
 
 // refuseFalseLink fails a lookup that may be the second of such a rename. After ESTALE the kernel begins again, and misses the old name.
 func (fs *filesystem) refuseFalseLink(thread uint32, p place, inode uint64, asked time.Time) error {

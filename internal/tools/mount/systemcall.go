@@ -161,3 +161,10 @@ func (c systemCall) writeLength() (length uint64) {
 	}
 	return length
 }
+
+// sizeLimit returns the offset at which Linux cuts the thread's writes short.
+func (c systemCall) sizeLimit() uint64 {
+	limit := unix.Rlimit{Cur: unix.RLIM_INFINITY}
+	_ = unix.Prlimit(int(c.thread), unix.RLIMIT_FSIZE, nil, &limit) // most threads have none
+	return limit.Cur
+}

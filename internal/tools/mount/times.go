@@ -72,10 +72,15 @@ func (t *laterTimes) over(d draft) *draft {
 	return &d
 }
 
-func (n *node) draftToSave() *draft {
+// draftToSave takes the attributes that the save is to replace.
+func (n *node) draftToSave(base *meta.Attr) *draft {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.later.over(*n.draft)
+	d := n.later.over(*n.draft)
+	if d.repeats {
+		d.mtime = base.Mtime
+	}
+	return d
 }
 
 // cellTime clamps a time to the range that the cell can hold, as Linux does for its own file systems.
@@ -206,6 +211,7 @@ func (n *node) applyToDraft(request *meta.Request, deferred meta.Set) {
 		return
 	}
 	d := *n.draft
+	d.repeats = d.repeats && request.Set&setsMtime == 0
 	if request.Set&meta.SetMtime != 0 {
 		d.mtime = request.Mtime
 		n.stamp()

@@ -1,6 +1,9 @@
 package mount
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -26,9 +29,9 @@ type tally struct {
 	mu sync.Mutex
 	// storedBytes is the sum of the file's sizes before each save.
 	storedBytes uint64
-	// awaitedBytes are still to come of the call that thread is making.
-	awaitedBytes uint64
-	thread       uint32
+	// call is the latest write, and takenBytes count its parts for as long as more are to come.
+	call       systemCall
+	takenBytes uint64
 }
 
 // refuseMappings has the kernel answer a shared mmap with ENODEV, since it would keep what is written there to itself.
@@ -64,12 +67,14 @@ func (w *writeThrough) finishOpen(flags uint32, out *fuse.OpenOut) fuse.Status {
 		return fuse.OK
 	}
 	h := w.handles.get(out.Fh)
-	err := w.saveChange(h)
-	if err != nil {
-		err = w.withdraw(h, err)
+	status := w.saveChange(h)
+	if status == fuse.EIO {
+		_ = w.withdraw(h, syscall.EIO) // or else the release would empty the file
+	}
+	if status != fuse.OK {
 		w.Release(nil, &fuse.ReleaseIn{Fh: out.Fh})
 	}
-	return w.status(err)
+	return status
 }
 
 // Read does what the kernel does for a descriptor that has its pages: it asks for the size before it reads past the end.
@@ -117,31 +122,31 @@ func (w *writeThrough) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []by
 		h.view.endWriting()
 	}
 	t.storedBytes += size
-	err := w.saveChange(h) // also after a failure, since the call then reports its earlier parts as written
-	if err != nil && status == fuse.OK {
-		return 0, w.status(err)
+	saved := w.saveChange(h) // also after a failure, since the call then reports its earlier parts as written
+	if saved == fuse.OK {
+		return count, status
 	}
-	return count, status
+	w.breakOffDeposit(h, syscall.Errno(saved))
+	return 0, cmp.Or(status, saved)
 }
 
 // countPart reports whether the kernel will send more of a call, after a part of which some bytes were taken.
 func (t *tally) countPart(in *fuse.WriteIn, taken uint32) (goesOn, isCertain bool) {
-	awaited := t.awaitedBytes
-	t.awaitedBytes = 0
-	if taken < in.Size {
+	call, total, end := callOf(in.Pid), uint64(taken), in.Offset+uint64(taken)
+	if call == t.call {
+		total += t.takenBytes
+	}
+	t.call, t.takenBytes = call, 0
+	length := min(call.writeLength(), 1<<31-uint64(contents.PageBytes)) // Linux writes no more at once
+	switch {
+	case taken < in.Size:
 		return false, true
+	case length < total: // the kernel mostly parts a call where a request is full, or a page ends
+		return false, in.Size <= maxTransferBytes-uint32(contents.PageBytes) && end%uint64(contents.PageBytes) != 0
+	case length > total && end < call.sizeLimit():
+		t.takenBytes = total
 	}
-	if in.Size <= maxTransferBytes-uint32(contents.PageBytes) && (in.Offset+uint64(in.Size))%uint64(contents.PageBytes) != 0 {
-		return false, true // the kernel parts a call only where a request is full, or a page ends
-	}
-	if awaited == 0 || t.thread != in.Pid {
-		awaited = min(callOf(in.Pid).writeLength(), 1<<31-uint64(contents.PageBytes)) // Linux writes no more at once
-	}
-	if awaited < uint64(taken) {
-		return false, false
-	}
-	t.awaitedBytes, t.thread = awaited-uint64(taken), in.Pid
-	return t.awaitedBytes > 0, true
+	return t.takenBytes > 0, true
 }
 
 func (w *writeThrough) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -149,14 +154,17 @@ func (w *writeThrough) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *
 	if status != fuse.OK {
 		return status
 	}
+	if number, isOpen := in.GetFh(); isOpen && in.Valid&fuse.FATTR_SIZE != 0 { // a truncation by name is saved already
+		return w.saveChange(w.handles.get(number))
+	}
 	n := w.nodes.get(in.NodeId)
-	n.mu.Lock()
-	d := n.draft // it has any new size, and times that were set on it
-	n.mu.Unlock()
-	if d == nil || d.handle == nil || in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_MTIME) == 0 {
+	if in.Valid&fuse.FATTR_MTIME == 0 || !n.hasDraft() {
 		return fuse.OK
 	}
-	return w.status(w.saveChange(d.handle))
+	w.lockBetweenWrites(n) // the time is in the draft of another call's change
+	defer n.work.Unlock()
+	go w.updateKernel(n)
+	return w.status(w.savePart(n))
 }
 
 func (w *writeThrough) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
@@ -164,24 +172,42 @@ func (w *writeThrough) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) f
 	if status != fuse.OK {
 		return status
 	}
-	return w.status(w.saveChange(w.handles.get(in.Fh)))
+	return w.saveChange(w.handles.get(in.Fh))
 }
 
 // saveChange is for a call that has changed a file through a handle, and has not been answered.
-func (w *writeThrough) saveChange(h *handle) error {
+// Only EIO says that a call may take effect, so after any other failure its change is dropped.
+func (w *writeThrough) saveChange(h *handle) fuse.Status {
+	n := h.node
 	h.view.changing.Add(1)
 	defer h.view.changing.Add(-1)
 	defer w.updateKernelInChange(h.view)
-	w.lockBetweenWrites(h.node)
-	defer h.node.work.Unlock()
-	h.node.savingPart = w.mayBeInVault(h.node)
-	defer func() { h.node.savingPart = false }()
-	err := w.commitFor(h, nil)
-	if err != nil || !h.node.savingPart {
-		return err
+	w.lockBetweenWrites(n)
+	defer n.work.Unlock()
+	if h.failure != nil {
+		return w.status(h.failure)
 	}
-	// The writer has not said that this is all. An empty change keeps the vault from locking it before the close or an fsync.
-	return w.editLocked(h, 1, noChange)
+	status := w.status(w.savePart(n))
+	switch {
+	case status == fuse.OK:
+		w.noteChange(h, nil) // its writer has not said that this is all, so a vault must wait for the close or an fsync
+	case status == fuse.EIO, n.draft == nil:
+	case !slices.Equal(n.edits.writers, []*handle{h}):
+		return w.status(fmt.Errorf("storing inode %d together with another writer's change: %v", n.inode, status))
+	case n.edits.changes > 1: // the kernel reports a call's earlier parts as written
+		_ = w.abandon(n, syscall.Errno(status))
+		h.failure = syscall.Errno(status)
+	default:
+		n.loseDraft()
+	}
+	return status
+}
+
+// savePart is commit for a writer who may go on.
+func (w *writeThrough) savePart(n *node) error {
+	n.savingPart = w.mayBeInVault(n)
+	defer func() { n.savingPart = false }()
+	return w.commit(n, nil)
 }
 
 func (w *writeThrough) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {

@@ -3,8 +3,10 @@ package mount
 import (
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -123,4 +125,85 @@ func TestAVaultUnderRules5TakesASaveAtAWrite(t *testing.T) {
 	r.makeVault("v")
 	r.ok(r.mountDeaf().write("v/f", "text"))
 	r.holds(r.mount().path("v/f"), "text")
+}
+
+func TestTheCloseOfADepositThatWasSavedAtEachWriteChangesNoTime(t *testing.T) {
+	for _, setsMtime := range []bool{false, true} {
+		r := newRig(t)
+		r.makeVault("v")
+		path := r.mountDeaf().path("v/f")
+		file := r.open(path)
+		must(file.WriteString("text"))
+		var before, after unix.Stat_t
+		if setsMtime {
+			r.ok(os.Chtimes(path, time.Time{}, time.Unix(1e9, 0)))
+		}
+		r.ok(unix.Stat(path, &before))
+		r.ok(closeCopy(file))
+		r.ok(unix.Stat(path, &after))
+		r.ok(file.Close())
+		r.awaitLock("v/f")
+		saved := must(r.client.Stat(t.Context(), "v/f")).Mtime
+		if before != after || saved != before.Mtim.Nano() || setsMtime && saved != 1e18 {
+			t.Errorf("it was %+v, became %+v, and is saved with the mtime %d", before, after, saved)
+		}
+	}
+}
+
+func TestAChangeWhoseSaveIsRefusedIsNotSavedLater(t *testing.T) {
+	for _, access := range []int{os.O_WRONLY, os.O_RDWR} {
+		r := newRig(t)
+		must(r.session.Mkdir(t.Context(), "d", 0o777))
+		r.ok(r.session.SetQuota(t.Context(), "d", 100, quotaBytes))
+		here := r.mountDeaf()
+		file := r.openWith(here.path("d/f"), access|os.O_CREATE|os.O_APPEND)
+		must(file.WriteString("one"))
+		_, err := file.WriteString(tooMuch)
+		r.want(err, unix.ENOSPC)
+		r.want(file.Truncate(2*quotaBytes), unix.ENOSPC)
+		r.want(unix.Fallocate(int(file.Fd()), 0, 0, 3*quotaBytes), unix.ENOSPC)
+		r.holds(here.path("d/f"), "one")
+		r.ok(r.session.SetQuota(t.Context(), "d", 100, mebibyte))
+		must(file.WriteString("two"))
+		r.ok(file.Close())
+		r.holds(r.mount().path("d/f"), "onetwo")
+	}
+}
+
+func TestALongWriteWhoseSaveIsRefusedFailsItsDescriptor(t *testing.T) {
+	r, text := newRig(t), largeText(1)[:2*mebibyte]
+	must(r.session.Mkdir(t.Context(), "d", 0o777))
+	r.ok(r.session.SetQuota(t.Context(), "d", 100, quotaBytes))
+	file := r.openWith(r.mountDeaf().path("d/f"), os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	count, err := file.Write(text)
+	r.want(err, unix.ENOSPC)
+	r.ok(r.session.SetQuota(t.Context(), "d", 100, 8*mebibyte))
+	_, err = file.Write(text[count:])
+	r.want(err, unix.ENOSPC)
+	r.want(file.Close(), unix.ENOSPC)
+	r.holds(r.mount().path("d/f"), "")
+}
+
+func TestADepositWhoseWriteWasNotSavedStaysUnlocked(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	r.ok(r.session.SetQuota(t.Context(), "v", 100, quotaBytes))
+	here := r.mountDeaf()
+	file := r.open(here.path("v/part"))
+	must(file.WriteString("one"))
+	_, err := file.WriteString(tooMuch)
+	r.want(err, unix.ENOSPC)
+	r.ok(r.session.SetQuota(t.Context(), "v", 100, mebibyte))
+	r.want(file.Close(), unix.ENOSPC)
+	r.awaitReleases(here)
+	r.awaitSettlingTime("v/witness")
+	r.holds(here.path("v/part"), "one")
+	r.ok(r.session.Unlink(t.Context(), "v/part"))
+}
+
+func TestAWriteOfManyPiecesIsSavedWhole(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mountDeaf(), r.mount()
+	must(unix.Writev(int(r.open(here.path("pieces")).Fd()), slices.Repeat([][]byte{[]byte("8 bytes.")}, 512)))
+	r.holds(there.path("pieces"), strings.Repeat("8 bytes.", 512))
 }
