@@ -23,3 +23,7 @@ None.
 ## Test
 
 `TestAFileThatIsRemovedAsAUserOpensItOutlivesACollection`, and `TestAnotherClientRemovesAFileDuringItsPause` with both certificates.
+
+## Attacked
+
+The change was read, and the scripts of U6 and Q1 pass.

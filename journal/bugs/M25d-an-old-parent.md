@@ -23,3 +23,7 @@ See [the decision](../linux-checks-on-every-mount.md).
 ## Test
 
 `TestAParentThatIsOpenedAsAPathFollowsAMove` and `TestACellThatIsDownStopsNoCallInAnotherOnAMountThatIsNotShared`.
+
+## Attacked
+
+`access`, `chdir`, `ls` and `find -writable` on root's mount with a user's certificate. With `--cache` that found RL5. An `access` of a directory by way of `/proc/self` still goes by root's rights.

@@ -23,3 +23,8 @@ Much speed and room, large files, writable mappings, and the switch of a whole f
 ## Test
 
 `TestSyncfsSavesOpenFilesWithoutALoopDevice`, and the rest of `writethrough_test.go`.
+
+## Attacked
+
+The README's walk-through, `rsync`, `cp -a`, `tar`, `copy2`, git, gcc, SQLite, `flock`, quotas and vaults, on root's mounts without a loop device. Also four appenders on two such mounts, while nodes and mounts were killed and paused.
+That found RL1, RL2, RL3 and RL7, which are fixed. `copy2` still stops at 11 MiB, and SQLite's WAL mode fails. No ordinary user's mount was tried, for want of access to `/dev/fuse`.

@@ -23,3 +23,7 @@ Up to three reads, once for each cell.
 ## Test
 
 `TestARemovedDirectoryKeepsItsParentInALaterCell`.
+
+## Attacked
+
+The change was read, and its script passes with and without the trigger. No other case was tried.

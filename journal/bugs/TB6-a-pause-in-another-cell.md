@@ -23,3 +23,7 @@ None.
 ## Test
 
 `TestAPauseInACellThatIsDownStopsNoChangeInAnother`.
+
+## Attacked
+
+The change was read, and its script passes with and without the trigger. No other case was tried.

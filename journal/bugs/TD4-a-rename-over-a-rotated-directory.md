@@ -24,3 +24,7 @@ A top-level directory of another cell than the source's is not guarded.
 ## Test
 
 `TestARenameOverARotatedDirectoryLeavesThatAlive`.
+
+## Attacked
+
+The change was read, and its script passes with and without the trigger. No other case was tried.

@@ -23,3 +23,7 @@ One more read after a denial.
 ## Test
 
 `TestSecurityAttributesNeedNoRightToTheFile`.
+
+## Attacked
+
+The change was read, and its script passes with and without the trigger. No other case was tried.

@@ -23,3 +23,7 @@ A directory that is in use, and whose old parent is locked at every try for 5 s,
 ## Test
 
 `TestAMovedDirectoryIsFoundWhileItsOldParentIsLocked`.
+
+## Attacked
+
+The change was read, and its script passes with and without the trigger. No other case was tried.

@@ -24,3 +24,7 @@ For those callers' groups, Linux's check is the only one.
 ## Test
 
 `TestAnUnseenCallerHasHerGroupsAndNoOthers`.
+
+## Attacked
+
+The change was read, and its script passes with and without the trigger. No other case was tried.

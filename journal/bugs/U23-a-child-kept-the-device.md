@@ -23,3 +23,7 @@ None known. The speed of the mounts that changed servers was not measured.
 ## Test
 
 `TestNoChildOfAMountHasItsDevice`, `TestTheHelperMountsWithAllOptions` and `TestAnOrdinaryUserDetachesHerMountByTheHelper`.
+
+## Attacked
+
+Its script passes, and mounts that were killed under load could be mounted again. The code for `fusermount3` was only read, since no ordinary user could open `/dev/fuse`.

@@ -23,3 +23,7 @@ Those readers share no pages meanwhile. A file that is open for writing on the s
 ## Test
 
 `TestEachUnseenReaderOpensAtTheSecondTry`.
+
+## Attacked
+
+The change was read, and its script passes with and without the trigger. No other case was tried.

@@ -23,3 +23,7 @@ One more read in that case. For callers outside the PID namespace the two lookup
 ## Test
 
 `TestARenameThatAnotherClientHasWonFails`.
+
+## Attacked
+
+Two mounts claimed 300 jobs and renamed each again, while nodes and mounts were killed and paused. None was won twice. Two renames in a row found RL4.

@@ -24,3 +24,7 @@ One more read after a denial. A writer, or a call that changes attributes, still
 ## Test
 
 `TestAUserReadsAFileThatIsReplacedAfterEachLookup`.
+
+## Attacked
+
+The change was read, and its script passes with and without the trigger. No other case was tried.
