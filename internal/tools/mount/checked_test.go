@@ -96,7 +96,7 @@ func TestAMoveThatACoveredMountCannotShowGivesNoParent(t *testing.T) {
 func TestAParentFollowsAMoveWhileTheOldOneIsLocked(t *testing.T) {
 	r := newRig(t)
 	r.shell(r.mount(), 0, "mkdir old old/work new", "")
-	here, held := r.mountHolding("locker")
+	here, held := r.mountHolding(gatewaytest.Admin, "locker")
 	work := r.openWith(here.path("old/work"), unix.O_PATH)
 	old, inode := here.fs.inodeAt(here.path("old")), here.fs.inodeAt(here.path("old/work"))
 	r.ok(r.session.Rename(t.Context(), "/old/work", "/new/work", 0))
@@ -243,7 +243,7 @@ func TestAMovedDirectoryIsFoundWhileItsOldParentIsLocked(t *testing.T) {
 	for _, inUse := range []bool{false, true} {
 		r := newRig(t)
 		r.shell(r.mount(), 0, "mkdir old old/job new; echo text > old/job/f", "")
-		here, held := r.mountHolding("locker")
+		here, held := r.mountHolding(gatewaytest.Admin, "locker")
 		must(os.Stat(here.path("old/job")))
 		if inUse {
 			r.openWith(here.path("old/job"), unix.O_PATH)
@@ -262,14 +262,14 @@ func TestAMovedDirectoryIsFoundWhileItsOldParentIsLocked(t *testing.T) {
 	}
 }
 
-func (r *rig) mountHolding(name string) (*Mount, *heldLookup) {
+func (r *rig) mountHolding(caller meta.Caller, name string) (*Mount, *heldLookup) {
 	held := &heldLookup{name: name, released: make(chan struct{})}
 	r.intercept = func(served fuse.RawFileSystem) fuse.RawFileSystem {
 		held.RawFileSystem = served
 		return held
 	}
 	defer func() { r.intercept = nil }()
-	return r.mount(), held
+	return r.mountAs(caller, 0), held
 }
 
 func TestSecurityAttributesNeedNoRightToTheFile(t *testing.T) {
