@@ -27,3 +27,7 @@ An earlier reader sees the text until the answer comes, or until Linux hands ove
 ## Test
 
 `TestAnEarlierMappingLosesWhatIsWrittenToALockedFile`, `TestALockedFileThatIsOpenedByNoNameSharesNoWritersPages` in `internal/tools/mount`. Each fails without the fix.
+
+## Attacked
+
+The reproduction passes. The private mapping that remains was reproduced (RJ7).

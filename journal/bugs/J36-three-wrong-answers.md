@@ -30,3 +30,7 @@ If the release takes over half a second for its own try to save, `stat` shows th
 ## Test
 
 `TestAStatAfterAFailedCloseShowsWhatIsSaved` in `internal/tools/mount`. It fails without the fix. `TestAListingKeepsABoundedNumberOfNames` and `TestALongListingKeepsItsPositionsWhenItIsReadAgain` cover the listing.
+
+## Attacked
+
+The reproduction shows only the offset, which is open.

@@ -29,3 +29,7 @@ A small file that has not been saved since it lost its name is still destroyed w
 ## Test
 
 `TestANamelessFileOutlivesAPauseAndEndsWithItsClose` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+Shared, read-only and users' mounts were paused beside `trash drop` and `collect`, and their sessions ended by `revoke`. Two cases lacked an anchor: [RJ3](RJ3-anchors-that-were-missing.md).

@@ -27,3 +27,7 @@ A read while the store is away still gives `EIO`, as the manual promises and as 
 ## Test
 
 `TestAReadUnderALostLockDoesNotCallTheFileDamaged` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+The change was read, and the reproduction passes with and without its trigger.

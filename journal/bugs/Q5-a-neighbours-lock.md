@@ -29,3 +29,7 @@ A mapping has no position, and `pread` shows a pass only if it is long. The manu
 ## Test
 
 `TestAReaderNeverReadsOnIntoAnotherVersion` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+Locks, opens through `/dev/fd`, SQLite on two mounts and `tail -f` were tried. The last was refused: [RJ8](RJ8-tail-and-a-rewritten-log.md).

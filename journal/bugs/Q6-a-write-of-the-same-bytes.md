@@ -22,8 +22,12 @@ One more object in the store for a file that is changed in place, and a read and
 
 ## What remains
 
-A save that replaces or shortens the file counts as writing only what it changes or adds, unless it changes nothing. So does a save by 0.5.0. A mapping's store of the same value cannot be seen at all.
+A save that replaces the file counts as writing only what it changes or adds, unless it changes nothing. So does a save by 0.5.0. A mapping's store of the same value cannot be seen at all.
 
 ## Test
 
 `TestASavedWriteOfTheSameBytesIsNotOverwritten`, `TestALostHistoryOnlyCausesAConflict` in `internal/tools/mount`. Each fails without the fix.
+
+## Attacked
+
+Three mounts wrote ranges with and without locks, appended and counted under `F_OFD` locks, beside `trash drop` and `collect`, with a folder and with a bucket. Nothing confirmed was lost. Lists were collected with their blobs, and did not disturb `export`, `undelete`, `verify`, or `store set` of either release. A truncation forgot the list: [RJ4](RJ4-a-truncation-and-the-list-of-writes.md).

@@ -27,3 +27,7 @@ The false refusal can still come within those 20 ms, or if a mapping fetched the
 ## Test
 
 `TestAReadFromTheKernelsCacheLetsADescriptorWrite` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+The change was read, and the reproduction passes with and without its trigger.

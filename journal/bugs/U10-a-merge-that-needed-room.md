@@ -27,3 +27,7 @@ A draft that was written in the middle needs room for both versions during a mer
 ## Test
 
 `TestAnAppendBesideAnotherMountsNeedsNoRoomForTheFile` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+A log of 40 MiB that had a list of writes was merged twice and saved twice, with a bucket and 16 MiB of `$TMPDIR`. It was right, and no staged object was left.

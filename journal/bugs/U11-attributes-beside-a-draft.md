@@ -29,3 +29,7 @@ A time that is set before that answer counts as earlier than the write. On a mou
 ## Test
 
 `TestTheLaterOfAWriteAndAnotherMountsMtimeStands`, `TestAChangeOfOwnerDropsNoWriteOfOneWhoHadSetTheMode` in `internal/tools/mount`. Each fails without the fix.
+
+## Attacked
+
+A `chown` dropped the writer's own times: [RJ1](RJ1-times-beside-a-change-of-owner.md). A time that another mount sets after a save of its own is still replaced by the merge (RJ2), since nothing tells it from the time of that mount's write.

@@ -28,3 +28,7 @@ There it also takes an operator who drops the trash during the pause.
 ## Test
 
 `TestANamelessFileOutlivesAPauseAndEndsWithItsClose` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+The reproduction passes. A mount that had once lost both sessions was not covered: [RJ3](RJ3-anchors-that-were-missing.md).

@@ -28,3 +28,7 @@ Mounts of 0.5.0, other clients and changes of attributes wait for no sign, and c
 ## Test
 
 `TestASlowMountAppendsBesideOneThatKeepsSaving` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+Three mounts wrote ranges with and without locks, appended and counted under `F_OFD` locks, beside `trash drop` and `collect`, with a folder and with a bucket. Nothing confirmed was lost.

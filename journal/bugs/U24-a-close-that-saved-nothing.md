@@ -23,3 +23,7 @@ A scratch file that has lost its name is stored at each close, counts in the tra
 ## Test
 
 `TestACloseSavesAFileThatHasNoName` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+Closes were tried under a quota, in a vault, under a hold, in a removed volume and with a user's certificate, and the counts stayed right. The cost is real: eight scratch files of 5 MiB filled the trash of a volume of 10 MiB, whose users then got `ENOSPC`, and `trash drop` of that volume did not free it.

@@ -27,3 +27,7 @@ A mount that is not shared has only its certificate's rights, and still gives `E
 ## Test
 
 `TestAFileThatChangedItsOwnerIsSavedAfterAPause` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+The change was read, and the reproduction passes with and without its trigger.

@@ -27,3 +27,7 @@ One that begins exactly at the end counts as an append, and so moves behind anot
 ## Test
 
 `TestAWriteThatRefusesToAppendStaysAtItsOffset` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+The change was read, and the reproduction passes with and without its trigger.

@@ -27,3 +27,7 @@ A release that takes longer than that, or that follows an `munmap`.
 ## Test
 
 `TestALockOfADescriptionHasEndedWhenItsCloseReturns` in `internal/tools/mount`. It fails without the fix.
+
+## Attacked
+
+Three mounts wrote ranges with and without locks, appended and counted under `F_OFD` locks, beside `trash drop` and `collect`, with a folder and with a bucket. Nothing confirmed was lost.

@@ -23,3 +23,7 @@ More requests for a very large stream, and less memory. No format changed.
 ## Test
 
 `TestTheManyPartsOfAStreamHaveOneSize` and `TestAStreamGoesOnWhenItsUploadHasNoPartsLeft`.
+
+## Attacked
+
+The change was read, and a stream of 40 MiB was saved to a bucket. The reproduction of 29 GiB was not repeated.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/tools/mount/mounttest"
 )
 
 func (r *rig) awaitAsking(m *Mount, file *os.File) {
@@ -67,4 +68,19 @@ func TestALockedFileThatIsOpenedByNoNameSharesNoWritersPages(t *testing.T) {
 		}
 		r.want(err, syscall.ENODEV)
 	})
+}
+
+func TestAChangeOfOwnerDropsNoTimeThatTheWriterHadSet(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	mounttest.NeedRoot(t, "to act as another user")
+	r.ok(errors.Join(here.write("f", ""), os.Chown(here.path("f"), 1000, 1000)))
+	file := r.openAs(1000, here.path("f"), os.O_WRONLY)
+	must(file.WriteString("text"))
+	r.underFsuid(1000, func() { r.ok(unix.Futimes(int(file.Fd()), []unix.Timeval{{Sec: 1}, {Sec: 2}})) })
+	r.ok(os.Chown(there.path("f"), 2000, 2000))
+	r.ok(file.Close())
+	if attr := must(r.client.Stat(t.Context(), "f")); attr.Atime != 1e9 || attr.Mtime != 2e9 {
+		t.Errorf("it has the atime %d and the mtime %d", attr.Atime, attr.Mtime)
+	}
 }

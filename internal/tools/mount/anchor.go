@@ -33,10 +33,10 @@ func (fs *filesystem) openByAnchor(h *handle) error {
 	return err
 }
 
-// anchorIfNeeded gives any other handle one, if its file has no name, or is of a size that the mount may have
-// no copy of. If that fails, the file still lasts as long as the session. It needs the work lock.
+// anchorIfNeeded gives a handle one if it has lost its own, or if its file has no name, or is of a size that the mount
+// may have no copy of. If that fails, the file still lasts as long as the session. It needs the work lock.
 func (fs *filesystem) anchorIfNeeded(h *handle, size int64) {
-	if h.session != nil && !h.anchor.holds() && (h.node.stored().Nlink == 0 || h.reads() && size >= blob.LargeBytes) {
+	if h.session != nil && !h.anchor.holds() && (h.anchor.id != 0 || h.node.stored().Nlink == 0 || h.reads() && size >= blob.LargeBytes) {
 		_ = fs.castAnchor(h, meta.Request{As: fs.vetted()})
 	}
 }

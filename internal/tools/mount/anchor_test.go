@@ -73,13 +73,18 @@ func TestACloseSavesAFileThatHasNoName(t *testing.T) {
 }
 
 // openAs opens a file as another user.
-func (r *rig) openAs(uid int, path string, flags int) *os.File {
+func (r *rig) openAs(uid int, path string, flags int) (file *os.File) {
+	r.underFsuid(uid, func() { file = r.openWith(path, flags) })
+	return file
+}
+
+func (r *rig) underFsuid(uid int, call func()) {
 	mounttest.NeedRoot(r.T, "to act as another user")
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	r.ok(syscall.Setfsuid(uid))
 	defer func() { r.ok(syscall.Setfsuid(0)) }()
-	return r.openWith(path, flags)
+	call()
 }
 
 func TestAFileThatChangedItsOwnerIsSavedAfterAPause(t *testing.T) {
@@ -103,4 +108,29 @@ func TestAReadUnderALostLockDoesNotCallTheFileDamaged(t *testing.T) {
 	r.expireSession(m)
 	r.want(os.Mkdir(m.path("d"), 0o755), syscall.EIO)
 	r.want(failureOfReadAt(file, 0), syscall.ESTALE)
+}
+
+func TestASaveWithoutANameKeepsTheFileForEveryDescriptor(t *testing.T) {
+	r := newRig(t)
+	m := r.mount()
+	first, second := r.open(m.path("f")), r.open(m.path("f"))
+	r.ok(errors.Join(os.Remove(m.path("f")), writing("text")(first), first.Close()))
+	gatewaytest.Eventually(t, "the first is released", func() bool { return len(m.fs.handles.all()) == 1 })
+	m.fs.finishReleases()
+	r.expireSession(m)
+	r.ok(errors.Join(writing("more")(second), second.Sync()))
+}
+
+func TestAFileIsAnchoredAgainAfterBothSessionsHaveEnded(t *testing.T) {
+	mounttest.NeedRoot(t, "for a shared mount")
+	r := newRig(t)
+	m := r.mount()
+	r.ok(r.mount().write("f", "text"))
+	reader := r.openWith(m.path("f"), os.O_RDONLY)
+	h := m.fs.handles.all()[0]
+	m.fs.cell.lasting.adopt(nil).EndIn(0)
+	r.ok(m.fs.reopen(h)) // as reopenAll is about to
+	r.ok(r.session.Unlink(t.Context(), "f"))
+	r.expireSession(m)
+	r.ok(flock(reader, unix.LOCK_SH)) // only a file that still exists can be locked
 }

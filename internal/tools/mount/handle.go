@@ -67,6 +67,8 @@ type handle struct {
 	// fetched covers what its own reads have asked for, and broken is nil unless its view has moved on under it. The node's mu guards both.
 	fetched contents.Extents
 	broken  *brokenPass
+	// waits counts its calls of fstat at the end of any version, since the last read that the mount has heard of. The node's mu guards it.
+	waits int
 	// takesLocks says that it has had a lock. The work lock guards it.
 	takesLocks bool
 	// reader is the latest thread whose read through it the mount has heard of.
@@ -395,6 +397,9 @@ func (fs *filesystem) reopen(h *handle) error {
 	_, err := fs.cell.inSession(func(session *client.Session) (*meta.Reply, error) {
 		return nil, fs.ensureOpen(h, session)
 	})
+	if err == nil {
+		fs.anchorIfNeeded(h, int64(n.stored().Size))
+	}
 	return err
 }
 

@@ -75,3 +75,32 @@ func TestALostHistoryOnlyCausesAConflict(t *testing.T) {
 		r.holds(here.path("f"), "012Y")
 	}
 }
+
+func TestATruncationForgetsNoWriteOfTheSameBytes(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	type step = func(*os.File) error
+	same, cut := writingAt("a=1", 0), func(file *os.File) error { return file.Truncate(7) }
+	for _, c := range []struct {
+		theirs []step
+		want   string
+	}{
+		{[]step{same, (*os.File).Sync, cut}, "a=1 b=1"},
+		{[]step{same, cut}, "a=1 b=1"},
+		{[]step{cut, same}, "a=1 b=1"},
+		{[]step{same, cut, (*os.File).Sync, writingAt("!", 7)}, "a=1 b=1!"},
+		{[]step{writingAt("b=1", 4), cut}, "a=X b=1"},
+	} {
+		r.ok(here.write("f", "a=1 b=1 c=1"))
+		mine, theirs := r.open(here.path("f")), r.open(there.path("f"))
+		r.ok(writingAt("X", 2)(mine))
+		for _, do := range c.theirs {
+			r.ok(do(theirs))
+		}
+		r.ok(theirs.Close())
+		if err := mine.Close(); errors.Is(err, syscall.ESTALE) != (c.want[2] != 'X') {
+			t.Errorf("where %q is to stand, the close gave %v", c.want, err)
+		}
+		r.holds(there.path("f"), c.want)
+	}
+}

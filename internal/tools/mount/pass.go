@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"syscall"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"ledgerline/internal/tools/mount/contents"
 	"ledgerline/meta"
 )
@@ -126,10 +128,31 @@ func (h *handle) currentBrokenPass() *brokenPass {
 	return h.broken
 }
 
+// noteWait counts a caller's fstat, if that is at the end of the version which its descriptor has read.
+func (v *view) noteWait(caller fuse.Caller) {
+	h := v.readerOf(caller)
+	if h == nil || h.access != meta.Read || !h.answered.Load() {
+		return
+	}
+	call := callOf(caller.Pid)
+	if !call.isStat() || !h.isOfProcess(processOf(caller)) {
+		return
+	}
+	position := call.position()
+	v.node.mu.Lock()
+	defer v.node.mu.Unlock()
+	if position >= int64(v.attr().Size) || h.broken != nil && position >= h.broken.size {
+		h.waits++
+	}
+}
+
 // checkPass fails with ESTALE if a thread's call goes on with a broken pass. Pages is the offset that it has asked for, or -1.
 // The handle recovers by reading from another position, or by taking a lock.
 func (h *handle) checkPass(thread uint32, pages int64) error {
-	pass := h.currentBrokenPass()
+	h.node.mu.Lock()
+	pass, waits := h.broken, h.waits
+	h.waits = 0
+	h.node.mu.Unlock()
 	if pass == nil {
 		return nil
 	}
@@ -148,6 +171,8 @@ func (h *handle) checkPass(thread uint32, pages int64) error {
 		goesOn = slices.Contains(pass.positions, offset)
 	}
 	switch {
+	case offset >= pass.size && waits >= pollsOfAWaiter: // its pass was over, and it wants whatever comes next
+		h.broken = nil
 	case offset >= max(pass.size, int64(h.view.attr().Size)): // both versions have ended
 	case goesOn && offset > pass.differsFrom:
 		return syscall.ESTALE

@@ -67,3 +67,21 @@ func TestAReaderReadsOnBesideWritersInPlaceOnBothMachines(t *testing.T) {
 		t.Errorf("it reads %q", rest)
 	}
 }
+
+func TestOnlyAReaderThatWaitsAtTheEndFollowsARewrittenLog(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for polls, want := range []error{syscall.ESTALE, syscall.ESTALE, nil} {
+		name := fmt.Sprint(polls)
+		r.ok(here.write(name, "old"))
+		reader := r.openWith(here.path(name), os.O_RDONLY)
+		must(reader.Read(make([]byte, 3)))
+		for range polls {
+			must(reader.Stat())
+		}
+		r.ok(there.write(name, ""))
+		r.appendTo(here.path(name), "new line")
+		_, err := reader.Read(make([]byte, 10))
+		r.want(err, want)
+	}
+}

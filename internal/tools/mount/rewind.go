@@ -82,6 +82,7 @@ const waiterTime = 5 * time.Second
 func (fs *filesystem) noteStat(v *view, caller fuse.Caller) error {
 	if len(v.readers()) > 0 {
 		v.sizeAsked.Store(true)
+		v.noteWait(caller)
 	}
 	kept := v.keptVersion()
 	if kept == nil {

@@ -101,7 +101,9 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	if err != nil {
 		return err
 	}
-	fs.anchorIfNeeded(n.draft.handle, n.draft.size)
+	for _, h := range n.handles {
+		fs.anchorIfNeeded(h, n.draft.size)
+	}
 	attr, err := fs.rebase(n)
 	if err != nil {
 		return err
@@ -142,9 +144,9 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	}
 	d = n.draftToSave()
 	n.endSavedDraft(&reply.Attr)
-	if d.keep&meta.SetMtime != 0 && d.mtime == attr.Mtime && d.mtime != reply.Attr.Mtime && fs.shared {
-		// The cell has dated the save itself, since its author is not the owner.
-		fs.correctMtime(n, d, meta.Request{Set: meta.SetMtime, Mtime: d.mtime, IfVersion: reply.Attr.Version, As: fs.vetted()})
+	if denied := d.timesMissingFrom(&reply.Attr); denied != 0 && fs.shared {
+		// The cell has dated the save itself, since its author is not the owner, or no longer.
+		fs.correctMtime(n, d, meta.Request{Set: denied, Mtime: d.mtime, Atime: d.atime, IfVersion: reply.Attr.Version, As: fs.vetted()})
 	}
 	if misdated {
 		fs.redate(n, d, reply.Attr.Version)

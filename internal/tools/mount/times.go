@@ -164,6 +164,17 @@ func (fs *filesystem) redate(n *node, saved *draft, version uint64) {
 	n.times = ownTimes{version: n.attr.Version, ctime: n.attr.Ctime}
 }
 
+// timesMissingFrom returns those that were set for a draft, and that its save has not given the file.
+func (d *draft) timesMissingFrom(saved *meta.Attr) (missing meta.Set) {
+	if d.mtime != saved.Mtime {
+		missing |= meta.SetMtime
+	}
+	if d.atime != saved.Atime {
+		missing |= meta.SetAtime
+	}
+	return missing & d.keep
+}
+
 // correctMtime reports no failure, since the contents are saved either way.
 func (fs *filesystem) correctMtime(n *node, saved *draft, request meta.Request) {
 	request.Op = meta.OpSetAttr

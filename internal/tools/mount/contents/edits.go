@@ -29,6 +29,8 @@ type Edits struct {
 	appended int64
 	// whole says that the draft can replace base, and no other contents.
 	whole bool
+	// untracked says that written is no longer kept, since the draft was emptied or has too many ranges. It implies whole.
+	untracked bool
 	// shortened says that it has been truncated.
 	shortened bool
 	mayAppend bool
@@ -86,7 +88,7 @@ func (e *Edits) Prepare(draft *Copy, changed Extent) error {
 
 // Overwrite is called once a prepared range of a draft, which had some size, has been changed.
 func (e *Edits) Overwrite(size int64, changed Extent) {
-	if e.whole || changed.Start >= changed.End {
+	if e.untracked || changed.Start >= changed.End {
 		return
 	}
 	e.cover(size, changed.End)
@@ -99,6 +101,9 @@ func (e *Edits) Resize(size, newSize int64) {
 	if newSize < size {
 		e.whole = true
 		e.shortened = true
+		e.untracked = e.untracked || newSize == 0
+		e.cover(size, size)
+		e.written.Remove(Extent{newSize, size})
 	} else {
 		e.cover(size, newSize)
 	}
@@ -117,7 +122,8 @@ func (e *Edits) cover(size, end int64) {
 
 func (e *Edits) add(added Extent) {
 	e.written.Add(added)
-	e.whole = e.whole || len(e.written) > maxExtents
+	e.untracked = e.untracked || len(e.written) > maxExtents
+	e.whole = e.whole || e.untracked
 }
 
 // keepBefore copies those parts of a range that have not been written yet.

@@ -22,7 +22,7 @@ const maxWrites = 2 * maxExtents
 //
 // A save is known by the version of the inode that it replaced, which its locator shows.
 type History struct {
-	// began is the last save that stored no history: it replaced the whole file, or only added to its end.
+	// began is the last save that replaced or shortened the file, or that stored no history since it only added to the end.
 	began uint64
 	// forgotten is the last save whose writes may be missing.
 	forgotten uint64
@@ -93,15 +93,18 @@ func (h History) writtenSince(base, newer client.Content) (written Extents) {
 // HistoryAfter returns what to store with a draft of some size that is to replace what a file points at.
 // That is nil if HistoryOf would say as much without, as for every file that is written from start to end.
 func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size int64) []byte {
-	if e.whole {
+	if e.untracked {
 		return nil
 	}
 	h, _ := HistoryOf(store, file) // what is forgotten can only cause a conflict, which is no reason to fail this save
-	isPlain := h.began == saveOf(file.Locator)
+	isPlain := len(h.writes) == 0 && h.forgotten == 0 && (e.whole || h.began == saveOf(file.Locator))
+	if e.whole {
+		h.began = file.Version
+	}
 	written := slices.Clone(e.written)
 	written.Add(e.Appended(size))
-	grown := Extent{int64(file.Size), size}
-	if h.filled == grown.Start && slices.Equal(written.Within(Extents{grown}), Extents{grown}) {
+	grown := Extent{min(int64(file.Size), size), size}
+	if e.whole || h.filled == grown.Start && slices.Equal(written.Within(Extents{grown}), Extents{grown}) {
 		h.filled = size
 		written.Remove(grown)
 		if isPlain && len(written) == 0 {

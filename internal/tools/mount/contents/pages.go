@@ -238,7 +238,7 @@ func (e *Edits) MappedChanges(draft *Copy, p MappedPage, exact bool) (merged []b
 		copy(merged[start:end], p.Now[start:end])
 	}
 	// Bytes that happen to be the same part one write into many ranges, and too many would make the whole file conflict.
-	if !exact || e.whole || len(e.written) > roughExtents {
+	if !exact || e.untracked || len(e.written) > roughExtents {
 		written = Extents{{p.Offset, min(gone.End, draft.size)}}
 	}
 	return merged, written, nil
