@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -111,5 +112,87 @@ func TestNoWriteOvertakesTheMakingOfItsVolumeInOneFrame(t *testing.T) {
 	for _, outcome := range bulk.MakeVolumeTogether(t.Context(), 1,
 		&meta.Request{Op: meta.OpMkdir, Path: "hers", Mode: 0o755}, &meta.Request{Op: meta.OpSetXattr, Path: "hers", Name: "user.note"}) {
 		expect(t, outcome.Err, meta.OK)
+	}
+}
+
+// justBefore runs an administrator's writes just before the first call of an operation, wherever in its round that is.
+func justBefore(cell *gatewaytest.Cell, op meta.Op, writes ...meta.Request) {
+	atNth(cell, op, 1, func() gatewaytest.Fate {
+		for _, write := range writes {
+			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: write})
+		}
+		return gatewaytest.Answered
+	})
+}
+
+// inOneFrame sends writes together, and returns the answer to the last.
+func inOneFrame(t *testing.T, program api.MetadataClient, writes ...meta.Request) (last meta.Reply) {
+	var items []byte
+	for i, write := range writes {
+		items = api.AppendItem(items, uint64(i+1), write.Append(nil))
+	}
+	stream := must(program.Pipeline(t.Context()))
+	must(0, stream.Send(&api.Frame{Items: items}))
+	for {
+		for tag, reply, rest, ok := api.CutItem(must(stream.Recv()).Items); ok; tag, reply, rest, ok = api.CutItem(rest) {
+			if tag == uint64(len(writes)) {
+				must(0, last.Decode(string(reply)))
+				return last
+			}
+		}
+	}
+}
+
+func TestAForwardIsKeptFromAPathThatLeadsToItOnlyAfterTheCheck(t *testing.T) {
+	for _, write := range []meta.Request{
+		{Op: meta.OpRename, Path: "v/up/deeds", ToPath: "old"},
+		{Op: meta.OpRename, Path: "v/f", ToPath: "v/up/deeds"},
+		{Op: meta.OpRename, Path: "v/swapped", ToPath: "deeds"},
+		{Op: meta.OpUnlink, Path: "v/d/../../deeds"},
+	} {
+		cells, u := threeCells(t)
+		must(u.MakeVolume(t.Context(), "/v", 0o755, "cell-0"))
+		must(u.Create(t.Context(), "/v/f", 0o644, client.Content{}))
+		must(u.Mkdir(t.Context(), "/v/swapped", 0o755))
+		must(u.MakeVolume(t.Context(), "/deeds", 0o755, "cell-1"))
+		justBefore(cells[0], write.Op,
+			meta.Request{Op: meta.OpSymlink, Path: "v/up", Value: "/"}, meta.Request{Op: meta.OpMkdir, Path: "v/d"},
+			meta.Request{Op: meta.OpRmdir, Path: "v/swapped"}, meta.Request{Op: meta.OpCreate, Path: "v/swapped"})
+		if code := inOneFrame(t, byGRPC(t, cells, 0, gatewaytest.Admin), write).Code; code != meta.NotPermitted {
+			t.Errorf("%v of %q to %q got %v", write.Op, write.Path, write.ToPath, code)
+		}
+	}
+}
+
+func TestARenameWithNoSessionNeverFailsAGuardThatItDidNotGive(t *testing.T) {
+	cells, u := threeCells(t)
+	must(u.Create(t.Context(), "/current", 0o644, client.Content{}))
+	must(u.Create(t.Context(), "/new", 0o644, client.Content{}))
+	first := byGRPC(t, cells, 0, gatewaytest.Admin)
+	expect(t, codeIn(first.Rename(t.Context(), &api.RenameRequest{Path: "/new", ToPath: "/current", IfVersion: 12345})), meta.VersionMismatch)
+	expect(t, codeIn(first.Rename(t.Context(), &api.RenameRequest{Path: "/new", ToPath: "/current", NoReplace: true})), meta.Exists)
+	cells[0].Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(call meta.Call) bool { return call.Op == meta.OpRename }) {
+			for _, op := range []meta.Op{meta.OpUnlink, meta.OpCreate} {
+				cells[0].Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: op, Path: "current"}})
+			}
+		}
+		return gatewaytest.Answered
+	})
+	expect(t, codeIn(first.Rename(t.Context(), &api.RenameRequest{Path: "/new", ToPath: "/current"})), meta.Overloaded)
+}
+
+func TestAVolumesOwnNameIsAnsweredWithoutTheFirstCell(t *testing.T) {
+	cells, u := threeCells(t)
+	must(u.MakeVolume(t.Context(), "/hers", 0o755, "cell-1"))
+	cells[0].Gateways[0].Kill()
+	expect(t, codeIn(byGRPC(t, cells, 1, gatewaytest.User).Mkdir(t.Context(), &api.MkdirRequest{Path: "/hers"})), meta.Exists)
+}
+
+func TestANumberedWriteFindsThatAnotherCellsVolumeExists(t *testing.T) {
+	u := inTwoCells(t)
+	mkdir := meta.Request{Op: meta.OpMkdir, Path: "/one", Session: u.ownSession(t), ID: 1}
+	for range 2 {
+		expect(t, errorOf(u.client.Do(t.Context(), &mkdir)), meta.Exists)
 	}
 }

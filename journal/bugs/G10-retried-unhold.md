@@ -22,3 +22,8 @@ Both need the retry record to hold the last step's reply, which is a change of t
 ## Test
 
 `TestARetriedHoldOrUnholdGetsItsFirstAnswerOnceTheFileIsGone`.
+
+## Attacked
+
+The change was read, and the case was run again with and without its trigger.
+What remains has a test in `client/known_cells_test.go`.

@@ -21,3 +21,7 @@ Until that cell's gateways are upgraded, such a rename gets `NOT_PERMITTED`, and
 ## Test
 
 `TestAUserRenamesHerVolumeToAnyFreeName`.
+
+## Attacked
+
+The change was read, and the case was run again with and without its trigger.

@@ -22,3 +22,8 @@ A user who changes a symlink between that read and her write can still make a st
 ## Test
 
 `TestNoUsersProgramMakesAStray`, `TestNoWriteOvertakesTheMakingOfItsVolumeInOneFrame`.
+
+## Attacked
+
+The change was read, and the case was run again with and without its trigger. Paths of `.` and `..` up to and past the limit of steps made no stray. A symlink in the same frame does, with no race. A paused first cell showed RO3.
+What remains has a test in `client/known_cells_test.go`.

@@ -21,3 +21,7 @@ None.
 ## Test
 
 `TestEveryChangeOfTheRootThroughAHandleReachesEveryCell`.
+
+## Attacked
+
+The change was read, and the case was run again with and without its trigger.

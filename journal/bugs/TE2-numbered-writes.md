@@ -23,3 +23,8 @@ A name or symlink that changes between the read and the write can give a refusal
 ## Test
 
 `TestAWriteThatItsCallerNumbersAlwaysGetsItsFirstAnswer`.
+
+## Attacked
+
+The change was read, and the case was run again with and without its trigger. A numbered write to the name of another cell's volume showed RO1.
+What remains has a test in `client/known_cells_test.go`.

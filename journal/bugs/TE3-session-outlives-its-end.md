@@ -21,3 +21,7 @@ A reopening takes one more round trip, or that wait while the other cells are do
 ## Test
 
 `TestASessionThatHasEndedInEveryCellIsNotOpenedAgain`, `TestASessionThatWasOpenedAgainBesideASilentCellEndsIfItHadEndedThere`.
+
+## Attacked
+
+The change was read, and the case was run again with and without its trigger.

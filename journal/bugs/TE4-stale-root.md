@@ -21,3 +21,8 @@ The first such reads of an outage wait 3 s. In a longer outage the root's size, 
 ## Test
 
 `TestASlowFirstCellGivesNoStaleRoot`.
+
+## Attacked
+
+The change was read, and the case was run again with and without its trigger. With the first cell's gateway paused, a client's first `Stat` of `/` took 3.2 s and later ones 0.25 s. `mkdir -p`, `put` and `mv` in the second cell did not wait.
+What remains has a test in `client/known_cells_test.go`.

@@ -21,3 +21,7 @@ If the lease's cell is down, the answer is `OUTCOME_UNKNOWN`, and the lease expi
 ## Test
 
 `TestACloseGivesUpALeaseOfAnotherCell`.
+
+## Attacked
+
+The change was read, and the case was run again with and without its trigger.

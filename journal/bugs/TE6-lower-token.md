@@ -21,3 +21,8 @@ Outside the first cell a gRPC program sees other numbers than before, which a ga
 ## Test
 
 `TestAGRPCProgramAndTheGoClientAgreeOnNumbers`.
+
+## Attacked
+
+The change was read, and the case was run again with and without its trigger.
+What remains has a test in `client/known_cells_test.go`.

@@ -25,3 +25,8 @@ At the top the write is guarded by what was read, so in a session a race can giv
 ## Test
 
 `TestNoProgramTakesAwayAForwardThatCounts`, `TestAForwardThatIsMadeWhileAWriteIsCheckedIsKept`, `TestASweepVouchesOnlyForVolumesThatForwardsLeadTo`.
+
+## Attacked
+
+The change was read, and the case was run again with and without its trigger. Paths of `.` and `..` up to and past the limit of steps took no forward. A symlink in the same frame did (RO4), and contended renames showed RO2.
+What remains has a test in `client/known_cells_test.go`.

@@ -21,3 +21,7 @@ A read of a top-level entry that follows no symlink costs one more read, but for
 ## Test
 
 `TestNoRequestActsOnAPathThatIsGone`.
+
+## Attacked
+
+The change was read, and the case was run again with and without its trigger.

@@ -15,7 +15,7 @@ const (
 	// topPatience is how long the checks of topnames.go may take.
 	topPatience = 3 * time.Second
 	// maxRechecks is how often a write is checked again, because it has failed a guard that its check had added.
-	maxRechecks = 8
+	maxRechecks = 64
 	// nobody is a user who is no operator.
 	nobody = 65534
 )
@@ -34,6 +34,8 @@ type heldRequest struct {
 	// check is nil if the request only keeps its turn.
 	check    topCheck
 	rechecks int
+	// failed is the form in which it was last sent, if it is being checked again.
+	failed []byte
 }
 
 // submit is gateway.submit, unless it holds the request until release.
@@ -128,19 +130,27 @@ func (r heldRequest) send(request *meta.Request) {
 	who, sent := r.write.who, r.Request
 	sent.Op, sent.Weight, sent.Call = request.Op, request.Weight(), request.Append(slices.Clone(who.encoded))
 	// In a session the cell would only repeat its answer.
-	if r.check != nil && request.Session == 0 && r.rechecks < maxRechecks && !bytes.Equal(sent.Call, r.Call) {
-		sent.To = recipient(r.heedGuard)
+	if r.check != nil && request.Session == 0 && !bytes.Equal(sent.Call, r.Call) {
+		sent.To = recipient(func(reply []byte) { r.heedGuard(sent.Call, reply) })
 	}
 	who.gateway.submit(who, sent)
 }
 
-func (r heldRequest) heedGuard(reply []byte) {
-	if code := codeOf(reply); code != meta.VersionMismatch && code != meta.Exists {
+// heedGuard passes on an answer, unless a guard that the check has added may have caused it.
+func (r heldRequest) heedGuard(sent, reply []byte) {
+	who, code := r.write.who, codeOf(reply)
+	own := requestIn(who, r.Request)
+	// If a second check has read what the first did, it is the client's guard that fails.
+	failsOwnGuard := own.IfInode|own.IfVersion|own.IfTarget|own.IfTargetVersion != 0 && bytes.Equal(sent, r.failed)
+	lostRace := code == meta.VersionMismatch && !failsOwnGuard || code == meta.Exists && own.Flags&meta.NoReplace == 0
+	switch {
+	case !lostRace:
 		r.To.Deliver(r.Tag, reply)
-		return
+	case r.rechecks == maxRechecks:
+		r.To.Deliver(r.Tag, meta.Overloaded.Reply())
+	default:
+		r.write.Request, r.failed = own, sent
+		r.rechecks++
+		go who.gateway.checkAndConclude([]heldRequest{r})
 	}
-	who := r.write.who
-	r.write.Request = requestIn(who, r.Request)
-	r.rechecks++
-	go who.gateway.checkAndConclude([]heldRequest{r})
 }

@@ -76,6 +76,8 @@ func (g *gateway) topCheckFor(who *identity, r *meta.Request) topCheck {
 	source := writtenName{r.At, r.Path}
 	takesName := r.Op == meta.OpUnlink || r.Op == meta.OpRename
 	switch {
+	case r.Op == meta.OpRename && source == nameGivenBy(r):
+		return nil // it can have no effect
 	case isClearing(r), who.admin && takesName && (source.mayBeTop(r.Flags) || nameGivenBy(r).mayBeTop(r.Flags)):
 		return topWrite.keepForwards
 	case !who.admin && g.cellIndex > 0 && nameGivenBy(r).path != "" && nameGivenBy(r).mayBeTop(r.Flags):
@@ -124,6 +126,9 @@ func (w topWrite) keepHome(ctx context.Context) error {
 	if directory == nil || directory.Inode != meta.Root || name == "." || name == ".." || len(name) > meta.MaxName {
 		return err
 	}
+	if w.isVouched(ctx, name) {
+		return nil
+	}
 	home, _, err := w.follow(ctx, name, nil)
 	if err != nil || home == w.who.gateway.cellIndex {
 		return err
@@ -136,30 +141,58 @@ func (w topWrite) keepHome(ctx context.Context) error {
 	return cmp.Or(err, errBreaksWay)
 }
 
-// keepForwards checks an Unlink or a Rename. At the top it guards the write against a forward that is made meanwhile.
+// isVouched reports whether a name is that of a volume here with a voucher, which shows its home though other cells are down.
+func (w topWrite) isVouched(ctx context.Context, name string) bool {
+	g := w.who.gateway
+	entry, _ := w.lstat(ctx, meta.Root, name) // without it the forwards are followed
+	if entry == nil || !forward.NeedsVoucher(entry) {
+		return false
+	}
+	_, vouchers, err := g.readVouchers(ctx)
+	return err == nil && slices.Contains(vouchers, g.voucherOf(meta.Entry{Name: name, Attr: *entry}))
+}
+
+// keepForwards checks an Unlink or a Rename. Where a forward is at risk, it binds the write to what it has read.
 func (w topWrite) keepForwards(ctx context.Context) error {
 	from, to := writtenName{w.At, w.Path}, nameGivenBy(w.Request)
 	source, err := w.spare(ctx, from, w.IfInode)
 	if err != nil {
 		return err
 	}
-	isDirectory := source != nil && source.Type == meta.TypeDirectory
-	if from.isPlainlyTop() {
+	atRisk, err := w.mayComeToForward(ctx, from)
+	if atRisk {
 		w.IfInode = cmp.Or(w.IfInode, guardFor(source))
 	}
+	if err != nil || w.Flags&meta.NoReplace != 0 {
+		return err
+	}
+	atRisk, err = w.mayComeToForward(ctx, to)
+	if !atRisk {
+		return err
+	}
 	exchanges := w.Flags&meta.Exchange != 0
-	if !to.mayBeTop(w.Flags) || w.Flags&meta.NoReplace != 0 || isDirectory && !exchanges {
-		return nil // it can replace no symlink in the root
+	if source != nil && source.Type == meta.TypeDirectory && !exchanges {
+		w.IfInode = cmp.Or(w.IfInode, source.Inode) // a directory can replace no symlink
+		return nil
 	}
 	target, err := w.spare(ctx, to, 0)
 	switch {
-	case !to.isPlainlyTop():
 	case target == nil && !exchanges:
 		w.Flags |= meta.NoReplace
 	case w.who.gateway.guardsTargets.Load():
 		w.IfTarget = cmp.Or(w.IfTarget, guardFor(target))
 	}
 	return err
+}
+
+// mayComeToForward reports whether a place is at the top, or would be a forward's if its path came to lead there before the write runs.
+func (w topWrite) mayComeToForward(ctx context.Context, n writtenName) (bool, error) {
+	if n.isPlainlyTop() || !n.mayBeTop(w.Flags) {
+		return n.isPlainlyTop(), nil
+	}
+	_, name := n.split()
+	entry, err := w.lstat(ctx, meta.Root, name)
+	return entry != nil && forward.Is(entry), err
 }
 
 // guardFor returns a number that no inode has if the entry is nil.
