@@ -20,6 +20,12 @@ import (
 
 // endSession does what the cell does to a mount that has been silent for too long.
 func (r *rig) endSession(m *Mount) {
+	// A silent mount cannot anchor its files again between the two ends.
+	for _, n := range m.fs.nodes.all() {
+		if n.work.TryLock() {
+			defer n.work.Unlock()
+		}
+	}
 	r.endSessionIn(m, &m.fs.cell.lasting)
 	r.endSessionIn(m, &m.fs.cell.sessionSlot)
 }
