@@ -28,6 +28,7 @@ type batched struct {
 	weight         meta.Weight
 	start, end     int // in calls
 	caching        *cacheUse
+	topCheck       topCheck
 }
 
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
@@ -76,7 +77,7 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 		return meta.Overloaded
 	}
 	b.calls = calls
-	b.requests = append(b.requests, batched{tag, op, mayNeedVoucher, weight, start, len(calls), caching})
+	b.requests = append(b.requests, batched{tag, op, mayNeedVoucher, weight, start, len(calls), caching, b.pipeline.gateway.topCheckFor(who, &decoded.Request)})
 	return meta.OK
 }
 
@@ -103,13 +104,15 @@ func (b *batch) submit() {
 	if cap(calls) > maxSpareBytes {
 		b.calls = nil
 	}
+	held := heldBack{who: who}
 	for i, r := range b.requests {
 		request := voter.Request{Op: r.op, Weight: r.weight, Call: calls[r.start:r.end], To: b, Tag: uint64(i)}
 		if r.mayNeedVoucher {
 			request.To = g.withVoucher(who, request)
 		}
-		g.submit(who, request)
+		held.submit(request, r.topCheck)
 	}
+	held.release()
 }
 
 // Deliver implements voter.Recipient.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"ledgerline/internal/core/forward"
@@ -20,13 +19,16 @@ import (
 // each, the cell's gateways read the other roots and write the forwards that are missing, and then note that in
 // the log. Until then they answer for no top-level name that their root lacks, and let nobody take one.
 
-const (
-	// doubtEvery is how often a gateway looks whether there is anything to mend.
-	doubtEvery = 50 * time.Millisecond
+// doubtEvery is how often a gateway looks whether there is anything to mend.
+const doubtEvery = 50 * time.Millisecond
 
-	lostForwardsAlarm = "since its recovery or admission, this cell has yet to compare its root with those of the others, whose gateways it must reach: " +
-		"until then it refuses the top-level names that it lacks"
-)
+func (g *gateway) lostForwardsAlarm() string {
+	task := "compare its root with those of the others, whose gateways it must reach"
+	if g.lacksRoomForForward.Load() {
+		task = "write a forward, and gets NO_SPACE (raise the limit of files with `ledgerline quota set /`)"
+	}
+	return "since its recovery or admission, this cell has yet to " + task + ": until then it refuses the top-level names that it lacks"
+}
 
 // noteLeap follows a view. It is for the actor.
 func (g *gateway) noteLeap(leaptAt int64) {
@@ -47,7 +49,7 @@ func (g *gateway) mayMeetLostForward(who *identity, r voter.Request) bool {
 func keepsTo(names map[string]bool, r *meta.Request) bool {
 	makesName := slices.Contains([]meta.Op{meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink, meta.OpLink, meta.OpRename}, r.Op)
 	keeps := func(at uint64, path string) bool {
-		steps := slices.DeleteFunc(strings.Split(path, "/"), func(step string) bool { return step == "" || step == "." })
+		steps := writtenName{at, path}.steps()
 		mayReturn := slices.Contains(steps, "..") || makesName && len(steps) > 1 && r.Flags&meta.Direct == 0
 		return !mayReturn && (at > meta.Root || len(steps) == 0 || names[steps[0]])
 	}
@@ -64,6 +66,7 @@ func (g *gateway) keepMending(ctx context.Context, cell string) {
 			continue
 		}
 		err := g.mendAfter(ctx, cell, leaptAt)
+		g.lacksRoomForForward.Store(errors.Is(err, meta.NoSpace))
 		if err != nil && err.Error() != reported {
 			reported = err.Error()
 			slog.Warn("the root has yet to be compared with the other cells'", "error", err)
@@ -131,27 +134,24 @@ func (g *gateway) mendForwards(ctx context.Context) error {
 // leadTo writes a forward to another cell's entry, if the way of its name ends here, where it is free.
 func (g *gateway) leadTo(ctx context.Context, roots *otherRoots, t top) error {
 	var here *meta.Attr
-	home, err := forward.Follow(t.name, 0, len(g.cells()), func(cell int) (_ *meta.Attr, err error) {
-		here, err = g.lookAt(ctx, roots, cell, t.name)
-		if err != nil {
-			return nil, err
-		}
-		seen := *here
-		seen.Inode = meta.InCell(cell, here.Inode)
-		return &seen, nil
-	})
-	switch {
-	case errors.Is(err, meta.Loop):
-		return nil // a user can forge such a way, which must not hold up the cell
-	case err != nil && err != meta.NotFound:
+	reply, err := g.doOwn(ctx, meta.Request{Op: meta.OpStat, Path: t.name})
+	if err == nil {
+		here = &reply.Attr
+	} else if err != meta.NotFound {
 		return err
-	case home != g.cellIndex:
-		return nil
+	}
+	home, _, err := roots.follow(ctx, t.name, here)
+	switch {
+	case err != nil || home != g.cellIndex:
+		return err
 	case here != nil && !forward.Is(here):
 		slog.Error("another cell has an entry under one of this root's names: run `ledgerline fsck`", "name", t.name, "cell", t.cell)
 		return nil
 	case here != nil:
 		_, err = g.doOwn(ctx, meta.Request{Op: meta.OpUnlink, Path: t.name, IfInode: here.Inode})
+		if err == meta.Retained {
+			return nil // no client makes a locked forward obsolete, so this way is forged too
+		}
 		if err != nil {
 			return err
 		}
@@ -159,15 +159,4 @@ func (g *gateway) leadTo(ctx context.Context, roots *otherRoots, t top) error {
 	slog.Warn("writing a forward that was lost", "name", t.name, "cell", t.cell)
 	_, err = g.doOwn(ctx, meta.Request{Op: meta.OpSymlink, Path: t.name, Value: forward.Target(t.name, t.cell, 0)})
 	return err
-}
-
-func (g *gateway) lookAt(ctx context.Context, roots *otherRoots, cell int, name string) (*meta.Attr, error) {
-	if cell != g.cellIndex {
-		return roots.look(ctx, cell, name)
-	}
-	reply, err := g.doOwn(ctx, meta.Request{Op: meta.OpStat, Path: name})
-	if err != nil {
-		return nil, err
-	}
-	return &reply.Attr, nil
 }
