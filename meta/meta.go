@@ -231,10 +231,6 @@ const (
 // Digest is the SHA-256 of a file's contents. All zero means none.
 type Digest [32]byte
 
-// ParentsXattr names the xattr record that lists an inode's further parents.
-// No request can name it, since it holds a NUL.
-const ParentsXattr = "\x00"
-
 // The limits of spec/SPEC.md.
 const (
 	MaxName       = 255
@@ -248,21 +244,17 @@ const (
 	MaxSymlinks   = 40
 	MaxDepth      = 1024
 	MaxLinks      = 65000
-	MaxParents    = 16
 	MaxList       = 1000
 	PageBytes     = 64 << 10
 
 	MaxParentDirectories = 512
-	MaxParentVisits      = MaxParents * MaxDepth
-	FurtherEventBytes    = 128 << 10
 
-	MaxSessions   = 200_000
-	MaxPerSession = 65536
-	MaxHandles    = 1_000_000
-	MaxLeases     = 2_000_000
-	MaxLocks      = 1024
-	MaxRetries    = 1_000_000
-	RetrySlots    = 1024
+	MaxSessions = 200_000
+	MaxHandles  = 1_000_000
+	MaxLeases   = 2_000_000
+	MaxLocks    = 1024
+	MaxRetries  = 1_000_000
+	RetrySlots  = 1024
 
 	MinTTLMillis     = 10
 	MaxTTLMillis     = 3_600_000
@@ -271,11 +263,6 @@ const (
 	MaxPeriodSeconds = 100 * 366 * 24 * 3600
 
 	PurgeSessions = 512
-	PurgeRecords  = 2048
-	FeedEvents    = 1_000_000
-	FeedKeepNanos = 7 * 24 * 3600 * 1_000_000_000
-	FeedDepth     = 128
-	FeedScan      = 2000
 
 	// MaxRequestBytes and MaxReplyBytes bound the encodings.
 	MaxRequestBytes = 80 << 10
