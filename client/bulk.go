@@ -104,20 +104,28 @@ func (b *Bulk) Do(ctx context.Context, request *meta.Request) (reply *meta.Reply
 // WholeRoot returns the root with the sum of its versions in all cells, and the latest of its mtimes.
 // A Stat gives one cell's, which say nothing of the others' entries.
 func (b *Bulk) WholeRoot(ctx context.Context) (root meta.Attr, err error) {
-	err = b.persist(ctx, 1, func() error {
-		root = meta.Attr{}
+	roots, err := b.Roots(ctx)
+	for _, one := range roots {
+		one.Version += root.Version
+		one.Mtime = max(one.Mtime, root.Mtime)
+		root = one
+	}
+	return root, err
+}
+
+// Roots returns the root as each cell has it, by the cell's index.
+func (b *Bulk) Roots(ctx context.Context) (map[int]meta.Attr, error) {
+	roots := map[int]meta.Attr{}
+	err := b.persist(ctx, 1, func() error {
 		for a := range b.client.askAll(ctx, &meta.Request{Op: meta.OpStat}) {
 			if a.err != nil {
 				return a.err
 			}
-			others := root
-			root = a.reply.Attr
-			root.Version += others.Version
-			root.Mtime = max(root.Mtime, others.Mtime)
+			roots[a.cell.index] = a.reply.Attr
 		}
 		return nil
 	})
-	return root, err
+	return roots, err
 }
 
 // persist repeats a try that the cell has refused, and so has had no effect. A cell that has never answered is not waited for.

@@ -49,28 +49,18 @@ func DiskUsage(ctx context.Context, c *client.Client, name string, m Measure, o 
 	// way has a figure for each directory from the top down to the one in hand. One that has none of its own has that of the one above.
 	way := []*figure{total}
 	w := walk.Whole{Walker: walk.Walker{Bulk: c.Bulk()}, IsPassing: isPartial}
-	w.Visit = func(e *walk.Entry) error {
-		a, sum := &e.Attr, way[len(way)-1]
-		if e.IsDir() && e.Parent != nil && e.Depth <= m.Depth {
-			sum = sum.of(e)
-		}
-		if e.IsDir() {
-			way = append(way, sum)
-		}
-		if e.IsPathKnown() || e.Return == walk.Linked && !m.CountLinks {
-			return nil
-		}
-		o.Add(0)
+	count := func(e *walk.Entry, sum *figure) {
+		a := &e.Attr
 		switch {
 		case e.IsDir():
 			sum.Directories++
-			return nil
+			return
 		case unmet[a.Inode] > 1:
 			unmet[a.Inode]--
-			return nil
+			return
 		case unmet[a.Inode] == 1:
 			delete(unmet, a.Inode)
-			return nil
+			return
 		case a.Nlink > 1 && !m.CountLinks:
 			unmet[a.Inode] = a.Nlink - 1
 		}
@@ -79,6 +69,27 @@ func DiskUsage(ctx context.Context, c *client.Client, name string, m Measure, o 
 		} else {
 			sum.Others++
 		}
+	}
+	w.Visit = func(e *walk.Entry) error {
+		sum := way[len(way)-1]
+		if e.IsDir() && e.Parent != nil && e.Depth <= m.Depth {
+			sum = sum.of(e)
+		}
+		if e.IsDir() {
+			way = append(way, sum)
+		}
+		if e.Return == walk.Replaced {
+			e.Note = sum
+		}
+		if e.IsPathKnown() || e.Return == walk.Linked && !m.CountLinks {
+			return nil
+		}
+		o.Add(0)
+		count(e, sum)
+		return nil
+	}
+	w.Displaced = func(successor *walk.Entry) error {
+		count(successor, successor.Note.(*figure))
 		return nil
 	}
 	w.Begin = w.Visit

@@ -141,6 +141,7 @@ func (f *finder) examinePage(ctx context.Context, page *walk.Page) error {
 func (f *finder) examine(ctx context.Context, e *walk.Entry, inherited []client.InheritedHold) {
 	e.Skip = f.MaxDepth != nil && e.Depth >= *f.MaxDepth
 	matches, err := f.matches(ctx, e, inherited)
+	e.LeavesPathFree = !matches
 	if matches || err != nil || e.IsDir() {
 		e.Note = &searched{matches: matches, failure: err}
 	}

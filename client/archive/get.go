@@ -58,6 +58,7 @@ type getter struct {
 	topName string
 	// isTopNew says that this run has made the top, and so all that is in it.
 	isTopNew bool
+	made     madeFiles
 	// open has the directories from there down to the one in hand.
 	open []*target
 }
@@ -90,7 +91,7 @@ func Get(ctx context.Context, r *Retrieval, remote, local string, o Observer) (T
 	defer g.above.file.Close()
 	g.tasks, g.ctx = errgroup.WithContext(ctx)
 	g.tasks.SetLimit(atOnce(getsAtOnce))
-	w := walk.Whole{Walker: walk.Walker{Bulk: g.bulk, Flags: meta.WithXattrs, Visit: g.visit, Leave: g.leave}, IsPassing: isPartial}
+	w := walk.Whole{Walker: walk.Walker{Bulk: g.bulk, Flags: meta.WithXattrs, Visit: g.visit, Leave: g.leave}, IsPassing: isPartial, Overwrites: true}
 	w.Begin = func(top *walk.Entry) error {
 		g.above.entries.Wait() // the pass before has then finished every directory
 		return g.visit(top)

@@ -3,6 +3,8 @@ package archive
 import (
 	"errors"
 	"os"
+	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -26,8 +28,26 @@ func (g *getter) lookUp(in *target, name string) (*meta.Attr, error) {
 }
 
 // mayReplace is also true where this run has made the copy of an entry whose place e has taken since.
-func (g *getter) mayReplace(e *walk.Entry) bool {
-	return g.replacing.isAsked || e.Return == walk.Replaced && g.isTopNew
+func (g *getter) mayReplace(e *walk.Entry, found *meta.Attr) bool {
+	return g.replacing.isAsked || e.Return == walk.Replaced && (g.isTopNew || found != nil && g.made.has(found.Inode))
+}
+
+// madeFiles has the numbers of the local files that a run has made among those of others. It is seldom asked.
+type madeFiles struct {
+	mu     sync.Mutex
+	inodes []uint64
+}
+
+func (m *madeFiles) add(inode uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.inodes = append(m.inodes, inode)
+}
+
+func (m *madeFiles) has(inode uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Contains(m.inodes, inode)
 }
 
 // place sees to it that a name has its copy. It has one built if need be, and examines whatever takes the name meanwhile.
@@ -62,9 +82,12 @@ func (g *getter) place(e *walk.Entry, in *target, name string, examine examiner,
 	isFetched := d.entry == d.file.Name()
 	made, err := d.seal()
 	for looks := 1; err == nil && !isCopy; looks++ {
-		err = d.name(name, found, g.mayReplace(e))
+		err = d.name(name, found, g.mayReplace(e, found))
 		if err == nil {
 			g.copied.Add(1)
+			if !g.isTopNew && !g.replacing.isAsked {
+				g.made.add(made.Inode)
+			}
 			if isFetched {
 				g.bytes.Add(made.Size)
 			}
@@ -107,7 +130,7 @@ func (g *getter) link(e *walk.Entry, in *target, name string, first *firstName) 
 	is := func(before, now *meta.Attr) bool { return isUnchanged(before, now) && isSameInode(before, now) }
 	examine := func(found *meta.Attr) (bool, error) {
 		isCopy := is(first.made, found)
-		if isCopy || is(first.replaced, found) || g.mayReplace(e) && found.Type != meta.TypeDirectory {
+		if isCopy || is(first.replaced, found) || g.mayReplace(e, found) && found.Type != meta.TypeDirectory {
 			return isCopy, nil
 		}
 		return false, errNoLink
@@ -184,7 +207,7 @@ func (g *getter) examine(e *walk.Entry, in *target, name string, found *meta.Att
 		return false, err
 	case !same:
 		return false, g.checkReplaceable(e, in, name, found)
-	case opened.Nlink > 1 && !hasAttributes && !g.mayReplace(e) && !isClosed(in.file, name):
+	case opened.Nlink > 1 && !hasAttributes && !g.mayReplace(e, found) && !isClosed(in.file, name):
 		return false, g.replacing.refuse()
 	case opened.Nlink > 1:
 		return hasAttributes, nil
@@ -198,7 +221,7 @@ func (g *getter) examine(e *walk.Entry, in *target, name string, found *meta.Att
 
 // checkReplaceable is for what differs from the original. An empty file has nothing to lose, unless somebody is about to write it.
 func (g *getter) checkReplaceable(e *walk.Entry, in *target, name string, found *meta.Attr) error {
-	if g.mayReplace(e) || isEmptyFile(found) && isClosed(in.file, name) {
+	if g.mayReplace(e, found) || isEmptyFile(found) && isClosed(in.file, name) {
 		return nil
 	}
 	return g.replacing.refuse()

@@ -146,3 +146,77 @@ func TestAHugeSparseFileDoesNotStopAManifest(t *testing.T) {
 	_, err := Verify(ctx, how, "/", r)
 	r.equal("the run", []any{told, err}, []any{[]string{"unchecked /huge", fmt.Sprintf("%x small", sha256.Sum256(make([]byte, small)))}, nil})
 }
+
+var rotation = []string{"/t/a/first", "/t/a/first.old", "/t/z/d/d/loose", "/t/a/first"}
+
+func TestGetKeepsAFileThatMadeWayForAnother(t *testing.T) {
+	r := newRigWithMoves(t, rotation...)
+	r.get("/t", "copy")
+	r.equal("the copy", r.shell("cat copy/a/*"), "333\n1\n")
+	r.failed(nil)
+}
+
+func TestGetReplacesItsOwnCopyInAFolderThatItDidNotMake(t *testing.T) {
+	r := newRigWithMoves(t, rotation[2:]...)
+	r.shell("mkdir -p copy/a")
+	r.get("/t", "copy")
+	r.equal("the copy", r.shell("cat copy/a/*"), "333\n")
+	r.failed(nil)
+
+	r = newRigWithMoves(t, rotation[2:]...)
+	r.shell("mkdir copy; cp -a t/a copy")
+	r.get("/t", "copy")
+	r.equal("a file that was there before", r.shell("cat copy/a/*"), "1\n")
+	r.failed(map[string]error{"/t/a/first": ErrTaken})
+}
+
+func TestDiskUsageCountsBothFilesThatHadOneName(t *testing.T) {
+	r := newRigWithMoves(t, rotation...)
+	r.equal("after a file made way", r.du("/t", 0), []string{"/t 3 9 6"})
+	r.failed(nil)
+	r = newRigWithMoves(t, "/t/z/d/d/box/deed", "/t/z/d/d/box/first", "/t/a", "/t/b", "/t/z/d/d/box", "/t/a")
+	r.equal("after a directory made way", r.du("/t", 0), []string{"/t 3 9 6"})
+	r.failed(nil)
+}
+
+func TestFindPrintsAMatchAtAPathThatHadNone(t *testing.T) {
+	r := newRigWithMoves(t, rotation...)
+	r.equal("one match", r.find("/t", Query{}, "type", "f", "size", "4"), []string{"/t/a/first"})
+	r.failed(nil)
+	r = newRigWithMoves(t, rotation...)
+	r.equal("two matches", r.find("/t", Query{}, "name", "first"), []string{"/t/a/first"})
+	r.failed(nil)
+}
+
+func TestAManifestSaysThatTwoFilesHadOneName(t *testing.T) {
+	r := newRigWithMoves(t, rotation...)
+	_, result, err := r.verify(Verification{Listed: func([]byte, string) error { return nil }}, "/t")
+	r.equal("the run", []any{result.Unchecked, err}, []any{uint64(1), nil})
+}
+
+func TestAWalkOfTheRootGoesBackForTheNewestFile(t *testing.T) {
+	r := newRig(t)
+	dir := must(r.session.Mkdir(t.Context(), "/z", 0o755))
+	must(r.session.Mkdir(t.Context(), "/z/inner", 0o755))
+	must(r.session.Create(t.Context(), "/deed", 0o644, client.Content{}))
+	var hide, comeBack sync.Once
+	do := func(request meta.Request) { r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: request}) }
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		switch {
+		case calls[0].Op != meta.OpList:
+		case calls[0].At != dir.Inode:
+			hide.Do(func() {
+				do(meta.Request{Op: meta.OpRename, Path: "deed", ToPath: "z/inner/deed"})
+			})
+		default:
+			comeBack.Do(func() {
+				do(meta.Request{Op: meta.OpRename, Path: "z/inner/deed", ToPath: "deed"})
+				do(meta.Request{Op: meta.OpRmdir, Path: "z/inner"})
+				do(meta.Request{Op: meta.OpRmdir, Path: "z"})
+			})
+		}
+		return gatewaytest.Answered
+	})
+	r.equal("find", r.find("/", Query{}, "name", "deed"), []string{"/deed"})
+	r.failed(nil)
+}

@@ -62,6 +62,8 @@ type Verification struct {
 	Listed func(sum []byte, name string) error
 }
 
+var errPathListed = fmt.Errorf("%w: the manifest has this path for something that has moved away since; run the command again", walk.ErrChanged)
+
 // verifier is one run of Verify.
 type verifier struct {
 	*Verification
@@ -229,6 +231,9 @@ func (v *verifier) run(ctx context.Context, top *walk.Entry) error {
 			return nil // a file that was read twice spoils only a manifest
 		}
 		return w.Leave(dir, failure)
+	}
+	if v.Listed != nil {
+		w.Displaced = func(e *walk.Entry) error { return w.Leave(e, errPathListed) }
 	}
 	group.Go(func() error {
 		defer close(inOrder)

@@ -50,7 +50,11 @@ func (r *wholeRun) listGathered(ctx context.Context, dir *Entry, after string) (
 
 // arrivalsIn returns the entries of some directories that are still to be visited, each with what is gathered beneath it.
 func (r *wholeRun) arrivalsIn(changed map[uint64]*Entry) ([]*Entry, error) {
-	maps.Copy(changed, r.aboveNew)
+	for inode, dir := range r.aboveNew {
+		if changed[inode] == nil || dir.Attr.Version < changed[inode].Attr.Version {
+			changed[inode] = dir
+		}
+	}
 	arrivals, err := r.unmetIn(slices.Collect(maps.Values(changed)))
 	room := uint64(maxGathered)
 	for level := arrivals; err == nil && len(level) > 0; {
@@ -143,7 +147,7 @@ func (r *wholeRun) withoutMet(entries []*Entry) ([]*Entry, error) {
 		meetings[e.Attr.Inode], metAt[e.pathHash] = 0, 0
 	}
 	err := r.trail.each(r.top, func(m mark) {
-		if _, isWanted := meetings[m.inode]; isWanted {
+		if _, isWanted := meetings[m.inode]; isWanted && !r.undone[visit{m.inode, m.path}] {
 			meetings[m.inode]++
 		}
 		if _, isWanted := metAt[m.path]; isWanted {
@@ -152,11 +156,14 @@ func (r *wholeRun) withoutMet(entries []*Entry) ([]*Entry, error) {
 	})
 	for _, e := range entries {
 		inode := e.Attr.Inode
+		if meetings[inode] > 0 && metAt[e.pathHash] != inode {
+			r.movedTo[inode] = e.Parent.Attr.Inode
+		}
 		switch {
 		case metAt[e.pathHash] == inode || meetings[inode] > 0 && (e.IsDir() || meetings[inode] >= e.Attr.Nlink):
 			continue
 		case metAt[e.pathHash] != 0:
-			e.Return = Replaced
+			e.Return, e.former = Replaced, metAt[e.pathHash]
 		case meetings[inode] > 0:
 			e.Return = Linked
 		default:

@@ -30,6 +30,8 @@ type Entry struct {
 	// Prepare sets Skip to keep the walk from going into a directory, and Note to whatever later steps need.
 	Note any
 	Skip bool
+	// Prepare sets LeavesPathFree for a file that is of no interest, so that one which takes its path counts as Arrived.
+	LeavesPathFree bool
 	// Return is zero unless a Whole has gone back for the entry.
 	Return Return
 
@@ -38,6 +40,8 @@ type Entry struct {
 	// pathHash stands for the path in a trail. gathered, unless nil, takes the place of a directory's listing on the way back.
 	pathHash uint64
 	gathered *gathered
+	// former is the inode that was last met at the path of an entry that is Replaced.
+	former uint64
 }
 
 // Top looks up the top of a tree. As in a shell, it follows a final symlink only if the path ends with a slash.

@@ -68,9 +68,13 @@ func (t *trail) add(e *Entry, level int) {
 	case !e.IsDir() && e.Attr.Nlink > 1:
 		kind = oneOfLinks
 	}
+	path := e.pathHash
+	if e.LeavesPathFree && !e.IsDir() {
+		path = 0
+	}
 	b := binary.LittleEndian.AppendUint16(append(t.recent, kind), uint16(level))
 	b = binary.LittleEndian.AppendUint64(b, e.Attr.Inode)
-	b = binary.LittleEndian.AppendUint64(b, e.pathHash)
+	b = binary.LittleEndian.AppendUint64(b, path)
 	if kind >= listedDirectory {
 		b = binary.LittleEndian.AppendUint64(b, e.Attr.Version)
 		b = binary.LittleEndian.AppendUint16(b, uint16(len(e.Name)))

@@ -55,6 +55,10 @@ type Whole struct {
 	IsPassing func(*Entry) bool
 	// Changed is told of a directory with an ErrChanged, or with the error that kept the walk from looking at it again.
 	Changed func(dir *Entry, failure error) error
+	// Displaced, unless nil, is told at the end of each Replaced entry whose forerunner at that path is still in the tree.
+	Displaced func(successor *Entry) error
+	// Overwrites says that the visit of a Replaced file undoes that of its forerunner, which is visited again if it is still in the tree.
+	Overwrites bool
 }
 
 // wholeRun is one walk of a Whole.
@@ -63,6 +67,7 @@ type wholeRun struct {
 	ctx   context.Context
 	top   *Entry
 	trail trail
+	rivals
 	// returns counts the passes after the first.
 	returns int
 	// hasVisited says that the trail has grown since it was last searched for repeats.
@@ -88,6 +93,7 @@ type wholeRun struct {
 func (w *Whole) Walk(ctx context.Context, top *Entry) (err error) {
 	r := &wholeRun{Whole: w, ctx: ctx, top: top, horizon: map[int]uint64{}, versions: map[uint64]uint64{}, failed: map[uint64]error{}}
 	r.aboveNew = map[uint64]*Entry{}
+	r.movedTo, r.undone = map[uint64]uint64{}, map[visit]bool{}
 	r.trail.seed = maphash.MakeSeed()
 	defer r.trail.close()
 	if !top.IsDir() || top.Skip {
@@ -100,11 +106,17 @@ func (w *Whole) Walk(ctx context.Context, top *Entry) (err error) {
 		return top.About(err)
 	}
 	err = r.pass(top)
+	if err == nil && top.Attr.Inode == meta.Root {
+		err = top.About(r.widenHorizonByRoots())
+	}
 	for isSettled := false; err == nil && !isSettled && r.returns < maxReturns; {
 		r.returns++
 		isSettled, err = r.goBack()
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return r.tellOfDisplaced()
 }
 
 func (r *wholeRun) pass(top *Entry) error {
@@ -141,6 +153,9 @@ func (r *wholeRun) isPassing(e *Entry) bool {
 
 func (r *wholeRun) note(e *Entry) {
 	r.widenHorizon(&e.Attr)
+	if e.Return == Replaced {
+		r.noteSuccessor(e)
+	}
 	if !r.isPassing(e) {
 		r.trail.add(e, e.Depth-r.top.Depth)
 	}
@@ -151,6 +166,15 @@ func (r *wholeRun) widenHorizon(a *meta.Attr) {
 		cell := meta.CellOf(a.Inode)
 		r.horizon[cell] = max(r.horizon[cell], a.Version&meta.MaxNumber)
 	}
+}
+
+// widenHorizonByRoots is for what was made in the root, whose number belongs to no one cell.
+func (r *wholeRun) widenHorizonByRoots() error {
+	roots, err := r.Bulk.Roots(r.ctx)
+	for cell, root := range roots {
+		r.horizon[cell] = max(r.horizon[cell], root.Version&meta.MaxNumber)
+	}
+	return err
 }
 
 func (r *wholeRun) isNewlyMade(e *Entry) bool {
@@ -180,9 +204,10 @@ func (r *wholeRun) goBack() (isSettled bool, err error) {
 		err = r.tellOfRepeats()
 	}
 	r.hasVisited = false
-	if err != nil || len(changed) == 0 {
+	if err != nil || len(changed) == 0 && !r.hasUndone {
 		return true, err
 	}
+	r.hasUndone = false
 	arrivals, err := r.arrivalsIn(changed)
 	if err != nil {
 		return false, err
@@ -284,7 +309,7 @@ func (r *wholeRun) tellOfRepeats() error {
 	met := map[uint64]bool{}
 	var failure error
 	err := r.trail.each(r.top, func(m mark) {
-		if m.in == nil || m.kind == oneOfLinks || m.kind == passedDirectory || failure != nil {
+		if m.in == nil || m.kind == oneOfLinks || m.kind == passedDirectory || r.undone[visit{m.inode, m.path}] || failure != nil {
 			return
 		}
 		_, mayHaveLeft := r.versions[m.in.Attr.Inode]

@@ -13,15 +13,15 @@ import (
 )
 
 // addOrphans follows a count, which no listing can tell of the removed files that are still open. Closing one would then give
-// the volume its room a second time. Only a copy of the cell shows them, so that is spared if the count has confirmed the bytes.
-func (in *invocation) addOrphans(cmd *cobra.Command, before meta.Usage) error {
-	now, err := in.usageOf(before.Account)
-	if err != nil || now.Bytes == before.Bytes || hasLostCount(now.Bytes) {
+// the volume its room a second time. Only a copy of the cell shows them. A count that confirms the bytes proves nothing, since an earlier one may have set those.
+func (in *invocation) addOrphans(cmd *cobra.Command, account uint64) error {
+	now, err := in.usageOf(account)
+	if err != nil || hasLostCount(now.Bytes) {
 		return err
 	}
 	o := &backupOptions{rate: 16 << 20}
 	err = o.withCells(in, func(cells []backup.Live) error {
-		return in.correctBytes(o.job(cmd, os.TempDir()), cells[meta.CellOf(before.Account)], before.Account)
+		return in.correctBytes(o.job(cmd, os.TempDir()), cells[meta.CellOf(account)], account)
 	})
 	if err != nil {
 		return fmt.Errorf("the count has been set, but may lack removed files that are still open: %w", err)

@@ -11,6 +11,14 @@ import (
 )
 
 func TestAFileThatIsOpenAndUnlinkedDuringARecountGivesNoRoom(t *testing.T) {
+	recountWithAnOrphan(t, func(*quotaRig) {})
+}
+
+func TestARecountMendsOneThatEndedBeforeItsSurvey(t *testing.T) {
+	recountWithAnOrphan(t, func(r *quotaRig) { must(0, r.recount("/v")) })
+}
+
+func recountWithAnOrphan(t *testing.T, before func(*quotaRig)) {
 	startArchive(t, "--gateways", "1")
 	c := must(client.Dial(t.Context(), must(client.LoadConfig(os.Getenv(configVariable))), client.Options{Patience: time.Minute}))
 	defer c.Close()
@@ -21,6 +29,7 @@ func TestAFileThatIsOpenAndUnlinkedDuringARecountGivesNoRoom(t *testing.T) {
 	r.write(meta.Request{Op: meta.OpCreate, Path: "v/unlinked", Size: 400})
 	opened := must(r.session.Do(r.ctx, &meta.Request{Op: meta.OpOpen, Path: "v/unlinked", Access: meta.Read}))
 	r.write(meta.Request{Op: meta.OpUnlink, Path: "v/unlinked"})
+	before(r)
 	err := runLine(t, io.Discard, "quota recount /v")
 	if err != nil {
 		t.Fatal(err)

@@ -116,7 +116,7 @@ can then be renamed or linked across its edge. What it holds by then is counted 
 			err = in.setQuota(path, change)
 		}
 		if err == nil && (hasLostCount(before.Files) || hasLostCount(before.Bytes)) {
-			err = in.addOrphans(cmd, before)
+			err = in.addOrphans(cmd, before.Account)
 		}
 		if err == nil {
 			err = in.showUsage(path)
@@ -176,8 +176,8 @@ func recountCommand() *cobra.Command {
 		Short: "Count a volume's files and bytes afresh",
 		Long: `Count a volume's files and bytes afresh, by listing all of it.
 
-Changes that are made meanwhile are counted too. If the bytes come out otherwise than they
-stood, it copies the cell to $TMPDIR as fsck does, to add the removed files that are still open.
+Changes that are made meanwhile are counted too. It then copies the cell to $TMPDIR,
+as fsck does, to add the removed files that are still open.
 
 A volume that cannot be counted is full until it can: its writers never pause, a part of it
 lies too deep, or one of its files has a hard link outside it.
@@ -191,7 +191,7 @@ The root's count is of all that is in no volume.`,
 			err = in.recount(path)
 		}
 		if err == nil {
-			err = in.addOrphans(cmd, before)
+			err = in.addOrphans(cmd, before.Account)
 		}
 		if err == nil {
 			err = in.showUsage(path)

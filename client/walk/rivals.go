@@ -1,0 +1,52 @@
+package walk
+
+// This file is about an entry that makes way for another, as in "mv report report.old; mv draft report".
+// Both are in the tree all the time, and a walk may meet both at one path.
+
+// wholly is a version before all others, so that a directory which has it is listed again in full.
+const wholly = 1
+
+// visit is an inode at a path.
+type visit struct{ inode, path uint64 }
+
+// rivals is what a walk knows of such entries.
+type rivals struct {
+	// movedTo has the inodes that have been met and then seen at another path, each with its directory there.
+	movedTo map[uint64]uint64
+	// successors are the Replaced entries that have been visited.
+	successors []*Entry
+	// undone has the visits that they have made void. hasUndone says that such an inode waits to be visited again.
+	undone    map[visit]bool
+	hasUndone bool
+}
+
+func (r *wholeRun) noteSuccessor(e *Entry) {
+	if r.Displaced != nil {
+		r.successors = append(r.successors, e)
+	}
+	if !r.Overwrites || e.IsDir() {
+		return
+	}
+	r.undone[visit{e.former, e.pathHash}] = true
+	if dir := r.movedTo[e.former]; dir != 0 {
+		r.versions[dir], r.hasUndone = wholly, true
+	}
+}
+
+// hasDisplaced reports whether what was met at a Replaced entry's path has moved elsewhere in the tree, by itself or with a directory.
+func (r *wholeRun) hasDisplaced(e *Entry) bool {
+	return e.Return == Replaced && (r.movedTo[e.former] != 0 || r.hasDisplaced(e.Parent))
+}
+
+func (r *wholeRun) tellOfDisplaced() error {
+	for _, e := range r.successors {
+		if !r.hasDisplaced(e) {
+			continue
+		}
+		err := r.Displaced(e)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
