@@ -11,5 +11,5 @@ A walk that lists each directory once misses what moves behind it ([J34](bugs/J3
 | The same, with a record of what was met. | Chosen. The record is only appended to and scanned, so it can lie in a file. |
 
 A pass in which no directory has changed proves that nothing was missed. Where a writer never pauses there is no such pass. The walk then goes back eight times, and passes over inodes that were made after its first pass.
-It fails if the last time still finds an older one. That is no proof: a file that moves out of the way of all nine listings leaves only changed versions, as a temporary file does.
+It fails if the last time still finds an older one. That is no proof: a file that moves out of the way of all nine listings leaves only changed versions, as a temporary file does ([RM3](bugs/RM3-a-file-dodges-every-listing.md)).
 Failing on those would fail every walk of a busy tree. `hold -r` and `retain -r`, whose files' owners have a reason to dodge, do fail on them.

@@ -220,3 +220,10 @@ func TestAWalkOfTheRootGoesBackForTheNewestFile(t *testing.T) {
 	r.equal("find", r.find("/", Query{}, "name", "deed"), []string{"/deed"})
 	r.failed(nil)
 }
+
+func TestDiskUsageSaysSoIfItVisitedAFilesNewPlaceFirst(t *testing.T) {
+	r := newRigWithMoves(t, "/t/z/later", "/t/z/d/d/box/later")
+	must(r.session.Create(t.Context(), "/t/z/later", 0o644, client.Content{}))
+	r.du("/t", 0)
+	r.failed(map[string]error{"/t/z": walk.ErrMetTwice})
+}

@@ -23,7 +23,7 @@ var ErrChanged = errors.New("the tree changed while it was read")
 
 var (
 	// ErrMetTwice is an ErrChanged by which nothing was missed.
-	ErrMetTwice  = fmt.Errorf("%w: an entry that had been met before has moved here, and was met again; run the command again", ErrChanged)
+	ErrMetTwice  = fmt.Errorf("%w: an entry has moved to or from here, and was met twice; run the command again", ErrChanged)
 	errMoved     = fmt.Errorf("%w: this directory has moved and gained entries; run the command again", ErrChanged)
 	errUnsettled = fmt.Errorf("%w: entries keep moving here, so some may have been missed; run the command again", ErrChanged)
 )
@@ -304,21 +304,30 @@ func (r *wholeRun) changedDirectories() (map[uint64]*Entry, error) {
 	return changed, cmp.Or(stats.Wait(), err, r.ctx.Err())
 }
 
-// tellOfRepeats finds what has left a directory for one that the walk came to later.
+// tellOfRepeats finds what has left a directory for one that was listed later. That one may still come first in the trail.
 func (r *wholeRun) tellOfRepeats() error {
+	counts := func(m mark) bool {
+		return m.in != nil && m.kind != oneOfLinks && m.kind != passedDirectory && !r.undone[visit{m.inode, m.path}]
+	}
+	// met has the inodes that may have left a directory.
 	met := map[uint64]bool{}
-	var failure error
-	err := r.trail.each(r.top, func(m mark) {
-		if m.in == nil || m.kind == oneOfLinks || m.kind == passedDirectory || r.undone[visit{m.inode, m.path}] || failure != nil {
+	failure := r.trail.each(r.top, func(m mark) {
+		if !counts(m) {
 			return
 		}
-		_, mayHaveLeft := r.versions[m.in.Attr.Inode]
-		switch {
-		case met[m.inode]:
-			failure = r.tell(m.in, ErrMetTwice)
-		case mayHaveLeft:
-			met[m.inode] = true
+		if _, hasChanged := r.versions[m.in.Attr.Inode]; hasChanged {
+			met[m.inode] = false
 		}
+	})
+	err := r.trail.each(r.top, func(m mark) {
+		wasMet, mayHaveLeft := met[m.inode]
+		if !mayHaveLeft || !counts(m) || failure != nil {
+			return
+		}
+		if wasMet {
+			failure = r.tell(m.in, ErrMetTwice)
+		}
+		met[m.inode] = true
 	})
 	return cmp.Or(failure, err)
 }

@@ -55,8 +55,12 @@ func (l *lister) list(dir string) error {
 		return err
 	}
 	if attr.Type == meta.TypeSymlink && !l.long && !l.itself {
-		if target, err := l.Stat(l.ctx, dir); err == nil {
+		target, err := l.Stat(l.ctx, dir)
+		switch {
+		case err == nil:
 			attr = target
+		case strings.HasSuffix(dir, "/") || isOutage(err): // the link itself is not what was asked for
+			return err
 		}
 	}
 	if attr.Type != meta.TypeDirectory || l.itself {

@@ -34,3 +34,15 @@ func TestNoLockIsPlacedThroughAnotherUsersSymlink(t *testing.T) {
 		})
 	}
 }
+
+func TestLsFailsOnADirectoryBehindASymlinkThatItMayNotFollow(t *testing.T) {
+	_, _, s := startWithSession(t)
+	must(s.Mkdir(t.Context(), "/real", 0o755))
+	must(s.Do(t.Context(), &meta.Request{Op: meta.OpSymlink, Path: "/hers", Value: "real", As: &gatewaytest.User.User}))
+	if err := runLine(t, io.Discard, "ls -R /hers/"); !errors.Is(err, meta.AccessDenied) {
+		t.Errorf("the directory gave %v", err)
+	}
+	if err := runLine(t, io.Discard, "ls /hers"); err != nil {
+		t.Errorf("the symlink itself gave %v", err)
+	}
+}

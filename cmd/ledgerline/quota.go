@@ -144,7 +144,7 @@ func (in *invocation) setQuota(path string, change func(limits *meta.Usage)) err
 	awaitsCount := unmark(&limits) || isNew && dir.Size > 0
 	change(&limits)
 	if awaitsCount {
-		limits.FileLimit = markAwaiting(limits.FileLimit)
+		markAwaiting(&limits)
 	}
 	err = in.session.SetQuota(in.ctx, path, limits.FileLimit, limits.ByteLimit)
 	if err != nil {

@@ -211,3 +211,28 @@ func TestAQuotaWhoseFirstCountBrokeOffIsCountedWhenItIsSetAgain(t *testing.T) {
 		t.Errorf("the limit is %d files", usage.FileLimit)
 	}
 }
+
+func TestALoneLimitOfFilesBindsThoughItsFirstCountBrokeOff(t *testing.T) {
+	cell, c, s := startWithSession(t)
+	ctx, interrupt := context.WithCancel(t.Context())
+	in := &invocation{Client: c, ctx: ctx, session: s}
+	must(s.MkdirAll(ctx, "/v/old", 0o755))
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpWatch }) {
+			interrupt()
+		}
+		return gatewaytest.Answered
+	})
+	limit := func(limits *meta.Usage) { limits.FileLimit = 1 }
+	if in.setQuota("/v", limit) == nil {
+		t.Fatal("the count did not break off")
+	}
+	in.ctx = t.Context()
+	if _, err := s.MkdirAll(in.ctx, "/v/first/second", 0o755); !errors.Is(err, meta.NoSpace) {
+		t.Errorf("a second entry gave %v", err)
+	}
+	must(0, in.setQuota("/v", limit))
+	if u := must(c.Do(in.ctx, &meta.Request{Op: meta.OpUsage, Path: "v"})).Usage; u.Files != 2 || u.FileLimit != 1 || u.ByteLimit != 0 {
+		t.Errorf("once it was set again: %+v", u)
+	}
+}

@@ -23,3 +23,7 @@ None.
 ## Test
 
 `archive.TestAManifestLeavesOutPartialFiles`, `archive.TestABagTellsALineBreakFromItsEscape`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

@@ -14,12 +14,16 @@ A new account starts at zero, and nothing said that its count had not ended.
 
 ## Fix
 
-The write that makes the account puts a mark in the top byte of its file limit, which the end of a count takes off. A lost figure would not do, since the root's figures would then never be lowered. An attribute would take a second write, and a locked directory refuses it. Counting at every `quota set` would declare a busy volume full.
+The write that makes the account puts a mark in the top byte of a limit, which the end of a count takes off. A lost figure would not do, since the root's figures would then never be lowered. An attribute would take a second write, and a locked directory refuses it. Counting at every `quota set` would declare a busy volume full.
 
 ## Cost
 
-One more write. The limit of files binds only after the first count, and gRPC's `Usage` shows the marked limit until then. A count that an earlier release left unfinished needs `quota recount`.
+One more write. If both limits are set, that of files binds only after the first count, and gRPC's `Usage` shows the marked limit until then. A count that an earlier release left unfinished needs `quota recount`.
 
 ## Test
 
 `ledgerline.TestAQuotaWhoseFirstCountBrokeOffIsCountedWhenItIsSetAgain`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger. Writes after a killed count found RM7.

@@ -23,3 +23,7 @@ A read for each such directory.
 ## Test
 
 `ledgerline.TestARecursiveRetentionSucceedsInAVault`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

@@ -23,3 +23,7 @@ A look-up for each folder that the lines name.
 ## Test
 
 `archive.TestAManifestsPathsMayPassSymlinks`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

@@ -23,3 +23,7 @@ None.
 ## Test
 
 `client.TestAReadableFileThatIsReplacedAsItIsOpenedIsNotDenied`, `client.TestADirectoryThatIsReplacedAsItIsListedIsFound`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

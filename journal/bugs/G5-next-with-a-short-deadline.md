@@ -23,3 +23,7 @@ A goroutine for each read.
 ## Test
 
 `client.TestCallsOfNextWithShortDeadlinesAddUp`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

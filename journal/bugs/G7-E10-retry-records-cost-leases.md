@@ -20,3 +20,7 @@ Beyond the quota, a repeated `Renew` runs again, and may give a later deadline. 
 ## Test
 
 The limit "renewals beyond the retry units" of each variant's `TestConformance`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

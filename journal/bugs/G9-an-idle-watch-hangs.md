@@ -23,3 +23,7 @@ A read and a new stream every 15 s for each idle watcher of the Go client.
 ## Test
 
 `client.TestAnIdleWatcherDoesNotRelyOnASilentStream`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

@@ -19,3 +19,7 @@ Up to eight bytes for each file that is deposited under a hold. A cell has the f
 ## Test
 
 `spec/cases/11-filled.txt`, which shows both versions.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

@@ -22,3 +22,7 @@ A user's symlink in `/` no longer works for others: root must own it. A mount le
 ## Test
 
 `spec/cases/05-planted-symlinks.txt`, `TestAStrangersSymlinkInAStickyDirectoryIsNotFollowedInAnyCell` and `TestNoLockIsPlacedThroughAnotherUsersSymlink`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger. A dozen commands were led through planted symlinks, on one cell and on two, which found RM6. Forwards still worked for others, also with the client of 0.5.0.

@@ -19,3 +19,7 @@ A cell has the fix only once it is switched.
 ## Test
 
 `spec/cases/12-trusted.txt`, which shows both versions.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

@@ -23,3 +23,7 @@ The manifest lacks such a file, and the command says so and fails.
 ## Test
 
 `archive.TestAHugeSparseFileDoesNotStopAManifest`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

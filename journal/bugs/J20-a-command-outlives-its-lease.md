@@ -23,3 +23,7 @@ A kernel timer kills the supervisor at the deadline, and so all that it traces. 
 ## Test
 
 `TestNothingThatACommandStartedOutlivesItsLease` ("both are stopped") and `TestNothingOutlivesANestedHolderAndItsSupervisor` in `cmd/ledgerline`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger. Nested holders, and commands that fail or cannot start, behaved.

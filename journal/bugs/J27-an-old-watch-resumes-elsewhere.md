@@ -23,3 +23,7 @@ An old client that reconnects, or reads several feeds, gets `CURSOR_EXPIRED` for
 ## Test
 
 `gateway.TestAnOldClientGoesOnAtTheSwitchButCannotResume`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

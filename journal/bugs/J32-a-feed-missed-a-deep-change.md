@@ -20,3 +20,7 @@ A cell has the fix only once it is switched.
 ## Test
 
 The limit "feeds far above a link" of each variant's `TestConformance`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

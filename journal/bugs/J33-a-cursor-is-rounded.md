@@ -23,3 +23,7 @@ A reader that demands a number fails there, and must take `cursor_text`.
 ## Test
 
 `ledgerline.TestNoReaderOfJSONRoundsACursor`.
+
+## Attacked
+
+The change was only read.

@@ -23,3 +23,7 @@ A read for each directory in each pass, and 19 bytes of a temporary file for eac
 ## Test
 
 `TestGetGoesBackForWhatMovedBehindIt` and its neighbours in `client/archive/moving_test.go`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger. Timed and random renames between the steps of a walk found RM1 to RM4 and RM8.

@@ -23,3 +23,7 @@ None. A root that has not changed is no longer listed twice.
 ## Test
 
 `ledgerline.TestARecursiveLockOfTheRootNoticesAFileThatDodgesItsPages`.
+
+## Attacked
+
+`hold -r /` and its lifting worked on one cell and on two. No file was moved meanwhile.

@@ -14,12 +14,16 @@ No request lists an account's orphans.
 
 ## Fix
 
-If the count changes the bytes, the command surveys a copy of the cell, as the migration does, and corrects the figure by what that shows.
+The command surveys a copy of the cell, as the migration does, and corrects the figure by what that shows.
 
 ## Cost
 
-One copy of the cell, or more if it had to correct. A recount that is killed between the count and the copy leaves the figure too low, and another sees that only once those files are closed.
+One copy of the cell, or more if it had to correct. A recount that is killed between the count and the copy leaves the figure too low until it is repeated.
 
 ## Test
 
 `ledgerline.TestAFileThatIsOpenAndUnlinkedDuringARecountGivesNoRoom`, which now runs the command on a real cell, since the model cell cannot be copied.
+
+## Attacked
+
+A recount that was repeated after a failed copy found RM5.

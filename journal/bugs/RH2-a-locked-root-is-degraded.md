@@ -19,3 +19,7 @@ A lock on the root no longer covers the names that begin with `trusted.ledgerlin
 ## Test
 
 `TestVerifyKeepsItsFindingsUnderAHoldOnTheRoot` and `spec/cases/12-trusted.txt`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

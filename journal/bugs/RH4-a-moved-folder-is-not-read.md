@@ -23,3 +23,7 @@ A resumed run reads again all beneath a directory which, like its parent, has me
 ## Test
 
 `archive.TestAResumedVerifyReadsAFolderThatMovedInAndThenGainedAnEntry`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

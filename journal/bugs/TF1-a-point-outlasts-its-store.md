@@ -17,3 +17,7 @@ A run that an earlier release left unfinished begins afresh.
 ## Test
 
 `archive.TestAPointInAFormerStoreIsNotResumed`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

@@ -19,3 +19,7 @@ Writes in `/` can wait for 0.4 s. Under rules 5, over a link too slow for three 
 ## Test
 
 `TestTheStoreIsAssignedOnlyUnderAGuardHoweverBusyTheRootIs`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.

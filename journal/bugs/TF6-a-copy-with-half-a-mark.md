@@ -19,3 +19,7 @@ None.
 ## Test
 
 `TestACopyFromTheMiddleOfAnExportIsRefused`.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger.
