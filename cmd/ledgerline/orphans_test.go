@@ -3,6 +3,7 @@ package main
 import (
 	"io"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,5 +39,24 @@ func recountWithAnOrphan(t *testing.T, before func(*quotaRig)) {
 	usage := must(r.Do(r.ctx, &meta.Request{Op: meta.OpUsage, Path: "v"})).Usage
 	if usage.Bytes != 600 {
 		t.Errorf("the volume holds 600 bytes, and is charged for %d", usage.Bytes)
+	}
+}
+
+// The transcript of the quotas cannot have this, since its model cell cannot be copied.
+func TestARecountConfirmsFiguresThatAreRight(t *testing.T) {
+	startArchive(t, "--gateways", "1")
+	for _, line := range []string{
+		"mkdir -p /d/sub /e", "touch /d/sub/f /d/g", "point /d/sub/f --size 1000 --locator here --digest " + strings.Repeat("ab", 32),
+		"ln /d/sub/f /d/link", "ln -s elsewhere /d/s", "xattr set /d/g large " + strings.Repeat("x", 295),
+		"quota set /d --files 6", "touch /d/sixth", "rm /d/g", "quota set /e --files 3",
+	} {
+		must(0, runLine(t, io.Discard, line))
+	}
+	for volume, want := range map[string]string{"/d": "/d: 5 of 6 files, 1000 bytes\n", "/": "/: 2 files, 0 bytes (all that is in no volume)\n"} {
+		var printed strings.Builder
+		err := runLine(t, &printed, "quota recount "+volume)
+		if err != nil || printed.String() != want {
+			t.Errorf("the recount of %s printed %q: %v", volume, &printed, err)
+		}
 	}
 }
