@@ -28,6 +28,8 @@ type view struct {
 	lookups uint64
 	// telling is held, before the node's work lock, to drop the kernel's pages. That blocks a thread while a page is in use.
 	telling sync.Mutex
+	// sizing is held, before the work lock, while the kernel is given a size.
+	sizing sync.Mutex
 	// takingBack is held while lent pages are being dropped.
 	takingBack sync.Mutex
 	// writingBack is held for reading, before the work lock, from when pages of a mapping have come until they are in the draft.
@@ -66,6 +68,7 @@ type view struct {
 	latest part
 	// shownSize is the size that the kernel was last given. The one that it goes by lies from kernelSize to kernelLimit.
 	shownSize, kernelSize, kernelLimit uint64
+	cuts                               comingCuts
 	// hasShrunk says that a read has found the end below kernelLimit. It is never cleared, since a late reply may bring back a former size.
 	hasShrunk bool
 	// formerEnds are the other sizes that the kernel may have gone by when its next write began.
@@ -303,6 +306,7 @@ func (fs *filesystem) followAppends(v *view) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	v.miss(contents.Extents{{Start: int64(kept.attr.Size), End: int64(n.fetched.Size)}})
 	v.followLocked()
 	// The file may have been saved again during the comparison.
 	attr.Size, attr.Digest, attr.Locator = n.fetched.Size, n.fetched.Digest, n.fetched.Locator
@@ -335,6 +339,13 @@ func (fs *filesystem) admit(h *handle, thread uint32) error {
 		return syscall.ESTALE
 	default:
 		fs.breakPasses(h, toRead, v)
+		if kept != nil && slices.Contains(v.node.viewsWith(func(other *handle) bool { return other != h && other.writes() }), v) {
+			err := fs.load(v.node)
+			if err != nil {
+				return err
+			}
+			fs.noteChangesSince(v, kept)
+		}
 		v.follow()
 	}
 	return nil
