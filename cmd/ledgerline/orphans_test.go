@@ -46,7 +46,7 @@ func recountWithAnOrphan(t *testing.T, before func(*quotaRig)) {
 func TestARecountConfirmsFiguresThatAreRight(t *testing.T) {
 	startArchive(t, "--gateways", "1")
 	for _, line := range []string{
-		"mkdir -p /d/sub /e", "touch /d/sub/f /d/g", "point /d/sub/f --size 1000 --locator here --digest " + strings.Repeat("ab", 32),
+		"mkdir -p /d/sub /e", "touch /d/sub/f /d/g", "point /d/sub/f --external --size 1000 --locator here --digest " + strings.Repeat("ab", 32),
 		"ln /d/sub/f /d/link", "ln -s elsewhere /d/s", "xattr set /d/g large " + strings.Repeat("x", 295),
 		"quota set /d --files 6", "touch /d/sixth", "rm /d/g", "quota set /e --files 3",
 	} {
