@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -52,7 +53,11 @@ func TestARecountConfirmsFiguresThatAreRight(t *testing.T) {
 	} {
 		must(0, runLine(t, io.Discard, line))
 	}
-	for volume, want := range map[string]string{"/d": "/d: 5 of 6 files, 1000 bytes\n", "/": "/: 2 files, 0 bytes (all that is in no volume)\n"} {
+	c := must(client.Dial(t.Context(), must(client.LoadConfig(os.Getenv(configVariable))), client.Options{Patience: time.Minute}))
+	defer c.Close()
+	record := must(c.Do(t.Context(), &meta.Request{Op: meta.OpGetXattr, At: meta.Root, Name: meta.StoreXattr})).Value // the root's only charge
+	ofRoot := fmt.Sprintf("/: 2 files, %d bytes (all that is in no volume)\n", len(meta.StoreXattr)+len(record))
+	for volume, want := range map[string]string{"/d": "/d: 5 of 6 files, 1000 bytes\n", "/": ofRoot} {
 		var printed strings.Builder
 		err := runLine(t, &printed, "quota recount "+volume)
 		if err != nil || printed.String() != want {
