@@ -35,6 +35,3 @@ A small file that has not been saved since it lost its name is still destroyed w
 On rules 7 its script passes, with and without its trigger. Truncating the nameless file found RI5.
 
 Shared, read-only and users' mounts were paused beside `trash drop` and `collect`, and their sessions ended by `revoke`. Two cases lacked an anchor: [RJ3](RJ3-anchors-that-were-missing.md).
-
-Shared, read-only and users' mounts were paused beside `trash drop` and `collect`, and their sessions ended by `revoke`. Two cases lacked an anchor: [RJ3](RJ3-anchors-that-were-missing.md).
-On rules 7 its script passes, with and without its trigger. Truncating the nameless file found RI5.
