@@ -16,10 +16,8 @@ In the last column, **read** means that the mechanism was seen in the named file
 | ID | What may happen | Source |
 |---|---|---|
 | J21 | A client in a virtual machine that is paused with all its clocks still believes in its leases when it wakes. *Inferred:* its cache and its mount then give stale names and attributes for up to 400 ms, and no fencing token guards a read. CACHE.md says that a paused holder has stopped in time. | bugs/C24, Cost; promise-checks.md, What the new scenarios can show. **read** (`client/suspension.go`, `client/cachelease.go`) |
-| J24 | After a mistaken `admit`, inode numbers, fencing tokens and cursors are given out again if a monitor of 0.4.0 leads. So they are if the stale log has a round from over 100 terms after any that the admitted monitor knew. O2b says that none is used twice. | no-demotion.md, Why it is safe ("Not covered"). **read** (`monitor/leap.go`) |
 | J33 | Two cells' cursors can collide after a leap of one of them, with a chance of at most 2^-20. | CHANGELOG.md, In programs; moving-to-rules-6.md, Cursors of different cells. **read** (`meta/cursor.go`) |
 | J35 | With `--cache`, a name can lead to the file that it used to name. SQLite on several machines is then not safe, nor is it in WAL mode on any mount. | MOUNT.md, What you can rely on and Locks. **unconfirmed** |
-| J37 | After the switch, the `fsck` of 0.4.0 reports damage in a sound cell, and its `collect` says that the cluster has forgotten contents. BACKUP.md's advice for a failed `fsck` is to restore an older backup. | UPGRADING.md, From rules 5 to 6; moving-to-rules-6.md, Attacked. **unconfirmed** |
 
 ## Security holes
 

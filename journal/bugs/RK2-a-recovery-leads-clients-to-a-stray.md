@@ -6,7 +6,12 @@
 
 **Cause.** The fix of [TC7](TC7-a-recovery-hid-a-volume.md) gives a forward to every entry whose name is free.
 
-**Fix.** None. To demand a voucher would bring TC7 back: a volume gets none if the first cell dies just after its forward, which is when that is lost. To mend only after a recovery that sees a loss would trust a report that has limits.
-The stray takes nobody's name, so this is the lesser harm.
+**Fix.** `recover` notes in the new log that the folders show no loss, unless it was given `--accept-loss`. The leader passes that on with its leap, unless an admission came between or an earlier loss is still to be mended.
+The gateways then write forwards only for entries with a voucher, which no stray has. They do not skip the mending, since that report has limits ([RK3](RK3-a-copy-outlived-a-time-under-the-last-release.md)).
 
-**Test.** `gateway.TestARecoveredCellWritesItsLostForwardsBeforeItAnswersForAFreeName` shows it, with the name `unvouched`.
+**Cost.** Four fields between nodes. A leader or a gateway that lacks them does as before. If the report is wrong, an entry without a voucher gets no forward back.
+
+**Test.** `gateway.TestARecoveryThatShowedNoLossLeadsOnlyToVouchedVolumes`, `monitor.TestALeapIsLosslessOnlyIfNoLossIsLeftToMend`, `recovery.TestOnlyALogThatIsShownToBeWholeIsCalledLossless`.
+
+**What remains.** After `admit` or `--accept-loss` a stray still gets a forward, as `gateway.TestARecoveryThatMayHaveLostWritesLeadsToNoStray` shows. To demand a voucher there would bring TC7 back:
+a file has none, and a volume gets none if the first cell dies just after its forward, which is when that is lost. The stray takes nobody's name, so this is the lesser harm.

@@ -33,10 +33,23 @@ func (l *leader) unmendedLeap() int64 {
 	if l.mayLackRounds() {
 		return wire.LeapIsOwed
 	}
-	if l.state.LeaptAt == 0 || slices.Contains(l.state.Revoked, revocation.ForwardsMended(l.cell.Name, l.state.LeaptAt)) {
+	if l.lastLeapIsMended() {
 		return 0
 	}
 	return l.state.LeaptAt
+}
+
+func (l *leader) lastLeapIsMended() bool {
+	return l.state.LeaptAt == 0 || slices.Contains(l.state.Revoked, revocation.ForwardsMended(l.cell.Name, l.state.LeaptAt))
+}
+
+// leapIsLossless is as in wire.Round, for the leap that is owed.
+func (l *leader) leapIsLossless() bool {
+	s := l.state
+	if l.electedOnAWord || l.check.RestsOnAWord() || !l.lastLeapIsMended() && s.LosslessLeap != s.LeaptAt {
+		return false
+	}
+	return s.EndsWithRecovery() && s.LosslessRecovery == s.RecoveredAt
 }
 
 // seededMillis of the line are more than the numbers that an import draws for its forwards.
@@ -54,10 +67,9 @@ func (l *leader) mayLackRounds() bool {
 	if l.copied {
 		return false
 	}
-	recovered := l.state.RecoveredAt != 0 && l.state.Round == l.state.RecoveredThrough
 	// Half the gap will do, since the log may end in a later term than the monitor that skipped knew of.
 	skipped := l.term-l.state.Era().GetTerm() > skippedTerms/2
-	return recovered || skipped || l.electedOnAWord || l.check.RestsOnAWord()
+	return l.state.EndsWithRecovery() || skipped || l.electedOnAWord || l.check.RestsOnAWord()
 }
 
 // awaitsClocks reports whether a leap is owed, and cannot be dated yet.
@@ -89,6 +101,7 @@ func (l *leader) leap() {
 		round.WallTime = l.state.WallTime + int64(time.Microsecond)
 	}
 	round.LeapAt = max(time.Unix(0, now).UnixMilli(), 0) + 1
+	round.LeapIsLossless = l.leapIsLossless()
 	if l.founds() {
 		round.LeapFounds = !l.mayLackRounds()
 		// Package numbering would take a date before the round's or the seeds' for a wrong clock, and skip a day.

@@ -22,6 +22,16 @@ var admitCommand = &wire.Message{Body: &wire.Message_Command{Command: &wire.Comm
 
 func (c *cell) admit() { c.broadcast(gateway, admitCommand) }
 
+// noteWord leaves some monitors' disks as an admission does.
+func (c *cell) noteWord(ids ...string) {
+	for _, id := range ids {
+		note, err := c.monitor(id).env.Disk().Open("word/taken")
+		if err != nil || note.Close() != nil {
+			c.t.Fatal(err)
+		}
+	}
+}
+
 // rebootAll cuts the power, and waits until the monitors would take an operator's word.
 func (c *cell) rebootAll() {
 	for _, m := range c.monitors {
@@ -269,12 +279,7 @@ func TestARecoveredCellMakesNoRoundWhileALostCacheLeaseCanLast(t *testing.T) {
 func TestALeaderThatIsElectedOnAnothersWordLeapsWithoutAGapInTheTerms(t *testing.T) {
 	c := newCell(t)
 	last := c.lastRound()
-	for _, id := range []string{"m2", "m3"} {
-		note, err := c.monitor(id).env.Disk().Open("word/taken")
-		if err != nil || note.Close() != nil {
-			t.Fatal(err)
-		}
-	}
+	c.noteWord("m2", "m3")
 	c.rebootAll()
 	c.expectOneLeap(last + 1)
 	c.rebootAll()

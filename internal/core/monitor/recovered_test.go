@@ -27,6 +27,10 @@ func (c *cell) recoverOnto(monitors ...*monitorNode) { c.recoverAsOf(0, monitors
 func (c *cell) recoverAsOf(wallTime int64, monitors ...*monitorNode) {
 	first := state.First(c.layout).State
 	first.WallTime = wallTime
+	c.recoverFrom(first, monitors...)
+}
+
+func (c *cell) recoverFrom(first *wire.State, monitors ...*monitorNode) {
 	first.RecoveredAt = recoveredAt
 	for _, m := range monitors {
 		m.env = nodetest.New(c.t, m.env.Self())
@@ -196,5 +200,31 @@ func TestAMonitorThatIsAloneSaysWhatToDoIfTheOthersAreLost(t *testing.T) {
 	c.run(3 * node.Second)
 	if !strings.Contains(strings.Join(c.alarms, ""), "RECOVERY.md") {
 		t.Errorf("the alarms are %q", c.alarms)
+	}
+}
+
+func TestALeapIsLosslessOnlyIfNoLossIsLeftToMend(t *testing.T) {
+	for name, given := range map[string]struct {
+		recovery     uint64
+		earlierLeap  int64
+		word, wanted bool
+	}{
+		"no loss":                           {recovery: recoveredAt, wanted: true},
+		"only an earlier recovery had none": {recovery: recoveredAt - 1},
+		"an unmended earlier loss":          {recovery: recoveredAt, earlierLeap: 1},
+		"an admission since":                {recovery: recoveredAt, word: true},
+	} {
+		c := newCell(t)
+		first := state.First(c.layout).State
+		first.LosslessRecovery, first.LeaptAt = given.recovery, given.earlierLeap
+		c.recoverFrom(first, c.monitors...)
+		if given.word {
+			c.noteWord("m1", "m2", "m3")
+		}
+		c.openMonitors()
+		c.run(20 * node.Second)
+		if c.view.UnmendedLeap <= 1 || (c.view.LosslessLeap == c.view.UnmendedLeap) != given.wanted {
+			t.Errorf("%s: the leap is of %d, and the last lossless one of %d", name, c.view.UnmendedLeap, c.view.LosslessLeap)
+		}
 	}
 }

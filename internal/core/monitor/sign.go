@@ -39,10 +39,11 @@ func changesStateCopy(c *wire.Control) bool {
 type settings struct {
 	rules, cells uint32
 	migrating    bool
+	leaptAt      int64
 }
 
 func (l *leader) settings() settings {
-	return settings{l.state.Rules, l.state.Cells, l.state.Migrating}
+	return settings{l.state.Rules, l.state.Cells, l.state.Migrating, l.state.LeaptAt}
 }
 
 func (l *leader) sendStateCopy(to ...node.Member) {

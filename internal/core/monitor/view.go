@@ -19,7 +19,7 @@ func (l *leader) announce(withHistory bool) {
 	view := l.control.View()
 	view.Term, view.Leader, view.WaitMs = l.term, l.env.Self().ID, uint32(l.wait.Milliseconds())
 	view.BindsTerms = true
-	view.LostBelow, view.UnmendedLeap = l.lostBelow(), l.unmendedLeap()
+	view.LostBelow, view.UnmendedLeap, view.LosslessLeap = l.lostBelow(), l.unmendedLeap(), l.state.LosslessLeap
 	view.Era = l.state.Era().GetId()
 	view.Members = append(l.monitors(), view.Members...)
 	view.Alarms = append(view.Alarms, l.absenceAlarms()...)

@@ -2188,6 +2188,8 @@ type Round struct {
 	LeapAt int64 `protobuf:"varint,330,opt,name=leap_at,json=leapAt,proto3" json:"leap_at,omitempty"`
 	// The leap is the first round of a cell in an imported cluster, and follows no loss.
 	LeapFounds bool `protobuf:"varint,335,opt,name=leap_founds,json=leapFounds,proto3" json:"leap_founds,omitempty"`
+	// The leap follows a recovery that showed no loss, and no earlier loss is still to be mended.
+	LeapIsLossless bool `protobuf:"varint,471,opt,name=leap_is_lossless,json=leapIsLossless,proto3" json:"leap_is_lossless,omitempty"`
 	// It begins State.migrating, in a cell whose seeds may be of rules 5.
 	Unmigrated bool `protobuf:"varint,336,opt,name=unmigrated,proto3" json:"unmigrated,omitempty"`
 	// How many of the cluster's cells a gateway must tell its clients of, to be served. It never falls.
@@ -2329,6 +2331,13 @@ func (x *Round) GetLeapAt() int64 {
 func (x *Round) GetLeapFounds() bool {
 	if x != nil {
 		return x.LeapFounds
+	}
+	return false
+}
+
+func (x *Round) GetLeapIsLossless() bool {
+	if x != nil {
+		return x.LeapIsLossless
 	}
 	return false
 }
@@ -4011,6 +4020,10 @@ type State struct {
 	LostBelow uint64 `protobuf:"varint,330,opt,name=lost_below,json=lostBelow,proto3" json:"lost_below,omitempty"`
 	// The Round.leap_at of the last of those.
 	LeaptAt int64 `protobuf:"varint,335,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`
+	// The leap_at of the last round with leap_is_lossless, and the recovered_at of the last recovery that showed no loss.
+	// They are not flags, since an earlier release would keep those through a later leap or recovery.
+	LosslessLeap     int64  `protobuf:"varint,471,opt,name=lossless_leap,json=losslessLeap,proto3" json:"lossless_leap,omitempty"`
+	LosslessRecovery uint64 `protobuf:"varint,472,opt,name=lossless_recovery,json=losslessRecovery,proto3" json:"lossless_recovery,omitempty"`
 	// The most that any round has named.
 	Cells uint32 `protobuf:"varint,480,opt,name=cells,proto3" json:"cells,omitempty"`
 	// That of the last round.
@@ -4229,6 +4242,20 @@ func (x *State) GetLostBelow() uint64 {
 func (x *State) GetLeaptAt() int64 {
 	if x != nil {
 		return x.LeaptAt
+	}
+	return 0
+}
+
+func (x *State) GetLosslessLeap() int64 {
+	if x != nil {
+		return x.LosslessLeap
+	}
+	return 0
+}
+
+func (x *State) GetLosslessRecovery() uint64 {
+	if x != nil {
+		return x.LosslessRecovery
 	}
 	return 0
 }
@@ -7598,6 +7625,8 @@ type View struct {
 	// State.leapt_at until a gateway has noted that it has mended the forwards, and then 0. Or wire.LeapIsOwed.
 	UnmendedLeap int64 `protobuf:"varint,335,opt,name=unmended_leap,json=unmendedLeap,proto3" json:"unmended_leap,omitempty"`
 	// As in State.
+	LosslessLeap int64 `protobuf:"varint,471,opt,name=lossless_leap,json=losslessLeap,proto3" json:"lossless_leap,omitempty"`
+	// As in State.
 	Unchecked []*Unchecked `protobuf:"bytes,703,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// The id of the last round's era.
 	Era uint64 `protobuf:"fixed64,540,opt,name=era,proto3" json:"era,omitempty"`
@@ -7829,6 +7858,13 @@ func (x *View) GetLostBelow() uint64 {
 func (x *View) GetUnmendedLeap() int64 {
 	if x != nil {
 		return x.UnmendedLeap
+	}
+	return 0
+}
+
+func (x *View) GetLosslessLeap() int64 {
+	if x != nil {
+		return x.LosslessLeap
 	}
 	return 0
 }
@@ -8740,7 +8776,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\xe9\x04\n" +
+	"\vNO_MAJORITY\x10\x02\"\x94\x05\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -8759,7 +8795,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"unprovenMs\x12\x18\n" +
 	"\aleap_at\x18\xca\x02 \x01(\x03R\x06leapAt\x12 \n" +
 	"\vleap_founds\x18\xcf\x02 \x01(\bR\n" +
-	"leapFounds\x12\x1f\n" +
+	"leapFounds\x12)\n" +
+	"\x10leap_is_lossless\x18\xd7\x03 \x01(\bR\x0eleapIsLossless\x12\x1f\n" +
 	"\n" +
 	"unmigrated\x18\xd0\x02 \x01(\bR\n" +
 	"unmigrated\x12\x15\n" +
@@ -8952,7 +8989,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xa6\n" +
+	"restoredMs\"\xfa\n" +
 	"\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
@@ -8985,7 +9022,9 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x11recovered_through\x18[ \x01(\x04R\x10recoveredThrough\x12\x1e\n" +
 	"\n" +
 	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12\x1a\n" +
-	"\bleapt_at\x18\xcf\x02 \x01(\x03R\aleaptAt\x12\x15\n" +
+	"\bleapt_at\x18\xcf\x02 \x01(\x03R\aleaptAt\x12$\n" +
+	"\rlossless_leap\x18\xd7\x03 \x01(\x03R\flosslessLeap\x12,\n" +
+	"\x11lossless_recovery\x18\xd8\x03 \x01(\x04R\x10losslessRecovery\x12\x15\n" +
 	"\x05cells\x18\xe0\x03 \x01(\rR\x05cells\x12 \n" +
 	"\vunproven_ms\x18\xaa\x01 \x01(\rR\n" +
 	"unprovenMs\x12)\n" +
@@ -9297,7 +9336,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"keep_bytes\x18\xa2\a \x01(\x04H\x01R\tkeepBytes\x88\x01\x01\x12*\n" +
 	"\x10founding_unnoted\x18\xdd\v \x01(\bR\x0ffoundingUnnotedB\r\n" +
 	"\v_room_bytesB\r\n" +
-	"\v_keep_bytes\"\xf8\a\n" +
+	"\v_keep_bytes\"\x9e\b\n" +
 	"\x04View\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -9331,7 +9370,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06budget\x18\xc8\x06 \x01(\v2\x17.ledgerline.wire.BudgetR\x06budget\x12\x1e\n" +
 	"\n" +
 	"lost_below\x18\xca\x02 \x01(\x04R\tlostBelow\x12$\n" +
-	"\runmended_leap\x18\xcf\x02 \x01(\x03R\funmendedLeap\x129\n" +
+	"\runmended_leap\x18\xcf\x02 \x01(\x03R\funmendedLeap\x12$\n" +
+	"\rlossless_leap\x18\xd7\x03 \x01(\x03R\flosslessLeap\x129\n" +
 	"\tunchecked\x18\xbf\x05 \x03(\v2\x1a.ledgerline.wire.UncheckedR\tunchecked\x12\x11\n" +
 	"\x03era\x18\x9c\x04 \x01(\x06R\x03era\x12 \n" +
 	"\vbinds_terms\x18\xb4\x06 \x01(\bR\n" +

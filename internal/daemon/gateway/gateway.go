@@ -61,7 +61,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, guardsTargets, awaitsList, unmendedLeap, lacksRoomForForward, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
+// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, guardsTargets, awaitsList, unmendedLeap, losslessLeap, lacksRoomForForward, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
 type gateway struct {
 	*voter.Voter
 	id        string
@@ -83,6 +83,8 @@ type gateway struct {
 	// unmendedLeap is as in wire.View. While it is not 0, ownNames are the root's.
 	unmendedLeap atomic.Int64
 	ownNames     map[string]bool
+	// losslessLeap is as in wire.View.
+	losslessLeap atomic.Int64
 	// lacksRoomForForward says that the root's quota stopped the last try at the mending.
 	lacksRoomForForward atomic.Bool
 	// hasSettings says that this gateway has copied the settings. It belongs to followFirstCell.
@@ -214,7 +216,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.openConns.expire(time.Unix(0, view.WallTime))
 		g.queue.See(view, g.id)
 		g.receipts.renew(view, history, g.openConns)
-		g.noteLeap(view.UnmendedLeap)
+		g.noteLeap(view)
 	}
 	if refusal := m.GetRefusal(); refusal != nil && refusal.Reason != wire.Refusal_NOT_LEADER {
 		g.answering.unheardFor = 0 // no other gateway would fare better

@@ -31,8 +31,9 @@ func (g *gateway) lostForwardsAlarm() string {
 }
 
 // noteLeap follows a view. It is for the actor.
-func (g *gateway) noteLeap(leaptAt int64) {
-	if g.unmendedLeap.Swap(leaptAt) != leaptAt {
+func (g *gateway) noteLeap(view *wire.View) {
+	g.losslessLeap.Store(view.LosslessLeap)
+	if g.unmendedLeap.Swap(view.UnmendedLeap) != view.UnmendedLeap {
 		g.ownNames = nil
 	}
 }
@@ -94,15 +95,16 @@ func (g *gateway) mendAfter(ctx context.Context, cell string, leaptAt int64) err
 			g.ownNames = own
 		}
 	})
-	err = g.mendForwards(ctx)
+	err = g.mendForwards(ctx, g.losslessLeap.Load() == leaptAt)
 	if err != nil {
 		return err
 	}
 	return g.commit(ctx, note)
 }
 
-// mendForwards gives a name that several cells have to the entry with a voucher.
-func (g *gateway) mendForwards(ctx context.Context) error {
+// mendForwards gives a name that several cells have to the entry with a voucher. If nothing was lost, an entry with
+// neither a voucher nor a forward is a stray. A voucher counts even then, since old copies can deceive a recovery.
+func (g *gateway) mendForwards(ctx context.Context, lossless bool) error {
 	var vouched, others []top
 	for cell := range g.cells() {
 		if cell == g.cellIndex {
@@ -115,7 +117,7 @@ func (g *gateway) mendForwards(ctx context.Context) error {
 		for _, t := range tops {
 			if t.vouched {
 				vouched = append(vouched, t)
-			} else {
+			} else if !lossless {
 				others = append(others, t)
 			}
 		}

@@ -94,3 +94,26 @@ func TestALockedForgeryHoldsUpNoLostForward(t *testing.T) {
 	cells[0].Leap()
 	awaitForward(t, cells[0], "deeds")
 }
+
+// expectNoWayToAStray has the first cell lose a vouched volume's forward, beside a stray, and then leap.
+func expectNoWayToAStray(t *testing.T, leap func(*gatewaytest.Cell)) {
+	cells := gatewaytest.Start(t, 1).Grow(1)
+	plant := func(cell int, r meta.Request) { cells[cell].Plant(meta.Call{Caller: gatewaytest.User, Request: r}) }
+	before := cells[0].Copy()
+	plant(0, meta.Request{Op: meta.OpSymlink, Path: "deeds", Value: forward.Target("deeds", 1, 0)})
+	plant(1, meta.Request{Op: meta.OpMkdir, Path: "deeds", Mode: 0o755})
+	plant(1, meta.Request{Op: meta.OpMkdir, Path: "stray", Mode: 0o755})
+	must(0, gateway.Sweep(t.Context(), cells[1].Gateways[0].Actor))
+	cells[0].Recover(before)
+	leap(cells[0])
+	awaitForward(t, cells[0], "deeds")
+	awaitAlarms(t, cells[0], "the end of the alarm", func(alarms string) bool { return !strings.Contains(alarms, "compare its root") })
+	_, err := gateway.DoOwn(t.Context(), cells[0].Gateways[0].Actor, meta.Request{Op: meta.OpStat, Path: "stray"})
+	if err != meta.NotFound {
+		t.Errorf("the stray has a forward (%v)", err)
+	}
+}
+
+func TestARecoveryThatShowedNoLossLeadsOnlyToVouchedVolumes(t *testing.T) {
+	expectNoWayToAStray(t, (*gatewaytest.Cell).LeapWithoutLoss)
+}

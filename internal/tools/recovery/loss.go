@@ -82,6 +82,14 @@ func (p *Plan) givenUp() (lines []string) {
 	return lines
 }
 
+// isLossless reports whether the folders show that nothing is lost, by this recovery or by an earlier one that never leapt.
+func (p *Plan) isLossless() bool {
+	if p.choices.AcceptLoss || len(p.doubts())+len(p.givenUp()) > 0 {
+		return false
+	}
+	return p.kept.Round > p.kept.RecoveredThrough || p.kept.LosslessRecovery == p.kept.RecoveredAt
+}
+
 func (p *Plan) losses() []string {
 	reasons := slices.Concat(p.doubts(), p.givenUp())
 	if len(reasons) == 0 {

@@ -99,3 +99,19 @@ func TestRoundsThatOnlyAMonitorsLogHoldsAreKept(t *testing.T) {
 	follower := &Folder{Name: "m2", Node: "m2", Rounds: p.rounds[:26], Accepted: p.rounds[26:], LastRound: 26}
 	p.expectLog(28, Choices{}, append(seats, follower)...)
 }
+
+func TestOnlyALogThatIsShownToBeWholeIsCalledLossless(t *testing.T) {
+	p := newPast(t).runTo(25)
+	isLossless := func(choices Choices) bool {
+		s := p.expectLog(25, choices, p.seats(2, 25)...)
+		return s.LosslessRecovery == s.RecoveredAt
+	}
+	if !isLossless(Choices{}) || isLossless(acceptLoss) {
+		t.Error("the log must be lossless just if no loss was accepted")
+	}
+	p.state.RecoveredAt, p.state.RecoveredThrough = 1, 25
+	p.copyState()
+	if isLossless(Choices{}) {
+		t.Error("the loss of an earlier recovery, which never leapt, is forgotten")
+	}
+}

@@ -396,6 +396,9 @@ func (p *Plan) Log(now time.Time) (*Log, error) {
 		return nil, err
 	}
 	first.Revoked = p.revoked
+	if p.isLossless() {
+		first.LosslessRecovery = recoveredAt
+	}
 	encoded, err := proto.Marshal(first.State)
 	if err != nil {
 		return nil, err

@@ -56,6 +56,9 @@ func Recovered(kept *wire.State, certificates []*wire.Certificate, through, reco
 	return s
 }
 
+// EndsWithRecovery reports whether the last round is the last that a recovery took over.
+func (s *State) EndsWithRecovery() bool { return s.RecoveredAt != 0 && s.Round == s.RecoveredThrough }
+
 // inForce returns the part of this round's control entry that takes effect. A round
 // that a recovery took over speaks of seats and of checkpoints that the new log
 // does not have, and what it revokes may be in the kept copy already.

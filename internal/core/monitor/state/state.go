@@ -124,6 +124,9 @@ func (s *State) Apply(round *wire.Round, data []byte) {
 		s.Eras = nil
 		s.LostBelow, s.LeaptAt = meta.MaxNumber, round.LeapAt
 	}
+	if round.LeapIsLossless {
+		s.LosslessLeap = round.LeapAt
+	}
 	s.count(round)
 	if round.Control != nil {
 		s.control(s.inForce(round.Control))

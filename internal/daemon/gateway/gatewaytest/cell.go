@@ -75,6 +75,7 @@ type Cell struct {
 	fate     func(gateway int, calls []meta.Call) Fate
 	commands []*wire.Command
 	leaptAt  int64
+	lossless int64
 	recalls  []*wire.Notice
 	uncached bool
 	// process is that of its monitor.
@@ -159,6 +160,13 @@ func (c *Cell) Leap() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.leaptAt = 1
+}
+
+// LeapWithoutLoss is Leap after a recovery that showed no loss.
+func (c *Cell) LeapWithoutLoss() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.leaptAt, c.lossless = 1, 1
 }
 
 // Elect has the cell begin an era, and returns the earlier ones.
@@ -397,7 +405,7 @@ func (c *Cell) view() (*wire.View, *wire.History) {
 	view := &wire.View{Term: c.term, Leader: "m1", Round: c.round, Epoch: 4, Seats: seats, Voting: 3, Members: members}
 	view.Era = c.eras[len(c.eras)-1].Id
 	view.Cells = c.cells.Load()
-	view.UnmendedLeap = c.leaptAt
+	view.UnmendedLeap, view.LosslessLeap = c.leaptAt, c.lossless
 	view.Rules = uint32(c.rules)
 	told := proto.CloneOf(history)
 	told.Eras = c.eras
