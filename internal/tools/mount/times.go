@@ -72,10 +72,15 @@ func (t *laterTimes) over(d draft) *draft {
 	return &d
 }
 
-func (n *node) draftToSave() *draft {
+// draftToSave takes the attributes that the save is to replace.
+func (n *node) draftToSave(base *meta.Attr) *draft {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.later.over(*n.draft)
+	d := n.later.over(*n.draft)
+	if d.repeats {
+		d.mtime = base.Mtime
+	}
+	return d
 }
 
 // cellTime clamps a time to the range that the cell can hold, as Linux does for its own file systems.
@@ -164,6 +169,17 @@ func (fs *filesystem) redate(n *node, saved *draft, version uint64) {
 	n.times = ownTimes{version: n.attr.Version, ctime: n.attr.Ctime}
 }
 
+// timesMissingFrom returns those that were set for a draft, and that its save has not given the file.
+func (d *draft) timesMissingFrom(saved *meta.Attr) (missing meta.Set) {
+	if d.mtime != saved.Mtime {
+		missing |= meta.SetMtime
+	}
+	if d.atime != saved.Atime {
+		missing |= meta.SetAtime
+	}
+	return missing & d.keep
+}
+
 // correctMtime reports no failure, since the contents are saved either way.
 func (fs *filesystem) correctMtime(n *node, saved *draft, request meta.Request) {
 	request.Op = meta.OpSetAttr
@@ -206,6 +222,7 @@ func (n *node) applyToDraft(request *meta.Request, deferred meta.Set) {
 		return
 	}
 	d := *n.draft
+	d.repeats = d.repeats && request.Set&setsMtime == 0
 	if request.Set&meta.SetMtime != 0 {
 		d.mtime = request.Mtime
 		n.stamp()
