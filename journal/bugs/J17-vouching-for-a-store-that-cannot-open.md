@@ -19,3 +19,7 @@ A few `stat`s for each checkpoint, which were not timed. A file of the right siz
 ## Test
 
 `TestAStoreNoticesThatAFileOfItsWasDeletedReplacedOrShortened`.
+
+## Attacked
+
+Under load, pagelog notices a replaced file too late (RN1, a known issue). Halved files and older copies were noticed by all four, and new times, modes and links raised no alarm.

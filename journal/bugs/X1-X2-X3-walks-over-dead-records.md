@@ -21,3 +21,7 @@ It was not timed.
 ## Test
 
 Each variant's page names its tests, which count work. The limit "holders beyond a search" of `TestConformance` has the rule.
+
+## Attacked
+
+1.6 million writes removed and remade the same names, links and trash through kills, promotions and rebuilds, also on stores of both earlier releases, and no answer was wrong. Links by number still cost pagelog its seat (RN2, a known issue).
