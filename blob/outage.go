@@ -4,7 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 )
 
 // ErrAway says that the store as a whole did not answer, or is no longer the cluster's. That says nothing of any blob.
@@ -15,6 +22,8 @@ const (
 	witnessedReads = 3
 	// pingGap is far shorter than an outage that uses up a read's tries.
 	pingGap = 100 * time.Millisecond
+	// sampledObjects is how many are tried as a witness. Some may be empty, or bad themselves.
+	sampledObjects = 32
 )
 
 // readOrBlame fails with ErrAway if a read's failure may not be its object's own. It is that only
@@ -33,18 +42,88 @@ func (s *Store) readOrBlame(ctx context.Context, inode uint64, read func() error
 		case tries == witnessedReads:
 			return fmt.Errorf("%w again and again: %v", ErrAway, err)
 		}
-		witnessed = s.answersDuring(ctx, func() { err = read() })
+		if s.mayLackAllContents(err) {
+			witnessed = answersDuring(ctx, s.givesContents, func() { err = read() })
+		} else {
+			witnessed = answersDuring(ctx, s.givesMarker, func() { err = read() })
+			witnessed = witnessed && !s.mayLackAllContents(err)
+		}
 	}
 	return err
 }
 
-// answersDuring reports whether the store gave its marker at the first try each time, from before a call until after it.
-func (s *Store) answersDuring(ctx context.Context, call func()) bool {
-	answers := func() bool {
-		_, err := s.pinged.ask(ctx, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.ping(ctx, markerOf(s.cluster, s.id)) })
-		return err == nil
+// mayLackAllContents reports whether a read has failed as all do when a bucket's server has its names, and cannot reach its disks.
+// The marker is no witness against that, since it is empty.
+func (s *Store) mayLackAllContents(err error) bool {
+	_, isBucket := s.backend.(*bucket)
+	answer, _ := errors.AsType[minio.ErrorResponse](err)
+	isAboutObject := errors.Is(err, fs.ErrNotExist) || isRefusal(answer) && answer.StatusCode < http.StatusInternalServerError
+	return isBucket && !isAboutObject
+}
+
+func (s *Store) givesMarker(ctx context.Context) bool {
+	_, err := s.pinged.ask(ctx, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.ping(ctx, markerOf(s.cluster, s.id)) })
+	return err == nil
+}
+
+// givesContents reports whether a bucket sends a byte of the object that it last sent, or else of one of the first that it lists.
+func (s *Store) givesContents(ctx context.Context) bool {
+	gives, _ := s.sampled.ask(ctx, func(ctx context.Context) (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, stallTime/3)
+		defer cancel()
+		last := s.lastRead.Load()
+		if last != nil && s.givesAny(ctx, []string{*last}) {
+			return true, nil
+		}
+		var names []string
+		for name, err := range s.list(ctx, s.cluster) {
+			if err != nil || len(names) == sampledObjects {
+				break
+			}
+			names = append(names, name)
+		}
+		return s.givesAny(ctx, names), nil
+	})
+	return gives
+}
+
+// givesAny asks for all at once, since some may hang, and for each only once.
+func (s *Store) givesAny(ctx context.Context, names []string) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		tries sync.WaitGroup
+		gives atomic.Bool
+	)
+	for _, name := range names {
+		tries.Go(func() {
+			err := s.backend.(*bucket).getFirstByte(ctx, name)
+			if err == nil {
+				s.lastRead.Store(&name)
+				gives.Store(true)
+				cancel()
+			}
+		})
 	}
-	steady, done := answers(), make(chan struct{})
+	tries.Wait()
+	return gives.Load()
+}
+
+func (b *bucket) getFirstByte(ctx context.Context, locator string) error {
+	var options minio.GetObjectOptions
+	_ = options.SetRange(0, 0) // that is a valid one
+	body, _, _, err := b.s3.GetObject(ctx, b.name, b.prefix+locator, options)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.CopyN(io.Discard, body, 1)
+	return err
+}
+
+// answersDuring reports whether a witness answered each time, from before a call until after it.
+func answersDuring(ctx context.Context, answers func(context.Context) bool, call func()) bool {
+	steady, done := answers(ctx), make(chan struct{})
 	go func() {
 		defer close(done)
 		call()
@@ -56,7 +135,7 @@ func (s *Store) answersDuring(ctx context.Context, call func()) bool {
 			ended = true
 		case <-time.After(pingGap):
 		}
-		steady = time.Since(began) < stallTime/3 && answers() // a process that was stopped has witnessed nothing
+		steady = time.Since(began) < stallTime/3 && answers(ctx) // a process that was stopped has witnessed nothing
 	}
 	<-done
 	return steady

@@ -79,3 +79,29 @@ func TestAFolderThatIsAwayIsNotTakenForOneWithoutMarks(t *testing.T) {
 	_, err := a.Marks(t.Context())
 	a.fails(err, fs.ErrNotExist, "listing the marks")
 }
+
+// The server keeps its names and its contents apart. It answers 501, the one failure of its own that spares the tries.
+func TestNoBlobIsBlamedWhileABucketServesOnlyNames(t *testing.T) {
+	b := newFakeBucket(t)
+	a := newArchive(t, b.where)
+	file, other := a.write("f", "text"), a.write("g", "more")
+	check := func(away ...*meta.Attr) error {
+		b.serveWith(func(w http.ResponseWriter, r *http.Request) {
+			for _, f := range away {
+				if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, blobName(f)) {
+					refuse(w, r, http.StatusNotImplemented, "InternalError")
+					return
+				}
+			}
+			b.s3.ServeHTTP(w, r)
+		})
+		return a.Check(t.Context(), file, nil)
+	}
+	for range 2 {
+		a.fails(check(file, other), blob.ErrAway, "no contents at all")
+		err := check(file)
+		if err == nil || blob.IsSilence(err) {
+			t.Errorf("a blob that alone cannot be read gave %v", err)
+		}
+	}
+}

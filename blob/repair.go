@@ -36,6 +36,9 @@ func (s *Store) checkBlob(ctx context.Context, o origin, file *meta.Attr, meter 
 		hashes, err = s.rehash(ctx, o, file, meter)
 		return err
 	})
+	if err == nil {
+		s.lastRead.Store(&o.name)
+	}
 	return hashes, err
 }
 

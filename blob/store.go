@@ -91,7 +91,10 @@ type Store struct {
 	// hasMarker has a *question for the ID in each marker's name.
 	hasMarker sync.Map
 	pinged    question[struct{}]
+	sampled   question[bool]
 	cache     pieceCache
+	// lastRead names an object whose contents have lately arrived (outage.go).
+	lastRead atomic.Pointer[string]
 	// finishing has the IDs of the marks that may have been finished through this Store.
 	finishing sync.Map
 	// streams counts those that are open.
