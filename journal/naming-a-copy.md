@@ -7,7 +7,7 @@ Each side now has one routine that takes a name from something else: `putter.nam
 
 ## In the archive
 
-A `Rename` can guard its source and not its target, and the rules were not to change. These options were reasoned through, and only the chosen ones built.
+Before rules 7, a `Rename` can guard its source and not its target. These options were reasoned through, and only the chosen ones built.
 
 | Option | Verdict |
 |---|---|
@@ -16,9 +16,11 @@ A `Rename` can guard its source and not its target, and the rules were not to ch
 | A guarded `Unlink` and a `Rename` with `NoReplace`, in one frame | Chosen where nobody asked for replacing, and for top-level names among several cells. It is exact. The name is free for a moment if the cell delays one of the two. |
 | Look again, and then `Rename` | Chosen where replacing was asked for, since the name is never free. A save within that one round trip goes to the trash. |
 
-A rule that lets a `Rename` guard its target by inode and version would make the last two one, and exact.
+Rules 7 make the last two one, and exact: a `Rename` with `IfTarget` and `IfTargetVersion`. Those two remain for a cell that answers it `INVALID`, and the pair also for top-level names.
+`IfClosed` is added except in two cases. A killed run's empty file has that run's handle until its session ends, which must not hold up the next run.
+And a `put` that is asked to replace is promised to do so always, as `mv` does.
 
-**Empty files.** Release 0.5.0 always replaced one. But a file that a mount is writing is empty until it is saved, and no request tells whether a file is open. Guessing by its times or version was
+**Empty files.** Release 0.5.0 always replaced one. But a file that a mount is writing is empty until it is saved, and before rules 7 no request tells whether a file is open. Guessing by its times or version was
 rejected: it misses a writer that calls `fchmod`, or opens an old empty file. So `put` without a slash, and `undelete`, take the name only of what a killed run has left. That is known by its mode, 01600, which the save
 itself replaces. An extended attribute would cost two writes for each file, and a locator would put a record in the trash. Unfinished directories have 01700 likewise.
 To any other empty file `put` [gives the contents in place](bugs/RB7-put-no-longer-replaces-an-empty-file.md).

@@ -174,8 +174,8 @@ func (g *getter) visit(e *walk.Entry) error {
 	g.tasks.Go(func() error {
 		defer in.entries.Done()
 		defer g.o.Add(0)
-		if first != nil && !isFirst && g.link(e, in, name, first) == nil {
-			return nil
+		if first != nil && !isFirst {
+			return fail(g.ctx, g.o, e, g.getLink(e, in, name, first))
 		}
 		result, err := g.getOne(e, in, name)
 		if isFirst {

@@ -3,6 +3,7 @@ package archive
 import (
 	"fmt"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -81,7 +82,8 @@ func setTimes(dir *os.File, name string, a *meta.Attr) error {
 	return inDir(dir, "utimes", func(at int) error { return unix.UtimesNanoAt(at, name, times, unix.AT_SYMLINK_NOFOLLOW) })
 }
 
-func (g *getter) setXattrs(e *walk.Entry, file *os.File, made *meta.Attr) error {
+// xattrNames returns those of an entry that are copied.
+func (g *getter) xattrNames(e *walk.Entry) ([]string, error) {
 	var names []string
 	for _, xattr := range e.Attr.SmallXattrs {
 		names = append(names, xattr.Name)
@@ -89,17 +91,38 @@ func (g *getter) setXattrs(e *walk.Entry, file *os.File, made *meta.Attr) error 
 	if len(names) < int(e.Attr.Xattrs) {
 		reply, err := g.bulk.Do(g.ctx, e.Request(meta.OpListXattr))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		names = reply.Names
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !copiesXattr(name, g.isRoot) }), nil
+}
+
+// hasXattrs reports whether setXattrs would change nothing.
+func (g *getter) hasXattrs(e *walk.Entry, file *os.File) (bool, error) {
+	names, err := g.xattrNames(e)
+	if err != nil {
+		return false, err
+	}
+	for _, name := range names {
+		value, has, err := xattrOf(g.ctx, g.bulk, e, name)
+		local, unread := readXattr(file, name)
+		if err != nil || has && (unread != nil || local != value) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (g *getter) setXattrs(e *walk.Entry, file *os.File, made *meta.Attr) error {
+	names, err := g.xattrNames(e)
+	if err != nil {
+		return err
 	}
 	if made.Mode&0o200 == 0 {
 		_ = chmod(file, made.Mode|0o200) // or else setting them fails, and says why
 	}
 	for _, name := range names {
-		if !copiesXattr(name, g.isRoot) {
-			continue
-		}
 		value, has, err := xattrOf(g.ctx, g.bulk, e, name)
 		if has {
 			err = writeXattr(file, name, value)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"os"
 
@@ -9,6 +10,8 @@ import (
 	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
+
+var errMayBeOpen = errors.New("it may be open for writing; end the first argument with a slash to replace it")
 
 // examiner judges what has an entry's name. It fails if that must stay, and otherwise reports whether it does as the copy.
 type examiner func(found *meta.Attr) (isCopy bool, err error)
@@ -95,10 +98,35 @@ func (g *getter) getOne(e *walk.Entry, in *target, name string) (outcome, error)
 	if e.Attr.Type == meta.TypeFile {
 		build = g.fetch
 	}
-	return g.place(e, in, name, func(found *meta.Attr) (bool, error) { return g.examine(e, in, name, found) }, func(d *draft) error { return build(e, d) })
+	var inherited []meta.Xattr
+	examine := func(found *meta.Attr) (bool, error) {
+		inherited = nil
+		return g.examine(e, in, name, found, &inherited)
+	}
+	return g.place(e, in, name, examine, func(d *draft) error {
+		for _, xattr := range inherited {
+			err := writeXattr(d.file, xattr.Name, xattr.Value)
+			if err != nil {
+				return err
+			}
+		}
+		return build(e, d)
+	})
 }
 
-// link gives a further name to a file that has been fetched. If it fails, the caller fetches another copy.
+// getLink gives a further name to a file that has been fetched. Where there can be no link it fetches another copy, and fails.
+func (g *getter) getLink(e *walk.Entry, in *target, name string, first *firstName) error {
+	err := g.link(e, in, name, first)
+	if err == nil {
+		return nil
+	}
+	own, failure := g.getOne(e, in, name)
+	if failure != nil || first.made == nil || isSameInode(first.made, own.made) { // another run may have made the link
+		return failure
+	}
+	return notLinked(err)
+}
+
 func (g *getter) link(e *walk.Entry, in *target, name string, first *firstName) error {
 	first.wait()
 	if first.made == nil || !isUnchanged(&first.original, &e.Attr) {
@@ -110,7 +138,7 @@ func (g *getter) link(e *walk.Entry, in *target, name string, first *firstName) 
 		if isCopy || is(first.replaced, found) || g.mayReplace(e) && found.Type != meta.TypeDirectory {
 			return isCopy, nil
 		}
-		return false, errNoLink
+		return false, g.checkTwin(e, in, name, found)
 	}
 	_, err := g.place(e, in, name, examine, func(d *draft) error {
 		from, err := g.reopenParent(first)
@@ -131,6 +159,40 @@ func (g *getter) link(e *walk.Entry, in *target, name string, first *firstName) 
 	return err
 }
 
+// checkTwin is for a name that was copied before it became a link. It fails if replacing that would lose anything,
+// and with errNoLink if it has other contents.
+func (g *getter) checkTwin(e *walk.Entry, in *target, name string, found *meta.Attr) error {
+	if !isAlike(found, &e.Attr) {
+		return errNoLink
+	}
+	file, err := openIn(in.file, name, flagsToExamine(found), 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if found.Type == meta.TypeFile {
+		same, err := hasContents(g.ctx, file, &e.Attr)
+		if err != nil || !same {
+			return cmp.Or(err, errNoLink)
+		}
+		if !isClosed(in.file, name) {
+			return errMayBeOpen
+		}
+	}
+	xattrs, err := readXattrs(file, new(meta.Attr), g.isRoot)
+	if err != nil {
+		return err
+	}
+	return checkHasAll(g.ctx, g.bulk, e, xattrs)
+}
+
+func flagsToExamine(found *meta.Attr) int {
+	if found.Type == meta.TypeFile {
+		return unix.O_RDONLY
+	}
+	return unix.O_PATH
+}
+
 // reopenParent returns the local directory of a first name, which the walk may have left.
 func (g *getter) reopenParent(first *firstName) (*os.File, error) {
 	from, err := openIn(g.above.file, g.topName, unix.O_PATH|unix.O_DIRECTORY, 0)
@@ -145,7 +207,8 @@ func (g *getter) reopenParent(first *firstName) (*os.File, error) {
 }
 
 // examine is an examiner. It changes the attributes only of a file with one name, since another may lie outside the target.
-func (g *getter) examine(e *walk.Entry, in *target, name string, found *meta.Attr) (bool, error) {
+// If a file is to be made anew only for that reason, it sets inherited to its extended attributes.
+func (g *getter) examine(e *walk.Entry, in *target, name string, found *meta.Attr, inherited *[]meta.Xattr) (bool, error) {
 	switch {
 	case found.Type == meta.TypeDirectory:
 		return false, errOtherKind
@@ -154,10 +217,8 @@ func (g *getter) examine(e *walk.Entry, in *target, name string, found *meta.Att
 	}
 	hasAttributes := found.Mtime == e.Attr.Mtime && found.Mode == modeFor(&e.Attr, found.UID, found.GID) &&
 		(!g.isRoot || found.UID == e.Attr.UID && found.GID == e.Attr.GID)
-	flags := unix.O_PATH
-	if found.Type == meta.TypeFile {
-		flags = unix.O_RDONLY
-	} else if !hasAttributes {
+	flags := flagsToExamine(found)
+	if found.Type != meta.TypeFile && !hasAttributes {
 		return false, nil // it may be another user's, and has no contents to lose
 	}
 	file, err := openIn(in.file, name, flags, 0)
@@ -179,15 +240,21 @@ func (g *getter) examine(e *walk.Entry, in *target, name string, found *meta.Att
 	if !same {
 		same, err = hasContents(g.ctx, file, &e.Attr)
 	}
+	if err == nil && same && hasAttributes && opened.Nlink > 1 {
+		hasAttributes, err = g.hasXattrs(e, file)
+	}
 	switch {
 	case err != nil:
 		return false, err
 	case !same:
 		return false, g.checkReplaceable(e, in, name, found)
-	case opened.Nlink > 1 && !hasAttributes && !g.mayReplace(e) && !isClosed(in.file, name):
+	case opened.Nlink > 1 && (hasAttributes || found.Type != meta.TypeFile):
+		return hasAttributes, nil
+	case opened.Nlink > 1 && !g.mayReplace(e) && !isClosed(in.file, name):
 		return false, g.replacing.refuse()
 	case opened.Nlink > 1:
-		return hasAttributes, nil
+		*inherited, err = readXattrs(file, &opened, g.isRoot)
+		return false, err
 	case !hasAttributes || e.Attr.Xattrs > 0:
 		err = g.setAttributes(e, file, in, name)
 		opened, _ = statOpen(file) // a failure only keeps further names from being links

@@ -1,14 +1,42 @@
 package archive
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"fmt"
 
+	"ledgerline/client"
 	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
-// errNoLink says that a further name must be dealt with as a file of its own.
-var errNoLink = errors.New("it cannot be a link to the copy of its first name")
+var (
+	// errNoLink says that a further name must be dealt with as a file of its own.
+	errNoLink = errors.New("it cannot be a link to the copy of its first name")
+
+	errNotLinked = errors.New("its copy is a file of its own, and no link to that of its other names")
+	errOwnXattrs = errors.New("it has extended attributes that the original lacks; end the first argument with a slash to replace it")
+)
+
+// notLinked returns the failure, if any, of a further name that has a copy of its own since making its link gave an error.
+func notLinked(why error) error {
+	if errors.Is(why, errNoLink) {
+		return nil // the two have parted, or the first has been named as failed
+	}
+	return fmt.Errorf("%w: %v", errNotLinked, why)
+}
+
+// checkHasAll fails if the extended attributes of a file would be lost, were it replaced by a link to an entry or to that one's copy.
+func checkHasAll(ctx context.Context, bulk *client.Bulk, e *walk.Entry, xattrs []meta.Xattr) error {
+	for _, xattr := range xattrs {
+		_, has, err := xattrOf(ctx, bulk, e, xattr.Name)
+		if err != nil || !has {
+			return cmp.Or(err, errOwnXattrs)
+		}
+	}
+	return nil
+}
 
 // firstName is the name by which a copy first met a file that has several.
 type firstName struct {

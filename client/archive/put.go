@@ -61,6 +61,8 @@ type putter struct {
 	turns [61]sync.Mutex
 	// isMeant reports whether a user who asks for replacing can have meant what was found.
 	isMeant func(e *placing, found *meta.Attr) bool
+	// displacesWriters says that a file is replaced even if somebody has it open for writing, as by mv.
+	displacesWriters bool
 	// isThoughtSound reports whether Verify is known to have found no bad file, anywhere.
 	isThoughtSound func() bool
 }
@@ -126,6 +128,8 @@ type placing struct {
 	partial string
 	// found is what had its name there, or nil.
 	found *meta.Attr
+	// hasTwin says that a file with the right contents has its name, and is to give way unasked only for the sake of a link.
+	hasTwin bool
 }
 
 func (p *placing) request(op meta.Op, name string) *meta.Request {
@@ -143,6 +147,7 @@ func Put(ctx context.Context, d *Deposit, local, remote string, o Observer) (Tot
 	}
 	defer top.in.local.Close()
 	p.replacing.learn(local, top.Entry)
+	p.displacesWriters = p.replacing.isAsked
 	p.localLinks = sync.OnceValue(func() localLinks {
 		links := localLinks{}
 		links.add(local, "")
@@ -233,6 +238,9 @@ func (p *putter) startFile(e *placing) {
 		made, err = p.putOne(e)
 		return err
 	}, func() {
+		if e.in.inVault {
+			made = nil // nothing can be linked to it
+		}
 		if isFirst {
 			first.settle(outcome{original: e.Attr, made: made, replaced: e.found})
 		}

@@ -129,17 +129,49 @@ func (p *putter) makeWhole(e *placing, request *meta.Request, name *string, repl
 	return made, err
 }
 
-// putLink gives a further name to a file that has been copied. Where there can be no link, as in a vault, it makes another copy.
+// putLink gives a further name to a file that has been copied. Where there can be no link it makes another copy,
+// which is a failure except in a vault.
 func (p *putter) putLink(e *placing, first *firstName) error {
 	first.wait()
 	err := errNoLink
 	if p.mayLink(e, first) {
 		err = p.link(e, first)
+		if errors.Is(err, errNoLink) {
+			err = p.linkOverTwin(*e, first)
+		}
 	}
-	if err != nil && !client.IsOutage(err) && !errors.Is(err, errOvertaken) {
-		_, err = p.putOne(e)
+	if err == nil || client.IsOutage(err) || errors.Is(err, errOvertaken) {
+		return err
 	}
-	return err
+	made, failure := p.putOne(e)
+	if failure != nil || isUnchanged(first.made, made) { // another run may have made the link
+		return failure
+	}
+	return notLinked(err)
+}
+
+// linkOverTwin is for a name that was copied before it became a link. It fails with errNoLink if that has other contents.
+func (p *putter) linkOverTwin(e placing, first *firstName) error {
+	found, err := p.lookUp(&e)
+	if err != nil || found == nil || found.Inode == first.made.Inode || !isAlike(found, first.made) {
+		return cmp.Or(err, errNoLink)
+	}
+	if found.Digest != first.made.Digest { // a file of zeros may have none
+		has, err := digestOf(p.ctx, found)
+		wants, failure := digestOf(p.ctx, first.made)
+		if err != nil || failure != nil || !bytes.Equal(has, wants) {
+			return cmp.Or(err, failure, errNoLink)
+		}
+	}
+	xattrs, err := p.withXattrsOf(&e, found, nil)
+	if err == nil {
+		err = checkHasAll(p.ctx, p.bulk, e.entryOf(first.made), xattrs)
+	}
+	if err != nil {
+		return err
+	}
+	e.hasTwin = true
+	return p.linkOver(&e, first, found)
 }
 
 // mayLink demands of a local name that it leads, just now, to the very file that was read for the first.
@@ -162,8 +194,12 @@ func (p *putter) link(e *placing, first *firstName) error {
 	case !p.mayReplace(e, found) && !isUnchanged(first.replaced, found), found != nil && found.Inode == first.made.Inode:
 		return errNoLink
 	}
+	return p.linkOver(e, first, found)
+}
+
+func (p *putter) linkOver(e *placing, first *firstName, found *meta.Attr) error {
 	link := &meta.Request{Op: meta.OpLink, At: first.made.Inode, ToAt: e.in.attr.Inode, Flags: e.Weight()}
-	_, err = p.makeWhole(e, link, &link.ToPath, found, func(linked *meta.Attr) (*meta.Attr, error) {
+	_, err := p.makeWhole(e, link, &link.ToPath, found, func(linked *meta.Attr) (*meta.Attr, error) {
 		if !isUnchanged(first.made, linked) {
 			return nil, errNoLink
 		}

@@ -32,6 +32,9 @@ var (
 	// errParted says that a file got its name without its contents, and has been removed again.
 	errParted    = errors.New("its contents and its name were not set together")
 	errLeftEmpty = errors.New("an empty file is left under its name")
+
+	errBeingWritten = errors.New("somebody has the file at the target open for writing, so it stays; run the command again once it is closed")
+	errMayBeWritten = errors.New("before rules 7, a cell cannot tell whether somebody is writing it; end the first argument with a slash to replace it")
 )
 
 // isLeftEmpty reports whether a killed run gave a file its name and not its contents.
@@ -140,7 +143,7 @@ func (p *putter) name(e *placing, inode uint64, examined *meta.Attr) error {
 			return p.name(e, inode, nil)
 		case err != nil:
 			return err
-		case !isUnchanged(examined, now):
+		case !isUnchanged(examined, now), !p.replacing.isAsked && examined.Nlink == 1 && now.Version != examined.Version:
 			return errOvertaken
 		}
 		err = p.replace(e, inode, now)
@@ -153,20 +156,58 @@ func (p *putter) name(e *placing, inode uint64, examined *meta.Attr) error {
 
 // replace puts an entry in place of one that has just been seen. It returns errOvertaken itself only if it has changed nothing.
 func (p *putter) replace(e *placing, inode uint64, old *meta.Attr) error {
-	if p.replacing.isAsked {
-		// Whoever asks for this counts on the name's never being free, which only one write ensures.
-		rename := renameOf(e, inode)
-		rename.Flags &^= meta.NoReplace
-		err := p.rename(p.ctx, rename)
-		if !errors.Is(err, meta.CrossVolume) { // among several cells, nothing is renamed over a top-level file
-			return err
-		}
+	var guard meta.Flags
+	// A killed run's own handle lasts until its session ends.
+	if !p.displacesWriters && !isLeftEmpty(old) {
+		guard = meta.IfClosed
 	}
+	rename := renameOf(e, inode)
+	rename.Flags &^= meta.NoReplace
+	guarded := *rename
+	guarded.Flags |= guard
+	guarded.IfTarget, guarded.IfTargetVersion = old.Inode, old.Version
+	err := p.renameOver(e, &guarded, old)
+	switch {
+	case errors.Is(err, meta.Conflict):
+		return errBeingWritten
+	case !errors.Is(err, meta.Invalid): // which is how rules before 7 answer those guards
+		return err
+	case e.hasTwin:
+		return errMayBeWritten
+	case p.replacing.isAsked: // whoever asks counts on the name's never being free, which only one write ensures
+		return p.renameOver(e, rename, old)
+	}
+	return p.removeAndRename(e, inode, old, 0)
+}
+
+// renameOver is replace by one write, wherever that can be had.
+func (p *putter) renameOver(e *placing, rename *meta.Request, old *meta.Attr) error {
+	err := p.rename(p.ctx, rename)
+	switch {
+	case errors.Is(err, meta.CrossVolume): // among several cells, nothing is renamed over a top-level file
+		return p.removeAndRename(e, rename.IfInode, old, rename.Flags&meta.IfClosed)
+	case errors.Is(err, meta.VersionMismatch), errors.Is(err, meta.NotFound):
+		return cmp.Or(p.checkPartial(e, rename.IfInode), errOvertaken)
+	}
+	return err
+}
+
+func (p *putter) checkPartial(e *placing, inode uint64) error {
 	partial, err := p.change(e.request(meta.OpStat, e.partial))
 	if err != nil || partial.Inode != inode {
 		return cmp.Or(unlessGone(err), errPartialGone)
 	}
+	return nil
+}
+
+// removeAndRename is replace by two writes in one frame.
+func (p *putter) removeAndRename(e *placing, inode uint64, old *meta.Attr, guard meta.Flags) error {
+	err := p.checkPartial(e, inode)
+	if err != nil {
+		return err
+	}
 	unlink := e.request(meta.OpUnlink, e.name)
+	unlink.Flags |= guard
 	unlink.IfInode, unlink.IfVersion = old.Inode, old.Version
 	outcomes := p.bulk.RemoveAndRename(p.ctx, unlink, renameOf(e, inode))
 	removed, named := outcomes[0], outcomes[1]

@@ -10,7 +10,7 @@ They decided before the copy, and renamed with no guard after it.
 
 ## Fix
 
-A name is taken only if it is free or still has what was examined. See [how a copy gets its name](../naming-a-copy.md).
+A name is taken only if it is free or still has what was examined. Under rules 7 the rename itself checks that, by `IfTarget` and `IfTargetVersion`. See [how a copy gets its name](../naming-a-copy.md).
 
 ## Cost
 
@@ -18,7 +18,7 @@ One or two more reads for each file that is replaced.
 
 ## Test
 
-In `client/archive`, and failing without the fix: `TestACopyLeavesWhatWasSavedAtItsTargetMeanwhile`.
+In `client/archive`, and failing without the fix: `TestACopyLeavesWhatWasSavedAtItsTargetMeanwhile` and `TestASaveJustBeforeTheRenameStays`. `TestPutReplacesUnderRulesWithoutGuards` covers older rules.
 
 ## Attacked
 

@@ -10,7 +10,7 @@ Any empty file counted as having nothing to lose, but a mount's file is empty in
 
 ## Fix
 
-In the archive, only an empty file with the mode of a killed run's is replaced unasked. `get` demands that the kernel shows the file to be closed. In place, `undelete` replaces only the inode that it listed. See [how a copy gets its name](../naming-a-copy.md).
+In the archive, only an empty file with the mode of a killed run's is replaced unasked. `get` demands that the kernel shows the file to be closed. In place, `undelete` replaces only the inode that it listed. Under rules 7, `IfClosed` also keeps it, and a `put` that was not asked to replace, from taking the name of a file that has a writer. See [how a copy gets its name](../naming-a-copy.md).
 
 ## Cost
 
@@ -18,7 +18,7 @@ In the archive, only an empty file with the mode of a killed run's is replaced u
 
 ## Test
 
-In `client/archive`, and failing without the fix: `TestUndeleteLeavesAFileThatWasMadeMeanwhile`, `TestAnEmptyFileThatIsBeingWrittenKeepsItsName` and `TestTheEmptyFileOfAKilledRunIsReplaced`.
+In `client/archive`, and failing without the fix: `TestUndeleteLeavesAFileThatWasMadeMeanwhile`, `TestUndeleteTakesNoNameFromAWriter`, `TestPutTakesNoNameFromAWriterUnasked`, `TestAnEmptyFileThatIsBeingWrittenKeepsItsName` and `TestTheEmptyFileOfAKilledRunIsReplaced`.
 
 ## Attacked
 
