@@ -28,3 +28,7 @@ One copy takes room while its save is tried. A blob whose save is in doubt, or w
 ## Test
 
 `TestWhatAQuotaRefusesTakesNoRoomInTheStore`. It fails without the fix.
+
+## Attacked
+
+A streamed draft in a folder was refused twice, and saved whole once the quota had room. A draft that is over its quota and too large for `$TMPDIR` now has its write fail, even if room is freed before the close.

@@ -29,3 +29,7 @@ A depositor whose `close` fails still leaves the file unlocked, so that she can 
 ## Test
 
 `TestADepositThatIsClosedAfterARefusedChangeSettles`, which fails without the fix. `TestAnEmptyDepositSettlesThoughALaterWriterFails` covers rules 7.
+
+## Attacked
+
+A `fallocate` that failed for lack of room had half a deposit locked: [RP1](RP1-a-deposit-that-found-no-room.md).

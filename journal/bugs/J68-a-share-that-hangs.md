@@ -28,3 +28,7 @@ Opening a store, listing it, copying within it, and the truncation that ends a s
 ## Test
 
 `TestCallsOnAShareThatHangsEndAndWorkAgainLater` in `blob`. It fails without the fix.
+
+## Attacked
+
+The change was only read, for calls that end late. Nothing was found.

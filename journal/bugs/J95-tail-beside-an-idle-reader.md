@@ -32,3 +32,7 @@ A waiter that the mount cannot see, or whose process has two such descriptors, k
 ## Test
 
 `TestAWaiterThatAnIdleReaderHoldsBackIsTold`. It fails without the fix.
+
+## Attacked
+
+A `tail -f` also ends beside one that polls every 5 s, though both followed on 5b613b91. That is open.

@@ -23,3 +23,7 @@ Such a descriptor gets `ESTALE` until it has read those bytes, or the file is lo
 ## Test
 
 `TestAnothersReadLetsNoWriterUndoWhatItHasNotSeen`. It fails without the fix.
+
+## Attacked
+
+A descriptor that only writes had the same bug: [RP2](RP2-a-follower-of-a-write-only-descriptor.md).

@@ -28,3 +28,7 @@ A directory's rename does not save a mapped file that another client has moved i
 ## Test
 
 `TestANewNameShowsWhatWasMappedThoughAnotherDescriptorHasWritten` and `TestRenamingADirectorySavesAMappedFileThatWasMovedIntoIt`. Both fail without the fix.
+
+## Attacked
+
+Files and directories were renamed beside idle, busy and ended writers, with one and two views, with and without `--cache`. Of 18 cases 17 showed the mapped bytes, and one gave the `EBUSY` above.

@@ -38,3 +38,7 @@ The kernel's part is inferred from its behaviour on 7.3 and from an older source
 ## Test
 
 `TestTheKernelsZerosBeyondAFormerEndAreNotSaved`, which fails without the fix, and the scene `header` of `TestAgainstADisk`. `TestAMappingCanZeroWhatHasJustBeenAppended` guards the other side.
+
+## Attacked
+
+The change was read, and its script passed with and without the trigger. No further case was tried.

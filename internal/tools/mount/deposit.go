@@ -62,6 +62,8 @@ type progress struct {
 	saved []client.Content
 	// unfinished says that it has changed the file, or failed to, since its last save that succeeded.
 	unfinished bool
+	// setback is why its latest change failed, unless that asked for what no file can hold.
+	setback error
 	// reported says that the mount has tried to tell the cell of that, since the last save was sent.
 	reported bool
 }
@@ -88,6 +90,9 @@ func (fs *filesystem) noteChange(h *handle, err error) {
 		return // the writer only learns what cannot be asked for
 	}
 	h.progress.unfinished = true
+	if err != syscall.EFBIG {
+		h.progress.setback = err
+	}
 	if !h.progress.reported {
 		h.progress.reported = true
 		fs.keepPartUnlocked(h)
@@ -110,9 +115,16 @@ func (fs *filesystem) keepPartUnlocked(h *handle) {
 }
 
 // finishDeposit comes before a close or an fsync. If a writer's last changes were refused, or saved as parts, the call has nothing to save,
-// and would succeed although the file could never settle. So the same contents are saved again, with the same times. It needs the work lock.
-func (fs *filesystem) finishDeposit(h *handle) error {
+// and would succeed although the file could never settle. So the same contents are saved again, with the same times.
+// After a setback those may be only a part, so they stay unlocked and the close fails. It needs the work lock.
+func (fs *filesystem) finishDeposit(h *handle, isClosing bool) error {
 	if h.node.draft != nil || h.failure != nil || !fs.isPartOfDeposit(h, new(h.node.stored())) {
+		return nil
+	}
+	if h.progress.setback != nil {
+		if isClosing {
+			return h.progress.setback
+		}
 		return nil
 	}
 	return fs.editLocked(h, 1, func(_ *node, d *draft) (effect, error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -57,5 +58,29 @@ func TestAWaiterThatAnIdleReaderHoldsBackIsTold(t *testing.T) {
 	}
 	if got := string(must(io.ReadAll(idle))); got != "an old line" {
 		t.Errorf("the idle reader gets %q", got)
+	}
+}
+
+func TestOnlyItsOwnProgramsReadCountsForADescriptorThatOnlyWrites(t *testing.T) {
+	runtime.LockOSThread() // the opener must live on
+	defer runtime.UnlockOSThread()
+	for isOwn, saved := range map[bool]string{true: "firstminers", false: "firsttheirs"} {
+		r := newRig(t)
+		here, there := r.mount(), r.mount()
+		r.ok(there.write("f", "first"))
+		file, follower := r.openWith(here.path("f"), os.O_WRONLY), r.openWith(here.path("f"), os.O_RDONLY)
+		var refusal error
+		if h := here.fs.handles.get(here.lastHandle()); !isOwn {
+			h.node.mu.Lock()
+			h.process = uint32(os.Getppid())
+			h.node.mu.Unlock()
+			refusal = syscall.ESTALE
+		}
+		must(io.ReadAll(follower))
+		r.appendTo(there.path("f"), "theirs")
+		must(io.ReadAll(follower))
+		r.want(writingAt("mine", 5)(file), refusal)
+		r.ok(file.Close())
+		r.holds(there.path("f"), saved)
 	}
 }

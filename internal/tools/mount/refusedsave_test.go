@@ -68,3 +68,19 @@ func TestAnEmptyDepositSettlesThoughALaterWriterFails(t *testing.T) {
 	}
 	r.awaitLock("d/f")
 }
+
+func TestADepositThatFindsNoRoomForItsRestStaysUnlocked(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	m := r.mount()
+	r.smallScratch()
+	file := r.depositPart(m, "v/f")
+	r.want(syscall.Fallocate(int(file.Fd()), 0, 0, 4<<20), syscall.ENOSPC)
+	r.ok(file.Sync())
+	r.want(file.Close(), syscall.ENOSPC)
+	r.awaitReleases(m)
+	r.awaitSettlingTime("v/witness")
+	if r.isLocked("v/f") {
+		t.Error("half a deposit is locked")
+	}
+}

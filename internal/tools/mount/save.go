@@ -24,7 +24,7 @@ func (fs *filesystem) save(h, closing *handle) error {
 	if n.draft == nil && h.failure == nil && fs.wasDestroyed(h) {
 		return syscall.ESTALE
 	}
-	err := fs.finishDeposit(h)
+	err := fs.finishDeposit(h, closing != nil)
 	if err != nil {
 		return err
 	}

@@ -131,13 +131,22 @@ func (h *handle) noteRead(shown contents.Extent, thread uint32) {
 			other.read.Cover(shown)
 			other.answered.Store(true)
 		}
-		if other.view == v && v.kept == nil && (other == h || !other.reads()) {
+		if other.view == v && v.kept == nil && other.unseen.Overlaps(shown) && h.readsFor(other) {
 			other.unseen.Remove(shown)
 		}
 	}
 	if v.kept == nil && (v.latest.handle == h || thread != 0 && v.latest.thread == thread) {
 		v.latest.unseen.Remove(shown)
 	}
+}
+
+// readsFor reports whether a handle's reads count as a writer's. One that cannot read goes by those of its process, or by all if that is unknown.
+func (h *handle) readsFor(writer *handle) bool {
+	if writer.reads() {
+		return writer == h
+	}
+	process := processOf(writer.opener)
+	return process == 0 || process == h.process
 }
 
 // noteAppend takes note that those who had read up to some appended bytes can read on from the kernel's pages.

@@ -1,0 +1,25 @@
+# RP1: a vault locked a deposit that had found no room
+
+## Who found it
+
+Independent testing of the fix of [H8](H8-a-refused-truncation-of-a-deposit.md).
+
+## How it showed
+
+A depositor synced a header, got `ENOSPC` from `fallocate`, and closed the file. The header was locked, so the deposit could not be repeated.
+
+## Cause
+
+The close saved the part as whole, whatever had made the last change fail.
+
+## Fix
+
+It does so only after `EFBIG`. After any other failure the close repeats that error, and the file stays unlocked.
+
+## Cost
+
+A program that ignores such a failure, and changes nothing more, has its close fail.
+
+## Test
+
+`TestADepositThatFindsNoRoomForItsRestStaysUnlocked`. It fails without the fix.
