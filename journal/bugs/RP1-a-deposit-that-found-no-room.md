@@ -20,6 +20,10 @@ It does so only after `EFBIG`. After any other failure the close repeats that er
 
 A program that ignores such a failure, and changes nothing more, has its close fail.
 
+## What remains
+
+If the header was not synced, the close still saves it, and the vault locks it, as on 5b613b91.
+
 ## Test
 
 `TestADepositThatFindsNoRoomForItsRestStaysUnlocked`. It fails without the fix.

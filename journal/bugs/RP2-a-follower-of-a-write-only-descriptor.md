@@ -14,7 +14,7 @@ Any process's read counted for a descriptor that cannot read.
 
 ## Fix
 
-Only those of the process that opened it count.
+Only those of the process that last opened, wrote or synced it count.
 
 ## Cost
 
@@ -22,7 +22,7 @@ Such a write gives `ESTALE` until an `fsync` or a lock, as it does with no follo
 
 ## What remains
 
-Every read still counts if the thread that opened it has ended, or the mount cannot see it.
+Every read still counts if the thread that did so has ended, or the mount cannot see it.
 
 ## Test
 

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"ledgerline/internal/tools/mount/contents"
 	"ledgerline/meta"
 )
@@ -145,7 +147,7 @@ func (h *handle) readsFor(writer *handle) bool {
 	if writer.reads() {
 		return writer == h
 	}
-	process := processOf(writer.opener)
+	process := processOf(fuse.Caller{Pid: writer.thread.Load()})
 	return process == 0 || process == h.process
 }
 
