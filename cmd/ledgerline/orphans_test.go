@@ -1,8 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +13,14 @@ import (
 )
 
 func TestAFileThatIsOpenAndUnlinkedDuringARecountGivesNoRoom(t *testing.T) {
+	recountWithAnOrphan(t, func(*quotaRig) {})
+}
+
+func TestARecountMendsOneThatEndedBeforeItsSurvey(t *testing.T) {
+	recountWithAnOrphan(t, func(r *quotaRig) { must(0, r.recount("/v")) })
+}
+
+func recountWithAnOrphan(t *testing.T, before func(*quotaRig)) {
 	startArchive(t, "--gateways", "1")
 	c := must(client.Dial(t.Context(), must(client.LoadConfig(os.Getenv(configVariable))), client.Options{Patience: time.Minute}))
 	defer c.Close()
@@ -21,6 +31,7 @@ func TestAFileThatIsOpenAndUnlinkedDuringARecountGivesNoRoom(t *testing.T) {
 	r.write(meta.Request{Op: meta.OpCreate, Path: "v/unlinked", Size: 400})
 	opened := must(r.session.Do(r.ctx, &meta.Request{Op: meta.OpOpen, Path: "v/unlinked", Access: meta.Read}))
 	r.write(meta.Request{Op: meta.OpUnlink, Path: "v/unlinked"})
+	before(r)
 	err := runLine(t, io.Discard, "quota recount /v")
 	if err != nil {
 		t.Fatal(err)
@@ -29,5 +40,28 @@ func TestAFileThatIsOpenAndUnlinkedDuringARecountGivesNoRoom(t *testing.T) {
 	usage := must(r.Do(r.ctx, &meta.Request{Op: meta.OpUsage, Path: "v"})).Usage
 	if usage.Bytes != 600 {
 		t.Errorf("the volume holds 600 bytes, and is charged for %d", usage.Bytes)
+	}
+}
+
+// The transcript of the quotas cannot have this, since its model cell cannot be copied.
+func TestARecountConfirmsFiguresThatAreRight(t *testing.T) {
+	startArchive(t, "--gateways", "1")
+	for _, line := range []string{
+		"mkdir -p /d/sub /e", "touch /d/sub/f /d/g", "point /d/sub/f --external --size 1000 --locator here --digest " + strings.Repeat("ab", 32),
+		"ln /d/sub/f /d/link", "ln -s elsewhere /d/s", "xattr set /d/g large " + strings.Repeat("x", 295),
+		"quota set /d --files 6", "touch /d/sixth", "rm /d/g", "quota set /e --files 3",
+	} {
+		must(0, runLine(t, io.Discard, line))
+	}
+	c := must(client.Dial(t.Context(), must(client.LoadConfig(os.Getenv(configVariable))), client.Options{Patience: time.Minute}))
+	defer c.Close()
+	record := must(c.Do(t.Context(), &meta.Request{Op: meta.OpGetXattr, At: meta.Root, Name: meta.StoreXattr})).Value // the root's only charge
+	ofRoot := fmt.Sprintf("/: 2 files, %d bytes (all that is in no volume)\n", len(meta.StoreXattr)+len(record))
+	for volume, want := range map[string]string{"/d": "/d: 5 of 6 files, 1000 bytes\n", "/": ofRoot} {
+		var printed strings.Builder
+		err := runLine(t, &printed, "quota recount "+volume)
+		if err != nil || printed.String() != want {
+			t.Errorf("the recount of %s printed %q: %v", volume, &printed, err)
+		}
 	}
 }
