@@ -97,7 +97,7 @@ func (c *client) draw() meta.Request {
 		meta.Request{Op: meta.OpCreate, Mode: 0o666}, meta.Request{Op: meta.OpCreate, Mode: 0o666},
 		meta.Request{Op: pick(w, meta.OpUnlink, meta.OpNonce)},
 		meta.Request{Op: meta.OpRename, ToPath: file()},
-		meta.Request{Op: meta.OpSetAttr, Set: meta.SetSize, Size: c.lastID, Flags: meta.Created}, // which leaves no trash, since recoveryLimit suits a state of this size
+		meta.Request{Op: meta.OpSetAttr, Set: meta.SetSize, Size: c.lastID},
 		meta.Request{Op: meta.OpSetXattr, Name: "user.a", Value: strings.Repeat("v", w.random.IntN(200))},
 		meta.Request{Op: meta.OpOpen, Access: meta.Read, LeaseMode: meta.Shared, TTL: ttl},
 		meta.Request{Op: meta.OpAcquire, LeaseMode: pick(w, meta.Shared, meta.Exclusive), TTL: ttl},
