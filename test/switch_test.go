@@ -98,6 +98,7 @@ func TestACellOfRules6IsUpgradedAndSwitchedUnderLoad(t *testing.T) {
 	r.age()
 	h.rollTo(current)
 	r.awaitAttested(meta.Rules7)
+	h.demand(meta.Invalid, meta.Request{Op: meta.OpUnlink, Path: "/busy/f", Flags: meta.IfClosed})
 	r.mustCommand("switch-rules", "7")
 	r.await("rules 7", func(s cell.Status) bool { return s.Whole() && s.Rules == meta.Rules7 })
 	h.expectWhole()
@@ -291,7 +292,6 @@ func (h *fixtures) rollTo(to release) {
 				h.expectFormerNames(s)
 			}
 			h.demand(meta.OK, meta.Request{Op: meta.OpSetAttr, Path: "/busy/f", Set: meta.SetSize, Size: uint64(len(h.cursors))})
-			h.demand(meta.Invalid, meta.Request{Op: meta.OpUnlink, Path: "/busy/f", Flags: meta.IfClosed})
 			h.addEvent()
 			return s.Node(n.ID).Release != former && s.Node(n.ID).Release != ""
 		})

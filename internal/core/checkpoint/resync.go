@@ -160,10 +160,10 @@ func (mgr *Manager) startResync() {
 	})
 }
 
-// wholeSpans covers every key, with each large table apart, and the globals where they are copied early.
+// wholeSpans covers every key, with the trash and each other large table apart, and the globals where they are copied early.
 func wholeSpans() (spans []span) {
 	var start []byte
-	tables := append([]byte{globalsTable}, largeTables...)
+	tables := append([]byte{globalsTable, trashTable}, largeTables...)
 	slices.Sort(tables)
 	for _, table := range tables {
 		spans = append(spans, span{start, []byte{table}})

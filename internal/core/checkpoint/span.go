@@ -20,6 +20,7 @@ const (
 	sharedTable     = 'n'
 	backlinkTable   = 'p'
 	parentTable     = 'q'
+	trashTable      = 't'
 	xattrTable      = 'x'
 	largeValueTable = 'y'
 
