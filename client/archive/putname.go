@@ -33,7 +33,7 @@ var (
 	errParted    = errors.New("its contents and its name were not set together")
 	errLeftEmpty = errors.New("an empty file is left under its name")
 
-	errBeingWritten = errors.New("somebody has the file at the target open for writing, so it stays; run the command again once it is closed")
+	errBeingWritten = fmt.Errorf("%w: somebody has the file at the target open for writing, so it stays; run the command again once it is closed", meta.Exists)
 	errMayBeWritten = errors.New("before rules 7, a cell cannot tell whether somebody is writing it; end the first argument with a slash to replace it")
 )
 
