@@ -95,4 +95,15 @@ The host withheld processor time from the first run of 5b613b91, and from the th
 | Cores of the gateways | 1.53, 1.50, 1.41 | 1.79, 1.62, 1.58 |
 | Cores of the monitors | 2.29, 2.24, 2.11 | 2.38, 2.36, 2.29 |
 
-Gateways and monitors each take about 0.1 core more, presumably for receipts and high-water marks. `browse`, `ingest` and the mount were not timed.
+Gateways and monitors each take about 0.1 core more, presumably for receipts and high-water marks. `browse` and `ingest` were not timed, and no workload has been under rules 7.
+
+Root's mount of a default cell ran on 5b613b91 and b9e7984a in turn, on such a machine with Linux 6.18. The host withheld processor time from the first run of both.
+
+| In seconds | 5b613b91 | b9e7984a |
+|---|---|---|
+| `tar x` of 2,212 entries | 67.3, 48.4, 52.8 | 62.7, 53.2, 46.7 |
+| `cp` of 1 GiB | 5.1, 2.3, 1.9 | 2.1, 1.9, 1.7 |
+| 500 times `echo >> log` | 13.7, 8.4, 6.5 | 10.0, 8.6, 7.3 |
+
+That shows no cost. A mount that [hears no `syncfs`](a-mount-that-hears-no-syncfs.md) was not timed: by default it cannot take that `cp` at all.
+On fef25d52 and Linux 7.3, root's mount passed all 8,798 tests of pjdfstest (85a8aea), and three runs of fsx with 5,000 operations each.

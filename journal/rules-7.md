@@ -14,8 +14,19 @@ Each variant's author had the text and the conformance tests, and saw neither th
 Its clients resize empty files, which now leaves a trash record each time. A rebuilt store then held 28.9 KB on average, where rules 6 gave 21.1 KB (23 seeds with ranges of 600 bytes).
 Two seeds missed the 45 s for a return to full health, with rebuilds of 24 to 45 s: 571 of `TestEvasionSeeds`, and 462 of `TestMoreMonitors`.
 
-Giving the trash resync lanes of its own made both pass. But it shortened the mean rebuild only from 15.4 to 14.4 s, so it had mostly shifted the seeds, and was undone.
-The resizes now carry the flag `Created`, which gives 20.8 KB. That is a change of the workload: the simulator does not try the larger state.
+The first answer was to give those resizes the flag `Created`, which brought the state back to 20.8 KB. A second reader rejected that as an easier workload, and it was undone.
+
+A trace of one rebuild showed that about two ranges in five came back empty, and that the versions of one name were copied one range after another. So the resync was changed, in three steps.
+
+| Rebuilds in those 23 seeds, in s | Mean | 90th percentile | Longest |
+|---|---|---|---|
+| Rules 6 | 13.9 | 21.3 | 28.7 |
+| Rules 7 | 15.4 | 21.7 | 25.6 |
+| The trash has lanes of its own | 14.4 | 20.3 | 21.6 |
+| And a name's records are measured by their versions | 15.5 | 22.7 | 36.1 |
+| And the guessed lanes after an empty one are asked for together | 14.9 | 19.4 | 32.2 |
+
+Each row has about 35 rebuilds, and any change shifts every seed's course. So these figures show no gain beyond their noise. The margin to the 45 s is still thin, and another change may bring another such seed.
 
 ## Rules that were wanted and left out
 
