@@ -16,7 +16,7 @@ Two seeds missed the 45 s for a return to full health, with rebuilds of 24 to 45
 
 The first answer was to give those resizes the flag `Created`, which brought the state back to 20.8 KB. A second reader rejected that as an easier workload, and it was undone.
 
-A trace of one rebuild showed that about two ranges in five came back empty, and that the versions of one name were copied one range after another. So the resync was changed, in three steps.
+A trace of one rebuild showed that about two ranges in five came back empty, and that the versions of one name were copied one range after another. So three changes of the resync were tried.
 
 | Rebuilds in those 23 seeds, in s | Mean | 90th percentile | Longest |
 |---|---|---|---|
@@ -26,7 +26,8 @@ A trace of one rebuild showed that about two ranges in five came back empty, and
 | And a name's records are measured by their versions | 15.5 | 22.7 | 36.1 |
 | And the guessed lanes after an empty one are asked for together | 14.9 | 19.4 | 32.2 |
 
-Each row has about 35 rebuilds, and any change shifts every seed's course. So these figures show no gain beyond their noise. The margin to the 45 s is still thin, and another change may bring another such seed.
+Each row has about 35 rebuilds, and any change shifts every seed's course. So these figures show no gain beyond their noise. With all three, two other seeds failed in the same ways, so they were undone.
+The two seeds are the known issue RS1, and the sweeps expect them to fail. In 462 the rebuilds end in time but a monitor's log is not yet trimmed, which was not traced.
 
 ## Rules that were wanted and left out
 

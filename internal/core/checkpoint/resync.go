@@ -160,10 +160,10 @@ func (mgr *Manager) startResync() {
 	})
 }
 
-// wholeSpans covers every key, with the trash and each other large table apart, and the globals where they are copied early.
+// wholeSpans covers every key, with each large table apart, and the globals where they are copied early.
 func wholeSpans() (spans []span) {
 	var start []byte
-	tables := append([]byte{globalsTable, trashTable}, largeTables...)
+	tables := append([]byte{globalsTable}, largeTables...)
 	slices.Sort(tables)
 	for _, table := range tables {
 		spans = append(spans, span{start, []byte{table}})
@@ -342,9 +342,6 @@ func (r *resync) advance(l *lane, records record.Batch, next []byte) {
 	i := slices.Index(r.lanes, l)
 	if len(next) == 0 {
 		r.lanes = slices.Delete(r.lanes, i, i+1)
-		if len(records) == 0 && l.guessedBytes > 0 {
-			r.joinGuesses(i, l.end)
-		}
 		return
 	}
 	l.start, l.guessedBytes, l.limitBytes = next, len(records), 0
@@ -359,22 +356,6 @@ func (r *resync) advance(l *lane, records record.Batch, next []byte) {
 		l = far
 		i++
 		r.lanes = slices.Insert(r.lanes, i, far)
-	}
-}
-
-// joinGuesses follows a guessed lane that was empty, and ended at a key. Those that follow it are likely to be empty too, and each would take
-// as long as a full range. So the ones that have not been asked for become one, which is split again if it has records after all.
-func (r *resync) joinGuesses(i int, end []byte) {
-	follows := func(i int) bool {
-		return i < len(r.lanes) && r.lanes[i].guessedBytes > 0 && bytes.Equal(r.lanes[i].start, end)
-	}
-	isUnasked := func(l *lane) bool { return l.request == nil && l.doubt == nil && l.dropped == nil }
-	for ; follows(i); i++ {
-		l := r.lanes[i]
-		for end = l.end; isUnasked(l) && follows(i+1) && isUnasked(r.lanes[i+1]); end = l.end {
-			l.end = r.lanes[i+1].end
-			r.lanes = slices.Delete(r.lanes, i+1, i+2)
-		}
 	}
 }
 
@@ -395,10 +376,6 @@ func splitsAfter(records record.Batch, next []byte, ranges uint64) (splits [][]b
 			break
 		}
 		splits = append(splits, split)
-	}
-	if r.isOfVersions {
-		// The names after a file that was saved very often need not wait for it.
-		splits = append(splits, append(bytes.Clone(r.prefix[:len(r.prefix)-1]), 1))
 	}
 	if len(r.prefix) >= numberedKeyBytes {
 		// What follows a large directory need not wait for it.

@@ -10,9 +10,6 @@ import (
 // nameDigits is how many bytes of a name a ruler reads. Its numbers then cannot overflow.
 const nameDigits = 7
 
-// versionBytes end the key of a trash record, after its name and a zero.
-const versionBytes = 8
-
 // ruler reads the keys that share a prefix as numbers, so that a resync can guess how far ahead
 // the next ranges lie. A bad guess costs time and nothing else, since lanes cover every key.
 type ruler struct {
@@ -20,20 +17,15 @@ type ruler struct {
 	// A number is written in width bytes after the prefix, each of which is among the digits. Those ascend.
 	digits []byte
 	width  int
-	// isOfVersions says that the prefix is one name in the trash, with its zero.
-	isOfVersions bool
 }
 
 // rulerFor fits a ruler to a range, which is not empty, and the key after it. It
-// measures by the number after the table; within one directory, by the names; and within one name of the trash, by the versions.
+// measures by the number after the table or, within one directory, by the names.
 func rulerFor(records record.Batch, next []byte) ruler {
 	first, _, _ := records.Next()
 	shared := sharedBytes(first.Key, next)
 	if shared < numberedKeyBytes {
 		return ruler{prefix: next[:1], digits: everyByte(), width: numberedKeyBytes - 1}
-	}
-	if name := len(next) - versionBytes; next[0] == trashTable && shared >= name && len(first.Key) == len(next) {
-		return ruler{prefix: next[:name], digits: everyByte(), width: versionBytes, isOfVersions: true}
 	}
 	// A source refuses bounds that are longer than any key.
 	end := min(shared+3, max(maxKeyBytes, len(next)))

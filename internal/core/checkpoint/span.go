@@ -20,7 +20,6 @@ const (
 	sharedTable     = 'n'
 	backlinkTable   = 'p'
 	parentTable     = 'q'
-	trashTable      = 't'
 	xattrTable      = 'x'
 	largeValueTable = 'y'
 
