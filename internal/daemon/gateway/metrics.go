@@ -56,9 +56,14 @@ func writeCell(page metric.Page, v *wire.View) {
 	page.Gauge("ledgerline_cell_alarms", "Alarms that the monitor has raised.", float64(len(v.Alarms)))
 	page.Flag("ledgerline_cell_quarantine", "Whether a variant is quarantined.", v.Quarantined != "")
 	page.Flag("ledgerline_cell_trusting_one_copy", "Whether an operator has named a copy to trust alone.", v.Trusted != "")
+	unchecked := func(first, count uint64) {
+		page.Gauge("ledgerline_cell_unchecked_rounds", "How many rounds in a row rest on two seats alone.", float64(count), "first_round", strconv.FormatUint(first, 10))
+	}
 	for _, u := range v.Unchecked {
-		page.Gauge("ledgerline_cell_unchecked_rounds", "How many rounds in a row rest on two seats alone.",
-			float64(u.LastRound-u.FirstRound+1), "first_round", strconv.FormatUint(u.FirstRound, 10))
+		unchecked(u.FirstRound, u.LastRound-u.FirstRound+1)
+	}
+	if len(v.Unchecked) == 0 {
+		unchecked(0, 0) // so that a sound cell can be told from a metric that is missing
 	}
 	page.Gauge("ledgerline_cell_epoch", "The number of seat changes.", float64(v.Epoch))
 	page.Counter("ledgerline_cell_rounds_total", "Rounds committed.", v.Round)

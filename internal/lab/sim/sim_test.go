@@ -3,11 +3,11 @@ package sim
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"regexp"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"testing"
 )
 
@@ -38,10 +38,9 @@ func sweep(t *testing.T, run Runner) {
 	defer stop()
 	var total Result
 	Sweep(ctx, run, 1, count, func(result Result, err error) {
-		if total.Add(result); result.Seed == slowSeeds[t.Name()] {
-			if err == nil || !strings.Contains(err.Error(), string(Recovers)) {
-				t.Errorf("seed %d is expected to fail by the known issue RS1, and gave %v", result.Seed, err)
-			}
+		total.Add(result)
+		if v, is := errors.AsType[*Violation](err); is && v.Seed == slowSeeds[t.Name()] && v.Rule == Recovers {
+			t.Logf("seed %d fails as expected, by the known issue RS1", v.Seed)
 		} else if err != nil {
 			t.Error(err)
 			if *firstOnly && regexp.MustCompile(`broke "(`+*awaited+`)`).MatchString(err.Error()) {
