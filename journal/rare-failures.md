@@ -145,3 +145,16 @@ A whole run shared its machine with many other clusters, at a load average of 15
 
 `TestADeepTreeIsHeldAndRemovedInLittleMemory`, `TestACellOfRules5IsUpgradedAndSwitchedUnderLoad`, `TestEveryCopyOfAVariantLies`, `TestSecondFaultDuringARebuild`, `TestPausesEjectNobody`,
 `TestCollectorNeverTakesMovedForGone`, `TestDriftIsReal`, `TestUncaughtLiarCannotPoisonBackup`, `TestMappingGivesTheRightAnswers` and `TestAHalfBrokenLeaderHandsOver`.
+
+## Six failures at a load of over 400
+
+A whole run beside other clusters and compilers was stopped after these failed under the race detector. Each passed in a later run with no fix. Starvation is the likely cause, but that is not proved.
+
+| Test | What it saw |
+|---|---|
+| `TestACellOfRules5IsUpgradedAndSwitchedUnderLoad` | `OVERLOADED`, from the earlier release's cell |
+| `TestADeepTreeIsHeldAndRemovedInLittleMemory` | `OUTCOME_UNKNOWN` |
+| `TestTheConsoleShowsNoFileName` | a timeout |
+| `TestOneMachineDoesNotBootAfterAPowerCut` | a timeout, and a healthy executor ejected as late |
+| `TestEveryCopyOfAVariantLies` | 225 refusals and 4,446 unknown outcomes |
+| `TestRotationKeepsThreeVotesAndEveryVariantsStandby` | fewer than three votes |
