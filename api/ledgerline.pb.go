@@ -6,8 +6,12 @@
 // An error is a gRPC status whose message begins with the specification's code,
 // such as "NOT_FOUND", and whose google.rpc.ErrorInfo has that code as its reason.
 // NO_MAJORITY and OVERLOADED say that this attempt did not run. OUTCOME_UNKNOWN
-// says that it may have, and so does a broken connection or a missed deadline:
-// send the write again with the same session and request_id to learn its result.
+// says that it may have, and so does any status without such a code, as for a
+// broken connection or a missed deadline: send the write again with the same
+// session and request_id to learn its result.
+//
+// A message of over 256 KiB is INVALID. For one of over 512 KiB, gRPC itself ends
+// the call at once, with no such code, and a Pipeline gets no more replies.
 //
 // Fields that many requests share:
 //
@@ -1364,13 +1368,15 @@ func (x *Lease) GetDeadlineMs() uint64 {
 }
 
 type PathRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	At            uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
-	Handle        uint64                 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"`
-	Follow        bool                   `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
-	Session       uint64                 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
-	As            *User                  `protobuf:"bytes,6,opt,name=as,proto3" json:"as,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Path    string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	At      uint64                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Handle  uint64                 `protobuf:"varint,3,opt,name=handle,proto3" json:"handle,omitempty"`
+	Follow  bool                   `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
+	Session uint64                 `protobuf:"varint,5,opt,name=session,proto3" json:"session,omitempty"`
+	As      *User                  `protobuf:"bytes,6,opt,name=as,proto3" json:"as,omitempty"`
+	// For Unwatch, the only write that takes this message.
+	RequestId     uint64 `protobuf:"varint,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1445,6 +1451,13 @@ func (x *PathRequest) GetAs() *User {
 		return x.As
 	}
 	return nil
+}
+
+func (x *PathRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 type ReadlinkReply struct {
@@ -5527,14 +5540,16 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12,\n" +
 	"\x04mode\x18\x03 \x01(\x0e2\x18.ledgerline.v1.LeaseModeR\x04mode\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\x04R\n" +
-	"deadlineMs\"\xa0\x01\n" +
+	"deadlineMs\"\xbf\x01\n" +
 	"\vPathRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
 	"\x06handle\x18\x03 \x01(\x04R\x06handle\x12\x16\n" +
 	"\x06follow\x18\x04 \x01(\bR\x06follow\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x04R\asession\x12#\n" +
-	"\x02as\x18\x06 \x01(\v2\x13.ledgerline.v1.UserR\x02as\"'\n" +
+	"\x02as\x18\x06 \x01(\v2\x13.ledgerline.v1.UserR\x02as\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\a \x01(\x04R\trequestId\"'\n" +
 	"\rReadlinkReply\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\"\xec\x01\n" +
 	"\vListRequest\x12\x12\n" +

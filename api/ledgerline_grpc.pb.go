@@ -6,8 +6,12 @@
 // An error is a gRPC status whose message begins with the specification's code,
 // such as "NOT_FOUND", and whose google.rpc.ErrorInfo has that code as its reason.
 // NO_MAJORITY and OVERLOADED say that this attempt did not run. OUTCOME_UNKNOWN
-// says that it may have, and so does a broken connection or a missed deadline:
-// send the write again with the same session and request_id to learn its result.
+// says that it may have, and so does any status without such a code, as for a
+// broken connection or a missed deadline: send the write again with the same
+// session and request_id to learn its result.
+//
+// A message of over 256 KiB is INVALID. For one of over 512 KiB, gRPC itself ends
+// the call at once, with no such code, and a Pipeline gets no more replies.
 //
 // Fields that many requests share:
 //

@@ -96,9 +96,6 @@ func (o Op) IsRead() bool {
 // ReadsTrash reports whether o is a read of the trash.
 func (o Op) ReadsTrash() bool { return o == OpTrash || o == OpTrashXattr }
 
-// IsUrgent reports whether o keeps a lease or session alive, and so is shed last.
-func (o Op) IsUrgent() bool { return o == OpRenew || o == OpKeepAlive }
-
 // IsBulky reports whether o is a read whose reply can be far longer than a path.
 func (o Op) IsBulky() bool {
 	return o == OpGetXattr || o == OpListXattr || o == OpList || o == OpChanges || o == OpPlaces || o.ReadsTrash()

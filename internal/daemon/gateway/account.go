@@ -40,7 +40,7 @@ type account struct {
 	name  string
 	quota quota
 
-	connections                           int64 // under the acceptor's lock
+	connections                           atomic.Int64 // changed under the acceptor's lock
 	streams, calls, callBytes, replyBytes atomic.Int64
 	window                                window
 	followUps                             followUps
@@ -60,15 +60,10 @@ func newAccount(name string, allowed quota) *account {
 	return a
 }
 
-// admit counts a call, unless the caller has too many. A quarter more is allowed
-// for renewals and keepalives, which are shed last.
+// admit counts a call, unless the caller has too many.
 func (a *account) admit(op meta.Op, bytes int) bool {
-	quarters := int64(4)
-	if op.IsUrgent() {
-		quarters++
-	}
 	calls, callBytes := a.calls.Add(1), a.callBytes.Add(int64(bytes))
-	if 4*calls > quarters*a.quota.calls || 4*callBytes > quarters*a.quota.callBytes {
+	if calls > meta.Allowance(op, a.quota.calls) || callBytes > meta.Allowance(op, a.quota.callBytes) {
 		a.settle(1, bytes)
 		return false
 	}

@@ -70,14 +70,13 @@ func (b *bare) listen() {
 // takeTurn reads some of what has come, unless the client has too many replies
 // unread, or its caller has had its share of the gateway's time.
 func (b *bare) takeTurn() {
-	effort := b.who.account.effort
-	if b.outbox.hasRoom() && !effort.spent() {
+	if b.outbox.hasRoom() && !b.who.mustRest() {
 		b.socket.readable, b.socket.taken = turnBytes, 0
-		if b.who.hasCompany() {
+		if b.who.hasCompany() || b.who.account.effort.spent() {
 			b.socket.readable = shortTurnBytes
 		}
 		b.receive()
-		effort.spend(b.socket.taken / unitBytes)
+		b.who.spend(b.socket.taken / unitBytes)
 		return
 	}
 	b.lane.ignore(b)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,6 +19,8 @@ const (
 	callUnits          = 256
 	userUnitsPerSecond = 500_000
 	userUnitBurst      = 128 << 10
+	// reserveUnitsPerSecond of that are shared equally among her connections while the ration is overdrawn.
+	reserveUnitsPerSecond = userUnitsPerSecond / 4
 	// restTime is long enough that waking a user's every connection costs little.
 	restTime = 50 * time.Millisecond
 )
@@ -56,7 +59,7 @@ func (e effort) spent() bool { return e.ration != nil && e.ration.Tokens() < 0 }
 // awaitTurn waits until the pipeline may be read from, and reports whether it goes on.
 // It must not outlast the pipeline: a caller's debt can rise for ever, and so would the number of waiters.
 func (p *pipeline) awaitTurn(open context.Context) bool {
-	for p.who.account.effort.spent() {
+	for p.who.mustRest() {
 		select {
 		case <-time.After(restTime):
 		case <-open.Done():
@@ -71,5 +74,50 @@ func (who *identity) spendIdle(count int) {
 	if who.hasCompany() {
 		count *= idleUnits
 	}
-	who.account.effort.spend(count)
+	who.spend(count)
+}
+
+// reserve is one connection's part of an overdrawn ration. A request cannot be seen to be a renewal before
+// it is read. So a connection that asks for little is read from, whatever its caller's others have spent.
+type reserve struct {
+	mu sync.Mutex
+	// covered is when that part will have covered what the connection has spent.
+	covered time.Time
+}
+
+func (r *reserve) coveredAt() time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.covered
+}
+
+// drawOnReserve follows a charge to the caller's ration.
+func (who *identity) drawOnReserve(units int) {
+	if units == 0 || !who.account.effort.spent() {
+		return
+	}
+	cost := time.Duration(int64(units)*who.account.connections.Load()) * (time.Second / reserveUnitsPerSecond)
+	r := &who.reserve
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.covered = time.Now().Add(max(time.Until(r.covered), 0) + cost)
+}
+
+func (who *identity) spend(units int) {
+	who.account.effort.spend(units)
+	who.drawOnReserve(units)
+}
+
+// payForCall charges for a gRPC call, and returns when the connection may be read again.
+func (who *identity) payForCall() time.Time {
+	covered := who.account.effort.coveredAt(callUnits)
+	who.drawOnReserve(callUnits)
+	if own := who.reserve.coveredAt(); own.Before(covered) {
+		return own
+	}
+	return covered
+}
+
+func (who *identity) mustRest() bool {
+	return who.account.effort.spent() && time.Now().Before(who.reserve.coveredAt())
 }

@@ -45,7 +45,7 @@ func Indebt(actor node.Actor) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for who := range g.present {
-		who.account.effort.spend(3600 * userUnitsPerSecond)
+		who.spend(3600 * userUnitsPerSecond)
 	}
 }
 
@@ -58,4 +58,29 @@ func Sweep(ctx context.Context, actor node.Actor) error { return actor.(*gateway
 // DoOwn sends a request as the gateway itself.
 func DoOwn(ctx context.Context, actor node.Actor, r meta.Request) (*meta.Reply, error) {
 	return actor.(*gateway).doOwn(ctx, r)
+}
+
+// Fillers each fill one limit of every name that is connected, as its other programs might.
+var Fillers = map[string]func(node.Actor){
+	"connections": filling(func(a *account) { a.connections.Add(a.quota.connections) }),
+	"streams":     filling(func(a *account) { a.streams.Add(a.quota.streams) }),
+	"calls":       filling(func(a *account) { a.calls.Add(a.quota.calls) }),
+	"call bytes":  filling(func(a *account) { a.callBytes.Add(a.quota.callBytes) }),
+	"reply bytes": filling(func(a *account) { a.replyBytes.Add(2 * a.quota.replyBytes) }),
+	"effort":      filling(func(a *account) { a.effort.spend(3600 * userUnitsPerSecond) }),
+}
+
+func filling(fill func(*account)) func(node.Actor) {
+	return func(actor node.Actor) {
+		g := actor.(*gateway).openConns
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		filled := map[*account]bool{}
+		for who := range g.present {
+			if !who.admin && !filled[who.account] {
+				filled[who.account] = true
+				fill(who.account)
+			}
+		}
+	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/voter"
 	"ledgerline/meta"
@@ -140,7 +141,7 @@ func (e *followUp) progress() {
 func (e *followUp) send(caller []byte, request *meta.Request, next func()) {
 	g := e.who.gateway
 	if g.ticks-e.since > followUpTicks {
-		e.finish(meta.Overloaded.Reply())
+		e.finish(flow.CellFull)
 		return
 	}
 	e.next = next
@@ -176,7 +177,7 @@ func (e *followUp) heedAnswer() {
 		s := &search{followUp: e}
 		s.askPlaces(meta.Place{})
 	case code == meta.NeedsHeavy || code == meta.PlaceNeeded:
-		e.finish(meta.Overloaded.Reply())
+		e.finish(flow.CellFull)
 	case code == meta.Cached:
 		e.awaitCacheLeases()
 	case e.answered != nil:

@@ -46,10 +46,8 @@ const (
 	// a full window that nobody reads. gRPC widens it for a message that is being read.
 	streamWindowBytes     = 64 << 10
 	connectionWindowBytes = 2 << 20
-	// maxMessageBytes leaves room for the envelope of a full frame.
-	maxMessageBytes = api.MaxFrameBytes + 16
-	maxHeaderBytes  = 8 << 10
-	handshakeTime   = 10 * time.Second
+	maxHeaderBytes        = 8 << 10
+	handshakeTime         = 10 * time.Second
 	// quietTime is how long a connection may be silent before it is probed, and
 	// probeTime how long it then has to answer.
 	quietTime = time.Minute
@@ -168,12 +166,12 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 		grpc.ForceServerCodecV2(parcelCodec{api.Codec}),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(0), // TLS has a buffer already
-		grpc.MaxRecvMsgSize(maxMessageBytes), grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.MaxRecvMsgSize(maxArrivalBytes), grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(handshakeTime), grpc.KeepaliveParams(keepalive.ServerParameters{Time: quietTime, Timeout: probeTime}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: leastPingTime, PermitWithoutStream: true}),
 	)
-	api.RegisterMetadataServer(server, metadataService{gateway: g})
-	api.RegisterCellServer(server, cellService{gateway: g})
+	api.RegisterMetadataServer(checkingRegistrar{server}, metadataService{gateway: g})
+	api.RegisterCellServer(checkingRegistrar{server}, cellService{gateway: g})
 	grpc_health_v1.RegisterHealthServer(server, g.health)
 	reflection.Register(server)
 	serving, stop := context.WithCancel(context.Background())

@@ -35,19 +35,28 @@ type rpcKey struct{}
 
 func rpcOf(ctx context.Context) *rpc { return ctx.Value(rpcKey{}).(*rpc) }
 
+// opsByMethod has the operation of each method that is named after one.
+var opsByMethod = func() map[string]meta.Op {
+	ops := map[string]meta.Op{}
+	for op := meta.Op(1); op <= meta.LastOp; op++ {
+		ops["/"+api.Metadata_ServiceDesc.ServiceName+"/"+op.String()] = op
+	}
+	return ops
+}()
+
 // admitStream counts every gRPC call, before any of its bytes are held.
-func admitStream(ctx context.Context, _ *tap.Info) (context.Context, error) {
+func admitStream(ctx context.Context, call *tap.Info) (context.Context, error) {
 	who := identityOf(ctx)
 	a := who.account
 	if who.hasCompany() {
 		// gRPC holds the connection's lock here, so the wait comes at its next read. The calls that follow wait in the client.
-		who.socket.restUntil = a.effort.coveredAt(callUnits)
+		who.socket.restUntil = who.payForCall()
 	}
 	r := &rpc{who: who}
 	r.holders.Store(1)
-	if a.streams.Add(1) > a.quota.streams {
+	if a.streams.Add(1) > meta.Allowance(opsByMethod[call.FullMethodName], a.quota.streams) {
 		r.release()
-		return nil, api.StatusError(fmt.Errorf("%w: %s has too many calls open", meta.Overloaded, a.name))
+		return nil, api.StatusError(fmt.Errorf("%w: %s has too many calls open", tooManyCalls, a.name))
 	}
 	context.AfterFunc(ctx, r.release)
 	return context.WithValue(ctx, rpcKey{}, r), nil
@@ -90,6 +99,10 @@ type countedStream struct {
 	rpc *rpc
 }
 
+func (s countedStream) RecvMsg(message any) error {
+	return receiveWith(s.ServerStream.RecvMsg, message)
+}
+
 func (s countedStream) SendMsg(message any) error {
 	p, err := s.rpc.pack(message.(proto.Message))
 	if err == nil {
@@ -125,7 +138,7 @@ func (r *rpc) pack(message proto.Message) (*parcel, error) {
 	if _, isFrame := message.(*api.Frame); isFrame || p.size <= smallMessageBytes || !r.who.account.overdrawn() {
 		return p, nil
 	}
-	code := meta.Overloaded
+	var code error = tooManyCalls
 	if r.wrote {
 		code = meta.OutcomeUnknown
 	}
