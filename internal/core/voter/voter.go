@@ -142,13 +142,8 @@ func (v *Voter) queue(b *box) {
 	v.unsent = append(v.unsent, b)
 }
 
-// full keeps the last quarter of the room for renewals and keepalives.
 func (v *Voter) full(op meta.Op) bool {
-	quarters := 3
-	if op.IsUrgent() {
-		quarters = 4
-	}
-	return 4*v.pendingCalls >= quarters*maxPendingCalls || 4*v.pendingBytes >= quarters*maxPendingBytes
+	return v.pendingCalls >= meta.Allowance(op, maxPendingCalls*3/4) || v.pendingBytes >= meta.Allowance(op, maxPendingBytes*3/4)
 }
 
 // Flush sends the bundles that have gathered.

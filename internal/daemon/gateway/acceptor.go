@@ -137,17 +137,17 @@ func (d *acceptor) enter(caller meta.Caller) (_ *account, entered bool) {
 		}
 		d.accounts[name] = a
 	}
-	if a.connections >= a.quota.connections {
+	if a.connections.Load() >= a.quota.connections {
 		return a, false
 	}
-	a.connections++
+	a.connections.Add(1)
 	return a, true
 }
 
 func (d *acceptor) leave(a *account) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	a.connections--
+	a.connections.Add(-1)
 }
 
 // framedConn charges a unit for each of gRPC's reads, which are two for a frame. By its bytes alone, a tiny frame would be nearly free.

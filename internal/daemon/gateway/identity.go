@@ -26,6 +26,7 @@ type identity struct {
 	encoded []byte
 	account *account
 	socket  *socket
+	reserve reserve
 	// connected ends with the connection.
 	connected  context.Context
 	disconnect context.CancelFunc
