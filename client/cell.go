@@ -10,8 +10,7 @@ import (
 	"ledgerline/meta"
 )
 
-// maxCalls and maxCallBytes bound the requests that a cell holds. More are
-// refused as meta.Overloaded, unless they keep a session or lease alive.
+// maxCalls and maxCallBytes bound the requests that a cell holds. More are refused as meta.Overloaded.
 const (
 	maxCalls     = 1 << 20
 	maxCallBytes = 256 << 20
@@ -62,12 +61,14 @@ type cell struct {
 	// dialTime is how long the first link took to make.
 	dialTime time.Duration
 	choice
+	bypass    bypass
 	calls     map[uint64]*call
 	callBytes int
 	// Every call's tag lies after oldest, up to and including newest.
 	oldest, newest uint64
 	// unsent and resting hold tags, some of calls that have since ended.
-	unsent, resting []uint64
+	unsent  line
+	resting []uint64
 	// spacing says that a timer will send the unsent.
 	spacing bool
 	// credit is earned by answers, and spent on retrying meta.Overloaded.
@@ -77,6 +78,7 @@ type cell struct {
 	cellSessions map[*cellSession]struct{}
 	// leases are those that renew themselves, by ID.
 	leases map[uint64]*Lease
+	ttls   ttls
 }
 
 // call is one request, through all its attempts.
@@ -160,7 +162,7 @@ func (c *cell) startWith(router router, session *cellSession, request *meta.Requ
 	case err != nil:
 	case c.closed:
 		err = ErrClosed
-	case (len(c.calls) >= maxCalls || c.callBytes >= maxCallBytes) && !r.Op.IsUrgent():
+	case len(c.calls) >= meta.Allowance(r.Op, maxCalls) || c.callBytes >= meta.Allowance(r.Op, maxCallBytes):
 		err = errBacklog
 	case c.link != nil && c.link.isSwamped() && !r.Op.IsUrgent():
 		err = errSwamped

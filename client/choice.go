@@ -82,10 +82,12 @@ func (c *cell) noteWait(l *link, code meta.Code, wait time.Duration) {
 	if wait < c.overdueAfter() {
 		c.endTrouble() // even an overload, which is the same through any gateway
 	}
-	if code != meta.Overloaded {
-		c.usualWait += (min(wait, latestOverdue) - c.usualWait) / usualAnswers
-		c.hedgeCredit++
+	if code == meta.Overloaded {
+		l.refusingUntil = l.heardAt + calmAfter
+		return
 	}
+	c.usualWait += (min(wait, latestOverdue) - c.usualWait) / usualAnswers
+	c.hedgeCredit++
 }
 
 // use makes l, which may be nil, the link that takes new attempts.
@@ -94,6 +96,8 @@ func (c *cell) use(l *link) {
 		old.left = c.callsOn(old)
 	}
 	c.link = l
+	c.endBypass()
+	c.bypass.nextDialAt = 0
 	c.endTrouble()
 	if l != nil {
 		l.left = nil
@@ -115,9 +119,10 @@ func (c *cell) watchLinks(at time.Duration) {
 			l.trial.age += sweepEvery
 		}
 	}
-	if c.link.inFlight > 0 || c.link.asked {
+	if c.link.inFlight > 0 || c.link.asked || c.bypass.awaitsAnswer() {
 		c.trouble += sweepEvery
 	}
+	c.watchBypass(at)
 	if winner := c.winner(); winner != nil {
 		c.use(winner)
 	}
@@ -199,7 +204,7 @@ func (c *cell) repeatOverdue(l *link, at time.Duration) {
 		case k == nil || k.link != l || !k.repeatable:
 		case k.sentAt > overdue:
 			return false
-		case lost:
+		case lost || k.op.IsUrgent():
 			c.recall(k)
 		case k.concurrent && c.hedgeCredit >= hedgeCost:
 			c.hedgeCredit -= hedgeCost

@@ -24,6 +24,19 @@ type manner struct {
 	reading time.Duration
 	// While it is paused or stalled, it holds its replies back.
 	paused, stalled, dead bool
+	// renews says that urgent requests succeed whatever the code is, and cutOff that its frames say it is.
+	renews, cutOff bool
+}
+
+func (m manner) reply(op meta.Op) []byte {
+	const sessionSection = 4
+	switch {
+	case op == meta.OpOpenSession && m.code == meta.OK:
+		return []byte{byte(meta.OK), sessionSection, 1}
+	case op.IsUrgent() && m.renews:
+		return meta.OK.Reply()
+	}
+	return m.code.Reply()
 }
 
 var well = manner{wait: 3 * time.Millisecond}
@@ -130,6 +143,7 @@ func (b *bench) serve(gateway int, conn net.Conn) {
 	readAt := now()
 	for _, items, err := frames.Next(); err == nil; _, items, err = frames.Next() {
 		var tags []uint64
+		var ops []meta.Op
 		b.mu.Lock()
 		for tag, request, rest, ok := api.CutItem(items); ok; tag, request, rest, ok = api.CutItem(rest) {
 			var r meta.Request
@@ -137,6 +151,7 @@ func (b *bench) serve(gateway int, conn net.Conn) {
 			b.got[gateway]++
 			b.copies[r.Path]++
 			tags = append(tags, tag)
+			ops = append(ops, r.Op)
 		}
 		readAt = max(readAt, now()) + time.Duration(len(tags))*b.manners[gateway].reading
 		b.mu.Unlock()
@@ -148,10 +163,14 @@ func (b *bench) serve(gateway int, conn net.Conn) {
 				time.Sleep(m.wait)
 			}
 			var replies []byte
-			for _, tag := range tags {
-				replies = api.AppendItem(replies, tag, m.code.Reply())
+			for i, tag := range tags {
+				replies = api.AppendItem(replies, tag, m.reply(ops[i]))
 			}
-			_, _ = conn.Write(api.AppendBare(nil, api.KindItems, replies))
+			kind := api.KindItems
+			if m.cutOff {
+				kind = api.KindCutOff
+			}
+			_, _ = conn.Write(api.AppendBare(nil, kind, replies))
 		}()
 	}
 }
@@ -318,6 +337,33 @@ func TestTheOnlyGoodGatewayIsFound(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoCallFailsWhenAGatewayAndItsSpareAreCutOff(t *testing.T) {
+	onBench(t, 3, func(b *bench) {
+		b.cell.mu.Lock()
+		links := append([]*link{}, b.cell.links...)
+		b.cell.mu.Unlock()
+		// A gateway takes a second to find that it is cut off.
+		for _, knows := range []bool{false, true} {
+			for _, l := range links {
+				if l != nil {
+					b.set(l.gateway, manner{stalled: true, cutOff: knows})
+				}
+			}
+			b.offer(100, time.Second)
+		}
+		b.offer(100, widenAfter)
+		b.expectAllAnsweredWithin(2 * time.Second)
+	})
+}
+
+func TestAClientWithoutASpareLeavesASlowGateway(t *testing.T) {
+	onNewBench(t, 3, func(b *bench) {
+		b.set(0, faults["slow"])
+		b.offer(3, time.Second)
+		b.expectAllAnsweredWithin(150 * time.Millisecond)
+	})
 }
 
 func TestWhatIsRepeatedThroughAnotherGateway(t *testing.T) {

@@ -11,7 +11,12 @@ var pretendedSuspension atomic.Int64
 
 func init() {
 	real := leaseClock
-	leaseClock = func() time.Duration { return real() + time.Duration(pretendedSuspension.Load()) }
+	leaseClock = func() time.Duration {
+		if at := now(); at < 0 { // only a bench's pretended clock reads before the start
+			return at
+		}
+		return real() + time.Duration(pretendedSuspension.Load())
+	}
 }
 
 // Suspend does to the clocks what a suspension of the machine does. It is not for parallel tests.
@@ -31,7 +36,7 @@ func AllSent(c *Client) bool {
 	first := c.cells()[0]
 	first.mu.Lock()
 	defer first.mu.Unlock()
-	return len(first.unsent) == 0
+	return first.unsent.len() == 0
 }
 
 // HasCall reports whether the first cell has a call of an operation.

@@ -5,15 +5,18 @@ import "ledgerline/meta"
 // A cell frees a lease before it answers the request that gives it up, and the answer may be lost.
 // So a Lease ends as such a request is queued, whichever method it came by.
 
-// track makes a lease known to giveUp. It returns the function that undoes that.
+// track has a lease renewed, and makes it known to giveUp. It returns the function that undoes that.
 func (c *cell) track(l *Lease) (untrack func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.leases[l.ID] = l
+	// The third counts from when the grant was sent, which may have waited.
+	l.renewals.start(l.renewals.vouchedUntil - 2*l.renewals.ttl/3 - leaseClock())
 	return func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		delete(c.leases, l.ID)
+		l.renewals.stop()
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"ledgerline/meta"
@@ -27,11 +26,9 @@ var (
 type Lease struct {
 	meta.Lease
 	cellSession *cellSession
-	ttl         time.Duration
 	held        context.Context
 	end         context.CancelCauseFunc
-	// renewedAt is when the last grant or renewal that succeeded was sent.
-	renewedAt atomic.Int64
+	renewals    renewer
 }
 
 // Acquire takes a lease on a path. It fails with meta.Conflict if another is in the way.
@@ -47,12 +44,18 @@ func (s *Session) acquire(ctx context.Context, request meta.Request, ttl time.Du
 	if err != nil {
 		return nil, err
 	}
-	l := &Lease{Lease: reply.Lease, cellSession: in, ttl: ttl}
-	l.held, l.end = context.WithCancelCause(in.live)
-	l.renewedAt.Store(int64(sentAt))
-	context.AfterFunc(l.held, in.cell.track(l))
-	go l.keep()
+	l := newLease(in, reply.Lease, ttl, sentAt)
+	go l.watch()
 	return l, nil
+}
+
+// newLease begins to renew a lease whose grant was sent at a time by leaseClock.
+func newLease(in *cellSession, granted meta.Lease, ttl, sentAt time.Duration) *Lease {
+	l := &Lease{Lease: granted, cellSession: in}
+	l.held, l.end = context.WithCancelCause(in.live)
+	l.renewals = renewer{session: in, op: meta.OpRenew, lease: l.ID, ttl: ttl, answered: l.heedRenewal, vouchedUntil: sentAt + ttl}
+	context.AfterFunc(l.held, in.cell.track(l))
+	return l
 }
 
 // Lost is closed once the lease must no longer be relied on.
@@ -85,12 +88,11 @@ func (l *Lease) remaining() time.Duration {
 	s := l.cellSession
 	s.cell.mu.Lock()
 	defer s.cell.mu.Unlock()
-	return min(time.Duration(l.renewedAt.Load())+l.ttl, s.vouchedUntil) - leaseClock()
+	return min(l.renewals.vouchedUntil, s.keepalives.vouchedUntil) - leaseClock()
 }
 
-func (l *Lease) keep() {
-	renewals := time.NewTicker(l.ttl / 3)
-	defer renewals.Stop()
+// watch ends the lease when it can no longer be vouched for.
+func (l *Lease) watch() {
 	suspensions.join()
 	defer suspensions.leave()
 	for woken := suspensions.next(); l.Err() == nil; {
@@ -98,25 +100,18 @@ func (l *Lease) keep() {
 		case <-woken:
 			woken = suspensions.next()
 			if l.Err() == nil {
-				l.renew() // the ticker is late by as much
+				l.renewals.renew() // its timer is late by as much
 			}
-		case <-renewals.C:
-			l.renew()
 		case <-time.After(l.remaining()):
 		case <-l.held.Done():
 		}
 	}
 }
 
-func (l *Lease) renew() {
-	sentAt := int64(leaseClock())
-	l.cellSession.cell.start(l.cellSession, &meta.Request{Op: meta.OpRenew, Lease: l.ID, TTL: millis(l.ttl)}, func(_ *meta.Reply, err error) {
-		if err == nil {
-			l.renewedAt.Store(max(sentAt, l.renewedAt.Load()))
-		} else if errors.Is(err, meta.LeaseLost) {
-			l.end(err)
-		}
-	})
+func (l *Lease) heedRenewal(_ time.Duration, err error) {
+	if errors.Is(err, meta.LeaseLost) {
+		l.end(err)
+	}
 }
 
 // Handle is an open file, which outlives its last name until it is closed.

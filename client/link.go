@@ -40,6 +40,8 @@ type link struct {
 	sending  bool
 	// givenUp counts the replies that it still owes to calls which waited all their patience for their first.
 	givenUp int
+	// refusingUntil is calmAfter past its last meta.Overloaded.
+	refusingUntil time.Duration
 	// framedAt is when calls were last sent, and heardAt when a frame last came.
 	framedAt, heardAt time.Duration
 	// admin is a gRPC connection to the same gateway, once a status or an order has needed one.
@@ -60,7 +62,7 @@ type link struct {
 
 // newLink takes a connection and the socket beneath it.
 func newLink(gateway int, conn net.Conn, s *socket) *link {
-	l := &link{gateway: gateway, conn: conn, socket: s, frames: api.BareReader{From: conn, MaxBodyBytes: api.MaxReplyFrameBytes}}
+	l := &link{gateway: gateway, conn: conn, socket: s, refusingUntil: now(), frames: api.BareReader{From: conn, MaxBodyBytes: api.MaxReplyFrameBytes}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	openLinks.Add(1)
 	context.AfterFunc(l.ctx, func() {

@@ -13,7 +13,7 @@ import (
 const (
 	// A handshake that has taken headStart is joined by one with the next gateway.
 	headStart = 250 * time.Millisecond
-	// The pause between tours of the gateways doubles, from firstPause to longestPause.
+	// The pause between tours of the gateways doubles, from firstPause to longestPause, or to what the shortest TTL allows.
 	firstPause   = 50 * time.Millisecond
 	longestPause = 1600 * time.Millisecond
 
@@ -28,8 +28,8 @@ const (
 
 	// dialAfter is the least trouble for which a client without a spare makes one at once.
 	dialAfter = 100 * time.Millisecond
-	// Two gateways that both answer pings and serve nothing mean a cell without a leader, far more
-	// often than two that are cut off. So a third is tried only after widenAfter.
+	// Two gateways that both answer pings and serve nothing mean a stalled cell, far more often than
+	// two faults. So unless they say that they are cut off, a third is tried only after widenAfter.
 	widenAfter = 5 * time.Second
 )
 
@@ -64,7 +64,7 @@ func (c *cell) lacksLink() bool {
 	}
 	heard := 0
 	for _, l := range c.links {
-		if l != nil && !l.isSilent() {
+		if l != nil && !l.isSilent() && !l.cutOff {
 			heard++
 		}
 	}
@@ -81,6 +81,7 @@ func (c *cell) search(first int) {
 		count := len(c.links)
 		lacks := c.lacksLink()
 		began := lacks && c.beginDial(wanted, (first+turn-1)%count, ended)
+		pause = min(pause, c.ttls.longestPause())
 		c.mu.Unlock()
 		if !lacks || wanted.Err() != nil {
 			return
@@ -93,7 +94,7 @@ func (c *cell) search(first int) {
 		}
 		if turn%count == 0 {
 			c.pauseSearch(pause + rand.N(pause))
-			pause = min(2*pause, longestPause)
+			pause *= 2
 		}
 	}
 }
@@ -181,6 +182,9 @@ func (c *cell) drop(l *link) {
 	if c.links[l.gateway] == l {
 		c.links[l.gateway] = nil
 	}
+	if c.bypass.link == l {
+		c.endBypass()
+	}
 	if c.link == l {
 		c.unlinkedAt = now() - c.trouble
 		c.use(c.bestLink())
@@ -214,6 +218,7 @@ func (c *cell) upkeep() {
 	defer c.mu.Unlock()
 	c.hedgeCredit = (c.hedgeCredit + hedgeGift) / 2
 	c.giveBackSpares()
+	c.giveBackBypass()
 	at, count := now(), 0
 	for _, l := range c.links {
 		if l == nil {

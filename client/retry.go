@@ -81,6 +81,9 @@ func (c *cell) answered(k *call, reply string) {
 func (c *cell) retry(k *call, refusal error, asked time.Duration) {
 	at := now()
 	rest := min(firstRest<<min(k.attempts-1, 16), longestRest)
+	if k.op.IsUrgent() && !errors.Is(refusal, meta.Overloaded) {
+		rest = min(rest, c.ttls.longestPause())
+	}
 	k.refusal, k.retryAt = refusal, at+max(rest/2, asked)+rand.N(rest)
 	// An attempt that the deadline cut short would turn a plain refusal into an
 	// unknown outcome, so none starts without the time that the last one took.
@@ -185,9 +188,7 @@ func (c *cell) sweep() {
 		}
 		return true
 	})
-	for len(c.unsent) > 0 && c.unsent[0] <= c.oldest {
-		c.unsent = c.unsent[1:]
-	}
+	c.unsent.trim(c.calls)
 	c.sweeping = false
 	if len(c.calls) > 0 {
 		c.client.gathering.Store(false) // its Flush may never come

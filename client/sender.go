@@ -30,7 +30,7 @@ func (c *Client) Flush() {
 func (c *cell) flush() {
 	c.mu.Lock()
 	l := c.link
-	idle := l != nil && !l.sending && len(c.unsent) > 0
+	idle := l != nil && !l.sending && c.unsent.len() > 0
 	if idle {
 		l.sending = true
 	}
@@ -50,15 +50,30 @@ func (c *cell) flush() {
 
 // send queues an attempt. What gathers while the link is busy goes in one frame.
 func (c *cell) send(k *call) {
-	c.unsent = append(c.unsent, k.tag)
+	c.unsent.push(k)
 	c.dispatch()
 }
 
 // dispatch has the unsent calls sent, now or when their frame is due. It is for use under the cell's lock.
 func (c *cell) dispatch() {
-	if l := c.link; l != nil && !l.sending && c.hasFrame(l, true) {
-		c.wakeSender(l)
+	for _, l := range [...]*link{c.link, c.bypass.link} {
+		if l != nil && !l.sending && c.hasFrame(l, true) {
+			c.wakeSender(l)
+		}
 	}
+}
+
+// nextFor returns the unsent call that a link is to take next, or nil.
+func (c *cell) nextFor(l *link) *call {
+	switch {
+	case l == c.bypass.link:
+		return c.unsent.urgent.first(c.calls)
+	case l != c.link:
+		return nil
+	case c.bypass.link != nil:
+		return c.unsent.others.first(c.calls)
+	}
+	return c.unsent.first(c.calls)
 }
 
 // wakeSender is for use under the cell's lock.
@@ -77,9 +92,9 @@ func (c *cell) hasFrame(l *link, spaced bool) bool {
 		return false
 	case l.wantPing || l.trial.unsent:
 		return true
-	case l != c.link || len(c.unsent) == 0 || spaced && c.client.gathering.Load():
+	case c.nextFor(l) == nil || spaced && c.client.gathering.Load():
 		return false
-	case !spaced || l.inFlight < busyCalls || len(c.unsent) >= busyCalls:
+	case !spaced || l.inFlight < busyCalls || c.unsent.len() >= busyCalls:
 		return true
 	}
 	wait := l.framedAt + frameGap - now()
@@ -136,11 +151,15 @@ func (c *cell) fill(l *link, spaced bool) bool {
 		l.frame = api.AppendItem(l.frame, trialTag, trialRequest)
 		return true
 	}
-	at, taken := now(), 0
+	at := now()
 	l.framedAt = at
-	for ; taken < min(len(c.unsent), api.MaxFrameItems) && len(l.frame) < api.MaxFrameBytes-meta.MaxRequestBytes; taken++ {
-		switch k := c.calls[c.unsent[taken]]; {
-		case k == nil:
+	for taken := 0; taken < api.MaxFrameItems && len(l.frame) < api.MaxFrameBytes-meta.MaxRequestBytes; taken++ {
+		k := c.nextFor(l)
+		if k == nil {
+			break
+		}
+		c.unsent.pop(k)
+		switch {
 		case c.isMisrouted(k):
 			c.resting = append(c.resting, k.tag) // only a sweep can end it
 		default:
@@ -151,6 +170,5 @@ func (c *cell) fill(l *link, spaced bool) bool {
 			l.asked = true
 		}
 	}
-	c.unsent = c.unsent[:copy(c.unsent, c.unsent[taken:])]
 	return true
 }

@@ -157,7 +157,7 @@ func (s *Session) ID() uint64 {
 }
 
 // Do is Client.Do with the session and a request ID filled in. A write waits
-// its turn while meta.RetrySlots others are outstanding.
+// its turn while 960 others are outstanding. The rest of meta.RetrySlots is kept for renewals.
 func (s *Session) Do(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
 	reply, _, err := s.do(ctx, request)
 	return reply, err
@@ -202,14 +202,14 @@ func (s *Session) KeptAlive(index int) bool {
 	}
 	cellSession.cell.mu.Lock()
 	defer cellSession.cell.mu.Unlock()
-	return !cellSession.isLost() && leaseClock() < cellSession.vouchedUntil
+	return !cellSession.isLost() && leaseClock() < cellSession.keepalives.vouchedUntil
 }
 
 // KeepAliveNow sends the cell of an index its next keepalive at once, if the session is open there. It waits for no answer.
 func (s *Session) KeepAliveNow(index int) {
 	cellSession := s.sessionAt(index)
 	if cellSession != nil {
-		cellSession.keepAlive()
+		cellSession.keepalives.renew()
 	}
 }
 

@@ -148,7 +148,7 @@ func (s *cellSession) noteAwaited(home int, lock uint64) uint64 {
 
 // mark takes a marker for a range of cells. It is never renewed, so one that was not released ends by itself.
 func (s *cellSession) mark(ctx context.Context, first, last int) (uint64, error) {
-	reply, err := s.atRoot(ctx, meta.Request{Op: meta.OpAcquire, LeaseMode: meta.Shared, TTL: millis(s.ttl)}, first, last)
+	reply, err := s.atRoot(ctx, meta.Request{Op: meta.OpAcquire, LeaseMode: meta.Shared, TTL: millis(s.session.ttl)}, first, last)
 	if err != nil {
 		return 0, err
 	}
