@@ -36,6 +36,9 @@ func (l *leader) readClock(monitor int, reading *wire.Reading) {
 
 // probeClocks advances lease time by the last readings, and asks for the next.
 func (l *leader) probeClocks() {
+	if l.state.Round == 0 {
+		l.doors.expectNobody()
+	}
 	l.clock.Miss(l.env.Missed())
 	l.askClocks(l.acceptsRenewals())
 }
@@ -143,10 +146,8 @@ func (l *leader) clockAlarms() []string {
 // acceptsRenewals reports whether a holder could renew its lease now. While
 // none can, lease time stands still.
 func (l *leader) acceptsRenewals() bool {
-	// A link can stay up while nothing passes.
-	reachable := slices.ContainsFunc(l.cell.Gateways, func(id string) bool { return l.census.Of(id).Linked && l.fitness.Answers(id) })
 	admitted := !l.lacksMajority() && l.gate.AdmitsRenewals()
-	return reachable && admitted && (!l.stalled() || l.plods()) && l.check.Passed()
+	return l.doors.areOpen() && admitted && (!l.stalled() || l.plods()) && l.check.Passed()
 }
 
 // plods reports whether rounds go on being committed at the pace of a slow disk. They overlap, so

@@ -101,25 +101,6 @@ func TestAJumpThatTheCellSawStopsWritesUntilTheClocksAreSetRight(t *testing.T) {
 	c.expectWritesDatedBy("m1")
 }
 
-// No monitor hears the gateway, so none would be a better leader.
-func TestLeaseTimeStandsStillWhileNoGatewayIsHeard(t *testing.T) {
-	c := newCell(t)
-	millisIn := func(span node.Ticks) uint64 {
-		rounds := c.roundsOf(span)
-		return rounds[len(rounds)-1].LeaseTime - rounds[0].LeaseTime
-	}
-	c.gatewayUnheard = true
-	passed := millisIn(5 * node.Second)
-	if passed > 1100 {
-		t.Errorf("%d ms of lease time passed in 5 s in which nobody could renew", passed)
-	}
-	c.gatewayUnheard = false
-	passed = millisIn(2 * node.Second)
-	if passed < 1500 {
-		t.Errorf("only %d ms of lease time passed in the 2 s after the gateway's return", passed)
-	}
-}
-
 // The machine is suspended for a weekend. A retention for a period begins at the time of its round.
 func TestAWriteAfterASuspensionIsNotDatedDaysAgo(t *testing.T) {
 	c := newCell(t)

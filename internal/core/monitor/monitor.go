@@ -53,6 +53,7 @@ type Monitor struct {
 	reckoner clock.Reckoner
 	joiner   *joiner
 	words    words
+	doors    doors
 	// leader is set while this monitor leads and has applied all earlier terms' rounds.
 	leader *leader
 }
@@ -201,6 +202,7 @@ func (m *Monitor) logControl(c *wire.Control) {
 
 // Receive implements node.Actor.
 func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
+	m.doors.hear(from)
 	if from.Kind == node.Monitor && !m.replica.meet(from) {
 		return
 	}
@@ -343,6 +345,7 @@ func (m *Monitor) Link(peer *node.Peer, up bool) {
 // Tick implements node.Actor.
 func (m *Monitor) Tick() {
 	m.census.Tick()
+	m.doors.tick()
 	m.joiner.tick()
 	m.replica.tick()
 	m.replica.shrink()
