@@ -64,11 +64,13 @@ type cell struct {
 	bypass    bypass
 	calls     map[uint64]*call
 	callBytes int
-	// Every call's tag lies after oldest, up to and including newest.
+	// Every call's tag lies after oldest, up to and including newest, unless it is in overtime.
 	oldest, newest uint64
 	// unsent and resting hold tags, some of calls that have since ended.
 	unsent  line
 	resting []uint64
+	// overtime has the tags of the calls that outlast their patience (overtime.go).
+	overtime []uint64
 	// spacing says that a timer will send the unsent.
 	spacing bool
 	// credit is earned by answers, and spent on retrying meta.Overloaded.
@@ -263,6 +265,7 @@ func (c *cell) doWith(ctx context.Context, router router, session *cellSession, 
 	select {
 	case <-finished:
 	case <-ctx.Done():
+		ctx := c.awaitOvertime(ctx, tag, finished)
 		c.report(func() {
 			k := c.calls[tag]
 			switch {

@@ -423,3 +423,18 @@ func TestAnOverloadMovesNobody(t *testing.T) {
 		}
 	})
 }
+
+func TestALongHoldIsAwaitedOnlyWhileItsGatewayIsWell(t *testing.T) {
+	for name, fault := range map[string]manner{"paused": {paused: true}, "killed": {dead: true}, "cut off": {cutOff: true}} {
+		onNewBench(t, 1, func(b *bench) {
+			const faultAt = 3 * defaultPatience
+			b.set(0, manner{wait: 2 * faultAt})
+			time.AfterFunc(faultAt, func() { b.set(0, fault) })
+			began := time.Now()
+			_, err := b.cell.do(b.t.Context(), nil, &meta.Request{Op: meta.OpHold, Path: "f", Name: "h", Session: 1, ID: 1})
+			if took := time.Since(began); !errors.Is(err, meta.OutcomeUnknown) || took < faultAt || took > faultAt+2*silentAfter {
+				t.Errorf("%s: %v after %v", name, err, took)
+			}
+		})
+	}
+}

@@ -134,6 +134,11 @@ func (c *cell) recall(k *call) {
 
 // callsOn returns the tags of the calls that wait for a link, oldest first.
 func (c *cell) callsOn(l *link) (tags []uint64) {
+	for _, tag := range c.overtime {
+		if k := c.calls[tag]; k != nil && k.link == l {
+			tags = append(tags, tag)
+		}
+	}
 	for tag := c.oldest + 1; len(tags) < l.inFlight && tag <= c.newest; tag++ {
 		if k := c.calls[tag]; k != nil && k.link == l {
 			tags = append(tags, tag)
@@ -169,12 +174,17 @@ func (c *cell) sweep() {
 			if at < k.startedAt+c.patience {
 				break
 			}
+			if k.isBeingWorkedOn(at) {
+				c.overtime = append(c.overtime, k.tag)
+				continue
+			}
 			if k.link != nil && k.attempts == 1 {
 				k.link.givenUp++
 			}
 			c.fail(k, c.excuse(k))
 		}
 	}
+	c.sweepOvertime(at)
 	c.resting = slices.DeleteFunc(c.resting, func(tag uint64) bool {
 		k := c.calls[tag]
 		switch {
