@@ -47,7 +47,8 @@ const defaultPatience = 4 * time.Second
 type Options struct {
 	// Gateway is the index of the preferred gateway, modulo their number.
 	Gateway int
-	// Patience is how long a request is retried. The default is 4 seconds.
+	// Patience is how long a request is retried. The default is 4 seconds. A change of a hold or
+	// a retention is awaited for longer, while a gateway works through the file's many links.
 	Patience time.Duration
 }
 

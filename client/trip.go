@@ -64,7 +64,7 @@ func (t *trip) run(ctx context.Context) (*meta.Reply, error) { return t.inTime(c
 func (t *trip) inTime(ctx context.Context, finish func(context.Context) (*meta.Reply, error)) (*meta.Reply, error) {
 	limited, cancel := context.WithDeadlineCause(ctx, t.began.Add(t.client.patience+tripGrace), errTripOver)
 	defer cancel()
-	reply, err := finish(limited)
+	reply, err := finish(context.WithValue(limited, callersKey{}, ctx))
 	if errors.Is(err, context.DeadlineExceeded) && context.Cause(limited) == errTripOver {
 		err = errSilence // a call that was under way has given another error
 	}
