@@ -32,7 +32,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-	"gopkg.in/natefinch/lumberjack.v2"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/quorum"
@@ -125,13 +124,6 @@ func lock(dir string) (*os.File, error) {
 	}
 	file.Close()
 	return nil, fmt.Errorf("another warden, or `ledgerline up`, has charge of %s: %w", dir, err)
-}
-
-// A log is cut at logMegabytes, and one older piece is kept.
-const logMegabytes = 8
-
-func (w *Warden) openLog(names ...string) io.WriteCloser {
-	return &lumberjack.Logger{Filename: w.path("logs", filepath.Join(names...)) + ".log", MaxSize: logMegabytes, MaxBackups: 1}
 }
 
 // Programs says where the nodes' programs are, and how they run.
