@@ -147,6 +147,8 @@ const (
 // AssignOptions say how AssignWith works.
 type AssignOptions struct {
 	Requirement Requirement
+	// AcceptPlain lets a bucket take a folder's place although the folder's blobs are not encrypted.
+	AcceptPlain bool
 	// Census visits every file that the cells have at some moment after the call. Without it the tree is walked,
 	// and only a former store within reach shows the files that have no name or are being moved.
 	Census func(ctx context.Context, visit func(*meta.Attr)) error
@@ -178,6 +180,7 @@ func AssignWith(ctx context.Context, c *client.Client, where string, options Ass
 		return err
 	}
 	in := &inspection{AssignOptions: options, client: c, next: next, verified: map[string]bool{}, clusters: map[string]bool{next.cluster: true}}
+	in.leavesFolder = cells[0].namesFolder
 	former := in.reachFormer(ctx, cells[0].assignment)
 	moved := slices.ContainsFunc(cells, (*cell).hasMoved)
 	// The former store of a copy is the original's, and has gone its own way. One of an older edition is a disk that was replaced.

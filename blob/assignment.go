@@ -50,6 +50,8 @@ type assignment struct {
 
 	// showsSecret says that the cell has more of the address than Where, which the next update drops.
 	showsSecret bool
+	// namesFolder says that the store is a folder, or that of the cluster from whose backup this one was restored.
+	namesFolder bool
 }
 
 var idForm = regexp.MustCompile(`^[A-Z2-7]+$`)
@@ -84,11 +86,12 @@ func parseAssignment(c *client.Client, value string, err error) (assignment, err
 	err = json.Unmarshal([]byte(value), &a)
 	public := withoutSecrets(a.Where)
 	a.Where, a.showsSecret = public, public != a.Where
+	a.namesFolder = a.Where != "" && !bucketForm.MatchString(a.Where)
 	switch {
 	case err != nil || !idForm.MatchString(a.ID+a.Founding):
 		return assignment{Salt: a.Salt}, fmt.Errorf("%w that this program can read", ErrNoStore)
 	case a.Cluster != clusterOf(c):
-		return assignment{Salt: a.Salt}, fmt.Errorf("%w, since it was restored from a cluster whose store was %s", ErrNoStore, a.Where)
+		return assignment{Salt: a.Salt, namesFolder: a.namesFolder}, fmt.Errorf("%w, since it was restored from a cluster whose store was %s", ErrNoStore, a.Where)
 	}
 	return a, nil
 }

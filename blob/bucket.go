@@ -27,6 +27,7 @@ type bucket struct {
 	prefix string
 	// versioned is what the bucket told the last listAll, if any.
 	versioned atomic.Pointer[bool]
+	uplink    *uplink
 }
 
 func openBucket(ctx context.Context, where string) (*bucket, error) {
@@ -42,7 +43,8 @@ func openBucket(ctx context.Context, where string) (*bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := new(bucket)
+	transport.DialContext = pacedDialer.DialContext
+	b := &bucket{uplink: newUplink()}
 	b.name, b.prefix, _ = strings.Cut(strings.Trim(address.Path, "/")+"/", "/")
 	b.s3, err = minio.NewCore(address.Host, &minio.Options{
 		Transport:  watchedTransport{transport},

@@ -37,6 +37,8 @@ type inspection struct {
 	next, former *Store
 	// isFinal says that former has been seen to be another store than next. Until then nothing is excused for good.
 	isFinal bool
+	// leavesFolder says that the cluster's store has been a folder.
+	leavesFolder bool
 
 	mu       sync.Mutex
 	verified map[string]bool
@@ -190,6 +192,9 @@ func (in *inspection) verifyFile(ctx context.Context, o origin, file *meta.Attr,
 	}
 	err := in.compare(ctx, o, file.Digest, whose)
 	if err == nil {
+		err = in.checkEncrypted(o, whose)
+	}
+	if err == nil {
 		in.noteVerified(o)
 	}
 	if !errors.Is(err, errAltered) || in.former == nil {
@@ -282,7 +287,8 @@ func (in *inspection) findOriginals(ctx context.Context) error {
 	return eachEntry(ctx, in.client, func(e *walk.Entry) error {
 		file := &e.Attr
 		o, isBlob := parseLocator(file.Locator)
-		if !isBlob || o.inode != file.Inode || in.clusters[o.cluster] {
+		exposed := in.checkEncrypted(o, fmt.Sprintf("%q points at", e.Path()))
+		if !isBlob || o.inode != file.Inode || in.clusters[o.cluster] && exposed == nil {
 			return nil
 		}
 		err := in.next.find(ctx, o.name)
@@ -290,7 +296,7 @@ func (in *inspection) findOriginals(ctx context.Context) error {
 			return nil
 		}
 		in.clusters[o.cluster] = true
-		return err
+		return cmp.Or(err, exposed)
 	}, func() {})
 }
 

@@ -59,7 +59,7 @@ func (m *multipart) add(index int, etag string) {
 }
 
 func (m *multipart) sendPart(ctx context.Context, index int, data *io.SectionReader) error {
-	return send(ctx, data, func(ctx context.Context, body io.Reader, sum string) error {
+	return m.bucket.send(ctx, data, func(ctx context.Context, body io.Reader, sum string) error {
 		options := minio.PutObjectPartOptions{Md5Base64: sum, DisableContentSha256: true}
 		sent, err := m.bucket.s3.PutObjectPart(ctx, m.bucket.name, m.object(), m.id, index+1, body, data.Size(), options)
 		if err == nil {

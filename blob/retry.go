@@ -31,8 +31,12 @@ func persistFor[T any](ctx context.Context, try func(context.Context) (T, error)
 }
 
 func (w *watchdog) persist(ctx context.Context, try func(context.Context) error) error {
+	return w.repeat(ctx, func() error { return w.watch(ctx, try) })
+}
+
+func (w *watchdog) repeat(ctx context.Context, watched func() error) error {
 	for {
-		err := w.watch(ctx, try)
+		err := watched()
 		tries, left := w.spent()
 		pause := min(w.limit/1000<<tries, w.limit/30)
 		pause -= rand.N(pause / 4)

@@ -21,6 +21,8 @@ var errStalled = errors.New("the bucket has stopped answering")
 // watchdog ends the tries of one operation when they make no progress.
 type watchdog struct {
 	limit time.Duration
+	// onLife is called when bytes move that no buffer on the way can account for, and after a stop of the process.
+	onLife func()
 
 	mu sync.Mutex
 	// deadline is when the operation fails, unless it comes further.
@@ -31,6 +33,9 @@ type watchdog struct {
 	// moved counts the present try's bytes, and movedAt is when it began or last moved one.
 	moved   int64
 	movedAt time.Time
+	// beganAt is when the present try began, and longestHalt the longest that it has stood still.
+	beganAt     time.Time
+	longestHalt time.Duration
 	// alarm cancels the present try when it is due.
 	alarm *time.Timer
 	due   time.Time
@@ -38,7 +43,9 @@ type watchdog struct {
 
 type watchdogKey struct{}
 
-func newWatchdog() *watchdog { return &watchdog{limit: stallTime, deadline: time.Now().Add(stallTime)} }
+func newWatchdog() *watchdog {
+	return &watchdog{limit: stallTime, onLife: func() {}, deadline: time.Now().Add(stallTime)}
+}
 
 // watch makes one try, and gives errStalled if it had to end it.
 func (w *watchdog) watch(ctx context.Context, try func(context.Context) error) error {
@@ -47,11 +54,13 @@ func (w *watchdog) watch(ctx context.Context, try func(context.Context) error) e
 	w.mu.Lock()
 	w.tries++
 	w.moved, w.movedAt = 0, time.Now()
+	w.beganAt, w.longestHalt = w.movedAt, 0
 	w.alarm = time.AfterFunc(w.limit, func() { cancel(errStalled) })
 	defer w.alarm.Stop()
 	w.arm()
 	w.mu.Unlock()
 	err := try(ctx)
+	w.excuseStop()
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
@@ -62,7 +71,7 @@ func (w *watchdog) watch(ctx context.Context, try func(context.Context) error) e
 func (w *watchdog) arm() {
 	wait := time.Until(w.deadline)
 	if w.tries == 1 {
-		wait = w.limit / 3
+		wait = min(wait, w.limit/3)
 	}
 	w.due = time.Now().Add(wait)
 	w.alarm.Reset(wait)
@@ -80,8 +89,28 @@ func (w *watchdog) count(bytes int) {
 	} else {
 		w.deadline = w.deadline.Add(min(now.Sub(w.movedAt), w.limit/30))
 	}
+	if now.Sub(w.beganAt) > w.limit/10 {
+		w.onLife()
+	}
+	w.longestHalt = max(w.longestHalt, now.Sub(w.movedAt))
 	w.movedAt = now
 	w.arm()
+}
+
+// wasHalting reports whether the try that has just ended stood still for a good part of what it is allowed.
+func (w *watchdog) wasHalting() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return max(w.longestHalt, time.Since(w.movedAt)) > w.limit/10
+}
+
+// excuseUntil takes a moment for one at which the operation made progress.
+func (w *watchdog) excuseUntil(at time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if at.Add(w.limit).After(w.deadline) {
+		w.deadline = at.Add(w.limit)
+	}
 }
 
 // advance hands over a result that no later try will fetch again, so all limits begin afresh. The receiver may take its time.
@@ -101,10 +130,17 @@ func (w *watchdog) advance(handOver func()) {
 func (w *watchdog) spent() (tries int, left time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if time.Since(w.due) > stoppedAfter { // the bucket is not to blame for that time
-		w.deadline = time.Now().Add(w.limit)
-	}
 	return w.tries, time.Until(w.deadline)
+}
+
+// excuseStop is called as a try ends. The bucket is not to blame for the time in which the process was stopped.
+func (w *watchdog) excuseStop() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if time.Since(w.due) > stoppedAfter {
+		w.deadline = time.Now().Add(w.limit)
+		w.onLife()
+	}
 }
 
 // watchedTransport shows each request's watchdog the bytes of its body, and of an answer that is no error.

@@ -43,7 +43,7 @@ func (b *bucket) upload(ctx context.Context, locator string, data *io.SectionRea
 	if data.Size() >= minPartBytes {
 		return b.putInParts(ctx, locator, data, options)
 	}
-	return send(ctx, data, func(ctx context.Context, body io.Reader, sum string) error {
+	return b.send(ctx, data, func(ctx context.Context, body io.Reader, sum string) error {
 		_, err := b.s3.PutObject(ctx, b.name, b.prefix+locator, body, data.Size(), sum, "", options)
 		return err
 	})
@@ -65,14 +65,18 @@ func (b *bucket) put(ctx context.Context, locator string, data *io.SectionReader
 }
 
 // send gives each try of a request all of its body, and the MD5 of that.
-func send(ctx context.Context, data *io.SectionReader, try func(ctx context.Context, body io.Reader, sum string) error) error {
+func (b *bucket) send(ctx context.Context, data *io.SectionReader, try func(ctx context.Context, body io.Reader, sum string) error) error {
 	hash := md5.New()
 	_, err := io.Copy(hash, io.NewSectionReader(data, 0, data.Size()))
 	if err != nil {
 		return err
 	}
 	sum := base64.StdEncoding.EncodeToString(hash.Sum(nil))
-	return persist(ctx, func(ctx context.Context) error { return try(ctx, io.NewSectionReader(data, 0, data.Size()), sum) })
+	whole := func(ctx context.Context) error { return try(ctx, io.NewSectionReader(data, 0, data.Size()), sum) }
+	if data.Size() == 0 { // a marker or a trace takes nothing from the others
+		return persist(ctx, whole)
+	}
+	return b.uplink.persist(ctx, whole)
 }
 
 func (b *bucket) putInParts(ctx context.Context, locator string, data *io.SectionReader, options minio.PutObjectOptions) error {

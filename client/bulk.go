@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -94,7 +95,7 @@ func (b *Bulk) Do(ctx context.Context, request *meta.Request) (reply *meta.Reply
 	if request.Op == meta.OpList {
 		cost = listCost
 	}
-	err = b.persist(ctx, cost, func() error {
+	err = b.persistAt(ctx, request.At, cost, func() error {
 		reply, err = send(ctx, request)
 		return err
 	})
@@ -128,8 +129,20 @@ func (b *Bulk) Roots(ctx context.Context) (map[int]meta.Attr, error) {
 	return roots, err
 }
 
+// hasHeard reports whether the cell of an inode has ever answered. Where a path leads is not known, so for no inode all must have.
+func (c *Client) hasHeard(inode uint64) bool {
+	return !slices.ContainsFunc(c.cells(), func(k *cell) bool {
+		return (inode == 0 || k.index == meta.CellOf(inode)) && !k.hasAnswered.Load()
+	})
+}
+
 // persist repeats a try that the cell has refused, and so has had no effect. A cell that has never answered is not waited for.
 func (b *Bulk) persist(ctx context.Context, cost int, try func() error) error {
+	return b.persistAt(ctx, 0, cost, try)
+}
+
+// persistAt is persist for a try that needs only the cell of an inode.
+func (b *Bulk) persistAt(ctx context.Context, inode uint64, cost int, try func() error) error {
 	deadline := now() + bulkPatience
 	for rest := firstRest; ; rest = min(2*rest, longestRest) {
 		b.enter(cost)
@@ -138,7 +151,7 @@ func (b *Bulk) persist(ctx context.Context, cost int, try func() error) error {
 		if err == nil {
 			err = try()
 		}
-		hasAnswered := b.leave(cost, sentAt, err)
+		hasAnswered := b.leave(cost, sentAt, err) || b.client.hasHeard(inode)
 		if !isRefusal(err) || !hasAnswered && !errors.Is(err, meta.Overloaded) || now() > deadline {
 			return err
 		}

@@ -39,6 +39,8 @@ type cell struct {
 	cancel   context.CancelFunc
 	// announced is how many cells all of its gateways are known to tell their clients of.
 	announced atomic.Uint32
+	// hasAnswered says that it has given this client a voted reply.
+	hasAnswered atomic.Bool
 
 	// These belong to whoever holds the client's lock for reporting.
 	reply meta.Reply

@@ -35,6 +35,9 @@ func (c *cell) answered(k *call, reply string) {
 	k.link.inFlight--
 	k.link = nil
 	code := meta.Code(reply[0])
+	if !code.Refused() && code != meta.OutcomeUnknown {
+		c.hasAnswered.Store(true)
+	}
 	if code == meta.Invalid && k.needs > meta.OldestRules {
 		// That answer left no retry record, so an earlier attempt may yet be ordered after a switch.
 		c.fail(k, fmt.Errorf("%w: the request needs rules %d, and the cell may still follow older ones; see `ledgerline status`", code, k.needs))

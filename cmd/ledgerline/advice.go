@@ -61,6 +61,8 @@ func advise(err error) error {
 		return err
 	case errors.Is(err, blob.ErrMoved):
 		return fmt.Errorf("%w; give this one a store of its own, such as its copy of the contents, with `ledgerline store set`", err)
+	case errors.Is(err, blob.ErrPlain):
+		return fmt.Errorf("%w; remove the copy, or accept that with --unencrypted", err)
 	case errors.Is(err, blob.ErrShared):
 		return fmt.Errorf("%w; close it with `chmod go-w`, or use another folder", err)
 	case errors.Is(err, blob.ErrNotOwner):

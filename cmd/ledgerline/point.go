@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/blob"
 	"ledgerline/client"
+	"ledgerline/internal/core/locator"
 	"ledgerline/meta"
 )
 
@@ -48,6 +49,9 @@ own. It is recorded as it is given, and no mount can read the file.`,
 		}
 		request.Digest, request.Flags = meta.Digest(sum), override()
 		isBlank := request.Digest == meta.Digest{} && request.Value == ""
+		if _, isBlob := locator.Parse(request.Value); isBlob && *external {
+			return fmt.Errorf("%w: that locator has the form of the cluster's own, so the file would count as lost from its store", meta.Invalid)
+		}
 		if *external || isBlank {
 			return in.changeEach(in.args, request)
 		}

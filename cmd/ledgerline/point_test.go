@@ -47,3 +47,16 @@ func TestPointMakesAFileThatCanBeReadOrRefuses(t *testing.T) {
 		t.Errorf("an external locator became %q", got)
 	}
 }
+
+func TestAnExternalLocatorCannotPassForALostBlob(t *testing.T) {
+	t.Setenv(configVariable, gatewaytest.Start(t, 1).Config(gatewaytest.Admin))
+	gatewaytest.Must(0, runLine(t, io.Discard, "touch /f"))
+	c := gatewaytest.Must(connect(t.Context()))
+	defer c.Close()
+	file := gatewaytest.Must(c.Stat(t.Context(), "f"))
+	forged := fmt.Sprintf("0123456789abcdef/00/%d-%d-AAAAAAAAAAAAAAAA", file.Inode, file.Version)
+	err := runLine(t, io.Discard, fmt.Sprintf("point /f --external --size 1 --digest %x --locator %s", sha256.Sum256(nil), forged))
+	if !errors.Is(err, meta.Invalid) {
+		t.Errorf("got %v", err)
+	}
+}

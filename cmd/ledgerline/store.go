@@ -62,8 +62,12 @@ keep: nothing is copied, and all of it is read. To move a store, end the mounts,
 	// it would also accept a copy that is half done. Turn it on when the missing contents cannot be had
 	// (journal/bugs/M11-a-half-copied-store.md).
 	incomplete := cmd.Flags().Bool("incomplete", false, "accept a store that lacks some files' contents; reading those gives EIO")
+	// This gains the move of a folder into a bucket. It is off because the bucket's own keys then suffice to read the files
+	// that were moved. Turn it on when all who may list the bucket may read them (journal/bugs/Y20-plain-blobs-in-a-bucket.md).
+	unencrypted := cmd.Flags().Bool("unencrypted", false, "accept a bucket that holds a folder's contents, which are not encrypted")
 	return reading(cmd, func(in *invocation) error {
 		options := assignOptions(in.Client, cmd.ErrOrStderr())
+		options.AcceptPlain = *unencrypted
 		if *incomplete {
 			options.Requirement = blob.RequireNothing
 		}

@@ -2,6 +2,7 @@ package blob_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -12,10 +13,7 @@ import (
 	"ledgerline/client"
 )
 
-func TestADuplicateOfAPlainBlobIsEncryptedInABucket(t *testing.T) {
-	folder, bucket := t.TempDir(), newFakeBucket(t)
-	a := newArchive(t, folder)
-	former := a.write("former", "a secret deed")
+func (bucket *fakeBucket) fillFrom(folder string) {
 	must(0, fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			data := must(os.ReadFile(folder + "/" + name))
@@ -24,7 +22,27 @@ func TestADuplicateOfAPlainBlobIsEncryptedInABucket(t *testing.T) {
 		}
 		return err
 	}))
-	must(0, a.assign(bucket.where))
+}
+
+func TestAFoldersPlainBlobsAreRefusedInABucket(t *testing.T) {
+	folder, bucket := t.TempDir(), newFakeBucket(t)
+	a := newArchive(t, folder)
+	a.write("deed", "a secret deed")
+	bucket.fillFrom(folder)
+	for _, requirement := range []blob.Requirement{blob.RequireContents, blob.RequireNothing} {
+		err := blob.Assign(t.Context(), a.client, bucket.where, requirement)
+		if where := must(blob.Where(t.Context(), a.client)); !errors.Is(err, blob.ErrPlain) || where != folder {
+			t.Errorf("got %v, and the store is %s", err, where)
+		}
+	}
+}
+
+func TestADuplicateOfAPlainBlobIsEncryptedInABucket(t *testing.T) {
+	folder, bucket := t.TempDir(), newFakeBucket(t)
+	a := newArchive(t, folder)
+	former := a.write("former", "a secret deed")
+	bucket.fillFrom(folder)
+	must(0, blob.AssignWith(t.Context(), a.client, bucket.where, blob.AssignOptions{AcceptPlain: true}))
 	a.Store = must(blob.Open(t.Context(), a.client, ""))
 
 	file := must(a.session.Create(t.Context(), "back", 0o600, client.Content{}))
