@@ -114,6 +114,9 @@ func (l *instance) post(event func()) {
 	}
 }
 
+// mostInARow lets a gateway answer pings during a long chain of follow-ups, as a real one does.
+const mostInARow = 16
+
 func (l *instance) run() {
 	ticks := time.NewTicker(node.Tick)
 	defer ticks.Stop()
@@ -130,7 +133,9 @@ func (l *instance) run() {
 		for range len(l.posts) {
 			(<-l.posts)()
 		}
-		for l.flush(); len(l.sent) > 0; l.flush() {
+		handled := 0
+		for l.flush(); len(l.sent) > 0 && handled < mostInARow; l.flush() {
+			handled++
 			m := l.sent[0]
 			l.sent = l.sent[1:]
 			l.handle(m)
