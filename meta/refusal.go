@@ -20,14 +20,17 @@ const (
 	DisksFull
 	// StillCached says that a write has waited in vain for cache leases to end.
 	StillCached
+	// KeepsChanging says that others have changed what a request names each time that the gateway has looked for it.
+	KeepsChanging
 )
 
 var causeTexts = map[Cause]string{
-	CellFull:     "the cell is offered more than it can do",
-	OverPace:     "this user asks for more than its pace while others are at work",
-	TooManyCalls: "too many requests are outstanding at the gateway",
-	DisksFull:    "the cell's disks are short of space",
-	StillCached:  "another client's cache lease on the directory has not ended",
+	CellFull:      "the cell is offered more than it can do",
+	OverPace:      "this user asks for more than its pace while others are at work",
+	TooManyCalls:  "too many requests are outstanding at the gateway",
+	DisksFull:     "the cell's disks are short of space",
+	StillCached:   "another client's cache lease on the directory has not ended",
+	KeepsChanging: "others keep changing what the request names",
 }
 
 // maxRefusalWait keeps a garbled reply from putting a client to sleep.

@@ -3,7 +3,6 @@ package gateway
 import (
 	"slices"
 
-	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/voter"
 	"ledgerline/meta"
@@ -141,7 +140,7 @@ func (e *followUp) progress() {
 func (e *followUp) send(caller []byte, request *meta.Request, next func()) {
 	g := e.who.gateway
 	if g.ticks-e.since > followUpTicks {
-		e.finish(flow.CellFull)
+		e.finish(keepsChanging.Reply())
 		return
 	}
 	e.next = next
@@ -177,7 +176,7 @@ func (e *followUp) heedAnswer() {
 		s := &search{followUp: e}
 		s.askPlaces(meta.Place{})
 	case code == meta.NeedsHeavy || code == meta.PlaceNeeded:
-		e.finish(flow.CellFull)
+		e.finish(keepsChanging.Reply())
 	case code == meta.Cached:
 		e.awaitCacheLeases()
 	case e.answered != nil:

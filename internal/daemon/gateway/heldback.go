@@ -147,7 +147,7 @@ func (r heldRequest) heedGuard(sent, reply []byte) {
 	case !lostRace:
 		r.To.Deliver(r.Tag, reply)
 	case r.rechecks == maxRechecks:
-		r.To.Deliver(r.Tag, meta.Overloaded.Reply())
+		r.To.Deliver(r.Tag, keepsChanging.Reply())
 	default:
 		r.write.Request, r.failed = own, sent
 		r.rechecks++

@@ -15,6 +15,8 @@ var (
 	disksFull    = meta.Refusal{Cause: meta.DisksFull, Wait: time.Second}
 )
 
+var keepsChanging = meta.Refusal{Cause: meta.KeepsChanging, Wait: 20 * time.Millisecond}
+
 // queuedCall is a client's request, or a step of a follow-up, on its way through the fair queue.
 type queuedCall struct {
 	who        *identity
