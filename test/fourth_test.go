@@ -62,7 +62,7 @@ func TestABackdoorInEveryCopyCostsOneSeatOnce(t *testing.T) {
 	r.await("three other variants to vote", func(s cell.Status) bool {
 		return s.Voting == 3 && !hasVariant(s.With("active"), liar.Variant)
 	})
-	r.within(cell.RestoreLimit, r.Account().Restore, "from the lie to three-way voting")
+	r.restoredIn(r.Account().Restore, "from the lie to three-way voting")
 	r.serve()
 	r.awaitAnyEffect("the first lie costs the liar its seat", backdoor...)
 	r.heal(backdoor...)
@@ -111,7 +111,7 @@ func TestRepeatedPoisonLeavesThreeWayVoting(t *testing.T) {
 				poison()
 				return s.Whole() && s.Node(victim.ID).PID != victim.PID
 			})
-			r.within(cell.RestoreLimit, r.Account().Restore, "from the ejection to three-way voting")
+			r.restoredIn(r.Account().Restore, "from the ejection to three-way voting")
 			for range form(200, 5000) {
 				poison()
 				time.Sleep(lateness / 200)

@@ -40,7 +40,7 @@ func TestEachKindOfLieIsFound(t *testing.T) {
 		if e := r.awaitEjection(lie, "wrong"); !e.Rebuilt || len(e.Evidence) == 0 {
 			t.Errorf("%s: rebuilt is %v, with %d pieces of evidence", kind, e.Rebuilt, len(e.Evidence))
 		}
-		r.within(cell.RestoreLimit, r.incident(lie).Restore, "from the lie to three-way voting")
+		r.restoredIn(r.incident(lie).Restore, "from the lie to three-way voting")
 		victim := r.incident(lie).Victim
 		if now := r.awaitRestart(lie).Node(victim.ID); now.Incarnation <= victim.Incarnation {
 			t.Errorf("%s kept its key", victim.ID)

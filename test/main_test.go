@@ -3,8 +3,9 @@
 // on it. docs/concepts/PROMISES.md says which promise each test is for.
 //
 // The short forms must pass on a small, busy machine, so they only log the
-// times that the promises limit. With -soak the tests repeat their faults under
-// more load, one cell at a time, and enforce the limits.
+// times that the promises limit. With -own-cores, which the runner gives, they
+// enforce the 5 s to three votes. With -soak the tests repeat their faults under
+// more load, one cell at a time, and enforce every limit.
 package test
 
 import (
@@ -24,6 +25,7 @@ import (
 
 var (
 	soak     = flag.Bool("soak", false, "run the long forms, and enforce the limits on time")
+	ownCores = flag.Bool("own-cores", false, "enforce the time to three votes, since the cell has four cores to itself")
 	soakRate = flag.Float64("rate", 10_000, "the operations a second of the long forms")
 	seed     = flag.Int64("seed", 1, "the seed of loads, targets and random faults")
 )

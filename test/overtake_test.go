@@ -36,7 +36,7 @@ func (r *rig) awaitHonestSeats(liar string, since time.Time) {
 		r.Errorf("after %v there are no three votes without %s's: %v", oustLimit, liar, s)
 		return
 	}
-	r.within(cell.RestoreLimit, time.Since(since), "from the fault to three honest votes")
+	r.restoredIn(time.Since(since), "from the fault to three honest votes")
 }
 
 func TestALyingVariantIsOvertaken(t *testing.T) {
@@ -131,7 +131,7 @@ func TestALiarThatKeepsItsSeatCannotStopTheCell(t *testing.T) {
 			r.replace(cell.On(fault.Hang, actives[1].ID), "late")
 			r.within(time.Second, writers.finish(), "the longest gap in replies")
 			r.heal(incidents...)
-			r.within(cell.RestoreLimit, r.finish().Checker.LatestExpiry, "the latest expiry")
+			r.restoredIn(r.finish().Checker.LatestExpiry, "the latest expiry")
 			r.expectEjectedOnly(append(r.copiesOf(actives[0].Variant), actives[1].ID)...)
 		})
 	}
@@ -199,7 +199,7 @@ func TestASilentLiarBesideADeadSeatCannotDelayARestart(t *testing.T) {
 		r.inject(cell.On(cell.Kill, n.ID))
 	}
 	incidents = append(incidents, r.inject(cell.On(cell.Kill, actives[1].ID).Lasting(untilHealed)))
-	r.within(cell.RestoreLimit, r.awaitAnswer(), "from the monitors' death to a confirmed write")
+	r.restoredIn(r.awaitAnswer(), "from the monitors' death to a confirmed write")
 	r.heal(incidents...)
 	r.serve()
 }
@@ -220,9 +220,9 @@ func TestARoundThatIsSlowInEveryVariantEjectsNobody(t *testing.T) {
 		return
 	}
 	time.Sleep(time.Until(ends))
-	r.within(cell.RestoreLimit, r.awaitAnswer(), "from the end of the round to a confirmed write")
+	r.restoredIn(r.awaitAnswer(), "from the end of the round to a confirmed write")
 	r.await("three votes", func(s cell.Status) bool { return s.Voting == 3 })
-	r.within(cell.RestoreLimit, time.Since(ends), "from the end of the round to three votes")
+	r.restoredIn(time.Since(ends), "from the end of the round to three votes")
 
 	// A challenger that met the round late is still in it.
 	time.Sleep(form(lateness, slow))

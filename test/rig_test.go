@@ -202,7 +202,7 @@ func (r *rig) replace(f cell.Fault, reasons ...string) {
 	r.Helper()
 	incident := r.inject(f)
 	r.awaitEjection(incident, reasons...)
-	r.within(cell.RestoreLimit, r.incident(incident).Restore, "from the fault to three-way voting")
+	r.restoredIn(r.incident(incident).Restore, "from the fault to three-way voting")
 }
 
 // awaitRestart waits until a fault's victim is current again in a new process.
@@ -274,8 +274,19 @@ func (r *rig) serve() {
 // within enforces a limit on time in the long form.
 func (r *rig) within(limit, took time.Duration, what string) {
 	r.Helper()
+	r.timed(*soak, limit, took, what)
+}
+
+// restoredIn enforces the promised 5 s in the short form too, if the cell has its cores to itself.
+func (r *rig) restoredIn(took time.Duration, what string) {
+	r.Helper()
+	r.timed(*soak || *ownCores, cell.RestoreLimit, took, what)
+}
+
+func (r *rig) timed(isEnforced bool, limit, took time.Duration, what string) {
+	r.Helper()
 	text := fmt.Sprintf("%s: %v (the limit is %v)", what, took.Round(time.Millisecond), limit)
-	if took > limit && *soak {
+	if took > limit && isEnforced {
 		r.Error(text)
 		return
 	}

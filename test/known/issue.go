@@ -10,7 +10,7 @@ import (
 //go:embed issues.txt
 var list string
 
-var row = regexp.MustCompile(`^(\S+) +(?:(\S+):)?(\S+) +(beside|alone|long) +(\S.*)$`)
+var row = regexp.MustCompile(`^(\S+) +(?:(\S+):)?(\S+) +(beside|chance|alone|long) +(\S.*)$`)
 
 // limitsHeading is the line of the list after which the tests are those of proven limits.
 const limitsHeading = "[limits]"
@@ -48,11 +48,14 @@ func parse(text string) (issues []issue, err error) {
 
 func (i issue) script() string { return "test/known/scripts/" + i.name }
 
+func (i issue) sharesMachine() bool { return i.manner == "beside" || i.manner == "chance" }
+
 type verdict string
 
 const (
 	shown       verdict = "failed as expected"
 	limited     verdict = "met a proven limit"
+	missed      verdict = "did not meet its race"
 	passed      verdict = "PASSED UNEXPECTEDLY"
 	skipped     verdict = "lacked a tool or a right"
 	unexplained verdict = "FAILED FOR ANOTHER REASON"
@@ -63,6 +66,8 @@ func (i issue) judge(printed string, err error) verdict {
 	switch {
 	case err == nil && strings.Contains(printed, "--- SKIP"):
 		return skipped
+	case err == nil && i.manner == "chance":
+		return missed
 	case err == nil:
 		return passed
 	case i.reason.MatchString(printed) && i.isLimit:

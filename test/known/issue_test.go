@@ -101,3 +101,14 @@ func TestLimitsAreCountedApartFromBugs(t *testing.T) {
 		t.Errorf("the verdicts are %q (%v)", got, err)
 	}
 }
+
+func TestOnlyARaceMayPass(t *testing.T) {
+	issues, err := parse("A1 ./a:TestSure beside lost\nA2 ./a:TestRace chance lost\n")
+	var got []verdict
+	for _, i := range issues {
+		got = append(got, i.judge("", nil), i.judge("the cell did not start", errors.New("exit status 1")))
+	}
+	if err != nil || !slices.Equal(got, []verdict{passed, unexplained, missed, unexplained}) {
+		t.Errorf("the verdicts are %q (%v)", got, err)
+	}
+}

@@ -70,13 +70,13 @@ func runAll(only string, long, exist bool) error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	r.runSideBySide(ctx, slices.DeleteFunc(slices.Clone(issues), func(i issue) bool { return i.manner != "beside" }), cores)
+	r.runSideBySide(ctx, slices.DeleteFunc(slices.Clone(issues), func(i issue) bool { return !i.sharesMachine() }), cores)
 	for _, i := range issues {
-		if i.manner != "beside" {
+		if !i.sharesMachine() {
 			r.run(ctx, i, cores)
 		}
 	}
-	for _, v := range []verdict{shown, limited, passed, skipped, unexplained} {
+	for _, v := range []verdict{shown, limited, missed, passed, skipped, unexplained} {
 		fmt.Printf("known issues: %d %s\n", r.counts[v], v)
 	}
 	if r.counts[passed]+r.counts[unexplained] > 0 {

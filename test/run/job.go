@@ -67,7 +67,7 @@ func (r *runner) execute(ctx context.Context, j job, cores lane.Lane) {
 	evidence := filepath.Join(celltest.Failures(), fmt.Sprintf("%s-%d-%d", j.name, os.Getpid(), r.started.Add(1)))
 	limit := j.class.limit(len(cores))
 	process := lane.Process{
-		Words: append([]string{j.program, "-test.v", "-test.paniconexit0", "-test.run=" + pattern, "-test.timeout=" + limit.String()}, r.flags(j)...),
+		Words: append([]string{j.program, "-test.v", "-test.paniconexit0", "-test.run=" + pattern, "-test.timeout=" + limit.String()}, r.flags(j, len(cores))...),
 		Dir:   j.pkg,
 		Env:   append(r.environment(), celltest.Variable+"="+evidence),
 		Idle:  j.class == computes,

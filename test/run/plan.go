@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"ledgerline/internal/lab/lane"
 )
 
 // This file says how each test is run. The patterns match the whole of PACKAGE:TEST.
@@ -146,10 +148,10 @@ func (o options) wants(j job) bool {
 }
 
 // flags returns a job's flags, other than those of package testing.
-func (o options) flags(j job) []string {
+func (o options) flags(j job, cores int) []string {
 	switch {
 	case seeded.MatchString(j.id()):
-		return []string{fmt.Sprint("-seed=", o.seed)}
+		return []string{fmt.Sprint("-seed=", o.seed), fmt.Sprint("-own-cores=", cores >= lane.Width)}
 	case sweeps.MatchString(j.id()) && j.race:
 		return []string{fmt.Sprint("-seeds=", raceSweepSeeds)}
 	case sweeps.MatchString(j.id()):
