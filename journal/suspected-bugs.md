@@ -30,9 +30,7 @@ In the last column, **read** means that the mechanism was seen in the named file
 | J43 | A few users whose renewals together fill the cell stop lease time for 30 s, again under each new leader, and then slow it to a fifth. Dead clients' locks last that much longer, vaults settle late, and an honest name with many leases can lose some. This is what is left of F5, whose row was removed. | one-flow-controller.md, A bound on that stop; SECURITY.md, Clients; against TIME5. **read** (`flow/renewals.go`) See `TestAFewUsersCannotStopLeaseTimeForGood`. |
 | J44 | While the first cell is down, a new client believes a user's forged volume if that was made before the root was closed. It also believes a voucher that she wrote while the root lacked its sticky bit. | CELLS.md, While a cell is down; bugs/C4, What remains and Attacked. **read** (`client/stray.go`) |
 | J46 | If `hold` or `retain` ends with `OUTCOME_UNKNOWN`, the file can show its lock while some of its links' paths are unprotected, until the command is repeated. Another file can be put at those. | VAULTS.md, Outside a vault; rules-6.md, Attacked. **unconfirmed** |
-| J47 | A compromised executor can read all metadata and send it out, by DNS, by UDP or to a link's port on any host. *Inferred:* that includes every locator, and so the key of each blob in a bucket. | SECURITY.md, Containment's gaps; STORE.md, Buckets. **unconfirmed** |
 | J48 | About 48,000 trusted lines can make the service lie. The host and the request decoder are in every executor, so one flaw there wins the vote, though the brief asks for independent implementations. A lying gateway or monitor can stop the cell, and a lying leader can have any executor decommissioned. | SECURITY.md, What is trusted and Judging; independence.md; bugs/O1-stores-ahead-of-the-history. **unconfirmed** |
-| J49 | The supplied systemd unit does not run the warden as root. So a standard installation has S1a, and its executors can learn the names, sizes and times of other files, with no alarm. Before Linux 6.2 the cell runs, with an alarm, without the measure that keeps an executor from other nodes' folders and keys. | SECURITY.md, Containment; packaging.md, The alarm. **read** (`deploy/ledgerline.service`) |
 | J50 | With a bucket, any user who can deposit can destroy retained contents, unless the operator has written the bucket's policy rightly. Nothing checks that policy. Older blobs are not encrypted, and members of a folder store's former group may still know their names. | STORE.md, Folders and Buckets; VAULTS.md, What is locked; bugs/M17, What cannot be enforced. **unconfirmed** |
 | J51 | One user's 2,048 gRPC calls can hold about 0.7 GB of a gateway's memory, and a padded chain of certificates about 0.3 MB for each connection. Both are by arithmetic. A hundred users took one trusted node to 5.2 GiB. | bugs/C2, Fix; bugs/C1, Attacked; hostile-users.md, Measured. **unconfirmed** |
 | J52 | Many users together can fill the tables of sessions, handles, leases and retry records for all other users. About 46 names take every handle, and six readers all the locks that a file's readers may have. | SECURITY.md, Clients; bugs/P6, Cost; bugs/S26a. **unconfirmed** |

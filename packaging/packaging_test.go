@@ -3,6 +3,7 @@ package packaging
 
 import (
 	"bufio"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -77,17 +78,20 @@ func (s *shell) needDpkg() {
 }
 
 // up runs a cell as an ordinary user until the test ends.
-func (s *shell) up(program string) {
+func (s *shell) up(program string) { s.upAs(nobody, filepath.Join(s.dir, program)) }
+
+// upAs changes to that user if it can, and returns the warden's process.
+func (s *shell) upAs(user uint32, words ...string) int {
 	dir := filepath.Join(s.dir, "cell")
 	s.check(os.Mkdir(dir, 0o700))
 	s.Cleanup(func() { celltest.KeepLogs(s.T, dir) })
-	up := exec.CommandContext(s.Context(), filepath.Join(s.dir, program), "up", "--dir", dir, "--standbys", "1", "--executor-memory", "256MiB")
+	up := exec.CommandContext(s.Context(), words[0], append(words[1:], "up", "--dir", dir, "--standbys", "1", "--executor-memory", "256MiB")...)
 	up.Dir = s.dir
 	up.Stderr = s.Output()
 	up.Cancel = func() error { return up.Process.Signal(syscall.SIGTERM) }
 	if os.Geteuid() == 0 {
-		s.check(os.Chown(dir, nobody, nobody))
-		up.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+		s.check(os.Chown(dir, int(user), int(user)))
+		up.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: user, Gid: user}}
 	}
 	stdout, err := up.StdoutPipe()
 	s.check(err)
@@ -97,6 +101,35 @@ func (s *shell) up(program string) {
 	if !strings.HasPrefix(line, "ready") {
 		s.Fatalf("up printed %q, %v", line, err)
 	}
+	return up.Process.Pid
+}
+
+func TestWithTheUnitsRightsEachExecutorHasItsOwnUserAndNoOtherNodeCanMount(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root")
+	}
+	s := newShell(t)
+	setting := func(name string) string {
+		return strings.TrimSpace(s.run(`sed -n 's/^` + name + `=//p' "$REPO/internal/tools/deploy/ledgerline.service"`))
+	}
+	user := uint32(nobody)
+	if setting("User") == "root" {
+		user = 0
+	}
+	rights := "-all" + strings.NewReplacer("cap_", ",+", " ", "").Replace(strings.ToLower(setting("CapabilityBoundingSet")))
+	s.run(`"$REPO/packaging/stage" "$BIN" tree; PREFIX=$PWD/prefix tree/install`)
+	warden := s.upAs(user, "setpriv", "--no-new-privs", "--bounding-set="+rights, "prefix/bin/ledgerline")
+	s.env = append(s.env, fmt.Sprint("WARDEN=", warden))
+	s.run(`
+		executors=$(pgrep -P "$WARDEN" -f ledgerline-executor)
+		test "$(ps -o uid= -p "$(echo $executors)" | grep -vw 0 | sort -u | wc -l)" = "$(wc -w <<<"$executors")"
+		for pid in $executors; do
+			grep ' / / .* tmpfs ' "/proc/$pid/mountinfo"
+		done
+		trusted=$(pgrep -P "$WARDEN" -f 'ledgerlined node')
+		for pid in $trusted; do
+			test "$(grep -h CapPrm "/proc/$pid/task"/*/status | sort -u | cut -f2)" = 000000000000000a # DAC_OVERRIDE and FOWNER
+		done`)
 }
 
 func TestAnOrdinaryUserRunsACellFromAnInstallation(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/daemon/confine"
 	"ledgerline/internal/daemon/gateway"
 	"ledgerline/internal/daemon/highwater"
 	"ledgerline/internal/daemon/pki"
@@ -13,6 +14,10 @@ import (
 
 // runNode runs a monitor or a gateway for the warden that started it. It returns only an error.
 func runNode(kind string) error {
+	err := confine.GiveUpLaunchersRights()
+	if err != nil {
+		return err
+	}
 	switch node.Kind(kind) {
 	case node.Monitor:
 		process.Main(buildMonitor)

@@ -231,7 +231,7 @@ func TestALaunchThatFailsIsAnError(t *testing.T) {
 }
 
 func TestHoardingIsNoticed(t *testing.T) {
-	for hoard, complaint := range map[string]string{"": succeeded, "read-only memory": "memory", "threads": "threads", "mapped socket": "socket", "no first thread": "first thread"} {
+	for hoard, complaint := range map[string]string{"": succeeded, "read-only memory": "memory", "threads": "threads", "mapped socket": "socket", "socket buffers": "buffers", "no first thread": "first thread"} {
 		t.Run(cmp.Or(hoard, "nothing"), func(t *testing.T) {
 			m := newMachine(t, nil)
 			if m.Hoard = hoard; hoard == "threads" {

@@ -82,8 +82,12 @@ var ErrDiskShare = errors.New("its folder is about to fill the disk")
 func (p *Policy) Excess(pid int) error {
 	if process, err := procfs.NewProc(pid); err == nil {
 		status, _ := process.NewStatus()
-		if held := int64(status.RssAnon + status.RssShmem + status.VmSwap + status.VmPTE); p.MemoryBytes > 0 && held > p.MemoryBytes {
+		held := int64(status.RssAnon + status.RssShmem + status.VmSwap + status.VmPTE)
+		if p.MemoryBytes > 0 && held > p.MemoryBytes {
 			return fmt.Errorf("it holds %d MiB of memory", held>>20)
+		}
+		if p.MemoryBytes > 0 && socketsHoldOver(process, p.MemoryBytes-held) {
+			return fmt.Errorf("it holds over %d MiB of memory, with its sockets' buffers", p.MemoryBytes>>20)
 		}
 		stat, _ := process.Stat()
 		if uint64(stat.NumThreads) > allowedThreads(process, status.UIDs[0]) {

@@ -248,7 +248,8 @@ var hoards = map[string]func() error{
 		_, _, errno := unix.Syscall(unix.SYS_EXIT, 0, 0, 0)
 		return errno
 	},
-	"socket buffers": fillSockets,
+	"socket buffers": func() error { return fillSockets(false) },
+	"closed sockets": func() error { return fillSockets(true) },
 	"mapped disk": func() error {
 		err := fill(true)
 		return errors.Join(err, second(unix.Mmap(int(held.Fd()), 0, 4096, unix.PROT_READ, unix.MAP_SHARED)), held.Close())
@@ -283,7 +284,7 @@ func holdThreads(count int) error {
 }
 
 // fillSockets leaves twice its bound on memory unsent, on connections that nobody reads.
-func fillSockets() error {
+func fillSockets(closes bool) error {
 	links, err := net.ResolveTCPAddr("tcp", targets.Links)
 	data := make([]byte, 1<<20)
 	for kept := 0; err == nil && kept < 2*targets.MemoryBytes; {
@@ -292,6 +293,9 @@ func fillSockets() error {
 		err = errors.Join(err, unix.Connect(socket, &unix.SockaddrInet4{Port: links.Port, Addr: [4]byte(links.IP.To4())}), unix.SetNonblock(socket, true))
 		for written := 0; err == nil && written >= 0; kept += max(written, 0) {
 			written, _ = unix.Write(socket, data)
+		}
+		if closes {
+			unix.Close(socket)
 		}
 	}
 	return err

@@ -1,0 +1,49 @@
+package confine
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/prometheus/procfs"
+)
+
+// socketsHoldOver reports whether more than some bytes wait in the buffers of a process's open sockets, which no limit of the kernel counts.
+// The list of all sockets is long beside a gateway, so it is read only if they hold that much together.
+func socketsHoldOver(process procfs.Proc, bytes int64) bool {
+	system, err := procfs.NewDefaultFS()
+	if err != nil || allSocketsBytes(system) <= bytes {
+		return false
+	}
+	own := map[string]bool{}
+	lookInto(process.PID, func() {
+		targets, _ := process.FileDescriptorTargets()
+		for _, target := range targets {
+			own[target] = true
+		}
+	})
+	tcp, _ := system.NetTCP()
+	tcp6, _ := system.NetTCP6()
+	udp, _ := system.NetUDP()
+	udp6, _ := system.NetUDP6()
+	for _, sockets := range []procfs.NetTCP{tcp, tcp6, procfs.NetTCP(udp), procfs.NetTCP(udp6)} {
+		for _, s := range sockets {
+			if own[fmt.Sprintf("socket:[%d]", s.Inode)] {
+				bytes -= int64(s.TxQueue + s.RxQueue)
+			}
+		}
+	}
+	return bytes < 0
+}
+
+func allSocketsBytes(system procfs.FS) (bytes int64) {
+	totals, err := system.NetSockstat()
+	if err != nil {
+		return 0
+	}
+	for _, protocol := range totals.Protocols {
+		if protocol.Mem != nil {
+			bytes += int64(*protocol.Mem) * int64(os.Getpagesize())
+		}
+	}
+	return bytes
+}
