@@ -26,7 +26,9 @@ const (
 	timed class = "timed"
 	// A test that computes has no deadline, and gets the processor time that the lanes leave.
 	computes class = "computes"
-	// A hostile test uses up something that processes share. These run last, one at a time.
+	// A clocked cell is held to the promised 5 s. These run after all others, so that nothing shares their lanes and little their disk.
+	clocked class = "clocked"
+	// A hostile test uses up something that processes share. These run after the lanes, one at a time.
 	hostile class = "hostile"
 )
 
@@ -40,6 +42,12 @@ var classes = []struct {
 		`test:TestAnExecutorCannot(HoardSharedMemory|TakeEveryEpollWatch|EvictItsNeighboursPages)`,
 	)},
 	{flood, anyOf(`test:Test(AFloodOfHandshakes|Strangers|EmptyConnections|OverloadIsRefused|.*HostileUser).*`)},
+	{clocked, anyOf(
+		`test:Test(ActiveIsReplaced|EachKindOfLieIsFound|EachVariantLiesFirst|PoolRefillsAfterEachFault|SecondFaultDuringARebuild)`,
+		`test:Test(ALyingVariantIsOvertaken|ADistantChallengerOvertakesALiar|ALyingChallengerDoesNotDrawOutAnHonestSeatsFault)`,
+		`test:Test(ALiarThatKeepsItsSeatCannotStopTheCell|ASilentLiarBesideADeadSeatCannotDelayARestart|ABackdoorInEveryCopyCostsOneSeatOnce)`,
+		`test:Test(ARoundThatIsSlowInEveryVariantEjectsNobody|RepeatedPoisonLeavesThreeWayVoting)`,
+	)},
 	{cell, anyOf(`(test|cmd/.*|packaging|peers/etcd):.*`)},
 	{computes, anyOf(
 		`internal/lab/sim:.*`,
@@ -116,7 +124,7 @@ func classOf(id string) class {
 	return timed
 }
 
-func (c class) hasCell() bool { return c == cell || c == flood }
+func (c class) hasCell() bool { return c == cell || c == flood || c == clocked }
 
 // limit is when a test is taken to hang. One that computes gets only what the cells leave, which on few cores is little.
 func (c class) limit(cores int) time.Duration {
@@ -151,7 +159,7 @@ func (o options) wants(j job) bool {
 func (o options) flags(j job, cores int) []string {
 	switch {
 	case seeded.MatchString(j.id()):
-		return []string{fmt.Sprint("-seed=", o.seed), fmt.Sprint("-own-cores=", cores >= lane.Width)}
+		return []string{fmt.Sprint("-seed=", o.seed), fmt.Sprint("-own-cores=", j.class == clocked && cores >= lane.Width)}
 	case sweeps.MatchString(j.id()) && j.race:
 		return []string{fmt.Sprint("-seeds=", raceSweepSeeds)}
 	case sweeps.MatchString(j.id()):

@@ -66,6 +66,11 @@ func schedule(jobs []job, cores lane.Lane, width int, execute func(job, lane.Lan
 	inLanes.Wait()
 	drain(queue(jobs, hostile), cores, 1)
 	computing.Wait()
+	clockedCells := queue(jobs, clocked)
+	for _, own := range cores.Split(width) {
+		inLanes.Go(func() { drain(clockedCells, own, 1) })
+	}
+	inLanes.Wait()
 }
 
 // queue returns the jobs of a class, longest first, in a closed channel.
