@@ -17,6 +17,11 @@ const (
 
 	// fetchTicks is how long a peer has for each part, before another is asked.
 	fetchTicks = 4 * node.Tenth
+	// A part that is late is still taken for lateTicks.
+	lateTicks = 300 * node.Second
+	// So many retries may be late before the next has to wait, since all of a machine's executors fall silent together.
+	// The wait then begins at fetchTicks, and doubles with each.
+	promptRetries, mostDoublings = 3, 6
 	// A peer that fails to serve is asked last for a while; one that cheats, for long.
 	avoidTicks = 3 * node.Second
 	cheatTicks = 60 * node.Second
@@ -35,6 +40,9 @@ type fetcher struct {
 	sourcedAt node.Ticks
 	// timedOut is the newest checkpoint for which a source has been too slow.
 	timedOut uint64
+	// lateRetries counts the retries in a row that did no better than the first source. The next waits until retryAt.
+	lateRetries int
+	retryAt     node.Ticks
 }
 
 type download struct {
@@ -45,6 +53,9 @@ type download struct {
 	// slack is what is left of the time that its parts may take, all together, beyond the patience for each.
 	slack node.Ticks
 	data  []byte
+	// isLate says that it has missed a deadline, so that another source may be tried beside it.
+	// isRetry marks such a try until its first part comes or is late. There is one at a time.
+	isLate, isRetry bool
 }
 
 func newFetcher() fetcher {
@@ -75,40 +86,82 @@ func (mgr *Manager) avoided(peer string) node.Ticks {
 
 func (mgr *Manager) fetch() {
 	f := &mgr.fetcher
-	f.pending = slices.DeleteFunc(f.pending, func(d *download) bool {
-		if mgr.ticks > d.deadline && d.source != "" {
-			mgr.avoid(d.source, avoidTicks)
-			f.timedOut = max(f.timedOut, d.number)
-		}
-		return mgr.ticks > d.deadline || d.number <= mgr.logged
-	})
+	mgr.expireDownloads()
 	if mgr.executing || mgr.logged >= mgr.view.Certified || mgr.held[mgr.logged+1] != nil {
 		f.sourcedAt = mgr.ticks
 	}
 	for number := mgr.logged + 1; !mgr.executing && number <= mgr.logged+fetchAhead && mgr.certificates[number] != nil; number++ {
-		if mgr.held[number] != nil || mgr.waitsForTurn(number) || slices.ContainsFunc(f.pending, func(d *download) bool { return d.number == number }) {
+		if mgr.held[number] != nil || mgr.waitsForTurn(number) || f.has(func(d *download) bool { return d.number == number && !d.isLate }) {
+			continue
+		}
+		isRetry := f.has(func(d *download) bool { return d.number == number })
+		if isRetry && (mgr.ticks < f.retryAt || f.has(func(d *download) bool { return d.isRetry })) {
 			continue
 		}
 		source := mgr.holderOf(number)
 		if source == "" {
 			return
 		}
-		// When even the best source has failed lately, it is this machine that is slow.
-		d := &download{number: number, source: source, patience: fetchTicks + mgr.avoided(source)/2}
-		if mgr.resync != nil && !mgr.resync.copied {
-			d.patience += queueTicks // its parts queue behind the ranges
-		}
-		if number <= f.timedOut {
-			// A source reads all of a checkpoint before it sends any, so no fixed patience would do for every size.
-			d.slack = fetchTicks * node.Ticks(mgr.certificates[number].Size/uint64(mgr.partBytes))
-		}
-		f.pending = append(f.pending, d)
-		mgr.askForPart(d)
+		mgr.download(number, source, isRetry)
 	}
+}
+
+func (f *fetcher) has(is func(*download) bool) bool { return slices.ContainsFunc(f.pending, is) }
+
+func (f *fetcher) indexOf(number uint64, source string) int {
+	return slices.IndexFunc(f.pending, func(d *download) bool { return d.number == number && d.source == source })
+}
+
+// expireDownloads keeps those that are merely late. Their parts may be on their way over a slow link, which asking again would only fill.
+func (mgr *Manager) expireDownloads() {
+	f := &mgr.fetcher
+	for _, d := range f.pending {
+		if mgr.ticks <= d.deadline || d.source == "" || d.isLate {
+			continue
+		}
+		mgr.avoid(d.source, avoidTicks)
+		f.timedOut = max(f.timedOut, d.number)
+		if d.isRetry {
+			f.lateRetries++
+		}
+		if d.isRetry && f.lateRetries >= promptRetries {
+			f.retryAt = mgr.ticks + fetchTicks<<min(f.lateRetries-promptRetries, mostDoublings)
+		}
+		d.isLate, d.isRetry, d.deadline = true, false, mgr.ticks+lateTicks
+	}
+	f.pending = slices.DeleteFunc(f.pending, func(d *download) bool {
+		return mgr.ticks > d.deadline || d.number <= mgr.logged || mgr.held[d.number] != nil
+	})
+	if len(f.pending) == 0 {
+		f.lateRetries, f.retryAt = 0, 0
+	}
+}
+
+// download goes on where the source's late one has come to, if it has one.
+func (mgr *Manager) download(number uint64, source string, isRetry bool) {
+	f := &mgr.fetcher
+	if f.indexOf(number, source) < 0 {
+		f.pending = append(f.pending, &download{number: number, source: source})
+	}
+	d := f.pending[f.indexOf(number, source)]
+	d.isLate, d.isRetry = false, isRetry
+	// When even the best source has failed lately, it is this machine that is slow.
+	d.patience = fetchTicks + mgr.avoided(source)/2
+	if mgr.resync != nil && !mgr.resync.copied {
+		d.patience += queueTicks // its parts queue behind the ranges
+	}
+	if number <= f.timedOut {
+		// A source reads all of a checkpoint before it sends any, so no fixed patience would do for every size.
+		d.slack = fetchTicks * node.Ticks(mgr.certificates[number].Size/uint64(mgr.partBytes))
+	}
+	mgr.askForPart(d)
 }
 
 func (mgr *Manager) askForPart(d *download) {
 	d.deadline = mgr.ticks + min(d.patience, avoidTicks) + d.slack
+	if d.isLate {
+		d.deadline = mgr.ticks + lateTicks
+	}
 	request := &wire.CheckpointRequest{Number: d.number, Offset: uint64(len(d.data))}
 	mgr.env.Send(d.source, &wire.Message{Body: &wire.Message_CheckpointRequest{CheckpointRequest: request}})
 }
@@ -141,14 +194,21 @@ func (mgr *Manager) peers() (peers []*wire.Member) {
 
 func (mgr *Manager) receivePart(from string, part *wire.CheckpointPart) {
 	f := &mgr.fetcher
-	i := slices.IndexFunc(f.pending, func(d *download) bool { return d.number == part.Number && d.source == from })
+	i := f.indexOf(part.Number, from)
 	if i < 0 || part.Offset != uint64(len(f.pending[i].data)) {
 		return
 	}
 	d := f.pending[i]
 	verdict := mgr.judgePart(d, part)
+	if d.isRetry && (verdict == partial || verdict == complete) {
+		f.lateRetries = 0
+	}
+	d.isRetry = false
 	switch verdict {
 	case partial:
+		f.pending = slices.DeleteFunc(f.pending, func(rival *download) bool {
+			return rival.number == d.number && rival.isLate && len(rival.data) < len(d.data)
+		})
 		f.sourcedAt = mgr.ticks
 		d.slack = min(d.slack, max(d.deadline-mgr.ticks, 0))
 		mgr.askForPart(d)
@@ -156,7 +216,7 @@ func (mgr *Manager) receivePart(from string, part *wire.CheckpointPart) {
 	case lacking:
 		// It may be a moment from having it: wait that moment before asking anyone again.
 		mgr.avoid(from, node.Tenth)
-		d.source, d.deadline = "", mgr.ticks+2
+		d.source, d.isLate, d.deadline = "", false, mgr.ticks+2
 		return
 	case cheating:
 		mgr.env.Log().Warn("rejected a checkpoint", "number", d.number, "from", from)
@@ -185,7 +245,7 @@ const (
 
 func (mgr *Manager) judgePart(d *download, part *wire.CheckpointPart) verdict {
 	c := mgr.certificates[d.number]
-	if part.Statement == nil || c == nil || d.number <= mgr.logged {
+	if part.Statement == nil || c == nil || d.number <= mgr.logged || mgr.held[d.number] != nil {
 		return lacking
 	}
 	// A single part is checked against the digest at once. More are gathered only up to the certified size.
