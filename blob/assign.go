@@ -124,10 +124,14 @@ func (s *Store) ownAssignment(ctx context.Context, inode uint64) (assignment, er
 	switch {
 	case errors.Is(err, meta.NotFound):
 		return a, nil // the client knows no such cell, so it can point no file there at the blob
+	case err == nil && a.ID == "" && meta.CellOf(inode) != 0:
+		a, err = s.askAssignment(ctx, meta.Root) // a cell that was added has none until the next Assign
+	}
+	switch {
 	case err != nil:
 		// The code is about the root, and must not pass for an answer about the file.
 		return a, fmt.Errorf("%w: %v", ErrNoAnswer, err)
-	case a.ID != "" && a.ID != s.id: // a cell that was added has none until the next Assign
+	case a.ID != "" && a.ID != s.id:
 		return a, fmt.Errorf("%s %w any longer, which is now %s", s.where, ErrWrongStore, a.Where)
 	}
 	return a, nil
@@ -413,7 +417,7 @@ func Resume(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	moved := slices.ContainsFunc(cells, (*cell).hasMoved)
-	err = checkAtStart(ctx, c, cells, moved)
+	err = checkAtStart(ctx, c, cells)
 	var unknown []*cell
 	for _, k := range cells {
 		if k.Founding == "" || k.ID == "" {

@@ -91,6 +91,23 @@ func TestACloneThatHasOnlyOpenedTheStoreIsNoticed(t *testing.T) {
 	})
 }
 
+func TestACloneThatHasOnlyStartedInAnotherFolderIsNoticed(t *testing.T) {
+	where, original := t.TempDir(), t.TempDir()
+	a := newArchive(t, where)
+	a.runIn("local", original)
+	must(0, a.assign(where))
+	shared := a.save("shared", "text")
+	past := a.elect()
+	a.runIn("local", t.TempDir())
+	a.fails(blob.Resume(t.Context(), a.client), blob.ErrMoved, "starting the clone")
+	a.rollBackTo(past)
+	a.runIn("local", original)
+	must(0, blob.Resume(t.Context(), a.client))
+	a.unlink("shared")
+	a.collects(0, "beside the clone")
+	a.holds(shared, "text")
+}
+
 func TestEachCellJudgesACloneByItsOwnClock(t *testing.T) {
 	blob.AwaitEveryCell(t)
 	a, ctx := newArchive(t, t.TempDir()), t.Context()

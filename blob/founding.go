@@ -160,14 +160,14 @@ func (s *Store) checkUnmarked(ctx context.Context, k *cell) error {
 
 // checkAtStart tells of a rollback while the later data may still be found. It is only a
 // warning, so a store that cannot be reached or is too large does not hold up the start.
-func checkAtStart(ctx context.Context, c *client.Client, cells []*cell, moved bool) error {
+func checkAtStart(ctx context.Context, c *client.Client, cells []*cell) error {
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	s, err := reach(ctx, c, cells[0].ID, cells[0].Where)
 	if err != nil {
 		return nil
 	}
-	if !moved && s.Reachable(ctx) == nil {
+	if s.Reachable(ctx) == nil {
 		_ = s.announce(ctx) // every opening does so again
 	}
 	seen, _ := s.sight(ctx, s.list(ctx, s.cluster))

@@ -162,7 +162,7 @@ func (s *Store) FinishMarkOf(ctx context.Context, m Mark, digest string, each fu
 	if err != nil {
 		return err
 	}
-	return update(ctx, s.client, 0, func(a *assignment) error {
+	return s.lengthenRoll(ctx, func(a *assignment) error {
 		if a.ID != s.id || a.Edition != m.edition {
 			return errOvertaken
 		}

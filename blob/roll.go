@@ -2,7 +2,11 @@ package blob
 
 import (
 	"context"
+	"errors"
 	"slices"
+
+	"ledgerline/client"
+	"ledgerline/meta"
 )
 
 // A store cannot show what it lacks. So the first cell keeps a roll of the finished marks. A mark is put
@@ -14,6 +18,20 @@ const maxRoll = 1024
 func (a *assignment) addMarks(ids ...string) {
 	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Marks, ids))))
 	a.Marks = all[max(len(all)-maxRoll, 0):]
+}
+
+// lengthenRoll makes only the change's checks if the root is over its quota, or the cell takes no writes.
+// A backup is wanted most then. The store keeps its mark all the same, and a later collection adopts that.
+func (s *Store) lengthenRoll(ctx context.Context, change func(*assignment) error) error {
+	err := update(ctx, s.client, 0, change)
+	if !errors.Is(err, meta.NoSpace) && !client.IsOutage(err) {
+		return err
+	}
+	a, err := assignmentOrNone(ctx, s.client, 0)
+	if err != nil {
+		return err
+	}
+	return change(&a)
 }
 
 // strikeMark takes a mark off the roll, and reports whether it was there.
@@ -43,7 +61,7 @@ func (s *Store) adoptMarks(ctx context.Context) error {
 	if err != nil || len(unknown) == 0 {
 		return err
 	}
-	err = update(ctx, s.client, 0, func(a *assignment) error {
+	err = s.lengthenRoll(ctx, func(a *assignment) error {
 		if a.ID != s.id {
 			return errOvertaken
 		}

@@ -210,6 +210,9 @@ func markImported(layout *cluster.Layout, digest string, cells []backup.Report) 
 		layout.Cells[i].Imported = true
 		layout.Cells[i].FirstLeaseMillis = cell.LeaseMillis
 	}
+	for i := len(cells); i < len(layout.Cells); i++ {
+		layout.Cells[i].Added = true
+	}
 }
 
 func (o *importOptions) fillLocal(cmd *cobra.Command, job backup.Job, file *io.SectionReader, digest string, cells []backup.Report, draft string) error {
@@ -271,7 +274,11 @@ func (o *importOptions) seedMachine(cmd *cobra.Command, out *printer, path strin
 				}
 			}
 		}
-		err := withBackup(path, func(file *io.SectionReader) error {
+		err := warden.BeginSeeding(dir, given.Layout)
+		if err != nil {
+			return err
+		}
+		err = withBackup(path, func(file *io.SectionReader) error {
 			return o.job(cmd, dir).Seed(cmd.Context(), file, digest, time.Unix(given.Layout.ImportedAt, 0), folders)
 		})
 		if err != nil {

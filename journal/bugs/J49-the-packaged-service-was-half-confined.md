@@ -21,3 +21,4 @@ A compromised monitor or gateway can now read the machine's files, apart from `/
 ## Test
 
 `TestWithTheUnitsRightsEachExecutorHasItsOwnUserAndNoOtherNodeCanMount` in `packaging`.
+Under Debian 12's systemd and Linux 6.1, in an emulator, a cell of 0.5.0 was restarted under the new unit and then under the old one. It took a write each time, and kept the earlier ones.

@@ -7,6 +7,7 @@
 //	lock                 held while the warden or any of its monitors and gateways lives
 //	keys/authority.pem   the authority, if this machine is the whole cluster
 //	keys/CELL/NODE.pem   a node's key and certificate
+//	import               the import that has left the executors' seeds, if any
 //	layouts/CELL         the last layout that the cell is known to have committed
 //	lives/CELL/NODE      an executor's latest instance and process
 //	data/CELL/NODE/      a node's data, which may be lost or rolled back
@@ -175,6 +176,9 @@ func (p Programs) executorOf(variant string) string {
 // goroutine for each cell.
 func (w *Warden) Run(ctx context.Context, layout *cluster.Layout, machine cluster.Machine, programs Programs, observe func(*cluster.Cell, *wire.View)) error {
 	first := orders{layout, machine, w.Authority()}
+	if err := w.refuseOtherSeeds(layout); err != nil {
+		return err
+	}
 	for i := range layout.Cells {
 		err := w.refuseOldRules(ctx, first.configOf(&layout.Cells[i]))
 		if err != nil {

@@ -1,0 +1,21 @@
+# TI1: a full quota of the root stopped backups
+
+## How it showed
+
+Independent testing of the operator's tools on a8b21141 found it. Every `export` failed with `NO_SPACE` after copying the whole cluster. The roll of marks had brought that.
+
+## Cause
+
+The roll lengthens an attribute of the root, which counts against its quota.
+
+## Fix
+
+If the cell refuses that write for room, or takes no writes, `export` and `collect` only check the assignment. The next collection that can write adopts the mark.
+
+## Cost
+
+Until then the cell would not notice that the store had lost that mark. `store set` still refuses with `NO_SPACE`, until the root's quota is raised.
+
+## Test
+
+`TestAFullRootStopsNeitherAMarkNorACollection` in `blob`.

@@ -1,0 +1,21 @@
+# TI8: an import's extra cell lacked the cluster's settings
+
+## How it showed
+
+Independent testing of the operator's tools on a8b21141 found it. A cell that the backup lacked kept its trash for a week, and took retentions beyond the longest term.
+
+## Cause
+
+It was marked as neither imported nor added, so it inherited nothing.
+
+## Fix
+
+It counts as added.
+
+## Cost
+
+It first serves once the first cell does.
+
+## Test
+
+`TestACellThatTheBackupLacksInheritsAsAnAddedOneDoes` in `cmd/ledgerline`.
