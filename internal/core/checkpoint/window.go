@@ -16,6 +16,11 @@ const (
 	leastWindowParts  = 8
 	firstWindowRanges = 2
 	windowRanges      = 7
+	// However large a range may be, a slow wire must carry all sources' first and least windows before their lanes give up.
+	firstWindowBytes = 256 << 10
+	leastWindowBytes = 32 << 10
+	// Until records first queue, each range that arrives lets the next be startGrowth times as large, up to a window of firstWindowRanges.
+	startGrowth = 4
 	// A window is spread over the checkpoints that pass until a range arrives, or the wire would idle between bursts.
 	spreadCheckpoints = leadCheckpoints + 2
 	// A window grows while records arrive within queueTicks of their source's reaching the checkpoint, and shrinks when they are later.
@@ -33,6 +38,8 @@ const (
 // window bounds the records that one source has been asked for, and has yet to deliver.
 type window struct {
 	bytes int
+	// hasQueued says that some of its records have been slow to come.
+	hasQueued bool
 	// debts outlast the lanes' interest in them, since the source sends the records all the same. The oldest is first.
 	debts []*debt
 	// heardAt is when the source last answered, or was asked while it owed nothing.
@@ -47,10 +54,12 @@ type debt struct {
 
 func (mgr *Manager) windowOf(peer string) *window {
 	if mgr.resync.windows[peer] == nil {
-		mgr.resync.windows[peer] = &window{bytes: firstWindowRanges * mgr.rangeBytes}
+		mgr.resync.windows[peer] = &window{bytes: min(firstWindowRanges*mgr.rangeBytes, firstWindowBytes)}
 	}
 	return mgr.resync.windows[peer]
 }
+
+func (mgr *Manager) leastWindow() int { return min(mgr.rangeBytes/leastWindowParts, leastWindowBytes) }
 
 // hasRoom gives one checkpoint less than half of the window, and a source that owes nothing any range.
 func (w *window) hasRoom(checkpoint uint64, bytes int) bool {
@@ -88,8 +97,12 @@ func (mgr *Manager) credit(peer string, answer *wire.Range) {
 		late = min(mgr.ticks-w.debts[i].dueAt, queueTicks*7/4)
 	}
 	if answer.Statement != nil {
+		w.hasQueued = w.hasQueued || late > queueTicks/4
+		if !w.hasQueued {
+			w.bytes = max(w.bytes, min(startGrowth*spreadCheckpoints*int(w.debts[i].LimitBytes), firstWindowRanges*mgr.rangeBytes))
+		}
 		w.bytes += int(w.debts[i].LimitBytes) * int(queueTicks-late) / int(queueTicks)
-		w.bytes = min(max(w.bytes, mgr.rangeBytes/leastWindowParts), windowRanges*mgr.rangeBytes)
+		w.bytes = min(max(w.bytes, mgr.leastWindow()), windowRanges*mgr.rangeBytes)
 	}
 	paid := w.debts[i]
 	w.heardAt = mgr.ticks
@@ -106,8 +119,8 @@ func (mgr *Manager) tickWindows() {
 		if w == nil {
 			continue
 		}
-		if mgr.ticks-w.heardAt > forgiveTicks {
-			w.debts = nil
+		if len(w.debts) > 0 && mgr.ticks-w.heardAt > forgiveTicks {
+			w.debts, w.bytes, w.hasQueued = nil, min(w.bytes, firstWindowBytes), true // they may still be on their way
 		}
 		for _, d := range w.debts {
 			if d.dueAt == 0 && m.Status.GetApplied() >= d.Checkpoint {

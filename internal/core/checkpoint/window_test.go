@@ -143,3 +143,14 @@ func TestAResyncThatAdvancesIsNotSaidToWait(t *testing.T) {
 		t.Error("the alarm does not go by when a range was last loaded")
 	}
 }
+
+func TestAResyncOverASlowWireKeepsWhatArrives(t *testing.T) {
+	for _, carries := range []int{250e3, 800e3, 2e6} {
+		b := newWiredBench("a1", "a2", "b1", "b2", "c1", "c2")
+		first := b.run(60, carries)
+		later := b.run(60, carries)
+		if first < carries/2 || later < carries*7/10 {
+			t.Errorf("of %d kB/s it keeps %d%% in its first minute, and %d%% in the second", carries/1e3, 100*first/carries, 100*later/carries)
+		}
+	}
+}
