@@ -27,6 +27,7 @@ const (
 
 var (
 	errUnrecorded = errors.New("it has been written since that time, and the trash does not show what it held then; it may have been empty, or be a new copy with an old atime")
+	errAgeless    = errors.New("it has only grown since that time, and the trash does not show whether it existed then; name the file itself to undo that")
 	errNoEnd      = fmt.Errorf("%w: it is back as it was removed, but was open then, and the trash lacks what may have been saved later", meta.NotFound)
 	errWasPrivate = fmt.Errorf("%w: its former contents were in a more private directory; bring them back by the path that they had there", meta.AccessDenied)
 )
@@ -130,9 +131,22 @@ func (n *inodes) existed(a *meta.Attr) bool {
 	return !n.since.IsZero() && c != nil && (number <= c.lastBefore || number < c.firstSince && !n.isRecent(a.Atime))
 }
 
+// isAgeless reports whether neither an inode's number nor its atime tells if it existed at the given time. It takes its earliest state.
+// Any change since may have set an old atime. A recent one is a birth if the file was written after it, and may else be from a touch.
+func (n *inodes) isAgeless(a *meta.Attr) bool {
+	c, number := n.cells[meta.CellOf(a.Inode)], a.Inode&meta.MaxNumber
+	return c != nil && c.lastBefore < number && number < c.firstSince && (!n.isRecent(a.Atime) || a.Atime >= a.Mtime)
+}
+
 // mayBeFirstFilling reports whether an overwrite may only have filled a file that was made since. If it proves older, its biography has the record.
 func (n *inodes) mayBeFirstFilling(t *trashed) bool {
 	return t.isFilling() && n.isRecent(t.Attr.Atime)
+}
+
+// mayHaveExisted reports whether a live file has records, of which the first leaves its age open.
+func (n *inodes) mayHaveExisted(live *meta.Attr) bool {
+	b := n.files[live.Inode]
+	return b != nil && b.first != nil && n.isAgeless(&b.first.Attr)
 }
 
 func (n *inodes) of(inode uint64) *biography {
@@ -254,7 +268,7 @@ func (u *undeleter) surveyElsewhere() error {
 // A live file that has none under this name stands for itself.
 func (u *undeleter) subjectOf(e *walk.Entry) *trashed {
 	p := pastOf(e)
-	if !u.mayHaveChanged(e) || !u.inodes.existed(p.live) {
+	if !u.mayHaveChanged(e) || !u.inodes.existed(p.live) && !u.inodes.mayHaveExisted(p.live) {
 		return p.file
 	}
 	if b := u.inodes.files[p.live.Inode]; (b == nil || b.first == nil) && !u.lacksARecord(p.live) {
@@ -321,7 +335,7 @@ func (u *undeleter) agreedFor(own *trashed, live *meta.Attr) *trashed {
 	switch {
 	case b == nil:
 		return own
-	case b.first != nil && u.inodes.existed(&b.first.Attr):
+	case b.first != nil && (own.isMadeUp || u.inodes.existed(&b.first.Attr)):
 		return b.first
 	case b.firstInPlace != nil && live != nil && live.Inode == own.Attr.Inode:
 		return b.firstInPlace

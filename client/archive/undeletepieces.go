@@ -37,7 +37,11 @@ func (t trashed) isFilling() bool {
 func (u *undeleter) whole(piece *trashed, e *walk.Entry) (*trashed, error) {
 	p, b := pastOf(e), u.inodes.files[piece.Attr.Inode]
 	hasName := p.live != nil && p.live.Inode == piece.Attr.Inode
-	if b == nil || u.how.Since.IsZero() || u.inodes.existed(&piece.Attr) || hasName && e.Parent == nil {
+	if b == nil || u.how.Since.IsZero() || hasName && e.Parent == nil {
+		return piece, nil
+	}
+	isAgeless := hasName && u.inPlace && u.inodes.isAgeless(&piece.Attr)
+	if u.inodes.existed(&piece.Attr) && !isAgeless {
 		return piece, nil
 	}
 	states := []*trashed{piece}
@@ -64,6 +68,9 @@ func (u *undeleter) whole(piece *trashed, e *walk.Entry) (*trashed, error) {
 			}
 			return !isWhole
 		})
+	}
+	if err == nil && isAgeless && (piece.isFilling() || states[last].isMadeUp) && !hasSameContents(&piece.Attr, p.live) {
+		return nil, errAgeless
 	}
 	return states[last], err
 }

@@ -217,18 +217,9 @@ func (m *migration) pin(ctx context.Context, admin client.Admin, lock backup.Loc
 	return nil
 }
 
-// correct takes from an account's present figures what the survey found to be too much.
-// That undoes any write between its two requests, so only another survey shows that a limit binds exactly.
-// A volume's correction also moves the root's figures, which that survey then finds.
+// correct asks for another survey where it matters. A volume's correction also moves the root's figures, which that then finds.
 func (m *migration) correct(wrong backup.Account) error {
-	reply, err := m.admin.Do(m.ctx, &meta.Request{Op: meta.OpUsage, At: wrong.Account})
-	if err == nil {
-		now := reply.Usage
-		_, err = m.admin.Do(m.ctx, &meta.Request{
-			Op: meta.OpSetUsage, At: wrong.Account,
-			Files: corrected(now.Files, wrong.Files, wrong.TrueFiles), Size: corrected(now.Bytes, wrong.Bytes, wrong.TrueBytes),
-		})
-	}
+	err := correctAccount(m.ctx, m.admin.Do, wrong.Account, wrong)
 	if wrong.Account != meta.Root || wrong.FileLimit != 0 || wrong.ByteLimit != 0 {
 		m.again.Store(true)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -21,35 +22,49 @@ func (in *invocation) addOrphans(cmd *cobra.Command, account uint64) error {
 	}
 	o := &backupOptions{rate: 16 << 20}
 	err = o.withCells(in, func(cells []backup.Live) error {
-		return in.correctBytes(o.job(cmd, os.TempDir()), cells[meta.CellOf(account)], account)
+		return in.correctAccounts(o.job(cmd, os.TempDir()), cells[meta.CellOf(account)], account)
 	})
 	if err != nil {
-		return fmt.Errorf("the count has been set, but may lack removed files that are still open: %w", err)
+		return fmt.Errorf("the count has been set, but may lack the latest writes, and removed files that are still open: %w", err)
 	}
 	return nil
 }
 
-// correctBytes undoes any write between its two requests, so it goes on until a copy shows the figure to be right.
-func (in *invocation) correctBytes(job backup.Job, cell backup.Live, account uint64) error {
+// correctAccounts goes on until a copy shows a volume's figures to be right, and then corrects the root's, which
+// keep what a volume held while it was uncounted. The root's are checked again only if it has a limit.
+func (in *invocation) correctAccounts(job backup.Job, cell backup.Live, account uint64) error {
 	for range maxSurveys {
 		wrong, err := job.Survey(in.ctx, cell, utc(0), func(backup.Lock) {})
-		i := slices.IndexFunc(wrong, func(a backup.Account) bool {
-			return a.Account == account&meta.MaxNumber && uint64(a.Bytes) != a.TrueBytes
-		})
+		i := slices.IndexFunc(wrong, func(a backup.Account) bool { return a.Account == account&meta.MaxNumber })
+		isLast := false
+		if i < 0 {
+			i = slices.IndexFunc(wrong, func(a backup.Account) bool { return a.Account == meta.Root })
+			isLast = i >= 0 && wrong[i].FileLimit == 0 && wrong[i].ByteLimit == 0
+		}
 		if err != nil || i < 0 {
 			return err
 		}
-		now, err := in.usageOf(account)
-		if err != nil {
-			return err
-		}
-		bytes := corrected(now.Bytes, wrong[i].Bytes, wrong[i].TrueBytes)
-		_, err = in.session.Do(in.ctx, &meta.Request{Op: meta.OpSetUsage, At: account, Files: uint64(now.Files), Size: bytes})
-		if err != nil {
+		err = correctAccount(in.ctx, in.session.Bulk().Do, account&^meta.MaxNumber|wrong[i].Account, wrong[i])
+		if err != nil || isLast {
 			return err
 		}
 	}
 	return errors.New("the volume kept changing")
+}
+
+// correctAccount takes from an account's present figures what a survey found to be too much.
+// That undoes any write between its two requests, so only another survey shows that a limit binds exactly.
+func correctAccount(ctx context.Context, do func(context.Context, *meta.Request) (*meta.Reply, error), dir uint64, wrong backup.Account) error {
+	reply, err := do(ctx, &meta.Request{Op: meta.OpUsage, At: dir})
+	if err != nil {
+		return err
+	}
+	now := reply.Usage
+	_, err = do(ctx, &meta.Request{
+		Op: meta.OpSetUsage, At: dir,
+		Files: corrected(now.Files, wrong.Files, wrong.TrueFiles), Size: corrected(now.Bytes, wrong.Bytes, wrong.TrueBytes),
+	})
+	return err
 }
 
 func (in *invocation) usageOf(dir uint64) (meta.Usage, error) {

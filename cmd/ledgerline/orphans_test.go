@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -63,5 +65,43 @@ func TestARecountConfirmsFiguresThatAreRight(t *testing.T) {
 		if err != nil || printed.String() != want {
 			t.Errorf("the recount of %s printed %q: %v", volume, &printed, err)
 		}
+	}
+}
+
+func TestARecountTakesAnUncountedVolumesBytesFromTheRoot(t *testing.T) {
+	startArchive(t, "--gateways", "1")
+	rootsBytes := func() int64 {
+		var printed bytes.Buffer
+		var root usageRecord
+		must(0, runLine(t, &printed, "quota --json /"))
+		must(0, json.Unmarshal(printed.Bytes(), &root))
+		return root.Bytes
+	}
+	before := rootsBytes()
+	for _, line := range []string{
+		"mkdir /v", "touch /v/f", "point /v/f --external --size 1000 --locator here --digest " + strings.Repeat("ab", 32),
+		"ln /v/f /outside", "quota set /v --bytes 1M", "rm /outside", "quota recount /v",
+	} {
+		must(0, runLine(t, io.Discard, line))
+	}
+	if after := rootsBytes(); after != before {
+		t.Errorf("the root is charged for %d of the volume's bytes", after-before)
+	}
+}
+
+// A correction undoes the writes between its two requests, and those may have changed only the count of files.
+func TestARecountsSurveyCorrectsTheFilesToo(t *testing.T) {
+	startArchive(t, "--gateways", "1")
+	c := must(client.Dial(t.Context(), must(client.LoadConfig(os.Getenv(configVariable))), client.Options{Patience: time.Minute}))
+	defer c.Close()
+	r := &quotaRig{&invocation{Client: c, ctx: t.Context(), session: must(c.OpenSession(t.Context(), time.Hour))}, t}
+	r.write(meta.Request{Op: meta.OpMkdir, Path: "v"})
+	r.limit("/v")
+	r.write(meta.Request{Op: meta.OpCreate, Path: "v/f"})
+	r.write(meta.Request{Op: meta.OpSetUsage, Path: "v"})
+	volume := must(c.Stat(t.Context(), "/v")).Inode
+	must(0, r.addOrphans(recountCommand(), volume))
+	if files := must(r.usageOf(volume)).Files; files != 1 {
+		t.Errorf("the volume holds one file, and is charged for %d", files)
 	}
 }
