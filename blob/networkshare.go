@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +19,7 @@ var servedTypes = []uint32{
 	unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, unix.V9FS_MAGIC, unix.FUSE_SUPER_MAGIC,
 }
 
-// networkShare bounds the calls by which files are read and saved, for a folder whose server may hang.
+// networkShare bounds the calls on a folder whose server may hang.
 //
 // An fsync shows no progress, and may rightly take long. So a call is given up only once the server has left a statfs
 // unanswered for stallTime. No system call can be taken back, so it runs on, and no further one is begun until that answer has come.
@@ -76,6 +77,10 @@ func obtain[T any](s *networkShare, call func() (T, error), undo func(T)) (none 
 			}
 		}
 	}()
+	return awaitAnswer(s, answers)
+}
+
+func awaitAnswer[T any](s *networkShare, answers <-chan answer[T]) (none T, _ error) {
 	for !s.hangs() {
 		select {
 		case a := <-answers:
@@ -134,6 +139,57 @@ func (s *networkShare) remove(ctx context.Context, locator string) error {
 
 func (s *networkShare) purge(ctx context.Context, locator string) error {
 	return s.remove(ctx, locator)
+}
+
+func (s *networkShare) prepare(ctx context.Context, folder string) error {
+	return s.do(func() error { return s.backend.prepare(ctx, folder) })
+}
+
+func (s *networkShare) duplicate(ctx context.Context, from, to string, size int64) error {
+	return s.do(func() error { return s.backend.duplicate(ctx, from, to, size) })
+}
+
+func (s *networkShare) sync() error { return s.do(s.backend.sync) }
+
+func (s *networkShare) list(ctx context.Context, folder string) iter.Seq2[string, error] {
+	return s.listing(s.backend.list(ctx, folder))
+}
+
+func (s *networkShare) listTop(ctx context.Context, folder string) iter.Seq2[string, error] {
+	return s.listing(s.backend.listTop(ctx, folder))
+}
+
+func (s *networkShare) listAll(ctx context.Context, folder string) iter.Seq2[string, error] {
+	return s.listing(s.backend.listAll(ctx, folder))
+}
+
+// listing has names read aside, a little ahead of their receiver.
+func (s *networkShare) listing(names iter.Seq2[string, error]) iter.Seq2[string, error] {
+	const ahead = 1024
+	return func(yield func(string, error) bool) {
+		if s.hangs() {
+			yield("", errShareHangs)
+			return
+		}
+		answers, left := make(chan answer[string], ahead), make(chan struct{})
+		defer close(left)
+		go func() {
+			defer close(answers)
+			for name, err := range names {
+				select {
+				case answers <- answer[string]{value: name, err: err}:
+				case <-left:
+					return
+				}
+			}
+		}()
+		for {
+			name, err := awaitAnswer(s, answers)
+			if name == "" && err == nil || !yield(name, err) || err != nil {
+				return
+			}
+		}
+	}
 }
 
 func (s *networkShare) space() (totalBytes, freeBytes uint64, err error) {

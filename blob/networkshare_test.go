@@ -49,11 +49,14 @@ func TestCallsOnAShareThatHangsEndAndWorkAgainLater(t *testing.T) {
 	resume := sync.OnceFunc(server.Unlock)
 	defer time.AfterFunc(time.Minute, resume).Stop()
 	for name, call := range map[string]func() error{
-		"find":     func() error { return share.find(ctx, "blob") },
-		"getRange": func() error { return share.getRange(ctx, "blob", buffer, 0) },
-		"get":      func() error { _, err := share.get(ctx, "blob"); return err },
-		"put":      func() error { return share.put(ctx, "d/new", io.NewSectionReader(strings.NewReader("new"), 0, 3)) },
-		"stage":    func() error { _, err := share.stage(ctx, "d/staged"); return err },
+		"find":      func() error { return share.find(ctx, "blob") },
+		"getRange":  func() error { return share.getRange(ctx, "blob", buffer, 0) },
+		"get":       func() error { _, err := share.get(ctx, "blob"); return err },
+		"put":       func() error { return share.put(ctx, "d/new", io.NewSectionReader(strings.NewReader("new"), 0, 3)) },
+		"stage":     func() error { _, err := share.stage(ctx, "d/staged"); return err },
+		"open":      func() error { return failureOf(openFolder(point)) },
+		"list":      func() error { return failureOf(namesIn(share.list(ctx, "d"))) },
+		"duplicate": func() error { return share.duplicate(ctx, "blob", "d/copy", 4) },
 	} {
 		if err := call(); !errors.Is(err, errShareHangs) {
 			t.Errorf("%s gave %v", name, err)
@@ -61,4 +64,9 @@ func TestCallsOnAShareThatHangsEndAndWorkAgainLater(t *testing.T) {
 	}
 	resume()
 	gatewaytest.Eventually(t, "it is read again", func() bool { return share.getRange(ctx, "blob", buffer, 0) == nil && string(buffer) == "text" })
+	gatewaytest.Must(0, errors.Join(os.Mkdir(filepath.Join(served, "e"), 0o700), os.WriteFile(filepath.Join(served, "e/blob"), nil, 0o400)))
+	gatewaytest.Eventually(t, "it is listed again", func() bool {
+		names, err := namesIn(share.list(ctx, "e"))
+		return err == nil && len(names) == 1
+	})
 }

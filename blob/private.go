@@ -53,6 +53,11 @@ func isOwnerOrRoot(uid int, top fs.FileInfo) bool { return uid == 0 || uid == ow
 
 // openFolder refuses other users at once, even where the store is still open to them, and not at their first save.
 func openFolder(path string) (backend, error) {
+	// Even to ask whether it is on a share hangs with that.
+	return obtain(&networkShare{backend: &folder{path: path}}, func() (backend, error) { return reachFolder(path) }, nil)
+}
+
+func reachFolder(path string) (backend, error) {
 	top, err := os.Stat(path)
 	if errors.Is(err, fs.ErrPermission) || err == nil && !isOwnerOrRoot(os.Geteuid(), top) {
 		return nil, fmt.Errorf("%s: %w: %w", path, fs.ErrPermission, ErrNotOwner)

@@ -52,7 +52,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 | J65 | The live tables at their limits take 0.9 to 2.2 GB in a variant, and all users' retry records 190 MB, while an executor may be given as little as 256 MiB. So load within the quotas may make executors run out of memory. That was not tried. | bugs/S3, Cost; the last sections of variant-lsm.md, -btree, -isam and -pagelog; memory-outside-the-heap.md. **unconfirmed** |
 | J66 | A round on which all three variants differ is never dropped. So one such request stops the cell until a variant is fixed and upgraded. | ALERTS.md, Seats and voting. **unconfirmed** |
 | J67 | A liar beside one damaged standby can make a tie, which refuses all writes until an operator chooses a side. Reads stop too once the log is full. | rearguard.md, Every round without a third matching vote; ALERTS.md, An unresolved dissent. **read** (`monitor/certify/dissents.go`) |
-| J68 | Opening or listing a folder store on a network share that hangs waits with no limit. Reads and saves are [bounded](bugs/J68-a-share-that-hangs.md). | **read** (`blob/networkshare.go`) |
 | J69 | When another program fills two machines' disks, the monitors' reserved room runs out, in about eleven minutes at a light load, and the cell stops. A monitor that restarts on a full disk may not start at all. | room-held-in-advance.md, What it does not do; QUOTAS.md, Full disks; against DISK1. **unconfirmed** |
 | J70 | In a small pool, one absent executor, or a liar that confirms nothing, keeps the log from being trimmed. The cell refuses all requests at 1 GiB of log, or after 2.3 to 8.6 hours if it is quiet, and cannot be exported. | bugs/L1, Cost; ALERTS.md, The monitors' log. **read** (`monitor/loadcontrol.go`, `monitor/certify/pace.go`) See `TestAFullLogSaysSoAndTakesNoIdleRounds`. |
 | J71 | With a round trip of 600 ms between monitors, one lease ended 3.4 s late, and in another simulated run none expired. Syncs of over 1.2 s stretch leases too. TIME5 says "however far apart the monitors are". | bugs/P13, Attacked; bugs/O7, Cost; stamps-ahead-of-proof.md, What remains. **read** (`monitor/clock/clock.go`) |

@@ -14,7 +14,7 @@ Only buckets had a time limit.
 
 ## Fix
 
-On NFS, SMB, Ceph, 9P and FUSE, the calls that read and save contents run aside (`blob/networkshare.go`). A limit on the call itself would fail the `fsync` of a large file on a slow disk.
+On NFS, SMB, Ceph, 9P and FUSE, the calls that open the store, and read, save, copy and list contents, run aside (`blob/networkshare.go`). A limit on the call itself would fail the `fsync` of a large file on a slow disk.
 So a call that takes a second has a `statfs` sent, and is given up if that has no answer for 30 s. Further calls then fail at once until it has, so few threads are left behind.
 
 ## Cost
@@ -23,7 +23,7 @@ A goroutine for each call and a copy of each read, on those file systems only.
 
 ## What remains
 
-Opening a store, listing it, copying within it, and the truncation that ends a stream still wait, the last only if the hang begins just then. So does any call on a server that hangs but answers `statfs`. Only FUSE was tried.
+A repair and the truncation that ends a stream still wait, since either could do harm if it ended late, but only if the hang begins just then. So does any call on a server that hangs but answers `statfs`. Only FUSE was tried.
 
 ## Test
 
