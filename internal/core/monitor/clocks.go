@@ -16,11 +16,13 @@ import (
 func (m *Monitor) answerProbe(probe *wire.ClockProbe) *wire.Reading {
 	m.joiner.hearProbe(probe)
 	elapsed := m.elapsed()
-	confirmed := clock.Confirmation{Wall: probe.ConfirmedWallTime, Elapsed: time.Duration(probe.ConfirmedElapsed)}
+	confirmed := clock.Confirmation{Wall: probe.ConfirmedWallTime, Elapsed: time.Duration(probe.ConfirmedElapsed), Gained: time.Duration(probe.ConfirmedGained)}
+	reckoned := m.reckoner.Reckon(confirmed, elapsed)
+	m.reckoner.save(m.env)
 	return &wire.Reading{
 		Serial: probe.Serial, Monotonic: int64(m.env.Now()), WallTime: m.env.Wall().UnixNano(),
 		Proven: m.proof.Proven(), Vouched: m.proof.Vouched(),
-		Elapsed: int64(elapsed), Reckoned: m.reckoner.Reckon(confirmed, elapsed),
+		Elapsed: int64(elapsed), Reckoned: reckoned, Gained: int64(m.reckoner.Gained),
 	}
 }
 
@@ -30,7 +32,7 @@ func (m *Monitor) elapsed() time.Duration { return m.env.Now() + m.env.Slept() }
 func (l *leader) readClock(monitor int, reading *wire.Reading) {
 	l.clock.Read(monitor, reading.Serial, clock.Reading{
 		Monotonic: time.Duration(reading.Monotonic), Wall: reading.WallTime,
-		Elapsed: time.Duration(reading.Elapsed), Reckoned: reading.Reckoned,
+		Elapsed: time.Duration(reading.Elapsed), Reckoned: reading.Reckoned, Gained: time.Duration(reading.Gained),
 	})
 }
 
@@ -62,6 +64,7 @@ func (l *leader) probeFor(monitor int, serial uint64) *wire.ClockProbe {
 	confirmed := l.clock.Confirmation(monitor)
 	question.ConfirmedWallTime = confirmed.Wall
 	question.ConfirmedElapsed = int64(confirmed.Elapsed)
+	question.ConfirmedGained = int64(confirmed.Gained)
 	return question
 }
 
@@ -73,7 +76,7 @@ var errOnTime = errors.New("the cell's time already follows the monitors' clocks
 // acceptClocks is an operator's word that the monitors' clocks are right.
 func (l *leader) acceptClocks() error {
 	switch {
-	case l.clock.WithheldStep() > 0:
+	case l.clock.WithheldStep() > 0, l.clock.WereSetBack():
 	case l.clock.MayBeBehind():
 		return fmt.Errorf("the clocks disagree, so name the monitor whose clock is right: %s", l.describeClocks())
 	default:
@@ -94,7 +97,7 @@ func (l *leader) followClock(id string) error {
 	switch {
 	case !answers:
 		return fmt.Errorf("%s does not answer, so its clock cannot be followed", id)
-	case !l.clock.MayBeBehind() && l.clock.WithheldStep() == 0 && !l.awaitsClocks():
+	case !l.clock.MayBeBehind() && l.clock.WithheldStep() == 0 && !l.clock.WereSetBack() && !l.awaitsClocks():
 		return errOnTime
 	}
 	l.env.Log().Warn("following one clock", "monitor", id, "reads", read)
@@ -128,9 +131,14 @@ func (l *leader) clockAlarms() []string {
 	switch step := l.clock.WithheldStep(); {
 	case step > 0 && l.state.WallTime == 0:
 		return []string{"no two monitors' clocks agree within a day, so this new cell does not know the time: set them"}
-	case step > 0:
+	case step > 0, l.clock.MayBeBehind() && l.clock.WereSetBack():
 		remedy = "Set the clocks right, or if they are right run `ledgerline accept-clocks`, with a monitor's name if only that one's is"
 	case l.clock.MayBeBehind():
+	case l.clock.WereSetBack() && l.clock.IsAhead():
+		return []string{"the cell's time stands still until the clocks reach " + toTheMinute(time.Unix(0, l.state.WallTime)) + ", on an operator's word that they are right"}
+	case l.clock.WereSetBack():
+		return []string{fmt.Sprintf("the clocks were set back, and the cell's time runs on without them: the cell says %s, %s. Set them right, or if they are right run `ledgerline accept-clocks`",
+			toTheMinute(time.Unix(0, l.state.WallTime)), l.describeClocks())}
 	case l.clock.Discord() > clock.Accord:
 		return []string{"only two monitors' clocks answer, and they disagree. If one runs slow, so does the cell's time, and leases last too long: mend it, or bring back the absent monitor"}
 	default:

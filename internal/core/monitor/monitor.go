@@ -20,7 +20,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/monitor/census"
-	"ledgerline/internal/core/monitor/clock"
 	"ledgerline/internal/core/monitor/fitness"
 	"ledgerline/internal/core/monitor/logcheck"
 	"ledgerline/internal/core/monitor/raftlog"
@@ -50,7 +49,7 @@ type Monitor struct {
 	replica  *replica
 	fitness  *fitness.Table
 	proof    logcheck.Proof
-	reckoner clock.Reckoner
+	reckoner reckoning
 	joiner   *joiner
 	words    words
 	// leader is set while this monitor leads and has applied all earlier terms' rounds.
@@ -81,6 +80,7 @@ func New(env node.Env, cell *node.Cell, note Note) (node.Actor, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", node.ErrDamaged, err)
 	}
+	m.reckoner = openReckoning(env)
 	err = m.joiner.begin()
 	if err != nil {
 		return nil, err

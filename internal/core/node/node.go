@@ -121,6 +121,8 @@ type Env interface {
 	Wall() time.Time
 	// Slept is how long the machine has been suspended in this instance, which Now leaves out.
 	Slept() time.Duration
+	// Boot names this start of the machine, or is empty, and says how long after it this instance began.
+	Boot() (name string, startedAt time.Duration)
 	// Missed is how many ticks were left out just before the latest.
 	Missed() Ticks
 	Random(p []byte)

@@ -30,6 +30,8 @@ const (
 	Refusal_NOT_LEADER  Refusal_Reason = 0
 	Refusal_OVERLOADED  Refusal_Reason = 1
 	Refusal_NO_MAJORITY Refusal_Reason = 2
+	// The list of revocations has changed. The gateway has been sent the new one, and is to judge the callers again.
+	Refusal_REVOCATIONS Refusal_Reason = 7
 )
 
 // Enum value maps for Refusal_Reason.
@@ -38,11 +40,13 @@ var (
 		0: "NOT_LEADER",
 		1: "OVERLOADED",
 		2: "NO_MAJORITY",
+		7: "REVOCATIONS",
 	}
 	Refusal_Reason_value = map[string]int32{
 		"NOT_LEADER":  0,
 		"OVERLOADED":  1,
 		"NO_MAJORITY": 2,
+		"REVOCATIONS": 7,
 	}
 )
 
@@ -1232,7 +1236,9 @@ type Bundle struct {
 	Cost  uint32 `protobuf:"varint,8,opt,name=cost,proto3" json:"cost,omitempty"`
 	Count uint32 `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
 	// The highest charge of a name with a request in it (package admission). Only the leader reads it.
-	Charge        uint32 `protobuf:"varint,180,opt,name=charge,proto3" json:"charge,omitempty"`
+	Charge uint32 `protobuf:"varint,180,opt,name=charge,proto3" json:"charge,omitempty"`
+	// The revocation.Edition by which its callers were judged. A gateway of 0.5.0 sends 0. Only the leader reads it.
+	Revocations   uint32 `protobuf:"fixed32,712,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1333,6 +1339,13 @@ func (x *Bundle) GetCount() uint32 {
 func (x *Bundle) GetCharge() uint32 {
 	if x != nil {
 		return x.Charge
+	}
+	return 0
+}
+
+func (x *Bundle) GetRevocations() uint32 {
+	if x != nil {
+		return x.Revocations
 	}
 	return 0
 }
@@ -6469,6 +6482,7 @@ type ClockProbe struct {
 	// A clock.Confirmation for the receiver, or zeros.
 	ConfirmedWallTime int64 `protobuf:"varint,710,opt,name=confirmed_wall_time,json=confirmedWallTime,proto3" json:"confirmed_wall_time,omitempty"`
 	ConfirmedElapsed  int64 `protobuf:"varint,711,opt,name=confirmed_elapsed,json=confirmedElapsed,proto3" json:"confirmed_elapsed,omitempty"`
+	ConfirmedGained   int64 `protobuf:"varint,712,opt,name=confirmed_gained,json=confirmedGained,proto3" json:"confirmed_gained,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -6538,6 +6552,13 @@ func (x *ClockProbe) GetConfirmedElapsed() int64 {
 	return 0
 }
 
+func (x *ClockProbe) GetConfirmedGained() int64 {
+	if x != nil {
+		return x.ConfirmedGained
+	}
+	return 0
+}
+
 type Reading struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Serial    uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -6550,6 +6571,7 @@ type Reading struct {
 	// As in clock.Reading. The last release's monitor sends zeros.
 	Elapsed       int64 `protobuf:"varint,710,opt,name=elapsed,proto3" json:"elapsed,omitempty"`
 	Reckoned      int64 `protobuf:"varint,711,opt,name=reckoned,proto3" json:"reckoned,omitempty"`
+	Gained        int64 `protobuf:"varint,712,opt,name=gained,proto3" json:"gained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6629,6 +6651,13 @@ func (x *Reading) GetElapsed() int64 {
 func (x *Reading) GetReckoned() int64 {
 	if x != nil {
 		return x.Reckoned
+	}
+	return 0
+}
+
+func (x *Reading) GetGained() int64 {
+	if x != nil {
+		return x.Gained
 	}
 	return 0
 }
@@ -6796,7 +6825,9 @@ type Inquiry struct {
 	// The end of its log.
 	Last *Position `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
 	// Enough peers had answered once when this was sent.
-	Repeated      bool `protobuf:"varint,3,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Repeated bool `protobuf:"varint,3,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// The revocation.Edition of the list that the receiver last told it of.
+	Revocations   uint32 `protobuf:"fixed32,712,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6852,6 +6883,13 @@ func (x *Inquiry) GetRepeated() bool {
 	return false
 }
 
+func (x *Inquiry) GetRevocations() uint32 {
+	if x != nil {
+		return x.Revocations
+	}
+	return 0
+}
+
 // Standing answers the Inquiry of one instance.
 type Standing struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -6864,8 +6902,10 @@ type Standing struct {
 	Repeated bool `protobuf:"varint,6,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	Blank    bool `protobuf:"varint,7,opt,name=blank,proto3" json:"blank,omitempty"`
 	// The change is not known to be committed.
-	Pending       bool `protobuf:"varint,8,opt,name=pending,proto3" json:"pending,omitempty"`
-	Refilling     bool `protobuf:"varint,9,opt,name=refilling,proto3" json:"refilling,omitempty"`
+	Pending   bool `protobuf:"varint,8,opt,name=pending,proto3" json:"pending,omitempty"`
+	Refilling bool `protobuf:"varint,9,opt,name=refilling,proto3" json:"refilling,omitempty"`
+	// The revocations in its log, unless the asker has been told of them.
+	Revoked       []string `protobuf:"bytes,712,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6961,6 +7001,13 @@ func (x *Standing) GetRefilling() bool {
 		return x.Refilling
 	}
 	return false
+}
+
+func (x *Standing) GetRevoked() []string {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
 }
 
 // Membership is a rejoin.Change.
@@ -8694,7 +8741,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tinstances\x18? \x03(\x06R\tinstances\x12\x17\n" +
 	"\x06stints\x18\xdc\v \x03(\x06R\x06stints\x12\x1b\n" +
 	"\ton_a_word\x18\xe6\v \x01(\bR\aonAWordB\x06\n" +
-	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xe7\x01\n" +
+	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x8a\x02\n" +
 	"\x06Bundle\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -8705,7 +8752,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05relay\x18\a \x01(\bR\x05relay\x12\x12\n" +
 	"\x04cost\x18\b \x01(\rR\x04cost\x12\x14\n" +
 	"\x05count\x18\t \x01(\rR\x05count\x12\x17\n" +
-	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\"\x8b\x03\n" +
+	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\x12!\n" +
+	"\vrevocations\x18\xc8\x05 \x01(\aR\vrevocations\"\x8b\x03\n" +
 	"\n" +
 	"Submission\x121\n" +
 	"\abundles\x18\x01 \x03(\v2\x17.ledgerline.wire.BundleR\abundles\x12&\n" +
@@ -8766,17 +8814,18 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
 	"round_hash\x18\x02 \x01(\fR\troundHash\x12\x18\n" +
-	"\abundles\x18\x03 \x03(\x04R\abundles\"\xb0\x01\n" +
+	"\abundles\x18\x03 \x03(\x04R\abundles\"\xc1\x01\n" +
 	"\aRefusal\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.ledgerline.wire.Refusal.ReasonR\x06reason\x12\x18\n" +
 	"\abundles\x18\x02 \x03(\x04R\abundles\x12\x17\n" +
-	"\x06absent\x18\xb4\x06 \x01(\bR\x06absent\"9\n" +
+	"\x06absent\x18\xb4\x06 \x01(\bR\x06absent\"J\n" +
 	"\x06Reason\x12\x0e\n" +
 	"\n" +
 	"NOT_LEADER\x10\x00\x12\x0e\n" +
 	"\n" +
 	"OVERLOADED\x10\x01\x12\x0f\n" +
-	"\vNO_MAJORITY\x10\x02\"\x94\x05\n" +
+	"\vNO_MAJORITY\x10\x02\x12\x0f\n" +
+	"\vREVOCATIONS\x10\a\"\x94\x05\n" +
 	"\x05Round\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12\x1d\n" +
 	"\n" +
@@ -9229,14 +9278,15 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"LeadAnswer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12\x1b\n" +
-	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\xca\x01\n" +
+	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\xf6\x01\n" +
 	"\n" +
 	"ClockProbe\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12#\n" +
 	"\rchecked_round\x18d \x01(\x04R\fcheckedRound\x12\x18\n" +
 	"\arefuted\x18e \x01(\bR\arefuted\x12/\n" +
 	"\x13confirmed_wall_time\x18\xc6\x05 \x01(\x03R\x11confirmedWallTime\x12,\n" +
-	"\x11confirmed_elapsed\x18\xc7\x05 \x01(\x03R\x10confirmedElapsedJ\x06\b\x8e\x02\x10\x8f\x02\"\xd5\x01\n" +
+	"\x11confirmed_elapsed\x18\xc7\x05 \x01(\x03R\x10confirmedElapsed\x12*\n" +
+	"\x10confirmed_gained\x18\xc8\x05 \x01(\x03R\x0fconfirmedGainedJ\x06\b\x8e\x02\x10\x8f\x02\"\xee\x01\n" +
 	"\aReading\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12\x1b\n" +
@@ -9244,7 +9294,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06proven\x18d \x01(\bR\x06proven\x12\x19\n" +
 	"\avouched\x18\x8e\x02 \x01(\bR\avouched\x12\x19\n" +
 	"\aelapsed\x18\xc6\x05 \x01(\x03R\aelapsed\x12\x1b\n" +
-	"\breckoned\x18\xc7\x05 \x01(\x03R\breckonedJ\x04\b\x04\x10\x05J\x06\b\x8f\x02\x10\x90\x02\"S\n" +
+	"\breckoned\x18\xc7\x05 \x01(\x03R\breckoned\x12\x17\n" +
+	"\x06gained\x18\xc8\x05 \x01(\x03R\x06gainedJ\x04\b\x04\x10\x05J\x06\b\x8f\x02\x10\x90\x02\"S\n" +
 	"\x04Ping\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x122\n" +
 	"\afitness\x18\x02 \x01(\v2\x18.ledgerline.wire.FitnessR\afitness\"\x1f\n" +
@@ -9252,11 +9303,12 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"@\n" +
 	"\aFitness\x12\x18\n" +
 	"\areaches\x18\x01 \x03(\tR\areaches\x12\x1b\n" +
-	"\tdisk_wait\x18\x02 \x01(\x03R\bdiskWait\"p\n" +
+	"\tdisk_wait\x18\x02 \x01(\x03R\bdiskWait\"\x93\x01\n" +
 	"\aInquiry\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12-\n" +
 	"\x04last\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\x12\x1a\n" +
-	"\brepeated\x18\x03 \x01(\bR\brepeated\"\x9c\x02\n" +
+	"\brepeated\x18\x03 \x01(\bR\brepeated\x12!\n" +
+	"\vrevocations\x18\xc8\x05 \x01(\aR\vrevocations\"\xb7\x02\n" +
 	"\bStanding\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
@@ -9266,7 +9318,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\brepeated\x18\x06 \x01(\bR\brepeated\x12\x14\n" +
 	"\x05blank\x18\a \x01(\bR\x05blank\x12\x18\n" +
 	"\apending\x18\b \x01(\bR\apending\x12\x1c\n" +
-	"\trefilling\x18\t \x01(\bR\trefilling\"\xcd\x01\n" +
+	"\trefilling\x18\t \x01(\bR\trefilling\x12\x19\n" +
+	"\arevoked\x18\xc8\x05 \x03(\tR\arevoked\"\xcd\x01\n" +
 	"\n" +
 	"Membership\x124\n" +
 	"\x04step\x18\x01 \x01(\x0e2 .ledgerline.wire.Membership.StepR\x04step\x12\x18\n" +

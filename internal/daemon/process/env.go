@@ -35,6 +35,7 @@ func (e *env) Instance() uint64                { return e.instance }
 func (e *env) Now() time.Duration              { return time.Since(e.born) }
 func (e *env) Wall() time.Time                 { return time.Now().Round(0) }
 func (e *env) Slept() time.Duration            { return uptime.Now() - e.bornAt - e.Now() }
+func (e *env) Boot() (string, time.Duration)   { return uptime.Boot(), e.bornAt }
 func (e *env) Missed() node.Ticks              { return e.loop.schedule.missed }
 func (e *env) Random(p []byte)                 { rand.Read(p) }
 func (e *env) Sign(message []byte) []byte      { return ed25519.Sign(e.key, message) }

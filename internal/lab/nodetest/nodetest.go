@@ -24,6 +24,8 @@ type Env struct {
 	Clock time.Duration
 	// Suspended moves Slept and Wall, and WallStep only Wall.
 	Suspended, WallStep time.Duration
+	// BootName names the start of the machine. Clock runs on from one instance to the next.
+	BootName string
 	// OnSend, unless nil, sees each message at the moment that it is sent.
 	OnSend func(Letter)
 	// OnFail, unless nil, takes the error that ends the node, which otherwise fails the test.
@@ -63,6 +65,7 @@ func begin(t testing.TB, self *node.Peer, instance uint64, folder *simdisk.Disk)
 func (e *Env) AfterPowerCut() *Env {
 	next := begin(e.t, e.self, e.instance+1, e.folder.Backup())
 	next.Clock = e.Clock
+	next.BootName = e.BootName
 	next.WallStep = e.WallStep + e.Suspended
 	return next
 }
@@ -123,6 +126,9 @@ func (e *Env) Wall() time.Time {
 
 // Slept implements node.Env.
 func (e *Env) Slept() time.Duration { return e.Suspended }
+
+// Boot implements node.Env.
+func (e *Env) Boot() (string, time.Duration) { return e.BootName, 0 }
 
 // Missed implements node.Env.
 func (e *Env) Missed() node.Ticks { return 0 }

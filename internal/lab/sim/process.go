@@ -204,6 +204,9 @@ func (p *process) Random(b []byte) {
 	}
 }
 
+// Boot is unknown, so each start of a simulated node is like a reboot.
+func (p *process) Boot() (string, time.Duration) { return "", 0 }
+
 func (p *process) Self() *node.Peer           { return p.self }
 func (p *process) Instance() uint64           { return p.instance }
 func (p *process) Now() time.Duration         { return p.w.now - p.bornAt }

@@ -91,6 +91,8 @@ type Reading struct {
 	Elapsed time.Duration
 	// Reckoned is what its Reckoner makes of that, or 0.
 	Reckoned int64
+	// Gained is as in Confirmation.
+	Gained time.Duration
 }
 
 // probe is where lease time stood when one was sent.
@@ -161,6 +163,7 @@ func (c *Clock) WithheldStep() time.Duration { return c.wall.withheld }
 // jumps much further meanwhile is not covered by it.
 func (c *Clock) AcceptStep() {
 	c.wall.allowance = c.wall.withheld + min(maxStep, anyStep-c.wall.withheld)
+	c.takeWord()
 }
 
 // Read records the answer of a monitor (0 is the leader) to a probe.
@@ -235,7 +238,7 @@ func (c *Clock) advance(running bool, readings []Reading) {
 	if running && len(tallies) > 0 {
 		c.proven = max(c.proven, lowMedian(tallies))
 	}
-	followed := c.wall.advance(c.believed(readings), max(c.proven-c.runsOnFrom, 0))
+	followed := c.wall.advance(c.believed(readings), max(c.proven-c.runsOnFrom, 0), c.trust())
 	c.runsOnFrom = max(c.runsOnFrom, c.proven)
 	if followed {
 		c.runsOnFrom = c.stamp

@@ -21,6 +21,9 @@ const (
 //
 // A monitor bears wall time out if its time of day, or its reckoning, is no more than Tolerance ahead.
 // Of any two, one has a good clock. So wall time is in doubt unless two bear it out and no step is withheld.
+//
+// But one time server can set every clock back. So it is also in doubt if all that bears
+// it out are times of day far behind it, or if most reckonings are ahead of it.
 type doubt struct {
 	stands bool
 	// The clocks were asked afresh after the probe askedAt.
@@ -34,31 +37,12 @@ type doubt struct {
 	// surveyed has each monitor's Elapsed as it was known at the probe surveyedAt, or 0.
 	surveyed   []time.Duration
 	surveyedAt uint64
+	// surveyedWall is the wall time of that moment.
+	surveyedWall int64
+	// An operator's word that the clocks are right holds until the probe wordUntil.
+	wordUntil uint64
 	// confirmed is for the latest probe alone.
 	confirmed []Confirmation
-}
-
-// Confirmation tells a monitor that the true time was at most Accord past Wall when it read this Elapsed.
-// That stays true however late it arrives. The zero value says nothing.
-type Confirmation struct {
-	Wall    int64
-	Elapsed time.Duration
-}
-
-// Reckoner is one monitor's second way to tell the time: its last Confirmation, plus what
-// has elapsed since. Setting the time of day does not move it, and a restart clears it.
-type Reckoner struct{ last Confirmation }
-
-// Reckon takes what a probe says, and returns the figure for the Reading that answers it.
-func (r *Reckoner) Reckon(heard Confirmation, elapsed time.Duration) int64 {
-	// One that was meant for an earlier instance is either left out here, or errs towards a later time.
-	if heard.Elapsed > 0 && heard.Elapsed <= elapsed {
-		r.last = heard
-	}
-	if r.last.Wall == 0 {
-		return 0
-	}
-	return r.last.Wall + int64(min(elapsed-r.last.Elapsed, anyStep-time.Duration(r.last.Wall)))
 }
 
 // Confirmation returns what the latest probe tells a monitor.
@@ -140,28 +124,110 @@ func (c *Clock) weighDoubt() {
 	if now == 0 {
 		return
 	}
-	bearsOut := func(s *source) bool {
-		return since(now, s.Wall) <= Tolerance || s.Reckoned != 0 && since(now, s.Reckoned) <= Tolerance
-	}
-	d.stands = c.wall.withheld > 0 || !c.twoSay(bearsOut)
+	reckons := func(s *source) bool { return s.Reckoned != 0 && since(now, s.Reckoned) <= Tolerance }
+	bearsOut := func(s *source) bool { return since(now, s.Wall) <= Tolerance || reckons(s) }
+	knowsTime := func(s *source) bool { return bearsOut(s) && since(s.Wall, now) <= Tolerance || reckons(s) }
+	overdue := c.isOverdue()
+	d.stands = c.wall.withheld > 0 || overdue || !c.twoSay(bearsOut) || d.named == nil && !c.oneSays(knowsTime)
 	for i := range c.sources {
 		serial := c.sources[i].serial
 		if !d.stands && c.twoSay(func(s *source) bool { return s.serial >= serial && bearsOut(s) }) {
 			d.borneAt = max(d.borneAt, serial)
 		}
 	}
-	// Only times of day confirm, or each reckoning would add its error to the last.
-	if !c.twoSay(func(s *source) bool { return s.serial > d.surveyedAt && since(now, s.Wall) <= Accord }) {
+	if !overdue || c.hasWord() {
+		c.confirm()
+	}
+}
+
+// confirm ends a survey, once two times of day that were read after it began are not ahead of wall time, and one is level
+// with it. Only times of day confirm, or each reckoning would add its error to the last.
+func (c *Clock) confirm() {
+	d, now := &c.doubt, c.wall.now
+	notAhead := func(s *source) bool { return s.serial > d.surveyedAt && since(now, s.Wall) <= Accord }
+	level := func(s *source) bool { return notAhead(s) && since(s.Wall, now) <= Accord }
+	if !c.twoSay(notAhead) || !c.hasWord() && !c.oneSays(level) {
 		return
 	}
-	d.surveyedAt = c.serial
+	told := Confirmation{Wall: now, Gained: gainedAt(now, c.heard())}
+	if c.hasWord() {
+		told = Confirmation{Wall: min(now, c.vouchedTime())}
+	}
 	for i := range c.sources {
-		d.confirmed[i] = Confirmation{Wall: now, Elapsed: d.surveyed[i]}
+		s := &c.sources[i]
+		// A survey that took long would put the reckoning ahead by as much.
+		if max(since(d.surveyedWall, now), s.Elapsed-d.surveyed[i]) <= Accord {
+			told.Elapsed = d.surveyed[i]
+			d.confirmed[i] = told
+		}
 		d.surveyed[i] = 0
-		if c.hears(&c.sources[i]) {
-			d.surveyed[i] = c.sources[i].Elapsed
+		if c.hears(s) {
+			d.surveyed[i] = s.Elapsed
 		}
 	}
+	d.surveyedAt = c.serial
+	d.surveyedWall = now
+}
+
+// takeWord has the confirmations of the next moments overrule the monitors' reckonings, and clear what was gained.
+func (c *Clock) takeWord() { c.doubt.wordUntil = c.serial + openProbes }
+
+func (c *Clock) hasWord() bool { return c.serial < c.doubt.wordUntil }
+
+// vouchedTime is what the named clock reads, or the second-highest.
+func (c *Clock) vouchedTime() (wall int64) {
+	if c.doubt.named != nil {
+		return c.doubt.named.Wall
+	}
+	for _, r := range c.heard() {
+		if c.twoSay(func(s *source) bool { return s.Wall >= r.Wall }) {
+			wall = max(wall, r.Wall)
+		}
+	}
+	return wall
+}
+
+func (c *Clock) trust() trust {
+	return trust{vouched: c.hasWord() || c.doubt.named != nil, ahead: c.IsAhead()}
+}
+
+// IsAhead reports whether two reckonings are behind wall time, as an operator's word for clocks that were set back leaves them.
+func (c *Clock) IsAhead() bool {
+	return c.twoSay(func(s *source) bool { return s.Reckoned != 0 && since(s.Reckoned, c.wall.now) > Accord })
+}
+
+// isOverdue reports whether most monitors have seen more time pass than wall time has, whatever their times of day say.
+func (c *Clock) isOverdue() bool {
+	var leads []time.Duration
+	for _, r := range c.heard() {
+		if r.Reckoned != 0 {
+			leads = append(leads, since(c.wall.now, r.Reckoned))
+		}
+	}
+	return c.doubt.named == nil && len(leads) >= 2 && lowMedian(leads) > Tolerance
+}
+
+// WereSetBack reports whether two times of day are behind wall time, or behind their own monitors' reckonings.
+func (c *Clock) WereSetBack() bool {
+	return c.twoSay(func(s *source) bool { return since(s.Wall, max(c.wall.now, s.Reckoned)) > Tolerance })
+}
+
+func (c *Clock) heard() (readings []Reading) {
+	for i := range c.sources {
+		if c.hears(&c.sources[i]) {
+			readings = append(readings, c.sources[i].Reading)
+		}
+	}
+	return readings
+}
+
+func (c *Clock) oneSays(says func(*source) bool) bool {
+	for i := range c.sources {
+		if c.hears(&c.sources[i]) && says(&c.sources[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Clock) isSeconded(s *source) bool {

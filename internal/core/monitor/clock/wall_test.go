@@ -58,10 +58,11 @@ func TestOneClockNeitherPushesNorStopsWallTime(t *testing.T) {
 	}
 }
 
-func TestWallTimeWaitsForClocksThatWereSetBack(t *testing.T) {
+func TestWallTimeRunsOnPastClocksThatWereSetBack(t *testing.T) {
 	c := running()
+	c.run(0, 0, 0)
 	c.run(-time.Hour, -time.Hour, -time.Hour)
-	c.expectOffBy(t, -time.Second)
+	c.expectOffBy(t, 0)
 }
 
 func TestOnlyAStepOfUpToADayIsTakenUnasked(t *testing.T) {
