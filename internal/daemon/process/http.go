@@ -30,10 +30,10 @@ func newMux(l *loop) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.Handler())
 	mux.HandleFunc("GET /healthz", l.serveHealth)
-	mux.Handle("GET "+trace.Path, &l.overheard.trace)
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	mux.Handle("GET "+trace.Path, forOwner(&l.overheard.trace))
+	mux.Handle("/debug/pprof/", forOwner(http.HandlerFunc(pprof.Index)))
+	mux.Handle("/debug/pprof/profile", forOwner(http.HandlerFunc(pprof.Profile)))
+	mux.Handle("/debug/pprof/trace", forOwner(http.HandlerFunc(pprof.Trace)))
 	return mux
 }
 
