@@ -9,18 +9,15 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/BurntSushi/toml"
 
-	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/link"
-	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/release"
 	"ledgerline/internal/input"
@@ -139,7 +136,7 @@ func (l *Layout) Write(path string) error {
 	if err := l.Check(); err != nil {
 		return err
 	}
-	return disk.Replace(osdisk.Dir(filepath.Dir(path)), filepath.Base(path), l.Text())
+	return pki.WritePrivate(path, l.Text())
 }
 
 // Text returns what the layout's file holds.

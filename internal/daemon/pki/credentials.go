@@ -135,6 +135,7 @@ func (c *Credentials) WriteApart(authority, certificate, key string) error {
 }
 
 // WritePrivate replaces a file with one that only its owner may read, and follows no link in its folder.
+// Root leaves it to those who had it.
 func WritePrivate(path string, data []byte) error {
 	dir := filepath.Dir(path)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -147,7 +148,7 @@ func WritePrivate(path string, data []byte) error {
 		return err
 	}
 	_, err = draft.Write(data)
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+	if err := errors.Join(err, handOver(draft, path), draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(draft.Name(), path); err != nil {

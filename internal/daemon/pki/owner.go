@@ -1,0 +1,85 @@
+//go:build unix
+
+package pki
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// What root writes among a user's keys must stay hers, or a renewal would lock her out.
+
+// statOf follows no link. It returns nil if there is no such file.
+func statOf(path string) *syscall.Stat_t {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return nil
+	}
+	return info.Sys().(*syscall.Stat_t)
+}
+
+func isFile(stat *syscall.Stat_t) bool {
+	return stat != nil && stat.Mode&syscall.S_IFMT == syscall.S_IFREG
+}
+
+// modelFor returns the file whose owner and group a new one at path is to have, or nil. That is the one that it replaces,
+// or a key beside it. Where others may write, it counts only if it is the folder's owner's, since anybody may have planted it.
+func modelFor(path string) *syscall.Stat_t {
+	dir := filepath.Dir(path)
+	folder := statOf(dir + "/.")
+	if os.Geteuid() != 0 || folder == nil {
+		return nil
+	}
+	old := statOf(path)
+	if isFile(old) && (old.Uid == folder.Uid || folder.Uid == 0 && folder.Mode&0o022 == 0) {
+		return old
+	}
+	if folder.Uid == 0 {
+		return nil
+	}
+	others, _ := os.ReadDir(dir) // without them, the file stays root's
+	for _, other := range others {
+		kind := filepath.Ext(other.Name())
+		if kind != ".pem" && kind != ".toml" && kind != filepath.Ext(path) {
+			continue
+		}
+		if stat := statOf(filepath.Join(dir, other.Name())); isFile(stat) && stat.Uid == folder.Uid {
+			return stat
+		}
+	}
+	return nil
+}
+
+// handOver gives the draft of a file to those who could read the one before.
+func handOver(draft *os.File, path string) error {
+	model := modelFor(path)
+	if model == nil || model.Uid == 0 && model.Gid == 0 {
+		return nil
+	}
+	err := draft.Chown(int(model.Uid), int(model.Gid))
+	// Only a file that was itself opened to its group stays so.
+	if old := statOf(path); err == nil && old != nil && old.Ino == model.Ino && model.Mode&0o040 != 0 {
+		err = draft.Chmod(0o640)
+	}
+	return err
+}
+
+// MakeFolderLike makes a private folder, unless it exists. Root gives it to the owner of a file.
+func MakeFolderLike(dir, file string) error {
+	err := os.Mkdir(dir, 0o700)
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	model := statOf(file)
+	if err != nil || os.Geteuid() != 0 || model == nil || model.Uid == 0 {
+		return err
+	}
+	made, err := os.OpenFile(dir, syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(made.Chown(int(model.Uid), int(model.Gid)), made.Close())
+}
