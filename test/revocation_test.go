@@ -2,6 +2,7 @@ package test
 
 import (
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -113,4 +114,76 @@ func TestARevocationHoldsInACellThatIsAddedLater(t *testing.T) {
 	if asks("ada") == nil {
 		t.Error("the new cell serves a revoked client")
 	}
+}
+
+// letsIn writes credentials over a configuration's, and reports whether the cell serves them.
+func (r *rig) letsIn(config *client.Config, credentials *pki.Credentials) bool {
+	r.must(credentials.WriteApart(config.Authority, config.Certificate, config.Key))
+	c, err := client.Dial(r.patiently(), config, client.Options{})
+	if err != nil {
+		return false
+	}
+	defer c.Close()
+	_, err = c.Stat(r.patiently(), "/")
+	return err == nil
+}
+
+func TestARevocationFromAfarBarsACertificateThatWasDatedAhead(t *testing.T) {
+	r := startAlone(t)
+	r.mustCommand("cert", "issue", "ops", "--admin", "--dir", r.inCell(), "--out", r.inCell("ops"))
+	config, _ := r.issue("ada", "1h")
+	authority, err := pki.ReadAuthority(r.inCell("keys", "authority.pem"))
+	r.must(err)
+	ahead, err := authority.IssueClientAt(meta.Caller{Name: "ada"}, time.Now().Add(time.Hour).UnixNano(), time.Now().Add(2*time.Hour))
+	r.must(err)
+	r.mustCommand("cert", "revoke", config.Certificate, "--config", r.inCell("ops", "client.toml"))
+	if r.letsIn(config, ahead) {
+		t.Error("a certificate from before the revocation is still served")
+	}
+	r.issue("ada", "1h")
+	_, err = r.dial(config).Stat(r.patiently(), "/")
+	r.must(err)
+}
+
+func TestACopyOfTheLastReleasesAdministratorDies(t *testing.T) {
+	r := startAlone(t)
+	elsewhere, _ := r.issue("copy", "1h")
+	authority, err := pki.ReadAuthority(r.inCell("keys", "authority.pem"))
+	r.must(err)
+	old, err := authority.IssueClient(meta.Caller{Name: "admin", Admin: true})
+	r.must(err)
+	r.must(old.WriteApart(r.config.Authority, r.config.Certificate, r.config.Key))
+	r.mustCommand("cert", "progress", "--dir", r.inCell())
+	if pki.NeverExpires(old.Certificate) && r.letsIn(elsewhere, old) {
+		t.Error("the certificate that was replaced is good for ever")
+	}
+}
+
+func TestARevocationOutlastsARecoveryThatLosesItsRound(t *testing.T) {
+	r := start(t, noStandbys)
+	r.abandon()
+	config, _ := r.issue("mallory", "1h")
+	r.age()
+	d := &disaster{rig: r, before: r.awaitWhole()}
+	copies := map[string]string{}
+	for _, n := range d.before.With("active") {
+		copies[n.Dir] = r.TempDir()
+	}
+	d.switchOff()
+	for dir, kept := range copies {
+		r.must(exec.Command("cp", "-a", dir+"/.", kept).Run())
+	}
+	d.switchOn()
+	d.outages = nil
+	r.awaitWhole()
+	r.mustCommand("cert", "revoke", config.Certificate)
+	d.switchOff()
+	d.lose(d.before.Nodes...)
+	for dir, kept := range copies {
+		r.must(exec.Command("cp", "-a", kept+"/.", dir).Run())
+	}
+	d.recover([]string{"--accept-loss"}, "stay revoked: 1")
+	d.switchOn()
+	r.awaitWhole()
+	r.expectBarred("a certificate that was revoked in a lost round", r.credentials(config.Authority, config.Certificate, config.Key))
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"ledgerline/api"
 	"ledgerline/client"
+	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/tools/deploy"
 )
@@ -126,11 +128,26 @@ func requestFor(certificate *x509.Certificate) *api.RevokeRequest {
 	return &api.RevokeRequest{Serial: pki.Serial(certificate), Expires: certificate.NotAfter.Unix()}
 }
 
+// revokeEverywhere revokes in every cell, and then notes that in the authority's folder, if there is one, for `recover`.
+func revokeEverywhere(ctx context.Context, c *client.Client, folder deploy.Folder, request *api.RevokeRequest) error {
+	err := c.RevokeAll(ctx, request)
+	if err != nil || folder == "" {
+		return err
+	}
+	entry := cmp.Or(request.Serial, revocation.OfName(request.Name, request.IssuedBy))
+	err = folder.NoteRevoked(revocation.Until(entry, request.Expires))
+	if err != nil {
+		// The folder may be read-only. The revocation is as safe as any write, and the sessions must still be ended.
+		fmt.Fprintln(os.Stderr, "warning: repeat this revocation after a recovery that loses rounds, since it could not be noted:", err)
+	}
+	return nil
+}
+
 func (r *register) revokeOne(in *invocation, certificate *x509.Certificate) error {
 	if certificate.Equal(r.own.Certificate) {
 		return errOwnCertificate
 	}
-	err := in.RevokeAll(in.ctx, requestFor(certificate))
+	err := revokeEverywhere(in.ctx, in.Client, r.folder, requestFor(certificate))
 	if err != nil {
 		return err
 	}
@@ -151,7 +168,7 @@ func (r *register) revokeName(in *invocation, certificate *x509.Certificate) err
 	if r.folder != "" {
 		_ = r.folder.IssueAfter(all.IssuedBy) // without it, a slow clock can only issue a certificate that is barred too
 	}
-	err = in.RevokeAll(in.ctx, all)
+	err = revokeEverywhere(in.ctx, in.Client, r.folder, all)
 	if err != nil {
 		return err
 	}

@@ -81,6 +81,9 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 	if running == nil && (o.apply || o.watch) {
 		return fmt.Errorf("%s holds no cluster to change or watch: check --dir, or make a new one without --apply and --watch", o.dir)
 	}
+	if running != nil && !o.dryRun {
+		defer tryToRevokeSuperseded(command.Context(), folder)
+	}
 	if !o.apply && !o.watch {
 		return o.place(command, plan, running)
 	}

@@ -159,6 +159,10 @@ func (o *recoverOptions) decide(out *printer, cell *cluster.Cell, gathered ...*r
 	if err != nil {
 		return nil, err
 	}
+	o.choices.Revoked, err = deploy.Folder(o.dir).Revoked()
+	if err != nil {
+		return nil, err
+	}
 	plan, err := recovery.Decide(cell, trust, gathered, o.choices)
 	if err != nil {
 		return nil, err

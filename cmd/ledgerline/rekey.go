@@ -36,6 +36,7 @@ before "cert retire"; the administrator's in DIR is renewed at once.`,
 		if err := deploy.Folder(*dir).Rotate(*newAuthority); err != nil {
 			return err
 		}
+		tryToRevokeSuperseded(cmd.Context(), deploy.Folder(*dir))
 		return announceStep(cmd, *asJSON, "rotating")
 	}
 	return cmd
@@ -88,6 +89,7 @@ func rotationOf(ctx context.Context, folder deploy.Folder) (*deploy.Progress, er
 	if err != nil {
 		return nil, err
 	}
+	tryToRevokeSuperseded(ctx, folder)
 	return folder.Progress(status, time.Now())
 }
 

@@ -117,6 +117,7 @@ func (o *upOptions) run(command *cobra.Command) error {
 		return err
 	}
 	go renewAdministrator(command, deploy.Folder(o.dir))
+	go revokeSupersededOnceUp(command.Context(), deploy.Folder(o.dir))
 	announcer := &orders.Announcer{
 		To:       command.OutOrStdout(),
 		Warnings: command.ErrOrStderr(),

@@ -10,6 +10,7 @@ import (
 
 	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 )
 
@@ -69,6 +70,8 @@ type inquirer struct {
 	// at a time waits for the disk, and answering is set while it does.
 	waiting   *wire.Inquiry
 	answering bool
+	// revoked is its list of revocations, as it last told it.
+	revoked []string
 	// heardAt is when its last answer came.
 	heardAt node.Ticks
 }
@@ -215,6 +218,7 @@ func (j *joiner) ask() {
 
 func (j *joiner) inquireOf(peer string) {
 	inquiry := &wire.Inquiry{Instance: uint64(j.instance), Last: encodePosition(j.m.replica.folder.Last)}
+	inquiry.Revocations = revocation.Edition(j.peers[j.m.idOf(peer)].revoked)
 	inquiry.Repeated = j.gate.Repeats(j.m.replica.standing())
 	j.m.env.Send(peer, &wire.Message{Body: &wire.Message_Inquiry{Inquiry: inquiry}, Stints: j.stints.encoded})
 }
@@ -282,6 +286,7 @@ func (j *joiner) answer() {
 			Instance: peer.waiting.Instance, Repeated: peer.waiting.Repeated, Term: uint64(own.Term), Last: encodePosition(own.Last),
 			Change: encodeChange(own.Roster.Last), Pending: own.Roster.Pending, Used: own.Used, Blank: own.Blank, Refilling: own.Refilling,
 		}
+		standing.Revoked = j.m.revocationsFor(peer.waiting)
 		peer.waiting = nil
 		peer.answering = true
 		j.m.replica.afterSave(func() {
@@ -296,6 +301,9 @@ func (j *joiner) hear(peer rejoin.ID, standing *wire.Standing) {
 		return
 	}
 	j.peers[peer].heardAt = j.ticks
+	if len(standing.Revoked) > 0 {
+		j.peers[peer].revoked = standing.Revoked
+	}
 	j.gate.Hear(peer, rejoin.Standing{
 		Term: rejoin.Term(standing.Term), Last: positionOf(standing.Last),
 		Roster: rejoin.Roster{Last: decodeChange(standing.Change), Pending: standing.Pending},

@@ -3,6 +3,7 @@ package monitor_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +32,57 @@ func TestAnAdministratorWhoFillsTheListCanStillBeRevokedAndUndoesNothing(t *test
 	for _, entry := range []string{thief, "accomplice"} {
 		if !slices.Contains(c.history.Revoked, entry) {
 			t.Errorf("a list of %d entries lacks %s", len(c.history.Revoked), entry)
+		}
+	}
+}
+
+func (c *cell) expectSentBack(submission *wire.Submission, meanwhile func()) {
+	c.t.Helper()
+	c.refusals = nil
+	submission.Bundles = []*wire.Bundle{{Gateway: gateway.ID, Id: 1, Cost: 1, Count: 1}}
+	c.tellLeader(&wire.Message{Body: &wire.Message_Submission{Submission: submission}})
+	meanwhile()
+	c.run(node.Second)
+	if c.view.GetCounters().GetWrites() > 0 || len(c.refusals) != 1 {
+		c.t.Errorf("%d writes were ordered; the refusals are %v", c.view.GetCounters().GetWrites(), c.refusals)
+	}
+}
+
+func TestABundleThatWasJudgedByAnOldListIsSentBack(t *testing.T) {
+	c := newCell(t)
+	old := revocation.Edition(c.history.GetRevoked())
+	c.orderRevoked("mallory")
+	c.run(node.Second)
+	c.expectSentBack(&wire.Submission{Revocations: old}, func() {})
+}
+
+// A gateway's clock that is ahead makes the write wait for the next readings.
+func TestABundleThatWaitsThroughARevocationIsSentBack(t *testing.T) {
+	c := newCell(t)
+	c.expectSentBack(&wire.Submission{WallTime: c.view.WallTime + int64(weekend)}, func() {
+		c.orderRevoked("mallory")
+		for busy := true; busy; {
+			busy = c.step()
+		}
+	})
+}
+
+func TestAMonitorThatMissedARevocationTakesNoAdmissionFromItsBearer(t *testing.T) {
+	c := newCell(t)
+	leader := c.loseAFollower()[0]
+	lagging := c.monitor(c.cutOff)
+	c.orderRevoked("11")
+	c.run(node.Second)
+	for _, m := range c.monitors {
+		m.env = m.env.AfterPowerCut()
+	}
+	c.cutOff = leader
+	c.openMonitors()
+	c.run(2 * node.Second)
+	for _, serial := range []string{"11", "12"} {
+		refusal := c.outcomeOf(lagging.env.Self().ID, &wire.Command{Kind: wire.Command_ADMIT, Issuer: serial}).Error
+		if strings.Contains(refusal, "revoked") != (serial == "11") {
+			t.Errorf("the administrator %s is answered %q", serial, refusal)
 		}
 	}
 }

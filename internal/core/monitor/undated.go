@@ -108,6 +108,10 @@ func (l *leader) admitDated() {
 // drain gives up every bundle that has yet to be ordered, or confirmed.
 func (l *leader) drain() []*wire.Bundle {
 	bundles := append(l.gate.Drain(), l.placed.abandonUnconfirmed()...)
+	return append(bundles, l.drainUndated()...)
+}
+
+func (l *leader) drainUndated() (bundles []*wire.Bundle) {
 	for _, w := range l.undated {
 		bundles = append(bundles, w.bundle)
 	}

@@ -13,6 +13,7 @@ package revocation
 import (
 	"crypto/sha256"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strconv"
 	"strings"
@@ -51,6 +52,16 @@ func OfName(name string, issuedBy int64) string { return fmt.Sprintf("%s:%d", ke
 // Lapse returns the entry that lets another be forgotten.
 func Lapse(entry string, expiry time.Time) string { return fmt.Sprintf("%s@%d", entry, expiry.Unix()) }
 
+// Until returns the entries of one revocation, given when all that it bars has expired, in seconds since 1970, or 0 for never.
+func Until(entry string, expires int64) []string {
+	expiry := Never
+	if expires != 0 {
+		expiry = time.Unix(expires, 0)
+	}
+	// The expiry comes first, since an entry that has none is kept for good.
+	return []string{Lapse(entry, expiry), entry}
+}
+
 // Forget returns the entries that still matter at a cell's time, which never goes back.
 // It forgets only when room is getting short, since a time that is wrong can revive a certificate.
 func Forget(entries []string, now time.Time) []string {
@@ -81,6 +92,14 @@ func Forget(entries []string, now time.Time) []string {
 	return slices.DeleteFunc(slices.Clone(entries), lapsed)
 }
 
+// Edition tells a list from what it was before its last change, which appended an entry. It is never 0.
+func Edition(entries []string) uint32 {
+	if len(entries) == 0 {
+		return 1
+	}
+	return max(crc32.Update(uint32(len(entries)), crc32.IEEETable, []byte(entries[len(entries)-1])), 2)
+}
+
 // Certificates counts the serial numbers and names that are barred.
 func Certificates(entries []string) (count int) {
 	for _, entry := range entries {
@@ -97,6 +116,8 @@ type List struct {
 	has     map[string]bool
 	// issuedBy is the latest stamp that is barred, by the key of the name.
 	issuedBy map[string]int64
+	// stamps are those of all names.
+	stamps map[int64]bool
 }
 
 // Add reports whether any of the entries is new.
@@ -104,6 +125,7 @@ func (l *List) Add(entries ...string) bool {
 	if l.has == nil {
 		l.has = map[string]bool{}
 		l.issuedBy = map[string]int64{}
+		l.stamps = map[int64]bool{}
 	}
 	known := len(l.entries)
 	for _, entry := range entries {
@@ -119,6 +141,7 @@ func (l *List) Add(entries ...string) bool {
 		stamp, err := strconv.ParseInt(entry[at+1:], 10, 64)
 		if err == nil {
 			l.issuedBy[entry[:at]] = max(l.issuedBy[entry[:at]], stamp)
+			l.stamps[stamp] = true
 		}
 	}
 	return len(l.entries) > known
@@ -134,4 +157,11 @@ func (l *List) Entries() []string { return slices.Clip(l.entries) }
 func (l *List) Bars(b Bearer) bool {
 	issuedBy, named := l.issuedBy[key(b.Name)]
 	return l.has[b.Serial] || named && b.Issued <= issuedBy
+}
+
+// SparesByDate reports whether a certificate's name is revoked, and only its issuer's clock says
+// that it is younger. An issuer that knows of a revocation ahead of its clock writes the next nanosecond.
+func (l *List) SparesByDate(b Bearer) bool {
+	_, named := l.issuedBy[key(b.Name)]
+	return named && !l.Bars(b) && !l.stamps[b.Issued-1]
 }

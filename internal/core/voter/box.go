@@ -87,6 +87,7 @@ type waiter struct {
 	to       Recipient
 	tag      uint64
 	resender Resender
+	caller   Caller
 	account  *flow.Account
 	weight   meta.Weight
 	op       meta.Op
@@ -126,7 +127,7 @@ func (b *box) add(r Request) {
 	b.calls = wire.AppendItem(b.calls, r.Call)
 	b.callBytes += len(r.Call)
 	b.waiting = append(b.waiting, waiter{
-		to: r.To, tag: r.Tag, resender: r.Resender, account: r.Account, weight: r.Weight, op: r.Op,
+		to: r.To, tag: r.Tag, resender: r.Resender, caller: r.Caller, account: r.Account, weight: r.Weight, op: r.Op,
 		start: int32(len(b.calls) - len(r.Call)), end: int32(len(b.calls)),
 	})
 	b.replyBytes += mostReplyBytes(r.Op)

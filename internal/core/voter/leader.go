@@ -65,6 +65,8 @@ func (v *Voter) refused(by string, refusal *wire.Refusal) {
 				v.loseLeader()
 			}
 			v.sendAgain(b)
+		case refusal.Reason == wire.Refusal_REVOCATIONS:
+			v.sendAgain(b)
 		case refusal.Reason == wire.Refusal_OVERLOADED:
 			b.sentTo = ""
 			v.fail(b, meta.Overloaded)

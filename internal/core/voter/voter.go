@@ -12,6 +12,7 @@ import (
 
 	"ledgerline/internal/core/flow"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
 )
@@ -43,6 +44,8 @@ type Request struct {
 	Resender Resender
 	// Account, unless nil, includes the request's Weight until the voter is done with it.
 	Account *flow.Account
+	// Caller, unless nil, is asked each time before the request is sent.
+	Caller Caller
 }
 
 // Resender takes back a request that had no effect, and must be sent in another form. So nobody
@@ -166,6 +169,7 @@ func (v *Voter) Flush() {
 	for boxes := range slices.Chunk(v.unsent, wire.MaxMessageBytes/wire.MaxBundleBytes/2) {
 		submission := new(wire.Submission)
 		for _, b := range boxes {
+			v.dropBarred(b)
 			if !b.answered {
 				v.sizes[b.class].observe(b)
 				submission.Bundles = append(submission.Bundles, b.send(v.view, v.wantsRelay()))
@@ -184,6 +188,9 @@ func (v *Voter) submit(submission *wire.Submission) {
 	submission.AnsweredBelow = v.answeredBelow
 	submission.Term = v.view.Term
 	submission.Cells = v.Cells
+	if v.history != nil {
+		submission.Revocations = revocation.Edition(v.history.Revoked)
+	}
 	submission.WallTime = v.env.Wall().UnixNano()
 	v.env.Send(v.leader, &wire.Message{Body: &wire.Message_Submission{Submission: submission}})
 }

@@ -1236,9 +1236,7 @@ type Bundle struct {
 	Cost  uint32 `protobuf:"varint,8,opt,name=cost,proto3" json:"cost,omitempty"`
 	Count uint32 `protobuf:"varint,9,opt,name=count,proto3" json:"count,omitempty"`
 	// The highest charge of a name with a request in it (package admission). Only the leader reads it.
-	Charge uint32 `protobuf:"varint,180,opt,name=charge,proto3" json:"charge,omitempty"`
-	// The revocation.Edition by which its callers were judged. A gateway of 0.5.0 sends 0. Only the leader reads it.
-	Revocations   uint32 `protobuf:"fixed32,712,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	Charge        uint32 `protobuf:"varint,180,opt,name=charge,proto3" json:"charge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,13 +1341,6 @@ func (x *Bundle) GetCharge() uint32 {
 	return 0
 }
 
-func (x *Bundle) GetRevocations() uint32 {
-	if x != nil {
-		return x.Revocations
-	}
-	return 0
-}
-
 type Submission struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Bundles []*Bundle              `protobuf:"bytes,1,rep,name=bundles,proto3" json:"bundles,omitempty"`
@@ -1363,8 +1354,10 @@ type Submission struct {
 	// The gateway's time of day, or 0. It dates nothing, but may show the leader that its own is behind.
 	WallTime int64 `protobuf:"varint,481,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The only term in which its bundles may be ordered. The last release's gateway sends 0.
-	Term          uint64        `protobuf:"varint,820,opt,name=term,proto3" json:"term,omitempty"`
-	Unresolved    []*Unresolved `protobuf:"bytes,821,rep,name=unresolved,proto3" json:"unresolved,omitempty"`
+	Term       uint64        `protobuf:"varint,820,opt,name=term,proto3" json:"term,omitempty"`
+	Unresolved []*Unresolved `protobuf:"bytes,821,rep,name=unresolved,proto3" json:"unresolved,omitempty"`
+	// The revocation.Edition by which the callers were judged. A gateway of 0.5.0 sends 0.
+	Revocations   uint32 `protobuf:"fixed32,712,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1460,6 +1453,13 @@ func (x *Submission) GetUnresolved() []*Unresolved {
 		return x.Unresolved
 	}
 	return nil
+}
+
+func (x *Submission) GetRevocations() uint32 {
+	if x != nil {
+		return x.Revocations
+	}
+	return 0
 }
 
 // Unresolved asks whether a bundle of writes that was sent for an earlier term has been ordered. Only one that is absent gets an answer.
@@ -8741,7 +8741,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\tinstances\x18? \x03(\x06R\tinstances\x12\x17\n" +
 	"\x06stints\x18\xdc\v \x03(\x06R\x06stints\x12\x1b\n" +
 	"\ton_a_word\x18\xe6\v \x01(\bR\aonAWordB\x06\n" +
-	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x8a\x02\n" +
+	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xe7\x01\n" +
 	"\x06Bundle\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -8752,8 +8752,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05relay\x18\a \x01(\bR\x05relay\x12\x12\n" +
 	"\x04cost\x18\b \x01(\rR\x04cost\x12\x14\n" +
 	"\x05count\x18\t \x01(\rR\x05count\x12\x17\n" +
-	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\x12!\n" +
-	"\vrevocations\x18\xc8\x05 \x01(\aR\vrevocations\"\x8b\x03\n" +
+	"\x06charge\x18\xb4\x01 \x01(\rR\x06charge\"\xae\x03\n" +
 	"\n" +
 	"Submission\x121\n" +
 	"\abundles\x18\x01 \x03(\v2\x17.ledgerline.wire.BundleR\abundles\x12&\n" +
@@ -8766,7 +8765,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x04term\x18\xb4\x06 \x01(\x04R\x04term\x12<\n" +
 	"\n" +
 	"unresolved\x18\xb5\x06 \x03(\v2\x1b.ledgerline.wire.UnresolvedR\n" +
-	"unresolved\"Y\n" +
+	"unresolved\x12!\n" +
+	"\vrevocations\x18\xc8\x05 \x01(\aR\vrevocations\"Y\n" +
 	"\n" +
 	"Unresolved\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\x04R\x06bundle\x12\x12\n" +

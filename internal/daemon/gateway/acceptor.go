@@ -74,7 +74,8 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 	secured := info.(credentials.TLSInfo)
 	switch secured.State.NegotiatedProtocol {
 	case listProtocol:
-		go d.gateway.serveList(conn)
+		sister, _ := pki.NodeOf(secured.State.PeerCertificates[0]) // the handshake has read it
+		go d.gateway.serveList(conn, sister.Cell)
 		return nil, nil, credentials.ErrConnDispatched
 	case settingsProtocol:
 		go d.gateway.serveSettings(conn)

@@ -93,12 +93,7 @@ func entriesOf(in *api.RevokeRequest) ([]string, error) {
 	} else if err == nil && (len(entry) < shortestSerial || in.Name != "") {
 		err = fmt.Errorf("%w: give either a name, or the whole serial number of a certificate", meta.Invalid)
 	}
-	expiry := revocation.Never
-	if in.Expires != 0 {
-		expiry = time.Unix(in.Expires, 0)
-	}
-	// The expiry comes first, since an entry that has none is kept for good.
-	return []string{revocation.Lapse(entry, expiry), entry}, err
+	return revocation.Until(entry, in.Expires), err
 }
 
 // SwitchRules returns only once the switch is committed, which this gateway learns from a view.

@@ -31,6 +31,8 @@ type identity struct {
 	disconnect context.CancelFunc
 	// barred is set once the certificate is revoked or has expired.
 	barred atomic.Bool
+	// left is set once it is no longer among the open connections.
+	left atomic.Bool
 	// shown is the client's receipt, until that is known to be honoured (receipts.go).
 	shown         atomic.Pointer[api.Receipt]
 	takesReceipts bool
@@ -64,6 +66,11 @@ func (who *identity) hasCompany() bool {
 }
 
 func (who *identity) certificate() *x509.Certificate { return who.State.PeerCertificates[0] }
+
+// IsBarred implements voter.Caller. Requests can outlast their connection, which is then swept no more.
+func (who *identity) IsBarred() bool {
+	return who.barred.Load() || who.left.Load() && who.gateway.openConns.bars(who.certificate())
+}
 
 func needAdmin(ctx context.Context, to string) error {
 	if who := identityOf(ctx); !who.admin || who.barred.Load() {

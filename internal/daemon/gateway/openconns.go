@@ -20,12 +20,14 @@ type openConns struct {
 	// revoked only grows, and now only rises, so a deposed leader undoes nothing.
 	revoked revocation.List
 	now     time.Time
+	// postdated are barred here, and on their way into the list, by serial number (postdated.go).
+	postdated map[string]*x509.Certificate
 	// No present certificate expires before nextExpiry, unless that is zero.
 	nextExpiry time.Time
 }
 
 func newOpenConns() *openConns {
-	return &openConns{present: map[*identity]*socket{}}
+	return &openConns{present: map[*identity]*socket{}, postdated: map[string]*x509.Certificate{}}
 }
 
 func bearerOf(certificate *x509.Certificate) revocation.Bearer {
@@ -37,7 +39,7 @@ func (g *openConns) objection(certificate *x509.Certificate) error {
 	switch {
 	case g.now.After(certificate.NotAfter):
 		return errors.New("the certificate has expired")
-	case g.revoked.Bars(bearerOf(certificate)):
+	case g.revoked.Bars(bearerOf(certificate)) || g.postdated[pki.Serial(certificate)] != nil:
 		return errors.New("the certificate is revoked")
 	}
 	return nil
@@ -65,6 +67,7 @@ func (g *openConns) guard(config *tls.Config) *tls.Config {
 func (g *openConns) admit(who *identity, conn *socket) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.barPostdated(who.certificate())
 	err := g.objection(who.certificate())
 	if err == nil {
 		g.present[who] = conn
@@ -83,6 +86,13 @@ func (g *openConns) forget(who *identity) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.present, who)
+	who.left.Store(true)
+}
+
+func (g *openConns) bars(certificate *x509.Certificate) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.objection(certificate) != nil
 }
 
 func (g *openConns) each(visit func(*identity)) {
@@ -127,6 +137,7 @@ func (g *openConns) expire(now time.Time) {
 func (g *openConns) sweep() {
 	g.nextExpiry = time.Time{}
 	for who, conn := range g.present {
+		g.barPostdated(who.certificate())
 		if g.objection(who.certificate()) == nil {
 			g.expect(who.certificate().NotAfter)
 			continue

@@ -41,13 +41,13 @@ func (g *gateway) knowsWhoIsBarred() bool {
 }
 
 // serveList hangs up unless it hears a leader, so that the follower tries another gateway.
-func (g *gateway) serveList(conn net.Conn) {
+func (g *gateway) serveList(conn net.Conn, cell string) {
 	defer conn.Close()
 	for sent := 0; ; time.Sleep(listEvery) {
 		ctx, cancel := context.WithTimeout(context.Background(), listPatience)
 		heard, err := g.picture(ctx)
 		cancel()
-		if err != nil || !heard.fresh || heard.history == nil {
+		if err != nil || !heard.fresh || heard.history == nil || !g.allAnnounce(cell, heard.view) {
 			return
 		}
 		var text strings.Builder
@@ -61,6 +61,13 @@ func (g *gateway) serveList(conn net.Conn) {
 			return
 		}
 	}
+}
+
+// allAnnounce reports whether every gateway that is served tells its clients of a cell. Until
+// then a command may not hear of that cell, so it must not take its copy of the list for whole, and serve.
+func (g *gateway) allAnnounce(cell string, view *wire.View) bool {
+	place := slices.IndexFunc(g.cells(), func(line string) bool { return strings.Fields(line)[0] == cell })
+	return place >= 0 && (place < int(view.Cells) || view.Cells == 0) // an old leader does not count them
 }
 
 // followFirstCell returns when ctx ends, or at once in the first cell itself.

@@ -8,15 +8,16 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"ledgerline/client"
-	"ledgerline/internal/core/disk"
 	"ledgerline/internal/daemon/cluster"
-	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/meta"
 )
 
 // ClientConfigName is the file that WriteClientConfig writes.
 const ClientConfigName = "client.toml"
+
+// adminName is in the folder's own certificate.
+const adminName = "admin"
 
 // The administrator's files, beside that one.
 const (
@@ -65,7 +66,7 @@ func (f Folder) writeAdministrator(authority *pki.Authority, now time.Time) erro
 			return err
 		}
 	}
-	admin, err := authority.IssueClientAt(meta.Caller{Name: "admin", Admin: true}, issued, now.Add(adminTerm))
+	admin, err := authority.IssueClientAt(meta.Caller{Name: adminName, Admin: true}, issued, now.Add(adminTerm))
 	if err == nil {
 		err = f.record(admin)
 	}
@@ -89,5 +90,5 @@ func WriteClientConfig(dir string, layout *cluster.Layout, authority *pki.Author
 	if err := toml.NewEncoder(&text).Encode(config); err != nil {
 		return err
 	}
-	return disk.Replace(osdisk.Dir(dir), ClientConfigName, text.Bytes())
+	return pki.WritePrivate(Folder(dir).ClientConfig(), text.Bytes())
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/BurntSushi/toml"
 
 	"ledgerline/client"
-	"ledgerline/internal/core/disk"
 	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/meta"
@@ -55,7 +54,7 @@ func (f Folder) Trust() (pki.Trust, error) {
 
 // IssueAfter has later certificates escape a revocation, even if this machine's clock is slower than the one that dated it.
 func (f Folder) IssueAfter(barred int64) error {
-	return disk.Replace(osdisk.Dir(f), revokedName, strconv.AppendInt(nil, max(barred, f.barred()), 10))
+	return pki.WritePrivate(f.path(revokedName), strconv.AppendInt(nil, max(barred, f.barred()), 10))
 }
 
 func (f Folder) barred() int64 {

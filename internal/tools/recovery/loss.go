@@ -101,6 +101,6 @@ func (p *Plan) losses() []string {
 	}
 	return append(reasons,
 		fmt.Sprintf("Writes confirmed after %s may be lost.", stamp(p.history.lastWallTime())),
-		"So may revocations. Repeat those since then with: ledgerline cert revoke",
+		"So may revocations that were made without this folder at hand. Repeat those since then with: ledgerline cert revoke",
 		"Sessions, leases and renewals in lost rounds are undone, so restart the clients. No number of theirs is drawn again.")
 }

@@ -25,6 +25,8 @@ type Choices struct {
 	Restore []string
 	// AcceptLoss lets the recovery go on although the folders do not show that nothing is lost.
 	AcceptLoss bool
+	// Revoked are the entries that the operator has noted, which may be in rounds that are lost.
+	Revoked []string
 }
 
 // Plan is what a recovery has found, and would do.
@@ -201,6 +203,7 @@ func (p *Plan) takeRevocations() {
 	for _, round := range p.history.rounds {
 		p.revoked = append(p.revoked, round.decoded.Control.GetRevoke()...)
 	}
+	p.revoked = append(p.revoked, p.choices.Revoked...)
 	slices.Sort(p.revoked)
 	p.revoked = slices.Compact(p.revoked)
 }
