@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -26,7 +25,6 @@ import (
 	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 )
 
@@ -172,6 +170,7 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 		m.announceDirectives(round.Control)
 		if m.leader != nil {
 			m.leader.committed(round, delivery)
+			m.leader.recallWaiting(round)
 		}
 	}
 	return nil
@@ -256,32 +255,6 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	if m.leader != nil {
 		m.leader.receive(from, message)
 	}
-}
-
-// bars reports whether this monitor's own log objects to the certificate with which an order was given.
-func (m *Monitor) bars(command *wire.Command) bool {
-	expired := command.IssuerExpires != 0 && time.Unix(0, m.state.WallTime).After(time.Unix(command.IssuerExpires, 0))
-	if command.Issuer == "" {
-		return expired // the order is a gateway's own
-	}
-	var revoked revocation.List
-	revoked.Add(m.state.Revoked...)
-	if m.leader == nil {
-		revoked.Add(m.unappliedRevocations()...)
-	}
-	return expired || revoked.Bars(revocation.Bearer{Serial: command.Issuer, Name: command.IssuerName, Issued: command.IssuerIssued})
-}
-
-// unappliedRevocations may have been confirmed: a power cut can come before a follower hears that they were committed.
-func (m *Monitor) unappliedRevocations() (revoked []string) {
-	for _, encoded := range roundsAfter(m.replica.storage, m.applied.Index) {
-		round := new(wire.Round)
-		err := proto.Unmarshal(encoded, round)
-		if err == nil {
-			revoked = append(revoked, round.Control.GetRevoke()...)
-		}
-	}
-	return revoked
 }
 
 // waive takes an operator's word to go on without those that this monitor waits for.

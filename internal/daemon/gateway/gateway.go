@@ -179,6 +179,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	serving, stop := context.WithCancel(context.Background())
 	go g.followDirectory(serving, setting.Directories)
 	go g.followFirstCell(serving, setting)
+	go g.revokePostdated(serving)
 	go g.keepVouching(serving)
 	go g.keepMending(serving, setting.Cell)
 	go func() {
@@ -275,6 +276,7 @@ func (g *gateway) vote(who *identity, r voter.Request) {
 		return
 	}
 	who.wasServed = true
+	r.Caller = who
 	r.Account = &who.account.turns.Account
 	g.Submit(r)
 }
