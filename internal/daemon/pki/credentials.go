@@ -137,6 +137,10 @@ func (c *Credentials) WriteApart(authority, certificate, key string) error {
 // WritePrivate replaces a file with one that only its owner may read, and follows no link in its folder.
 // Root leaves it to those who had it.
 func WritePrivate(path string, data []byte) error {
+	return replace(path, data, func(draft *os.File) error { return handOver(draft, path) })
+}
+
+func replace(path string, data []byte, setOwner func(draft *os.File) error) error {
 	dir := filepath.Dir(path)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -148,7 +152,7 @@ func WritePrivate(path string, data []byte) error {
 		return err
 	}
 	_, err = draft.Write(data)
-	if err := errors.Join(err, handOver(draft, path), draft.Sync(), draft.Close()); err != nil {
+	if err := errors.Join(err, setOwner(draft), draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(draft.Name(), path); err != nil {

@@ -67,19 +67,25 @@ func handOver(draft *os.File, path string) error {
 	return err
 }
 
-// MakeFolderLike makes a private folder, unless it exists. Root gives it to the owner of a file.
-func MakeFolderLike(dir, file string) error {
-	err := os.Mkdir(dir, 0o700)
-	if errors.Is(err, fs.ErrExist) {
-		return nil
+// WriteLike is WritePrivate into a folder that may be new. Root gives both to the owner of another file.
+func WriteLike(other, path string, data []byte) error {
+	model := statOf(other)
+	if os.Geteuid() != 0 || model == nil || model.Uid == 0 {
+		return WritePrivate(path, data)
 	}
-	model := statOf(file)
-	if err != nil || os.Geteuid() != 0 || model == nil || model.Uid == 0 {
+	give := func(f *os.File) error { return f.Chown(int(model.Uid), int(model.Gid)) }
+	err := os.Mkdir(filepath.Dir(path), 0o700)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	made, err := os.OpenFile(dir, syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
+	isNew := err == nil
+	folder, err := os.OpenFile(filepath.Dir(path), syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
 	if err != nil {
 		return err
 	}
-	return errors.Join(made.Chown(int(model.Uid), int(model.Gid)), made.Close())
+	defer folder.Close()
+	if isNew {
+		err = give(folder)
+	}
+	return errors.Join(err, replace(path, data, give))
 }

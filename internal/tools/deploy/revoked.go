@@ -21,12 +21,8 @@ const (
 
 // NoteRevoked keeps the entries (package revocation) of one revocation.
 func (f Folder) NoteRevoked(entries []string) error {
-	err := pki.MakeFolderLike(f.path(revokedDir), f.authorityPath())
-	if err != nil {
-		return err
-	}
 	text := []byte(strings.Join(entries, "\n") + "\n")
-	return pki.WritePrivate(f.path(revokedDir, fmt.Sprintf("%.16x%s", sha256.Sum256(text), revokedSuffix)), text)
+	return pki.WriteLike(f.authorityPath(), f.path(revokedDir, fmt.Sprintf("%.16x%s", sha256.Sum256(text), revokedSuffix)), text)
 }
 
 // Revoked returns all that NoteRevoked has kept.
@@ -50,16 +46,23 @@ func (f Folder) Revoked() (entries []string, err error) {
 
 // Superseded returns the folder's earlier certificates of its own that never expire, and are not yet revoked.
 func (f Folder) Superseded() ([]*x509.Certificate, error) {
-	present, presentErr := pki.ReadCertificate(f.path(adminCertificate))
-	issued, issuedErr := f.Issued()
-	revoked, revokedErr := f.Revoked()
-	err := errors.Join(presentErr, issuedErr, revokedErr)
+	issued, err := f.Issued()
+	endless := slices.DeleteFunc(issued, func(c *x509.Certificate) bool {
+		caller, _ := pki.CallerOf(c)
+		return !caller.Admin || caller.Name != adminName || !pki.NeverExpires(c)
+	})
+	if len(endless) == 0 {
+		return nil, err
+	}
+	present, err := pki.ReadCertificate(f.path(adminCertificate))
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(issued, func(c *x509.Certificate) bool {
-		caller, _ := pki.CallerOf(c)
-		isOwn := caller.Admin && caller.Name == adminName
-		return !isOwn || !pki.NeverExpires(c) || c.Equal(present) || slices.Contains(revoked, pki.Serial(c))
+	revoked, err := f.Revoked()
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(endless, func(c *x509.Certificate) bool {
+		return c.Equal(present) || slices.Contains(revoked, pki.Serial(c))
 	}), nil
 }
