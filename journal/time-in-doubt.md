@@ -39,7 +39,7 @@ The word ends when that clock leaps ahead, falls silent or agrees with another, 
 ## Costs and limits
 
 - A cell on one machine takes no writes while its clock is over a day ahead.
-- With a monitor away, writes stop if another restarts with its clock over a minute ahead, or if its monotonic clock gains a minute. Each looks exactly like time that passed while the other clock stood still. Setting the time of day of a running machine stops nothing.
+- With a monitor away, writes stop if another's machine reboots with its clock over a minute ahead, or if its monotonic clock gains a minute. Each looks exactly like time that passed while the other clock stood still. Setting the time of day of a running machine stops nothing.
 - Leases still end late beside a crawling clock, for the reason that P12 gives.
 - The rounds no longer record a jump. A monitor of the last release has no reckoning and is sent no word that it could vouch by, so a mixed cell can only refuse more.
 

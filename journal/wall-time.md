@@ -39,3 +39,5 @@ design's "the lesser of two" says. If its time of day is behind as well, wall ti
 Wall time had followed a fresh reading, and then ran on by a step in which proven time merely caught up. It now runs on only once proven time has passed
 the stamp of that reading, which is the argument that keeps leases from ending early. That seed passes on that commit with this change alone. My first two
 unit tests passed without the change, and were useless: it takes a near follower that seldom answers beside a far one that answers unevenly.
+
+**Later changes.** Wall time now runs on past clocks that were set back ([TA1](bugs/TA1-a-clock-that-steps-back.md)), and the day bounds the sum of all steps ([J39](bugs/J39-steps-that-add-up.md)).

@@ -31,4 +31,4 @@ While machines have different secrets, new links between them share the stranger
 ## Attacked
 
 A second reader upgraded a folder of the last release. The certificate was renewed, a rotation began, and the last release ran on the folder again and served the new certificate.
-The tests fail with the expiry, or the new secret, taken out. Copies of the old certificate are open as K34a.
+The tests fail with the expiry, or the new secret, taken out. Copies of the old certificate are [K34a](K34a-copies-of-an-old-administrator.md).

@@ -39,7 +39,7 @@ A revocation straight after `up` had added a cell was confirmed and held, six ti
 **Found and mended:** an administrator could undo the revocation of a serial number by giving it again with an expiry in the past, and filling half the list.
 The latest expiry now counts (`revocation.TestRevokingAgainWithAnEarlyExpiryUndoesNothing`).
 
-**Open:** a certificate that was dated ahead escapes a command without the authority's folder (S5a). By reading, an administrator can still give an expiry to a serial number that has none.
+**Open:** a certificate that was dated ahead escapes a command without the authority's folder ([S5a](S5a-a-certificate-dated-ahead.md)). By reading, an administrator can still give an expiry to a serial number that has none.
 An administrator can also fill the list with made-up serial numbers, after which nobody can be revoked (S5b, `monitor.TestAnAdministratorWhoFillsTheListCanStillBeRevoked`).
 
 ## A share for each administrator (S5b)

@@ -15,7 +15,7 @@ revoked, or a later time.
 
 ## Cost
 
-Two more fields in an order. A monitor goes by its own log, so one that lacks the revocation, because it lagged or lost its disk, still obeys for its own part.
+Two more fields in an order. A monitor goes by its own log, so one that lacks the revocation, because it lagged or lost its disk, obeyed for its own part until [J53](J53-a-monitor-that-missed-a-revocation.md).
 
 ## Test
 

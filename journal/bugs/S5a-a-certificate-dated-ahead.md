@@ -1,0 +1,29 @@
+# S5a: a certificate that was dated ahead escaped a revocation
+
+## Who found it
+
+A second reading of the fix for [S5](S5-revocations-that-barred-nobody.md).
+
+## How it showed
+
+`cert revoke FILE`, without the authority's folder, spared a certificate of that name which a fast clock had dated an hour ahead.
+
+## Cause
+
+Only its date says whether a certificate is younger than a revocation.
+
+## Fix
+
+A gateway that sees a revoked name's certificate whose date is over a minute ahead of both the cell's time and its own bars it, and commits its serial number. Barring it only until that date would let a running client back in.
+
+## Cost
+
+A certificate that a fast clock issues to such a name afterwards is revoked too.
+
+## What is left
+
+One that no gateway sees until its date is near is still served. It is then just like one that was issued at that date. Telling them apart takes a `cert issue` that asks the cell, or a `cert revoke` that always has the folder.
+
+## Test
+
+`TestARevocationFromAfarBarsACertificateThatWasDatedAhead`. `TestARevocationFromAfarBarsACertificateThatIsKeptBackUntilItsDate` shows what is left.
