@@ -27,6 +27,7 @@ Counting every gap between rounds would call for an operator on the second morni
 ## Cost
 
 One field in a probe and one in a reading, which older monitors ignore, and one small write for each boot.
+Pauses of a cell's virtual machines that their kernels do not count add up too, and call for an operator once they come to a day.
 
 ## What is left
 

@@ -36,7 +36,9 @@ func userOf(r *http.Request) (uid int, known bool) {
 	if err != nil {
 		return 0, false
 	}
+	//lint:ignore SA1019 An executor may open no netlink socket.
 	four, _ := own.NetTCP() // either family may be absent
+	//lint:ignore SA1019 An executor may open no netlink socket.
 	six, _ := own.NetTCP6()
 	for _, socket := range slices.Concat(four, six) {
 		begins := socket.LocalAddr.Equal(from.Addr().AsSlice()) && socket.LocalPort == uint64(from.Port())
