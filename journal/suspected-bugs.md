@@ -24,23 +24,16 @@ In the last column, **read** means that the mechanism was seen in the named file
 | ID | What may happen | Source |
 |---|---|---|
 | J38 | With several cells, a user can lead clients to a forged directory under a vault's top-level name. That is open after a cell is added, or a vault is made by gRPC, until an operator runs `vault reserve`. Nothing does that by itself. | VAULTS.md, Limits; CELLS.md, After adding a cell; closing-early.md, Vaults. **read** (`client/namespace.go`, `cmd/ledgerline/vault.go`) |
-| J39 | If two monitors' clocks step ahead by up to a day, as one wrong time server can make them, the cell follows with no operator and can never go back. Compliance retentions and certificates end that much early. A cell on one machine needs only its one clock, and nothing bounds the sum of such steps. | wall-time.md; ALERTS.md, When the cell doubts its time. **read** (`monitor/clock/wall.go`) |
-| J41 | An attacker with no certificate can keep out Ledgerline's own clients too, from their address or from thousands, once it has the cluster's pass. That travels in clear in each client's hello, though C6a says that those clients get in. | SECURITY.md, Not covered, Clients. **read** (`pki/tls.go`, `gateway/acceptor.go`) |
 | J42 | While lease time stands still, a cache lease that is not released makes every write in its directory fail after 2 s, an administrator's too. Whoever may search the directory can take one, and a dead mount leaves them behind. | cache-leases.md, Hints and repeats ("The fourth is open"); SECURITY.md, Cache leases; against CACHE3. **read** (`gateway/blocked.go`) |
 | J43 | A few users whose renewals together fill the cell stop lease time for 30 s, again under each new leader, and then slow it to a fifth. Dead clients' locks last that much longer, vaults settle late, and an honest name with many leases can lose some. This is what is left of F5, whose row was removed. | one-flow-controller.md, A bound on that stop; SECURITY.md, Clients; against TIME5. **read** (`flow/renewals.go`) See `TestAFewUsersCannotStopLeaseTimeForGood`. |
 | J44 | While the first cell is down, a new client believes a user's forged volume if that was made before the root was closed. It also believes a voucher that she wrote while the root lacked its sticky bit. | CELLS.md, While a cell is down; bugs/C4, What remains and Attacked. **read** (`client/stray.go`) |
 | J46 | If `hold` or `retain` ends with `OUTCOME_UNKNOWN`, the file can show its lock while some of its links' paths are unprotected, until the command is repeated. Another file can be put at those. | VAULTS.md, Outside a vault; rules-6.md, Attacked. **unconfirmed** |
-| J48 | About 48,000 trusted lines can make the service lie. The host and the request decoder are in every executor, so one flaw there wins the vote, though the brief asks for independent implementations. A lying gateway or monitor can stop the cell, and a lying leader can have any executor decommissioned. | SECURITY.md, What is trusted and Judging; independence.md; bugs/O1-stores-ahead-of-the-history. **unconfirmed** |
 | J50 | With a bucket, any user who can deposit can destroy retained contents, unless the operator has written the bucket's policy rightly. Nothing checks that policy. Older blobs are not encrypted, and members of a folder store's former group may still know their names. | STORE.md, Folders and Buckets; VAULTS.md, What is locked; bugs/M17, What cannot be enforced. **unconfirmed** |
 | J51 | One user's 2,048 gRPC calls can hold about 0.7 GB of a gateway's memory, and a padded chain of certificates about 0.3 MB for each connection. Both are by arithmetic. A hundred users took one trusted node to 5.2 GiB. | bugs/C2, Fix; bugs/C1, Attacked; hostile-users.md, Measured. **unconfirmed** |
 | J52 | Many users together can fill the tables of sessions, handles, leases and retry records for all other users. About 46 names take every handle, and six readers all the locks that a file's readers may have. | SECURITY.md, Clients; bugs/P6, Cost; bugs/S26a. **unconfirmed** |
-| J53 | A monitor that lacks a revocation, because it lagged or lost its disk, still obeys a revoked administrator's `admit` for its own part. | bugs/S6, Cost; against USER3. **read** (`monitor/monitor.go`) |
-| J54 | A recovery that loses rounds lets in again the certificates that were revoked in them, and only its report says so. A revocation can also miss a cell that is just being added, until that next hears the first. | RECOVERY.md, Afterwards; SECURITY.md, Certificates. **read** (`recovery/loss.go`, for the first case) |
-| J55 | Nodes' certificates never expire, and nothing rotates them by itself. Even after `cert retire`, a client accepts a stolen gateway key until it is given the new `authority.pem`. A generated client that checks neither host nor role accepts an executor as a gateway. | SECURITY.md, Certificates; PROGRAMS.md, Other languages. **unconfirmed** |
 | J56 | A liar that lags on purpose can hold an overloaded cell to a quarter of what it can do, and one whose leader is short of processor time to 1,100 requests a second. | SECURITY.md, Judging; waiting-for-the-slowest.md, What remains. **read** (`flow/floor.go`) |
 | J57 | A user who may write beneath a watched directory can push an unread event out of an auditor's feed, by making many more. The reader gets `CURSOR_EXPIRED`, and the record of who did what is gone. | bugs/S18, Cost; bugs/C9, What is left. **read** (`spec/SPEC.md`) |
 | J59 | A user can keep a directory's owner from renaming it for up to 366 days, by retaining a file beneath it. She can make a volume count as full for everybody at `quota set` or `recount`, by a deep tree or constant writing. And whoever may rename a file can make its owner's saves fail. | SECURITY.md, Clients; QUOTAS.md, Volumes; bugs/S4, Fix. **read** (`spec/SPEC.md`, for the first case) See `TestAVolumeIsFullWhileAPartOfItIsTooDeepToCount`. |
-| J60 | Metrics, profiles and the console of `up` are open to every local user. Nothing on disk is encrypted, an altered backup is accepted unless `--sha256` is given, and the packages are not signed. | SECURITY.md, What is not encrypted; BACKUP.md, Import; INSTALL.md. **read** (`process/http.go`, for the profiles) |
 | J61 | A log's header has only a plain checksum, and its records are not encrypted. A disk that puts another block in the place of a file's first could make a client's bytes pass for a header. Found on paper. | bugs/O1-planted-records, Fix. **read** (`wal/segment.go`) |
 
 ## Crashes and hangs
@@ -60,7 +53,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 | J74 | An outvoted executor with no room for a second store stays down for a whole pass of the audit, which is about a day at 200 GB. Each new leader starts that count again. In the large run the liar's rebuild never began. | bugs/L3a, Cost; the-stand-in.md, The third question. **unconfirmed** |
 | J75 | A liar's folder can make `recover` hold up to 2 GiB for each of its executors, and cost a warden a few times 512 MB and minutes of one core. A warden that runs out of memory takes its machine's nodes with it. | bugs/R17, Attacked; bugs/O1-stores-ahead-of-the-history, Attacked. **read** (`recovery/gather.go`, for `recover`) |
 | J76 | An administrator, or five users together, whose small replies suddenly turn large can overflow a link between a seat and a gateway. | PROMISES.md, last section. **read** (`gateway/window.go`) |
-| J77 | With one monitor away, writes stop if another restarts with its clock over a minute ahead. They also stop after the cell was off for over a day. Both last until an operator acts, or in the first case the absent monitor returns. | time-in-doubt.md, Costs and limits; ALERTS.md, When the cell doubts its time. **read** (`monitor/clock/wall.go`, for the second case) See `TestAStepOfMoreThanADayWaitsForAnOperator`. |
 | J78 | After most monitors' machines restart, a silent liar beside one lost seat keeps the cell down 10 s longer. If the silent executors are more than one variant and one machine, it waits for them or for `admit`. | PROMISES.md, last section; bugs/K29-silent-witnesses, Cost. **read** (`monitor/logcheck/check.go`) See `TestHowLongALeaderWaits`. |
 | J79 | While one honest copy is away, a liar can pause an upgrade or a rotation of keys, including the upgrade that would patch it. It can also keep a working executor from being moved or rebuilt. | PROMISES.md, last section; SECURITY.md, Judging; turns.md; against JUDGE10. **read** (`warden/turn.go`) |
 
