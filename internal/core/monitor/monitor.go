@@ -13,21 +13,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/monitor/census"
-	"ledgerline/internal/core/monitor/clock"
 	"ledgerline/internal/core/monitor/fitness"
 	"ledgerline/internal/core/monitor/logcheck"
 	"ledgerline/internal/core/monitor/raftlog"
 	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/core/revocation"
 	"ledgerline/internal/core/wire"
 )
 
@@ -50,7 +47,7 @@ type Monitor struct {
 	replica  *replica
 	fitness  *fitness.Table
 	proof    logcheck.Proof
-	reckoner clock.Reckoner
+	reckoner reckoning
 	joiner   *joiner
 	words    words
 	doors    doors
@@ -82,6 +79,7 @@ func New(env node.Env, cell *node.Cell, note Note) (node.Actor, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", node.ErrDamaged, err)
 	}
+	m.reckoner = openReckoning(env)
 	err = m.joiner.begin()
 	if err != nil {
 		return nil, err
@@ -173,6 +171,7 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 		m.announceDirectives(round.Control)
 		if m.leader != nil {
 			m.leader.committed(round, delivery)
+			m.leader.recallWaiting(round)
 		}
 	}
 	return nil
@@ -258,32 +257,6 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	if m.leader != nil {
 		m.leader.receive(from, message)
 	}
-}
-
-// bars reports whether this monitor's own log objects to the certificate with which an order was given.
-func (m *Monitor) bars(command *wire.Command) bool {
-	expired := command.IssuerExpires != 0 && time.Unix(0, m.state.WallTime).After(time.Unix(command.IssuerExpires, 0))
-	if command.Issuer == "" {
-		return expired // the order is a gateway's own
-	}
-	var revoked revocation.List
-	revoked.Add(m.state.Revoked...)
-	if m.leader == nil {
-		revoked.Add(m.unappliedRevocations()...)
-	}
-	return expired || revoked.Bars(revocation.Bearer{Serial: command.Issuer, Name: command.IssuerName, Issued: command.IssuerIssued})
-}
-
-// unappliedRevocations may have been confirmed: a power cut can come before a follower hears that they were committed.
-func (m *Monitor) unappliedRevocations() (revoked []string) {
-	for _, encoded := range roundsAfter(m.replica.storage, m.applied.Index) {
-		round := new(wire.Round)
-		err := proto.Unmarshal(encoded, round)
-		if err == nil {
-			revoked = append(revoked, round.Control.GetRevoke()...)
-		}
-	}
-	return revoked
 }
 
 // waive takes an operator's word to go on without those that this monitor waits for.
