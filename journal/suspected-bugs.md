@@ -15,7 +15,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 
 | ID | What may happen | Source |
 |---|---|---|
-| J21 | A client in a virtual machine that is paused with all its clocks still believes in its leases when it wakes. *Inferred:* its cache and its mount then give stale names and attributes for up to 400 ms, and no fencing token guards a read. CACHE.md says that a paused holder has stopped in time. | bugs/C24, Cost; promise-checks.md, What the new scenarios can show. **read** (`client/suspension.go`, `client/cachelease.go`) |
 | J33 | Two cells' cursors can collide after a leap of one of them, with a chance of at most 2^-20. | CHANGELOG.md, In programs; moving-to-rules-6.md, Cursors of different cells. **read** (`meta/cursor.go`) |
 | J35 | With `--cache`, a name can lead to the file that it used to name. SQLite on several machines is then not safe, nor is it in WAL mode on any mount. | MOUNT.md, What you can rely on and Locks. **unconfirmed** |
 
@@ -24,8 +23,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 | ID | What may happen | Source |
 |---|---|---|
 | J38 | With several cells, a user can lead clients to a forged directory under a vault's top-level name. That is open after a cell is added, or a vault is made by gRPC, until an operator runs `vault reserve`. Nothing does that by itself. | VAULTS.md, Limits; CELLS.md, After adding a cell; closing-early.md, Vaults. **read** (`client/namespace.go`, `cmd/ledgerline/vault.go`) |
-| J42 | While lease time stands still, a cache lease that is not released makes every write in its directory fail after 2 s, an administrator's too. Whoever may search the directory can take one, and a dead mount leaves them behind. | cache-leases.md, Hints and repeats ("The fourth is open"); SECURITY.md, Cache leases; against CACHE3. **read** (`gateway/blocked.go`) |
-| J43 | A few users whose renewals together fill the cell stop lease time for 30 s, again under each new leader, and then slow it to a fifth. Dead clients' locks last that much longer, vaults settle late, and an honest name with many leases can lose some. This is what is left of F5, whose row was removed. | one-flow-controller.md, A bound on that stop; SECURITY.md, Clients; against TIME5. **read** (`flow/renewals.go`) See `TestAFewUsersCannotStopLeaseTimeForGood`. |
 | J44 | While the first cell is down, a new client believes a user's forged volume if that was made before the root was closed. It also believes a voucher that she wrote while the root lacked its sticky bit. | CELLS.md, While a cell is down; bugs/C4, What remains and Attacked. **read** (`client/stray.go`) |
 | J46 | If `hold` or `retain` ends with `OUTCOME_UNKNOWN`, the file can show its lock while some of its links' paths are unprotected, until the command is repeated. Another file can be put at those. | VAULTS.md, Outside a vault; rules-6.md, Attacked. **unconfirmed** |
 | J50 | With a bucket, any user who can deposit can destroy retained contents, unless the operator has written the bucket's policy rightly. Nothing checks that policy. Older blobs are not encrypted, and members of a folder store's former group may still know their names. | STORE.md, Folders and Buckets; VAULTS.md, What is locked; bugs/M17, What cannot be enforced. **unconfirmed** |
@@ -47,7 +44,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 | J67 | A liar beside one damaged standby can make a tie, which refuses all writes until an operator chooses a side. Reads stop too once the log is full. | rearguard.md, Every round without a third matching vote; ALERTS.md, An unresolved dissent. **read** (`monitor/certify/dissents.go`) |
 | J69 | When another program fills two machines' disks, the monitors' reserved room runs out, in about eleven minutes at a light load, and the cell stops. A monitor that restarts on a full disk may not start at all. | room-held-in-advance.md, What it does not do; QUOTAS.md, Full disks; against DISK1. **unconfirmed** |
 | J70 | In a small pool, one absent executor, or a liar that confirms nothing, keeps the log from being trimmed. The cell refuses all requests at 1 GiB of log, or after 2.3 to 8.6 hours if it is quiet, and cannot be exported. | bugs/L1, Cost; ALERTS.md, The monitors' log. **read** (`monitor/loadcontrol.go`, `monitor/certify/pace.go`) See `TestAFullLogSaysSoAndTakesNoIdleRounds`. |
-| J71 | With a round trip of 600 ms between monitors, one lease ended 3.4 s late, and in another simulated run none expired. Syncs of over 1.2 s stretch leases too. TIME5 says "however far apart the monitors are". | bugs/P13, Attacked; bugs/O7, Cost; stamps-ahead-of-proof.md, What remains. **read** (`monitor/clock/clock.go`) |
 | J72 | If a monitor that an election needs takes over about 4 s to sync, the election may never end. | bugs/O12, Cost. **read** (`monitor/replica.go`) |
 | J73 | A recovered cell finds no majority if its newest checkpoint is only on a liar's disk. It may also refuse again when two executors return whose folders were not gathered. Both need a second `recover`. PROMISES.md says that the liar cannot stop the cell afterwards. | RECOVERY.md, Limits; bugs/L15, What remains. **unconfirmed** |
 | J74 | An outvoted executor with no room for a second store stays down for a whole pass of the audit, which is about a day at 200 GB. Each new leader starts that count again. In the large run the liar's rebuild never began. | bugs/L3a, Cost; the-stand-in.md, The third question. **unconfirmed** |
@@ -69,10 +65,8 @@ In the last column, **read** means that the mechanism was seen in the named file
 | J86 | An overload of a starved gateway ends mostly in `OUTCOME_UNKNOWN`, and not in the promised refusal. After the mend, two runs still had 292,921 and 202,777 unknown writes beside about 18,000 that were done, and the test passed. | rare-failures.md, No refusal from a starved cell; starvation.md, What remains. **unconfirmed** See `TestACellThatCannotKeepUpStaysWhole`. |
 | J87 | A healthy holder also loses its seat if it stays cut off from one gateway, if it restarts just as a gateway falls silent, or to an equal if it is under 4% too slow. By reading, a read that is slow in every variant can hold up earlier votes as N9 did. | PROMISES.md, last section; votes-that-last.md, Overtaking; bugs/N9. **unconfirmed** |
 | J88 | A liar keeps its seat while it runs no timers and only repeats the cell's decisions, leaves some reports out, or stays just under half a second behind. A standby that answers no audits still counts as a copy. The brief has any executor ejected that fails to report. | SECURITY.md, Judging; duties.md, Timer reports; independent-checks.md, Changes to tests since 01824be. **read** (`monitor/obligation/samples.go`, for the reports) |
-| J89 | A gateway's fault is promised to cost about 50 ms. But if a client's gateway and its spare are both cut off, it finds a third only after 5 s, and its calls give up after 4. Without a spare it leaves a paused gateway after a second, and a slow one never. | leaving-a-gateway.md, What it costs; many-connections.md, Spares and descriptors. **unconfirmed** |
 | J90 | One hostile user has raised a bystander's p99 by up to 4.9 times, and by 20 times for one who arrived during the attack. The promise is at most twice. | PROMISES.md, last section; hostile-users.md. **unconfirmed** |
 | J91 | "An upgrade gives clients no error, and ejects nobody." But a write without a session on a restarting gateway ends as `OUTCOME_UNKNOWN`, and restarting a warden ends its executors. After the switch, mounts and programs of 0.4.0 cannot read newly saved files of 8 MiB or more. | UPGRADING.md; versions.md, What is left; CHANGELOG.md, On mounts. **unconfirmed** |
-| J92 | With one monitor away, one clock that has stopped and one that races end leases early, so two clients hold one. Before the fix of P12 they only stopped time. That is one bad clock more than is promised for. | bugs/P12, Attacked. **read** (`monitor/clock/clock.go`) |
 | J93 | With the default four variants and fewer than three standbys, two seats can share a machine for good. The promise is that such seats are moved apart. | four-by-default.md; commit 3e24e4f3. **unconfirmed** |
 | J94 | Two needless `ESTALE`s: locks and changes of attributes give it on an open new file that another client removes within 0.1 s of its first `close`. And `open` with `O_CREAT` can, if it loses a race twice over another user's file in a sticky directory. | MOUNT.md, Open files; bugs/M28, Fix. **read** (`mount/pause.go`, `mount/handle.go`) See `TestAnotherClientRemovesAFileDuringItsPause`. |
 | J95 | `tail -f` is not told that another machine has rewritten its file, if the mount cannot see it or its process has two such descriptors. The other cases are [fixed](bugs/J95-tail-beside-an-idle-reader.md). | **read** (`mount/rewind.go`) |
