@@ -234,7 +234,7 @@ func (s *Session) MakeVault(ctx context.Context, dir string, mode meta.RetainMod
 	return vault, partlyDone(s.client.ReserveTop(ctx, vault.Inode))
 }
 
-// Hold locks a file under a named legal hold. It is for administrators.
+// Hold locks a file under a named legal hold. It is for administrators with uid 0.
 func (s *Session) Hold(ctx context.Context, path, name string) (*meta.Attr, error) {
 	return s.change(ctx, meta.OpHold, path, meta.Request{Name: name})
 }
