@@ -2,6 +2,51 @@
 
 Somebody who wrote none of the product checks it against [the frozen list](../test/blackbox/PROMISES.md). Every run is counted, and none was repeated to get a pass.
 
+## 9 January 2027, commit a8b21141
+
+Five recorded runs on four cores had about 1.1 million answers, and no violation. They were a storm on five machines (seed 71), 14 rebuilds of 160 MB with three kills or power cuts each, an absence of 73 s with power cuts,
+98 scenarios of the outside check (seed 7103), and its mounts (seed 7104). The checkers were those of earlier checks. The scripts of 19 known bugs were run too, and all showed their bugs.
+The same tester found TG1 to TG5. Two others made 12 finds in the clients (TH) and 9 in the operator's tools (TI), which this table leaves out. No run exercised a promise that it does not name.
+
+| Promises | Verdict | Grounds |
+|---|---|---|
+| BRIEF-1 to 4, 6, 7, 11 to 13 | held | No confirmed write lost, and no stale or wrong answer. BRIEF-12: nobody answered before catching up. |
+| BRIEF-5 | broken | TA2. Otherwise held, at a light load. |
+| BRIEF-9 | held | Only the pause of 300 ms. |
+| BRIEF-10 | broken | TG3, TA3. Held on fast links, and for the tie. |
+| API-1 to 3, 5 to 7, 12 to 14 | held | One cell. API-5: permissions and conditions. API-13: files by number. |
+| API-4, 9, 10 | broken | G16 |
+| LEASE-1 to 3, 8 | held | LEASE-8: conflicts of locks. |
+| LEASE-4 | broken | E8, E9 |
+| LEASE-5 | broken | G2, G17 |
+| LEASE-7 | held | No lease was granted while its holder vouched for it. |
+| LEASE-9 | broken | G1 |
+| FEED-1, 5, 8 | held | FEED-8: streams through elections. |
+| LOCK-3, 4 | broken | TA1. With sound clocks, retained files resisted every change. |
+| LOCK-10 | held | Only that the lock is immediate. |
+| MOUNT-1 to 3, 6, 8, 11, 12 | held | As far as `blackbox/mounts` goes. |
+| STORE-1, 7 | held | An altered blob was not read, and `collect` ran beside mounts. |
+| QUOTA-5 | broken | E1. Nothing was lost when the volume filled. |
+| CELL-1 | broken | Z2. Seated liars were ejected. |
+| CELL-2 | broken | TA2. Held otherwise. |
+| CELL-3, 9 to 11 | held | CELL-9: crashes and power cuts. CELL-10: an absence of 73 s only. CELL-11: no tie. |
+| CELL-4 | broken | TG1, TG2, TG3, Z1, Z2 |
+| CELL-6 | broken | E3, E4, E5, TG5. Held for plain kills. |
+| CELL-8 | broken | TG1, TG2, TG3, E6 |
+| CELL-14 | broken | E7. Held for ordered rotations and rebuilds. |
+| CELL-15 | broken | B3 |
+| CELL-16 | held | Only service with one away. |
+| CELL-17 | broken | TG1, TG5. Held for empty and rolled-back disks, two of five away, and three of four after a power cut. |
+| CELL-19 | broken | TA1. Held for one wrong clock of three. |
+| DEPLOY-2 | broken | TG2, Q8 |
+| DEPLOY-8 | held | Only the alarm. |
+| BACKUP-1, 9 | held | BACKUP-9: only that no sound tree was faulted. |
+| SEC-4, 9 | held | SEC-9: true evidence only. |
+| SEC-6 | broken | E2. Held with no gateway cut off. |
+| OPS-2 | held | `status` never called a silent cell healthy. |
+| OPS-3 | broken | TG4, Q8 |
+| OPS-6 | held | `eject`, `rebuild` and `rotate`. |
+
 ## 9 January 2027, commit 5b613b91
 
 Five recorded runs had **818,739 successful answers** (436,932 reads, 216,289 writes of a model, 5,686 grants of leases, 17,647 requests sent through two gateways at once), 105,273 `CONFLICT` or `NOT_FOUND`, 52,499 `NO_MAJORITY` and 9,352 unknown outcomes.

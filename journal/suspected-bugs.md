@@ -107,3 +107,5 @@ Those who made or tested the fixes saw these by reading, unless a line says othe
 - **Membership.** A machine's folder that is read-only cannot give up its permit, so a new cell would wait. A bad sector in a monitor's `stints` keeps it down, as in E6.
 - **Several cells.** A request with two faults often gets another error than from one cell. `..` at the root needs no right to search it. A refused rename to the top leaves its forward.
 - **Vaults.** A period runs from a file's ctime, but settling by lease time, so after a long outage a file may settle with none of its period left.
+- **Executors.** One that was cut off for over 10 s may call itself stranded if the first peers that it reaches were rebuilt meanwhile. Several on one machine may count on the same free room for a second store. A follower whose disk hangs may gather snapshots without bound.
+- **Commands.** `SIGHUP` ends `export` as a kill does. A `store set` that fails at its last write may leave the store closed. The locks of a mount were not tried across an `admit` that loses writes.
