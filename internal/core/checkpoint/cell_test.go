@@ -289,6 +289,9 @@ func openStore(folder disk.FS, h habit) (*store, error) {
 	if err != nil || len(file) == 0 {
 		return s, err
 	}
+	if len(file) < len(wire.Number(0)) {
+		return nil, node.ErrForeign
+	}
 	s.mark = binary.BigEndian.Uint64(file)
 	s.durable = file[len(wire.Number(0)):]
 	return s, s.Store.Apply(s.mark, s.durable)

@@ -68,6 +68,12 @@ func (mgr *Manager) recover(imported bool) {
 				return err
 			}
 		}
+		// A crash may have come while startResync was removing the store, and no variant need open half of one.
+		if lacksEverything(found.missing) {
+			if err := mgr.env.Disk().Remove(storeDir); err != nil {
+				return err
+			}
+		}
 		if mgr.store, err = mgr.open(); err != nil {
 			return err
 		}

@@ -172,6 +172,10 @@ func wholeSpans() (spans []span) {
 	return append(spans, span{start: start})
 }
 
+func lacksEverything(missing []span) bool {
+	return slices.EqualFunc(missing, wholeSpans(), func(a, b span) bool { return bytes.Equal(a.start, b.start) && bytes.Equal(a.end, b.end) })
+}
+
 func (mgr *Manager) stepResync() {
 	r := mgr.resync
 	if r == nil {

@@ -86,3 +86,17 @@ func TestAStoreOfAnEarlierReleaseIsTakenForWhatItIs(t *testing.T) {
 		t.Errorf("a whole store is %v", phase)
 	}
 }
+
+func TestAResyncOutlastsACrashWhileItRemovesTheStore(t *testing.T) {
+	c := newCell(t, "a1", "b1", "c1")
+	c.forgetThePast()
+	e := c.add("d1", habit{flushEvery: 1})
+	for e.status().Phase != wire.Status_REBUILDING {
+		c.churn(1)
+	}
+	if err := disk.Replace(e.env.Disk(), storeFile, []byte("half")); err != nil {
+		t.Fatal(err)
+	}
+	c.cutPower(e)
+	c.awaitCurrent(e)
+}
