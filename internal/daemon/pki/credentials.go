@@ -115,23 +115,32 @@ func (c *Credentials) renewed() *Credentials {
 	return c
 }
 
-// Write keeps the credentials in one file, all or nothing, durably.
+// Write keeps the credentials in one file, all or nothing, durably. Root gives a new one to nobody.
 func (c *Credentials) Write(path string) error {
 	text, err := c.MarshalText()
 	if err != nil {
 		return err
 	}
-	return WritePrivate(path, text)
+	return replace(path, text, func(draft *os.File) error { return keepOwner(draft, path) })
 }
 
 // WriteApart keeps the credentials in three files, as other tools expect them.
+// Root leaves them to a folder's owner only if they renew what she holds.
 func (c *Credentials) WriteApart(authority, certificate, key string) error {
 	secret, err := c.keyText()
 	if err != nil {
 		return err
 	}
 	shown := append(armour(certificateBlock, c.Certificate), armour(certificateBlock, c.Chain...)...)
-	return errors.Join(c.Trust.Write(authority), WritePrivate(certificate, shown), WritePrivate(key, secret))
+	write := WritePrivate
+	if c.areNewToFoldersOwner(certificate) {
+		write = writeOwn
+	}
+	return errors.Join(write(authority, c.Trust.text()), write(certificate, shown), write(key, secret))
+}
+
+func writeOwn(path string, data []byte) error {
+	return replace(path, data, func(*os.File) error { return nil })
 }
 
 // WritePrivate replaces a file with one that only its owner may read, and follows no link in its folder.

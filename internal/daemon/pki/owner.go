@@ -3,10 +3,12 @@
 package pki
 
 import (
+	"crypto/x509"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
@@ -65,6 +67,40 @@ func handOver(draft *os.File, path string) error {
 		err = draft.Chmod(0o640)
 	}
 	return err
+}
+
+// keepOwner is handOver for a key, which goes to nobody who did not hold the one before.
+func keepOwner(draft *os.File, path string) error {
+	old, model := statOf(path), modelFor(path)
+	if old == nil || model == nil || old.Ino != model.Ino {
+		return nil
+	}
+	return handOver(draft, path)
+}
+
+// areNewToFoldersOwner reports whether root is writing into the folder
+// of a user who does not hold this cluster's certificate of the same name there.
+func (c *Credentials) areNewToFoldersOwner(certificate string) bool {
+	folder, old := statOf(filepath.Dir(certificate)+"/."), statOf(certificate)
+	if os.Geteuid() != 0 || folder != nil && folder.Uid == 0 {
+		return false
+	}
+	if folder == nil || !isFile(old) || old.Uid != folder.Uid {
+		return true
+	}
+	held, err := ReadCertificate(certificate)
+	if err != nil {
+		return true
+	}
+	holder, holderErr := CallerOf(held)
+	caller, callerErr := CallerOf(c.Certificate)
+	if holderErr != nil || callerErr != nil || holder.Name != caller.Name {
+		return true
+	}
+	// After an import her last one is another authority's, and a key that acts as herself gives her nobody else's rights.
+	actsAsHer := !caller.Admin && caller.UID == folder.Uid
+	signed := func(by *x509.Certificate) bool { return held.CheckSignatureFrom(by) == nil }
+	return !actsAsHer && !slices.ContainsFunc(c.Trust.Ever().Authorities, signed)
 }
 
 // WriteLike is WritePrivate into a folder that may be new. Root gives both to the owner of another file.

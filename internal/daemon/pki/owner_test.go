@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"ledgerline/meta"
 )
 
 func TestRootLeavesAKeyToThoseWhoHadIt(t *testing.T) {
@@ -37,4 +39,54 @@ func TestRootLeavesAKeyToThoseWhoHadIt(t *testing.T) {
 			t.Errorf("%s: the key belongs to %d:%d, with mode %o", name, got.Uid, got.Gid, got.Mode)
 		}
 	}
+}
+
+func TestRootGivesAKeyOnlyToWhoeverHoldsItsLastCertificate(t *testing.T) {
+	dir := t.TempDir()
+	if os.Geteuid() != 0 || os.Chown(dir, 1000, 1000) != nil {
+		t.Skip("it takes root to give a file away")
+	}
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	in := func(name string) string { return filepath.Join(dir, name) }
+	giveHerAll := func() {
+		paths, err := filepath.Glob(in("*"))
+		check(err)
+		for _, path := range paths {
+			check(os.Chown(path, 1000, 1000))
+		}
+	}
+	var as meta.User
+	issue := func(beside string, by *Authority, name string, want uint32) {
+		issued, err := by.IssueClient(meta.Caller{Name: name, User: as})
+		check(err)
+		check(issued.WriteApart(in("authority.pem"), in("certificate.pem"), in("key.pem")))
+		if got := statOf(in("key.pem")).Uid; got != want {
+			t.Errorf("beside %s, the key belongs to %d", beside, got)
+		}
+	}
+	ours, err := NewAuthority()
+	check(err)
+	other, err := NewAuthority()
+	check(err)
+	check(os.WriteFile(in("project.toml"), nil, 0o600))
+	giveHerAll()
+	check(ours.Write(in("secret.pem")))
+	if statOf(in("secret.pem")).Uid != 0 {
+		t.Error("a new authority's key was given away")
+	}
+	issue("any file of hers", other, "ada", 0)
+	issue("root's certificate", other, "ada", 0)
+	giveHerAll()
+	issue("another cluster's certificate", ours, "ada", 0)
+	giveHerAll()
+	issue("her certificate", ours, "ada", 1000)
+	issue("another name's certificate", ours, "ops", 0)
+	giveHerAll()
+	as.UID = 1000
+	issue("her own from before an import", other, "ops", 1000)
 }
