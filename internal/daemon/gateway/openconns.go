@@ -20,14 +20,14 @@ type openConns struct {
 	// revoked only grows, and now only rises, so a deposed leader undoes nothing.
 	revoked revocation.List
 	now     time.Time
-	// postdated are barred here, and on their way into the list, by serial number (postdated.go).
-	postdated map[string]*x509.Certificate
+	// postdated are barred here until they are cleared or in the list, by serial number (postdated.go).
+	postdated map[string]*suspect
 	// No present certificate expires before nextExpiry, unless that is zero.
 	nextExpiry time.Time
 }
 
 func newOpenConns() *openConns {
-	return &openConns{present: map[*identity]*socket{}, postdated: map[string]*x509.Certificate{}}
+	return &openConns{present: map[*identity]*socket{}, postdated: map[string]*suspect{}}
 }
 
 func bearerOf(certificate *x509.Certificate) revocation.Bearer {
