@@ -163,3 +163,61 @@ func TestAMonitorThatRestartsWithItsClockAheadStopsNoWriteWhileAnotherIsAway(t *
 	c.restartIn("first")
 	c.expectWritesDatedBy(left[0])
 }
+
+func (c *cell) acceptClockOf(monitor string) {
+	c.t.Helper()
+	if refusal := c.nameClock(monitor); refusal != "" {
+		c.t.Fatal(refusal)
+	}
+	c.run(3 * node.Second)
+}
+
+func TestANamedClocksStepStaysAcceptedOnceOthersAgree(t *testing.T) {
+	for _, apart := range []time.Duration{0, weekend} {
+		c := newCell(t)
+		c.restartIn("first")
+		for i, m := range c.monitors {
+			c.setClocks(weekend+time.Duration(i)*apart, m)
+		}
+		c.run(node.Second)
+		c.acceptClockOf("m1")
+		for i, m := range c.monitors {
+			c.setClocks(-time.Duration(i)*apart, m)
+		}
+		c.run(node.Second)
+		c.expectWritesDatedBy("m1")
+	}
+}
+
+func TestACellThatIsAheadWaitsForANamedClock(t *testing.T) {
+	for _, apart := range []time.Duration{0, time.Hour} {
+		c := newCell(t)
+		c.restartIn("first")
+		for i, m := range c.monitors {
+			c.setClocks(-time.Hour-time.Duration(i)*apart, m)
+		}
+		c.run(node.Second)
+		c.acceptClockOf("m1")
+		before := c.view.WallTime
+		c.run(10 * node.Second)
+		if passed := time.Duration(c.view.WallTime - before); passed > time.Second || !c.orders(&wire.Bundle{Id: 1}) {
+			t.Errorf("%v apart: the cell refuses, or ran on by %v; the alarms are %q", apart, passed, c.view.Alarms)
+		}
+	}
+}
+
+func TestNamingAClockVouchesForNoOther(t *testing.T) {
+	c := newCell(t)
+	c.restartIn("first")
+	c.setClocks(-weekend, c.monitors[1:]...)
+	c.run(node.Second)
+	if refusal := c.nameClock("m1"); refusal != "" {
+		t.Fatal(refusal)
+	}
+	c.setClocks(weekend, c.monitors[0])
+	before := c.view.WallTime
+	c.run(10 * node.Second)
+	if passed := time.Duration(c.view.WallTime - before); passed < 9*time.Second || passed > time.Minute {
+		t.Errorf("%v passed in 10 s", passed)
+	}
+}

@@ -87,7 +87,7 @@ func (c *Clock) noteStep(s *source, step time.Duration) {
 		d.askedAt = c.serial
 	}
 	if step > Tolerance && d.named == s {
-		d.named = nil
+		d.loseNamed()
 	}
 }
 
@@ -98,8 +98,16 @@ func (c *Clock) TimeOfDay(monitor int) (read time.Time, answers bool) {
 }
 
 // Follow has wall time go by one clock that answers, until that leaps, falls silent or agrees with another.
+// Its step stays accepted afterwards.
 func (c *Clock) Follow(monitor int) {
 	c.doubt.named = &c.sources[monitor]
+	c.takeWord()
+}
+
+// loseNamed ends the operator's word too, which was for no other clock.
+func (d *doubt) loseNamed() {
+	d.named = nil
+	d.wordUntil = 0
 }
 
 // Follows reports whether wall time goes by this monitor's clock alone.
@@ -118,7 +126,11 @@ func (c *Clock) believed(fresh []Reading) []Reading {
 // weighDoubt follows each advance of wall time.
 func (c *Clock) weighDoubt() {
 	d, now := &c.doubt, c.wall.now
-	if d.named != nil && (c.serial-d.named.serial >= openProbes || c.isSeconded(d.named)) {
+	switch {
+	case d.named == nil:
+	case c.serial-d.named.serial >= openProbes:
+		d.loseNamed()
+	case c.isSeconded(d.named):
 		d.named = nil
 	}
 	if now == 0 {
