@@ -28,3 +28,7 @@ A revocation delays the requests in flight by a round trip. It takes both a new 
 ## Test
 
 `voter.TestCallsThatWaitThroughARevocationAreJudgedAgain`, `monitor.TestABundleThatWasJudgedByAnOldListIsSentBack` and `TestABundleThatWaitsThroughARevocationIsSentBack`.
+
+## Attacked
+
+A second tester revoked and issued one name again and again, beside two writers, through rolling upgrades from 0.4.0 and 0.5.0. No writer saw an error, and no write was lost.

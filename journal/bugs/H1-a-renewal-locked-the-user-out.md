@@ -27,3 +27,7 @@ None.
 ## Test
 
 `pki.TestRootLeavesAKeyToThoseWhoHadIt`.
+
+## Attacked
+
+A second tester had root write new keys into a user's folder. She got them ([RQ3](RQ3-root-gave-a-new-key-away.md)).

@@ -37,3 +37,8 @@ A step during a reboot of most monitors' machines, or one that moves their monot
 ## Test
 
 `monitor.TestStepsAheadAddUpToADayAtMost`. `TestNightsSwitchedOffAreNoSteps` and `TestClocksThatMissTimeInTurnAreNoSteps` guard against false alarms.
+
+## Attacked
+
+A second tester stepped three clocks by different amounts. The step was withheld, but `accept-clocks MONITOR` did not clear the sums ([RQ2](RQ2-a-named-clock.md)).
+Rolling upgrades from 0.4.0 and 0.5.0 under writes refused none.

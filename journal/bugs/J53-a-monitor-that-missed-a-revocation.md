@@ -27,3 +27,7 @@ If no monitor within reach holds the revocation, none can heed it.
 ## Test
 
 `monitor.TestAMonitorThatMissedARevocationTakesNoAdmissionFromItsBearer`.
+
+## Attacked
+
+A second tester read the change and found nothing. It was not tried on the real programs.

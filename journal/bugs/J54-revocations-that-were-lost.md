@@ -27,3 +27,7 @@ A revocation that was made without that folder is lost with its round, like any 
 ## Test
 
 `TestARevocationOutlastsARecoveryThatLosesItsRound` and `gateway.TestACellThatIsNotYetAnnouncedGetsNoListOfRevocations`.
+
+## Attacked
+
+A second tester read the change, and did not try it on the real programs. Only `recover` reads the notes, so an `admit` that loses rounds may still lose a revocation. Those that an earlier release made have no note.

@@ -28,3 +28,7 @@ Without `--sha256`, any sound backup is imported, since a new cluster has no key
 ## Test
 
 `TestOnlyANodesOwnerMayProfileIt`.
+
+## Attacked
+
+A second tester read the change, with the executors' confinement, and found nothing.

@@ -24,3 +24,7 @@ And over a day switched off looks like clocks that jumped ([O5](O5-a-restart-tak
 ## Test
 
 `monitor.TestAMonitorThatRestartsWithItsClockAheadStopsNoWriteWhileAnotherIsAway`. `TestTwoClocksThatDisagreeAfterAPowerCutDateNoWrite` and `TestACellThatWasOffForDaysTakesNoWriteUntilItsClocksAreAccepted` demand the refusals.
+
+## Attacked
+
+A second tester read the change for a reckoning that is stale because its monitor missed an `accept-clocks`. One such monitor is outvoted. That was not tried on the real programs.

@@ -23,3 +23,7 @@ Whoever still uses such a copy is cut off, and needs the new `admin/`.
 ## Test
 
 `TestACopyOfTheLastReleasesAdministratorDies`.
+
+## Attacked
+
+A second tester read the change and found nothing. No program from before 0.4.0 was run.

@@ -27,3 +27,7 @@ One that no gateway sees until its date is near is still served. It is then just
 ## Test
 
 `TestARevocationFromAfarBarsACertificateThatWasDatedAhead`. `TestARevocationFromAfarBarsACertificateThatIsKeptBackUntilItsDate` shows what is left.
+
+## Attacked
+
+A second tester started a gateway with a slow clock. It revoked a good certificate ([RQ1](RQ1-a-slow-gateway-revoked-a-certificate.md)). With sound clocks, no certificate that was issued straight after a revocation was refused.

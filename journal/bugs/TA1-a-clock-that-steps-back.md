@@ -35,3 +35,8 @@ Clocks that lose no more than the time switched off, during a reboot of every ma
 
 `monitor.TestTimeRunsOnWithAnAlarmWhenClocksAreSetBack`, `TestSmallStepsBackDoNotAddUp`, `TestClocksThatComeBackBehindTheCellDateNoWrite` and `TestAStepBackHidesNoTimeInWhichTheCellWasStopped`.
 `clock.TestWallTimeRunsOnPastClocksThatWereSetBack` replaces the test that demanded the standstill.
+
+## Attacked
+
+A second tester stepped the monitors' clocks on the real programs, and named one in a cell that was ahead. The cell ran on regardless ([RQ2](RQ2-a-named-clock.md)).
+The changed test is as strict as the old one, which demanded the very standstill that backdated retentions.
