@@ -54,7 +54,7 @@ func (l *leader) askClocks(leaseTimeRuns bool) {
 }
 
 func (l *leader) probeFor(monitor int, serial uint64) *wire.ClockProbe {
-	question := &wire.ClockProbe{Serial: serial, Refuted: l.check.Refuted()}
+	question := &wire.ClockProbe{Serial: serial, Refuted: l.check.Refuted(), Headway: l.headway()}
 	// Monitors that hear this skip the next check, so any leap that the check calls for must be committed first.
 	if l.check.Passed() && l.copied {
 		question.CheckedRound = l.state.Round
@@ -155,7 +155,7 @@ func (l *leader) plods() bool {
 	return l.fitness.SomeDiskIsSlow() && l.ticks-l.committedAt <= stallTicks+min(l.commitTook, node.Second)
 }
 
-// takeReading takes a follower's clock, and hands over to it if this monitor must restart and it need not.
+// takeReading takes a follower's clock.
 func (l *leader) takeReading(follower string, reading *wire.Reading) {
 	isFirst := len(l.heardAt) == 0
 	l.heardAt[follower] = l.ticks
@@ -167,20 +167,4 @@ func (l *leader) takeReading(follower string, reading *wire.Reading) {
 	if isFirst {
 		l.hurryClocks()
 	}
-	if l.relievedBy(follower) {
-		l.replica.handOver(follower)
-	}
-}
-
-// relievedBy lets a leader that is outdated go last, once both followers are up to date.
-func (l *leader) relievedBy(follower string) bool {
-	if !l.census.Of(l.env.Self().ID).Process.GetOutdated() {
-		return false
-	}
-	for _, m := range l.monitors() {
-		if m.Role != wire.Member_LEADER && (m.Role != wire.Member_FOLLOWER || m.Process.GetOutdated()) {
-			return false
-		}
-	}
-	return follower == l.peers()[0]
 }

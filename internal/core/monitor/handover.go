@@ -8,32 +8,69 @@ import (
 
 	"ledgerline/internal/core/monitor/fitness"
 	"ledgerline/internal/core/monitor/rejoin"
-	"ledgerline/internal/core/monitor/timeout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
-// hiccupTicks is what a disk is given beyond the timeout, since one that is well takes a tenth of a second now and then.
-const hiccupTicks = 3 * node.Tenth / 4
+// A leader that commits may still know of a better one, and then offers that one the lead. The cell does
+// not depend on such an offer being taken: progress.go replaces a leader that commits nothing.
 
-// compareMonitors pings the other nodes, and gives up the lead if another monitor would do better.
+const (
+	// No round is proposed during an offer, which lasts for up to quorumTicks. So a follower that has
+	// not taken one gets no other for a time, which doubles from firstPassOverTicks to lastPassOverTicks.
+	firstPassOverTicks = 3 * quorumTicks
+	lastPassOverTicks  = 60 * node.Second
+)
+
+// offers is what a monitor remembers of offering the lead to one peer, since that one last led.
+type offers struct {
+	// passOver is the time between the last offer and the next, and left what remains of it.
+	passOver, left node.Ticks
+}
+
+// compareMonitors pings the other nodes, and offers the lead to a monitor that would do better.
 // It goes by Raft's own state: one whose disk hangs can win an election, and never apply an entry.
 func (m *Monitor) compareMonitors() {
-	for _, id := range m.fitness.Tick(m.replica.diskWait(), m.state.Seats) {
-		m.env.Send(id, &wire.Message{Body: &wire.Message_Ping{Ping: m.fitness.Ping(id)}})
-	}
+	r := m.replica
+	m.ping(m.fitness.Tick(r.diskWait(), r.raft == nil, m.state.Seats))
 	for _, id := range m.cell.Monitors {
 		m.census.Of(id).Slow = m.fitness.HasSlowDisk(id)
 	}
-	if !m.replica.leads() || m.replica.handingOver() {
+	r.ageOffers()
+	if !r.leads() || r.handingOver() {
 		return
 	}
 	successors := m.fitness.Successors()
-	i := slices.IndexFunc(successors, func(id string) bool { return m.replica.keepsUp(m.idOf(id)) })
-	if i >= 0 {
-		m.env.Log().Warn("handing the lead to a fitter monitor", "monitor", successors[i], "disk_wait", m.replica.diskWait().Duration())
-		m.replica.handOver(successors[i])
+	if m.leader != nil && m.leader.isLastOutdated() {
+		successors = m.fitness.Ranking()
 	}
+	i := slices.IndexFunc(successors, func(id string) bool { return r.mayOffer(m.idOf(id)) })
+	if i >= 0 {
+		m.env.Log().Warn("handing the lead to a fitter monitor", "monitor", successors[i], "disk_wait", r.diskWait().Duration())
+		r.handOver(m.idOf(successors[i]))
+	}
+}
+
+func (m *Monitor) ping(nodes []string) {
+	for _, id := range nodes {
+		ping := m.fitness.Ping(id, m.replica.progress.unserved, m.headway())
+		m.env.Send(id, &wire.Message{Body: &wire.Message_Ping{Ping: ping}})
+	}
+}
+
+func (m *Monitor) hearPing(from string, ping *wire.Ping) {
+	peer := m.idOf(from)
+	m.fitness.Hear(from, ping.Fitness, m.joiner.gate.Heard(peer) && m.replica.counts(peer))
+	m.replica.progress.hear(peer, ping.Fitness.GetHeadway())
+	m.env.Send(from, ping.Echo())
+}
+
+// isLastOutdated lets a leader that must restart go last, once all its followers are up to date.
+func (l *leader) isLastOutdated() bool {
+	holdsUp := func(m *wire.Member) bool {
+		return m.Role != wire.Member_LEADER && (m.Role != wire.Member_FOLLOWER || m.Process.GetOutdated())
+	}
+	return l.census.Of(l.env.Self().ID).Process.GetOutdated() && !slices.ContainsFunc(l.monitors(), holdsUp)
 }
 
 func (m *Monitor) fitnessAlarms() (alarms []string) {
@@ -45,66 +82,33 @@ func (m *Monitor) fitnessAlarms() (alarms []string) {
 	return alarms
 }
 
-// keepsUp reports whether a leader's follower counts, and lacks few of its entries.
+// keepsUp reports whether a leader's follower counts, still answers it, and lacks few of its entries.
 func (r *replica) keepsUp(follower rejoin.ID) bool {
 	matched := r.matched(follower)
-	return r.counts(follower) && matched > 0 && matched+maxFollowerLag >= r.m.applied.Index
+	return r.counts(follower) && r.unanswered[follower] < absentTicks && matched > 0 && matched+maxFollowerLag >= r.m.applied.Index
 }
 
-// handOver passes the lead to a follower, if that one counts. It needs nothing of this monitor's disk.
-func (r *replica) handOver(follower string) {
-	id := r.m.idOf(follower)
-	if r.counts(id) {
-		r.raft.TransferLeader(uint64(id))
+func (r *replica) mayOffer(follower rejoin.ID) bool {
+	return r.offers[follower].left == 0 && r.unanswered[follower] < silenceTicks && r.keepsUp(follower)
+}
+
+// handOver needs nothing of this monitor's disk. It counts as failed until the follower has led.
+func (r *replica) handOver(follower rejoin.ID) {
+	passOver := min(max(2*r.offers[follower].passOver, firstPassOverTicks), lastPassOverTicks)
+	r.offers[follower] = offers{passOver: passOver, left: passOver}
+	r.raft.TransferLeader(uint64(follower))
+}
+
+func (r *replica) ageOffers() {
+	for id := range r.offers {
+		r.offers[id].left = max(r.offers[id].left-1, 0)
+	}
+	if r.progress.advanced && r.progress.term == r.term() {
+		r.offers[r.progress.leader] = offers{}
 	}
 }
 
 func (r *replica) handingOver() bool { return r.raft.BasicStatus().LeadTransferee != raft.None }
-
-// abdicate has a follower stand at once, at the moment that its leader has heard no majority for
-// as long as followers wait for a leader. They may still hear this one, and would then wait until
-// Raft's own check had unseated it. Raft's transfer would wait for an answer.
-func (r *replica) abdicate() {
-	deaf := r.timedOut(r.watch.majorityQuiet)
-	due := deaf && !r.watch.deaf || r.isolation() == silenceTicks
-	r.watch.deaf = deaf
-	if !due {
-		return
-	}
-	successor := r.bestFollower()
-	if successor == rejoin.Nobody {
-		return
-	}
-	r.m.env.Log().Warn("hearing no majority, and so asking a follower to stand", "monitor", r.m.nameOf(successor))
-	r.route(orderToStand(r.m.self(), successor, r.term()))
-}
-
-// leaveHungDisk hands over once the followers have been ahead of this leader's
-// disk for too long. It can deliver no round that it has not saved itself.
-func (r *replica) leaveHungDisk() {
-	if !r.timedOut(r.watch.outpaced-hiccupTicks) || r.handingOver() {
-		return
-	}
-	successor := r.bestFollower()
-	// The longest timeout leaves it to the comparison of the disks, which also weighs the other defects.
-	if successor == rejoin.Nobody || r.timeout() == timeout.Most || !r.m.fitness.IsSound(r.m.nameOf(successor)) {
-		return
-	}
-	r.m.env.Log().Warn("handing the lead to a monitor whose disk is ahead", "monitor", r.m.nameOf(successor), "disk_wait", r.diskWait().Duration())
-	r.handOver(r.m.nameOf(successor))
-}
-
-// bestFollower returns the one that has acknowledged most, of those that keep up.
-func (r *replica) bestFollower() rejoin.ID {
-	best := rejoin.Nobody
-	for _, peer := range r.m.peers() {
-		id := r.m.idOf(peer)
-		if r.keepsUp(id) && r.matched(id) > r.matched(best) {
-			best = id
-		}
-	}
-	return best
-}
 
 // isolation is how long this monitor has had none of Raft's messages from a majority.
 func (r *replica) isolation() node.Ticks { return r.majoritySilence(&r.unheard) }

@@ -78,6 +78,10 @@ func (l *leader) tickGate() {
 	if l.lacksMajority() || l.replica.isolation() >= silenceTicks {
 		l.refuse(wire.Refusal_NO_MAJORITY, l.drain())
 	}
-	l.refuse(wire.Refusal_OVERLOADED, l.gate.Tick(l.backlogs(), progress))
+	reason := wire.Refusal_OVERLOADED
+	if l.commitsNothing() {
+		reason = wire.Refusal_NO_MAJORITY
+	}
+	l.refuse(reason, l.gate.Tick(l.backlogs(), progress))
 	l.roundDue = l.roundDue || l.gate.WantsRound()
 }

@@ -4,8 +4,8 @@
 // monitor ever interprets a request.
 //
 // This file is the actor, replica.go drives Raft, joiner.go admits a monitor
-// that has just started, handover.go gives up the lead, and leader.go is what
-// only the leader does. A bundle
+// that has just started, progress.go leaves a leader that commits nothing, and
+// leader.go is what only the leader does. A bundle
 // passes through loadcontrol.go, round.go and feed.go, in that order.
 package monitor
 
@@ -225,10 +225,10 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 	case *wire.Message_Standing:
 		m.joiner.hear(m.idOf(from.ID), body.Standing)
 	case *wire.Message_ClockProbe:
+		m.replica.progress.hear(m.idOf(from.ID), body.ClockProbe.Headway)
 		m.env.Send(from.ID, &wire.Message{Body: &wire.Message_Reading{Reading: m.answerProbe(body.ClockProbe)}})
 	case *wire.Message_Ping:
-		m.fitness.Hear(from.ID, body.Ping.Fitness)
-		m.env.Send(from.ID, body.Ping.Echo())
+		m.hearPing(from.ID, body.Ping)
 	case *wire.Message_Echo:
 		m.fitness.Echoed(from.ID, body.Echo)
 	case *wire.Message_Processes:

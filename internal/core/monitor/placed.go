@@ -18,7 +18,7 @@ const (
 	keepReadsTicks = 4 * node.Second
 	// One batch of reads in checkedOneIn is spared nobody, so that a liar cannot escape them by lagging.
 	checkedOneIn = 16
-	// Reads ride out a commit that hangs for up to frozenTicks. Longer, and they would make a cell seem well
+	// Reads go on for up to frozenTicks after the last commit. Longer, and they would make a cell seem well
 	// in which no write succeeds, and whose time stands still, so that no certificate expires.
 	frozenTicks = 2 * node.Second
 )
@@ -190,7 +190,7 @@ func (l *leader) placeReads() {
 		}
 		l.gate.Order(bundle)
 		l.gate.Release([]*wire.Bundle{bundle})
-		if len(l.inFlight) > 0 && l.ticks-max(l.inFlight[0].at, l.committedAt) > frozenTicks {
+		if l.ticks-l.committedAt > frozenTicks {
 			l.refuse(wire.Refusal_NO_MAJORITY, []*wire.Bundle{bundle})
 			continue
 		}

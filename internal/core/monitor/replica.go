@@ -26,9 +26,11 @@ const (
 	// quorumTicks is how long a leader stays without hearing a follower.
 	quorumTicks = 6 * node.Tenth
 	// An election takes under electionSyncs: the pre-vote and the vote each wait for the sync under way, and for their own.
-	// Each is allowed maxSyncTicks at most, or a disk that has hung and recovered would put it off for as long again.
 	electionSyncs = 5
-	maxSyncTicks  = 2 * node.Second
+	// Two campaigns that begin within a sync of each other split the votes, so the next waits for up to jitterSyncs more.
+	jitterSyncs = 3
+	// A monitor whose disk is slow leaves a faster one deferenceSyncs to ask for its vote.
+	deferenceSyncs = 3
 	// shrinkTicks is the time between the steps in which the log's surplus files go.
 	shrinkTicks = node.Tenth / 2
 )
@@ -50,7 +52,11 @@ type replica struct {
 	tail   tail
 	// unheard is how long ago each peer last sent one of Raft's messages.
 	unheard [rejoin.MaxMonitors + 1]node.Ticks
-	watch   watch
+	// unanswered is how long ago each last answered an append or a heartbeat.
+	unanswered [rejoin.MaxMonitors + 1]node.Ticks
+	watch      watch
+	progress   progress
+	offers     [rejoin.MaxMonitors + 1]offers
 
 	// unsaved waits for the write under way, and then goes to disk as one.
 	unsaved []*raftpb.Message
@@ -62,12 +68,11 @@ type replica struct {
 	// unshrunk is the time since the log was last asked to shrink.
 	unshrunk node.Ticks
 
-	// silence is how long this monitor has heard no leader. It stands when that reaches campaignAt, and
-	// while most disks are slow not before patientUntil.
-	silence, campaignAt, patientUntil node.Ticks
-	// It leaves the election to a faster peer until deferUntil, or until its own disk is quick.
-	deferUntil node.Ticks
-	campaigns  int
+	// silence is how long this monitor has heard no leader. It stands when that reaches campaignAt.
+	silence, campaignAt node.Ticks
+	// Slow disks put that off by so many of their syncs. It is 0 until an election has begun.
+	campaignSyncs float64
+	campaigns     int
 	// preceded says that a peer has stood since the leader was last heard, while this monitor still waited for that.
 	preceded bool
 	// nudged has the followers that have been sent an append without entries since the last heartbeat.
@@ -198,12 +203,17 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 		if message.GetTerm() < r.term() {
 			break
 		}
+		if r.progress.shuns(message.GetTerm()) {
+			return
+		}
 		r.contradiction = r.contradictionIn(message)
 		if r.contradiction != "" {
 			r.stayOut()
 			return
 		}
 		r.resetTimers()
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		r.unanswered[from] = 0
 	}
 	if raft.IsResponseMsg(message.GetType()) && !r.counts(from) {
 		return
@@ -214,8 +224,7 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 func (r *replica) resetTimers() {
 	r.silence = 0
 	r.campaignAt = 0
-	r.patientUntil = 0
-	r.deferUntil = 0
+	r.campaignSyncs = 0
 	r.campaigns = 0
 	r.preceded = false
 }
@@ -254,8 +263,6 @@ func (r *replica) startOver() {
 	r.step(orderToStand(r.anyPeer(), r.m.self(), r.term()))
 	r.silence = silenceTicks
 	r.campaignAt = 0
-	r.patientUntil = 0
-	r.deferUntil = 0
 	r.backOff()
 }
 
@@ -294,14 +301,14 @@ func (r *replica) tick() {
 	}
 	for id := range r.unheard {
 		r.unheard[id]++
+		r.unanswered[id]++
 	}
 	r.timeDisk()
 	r.tickWatch()
 	r.tickCatchUps()
+	r.judgeLeader()
 	if r.leads() {
 		r.resetTimers()
-		r.abdicate()
-		r.leaveHungDisk()
 		r.raft.Tick()
 		r.m.stepDown()
 		return
@@ -309,7 +316,6 @@ func (r *replica) tick() {
 	r.suspectLeader()
 	if r.silence++; r.silence == silenceTicks {
 		r.campaignAt = max(r.campaignAt, r.silence+r.precedence())
-		r.deferUntil = r.campaignAt + r.deference()
 		_ = r.raft.ForgetLeader() // now its peer's pre-vote may be granted
 	}
 	if r.campaignIsDue() && r.m.joiner.gate.MayStand(r.folder.Last) && r.m.joiner.gate.Listed(r.roster()) {
@@ -319,11 +325,10 @@ func (r *replica) tick() {
 	}
 }
 
-// campaignIsDue ends the wait for slow disks as soon as a majority has quick ones, as when an absent monitor returns.
+// campaignIsDue goes by what the disks take now. So no disk is too slow for an election,
+// and the wait for one that hangs ends as soon as it recovers, or is no longer needed.
 func (r *replica) campaignIsDue() bool {
-	patient := r.silence < r.patientUntil && !r.m.fitness.MostDisksAreQuick()
-	defers := r.silence < r.deferUntil && r.diskWait() >= fitness.SlowTicks
-	return r.silence > silenceTicks && r.silence >= r.campaignAt && !patient && !defers
+	return r.silence > silenceTicks && r.silence >= r.campaignAt+r.syncAllowance()+r.deference()
 }
 
 // precedence orders the two followers of a lost leader, so that the first need not
@@ -346,18 +351,16 @@ func (r *replica) jitter() node.Ticks { return 1 + node.Ticks(node.Draw(r.m.env)
 func (r *replica) backOff() {
 	wait := 2*r.m.fitness.Distance().Majority + (node.Tenth/2+r.jitter())*node.Ticks(min(max(r.campaigns-1, 1), 8))
 	r.campaignAt = max(r.campaignAt, r.silence+wait)
-	r.patientUntil = max(r.patientUntil, r.silence+wait+r.syncAllowance())
+	r.campaignSyncs = electionSyncs + jitterSyncs*float64(node.Draw(r.m.env))/math.MaxUint64
 }
 
-// syncAllowance is the time that slow disks add to an election. Two campaigns that begin within a sync
-// of each other split the votes, so the jitter grows with the syncs.
+// syncAllowance is the time that slow disks add to an election.
 func (r *replica) syncAllowance() node.Ticks {
-	sync := min(r.m.fitness.MajorityDiskWait(), maxSyncTicks)
+	sync := r.m.fitness.MajorityDiskWait()
 	if sync < fitness.SlowTicks {
 		return 0
 	}
-	jitter := node.Ticks(node.Draw(r.m.env) % uint64(3*sync))
-	return electionSyncs*sync + jitter + r.deference()
+	return node.Ticks(r.campaignSyncs * float64(sync))
 }
 
 // deference is how long a monitor whose disk is slow leaves a faster one to ask for its vote.
@@ -365,7 +368,7 @@ func (r *replica) deference() node.Ticks {
 	if !r.m.fitness.PeerIsFaster() {
 		return 0
 	}
-	return 3 * min(r.diskWait(), maxSyncTicks)
+	return deferenceSyncs * r.diskWait()
 }
 
 // run does all that Raft has ready.
@@ -490,7 +493,6 @@ func (r *replica) save() {
 		if r.savingFor < timeout.Most {
 			r.watch.Note(r.savingFor / 2)
 		}
-		r.watch.outpaced = 0
 		r.savingFor = 0
 		if err := r.saved(batch); err != nil {
 			r.m.env.Fail(err)

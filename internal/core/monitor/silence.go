@@ -18,12 +18,8 @@ type watch struct {
 	quiet [rejoin.MaxMonitors + 1]node.Ticks
 	// majorityQuiet is how long a majority had been quiet at the last tick.
 	majorityQuiet node.Ticks
-	// deaf says that this had then lasted for a leader's timeout.
-	deaf bool
 	// suspect is the leader that was taken for lost, until it is heard again or its link closes.
 	suspect rejoin.ID
-	// outpaced is how long the write under way has lacked entries that the followers have committed.
-	outpaced node.Ticks
 }
 
 func (r *replica) timeout() node.Ticks {
@@ -72,10 +68,6 @@ func (r *replica) tickWatch() {
 	w.majorityQuiet = majority
 	for id := range w.quiet {
 		w.quiet[id]++
-	}
-	w.outpaced++
-	if !r.leads() || r.raft.BasicStatus().GetCommit() <= uint64(r.folder.Last.Index) {
-		w.outpaced = 0
 	}
 }
 

@@ -29,6 +29,7 @@ func (l *leader) announce(withHistory bool) {
 	}
 	view.Alarms = append(view.Alarms, l.clockAlarms()...)
 	view.Alarms = append(view.Alarms, l.fitnessAlarms()...)
+	view.Alarms = append(view.Alarms, l.progressAlarms()...)
 	if l.refusing() {
 		// What the judge makes of a log in doubt would only mislead.
 		view.Voting = 0

@@ -358,7 +358,7 @@ func (x Membership_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Membership_Step.Descriptor instead.
 func (Membership_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71, 0}
 }
 
 type Member_Role int32
@@ -419,7 +419,7 @@ func (x Member_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Member_Role.Descriptor instead.
 func (Member_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{77, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{78, 0}
 }
 
 type Command_Kind int32
@@ -497,7 +497,7 @@ func (x Command_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Command_Kind.Descriptor instead.
 func (Command_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{79, 0}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{80, 0}
 }
 
 // Message is one frame on a link. node.Admit says who may send what to whom.
@@ -6469,8 +6469,10 @@ type ClockProbe struct {
 	// A clock.Confirmation for the receiver, or zeros.
 	ConfirmedWallTime int64 `protobuf:"varint,710,opt,name=confirmed_wall_time,json=confirmedWallTime,proto3" json:"confirmed_wall_time,omitempty"`
 	ConfirmedElapsed  int64 `protobuf:"varint,711,opt,name=confirmed_elapsed,json=confirmedElapsed,proto3" json:"confirmed_elapsed,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in Fitness, which is sent less often.
+	Headway       *Headway `protobuf:"bytes,930,opt,name=headway,proto3" json:"headway,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClockProbe) Reset() {
@@ -6536,6 +6538,13 @@ func (x *ClockProbe) GetConfirmedElapsed() int64 {
 		return x.ConfirmedElapsed
 	}
 	return 0
+}
+
+func (x *ClockProbe) GetHeadway() *Headway {
+	if x != nil {
+		return x.Headway
+	}
+	return nil
 }
 
 type Reading struct {
@@ -6739,7 +6748,13 @@ type Fitness struct {
 	// The gateways and executors that have lately echoed its pings.
 	Reaches []string `protobuf:"bytes,1,rep,name=reaches,proto3" json:"reaches,omitempty"`
 	// In ticks: how long its last write to its log took, or the one under way if that is longer.
-	DiskWait      int64 `protobuf:"varint,2,opt,name=disk_wait,json=diskWait,proto3" json:"disk_wait,omitempty"`
+	DiskWait int64 `protobuf:"varint,2,opt,name=disk_wait,json=diskWait,proto3" json:"disk_wait,omitempty"`
+	// It has no vote: it is not admitted, or stays out.
+	Abstains bool `protobuf:"varint,3,opt,name=abstains,proto3" json:"abstains,omitempty"`
+	// It has a vote, and no leader that commits. Release 0.5.0 never says so.
+	Unserved bool `protobuf:"varint,4,opt,name=unserved,proto3" json:"unserved,omitempty"`
+	// Only from a leader, and not from that of release 0.5.0.
+	Headway       *Headway `protobuf:"bytes,5,opt,name=headway,proto3" json:"headway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6788,6 +6803,99 @@ func (x *Fitness) GetDiskWait() int64 {
 	return 0
 }
 
+func (x *Fitness) GetAbstains() bool {
+	if x != nil {
+		return x.Abstains
+	}
+	return false
+}
+
+func (x *Fitness) GetUnserved() bool {
+	if x != nil {
+		return x.Unserved
+	}
+	return false
+}
+
+func (x *Fitness) GetHeadway() *Headway {
+	if x != nil {
+		return x.Headway
+	}
+	return nil
+}
+
+// Headway is how far a leader has got. Its followers judge it by that.
+type Headway struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The last index that is committed, and on the leader's own disk. No later round can be delivered.
+	Applied uint64 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	// It proposes nothing, for a reason that would hold up any other leader too.
+	Excused bool `protobuf:"varint,3,opt,name=excused,proto3" json:"excused,omitempty"`
+	// In ticks: how long it has heard no majority, and so could commit nothing.
+	DeafFor       int64 `protobuf:"varint,4,opt,name=deaf_for,json=deafFor,proto3" json:"deaf_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Headway) Reset() {
+	*x = Headway{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Headway) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Headway) ProtoMessage() {}
+
+func (x *Headway) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Headway.ProtoReflect.Descriptor instead.
+func (*Headway) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *Headway) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Headway) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Headway) GetExcused() bool {
+	if x != nil {
+		return x.Excused
+	}
+	return false
+}
+
+func (x *Headway) GetDeafFor() int64 {
+	if x != nil {
+		return x.DeafFor
+	}
+	return 0
+}
+
 // Inquiry is a starting monitor's question to its peers. Package rejoin explains it and its answer.
 type Inquiry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -6803,7 +6911,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6815,7 +6923,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[68]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6828,7 +6936,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{68}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Inquiry) GetInstance() uint64 {
@@ -6872,7 +6980,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6884,7 +6992,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[69]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6897,7 +7005,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{69}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Standing) GetInstance() uint64 {
@@ -6978,7 +7086,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6990,7 +7098,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[70]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7003,7 +7111,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{70}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Membership) GetStep() Membership_Step {
@@ -7050,7 +7158,7 @@ type Processes struct {
 
 func (x *Processes) Reset() {
 	*x = Processes{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7062,7 +7170,7 @@ func (x *Processes) String() string {
 func (*Processes) ProtoMessage() {}
 
 func (x *Processes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[71]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7075,7 +7183,7 @@ func (x *Processes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Processes.ProtoReflect.Descriptor instead.
 func (*Processes) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{71}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Processes) GetProcesses() []*Process {
@@ -7128,7 +7236,7 @@ type DisposalReport struct {
 
 func (x *DisposalReport) Reset() {
 	*x = DisposalReport{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7140,7 +7248,7 @@ func (x *DisposalReport) String() string {
 func (*DisposalReport) ProtoMessage() {}
 
 func (x *DisposalReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[72]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7153,7 +7261,7 @@ func (x *DisposalReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisposalReport.ProtoReflect.Descriptor instead.
 func (*DisposalReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{72}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *DisposalReport) GetAskedAt() int64 {
@@ -7224,7 +7332,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7236,7 +7344,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[73]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7249,7 +7357,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{73}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Silence) GetNode() string {
@@ -7284,7 +7392,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7296,7 +7404,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[74]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7309,7 +7417,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{74}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Reach) GetCertified() uint64 {
@@ -7377,7 +7485,7 @@ type Process struct {
 
 func (x *Process) Reset() {
 	*x = Process{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7389,7 +7497,7 @@ func (x *Process) String() string {
 func (*Process) ProtoMessage() {}
 
 func (x *Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[75]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7402,7 +7510,7 @@ func (x *Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Process.ProtoReflect.Descriptor instead.
 func (*Process) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{75}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Process) GetId() string {
@@ -7638,7 +7746,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7650,7 +7758,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[76]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7663,7 +7771,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{76}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *View) GetTerm() uint64 {
@@ -7915,7 +8023,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7927,7 +8035,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[77]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7940,7 +8048,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{77}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Member) GetId() string {
@@ -8041,7 +8149,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8053,7 +8161,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[78]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8066,7 +8174,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{78}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *History) GetEjections() []*Ejection {
@@ -8124,7 +8232,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8136,7 +8244,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[79]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8149,7 +8257,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{79}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Command) GetId() uint64 {
@@ -8270,7 +8378,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8282,7 +8390,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[80]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8295,7 +8403,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{80}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -8338,7 +8446,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[81]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8350,7 +8458,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[81]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8363,7 +8471,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{81}
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *JournalEntry) GetNumber() uint64 {
@@ -8432,7 +8540,7 @@ type CellLayout_Node struct {
 
 func (x *CellLayout_Node) Reset() {
 	*x = CellLayout_Node{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[82]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8444,7 +8552,7 @@ func (x *CellLayout_Node) String() string {
 func (*CellLayout_Node) ProtoMessage() {}
 
 func (x *CellLayout_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[82]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8527,7 +8635,7 @@ type Tie_Claim struct {
 
 func (x *Tie_Claim) Reset() {
 	*x = Tie_Claim{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[83]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8539,7 +8647,7 @@ func (x *Tie_Claim) String() string {
 func (*Tie_Claim) ProtoMessage() {}
 
 func (x *Tie_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[83]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8588,7 +8696,7 @@ type Dissent_Check struct {
 
 func (x *Dissent_Check) Reset() {
 	*x = Dissent_Check{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[84]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8600,7 +8708,7 @@ func (x *Dissent_Check) String() string {
 func (*Dissent_Check) ProtoMessage() {}
 
 func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[84]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9229,14 +9337,15 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"LeadAnswer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12\x1b\n" +
-	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\xca\x01\n" +
+	"\twall_time\x18\x03 \x01(\x03R\bwallTime\"\xff\x01\n" +
 	"\n" +
 	"ClockProbe\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12#\n" +
 	"\rchecked_round\x18d \x01(\x04R\fcheckedRound\x12\x18\n" +
 	"\arefuted\x18e \x01(\bR\arefuted\x12/\n" +
 	"\x13confirmed_wall_time\x18\xc6\x05 \x01(\x03R\x11confirmedWallTime\x12,\n" +
-	"\x11confirmed_elapsed\x18\xc7\x05 \x01(\x03R\x10confirmedElapsedJ\x06\b\x8e\x02\x10\x8f\x02\"\xd5\x01\n" +
+	"\x11confirmed_elapsed\x18\xc7\x05 \x01(\x03R\x10confirmedElapsed\x123\n" +
+	"\aheadway\x18\xa2\a \x01(\v2\x18.ledgerline.wire.HeadwayR\aheadwayJ\x06\b\x8e\x02\x10\x8f\x02\"\xd5\x01\n" +
 	"\aReading\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tmonotonic\x18\x02 \x01(\x03R\tmonotonic\x12\x1b\n" +
@@ -9249,10 +9358,18 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x122\n" +
 	"\afitness\x18\x02 \x01(\v2\x18.ledgerline.wire.FitnessR\afitness\"\x1f\n" +
 	"\x04Echo\x12\x17\n" +
-	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"@\n" +
+	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\"\xac\x01\n" +
 	"\aFitness\x12\x18\n" +
 	"\areaches\x18\x01 \x03(\tR\areaches\x12\x1b\n" +
-	"\tdisk_wait\x18\x02 \x01(\x03R\bdiskWait\"p\n" +
+	"\tdisk_wait\x18\x02 \x01(\x03R\bdiskWait\x12\x1a\n" +
+	"\babstains\x18\x03 \x01(\bR\babstains\x12\x1a\n" +
+	"\bunserved\x18\x04 \x01(\bR\bunserved\x122\n" +
+	"\aheadway\x18\x05 \x01(\v2\x18.ledgerline.wire.HeadwayR\aheadway\"l\n" +
+	"\aHeadway\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
+	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
+	"\aexcused\x18\x03 \x01(\bR\aexcused\x12\x19\n" +
+	"\bdeaf_for\x18\x04 \x01(\x03R\adeafFor\"p\n" +
 	"\aInquiry\x12\x1a\n" +
 	"\binstance\x18\x01 \x01(\x06R\binstance\x12-\n" +
 	"\x04last\x18\x02 \x01(\v2\x19.ledgerline.wire.PositionR\x04last\x12\x1a\n" +
@@ -9473,7 +9590,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),        // 0: ledgerline.wire.Refusal.Reason
 	(Dissent_Check_Outcome)(0), // 1: ledgerline.wire.Dissent.Check.Outcome
@@ -9551,39 +9668,40 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*Ping)(nil),               // 73: ledgerline.wire.Ping
 	(*Echo)(nil),               // 74: ledgerline.wire.Echo
 	(*Fitness)(nil),            // 75: ledgerline.wire.Fitness
-	(*Inquiry)(nil),            // 76: ledgerline.wire.Inquiry
-	(*Standing)(nil),           // 77: ledgerline.wire.Standing
-	(*Membership)(nil),         // 78: ledgerline.wire.Membership
-	(*Processes)(nil),          // 79: ledgerline.wire.Processes
-	(*DisposalReport)(nil),     // 80: ledgerline.wire.DisposalReport
-	(*Silence)(nil),            // 81: ledgerline.wire.Silence
-	(*Reach)(nil),              // 82: ledgerline.wire.Reach
-	(*Process)(nil),            // 83: ledgerline.wire.Process
-	(*View)(nil),               // 84: ledgerline.wire.View
-	(*Member)(nil),             // 85: ledgerline.wire.Member
-	(*History)(nil),            // 86: ledgerline.wire.History
-	(*Command)(nil),            // 87: ledgerline.wire.Command
-	(*Outcome)(nil),            // 88: ledgerline.wire.Outcome
-	(*JournalEntry)(nil),       // 89: ledgerline.wire.JournalEntry
-	(*CellLayout_Node)(nil),    // 90: ledgerline.wire.CellLayout.Node
-	(*Tie_Claim)(nil),          // 91: ledgerline.wire.Tie.Claim
-	(*Dissent_Check)(nil),      // 92: ledgerline.wire.Dissent.Check
+	(*Headway)(nil),            // 76: ledgerline.wire.Headway
+	(*Inquiry)(nil),            // 77: ledgerline.wire.Inquiry
+	(*Standing)(nil),           // 78: ledgerline.wire.Standing
+	(*Membership)(nil),         // 79: ledgerline.wire.Membership
+	(*Processes)(nil),          // 80: ledgerline.wire.Processes
+	(*DisposalReport)(nil),     // 81: ledgerline.wire.DisposalReport
+	(*Silence)(nil),            // 82: ledgerline.wire.Silence
+	(*Reach)(nil),              // 83: ledgerline.wire.Reach
+	(*Process)(nil),            // 84: ledgerline.wire.Process
+	(*View)(nil),               // 85: ledgerline.wire.View
+	(*Member)(nil),             // 86: ledgerline.wire.Member
+	(*History)(nil),            // 87: ledgerline.wire.History
+	(*Command)(nil),            // 88: ledgerline.wire.Command
+	(*Outcome)(nil),            // 89: ledgerline.wire.Outcome
+	(*JournalEntry)(nil),       // 90: ledgerline.wire.JournalEntry
+	(*CellLayout_Node)(nil),    // 91: ledgerline.wire.CellLayout.Node
+	(*Tie_Claim)(nil),          // 92: ledgerline.wire.Tie.Claim
+	(*Dissent_Check)(nil),      // 93: ledgerline.wire.Dissent.Check
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	71,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
 	72,  // 1: ledgerline.wire.Message.reading:type_name -> ledgerline.wire.Reading
-	76,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
-	77,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
+	77,  // 2: ledgerline.wire.Message.inquiry:type_name -> ledgerline.wire.Inquiry
+	78,  // 3: ledgerline.wire.Message.standing:type_name -> ledgerline.wire.Standing
 	69,  // 4: ledgerline.wire.Message.lead_check:type_name -> ledgerline.wire.LeadCheck
 	70,  // 5: ledgerline.wire.Message.lead_answer:type_name -> ledgerline.wire.LeadAnswer
 	10,  // 6: ledgerline.wire.Message.submission:type_name -> ledgerline.wire.Submission
 	55,  // 7: ledgerline.wire.Message.dispute:type_name -> ledgerline.wire.Dispute
-	87,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
-	84,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
-	86,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
+	88,  // 8: ledgerline.wire.Message.command:type_name -> ledgerline.wire.Command
+	85,  // 9: ledgerline.wire.Message.view:type_name -> ledgerline.wire.View
+	87,  // 10: ledgerline.wire.Message.history:type_name -> ledgerline.wire.History
 	21,  // 11: ledgerline.wire.Message.refusal:type_name -> ledgerline.wire.Refusal
 	54,  // 12: ledgerline.wire.Message.relay:type_name -> ledgerline.wire.Relay
-	88,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
+	89,  // 13: ledgerline.wire.Message.outcome:type_name -> ledgerline.wire.Outcome
 	50,  // 14: ledgerline.wire.Message.deliveries:type_name -> ledgerline.wire.Deliveries
 	30,  // 15: ledgerline.wire.Message.certificates:type_name -> ledgerline.wire.Certificates
 	43,  // 16: ledgerline.wire.Message.state_copy:type_name -> ledgerline.wire.StateCopy
@@ -9601,8 +9719,8 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	64,  // 28: ledgerline.wire.Message.checkpoint_part:type_name -> ledgerline.wire.CheckpointPart
 	65,  // 29: ledgerline.wire.Message.range_request:type_name -> ledgerline.wire.RangeRequest
 	66,  // 30: ledgerline.wire.Message.range:type_name -> ledgerline.wire.Range
-	79,  // 31: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
-	80,  // 32: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
+	80,  // 31: ledgerline.wire.Message.processes:type_name -> ledgerline.wire.Processes
+	81,  // 32: ledgerline.wire.Message.disposal_report:type_name -> ledgerline.wire.DisposalReport
 	67,  // 33: ledgerline.wire.Message.head_request:type_name -> ledgerline.wire.HeadRequest
 	68,  // 34: ledgerline.wire.Message.head:type_name -> ledgerline.wire.Head
 	73,  // 35: ledgerline.wire.Message.ping:type_name -> ledgerline.wire.Ping
@@ -9618,7 +9736,7 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	9,   // 45: ledgerline.wire.Round.reads:type_name -> ledgerline.wire.Bundle
 	24,  // 46: ledgerline.wire.Round.control:type_name -> ledgerline.wire.Control
 	23,  // 47: ledgerline.wire.Round.layout:type_name -> ledgerline.wire.CellLayout
-	90,  // 48: ledgerline.wire.CellLayout.nodes:type_name -> ledgerline.wire.CellLayout.Node
+	91,  // 48: ledgerline.wire.CellLayout.nodes:type_name -> ledgerline.wire.CellLayout.Node
 	29,  // 49: ledgerline.wire.Control.certify:type_name -> ledgerline.wire.Certificate
 	38,  // 50: ledgerline.wire.Control.ejections:type_name -> ledgerline.wire.Ejection
 	31,  // 51: ledgerline.wire.Control.audit:type_name -> ledgerline.wire.Audit
@@ -9632,8 +9750,8 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	28,  // 59: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
 	31,  // 60: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
 	29,  // 61: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	91,  // 62: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	92,  // 63: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
+	92,  // 62: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	93,  // 63: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
 	7,   // 64: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
 	2,   // 65: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
 	39,  // 66: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
@@ -9644,7 +9762,7 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	29,  // 71: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
 	38,  // 72: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
 	46,  // 73: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	78,  // 74: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	79,  // 74: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
 	32,  // 75: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
 	33,  // 76: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
 	37,  // 77: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
@@ -9677,38 +9795,40 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	56,  // 104: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
 	65,  // 105: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
 	56,  // 106: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	75,  // 107: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	51,  // 108: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	51,  // 109: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	78,  // 110: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	5,   // 111: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	83,  // 112: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	23,  // 113: ledgerline.wire.Processes.offers:type_name -> ledgerline.wire.CellLayout
-	45,  // 114: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
-	39,  // 115: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
-	82,  // 116: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
-	23,  // 117: ledgerline.wire.DisposalReport.layout:type_name -> ledgerline.wire.CellLayout
-	81,  // 118: ledgerline.wire.DisposalReport.silences:type_name -> ledgerline.wire.Silence
-	28,  // 119: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	85,  // 120: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	46,  // 121: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	14,  // 122: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	13,  // 123: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
-	25,  // 124: ledgerline.wire.View.unchecked:type_name -> ledgerline.wire.Unchecked
-	6,   // 125: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	83,  // 126: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	60,  // 127: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	35,  // 128: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
-	38,  // 129: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	42,  // 130: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
-	7,   // 131: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	51,  // 132: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	1,   // 133: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
-	134, // [134:134] is the sub-list for method output_type
-	134, // [134:134] is the sub-list for method input_type
-	134, // [134:134] is the sub-list for extension type_name
-	134, // [134:134] is the sub-list for extension extendee
-	0,   // [0:134] is the sub-list for field type_name
+	76,  // 107: ledgerline.wire.ClockProbe.headway:type_name -> ledgerline.wire.Headway
+	75,  // 108: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	76,  // 109: ledgerline.wire.Fitness.headway:type_name -> ledgerline.wire.Headway
+	51,  // 110: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	51,  // 111: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	79,  // 112: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	5,   // 113: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	84,  // 114: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	23,  // 115: ledgerline.wire.Processes.offers:type_name -> ledgerline.wire.CellLayout
+	45,  // 116: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
+	39,  // 117: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
+	83,  // 118: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
+	23,  // 119: ledgerline.wire.DisposalReport.layout:type_name -> ledgerline.wire.CellLayout
+	82,  // 120: ledgerline.wire.DisposalReport.silences:type_name -> ledgerline.wire.Silence
+	28,  // 121: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	86,  // 122: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	46,  // 123: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	14,  // 124: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	13,  // 125: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
+	25,  // 126: ledgerline.wire.View.unchecked:type_name -> ledgerline.wire.Unchecked
+	6,   // 127: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	84,  // 128: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	60,  // 129: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	35,  // 130: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
+	38,  // 131: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	42,  // 132: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
+	7,   // 133: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	51,  // 134: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	1,   // 135: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
+	136, // [136:136] is the sub-list for method output_type
+	136, // [136:136] is the sub-list for method input_type
+	136, // [136:136] is the sub-list for extension type_name
+	136, // [136:136] is the sub-list for extension extendee
+	0,   // [0:136] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -9759,15 +9879,15 @@ func file_internal_core_wire_wire_proto_init() {
 	}
 	file_internal_core_wire_wire_proto_msgTypes[16].OneofWrappers = []any{}
 	file_internal_core_wire_wire_proto_msgTypes[30].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[75].OneofWrappers = []any{}
-	file_internal_core_wire_wire_proto_msgTypes[77].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[76].OneofWrappers = []any{}
+	file_internal_core_wire_wire_proto_msgTypes[78].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   85,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

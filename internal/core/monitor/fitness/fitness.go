@@ -1,6 +1,6 @@
-// Package fitness compares the monitors as leaders. Raft replaces a leader that
-// its followers do not hear. It keeps one whose disk hangs, or that no gateway
-// reaches, and the cell then answers nothing.
+// Package fitness compares the monitors as leaders. Followers replace a leader that
+// commits nothing. They keep one whose disk is slow, or that no gateway
+// reaches, and the cell then answers late or not at all.
 //
 // Every monitor pings the other nodes, and tells its peers whom it reaches and how
 // long its disk takes. A defect is always relative to another monitor, since a
@@ -34,8 +34,8 @@ const (
 	// SlowTicks is the wait from which a disk is slow, if a majority's are slowFactor times as fast.
 	SlowTicks  = node.Tenth
 	slowFactor = 4
-	// hungTicks is the wait from which a disk is of no use, whatever the others do.
-	hungTicks = node.Second
+	// HungTicks is the wait from which a disk is of no use, whatever the others do.
+	HungTicks = node.Second
 )
 
 // Defects are a monitor's, as a set. A lower value makes a better leader.
@@ -67,10 +67,19 @@ type monitor struct {
 	// report is nil unless it came within reachTicks, at reportedAt.
 	report     *wire.Fitness
 	reportedAt node.Ticks
+	counts     bool
 	// defects are those of the last review, and have been the same for defectsFor.
 	defects    Defects
 	defectsFor node.Ticks
 	trips      trips
+}
+
+// votes reports whether an election can count on a monitor.
+func (m *monitor) votes() bool { return m.report != nil && m.counts && !m.report.Abstains }
+
+// hangs reports whether a monitor's disk is of no use, while a majority's are.
+func (m *monitor) hangs() bool {
+	return m.defects&SlowDisk != 0 && node.Ticks(m.report.GetDiskWait()) >= HungTicks
 }
 
 // New returns a table that has heard nothing.
@@ -91,21 +100,22 @@ func (t *Table) of(id string) *monitor {
 	return &t.monitors[i]
 }
 
-// Tick takes this monitor's wait for its disk and the places of holders and challengers, and returns the nodes to ping.
-func (t *Table) Tick(diskWait node.Ticks, seats []*wire.Seat) (due []string) {
+// Tick takes this monitor's wait for its disk, whether it has no vote, and the
+// places of holders and challengers. It returns the nodes to ping.
+func (t *Table) Tick(diskWait node.Ticks, abstains bool, seats []*wire.Seat) (due []string) {
 	t.ticks++
 	if t.ticks%reviewTicks != 0 {
 		return nil
 	}
 	others := t.gatewaysAndExecutors()
-	own := &wire.Fitness{DiskWait: int64(diskWait)}
+	own := &wire.Fitness{DiskWait: int64(diskWait), Abstains: abstains}
 	for _, id := range others {
 		echoedAt, echoed := t.echoedAt[id]
 		if echoed && t.ticks-echoedAt <= reachTicks {
 			own.Reaches = append(own.Reaches, id)
 		}
 	}
-	t.Hear(t.self, own)
+	t.Hear(t.self, own, true)
 	t.review(seats)
 	t.measureDistance()
 	due = slices.DeleteFunc(slices.Clone(t.cell.Monitors), func(id string) bool { return id == t.self })
@@ -123,18 +133,19 @@ func (t *Table) gatewaysAndExecutors() []string {
 	return ids
 }
 
-// Ping returns the ping for a node.
-func (t *Table) Ping(to string) *wire.Ping {
+// Ping returns the ping for a node. A monitor is also told whether this one is unserved, and its headway if it leads.
+func (t *Table) Ping(to string, unserved bool, headway *wire.Headway) *wire.Ping {
 	ping := &wire.Ping{SentAt: int64(t.ticks)}
-	if t.of(to) != nil {
-		ping.Fitness = t.of(t.self).report
+	if own := t.of(t.self).report; own != nil && t.of(to) != nil {
+		ping.Fitness = &wire.Fitness{Reaches: own.Reaches, DiskWait: own.DiskWait, Abstains: own.Abstains, Unserved: unserved, Headway: headway}
 	}
 	return ping
 }
 
-// Hear takes a monitor's report.
-func (t *Table) Hear(from string, report *wire.Fitness) {
+// Hear takes a monitor's report, and whether its vote would be counted here.
+func (t *Table) Hear(from string, report *wire.Fitness, counts bool) {
 	m := t.of(from)
+	m.counts = counts
 	m.report = report
 	m.reportedAt = t.ticks
 }
@@ -193,7 +204,7 @@ func (t *Table) defectsOf(report *wire.Fitness, seats []*wire.Seat) (defects Def
 		if other.report == nil {
 			continue
 		}
-		if slowFactor*other.report.DiskWait < report.DiskWait {
+		if other.votes() && slowFactor*other.report.DiskWait < report.DiskWait {
 			fasterDisks++
 		}
 		if 2*t.gatewaysIn(report) < t.gatewaysIn(other.report) {
@@ -230,15 +241,22 @@ func variantsOnlyIn(report, other *wire.Fitness, among []node.Member) int {
 	return len(variants)
 }
 
-// better returns the monitors that have fewer defects than this one, the best first.
-func (t *Table) better() (ids []string) {
+// Ranking returns the peers that could lead, the best first.
+func (t *Table) Ranking() (ids []string) {
 	for _, m := range t.monitors {
-		if m.report != nil && m.defects < t.of(t.self).defects {
+		if m.id != t.self && m.votes() && !m.hangs() {
 			ids = append(ids, m.id)
 		}
 	}
 	slices.SortStableFunc(ids, func(a, b string) int { return int(t.of(a).defects) - int(t.of(b).defects) })
 	return ids
+}
+
+// IsBetter reports whether a monitor has fewer defects than this one.
+func (t *Table) IsBetter(id string) bool { return t.of(id).defects < t.of(t.self).defects }
+
+func (t *Table) better() []string {
+	return slices.DeleteFunc(t.Ranking(), func(id string) bool { return !t.IsBetter(id) })
 }
 
 // Successors returns the monitors that should lead in place of this one, the best first.
@@ -249,8 +267,16 @@ func (t *Table) Successors() []string {
 	return t.better()
 }
 
-// IsSound reports whether a monitor has reported lately, and has no defect.
-func (t *Table) IsSound(id string) bool { return t.of(id).report != nil && t.of(id).defects == 0 }
+// MostAreUnserved reports whether the peers that say so make a majority with this monitor.
+func (t *Table) MostAreUnserved() bool {
+	unserved := 1
+	for _, m := range t.monitors {
+		if m.id != t.self && m.votes() && m.report.Unserved {
+			unserved++
+		}
+	}
+	return 2*unserved > len(t.monitors)
+}
 
 // Answers reports whether a gateway or an executor has lately answered this monitor's pings.
 func (t *Table) Answers(id string) bool {
@@ -258,11 +284,11 @@ func (t *Table) Answers(id string) bool {
 	return echoed && t.ticks-echoedAt <= answerTicks
 }
 
-// MajorityDiskWait is the wait of the slowest disk in the fastest majority that has reported, or 0 if none has.
+// MajorityDiskWait is the wait of the slowest disk in the fastest majority that can vote, or 0 if there is none.
 func (t *Table) MajorityDiskWait() node.Ticks {
 	var waits []node.Ticks
 	for _, m := range t.monitors {
-		if m.report != nil {
+		if m.votes() {
 			waits = append(waits, node.Ticks(m.report.DiskWait))
 		}
 	}
@@ -273,21 +299,10 @@ func (t *Table) MajorityDiskWait() node.Ticks {
 	return waits[len(t.monitors)/2]
 }
 
-// MostDisksAreQuick reports whether a majority of the monitors say that their disks are not slow.
-func (t *Table) MostDisksAreQuick() bool {
-	quick := 0
-	for _, m := range t.monitors {
-		if m.report != nil && node.Ticks(m.report.DiskWait) < SlowTicks {
-			quick++
-		}
-	}
-	return 2*quick > len(t.monitors)
-}
-
 // PeerIsFaster reports whether this monitor's disk is slow beside that of some other.
 func (t *Table) PeerIsFaster() bool {
 	own := t.of(t.self).report.GetDiskWait()
-	faster := func(m monitor) bool { return m.report != nil && slowFactor*m.report.DiskWait < own }
+	faster := func(m monitor) bool { return m.votes() && slowFactor*m.report.DiskWait < own }
 	return node.Ticks(own) >= SlowTicks && slices.ContainsFunc(t.monitors, faster)
 }
 
@@ -299,7 +314,7 @@ func (t *Table) SomeDiskIsSlow() bool {
 // HasSlowDisk reports whether a monitor's disk has been slow for long enough to tell an operator.
 func (t *Table) HasSlowDisk(id string) bool {
 	m := t.of(id)
-	return m.defects&SlowDisk != 0 && m.defectsFor >= alarmTicks || node.Ticks(m.report.GetDiskWait()) >= hungTicks
+	return m.defects&SlowDisk != 0 && m.defectsFor >= alarmTicks || node.Ticks(m.report.GetDiskWait()) >= HungTicks
 }
 
 // Complaints says what is wrong with a monitor, for an operator.
