@@ -148,6 +148,9 @@ func newLeader(m *Monitor) *leader {
 	l.cells = m.state.Cells
 	l.check = logcheck.New(m.cell, m.env.Self().ID, node.Draw(m.env))
 	l.check.HearMonitor(m.env.Self().ID, m.proof.Proven())
+	if m.proof.Proven() {
+		l.check.HearProvenElector(m.env.Self().ID)
+	}
 	if m.proof.Vouched() {
 		l.check.Vouch()
 	}
@@ -182,6 +185,9 @@ func (l *leader) receive(from *node.Peer, message *wire.Message) {
 		l.check.HearExecutor(from.ID, body.Head, l)
 	case *wire.Message_Reading:
 		l.dating.read(from.ID, body.Reading.WallTime)
+		if body.Reading.Proven && l.replica.electedIn[l.idOf(from.ID)] == l.term {
+			l.check.HearProvenElector(from.ID)
+		}
 		l.takeReading(from.ID, body.Reading)
 	case *wire.Message_Dispute:
 		l.judge.Dispute(from.ID, body.Dispute)

@@ -16,6 +16,7 @@ import (
 	"ledgerline/internal/core/monitor/timeout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 const (
@@ -75,6 +76,8 @@ type replica struct {
 	campaigns     int
 	// preceded says that a peer has stood since the leader was last heard, while this monitor still waited for that.
 	preceded bool
+	// electedIn is the last term in which each peer gave this instance its vote.
+	electedIn [rejoin.MaxMonitors + 1]uint64
 	// nudged has the followers that have been sent an append without entries since the last heartbeat.
 	nudged map[uint64]bool
 	// catchUps has an entry for each follower. bytesAtTick is the size of all committed rounds at the last tick.
@@ -212,6 +215,10 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 			return
 		}
 		r.resetTimers()
+	case raftpb.MsgVoteResp:
+		if !message.GetReject() && r.counts(from) {
+			r.electedIn[from] = message.GetTerm()
+		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		r.unanswered[from] = 0
 	}
@@ -479,12 +486,8 @@ func (r *replica) save() {
 	r.unsaved = nil
 	r.whenSaved = nil
 	r.saving = true
-	r.disk.Do(func() error {
-		if len(batch) == 0 {
-			return nil
-		}
-		return r.log.Save(batch)
-	}, func() {
+	rules := wire.RulesOf(r.m.state)
+	r.disk.Do(func() error { return r.write(batch, rules) }, func() {
 		r.saving = false
 		if len(batch) > 0 {
 			r.savedIn = r.savingFor
@@ -502,6 +505,20 @@ func (r *replica) save() {
 			done()
 		}
 	})
+}
+
+// write runs on the log's worker. Before rules 7 the cell may still go back to a release that reads no masked log.
+func (r *replica) write(batch []*raftpb.Message, rules meta.Rules) error {
+	if len(batch) == 0 {
+		return nil
+	}
+	if rules >= meta.Rules7 {
+		err := r.log.Mask()
+		if err != nil {
+			return err
+		}
+	}
+	return r.log.Save(batch)
 }
 
 // saved takes in what has become durable, tells the warden, and only then acknowledges it.

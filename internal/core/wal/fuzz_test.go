@@ -20,7 +20,7 @@ func reseal(file []byte) []byte {
 	binary.BigEndian.PutUint32(file[headerBytes-4:], crc32.Checksum(file[:headerBytes-4], castagnoli))
 	fields := file[len(magic)+1:]
 	h := header{number: binary.BigEndian.Uint64(fields), salt: binary.BigEndian.Uint64(fields[8:])}
-	if file[len(magic)] == Format {
+	if file[len(magic)] >= plainFormat {
 		h = h.keyed()
 	}
 	for at := headerBytes; at+frameBytes <= int64(len(file)); {

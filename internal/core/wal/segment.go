@@ -19,7 +19,10 @@ import (
 // Format is the version of a segment and of the records in it, whichever log it is part
 // of. Every format keeps the header as it is, so that a later one is never taken for a
 // torn file, and overwritten.
-const Format = 2
+const Format = 3
+
+// plainFormat does not mask its records. It is written until Mask is called.
+const plainFormat = 2
 
 // crcFormat checked its records with a salted CRC. It is still read.
 const crcFormat = 1
@@ -40,9 +43,11 @@ type header struct {
 	previousSize int64
 	// mac checks the records. It is nil in crcFormat.
 	mac cipher.AEAD
+	// mask hides them. It is nil in the earlier formats.
+	mask cipher.Block
 }
 
-// keyed returns the header of a segment in this program's format.
+// keyed returns the header of a segment in plainFormat.
 func (h header) keyed() header {
 	key := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, h.salt), h.number))
 	// Neither can fail with a key of this size.
@@ -52,8 +57,11 @@ func (h header) keyed() header {
 }
 
 func (h header) format() byte {
-	if h.mac == nil {
+	switch {
+	case h.mac == nil:
 		return crcFormat
+	case h.mask == nil:
+		return plainFormat
 	}
 	return Format
 }
@@ -95,14 +103,17 @@ func (s *segment) readHeader() error {
 		return nil
 	}
 	found := body[len(magic)]
-	if found != Format && found != crcFormat {
+	if found < crcFormat || found > Format {
 		return fmt.Errorf("%w: %s has format version %d, but this program reads version %d", node.ErrForeign, s.name, found, Format)
 	}
 	fields := body[len(magic)+1:]
 	s.number, s.salt = binary.BigEndian.Uint64(fields), binary.BigEndian.Uint64(fields[8:])
 	s.previousSize = int64(binary.BigEndian.Uint64(fields[16:]))
-	if found == Format {
+	if found >= plainFormat {
 		s.header = s.keyed()
+	}
+	if found == Format {
+		s.header = s.masked()
 	}
 	return nil
 }
@@ -134,7 +145,14 @@ func (h header) unframe(offset int64, framed []byte) (record []byte, ok bool) {
 		return nil, false
 	}
 	record = framed[frameBytes : frameBytes+size]
-	return record, h.checksum(offset, record) == binary.BigEndian.Uint32(framed[4:])
+	if h.checksum(offset, record) != binary.BigEndian.Uint32(framed[4:]) {
+		return nil, false
+	}
+	if h.mask != nil {
+		record = slices.Clone(record) // the file's own bytes may be written again
+		h.applyMask(offset, record)
+	}
+	return record, true
 }
 
 // scan visits the valid records that begin before limit, and sets the segment's size.

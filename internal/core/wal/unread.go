@@ -13,8 +13,10 @@ func (l *Log) ReadOlder(visit func(Location, []byte) error) error {
 	}
 	s, size := l.segments[l.unread-1], l.segments[l.unread].previousSize
 	var found []Location
-	data, err := s.scan(size, func(at Location, _ []byte) error {
+	var records [][]byte
+	_, err := s.scan(size, func(at Location, record []byte) error {
 		found = append(found, at)
+		records = append(records, record)
 		return nil
 	})
 	if err != nil {
@@ -26,8 +28,8 @@ func (l *Log) ReadOlder(visit func(Location, []byte) error) error {
 		return nil
 	}
 	l.unread--
-	for _, at := range found {
-		if err := visit(at, data[at.offset+frameBytes:][:at.size]); err != nil {
+	for i, at := range found {
+		if err := visit(at, records[i]); err != nil {
 			return err
 		}
 	}

@@ -74,6 +74,8 @@ type Log struct {
 	// checked is the index of the segment that checkNames last looked at.
 	checked int
 	syncs   int
+	// masks is set by Mask.
+	masks bool
 	// failure is that of a write or a sync. No later sync would make up for it.
 	failure error
 }
@@ -130,6 +132,7 @@ func (l *Log) Append(parts ...[]byte) (Location, error) {
 		l.buffer = append(l.buffer, part...)
 	}
 	record := l.buffer[start+frameBytes:]
+	s.applyMask(s.size, record)
 	binary.BigEndian.PutUint32(l.buffer[start:], uint32(len(record)))
 	binary.BigEndian.PutUint32(l.buffer[start+4:], s.checksum(s.size, record))
 	at := Location{Segment: s.number, offset: s.size, size: len(record)}
@@ -292,6 +295,9 @@ func (l *Log) startSegment() error {
 		return errors.Join(err, s.file.Close())
 	}
 	s.header, s.size = next.keyed(), headerBytes
+	if l.masks || l.isMasked() {
+		s.header = s.masked()
+	}
 	l.segments = append(l.segments, s)
 	l.buffer = s.header.append(l.buffer)
 	l.hold()

@@ -315,7 +315,7 @@ func TestReadChangesNothing(t *testing.T) {
 func TestAnotherVersionIsRefused(t *testing.T) {
 	fs := simdisk.New(testSegmentBytes)
 	h := header{number: 1}.keyed().append(nil)
-	h[len(magic)]++
+	h[len(magic)] = Format + 1
 	body := h[:headerBytes-4]
 	must(t, disk.Replace(fs, dir+"/0000.log", binary.BigEndian.AppendUint32(body, crc32.Checksum(body, castagnoli))))
 	if _, err := Open(fs, dir, nil); !errors.Is(err, node.ErrForeign) || !strings.Contains(err.Error(), "format version") {

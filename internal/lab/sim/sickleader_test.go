@@ -116,3 +116,28 @@ func TestAnElectionEndsHoweverSlowADiskThatItNeeds(t *testing.T) {
 		})
 	})
 }
+
+// Only one seat can confirm the log. But two of four monitors have forgotten nothing, and each majority has one of them.
+func TestFourMonitorsServeSoonAfterARebootBesideTwoLostSeats(t *testing.T) {
+	t.Parallel()
+	for seed := range *plotSeeds {
+		w := newWorld(seed, plotTrace(t))
+		w.monitors = 4
+		_, err := w.simulate(staged(func(c cast) {
+			const span = 3 * breakLasts
+			ends := c.now + span
+			term := c.oracle.view.Term
+			liars := slices.DeleteFunc(c.sitesOf(node.Executor), func(e *site) bool { return e.Variant != c.seats[0].Variant })
+			c.part(span, liars, c.sites)
+			c.keepDown(span, c.seats[1])
+			c.keepDown(span, c.leader)
+			c.stop(c.forgetful)
+			c.forgetful.note = note{}
+			c.awaitLeaderAfter(term, 3*time.Second)
+			c.runUntil(ends)
+		}))
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}

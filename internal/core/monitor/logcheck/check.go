@@ -57,6 +57,8 @@ type Check struct {
 	excused map[string]bool
 	// proven has the monitors that say so of themselves.
 	proven map[string]bool
+	// electors has those of them that voted for this leader.
+	electors map[string]bool
 	// vouched is set if an operator has already given the word that Waive asks for.
 	vouched bool
 	// belied is set once the log has been refuted. Such a word was then false, whoever repeats it.
@@ -84,6 +86,7 @@ func New(cell *node.Cell, leader string, nonce uint64) *Check {
 	return &Check{
 		cell: cell, machine: cell.MonitorMachines[leader], nonce: nonce,
 		verdicts: map[string]verdict{}, answered: map[string]bool{}, proven: map[string]bool{}, excused: map[string]bool{},
+		electors: map[string]bool{},
 	}
 }
 
@@ -107,6 +110,13 @@ func (c *Check) HearMonitor(monitor string, proven bool) {
 	}
 	c.proven[monitor] = true
 	c.waited = 2*len(c.proven) > len(c.cell.Monitors)
+}
+
+// HearProvenElector takes a proven monitor that voted for this leader, whose log therefore has all that the
+// monitor helped to commit. Enough of them to meet every majority spare the wait. Of four monitors, two are.
+func (c *Check) HearProvenElector(monitor string) {
+	c.electors[monitor] = true
+	c.waited = c.waited || 2*len(c.electors) >= len(c.cell.Monitors)
 }
 
 // HearExecutor compares an executor's head with the log.

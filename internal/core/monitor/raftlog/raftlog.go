@@ -96,6 +96,9 @@ func (l *Log) Compact(snapshot *raftpb.Snapshot) error {
 	return l.wal.Trim(l.segments[0].segment)
 }
 
+// Mask is as in package wal. Release 0.5.0 cannot read the log afterwards.
+func (l *Log) Mask() error { return l.wal.Mask() }
+
 // Shrink frees a little of the room that a burst has left unused.
 func (l *Log) Shrink() error { return l.wal.Shrink() }
 

@@ -1,0 +1,48 @@
+package wal
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+)
+
+// Nothing vouches for a header but its place, and a disk may put any block there. So a log
+// whose records clients fill masks them under the salt, and no client chooses a byte of its files.
+
+// Mask has all later records masked, after any number of restarts too.
+func (l *Log) Mask() error {
+	if l.isMasked() {
+		return nil
+	}
+	l.masks = true
+	err := l.Sync()
+	if err == nil {
+		err = l.releaseTail()
+	}
+	if err != nil {
+		return err
+	}
+	l.last().held = false
+	return l.startSegment()
+}
+
+func (l *Log) isMasked() bool { return len(l.segments) > 0 && l.last().mask != nil }
+
+// masked turns a header of plainFormat into one of Format.
+func (h header) masked() header {
+	key := sha256.Sum256(fmt.Appendf(nil, "mask %d %d", h.salt, h.number))
+	h.mask, _ = aes.NewCipher(key[:]) // it cannot fail with a key of this size
+	return h
+}
+
+// applyMask masks a record in place, or unmasks it.
+func (h header) applyMask(offset int64, record []byte) {
+	if h.mask == nil {
+		return
+	}
+	var counter [aes.BlockSize]byte
+	binary.BigEndian.PutUint64(counter[:], uint64(offset))
+	cipher.NewCTR(h.mask, counter[:]).XORKeyStream(record, record)
+}
