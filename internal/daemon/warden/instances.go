@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 )
 
@@ -39,6 +40,11 @@ const recordBytes = 256
 // readInstanceRecord takes a record that is missing or torn for an empty one.
 func readInstanceRecord(path string) (r instanceRecord, err error) {
 	text, err := os.ReadFile(path)
+	if disk.IsUnreadable(err) {
+		// A bad sector must not let an executor run as root, and a part of one cannot be overwritten.
+		r.OwnUser = os.Geteuid() == 0
+		return r, errors.Join(os.Remove(path), r.write(path))
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return r, err
 	}

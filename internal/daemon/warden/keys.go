@@ -9,18 +9,19 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/layout"
 	"ledgerline/internal/daemon/pki"
 )
 
 // keyOf returns a node's present key, or else makes its first, of the
-// incarnation that it is given.
+// incarnation that it is given. A key on a bad sector is lost like any other.
 func (w *Warden) keyOf(n pki.Node, hosts ...string) (_ *pki.Credentials, incarnation uint64, err error) {
 	credentials, err := pki.ReadCredentials(w.keyPath(n))
 	if err == nil && !w.Authority().Trust().SameCluster(credentials.Trust) {
 		return nil, 0, errOtherCluster(w.keyPath(n))
 	}
-	if errors.Is(err, fs.ErrNotExist) || err == nil && predates(credentials, n) {
+	if errors.Is(err, fs.ErrNotExist) || disk.IsUnreadable(err) || err == nil && predates(credentials, n) {
 		credentials, err = w.rekey(w.Authority(), n, hosts...)
 	}
 	if err != nil {

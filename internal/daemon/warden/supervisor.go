@@ -187,6 +187,7 @@ func (sv *supervisor) run(ctx context.Context) {
 			sv.log.Error("cannot start the node", "error", err)
 			sv.recordFailedStart(ctx, err)
 		}
+		sv.leaveBadSectors()
 		if sv.failures > 1 {
 			select {
 			case <-time.After(min(firstBackoff<<min(sv.failures-2, 16), lastBackoff)):
