@@ -36,6 +36,8 @@ type progress struct {
 	held uint64
 	// stalledFor is how long applied, owed and held have been as they are, with no excuse.
 	stalledFor node.Ticks
+	// stalled is this monitor's own verdict on the leader.
+	stalled bool
 	// unserved is what this monitor tells its peers. left says that a majority agrees, and the leader has stalled.
 	unserved, left bool
 }
@@ -70,13 +72,14 @@ func (r *replica) judgeLeader() {
 	}
 	p.owed = owed
 	p.held = held
-	stalled := r.leaderHasStalled()
-	unserved := stalled || !r.hasLeader()
+	// Only headway takes the verdict back. The election's own syncs would, by adding to the patience.
+	p.stalled = p.stalled && p.stalledFor > 0 || r.leaderHasStalled()
+	unserved := p.stalled || !r.hasLeader()
 	if unserved != p.unserved {
 		p.unserved = unserved
 		r.m.ping(r.m.peers())
 	}
-	p.left = stalled && r.m.fitness.MostAreUnserved()
+	p.left = p.stalled && r.m.fitness.MostAreUnserved()
 	if p.left && r.hasLeader() {
 		r.m.env.Log().Warn("leaving a leader that commits nothing", "monitor", r.m.nameOf(p.leader), "for", p.stalledFor.Duration())
 		r.silence = silenceTicks - 1
