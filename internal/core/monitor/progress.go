@@ -101,7 +101,8 @@ func (r *replica) patience() node.Ticks {
 	case !r.progress.owed:
 		wait = timeout.Most // an idle leader's rounds are idleTicks apart, and further if it misses ticks
 	}
-	return wait + hiccupTicks + 2*r.diskWait() + r.m.fitness.Distance().Furthest
+	commit := r.diskWait() + r.m.fitness.Distance().Furthest
+	return max(wait, timeout.Least+2*commit) + hiccupTicks
 }
 
 // headway returns nil unless Raft says that this monitor leads.
