@@ -84,6 +84,9 @@ func (c *cell) answered(k *call, reply string) {
 func (c *cell) retry(k *call, refusal error, asked time.Duration) {
 	at := now()
 	rest := min(firstRest<<min(k.attempts-1, 16), longestRest)
+	if k.op.IsUrgent() && !errors.Is(refusal, meta.Overloaded) {
+		rest = min(rest, c.ttls.longestPause())
+	}
 	k.refusal, k.retryAt = refusal, at+max(rest/2, asked)+rand.N(rest)
 	// An attempt that the deadline cut short would turn a plain refusal into an
 	// unknown outcome, so none starts without the time that the last one took.
@@ -134,6 +137,11 @@ func (c *cell) recall(k *call) {
 
 // callsOn returns the tags of the calls that wait for a link, oldest first.
 func (c *cell) callsOn(l *link) (tags []uint64) {
+	for _, tag := range c.overtime {
+		if k := c.calls[tag]; k != nil && k.link == l {
+			tags = append(tags, tag)
+		}
+	}
 	for tag := c.oldest + 1; len(tags) < l.inFlight && tag <= c.newest; tag++ {
 		if k := c.calls[tag]; k != nil && k.link == l {
 			tags = append(tags, tag)
@@ -169,12 +177,17 @@ func (c *cell) sweep() {
 			if at < k.startedAt+c.patience {
 				break
 			}
+			if k.isBeingWorkedOn(at) {
+				c.overtime = append(c.overtime, k.tag)
+				continue
+			}
 			if k.link != nil && k.attempts == 1 {
 				k.link.givenUp++
 			}
 			c.fail(k, c.excuse(k))
 		}
 	}
+	c.sweepOvertime(at)
 	c.resting = slices.DeleteFunc(c.resting, func(tag uint64) bool {
 		k := c.calls[tag]
 		switch {
@@ -188,9 +201,7 @@ func (c *cell) sweep() {
 		}
 		return true
 	})
-	for len(c.unsent) > 0 && c.unsent[0] <= c.oldest {
-		c.unsent = c.unsent[1:]
-	}
+	c.unsent.trim(c.calls)
 	c.sweeping = false
 	if len(c.calls) > 0 {
 		c.client.gathering.Store(false) // its Flush may never come
