@@ -34,3 +34,4 @@ A monitor of 0.5.0 never says that it is unserved, and as a leader tells no head
 - A deaf leader was left only for its lack of commits, which allows 75 ms for a disk. A request waited 323 ms where the test allows 308. Its headway now says how long it has been deaf.
 - A slow leader handed over to a quick follower although the third monitor had no vote. The slow disk was still needed, and the election cost over 1 s. Only voters' disks are compared now.
 - A follower's own pre-vote made its disk look slower, so it went back to the leader. And its patience counted the disk twice, since the timeout has it too. A hung disk then cost 353 ms in one seed of 60, where 296 are allowed.
+- The pre-vote waited for a sync, which a hand-over had not needed. Two seeds of 30 missed the limit. A follower that has left now answers it at once.

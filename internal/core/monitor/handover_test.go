@@ -6,8 +6,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/lab/nodetest"
 	"ledgerline/internal/core/wire"
+	"ledgerline/internal/lab/nodetest"
 )
 
 // The follower alone reaches the executors. It acknowledges everything, and never stands.

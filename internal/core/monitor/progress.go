@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"go.etcd.io/raft/v3/raftpb"
+
 	"ledgerline/internal/core/monitor/fitness"
 	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/monitor/timeout"
@@ -84,6 +86,24 @@ func (r *replica) judgeLeader() {
 		r.m.env.Log().Warn("leaving a leader that commits nothing", "monitor", r.m.nameOf(p.leader), "for", p.stalledFor.Duration())
 		r.silence = silenceTicks - 1
 	}
+}
+
+// takePreVotes spares the pre-votes of a monitor that has left its leader their wait
+// for a write. They promise nothing, and the cell has waited long enough.
+func (r *replica) takePreVotes(write *raftpb.Message) (preVotes []*raftpb.Message) {
+	if !r.progress.left {
+		return nil
+	}
+	var others []*raftpb.Message
+	for _, response := range write.Responses {
+		if response.GetType() == raftpb.MsgPreVoteResp {
+			preVotes = append(preVotes, response)
+		} else {
+			others = append(others, response)
+		}
+	}
+	write.Responses = others
+	return preVotes
 }
 
 // leaderHasStalled allows a deaf leader nothing for its disk, which is not what it waits for.

@@ -387,9 +387,11 @@ func (r *replica) run() {
 			r.m.env.Fail(err)
 			return
 		}
+		var preVotes []*raftpb.Message
 		for _, message := range ready.Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
+				preVotes = append(preVotes, r.takePreVotes(message)...)
 				r.unsaved = append(r.unsaved, message)
 			case raft.LocalApplyThread:
 				if err := r.m.apply(message.Entries); err != nil {
@@ -402,6 +404,7 @@ func (r *replica) run() {
 				r.route(message)
 			}
 		}
+		r.route(preVotes...)
 	}
 	r.save()
 }
