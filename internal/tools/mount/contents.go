@@ -151,6 +151,8 @@ func (fs *filesystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	}
 	if err != nil {
 		fs.breakOffDeposit(h, err)
+	} else if count < len(data) {
+		_ = fs.noteFailedChange(h, syscall.ENOSPC)
 	}
 	if in.Offset/idleBytes != (in.Offset+uint64(count))/idleBytes {
 		go fs.dropIdlePages(h.view) // it may wait for this write's pages
@@ -253,7 +255,7 @@ func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	known := h.node.stored()
 	err := fs.takeInNewest(h.node)
 	if err != nil {
-		return fs.status(err)
+		return fs.status(fs.noteFailedChange(h, err))
 	}
 	zeroes := in.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0
 	if zeroes {
@@ -316,7 +318,7 @@ func (fs *filesystem) resize(h *handle, size int64, from origin) error {
 		err = fs.mergeIfBehind(h.node) // the open has asked the cell
 	}
 	if err != nil {
-		return err
+		return fs.noteFailedChange(h, err)
 	}
 	return fs.edit(h, uint64(size), fs.lockBetweenWrites, func(n *node, d *draft) (effect, error) {
 		if from == byDescriptor && size < d.size && h.mayCutUnseen(known, size) {

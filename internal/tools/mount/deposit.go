@@ -1,22 +1,21 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"slices"
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"ledgerline/client"
 	"ledgerline/meta"
 )
 
 // This file is about files in a vault, which settle some time after the cell has closed their last writer's handle.
+// progress.go decides whether they may.
 
-// handOverRest is the wait between two tries to leave a failed deposit unlocked.
-const handOverRest = time.Second
+// depositRest is the wait between two tries to tell the cell whether a deposit is whole.
+const depositRest = time.Second
 
 // returnsToDeposit reports whether the process that made a file in a vault is opening it for the
 // second time. Later times do not count, or else it would keep the file unlocked by polling it.
@@ -50,134 +49,49 @@ func (fs *filesystem) mayBeInVault(n *node) bool {
 	return vaulted
 }
 
-// isUnfilledDeposit reports whether a file is in a vault, and none of its contents have been saved.
-func (fs *filesystem) isUnfilledDeposit(n *node) bool {
-	attr := n.stored()
-	return attr.Digest == meta.Digest{} && attr.Nlink > 0 && fs.mayBeInVault(n)
-}
+// isDeposit reports whether a vault may come to lock a file.
+func (fs *filesystem) isDeposit(n *node) bool { return n.stored().Nlink > 0 && fs.mayBeInVault(n) }
 
-// progress is how far the writer of a file has got with saving it.
-type progress struct {
-	// saved has its last save that the cell confirmed, and any later ones that are in doubt.
-	saved []client.Content
-	// unfinished says that it has changed the file, or failed to, since its last save that succeeded.
-	unfinished bool
-	// setback is why its latest change failed, unless that asked for what no file can hold.
-	setback error
-	// reported says that the mount has tried to tell the cell of that, since the last save was sent.
-	reported bool
-}
+// isBlank reports whether no bytes of a file are stored. The cell takes such a file for a part if a writer's session ends.
+func isBlank(attr meta.Attr) bool { return attr.Digest == meta.Digest{} }
 
-// noteSent follows a save that the cell has confirmed, or may have taken.
-func (p *progress) noteSent(content client.Content, confirmed bool) {
-	if confirmed {
-		p.saved = p.saved[:0]
-	}
-	p.saved = append(p.saved, content)
-	p.reported = false
-}
-
-// isPartOfDeposit reports whether a file in a vault holds what a writer saved before it went on. It needs the work lock.
-func (fs *filesystem) isPartOfDeposit(h *handle, attr *meta.Attr) bool {
-	isStored := func(c client.Content) bool { return c.Size == attr.Size && (c.Digest == attr.Digest || isHidden(attr)) }
-	return h.progress.unfinished && slices.ContainsFunc(h.progress.saved, isStored) && attr.Nlink > 0 && fs.mayBeInVault(h.node)
-}
-
-// noteChange follows a change of the contents, even one that failed. The cell hears
-// of it before the writer does, since the mount may be dead or cut off by the time of the save. It needs the work lock.
-func (fs *filesystem) noteChange(h *handle, err error) {
-	if err == syscall.EOPNOTSUPP || err == syscall.EINVAL {
-		return // the writer only learns what cannot be asked for
-	}
-	h.progress.unfinished = true
-	if err != syscall.EFBIG {
-		h.progress.setback = err
-	}
-	if !h.progress.reported {
-		h.progress.reported = true
-		fs.keepPartUnlocked(h)
-	}
-}
-
-// keepPartUnlocked keeps a part of a deposit from settling, until the next save. Contents that another
-// writer has saved since are left alone. Rules 5 refuse the request. It needs the work lock.
-func (fs *filesystem) keepPartUnlocked(h *handle) {
-	for range maxCommits {
-		attr := h.node.stored()
-		if h.session == nil || !fs.isPartOfDeposit(h, &attr) {
-			return
+// keepTrying repeats a try in the background, until it reports that it is done or the mount ends.
+func (fs *filesystem) keepTrying(try func() (done bool)) {
+	go func() {
+		for done := false; !done; done = fs.cell.closed.Load() || try() {
+			time.Sleep(depositRest)
 		}
-		_, err := fs.through(h, meta.Request{Op: meta.OpSetAttr, Flags: meta.Abandon, IfVersion: attr.Version, As: h.user})
-		if !errors.Is(err, meta.VersionMismatch) || fs.refresh(h.node) != nil {
-			return // the release tries once more
-		}
-	}
-}
-
-// finishDeposit comes before a close or an fsync. If a writer's last changes were refused, or saved as parts, the call has nothing to save,
-// and would succeed although the file could never settle. So the same contents are saved again, with the same times.
-// After a setback those may be only a part, so they stay unlocked and the close fails. It needs the work lock.
-func (fs *filesystem) finishDeposit(h *handle, isClosing bool) error {
-	if h.node.draft != nil || h.failure != nil || !fs.isPartOfDeposit(h, new(h.node.stored())) {
-		return nil
-	}
-	if h.progress.setback != nil {
-		if isClosing {
-			return h.progress.setback
-		}
-		return nil
-	}
-	return fs.editLocked(h, 1, func(_ *node, d *draft) (effect, error) {
-		d.repeats, d.keep = true, meta.SetMode|meta.SetMtime
-		return effect{}, nil
-	})
-}
-
-// breakOffDeposit follows a write that failed. Otherwise the close would save the part before it, and the vault would lock that.
-func (fs *filesystem) breakOffDeposit(h *handle, why error) {
-	n := h.node
-	n.work.Lock()
-	defer n.work.Unlock()
-	if h.failure != nil || !fs.isUnfilledDeposit(n) && !fs.isPartOfDeposit(h, new(n.stored())) {
-		return
-	}
-	_ = fs.abandon(n, why)
-	h.failure = why
-	go fs.updateKernel(n) // the write may hold a page
+	}()
 }
 
 // closeInCell closes the cell's handle, once the file has been detached.
 func (fs *filesystem) closeInCell(h *handle) {
-	n := h.node
-	if h.id == 0 || !h.writes() && !h.keepsUnsettled || !fs.mayBeInVault(n) {
-		closeHandle(h.session, n.inode, h.id)
-		return
+	if h.id == 0 || !h.writes() && !h.keepsUnsettled || !fs.mayBeInVault(h.node) {
+		closeHandle(h.session, h.node.inode, h.id)
+	} else if !fs.closeDeposit(h) {
+		fs.keepTrying(func() bool { return fs.closeDeposit(h) })
 	}
-	if n.failed.Load() && fs.isUnfilledDeposit(n) {
-		fs.closeFailedDeposit(h)
-		return
-	}
-	n.whileClosing(func() {
-		closeHandle(h.session, n.inode, h.id)
-		_ = fs.refresh(n) // at worst the ctime advances
-	})
 }
 
-// closeFailedDeposit leaves the file unlocked, so that the deposit can be repeated. Until that has been
-// arranged the handle stays open, which keeps the file from settling, and the session's end would do the rest.
-func (fs *filesystem) closeFailedDeposit(h *handle) {
-	if fs.closeThroughLastSession(h) {
-		return
+// closeDeposit reports whether it has closed a handle. That stays open, which keeps
+// the file from settling, until the cell knows whether the file is whole.
+func (fs *filesystem) closeDeposit(h *handle) bool {
+	n := h.node
+	n.work.Lock()
+	err := cmp.Or(fs.markPart(h), fs.keepBlankWhole(h))
+	mustNotLapse := h.hasLeftBlank() && !h.mayHaveLapsed()
+	n.work.Unlock()
+	if isUnanswered(err) {
+		return false
 	}
-	go func() {
-		for done := false; !done; done = fs.closeThroughLastSession(h) {
-			select {
-			case <-h.lost:
-				return
-			case <-time.After(handOverRest):
-			}
-		}
-	}()
+	if n.failed.Load() && isBlank(n.stored()) && fs.isDeposit(n) {
+		return isClosed(h.lost) || fs.closeThroughLastSession(h)
+	}
+	n.whileClosing(func() {
+		err = tryToClose(h.session, n.inode, h.id)
+		_ = fs.refresh(n) // at worst the ctime advances
+	})
+	return !isUnanswered(err) && !(mustNotLapse && h.mayBeLost())
 }
 
 // closeThroughLastSession reports whether it has closed a handle. The cell leaves a file without contents unlocked if its

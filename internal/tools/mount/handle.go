@@ -181,6 +181,7 @@ func (fs *filesystem) create(in *fuse.CreateIn, name string, out *fuse.CreateOut
 	h.id = reply.Handle
 	h.lost = fs.cell.watch(h.session, reply)
 	h.made = true
+	h.progress.finishedIn = h.id
 	h.noteOpener(in.Caller)
 	h.owner = reply.Attr.UID
 	inVault := reply.Vault.Inode != 0
@@ -525,11 +526,11 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	h.view.restIfClosed()
 	h.keepFormer(nil)
 	successor := slices.IndexFunc(n.handles, (*handle).writes)
+	fs.dropIfGivenUp(h)
 	if n.draft != nil && n.draft.handle == h {
 		h.closesEarly = false
 		err = fs.commit(n, h)
 	}
-	fs.keepPartUnlocked(h)
 	fs.endPause(h)
 	if n.edits != nil {
 		n.edits.writers = slices.DeleteFunc(n.edits.writers, func(other *handle) bool { return other == h })

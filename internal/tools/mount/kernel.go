@@ -267,11 +267,7 @@ func (v *view) publish(d *draft, e effect) {
 	n := v.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if d.repeats {
-		d.mtime = n.times.mtimeOf(&n.attr)
-	} else {
-		n.date(d)
-	}
+	n.date(d)
 	n.draft = d
 	for _, other := range n.views {
 		other.followLocked()

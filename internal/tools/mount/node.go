@@ -39,8 +39,8 @@ type node struct {
 	fetched client.Content
 	// lastSaved names what this mount last saved.
 	lastSaved client.Content
-	// savingPart says that the save which is under way is of a deposit whose writer has not finished.
-	savingPart bool
+	// savingEarly says that no writer has asked for the save which is under way.
+	savingEarly bool
 	// edits is there exactly while there is a draft.
 	edits *edits
 
@@ -89,8 +89,6 @@ type draft struct {
 	// keep says which of the mtime and the mode were set after the last write, and must
 	// survive storing it, and whether an atime waits for that.
 	keep meta.Set
-	// repeats says that it changes nothing, and so has whichever mtime the file has.
-	repeats bool
 }
 
 // edits is what a draft has had done to it, and by whom.

@@ -24,17 +24,25 @@ func (fs *filesystem) save(h, closing *handle) error {
 	if n.draft == nil && h.failure == nil && fs.wasDestroyed(h) {
 		return syscall.ESTALE
 	}
-	err := fs.finishDeposit(h, closing != nil)
-	if err != nil {
-		return err
+	err := asFailedSave(n, fs.finishDeposit(h, closing != nil))
+	if err == nil {
+		err = fs.commitFor(h, closing)
 	}
-	return fs.commitFor(h, closing)
+	if closing == nil {
+		fs.noteSync(h, err)
+	}
+	return err
+}
+
+// mayBeLost reports whether the cell's handle may have ended with its session.
+func (h *handle) mayBeLost() bool {
+	return isClosed(h.lost) || !h.session.KeptAlive(meta.CellOf(h.node.inode))
 }
 
 // wasDestroyed reports whether a file that had no name has ended with the handle's session.
 // It asks the cell only if that session may have been lost. It needs the work lock.
 func (fs *filesystem) wasDestroyed(h *handle) bool {
-	if h.session == nil || h.id == 0 || !isClosed(h.lost) && h.session.KeptAlive(meta.CellOf(h.node.inode)) {
+	if h.session == nil || h.id == 0 || !h.mayBeLost() {
 		return false
 	}
 	_, err := fs.through(h, meta.Request{Op: meta.OpStat})
@@ -67,6 +75,10 @@ func (fs *filesystem) commit(n *node, closing *handle) error {
 	if errors.Is(err, errLockLost) || errors.Is(err, meta.Retained) {
 		return fs.abandon(n, err)
 	}
+	return asFailedSave(n, err)
+}
+
+func asFailedSave(n *node, err error) error {
 	if isRefusal(err) {
 		return fmt.Errorf("storing inode %d: %v", n.inode, err)
 	}
@@ -117,8 +129,9 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 		}
 	}
 	var reply *meta.Reply
+	isPart := fs.isSavingPart(n)
 	sent := time.Now()
-	n.whileSaving(func() { reply, err = fs.point(n, &attr, content, closing) })
+	n.whileSaving(func() { reply, err = fs.point(n, &attr, content, closing, isPart) })
 	fs.store.Withdraw(context.Background(), content, err)
 	if err == nil || errors.Is(err, meta.OutcomeUnknown) {
 		for _, h := range n.edits.writers {
@@ -139,10 +152,8 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	n.fetched = content
 	n.lastSaved = content
 	n.failed.Store(false)
-	for _, h := range n.edits.writers {
-		h.progress.unfinished = false
-	}
-	d = n.draftToSave(&attr)
+	defer fs.noteSaved(n.edits.writers, isPart)
+	d = n.draftToSave()
 	n.endSavedDraft(&reply.Attr)
 	if denied := d.timesMissingFrom(&reply.Attr); denied != 0 && fs.shared {
 		// The cell has dated the save itself, since its author is not the owner, or no longer.
@@ -155,8 +166,8 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 }
 
 // point has the cell point a file, which has some attributes, at the stored contents of its draft.
-func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, closing *handle) (*meta.Reply, error) {
-	d := n.draftToSave(attr)
+func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, closing *handle, isPart bool) (*meta.Reply, error) {
+	d := n.draftToSave()
 	save := fs.through
 	if d.handle == closing && fs.mayCloseEarly(closing) {
 		save = fs.saveAndClose
@@ -165,11 +176,11 @@ func (fs *filesystem) point(n *node, attr *meta.Attr, content client.Content, cl
 		Op: meta.OpSetAttr, Set: meta.SetContent | meta.SetMtime | d.keep, IfVersion: attr.Version, As: d.author,
 		Size: content.Size, Digest: content.Digest, Value: content.Locator, Mode: attr.Mode, Mtime: d.mtime, Atime: d.atime,
 	}
-	if n.savingPart {
+	if isPart {
 		request.Flags |= meta.Abandon
 	}
 	reply, err := save(d.handle, request)
-	if errors.Is(err, meta.Invalid) && n.savingPart { // rules 5 lack the flag
+	if errors.Is(err, meta.Invalid) && isPart { // rules 5 lack the flag
 		request.Flags &^= meta.Abandon
 		reply, err = save(d.handle, request)
 	}

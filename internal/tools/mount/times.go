@@ -72,15 +72,10 @@ func (t *laterTimes) over(d draft) *draft {
 	return &d
 }
 
-// draftToSave takes the attributes that the save is to replace.
-func (n *node) draftToSave(base *meta.Attr) *draft {
+func (n *node) draftToSave() *draft {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	d := n.later.over(*n.draft)
-	if d.repeats {
-		d.mtime = base.Mtime
-	}
-	return d
+	return n.later.over(*n.draft)
 }
 
 // cellTime clamps a time to the range that the cell can hold, as Linux does for its own file systems.
@@ -222,7 +217,6 @@ func (n *node) applyToDraft(request *meta.Request, deferred meta.Set) {
 		return
 	}
 	d := *n.draft
-	d.repeats = d.repeats && request.Set&setsMtime == 0
 	if request.Set&meta.SetMtime != 0 {
 		d.mtime = request.Mtime
 		n.stamp()

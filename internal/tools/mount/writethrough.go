@@ -188,9 +188,11 @@ func (w *writeThrough) saveChange(h *handle) fuse.Status {
 		return w.status(h.failure)
 	}
 	status := w.status(w.savePart(n))
+	if status == fuse.OK {
+		return status
+	}
+	w.noteChange(h, syscall.Errno(status))
 	switch {
-	case status == fuse.OK:
-		w.noteChange(h, nil) // its writer has not said that this is all, so a vault must wait for the close or an fsync
 	case status == fuse.EIO, n.draft == nil:
 	case !slices.Equal(n.edits.writers, []*handle{h}):
 		return w.status(fmt.Errorf("storing inode %d together with another writer's change: %v", n.inode, status))
@@ -203,10 +205,10 @@ func (w *writeThrough) saveChange(h *handle) fuse.Status {
 	return status
 }
 
-// savePart is commit for a writer who may go on.
+// savePart is commit for a writer who may go on, so a vault must wait for the close or an fsync.
 func (w *writeThrough) savePart(n *node) error {
-	n.savingPart = w.mayBeInVault(n)
-	defer func() { n.savingPart = false }()
+	n.savingEarly = true
+	defer func() { n.savingEarly = false }()
 	return w.commit(n, nil)
 }
 
