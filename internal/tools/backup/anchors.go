@@ -17,7 +17,7 @@ import (
 )
 
 // A lock of rules 4 protects no path, and one of rules 5 perhaps only one (spec/SPEC.md §19). An import sees the whole
-// tree, so it protects them all. An inode that lies too deep is left alone, since it must be moved up to be reached.
+// tree, so it protects them all. An inode whose every link lies too deep is left alone, since it must be moved up to be reached.
 
 // claim is what some locks ask of each directory above them.
 type claim struct{ governanceSecond, complianceSecond, pins uint64 }
@@ -150,12 +150,12 @@ type anchorPlan struct {
 	locks   uint64
 
 	ancestry *ancestry
-	// shared has each locked shared file's claim, and the directories of all stubs.
+	// shared has each locked shared file, and the directories of all stubs.
 	shared *spill.Sorter
-	// claims has the ancestor beyond the near way of each directory that is too deep, and the claims of each one's entries.
+	// claims has the ancestor beyond the near way of each directory that is too deep, and the locked inodes in each directory.
 	claims *spill.Sorter
-	// holds has each held inode's pins and key, and its parents in order.
-	holds *spill.Sorter
+	// locked has each locked inode's claim, pins and key, and its parents in order.
+	locked *spill.Sorter
 	// sums has an ancestor of each directory, and the claims from less far beneath it than that is above.
 	sums *spill.Sorter
 	// keys has each directory's key, and in the end its claims.
@@ -165,7 +165,7 @@ type anchorPlan struct {
 func newAnchorPlan(s spill.Scratch, a *anchors, cell int, now time.Time) *anchorPlan {
 	return &anchorPlan{
 		anchors: a, scratch: s, cell: cell, now: now,
-		ancestry: newAncestry(s), shared: s.Sorter(), claims: s.Sorter(), holds: s.Sorter(), sums: s.Sorter(), keys: s.Sorter(),
+		ancestry: newAncestry(s), shared: s.Sorter(), claims: s.Sorter(), locked: s.Sorter(), sums: s.Sorter(), keys: s.Sorter(),
 	}
 }
 
@@ -174,7 +174,7 @@ func (p *anchorPlan) close() {
 		return
 	}
 	p.ancestry.close()
-	for _, s := range []*spill.Sorter{p.shared, p.claims, p.holds, p.sums, p.keys} {
+	for _, s := range []*spill.Sorter{p.shared, p.claims, p.locked, p.sums, p.keys} {
 		s.Close()
 	}
 }
@@ -192,13 +192,11 @@ func (p *anchorPlan) add(key, value []byte) error {
 	n := decodeNode(value)
 	if c := claimOf(&n, p.now); c != (claim{}) && n.Inode != meta.Root {
 		p.locks++
-		if c.pins > 0 {
-			p.row(p.holds, n.Inode, aboutRow, append(encoder{}.uint(n.anchor.pinned.first, n.anchor.pinned.last), key...))
-		}
+		p.row(p.locked, n.Inode, aboutRow, append(encoder{}.claim(c).uint(n.anchor.pinned.first, n.anchor.pinned.last), key...))
 		if table == sharedTable {
-			p.row(p.shared, n.Inode, aboutRow, encoder{}.claim(c))
+			p.row(p.shared, n.Inode, aboutRow, encoder{}.uint(n.Inode))
 		} else {
-			p.row(p.claims, above, ownRow, encoder{}.claim(c).uint(n.Inode))
+			p.row(p.claims, above, ownRow, encoder{}.uint(n.Inode))
 		}
 	}
 	if table != directoryTable {
@@ -217,7 +215,7 @@ func (p *anchorPlan) finish(ctx context.Context) error {
 	if p.locks == 0 {
 		return nil
 	}
-	for _, step := range []func(context.Context) error{p.markDeep, p.claimShared, p.acceptClaims, p.pinParents, p.sumUp, p.editDirectories} {
+	for _, step := range []func(context.Context) error{p.markDeep, p.claimShared, p.findParents, p.claimParents, p.sumUp, p.editDirectories} {
 		err := step(ctx)
 		if err != nil {
 			return err
@@ -233,31 +231,25 @@ func (p *anchorPlan) markDeep(ctx context.Context) error {
 
 // claimShared claims every place of a shared file.
 func (p *anchorPlan) claimShared(ctx context.Context) error {
-	return eachRow(ctx, p.shared, func(inode uint64, _ byte, about []byte, stub *decoder) {
+	return eachRow(ctx, p.shared, func(_ uint64, _ byte, about []byte, stub *decoder) {
 		if about != nil {
-			p.row(p.claims, stub.uint(), ownRow, encoder(about).uint(inode))
+			p.row(p.claims, stub.uint(), ownRow, about)
 		}
 	})
 }
 
-func (p *anchorPlan) acceptClaims(ctx context.Context) error {
+func (p *anchorPlan) findParents(ctx context.Context) error {
 	return eachRow(ctx, p.claims, func(directory uint64, _ byte, tooDeep []byte, value *decoder) {
-		c := value.claim()
-		if c.pins > 0 {
-			p.row(p.holds, value.uint(), ownRow, encoder{}.uint(directory, (&decoder{left: tooDeep}).uint()))
-		}
-		c.pins = 0
-		if tooDeep == nil {
-			p.row(p.sums, directory, ownRow, encoder{}.claim(c))
-		}
+		p.row(p.locked, value.uint(), ownRow, encoder{}.uint(directory, (&decoder{left: tooDeep}).uint()))
 	})
 }
 
-// parent is a directory in which a held inode has a place. beyond is 0 unless that place is too deep.
+// parent is a directory in which a locked inode has a place. beyond is 0 unless that place is too deep.
 type parent struct{ directory, beyond uint64 }
 
-func (p *anchorPlan) pinParents(ctx context.Context) error {
-	return eachNumber(ctx, p.holds, func(inode uint64, about *decoder, rows []*decoder) {
+func (p *anchorPlan) claimParents(ctx context.Context) error {
+	return eachNumber(ctx, p.locked, func(inode uint64, about *decoder, rows []*decoder) {
+		c := about.claim()
 		had := pinned{about.uint(), about.uint()}
 		var parents []parent
 		for _, row := range rows {
@@ -266,9 +258,12 @@ func (p *anchorPlan) pinParents(ctx context.Context) error {
 		if !slices.ContainsFunc(parents, func(above parent) bool { return above.beyond == 0 }) {
 			return
 		}
-		p.edit(inode, about.left, edit{pinned: pinned{parents[0].directory, parents[len(parents)-1].directory}})
+		if c.pins > 0 {
+			p.edit(inode, about.left, edit{pinned: pinned{parents[0].directory, parents[len(parents)-1].directory}})
+		}
 		for _, above := range slices.Compact(parents) {
-			if had.has(above.directory) {
+			p.row(p.sums, above.directory, ownRow, encoder{}.claim(claim{c.governanceSecond, c.complianceSecond, 0}))
+			if c.pins == 0 || had.has(above.directory) {
 				continue
 			}
 			p.row(p.sums, above.directory, ownRow, encoder{}.claim(claim{pins: 1}))
@@ -283,7 +278,7 @@ func (p *anchorPlan) pinParents(ctx context.Context) error {
 // The backup has been checked, so its tree has no cycle. The bound is for a file that has changed since.
 func (p *anchorPlan) sumUp(ctx context.Context) error {
 	for reach := uint64(1); reach <= meta.MaxNumber; reach *= 2 {
-		sent, err := p.sendUp(ctx)
+		sent, err := p.sendUp(ctx, reach)
 		if err != nil || !sent {
 			return err
 		}
@@ -295,8 +290,9 @@ func (p *anchorPlan) sumUp(ctx context.Context) error {
 	return nil
 }
 
-// sendUp adds up each directory's claims, and gives the sum to its ancestor as well.
-func (p *anchorPlan) sendUp(ctx context.Context) (sent bool, err error) {
+// sendUp adds up each directory's claims, and gives the sum to its ancestor as well, which is reach above it.
+// No second may go beyond the near way, since it cannot be taken back there as a pin is.
+func (p *anchorPlan) sendUp(ctx context.Context, reach uint64) (sent bool, err error) {
 	old := p.sums
 	defer old.Close()
 	p.sums = p.scratch.Sorter()
@@ -309,6 +305,9 @@ func (p *anchorPlan) sendUp(ctx context.Context) (sent bool, err error) {
 		p.row(p.sums, directory, ownRow, encoder{}.claim(sum))
 		if ancestor != 0 {
 			sent = true
+			if reach >= meta.MaxSteps {
+				sum = claim{pins: sum.pins}
+			}
 			p.row(p.sums, directory, aboutRow, encoder{}.uint(ancestor))
 			p.row(p.sums, ancestor, childRow, encoder{}.claim(sum).uint(directory))
 		}

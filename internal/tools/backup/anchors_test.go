@@ -56,7 +56,9 @@ func TestAnImportAnchorsTheWaysOfOlderLocks(t *testing.T) {
 	}
 	put(meta.Root, locked(file, meta.Governance, "at the top"))
 	put(last-1, locked(file+1, meta.Governance, "just within reach"))
-	put(last, locked(file+2, meta.Compliance, "too deep"))
+	tooDeep := locked(file+2, meta.Compliance, "too deep")
+	tooDeep.RetainUntil += int64(time.Hour) // so that its second would show
+	put(last, tooDeep)
 	linked := locked(file+3, meta.Compliance, "linked")
 	linked.links = 3
 	s[keyOf(sharedTable, linked.Inode, "")] = string(linked.encode())
@@ -84,7 +86,7 @@ func TestAnImportAnchorsTheWaysOfOlderLocks(t *testing.T) {
 			ofLinks := oneIf(i <= 9) + oneIf(i > last-meta.MaxSteps && i <= last) + oneIf(i <= 5 || i == twig)
 			want := claim{
 				governanceSecond: second * oneIf(i > meta.Root && i < last),
-				complianceSecond: second * oneIf(i > meta.Root && i <= 9 || i == twig),
+				complianceSecond: second * oneIf(i > meta.Root && i <= 9 || i > last-meta.MaxSteps && i <= last || i == twig),
 				pins:             oneIf(i == meta.Root) + oneIf(i <= 5) + oneIf(i < last) + ofLinks,
 			}
 			n := nodes[i]
@@ -169,5 +171,34 @@ func TestAnImportAnchorsRandomTreesOfTwoCells(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAnImportAnchorsARetainedLinkThatLiesTooDeep(t *testing.T) {
+	const lower, half = 2, meta.MaxSteps/2 + 2
+	var writes []meta.Request
+	for _, top := range []string{"lower", "upper"} {
+		for depth := range half + 1 {
+			writes = append(writes, meta.Request{Op: meta.OpMkdir, Flags: meta.Heavy, Path: top + strings.Repeat("/d", depth)})
+		}
+	}
+	way := strings.Repeat("/d", half)
+	s := madeUnderRules5(t, append(writes,
+		meta.Request{Op: meta.OpCreate, Path: "f"},
+		meta.Request{Op: meta.OpLink, Flags: meta.Heavy, Path: "f", ToPath: "lower" + way + "/f"},
+		meta.Request{Op: meta.OpRename, Flags: meta.Heavy, Path: "lower", ToPath: "upper" + way + "/lower"},
+		meta.Request{Op: meta.OpRetain, Path: "f", RetainMode: meta.Compliance, Until: math.MaxInt64})...)
+	_, restored := importOf(t, testJob(t), []state{s})
+	if nodesOf(restored[0])[lower].anchor.complianceSecond == 0 {
+		t.Error("the link can be moved within reach, where its path is unprotected")
+	}
+	anchored := 0
+	for _, n := range nodesOf(restored[0]) {
+		if n.anchor.complianceSecond != 0 {
+			anchored++
+		}
+	}
+	if anchored != meta.MaxSteps {
+		t.Errorf("%d directories are anchored, and not just the link's near way", anchored)
 	}
 }
