@@ -65,18 +65,42 @@ func (fs *filesystem) expectRetry(inode uint64, p place, thread uint32) {
 }
 
 // finishMoveInto holds that second walk up at the new parent, until the kernel has been shown the move.
+// Any other move would fail the call, and nothing tells where that is going, so the kernel is shown them all.
 func (fs *filesystem) finishMoveInto(parent uint64, thread uint32) {
 	move, found := fs.unshownMoves.take(witness{thread, parent})
 	if !found {
 		return
 	}
 	n := fs.nodes.get(move.directory)
-	if n == nil || !fs.hasMoved(n) || fs.showPlace(n) {
+	if n == nil || !fs.hasMoved(n) {
 		return
 	}
-	// The old parent may never be free. But once the kernel finds the old name gone, it forgets a directory that is not in use.
-	fs.walkTo(move.from.directory, move.from.name, func() bool { return true })
-	_ = fs.followMove(n) // the kernel fails the call itself
+	deadline := time.Now().Add(moveTime)
+	_ = fs.moves.catchUp(meta.CellOf(move.directory)) // at worst the kernel fails the call itself
+	for left := append([]unshownMove{move}, fs.tree.suspectsIn(meta.CellOf(move.directory))...); ; time.Sleep(retryTime) {
+		left = slices.DeleteFunc(left, func(move unshownMove) bool { return time.Now().After(deadline) || fs.showMove(move) })
+		if len(left) == 0 || fs.Cache > 0 || !fs.isOnItsDirectory() {
+			return
+		}
+	}
+}
+
+// showMove makes one try for a directory that may have moved, and reports whether no other is needed or of any use.
+func (fs *filesystem) showMove(move unshownMove) bool {
+	n, suspicion := fs.nodes.get(move.directory), fs.tree.suspicionOf(move.directory)
+	if n == nil || n.stored().Nlink == 0 || fs.refresh(n) != nil || n.stored().Nlink == 0 {
+		return true
+	}
+	isShown := !fs.hasMoved(n) || fs.showPlace(n)
+	if !isShown {
+		// The old parent may never be free. But once the kernel finds the old name gone, it forgets a directory that is not in use.
+		fs.walkTo(move.from.directory, move.from.name, func() bool { return true })
+		isShown = fs.showPlace(n)
+	}
+	if isShown {
+		fs.tree.clear(n.inode, suspicion)
+	}
+	return isShown
 }
 
 func (fs *filesystem) isWalker(thread uint32) bool { return thread != 0 && thread == fs.walker.Load() }

@@ -108,3 +108,18 @@ func (r *rig) checkNoCallGoesToTheOldParent() {
 			i, c.before, there.dir, c.after), c.want)
 	}
 }
+
+func TestARenameMeetsTwoDirectoriesThatAnotherMountHasMoved(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for _, flags := range []uint{0, unix.RENAME_EXCHANGE} {
+		top := fmt.Sprint(flags, "/")
+		for _, name := range []string{"old/one/below", "old/two", "first", "second"} {
+			r.ok(os.MkdirAll(here.path(top+name), 0o755))
+		}
+		r.ok(unix.Rename(there.path(top+"old/one"), there.path(top+"first/one")))
+		r.ok(unix.Rename(there.path(top+"old/two"), there.path(top+"second/two")))
+		r.ok(unix.Renameat2(unix.AT_FDCWD, here.path(top+"first/one"), unix.AT_FDCWD, here.path(top+"second/two"), flags))
+		must(os.Stat(there.path(top + "second/two/below")))
+	}
+}

@@ -1,6 +1,11 @@
 package mount
 
-import "ledgerline/meta"
+import (
+	"cmp"
+	"slices"
+
+	"ledgerline/meta"
+)
 
 // This file is about the directories in the kernel's tree that may have moved. The cell
 // shows no parent for one that has been removed, so only its list of moves can tell.
@@ -32,6 +37,19 @@ func (t *kernelTree) suspectAll(cell int) {
 			t.suspectLocked(directory)
 		}
 	}
+}
+
+// suspectsIn returns those of a cell, the latest first.
+func (t *kernelTree) suspectsIn(cell int) (moves []unshownMove) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for directory := range t.suspects {
+		if meta.CellOf(directory) == cell {
+			moves = append(moves, unshownMove{directory, t.places[directory]})
+		}
+	}
+	slices.SortFunc(moves, func(a, b unshownMove) int { return cmp.Compare(t.suspects[b.directory], t.suspects[a.directory]) })
+	return moves
 }
 
 // mayBeLost reports whether a directory that is gone may have had a later parent than the kernel's.
