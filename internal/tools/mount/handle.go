@@ -132,17 +132,19 @@ func (fs *filesystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 }
 
 // openExisting leaves to the kernel what it has rules of its own for: all but
-// regular files, another user's file in a sticky directory, and one where groups count that only the kernel knows.
+// regular files, and one where groups count that only the kernel knows.
 func (fs *filesystem) openExisting(in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	status := fs.Lookup(nil, &in.InHeader, name, &out.EntryOut)
 	if status != fuse.OK {
 		return status
 	}
 	v := fs.nodes.view(out.NodeId)
-	isForeign := fs.shared && out.Uid != in.Uid && fs.nodes.get(in.NodeId).stored().Mode&syscall.S_ISVTX != 0
 	needsGroups := fs.guessesGroups(in.Caller) && out.Uid != in.Uid && out.Gid != in.Gid && (out.Mode>>3^out.Mode)&0o7 != 0
 	status = fuse.Status(syscall.ESTALE)
-	if v.node.stored().Type == meta.TypeFile && !isForeign && !needsGroups {
+	isFile := v.node.stored().Type == meta.TypeFile
+	if isFile && fs.shared && isProtectedRegular(fs.nodes.get(in.NodeId).stored(), out.Uid, in.Uid, protectedRegular()) {
+		status = fuse.EACCES
+	} else if isFile && !needsGroups {
 		request := fuse.OpenIn{InHeader: in.InHeader, Flags: in.Flags}
 		request.NodeId = out.NodeId
 		status = fs.Open(nil, &request, &out.OpenOut)
