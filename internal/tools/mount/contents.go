@@ -230,7 +230,7 @@ func (fs *filesystem) appendTo(n *node, d *draft, data []byte) (int, error) {
 
 func (fs *filesystem) writeDraft(n *node, data []byte, offset int64) (int, error) {
 	if n.scratch.Size() >= blob.LargeBytes && fs.outgrewQuota(n) {
-		return n.scratch.WriteOnce(data, offset) // a stream would take room in the store that its volume does not have
+		return fs.writeBeyondQuota(n, data, offset)
 	}
 	return n.scratch.Write(data, offset, fs.streamOf(n))
 }

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -83,4 +84,24 @@ func TestADepositThatFindsNoRoomForItsRestStaysUnlocked(t *testing.T) {
 	if r.isLocked("v/f") {
 		t.Error("half a deposit is locked")
 	}
+}
+
+func TestALargeFileNeedsNoScratchIfItsQuotaHasRoomByItsClose(t *testing.T) {
+	r := newRig(t)
+	must(r.session.Mkdir(t.Context(), "d", 0o777))
+	data := bytes.Repeat([]byte("x"), 3*blob.LargeBytes)
+	r.ok(r.session.SetQuota(t.Context(), "d", 100, uint64(len(data))+quotaBytes))
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("d/old", ""))
+	r.ok(os.Truncate(here.path("d/old"), int64(len(data))))
+	r.scratchOf("12m")
+	file := r.open(here.path("d/new"))
+	must(file.Write(data))
+	r.ok(os.Truncate(here.path("d/old"), 0))
+	r.ok(file.Close())
+	r.holdsLarge(there.path("d/new"), data)
+
+	// What could never be saved may not fill the store.
+	_, err := r.open(here.path("d/endless")).Write(bytes.Repeat(data, 2))
+	r.want(err, syscall.ENOSPC)
 }

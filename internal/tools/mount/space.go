@@ -1,7 +1,10 @@
 package mount
 
 import (
+	"cmp"
+	"errors"
 	"math"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -57,6 +60,30 @@ func (fs *filesystem) outgrewQuota(n *node) bool {
 		e.isTooLarge = size > e.room
 	}
 	return size > e.room
+}
+
+// writeBeyondQuota keeps such a draft in the temporary folder, since a stream would take room in the store that its volume does not have.
+// If that is full, the draft is streamed after all, for as long as it could be saved once other files have gone.
+func (fs *filesystem) writeBeyondQuota(n *node, data []byte, offset int64) (int, error) {
+	count, failure := n.scratch.WriteOnce(data, offset)
+	isFull := failure == nil && count < len(data) || errors.Is(failure, syscall.ENOSPC) || errors.Is(failure, syscall.EDQUOT)
+	if !isFull {
+		return count, failure
+	}
+	reply, err := fs.reach(n, n.placeFor(anyThread), meta.Request{Op: meta.OpUsage}, fs.cell.do)
+	if err != nil {
+		return count, failure
+	}
+	limit := cmp.Or(reply.Usage.ByteLimit, math.MaxUint64)
+	if uint64(n.scratch.Size()) > limit {
+		return count, failure
+	}
+	n.edits.room = limit
+	more, err := n.scratch.Write(data[count:], offset+int64(count), fs.streamOf(n))
+	if count > 0 {
+		err = nil // the next write meets it
+	}
+	return count + more, err
 }
 
 // roomLeft allows for a figure that is over its limit, or below zero after a count that was not exact.
