@@ -4,6 +4,7 @@ package archive
 
 import (
 	"fmt"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -13,25 +14,24 @@ import (
 	"ledgerline/meta"
 )
 
-func TestAKillDuringAReplacementLocksNoPartialFile(t *testing.T) {
+func TestAKillAfterAFailedRenameLocksNoPartialFile(t *testing.T) {
 	r := newRig(t)
-	r.shell("echo draft > old; echo deed > f")
-	r.makeVault(time.Hour)
-	r.put("old", "/vault/f")
-	victim := r.client
-	kill := sync.OnceFunc(func() { go victim.Close() })
+	r.shell("echo deed > f")
+	r.makeVault(settlingTime)
+	victim, session := r.client, r.session.ID()
+	kill := sync.OnceFunc(func() {
+		r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpCreate, Path: "/vault/f"}})
+		go victim.Close()
+	})
 	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
 		if renames(calls) {
 			kill()
-			return gatewaytest.Overloaded
+			return gatewaytest.Unanswered
 		}
 		return gatewaytest.Answered
 	})
 	_, _ = Put(t.Context(), &Deposit{Session: r.session, Store: r.store}, r.local("f"), "/vault/f", r) // it is killed
-	r.become(gatewaytest.Admin)
-	if left := r.find("/vault", Query{}, "name", PartialPrefix+"*", "size", "+0"); left != nil {
-		t.Errorf("a whole file is kept under its partial name: %q", left)
-	}
+	r.expectNoLockedPartial(session)
 }
 
 func TestAUsersFalseLocatorCountsAsNoLoss(t *testing.T) {
@@ -45,5 +45,18 @@ func TestAUsersFalseLocatorCountsAsNoLoss(t *testing.T) {
 	r.become(gatewaytest.Admin)
 	if found, _, _ := r.verify(Verification{}, "/"); found != nil {
 		t.Errorf("nothing was lost, but verify finds %q", found)
+	}
+}
+
+func TestAPutThatIsRepeatedAtOnceHasAVaultLockAnEqualPart(t *testing.T) {
+	r := newRig(t)
+	r.shell("umask 022; echo deed > f")
+	r.makeVault(5 * settlingTime)
+	must(0, os.Chtimes(r.local("f"), time.Time{}, time.Unix(0, r.leavePart("/vault/f", "deed\n").Mtime)))
+	r.put("f", "/vault/f")
+	r.failed(nil)
+	r.awaitSettlingTime("/vault/witness")
+	if !isLocked(must(r.client.Stat(t.Context(), "/vault/f"))) {
+		t.Error("the deposit was reported as done, and is not locked")
 	}
 }

@@ -128,8 +128,10 @@ type placing struct {
 	partial string
 	// found is what had its name there, or nil.
 	found *meta.Attr
-	// hasTwin says that a file with the right contents has its name, and is to give way unasked only for the sake of a link.
+	// hasTwin says that a file with the right contents has its name, and is to give way unasked only for the sake of a link, or of a vault's lock.
 	hasTwin bool
+	// seal is nil unless its copy waits for that write, to be locked by a vault.
+	seal *meta.Request
 }
 
 func (p *placing) request(op meta.Op, name string) *meta.Request {

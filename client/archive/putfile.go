@@ -242,6 +242,9 @@ func (p *putter) putFile(e *placing, found *meta.Attr) (*meta.Attr, error) {
 		return kept, err
 	}
 	made, err := p.depositWhole(s, found)
+	if s.onlyToSettle && errors.Is(err, meta.Retained) { // it was locked meanwhile
+		return p.keep(e, found, s.xattrs)
+	}
 	if err == nil {
 		p.copied.Add(1)
 		p.bytes.Add(made.Size)
@@ -263,7 +266,7 @@ func (p *putter) examine(s *source, found *meta.Attr) (kept *meta.Attr, err erro
 	switch {
 	case err != nil:
 	case isStored:
-		kept, err = p.keep(s.placing, found, s.xattrs)
+		kept, err = p.keepFile(s, found)
 		why = "its copy has other attributes"
 	case matches:
 		why = "the store lacks its copy's contents, or they are damaged; `ledgerline verify --repair-from` can mend a locked file"
@@ -303,6 +306,8 @@ type source struct {
 	digest []byte
 	// fillsEmpty says that the empty file which has its name is to get its contents.
 	fillsEmpty bool
+	// onlyToSettle says that the file which has its name would do, if a vault were sure to lock it.
+	onlyToSettle bool
 	// store makes its contents durable for a new file.
 	store func(file *meta.Attr) (client.Content, error)
 }
@@ -358,6 +363,7 @@ func (s *source) checkUnchanged() error {
 // deposit makes a file under its partial name, and gives it its own once it is whole. Until then the file is empty and open for
 // writing, so a vault does not lock it, even if the session ends. It would lock a file that had its contents and not yet its
 // name. So in a vault those two writes leave together, unless they replace a file, which must stay if the first fails.
+// Then the contents are saved as a part.
 func (p *putter) deposit(s *source, replaced *meta.Attr, together bool) (*meta.Attr, error) {
 	create := s.request(meta.OpCreate, "")
 	create.Flags |= meta.AndOpen
@@ -395,9 +401,13 @@ func (p *putter) fill(s *source, created *meta.Reply, replaced *meta.Attr, toget
 	save.Op, save.Flags, save.Handle, save.IfVersion = meta.OpClose, meta.AndSet|s.Weight(), created.Handle, file.Version
 	save.Set |= meta.SetContent
 	save.Size, save.Digest, save.Value = content.Size, content.Digest, content.Locator
-	if together {
+	switch {
+	case together:
 		file, err = p.saveAndName(s.placing, save, file.Inode)
-	} else {
+	case s.in.inVault:
+		defer func() { s.seal = nil }()
+		file, err = p.saveAsPart(s.placing, save)
+	default:
 		file, err = p.change(save)
 	}
 	if err == nil && isBlob(content.Locator) {
@@ -405,6 +415,9 @@ func (p *putter) fill(s *source, created *meta.Reply, replaced *meta.Attr, toget
 	}
 	if err == nil && !together {
 		err = p.name(s.placing, file.Inode, replaced)
+	}
+	if err == nil {
+		err = p.finishSeal(s.placing)
 	}
 	return file, err
 }

@@ -109,8 +109,12 @@ func renameOf(e *placing, inode uint64) *meta.Request {
 	return rename
 }
 
-func (p *putter) rename(ctx context.Context, request *meta.Request) error {
-	_, err := p.bulk.Do(ctx, request)
+func (p *putter) rename(ctx context.Context, e *placing, request *meta.Request) (err error) {
+	if e.seal != nil {
+		err = p.renameAndSeal(ctx, e, request)
+	} else {
+		_, err = p.bulk.Do(ctx, request)
+	}
 	if errors.Is(err, meta.Exists) {
 		return errOvertaken
 	}
@@ -123,13 +127,13 @@ func (p *putter) finishRename(e *placing, inode uint64, named client.Outcome) er
 	if named.Err == nil || errors.Is(named.Err, meta.OutcomeUnknown) {
 		return named.Err
 	}
-	return p.rename(context.WithoutCancel(p.ctx), renameOf(e, inode))
+	return p.rename(context.WithoutCancel(p.ctx), e, renameOf(e, inode))
 }
 
 // name gives a whole entry its own name, if that is free or still has what was examined, which may be nil.
 func (p *putter) name(e *placing, inode uint64, examined *meta.Attr) error {
 	if examined == nil {
-		return p.rename(p.ctx, renameOf(e, inode))
+		return p.rename(p.ctx, e, renameOf(e, inode))
 	}
 	if examined.Nlink > 1 {
 		turn := &p.turns[examined.Inode%uint64(len(p.turns))]
@@ -182,7 +186,7 @@ func (p *putter) replace(e *placing, inode uint64, old *meta.Attr) error {
 
 // renameOver is replace by one write, wherever that can be had.
 func (p *putter) renameOver(e *placing, rename *meta.Request, old *meta.Attr) error {
-	err := p.rename(p.ctx, rename)
+	err := p.rename(p.ctx, e, rename)
 	switch {
 	case errors.Is(err, meta.CrossVolume): // among several cells, nothing is renamed over a top-level file
 		return p.removeAndRename(e, rename.IfInode, old, rename.Flags&meta.IfClosed)

@@ -1,0 +1,94 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"ledgerline/meta"
+)
+
+// A vault never locks a file that is marked as a part (spec/SPEC.md §8, the state abandoned). To seal a file is to take that mark away.
+
+// sealOf returns the write that seals a file if it has an entry's name, and gives it the original's mtime.
+func sealOf(e *placing, file *meta.Attr) *meta.Request {
+	seal := e.request(meta.OpSetAttr, e.name)
+	seal.Set, seal.IfInode = meta.SetSize|meta.SetMode|meta.SetMtime, file.Inode
+	seal.Size, seal.Mode, seal.Mtime = file.Size, file.Mode, e.Attr.Mtime
+	return seal
+}
+
+// saveAsPart saves and closes a partial file, and leaves its seal to the rename. The mtime
+// waits for the seal too, so that a later run can tell if that has not come.
+func (p *putter) saveAsPart(e *placing, saveAndClose *meta.Request) (*meta.Attr, error) {
+	save := *saveAndClose
+	save.Op, save.Flags, save.Set = meta.OpSetAttr, meta.Abandon|e.Weight(), save.Set&^meta.SetMtime
+	file, err := p.change(&save)
+	if errors.Is(err, meta.Invalid) { // rules 5 lack the flag
+		return p.change(saveAndClose)
+	}
+	if err != nil {
+		return nil, err
+	}
+	e.seal = sealOf(e, file)
+	_, err = p.bulk.Do(p.ctx, &meta.Request{Op: meta.OpClose, Handle: save.Handle})
+	return file, err
+}
+
+// renameAndSeal sends the two in one frame. The seal goes by the new name, and so fails if the rename does.
+func (p *putter) renameAndSeal(ctx context.Context, e *placing, rename *meta.Request) error {
+	outcomes := p.bulk.DoPair(ctx, rename, new(*e.seal))
+	if outcomes[1].Err == nil {
+		e.seal = nil
+	}
+	return outcomes[0].Err
+}
+
+// finishSeal follows a rename whose seal may have failed, and goes on though the run has been stopped.
+func (p *putter) finishSeal(e *placing) error {
+	if e.seal == nil {
+		return nil
+	}
+	_, err := p.bulk.Do(context.WithoutCancel(p.ctx), e.seal)
+	if err != nil {
+		return fmt.Errorf("%w: its copy may never settle; run the command again", err)
+	}
+	return nil
+}
+
+// keepFile is keep for a regular file, which a deposit that broke off may have left whole, but marked. No read shows the mark, and a seal starts
+// the settling time anew, so frequent runs must not seal every file that has yet to settle. They seal one that is changed anyway, or is overdue.
+func (p *putter) keepFile(s *source, found *meta.Attr) (*meta.Attr, error) {
+	e := s.placing
+	if !e.in.inVault || found.RetainMode != 0 || isLocked(found) {
+		return p.keep(e, found, s.xattrs)
+	}
+	usage, err := p.bulk.Do(p.ctx, &meta.Request{Op: meta.OpUsage, At: e.in.attr.Inode, Flags: e.Weight()})
+	if err != nil {
+		return nil, err
+	}
+	changes, err := p.lacking(e, found, s.xattrs)
+	if err != nil {
+		return nil, err
+	}
+	vault := usage.Vault
+	if len(changes) == 0 && time.Since(time.Unix(0, found.Ctime)).Milliseconds() < int64(vault.SettleMillis) {
+		return p.keep(e, found, s.xattrs)
+	}
+	// The end of a dead writer's session would mark a file without a digest again. A vault with no mode may have locked it unseen.
+	if found.Digest == (meta.Digest{}) && vault.Mode != 0 && p.owns(found) {
+		s.onlyToSettle = true
+		e.hasTwin = !p.replacing.isAsked && !isLeftEmpty(found)
+		return nil, nil
+	}
+	kept, err := p.keep(e, found, s.xattrs)
+	if err != nil {
+		return nil, err
+	}
+	sealed, err := p.applyGuarded(e, kept, sealOf(e, kept))
+	if errors.Is(err, meta.Retained) {
+		return kept, nil
+	}
+	return sealed, err
+}
