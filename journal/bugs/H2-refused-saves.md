@@ -31,4 +31,4 @@ One copy takes room while its save is tried. A blob whose save is in doubt, or w
 
 ## Attacked
 
-A streamed draft in a folder was refused twice, and saved whole once the quota had room. A draft that is over its quota and too large for `$TMPDIR` now has its write fail, even if room is freed before the close.
+A streamed draft in a folder was refused twice, and saved whole once the quota had room. A draft that is over its quota and too large for `$TMPDIR` had its write fail, even if room was freed before the close: [RP4](RP4-a-draft-beyond-its-quota.md).

@@ -20,10 +20,10 @@ It does so only after `EFBIG`. After any other failure the close repeats that er
 
 A program that ignores such a failure, and changes nothing more, has its close fail.
 
-## What remains
+## The first fix was too narrow
 
-If the header was not synced, the close still saves it, and the vault locks it, as on 5b613b91.
+If the header was not synced, the close still saved it. [One mechanism](TH5-TH6-TH8-a-deposits-mark.md) now covers both.
 
 ## Test
 
-`TestADepositThatFindsNoRoomForItsRestStaysUnlocked`. It fails without the fix.
+`TestADepositThatFindsNoRoomForItsRestStaysUnlocked` and `TestADepositThatIsGivenUpAfterAFailureStaysUnlocked`. Each fails without the fix.

@@ -1,0 +1,30 @@
+# TH2: a repeated `put` left a deposit unlocked
+
+## Who found it
+
+Independent testing of the clients and connectors, on a8b21141 or later.
+
+## How it showed
+
+A mount died before it closed a file that it had saved whole. `put` then said "unchanged", and the file never settled.
+
+## Cause
+
+Only a write of contents or size ends the state *abandoned*, and `put` sent neither for equal contents.
+
+## Fix
+
+`put` gives such a file its size again, if it changes its attributes anyway or the file is overdue (`client/archive/putseal.go`). Doing so for every unsettled file was rejected: a job that runs more often than the settling time would keep all its files unlocked.
+A file with no digest is made anew, since the end of a dead writer's session would abandon it again. While that session lasts, `put` fails as for any file that is open, unless replacing was asked for.
+
+## Cost
+
+A few reads for each equal file that shows no retention. In a vault of mode `none` also one refused write for each.
+
+## What remains
+
+A run within the settling time passes over an abandoned file that has all the original's attributes, its mtime included. A later run mends that. A full fix needs a rule: the section attr shows whether a member is abandoned.
+
+## Test
+
+`TestARepeatedPutHasAVaultLockWhatABrokenDepositLeft` fails without the fix. `TestARepeatedPutDelaysNoSettling` guards the other side. The known test `TestAPutThatIsRepeatedAtOnceHasAVaultLockAnEqualPart` shows the rest.
