@@ -142,7 +142,7 @@ func (fs *filesystem) retryMark(h *handle) {
 // markPart sets the mark if it is due. Rules 5 refuse the request.
 func (fs *filesystem) markPart(h *handle) error {
 	n, p := h.node, &h.progress
-	mayHaveLeftPart := p.inDoubt && (p.setback() != nil || slices.Contains(n.handles, h))
+	mayHaveLeftPart := p.unfinished && p.inDoubt && (p.setback() != nil || slices.Contains(n.handles, h))
 	if p.marked || !h.hasLeftPart() && !mayHaveLeftPart || !fs.isDeposit(n) {
 		return nil
 	}
