@@ -10,7 +10,8 @@ import (
 
 // BareProtocol is the name, in TLS's ALPN, of a pipeline without gRPC. It has
 // the same port, certificates, items and limits as Metadata.Pipeline, at a
-// fraction of the memory and time for each connection.
+// fraction of the memory and time for each connection. Its numbers are the cell's own,
+// so a client of several cells must translate them (meta.Reply.Globalize).
 //
 // The connection is the one stream. Each frame is a header and a body: the
 // header is a byte for the Kind and three for the body's length, big-endian. A

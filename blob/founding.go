@@ -53,7 +53,7 @@ func surveyCell(ctx context.Context, c *client.Client, status *client.Status, in
 
 // checkAdmin asks for something that only an administrator may.
 func checkAdmin(ctx context.Context, c *client.Client) error {
-	_, err := c.Do(ctx, &meta.Request{Op: meta.OpStat, As: new(meta.User)})
+	_, err := c.Do(client.PassingRoot(ctx), &meta.Request{Op: meta.OpStat, As: new(meta.User)})
 	return err
 }
 

@@ -149,3 +149,23 @@ func TestAUserRenamesHerVolumeToAnyFreeName(t *testing.T) {
 		must(0, ada.Rmdir(ctx, "/data"))
 	}
 }
+
+func TestTheRootIsNotStaleWhileTheFirstCellIsDown(t *testing.T) {
+	cells, u := threeCells(t)
+	set := must(u.SetXattr(t.Context(), "/", "user.note", "confirmed"))
+	cells[0].Gateways[0].Kill()
+	if got, err := u.client.Stat(t.Context(), "/"); err == nil && got.Version != set.Version {
+		t.Errorf("the root lacks a confirmed change: got %+v after %+v", got, set)
+	}
+	must(u.client.Stat(client.PassingRoot(t.Context()), "/"))
+}
+
+func TestAStepThatStaysAtTheRootNeedsTheRightToSearchIt(t *testing.T) {
+	cells, admin := threeCells(t)
+	must(admin.Chmod(t.Context(), "/", 0o700))
+	u := join(t, cells[0], gatewaytest.User, ample)
+	for _, path := range []string{"/..", "/.", "/../.."} {
+		expect(t, errorOf(u.client.Stat(t.Context(), path)), meta.AccessDenied)
+		must(admin.client.Stat(t.Context(), path))
+	}
+}

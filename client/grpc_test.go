@@ -3,6 +3,7 @@ package client_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -194,5 +195,150 @@ func TestANumberedWriteFindsThatAnotherCellsVolumeExists(t *testing.T) {
 	mkdir := meta.Request{Op: meta.OpMkdir, Path: "/one", Session: u.ownSession(t), ID: 1}
 	for range 2 {
 		expect(t, errorOf(u.client.Do(t.Context(), &mkdir)), meta.Exists)
+	}
+}
+
+func TestNoUserMakesAStrayThroughASymlinkOfTheSameFrame(t *testing.T) {
+	cells, admin := threeCells(t)
+	must(admin.MakeVolume(t.Context(), "/deeds", 0o755, "cell-0"))
+	must(join(t, cells[0], gatewaytest.User, ample).MakeVolume(t.Context(), "/hers", 0o755, "cell-1"))
+	made := inOneFrame(t, byGRPC(t, cells, 1, gatewaytest.User),
+		meta.Request{Op: meta.OpSymlink, Path: "hers/up", Value: "/"}, meta.Request{Op: meta.OpMkdir, Path: "hers/up/deeds"})
+	if made.Code == meta.OK {
+		t.Error("a user has made a stray")
+	}
+}
+
+func TestNoUserMakesAStrayByAPathThatChangesAfterTheCheck(t *testing.T) {
+	cells, admin := threeCells(t)
+	ctx, ada, second := t.Context(), join(t, cells[0], gatewaytest.User, ample), byGRPC(t, cells, 1, gatewaytest.User)
+	var id uint64
+	for _, session := range []uint64{0, must(second.OpenSession(ctx, &api.OpenSessionRequest{TtlMs: 600_000})).Session & meta.MaxNumber} {
+		for _, op := range []meta.Op{meta.OpMknod, meta.OpLink, meta.OpRename} {
+			// Each of these is exchanged for a symlink, after which the way leads to the root.
+			for way, target := range map[string]string{"d": "/", "f": "/", "none": "/", "d/..": ".", "f/..": ".", "none/..": "."} {
+				id++
+				v := fmt.Sprint("v", id)
+				must(ada.MakeVolume(ctx, v, 0o755, "cell-1"))
+				must(ada.Mkdir(ctx, v+"/d", 0o755))
+				must(ada.Create(ctx, v+"/f", 0o644, client.Content{}))
+				must(ada.Create(ctx, v+"/source", 0o644, client.Content{}))
+				changed := v + "/" + strings.TrimSuffix(way, "/..")
+				justBefore(cells[1], op, meta.Request{Op: meta.OpRmdir, Path: changed}, meta.Request{Op: meta.OpUnlink, Path: changed},
+					meta.Request{Op: meta.OpSymlink, Path: changed, Value: target})
+				write := meta.Request{Op: op, Path: v + "/source", ToPath: v + "/" + way + "/deeds"}
+				if op == meta.OpMknod {
+					write = meta.Request{Op: op, Path: write.ToPath, Type: meta.TypeFIFO}
+				}
+				if session != 0 {
+					write.Session, write.ID = session, id
+				}
+				code := inOneFrame(t, second, write).Code
+				if _, err := must(admin.client.Admin("cell-1")).Do(ctx, &meta.Request{Op: meta.OpStat, Path: "deeds"}); err == nil {
+					t.Fatalf("%v by way of %s has made a stray, and got %v", op, way, code)
+				}
+			}
+		}
+	}
+}
+
+func TestAUsersProgramWritesThroughAnySymlinkOfItsCell(t *testing.T) {
+	cells, _ := threeCells(t)
+	ctx, ada, second := t.Context(), join(t, cells[0], gatewaytest.User, ample), byGRPC(t, cells, 1, gatewaytest.User)
+	must(ada.MakeVolume(ctx, "/hers", 0o755, "cell-1"))
+	must(ada.Mkdir(ctx, "/hers/d", 0o755))
+	for name, target := range map[string]string{"absolute": "/hers/d", "relative": "d", "file": "/hers/d/f"} {
+		must(ada.Symlink(ctx, target, "/hers/"+name))
+	}
+	for _, way := range []string{"/hers/d/", "/hers/absolute/", "/hers/relative/", "/hers/d/../d/", "/hers/../hers/d/"} {
+		must(second.Create(ctx, &api.CreateRequest{Path: way + "f"}))
+		expect(t, codeIn(second.Create(ctx, &api.CreateRequest{Path: way + "f/g"})), meta.NotDirectory)
+		must(second.Link(ctx, &api.LinkRequest{Path: "/hers/file", Follow: true, ToPath: way + "g"}))
+		must(second.Rename(ctx, &api.RenameRequest{Path: way + "g", ToPath: "/hers/g"}))
+		must(second.Rename(ctx, &api.RenameRequest{Path: "/hers/d/f", ToPath: way + "h"}))
+	}
+}
+
+func TestARenameInASessionThatLosesARaceIsToldSo(t *testing.T) {
+	cells, u := threeCells(t)
+	ctx, first := t.Context(), byGRPC(t, cells, 0, gatewaytest.Admin)
+	rename := &api.RenameRequest{Path: "/new", ToPath: "/current", Session: u.ownSession(t)}
+	for range 2 { // onto a free name, and onto a taken one
+		must(u.Create(ctx, "/new", 0o644, client.Content{}))
+		justBefore(cells[0], meta.OpRename, meta.Request{Op: meta.OpUnlink, Path: "current"}, meta.Request{Op: meta.OpCreate, Path: "current"})
+		rename.RequestId++
+		expect(t, codeIn(first.Rename(ctx, rename)), meta.Conflict)
+		expect(t, codeIn(first.Rename(ctx, rename)), meta.Conflict)
+		rename.RequestId++
+		must(first.Rename(ctx, rename))
+	}
+}
+
+func TestAVolumeThatIsMadeDuringAWriteByADetourKeepsItsName(t *testing.T) {
+	for _, path := range []string{"v/up/deeds", "v/../deeds"} {
+		for _, write := range []meta.Request{{Op: meta.OpUnlink, Path: path}, {Op: meta.OpRename, Path: "v/f", ToPath: path}} {
+			cells, u := threeCells(t)
+			must(u.MakeVolume(t.Context(), "/v", 0o755, "cell-0"))
+			must(u.Symlink(t.Context(), "/", "/v/up"))
+			must(u.Create(t.Context(), "/v/f", 0o644, client.Content{}))
+			justBefore(cells[0], write.Op, meta.Request{Op: meta.OpSymlink, Path: "deeds", Value: "deeds/moved-to-cell-1/in-place-of-0"})
+			if code := inOneFrame(t, byGRPC(t, cells, 0, gatewaytest.Admin), write).Code; code != meta.NotPermitted {
+				t.Errorf("%v at %q got %v", write.Op, path, code)
+			}
+		}
+	}
+}
+
+func TestNoVaultIsMadeBeneathAStray(t *testing.T) {
+	cells, u := threeCells(t)
+	ctx, second := t.Context(), byGRPC(t, cells, 1, gatewaytest.Admin)
+	must(u.MakeVolume(ctx, "/genuine", 0o755, "cell-1"))
+	must(second.Mkdir(ctx, &api.MkdirRequest{Path: "/stray"}))
+	for path, want := range map[string]meta.Code{"/deeds": meta.NotPermitted, "/stray/deeds": meta.NotPermitted, "/genuine/deeds": meta.OK} {
+		must(second.Mkdir(ctx, &api.MkdirRequest{Path: path}))
+		if got := inOneFrame(t, second, meta.Request{Op: meta.OpMakeVault, Path: path, TTL: 60_000}).Code; got != want {
+			t.Errorf("a vault at %s got %v", path, got)
+		}
+	}
+}
+
+func TestNoUserTakesTheNameOfAVaultThatIsNotReserved(t *testing.T) {
+	cells, u := threeCells(t)
+	must(u.MakeVolume(t.Context(), "/deeds", 0o777, "cell-1"))
+	must(u.Do(t.Context(), &meta.Request{Op: meta.OpMakeVault, Path: "/deeds", TTL: 60_000}))
+	for cell := range cells {
+		for _, write := range []meta.Request{
+			{Op: meta.OpUnlink, Path: "deeds"},
+			{Op: meta.OpRename, Path: "deeds", ToPath: "old"},
+			{Op: meta.OpMkdir, Path: "deeds"},
+			{Op: meta.OpSymlink, Path: "deeds", Value: "deeds/moved-to-cell-2/in-place-of-0"},
+		} {
+			if inOneFrame(t, byGRPC(t, cells, cell, gatewaytest.User), write).Code == meta.OK {
+				t.Errorf("cell %d took her %v", cell, write.Op)
+			}
+		}
+	}
+}
+
+func TestAPipelineGivesALaterHolderAHigherToken(t *testing.T) {
+	cells, u := threeCells(t)
+	ctx, second := t.Context(), byGRPC(t, cells, 1, gatewaytest.Admin)
+	must(u.MakeVolume(ctx, "/films", 0o755, "cell-1"))
+	earlier := must(u.Acquire(ctx, "/films", meta.Exclusive, ample))
+	must(0, earlier.Release(ctx))
+	session := inOneFrame(t, second, meta.Request{Op: meta.OpOpenSession, TTL: 600_000}).Session
+	later := inOneFrame(t, second, meta.Request{Op: meta.OpAcquire, Path: "films", LeaseMode: meta.Exclusive, TTL: 600_000, Session: session, ID: 1})
+	if later.Code != meta.OK {
+		t.Fatal(later.Code)
+	}
+	if later.Lease.ID <= earlier.ID {
+		t.Errorf("the lower token %d was granted after %d", later.Lease.ID, earlier.ID)
+	}
+	fenced := meta.Request{Op: meta.OpMkdir, At: later.Lease.Inode, Path: "d", Lease: later.Lease.ID, Session: session, ID: 2}
+	if made := inOneFrame(t, second, fenced); made.Attr.Inode != must(u.client.Stat(ctx, "/films/d")).Inode {
+		t.Errorf("a write with those numbers got %+v", made)
+	}
+	if code := inOneFrame(t, second, meta.Request{Op: meta.OpStat, At: meta.InCell(2, 2)}).Code; code != meta.CrossVolume {
+		t.Errorf("another cell's number got %v", code)
 	}
 }

@@ -140,7 +140,7 @@ func (t *trip) replaceAtTop(ctx context.Context, from *cell, h home, r meta.Requ
 		return t.renameOntoItself(ctx, from, source, r)
 	case h.cell != from || source.Type != meta.TypeDirectory || r.Flags&meta.Exchange != 0:
 		return nil, meta.CrossVolume
-	case h.entry.Type != meta.TypeDirectory:
+	case h.entry.Type != meta.TypeDirectory && !t.isNumbered(): // whose refusal the cell must keep
 		return nil, meta.NotDirectory
 	}
 	r.IfInode = cmp.Or(r.IfInode, source.Inode)
@@ -271,10 +271,20 @@ func (t *trip) forOtherRoots(ctx context.Context, first *cell) (*meta.Request, e
 	return &r, nil
 }
 
+type passingKey struct{}
+
+// PassingRoot returns a context for a caller that reads the root only to go on from it. While the first cell is down, a Stat of
+// the root then gives another cell's in place of meta.NoMajority. Only its type, mode, owner and locks are to be believed.
+func PassingRoot(ctx context.Context) context.Context {
+	return context.WithValue(ctx, passingKey{}, true)
+}
+
 // statRoot reads the first cell's root, which alone has the times, the size and the xattrs.
-// Another stands in only for a cell that is down, since every path of a mount passes the root.
 func (t *trip) statRoot(ctx context.Context) (*meta.Reply, error) {
-	first, read := t.client.cells()[0], &meta.Request{Op: meta.OpStat, As: t.As}
+	first, read := t.client.cells()[0], &meta.Request{Op: meta.OpStat, Path: t.Path, As: t.As} // a "." needs the right to search
+	if isSideTrip := t.began.IsZero(); !isSideTrip && ctx.Value(passingKey{}) == nil {
+		return first.do(ctx, nil, read)
+	}
 	limited, cancel := context.WithTimeoutCause(ctx, first.untilDown(), errTripOver)
 	defer cancel()
 	reply, err := first.do(limited, nil, read)

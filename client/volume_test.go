@@ -311,7 +311,7 @@ func TestTheOtherCellsServeWithoutTheFirst(t *testing.T) {
 	must(u.MakeVolume(ctx, "/there", 0o755, "cell-2"))
 	cells[0].Gateways[0].Kill()
 	late := join(t, cells[0], gatewaytest.Admin, ample)
-	must(late.client.Stat(ctx, "/"))
+	must(late.client.Stat(client.PassingRoot(ctx), "/"))
 	must(late.MkdirAll(ctx, "/there/a/b", 0o755))
 	expect(t, errorOf(late.client.Stat(ctx, "/there/missing")), meta.NotFound)
 	must(u.client.Stat(ctx, "/there/a/b"))

@@ -117,6 +117,10 @@ func TestAWideFilesChangeIsAboveEveryLinkOnceThatIsConfirmed(t *testing.T) {
 
 func TestACursorAndAPathGiveNoChangesOfAnotherCell(t *testing.T) {
 	cells, _ := threeCells(t)
+	expectNoChangesOfAnotherCell(t, cells)
+}
+
+func expectNoChangesOfAnotherCell(t *testing.T, cells []*gatewaytest.Cell) {
 	u, ctx := join(t, cells[0], gatewaytest.Admin, ample), t.Context()
 	must(u.MakeVolume(ctx, "/one", 0o755, "cell-1"))
 	must(u.MakeVolume(ctx, "/two", 0o755, "cell-2"))

@@ -69,7 +69,7 @@ func WithoutDotDot(ctx context.Context, c *client.Client, whole string) (string,
 		return whole, nil
 	}
 	end := at + len("..")
-	dir, err := c.Stat(ctx, whole[:end])
+	dir, err := c.Stat(client.PassingRoot(ctx), whole[:end])
 	if errors.Is(err, meta.NotFound) {
 		return "", fmt.Errorf(`%w: ".." can follow only a directory that is still there`, err)
 	}

@@ -148,7 +148,7 @@ func reserveVaultCommand() *cobra.Command {
 		Short: "Keep other cells from taking the top-level name above a vault",
 		Long: `Keep other cells from taking the top-level name above a vault, for good.
 
-"vault create" does this. Do it again for each vault after a cell is added.`,
+"vault create" does this for the cells that exist. Gateways keep users from the name even without it.`,
 		Args: cobra.MinimumNArgs(1),
 	}, func(in *invocation) error {
 		return in.eachPath(in.args, func(path string) error {

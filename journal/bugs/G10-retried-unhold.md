@@ -27,3 +27,13 @@ Both need the retry record to hold the last step's reply, which is a change of t
 
 The change was read, and the case was run again with and without its trigger.
 What remains has a test in `client/known_cells_test.go`.
+
+## Other ways, rejected by argument
+
+| Way | Why not |
+|---|---|
+| A gateway remembers the last reply | A retry mostly goes to another gateway. |
+| Lift the hold without the ID, and then keep an empty write under it | After a crash between the two, the retry would lift a later hold. |
+| Note each finished `Unhold` in an xattr of the root | It changes the root, once for each such file of a tree. |
+
+The rule that would end it: a reply to `Unhold` that has `more` is not kept, so that the gateway can send every step under the client's ID.

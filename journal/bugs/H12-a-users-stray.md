@@ -14,7 +14,7 @@ Only clients kept top-level names unique.
 
 Outside the first cell, a gateway takes a user's top-level name only if its forwards lead there (`gateway/topnames.go`). The later requests of a frame whose paths begin alike wait with it (`heldback.go`).
 
-## Cost, and what remains
+## Cost, and what the first fix left
 
 Such a name costs a handshake with each cell on its way. A path that may reach the top by a symlink costs a read, which the Go client's never does.
 A user who changes a symlink between that read and her write can still make a stray. To send the write by the directory's number would end that, but would make every program's paths through symlinks lose their atomicity. Strays that exist stay.
@@ -26,4 +26,13 @@ A user who changes a symlink between that read and her write can still make a st
 ## Attacked
 
 The change was read, and the case was run again with and without its trigger. Paths of `.` and `..` up to and past the limit of steps made no stray. A symlink in the same frame does, with no race. A paused first cell showed RO3.
-What remains has a test in `client/known_cells_test.go`.
+
+## The second fix
+
+The gateway puts the write in a form that no change of the path can lead to the top (`gateway/toppaths.go`). If the paths have no `..` and pass the root after no symlink, it adds the flag `Direct`, and the write stays atomic.
+Otherwise it names the directory by number. A path that leads to none is made sure to fail, and is still sent, since it may be a retry.
+
+Paths of the second kind lose their atomicity, as in the Go client. In a session, a write whose path changes between the read and the write can get `LOOP` or `INVALID`, with no effect. So does one that passes an absolute symlink of its own frame.
+A rename or link costs a second read.
+
+Tests: `TestNoUserMakesAStrayThroughASymlinkOfTheSameFrame`, `TestNoUserMakesAStrayByAPathThatChangesAfterTheCheck`, `TestAUsersProgramWritesThroughAnySymlinkOfItsCell`.

@@ -27,3 +27,5 @@ A reader that demands a number fails there, and must take `cursor_text`.
 ## Attacked
 
 The change was only read.
+
+The other half is shown by `client.TestACursorGivesNoChangesOfAnotherCellThatHasLeapt`, with a leap of 2^38 numbers.

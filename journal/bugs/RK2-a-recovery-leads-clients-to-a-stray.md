@@ -13,5 +13,11 @@ The gateways then write forwards only for entries with a voucher, which no stray
 
 **Test.** `gateway.TestARecoveryThatShowedNoLossLeadsOnlyToVouchedVolumes`, `monitor.TestALeapIsLosslessOnlyIfNoLossIsLeftToMend`, `recovery.TestOnlyALogThatIsShownToBeWholeIsCalledLossless`.
 
-**What remains.** After `admit` or `--accept-loss` a stray still gets a forward, as `gateway.TestARecoveryThatMayHaveLostWritesLeadsToNoStray` shows. To demand a voucher there would bring TC7 back:
+**What that left.** After `admit` or `--accept-loss` a stray still gets a forward, as `gateway.TestARecoveryThatMayHaveLostWritesLeadsToNoStray` shows. To demand a voucher there would bring TC7 back:
 a file has none, and a volume gets none if the first cell dies just after its forward, which is when that is lost. The stray takes nobody's name, so this is the lesser harm.
+
+**The second fix.** Gateways record the strays that they meet in `trusted.ledgerline.strays` of their root (`gateway/strays.go`), before they confirm the making of one and in each sweep, and leave those out of what a mending cell is told.
+They record one only if the cell in which its way ends says that it has no forward to mend, or TC7 would be back. An older gateway never says so.
+An entry that could never be checked is still taken for a volume, since nothing tells it from one. Only an administrator can make such a stray now ([H12](H12-a-users-stray.md)).
+It costs a walk for each top-level file outside the first cell, as it is made and in each sweep. Typed calls now wait for their vouchers too.
+Tests: the one above, `TestAStrayIsKnownAsOneOnceItsMakingIsConfirmed`, `TestAnEntryWhoseForwardIsYetToBeMendedIsNotTakenForAStray`.

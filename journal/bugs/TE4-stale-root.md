@@ -14,7 +14,7 @@ Another cell's root was taken after 250 ms.
 
 It stands in only once the first cell has not served the client for 3 s. To refuse even then was rejected: mounts are promised to start, and to pass the root, while the first cell is down.
 
-## Cost, and what remains
+## Cost, and what the first fix left
 
 The first such reads of an outage wait 3 s. In a longer outage the root's size, times and count of xattrs are still the other cell's.
 
@@ -25,4 +25,12 @@ The first such reads of an outage wait 3 s. In a longer outage the root's size, 
 ## Attacked
 
 The change was read, and the case was run again with and without its trigger. With the first cell's gateway paused, a client's first `Stat` of `/` took 3.2 s and later ones 0.25 s. `mkdir -p`, `put` and `mv` in the second cell did not wait.
-What remains has a test in `client/known_cells_test.go`.
+
+## The second fix
+
+`Stat` of `/` is the first cell's or `NO_MAJORITY`. Another cell's root stands in only for a caller that says by `client.PassingRoot` that it just goes on from there, as `put` and the mount do.
+
+A mount's own root still shows the other cell's size and times. The kernel asks alike for a `stat` and for its check of a path, so to refuse one would stop every volume.
+
+Test: `TestTheRootIsNotStaleWhileTheFirstCellIsDown`. `TestTheOtherCellsServeWithoutTheFirst` demanded the stand-in of a plain `Stat`, and now asks for it.
+What remains is shown by `mount.TestAMountsRootIsNotStaleWhileTheFirstCellIsDown`.

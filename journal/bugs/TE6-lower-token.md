@@ -14,7 +14,7 @@ Only the Go client added the cell's index to numbers.
 
 Gateways do so for every typed call (`gateway/numbers.go`). They still take a number without it, so that sessions outlast an upgrade.
 
-## Cost, and what remains
+## Cost, and what the first fix left
 
 Outside the first cell a gRPC program sees other numbers than before, which a gateway that has yet to be upgraded does not know. `Pipeline` still carries the cell's own, as the specification's bytes.
 
@@ -25,4 +25,10 @@ Outside the first cell a gRPC program sees other numbers than before, which a ga
 ## Attacked
 
 The change was read, and the case was run again with and without its trigger.
-What remains has a test in `client/known_cells_test.go`.
+
+## The second fix
+
+Gateways translate the bytes of a gRPC `Pipeline` too (`meta/cellreply.go`), and the directories in its recalls. A program that adds the index itself must do so by a bitwise or.
+Outside the first cell that costs a copy of each reply, which was not timed. The bare pipeline keeps the cell's own numbers, which the Go clients of all releases expect and translate.
+
+Tests: `TestAPipelineGivesALaterHolderAHigherToken`, `meta.TestAReplysBytesGetTheSameNumbersAsItsFields`.

@@ -17,7 +17,7 @@ It refuses by sending a forbidden write under the same ID, so that a retry gets 
 
 The vouching now shares that walk. Its own compared a cell's inode numbers with the cluster's, and so went on through an obsolete forward, and could vouch for a stray.
 
-## Cost, and what remains
+## Cost, and what the first fix left
 
 One or two more reads for such a write, unless its paths plainly stay below the top. A forward that counts can no longer be unlinked.
 At the top the write is guarded by what was read, so in a session a race can give it `VERSION_MISMATCH` or `EXISTS`. A forward that is made between the read and the write is not protected if the path passes a symlink or `..`, or, before rules 7, if it takes the place of a rename's target.
@@ -29,4 +29,12 @@ At the top the write is guarded by what was read, so in a session a race can giv
 ## Attacked
 
 The change was read, and the case was run again with and without its trigger. Paths of `.` and `..` up to and past the limit of steps took no forward. A symlink in the same frame did (RO4), and contended renames showed RO2.
-What remains has a test in `client/known_cells_test.go`.
+
+## The second fix
+
+The paths are first settled as for [H12](H12-a-users-stray.md). So a write that reaches the top by a detour is guarded like any other, and one below the top needs no guard, whatever its name.
+
+A write in a session that loses a race at the top now gets `CONFLICT`, and so does its retry. It cannot be made to succeed: the cell has kept the guard's refusal under its ID, and any other ID of that slot is the client's to use.
+Success needs a rule: a flag with which `Unlink` and `Rename` refuse to take a forward even for an operator. The known test demanded success, and its successor demands the refusal, no effect, and success under a new ID.
+
+Tests: `TestARenameInASessionThatLosesARaceIsToldSo`, `TestAVolumeThatIsMadeDuringAWriteByADetourKeepsItsName`.

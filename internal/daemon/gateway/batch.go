@@ -41,10 +41,14 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 	if len(request) > meta.MaxRequestBytes {
 		return meta.Invalid
 	}
+	request, err := b.pipeline.localized(request)
+	if err != nil {
+		return meta.CrossVolume
+	}
 	who, start := b.pipeline.who, len(b.calls)
 	calls := append(append(b.calls, who.encoded...), request...)
 	var decoded meta.Call
-	err := checkInto(&decoded, calls[start:])
+	err = checkInto(&decoded, calls[start:])
 	ifInode := decoded.IfInode
 	if err == nil {
 		err = bindLocator(&decoded.Request, b.pipeline.gateway.cellIndex, who.admin)
@@ -125,7 +129,7 @@ func (b *batch) Deliver(index uint64, reply []byte) {
 	if r.caching != nil {
 		p.gateway.holders.follow(p, r.caching, reply)
 	}
-	p.outbox.put(r.tag, p.fit(reply), instead)
+	p.outbox.put(r.tag, meta.WithNumbersInCell(p.numbersCell(), p.fit(reply)), instead)
 	p.stir()
 	p.who.account.settle(1, r.end-r.start)
 	if b.answered++; b.answered == len(b.requests) {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -129,28 +128,8 @@ func (r heldRequest) conclude(outcome error) {
 func (r heldRequest) send(request *meta.Request) {
 	who, sent := r.write.who, r.Request
 	sent.Op, sent.Weight, sent.Call = request.Op, request.Weight(), request.Append(slices.Clone(who.encoded))
-	// In a session the cell would only repeat its answer.
-	if r.check != nil && request.Session == 0 && !bytes.Equal(sent.Call, r.Call) {
-		sent.To = recipient(func(reply []byte) { r.heedGuard(sent.Call, reply) })
+	if r.check != nil {
+		sent.To = recipient(func(reply []byte) { r.heedRace(sent, reply) })
 	}
 	who.gateway.submit(who, sent)
-}
-
-// heedGuard passes on an answer, unless a guard that the check has added may have caused it.
-func (r heldRequest) heedGuard(sent, reply []byte) {
-	who, code := r.write.who, codeOf(reply)
-	own := requestIn(who, r.Request)
-	// If a second check has read what the first did, it is the client's guard that fails.
-	failsOwnGuard := own.IfInode|own.IfVersion|own.IfTarget|own.IfTargetVersion != 0 && bytes.Equal(sent, r.failed)
-	lostRace := code == meta.VersionMismatch && !failsOwnGuard || code == meta.Exists && own.Flags&meta.NoReplace == 0
-	switch {
-	case !lostRace:
-		r.To.Deliver(r.Tag, reply)
-	case r.rechecks == maxRechecks:
-		r.To.Deliver(r.Tag, meta.Overloaded.Reply())
-	default:
-		r.write.Request, r.failed = own, sent
-		r.rechecks++
-		go who.gateway.checkAndConclude([]heldRequest{r})
-	}
 }

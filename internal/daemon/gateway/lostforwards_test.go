@@ -117,3 +117,55 @@ func expectNoWayToAStray(t *testing.T, leap func(*gatewaytest.Cell)) {
 func TestARecoveryThatShowedNoLossLeadsOnlyToVouchedVolumes(t *testing.T) {
 	expectNoWayToAStray(t, (*gatewaytest.Cell).LeapWithoutLoss)
 }
+
+func TestARecoveryThatMayHaveLostWritesLeadsToNoStray(t *testing.T) {
+	expectNoWayToAStray(t, (*gatewaytest.Cell).Leap)
+}
+
+func TestAStrayIsKnownAsOneOnceItsMakingIsConfirmed(t *testing.T) {
+	cells := gatewaytest.Start(t, 1).Grow(1)
+	ctx := t.Context()
+	second := api.NewMetadataClient(dialWith(t, cells[1], cells[1].Credentials(gatewaytest.Admin).ClientConfig("cell-1")))
+	for _, program := range []api.MetadataClient{api.NewMetadataClient(dial(t, cells[0], gatewaytest.Admin)), second} {
+		gatewaytest.Eventually(t, "service", func() bool { return errorOf(program.Stat(ctx, &api.PathRequest{Path: "/"})) == nil })
+	}
+	must(second.Mkdir(ctx, &api.MkdirRequest{Path: "/a"}))
+	must(second.Create(ctx, &api.CreateRequest{Path: "/b"}))
+	must(gateway.DoOwn(ctx, cells[1].Gateways[0].Actor, meta.Request{Op: meta.OpMkdir, Path: "lost"}))
+	cells[0].Leap()
+	awaitForward(t, cells[0], "lost") // which is mended last
+	for _, stray := range []string{"a", "b"} {
+		if _, err := gateway.DoOwn(ctx, cells[0].Gateways[0].Actor, meta.Request{Op: meta.OpStat, Path: stray}); err != meta.NotFound {
+			t.Errorf("/%s has a forward (%v)", stray, err)
+		}
+	}
+}
+
+func TestAnEntryWhoseForwardIsYetToBeMendedIsNotTakenForAStray(t *testing.T) {
+	cells := gatewaytest.Start(t, 1).Grow(2)
+	must(gateway.DoOwn(t.Context(), cells[1].Gateways[0].Actor, meta.Request{Op: meta.OpMkdir, Path: "lost"}))
+	cells[2].Gateways[0].Kill()
+	cells[0].Leap()
+	awaitAlarms(t, cells[0], "an alarm", func(alarms string) bool { return strings.Contains(alarms, "compare its root") })
+	must(0, gateway.Sweep(t.Context(), cells[1].Gateways[0].Actor))
+	cells[2].Gateways[0].Start()
+	awaitForward(t, cells[0], "lost")
+}
+
+func TestAVoucherThatAUserForgedIsDropped(t *testing.T) {
+	cells := gatewaytest.Start(t, 1).Grow(1)
+	do := func(cell int, r meta.Request) *meta.Reply {
+		return must(gateway.DoOwn(t.Context(), cells[cell].Gateways[0].Actor, r))
+	}
+	voucher := func(name string) string {
+		return forward.Voucher(name, meta.InCell(1, do(1, meta.Request{Op: meta.OpMkdir, Path: name}).Attr.Inode))
+	}
+	do(0, meta.Request{Op: meta.OpMkdir, Path: "taken"})
+	do(0, meta.Request{Op: meta.OpSymlink, Path: "genuine", Value: forward.Target("genuine", 1, 0)})
+	genuine := voucher("genuine")
+	do(1, meta.Request{Op: meta.OpSetXattr, Name: meta.HomesXattr, Value: voucher("taken") + genuine + voucher("free")})
+	must(0, gateway.DropForgedVouchers(t.Context(), cells[1].Gateways[0].Actor))
+	if left := do(1, meta.Request{Op: meta.OpGetXattr, Name: meta.HomesXattr}).Value; left != genuine {
+		t.Errorf("the vouchers are %x, and not %x", left, genuine)
+	}
+}

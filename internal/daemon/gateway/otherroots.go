@@ -25,7 +25,11 @@ const (
 	// rootPatience is how long it waits before it tries another gateway, and rootIdleTime how long it may be silent.
 	rootPatience = time.Second
 	rootIdleTime = time.Minute
+	// lacksNoForward follows the code NotFound, from a cell that has none to mend. Older gateways neither send nor read it.
+	lacksNoForward = "!"
 )
+
+var errMayBeLost = errors.New("the cell in which a name's way ends may have lost its forward")
 
 // askOwn submits a request as the gateway itself, and waits for the answer. It is not for the actor.
 func (g *gateway) askOwn(ctx context.Context, r meta.Request) (string, error) {
@@ -78,10 +82,14 @@ func (g *gateway) serveRoot(conn net.Conn) {
 			return
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), rootIdleTime)
+		wasMended := !g.mayLackForwards()
 		answer, err := g.askOwn(ctx, meta.Request{Op: meta.OpStat, Path: name})
 		cancel()
 		if err != nil {
 			return
+		}
+		if codeOf([]byte(answer)) == meta.NotFound && wasMended && !g.mayLackForwards() {
+			answer += lacksNoForward
 		}
 		_, _ = fmt.Fprintf(conn, "%q\n", answer) // the next read meets the same error
 	}
@@ -91,6 +99,8 @@ func (g *gateway) serveRoot(conn net.Conn) {
 type otherRoots struct {
 	gateway *gateway
 	byCell  map[int]*otherRoot
+	// mayBeLost says that the latest walk ended in a cell that lacks the name, and may have lost its forward.
+	mayBeLost bool
 }
 
 // otherRoot tries each of a cell's gateways once, so that a cell which is down costs only the first name its wait.
@@ -112,10 +122,12 @@ func (o *otherRoots) look(ctx context.Context, cell int, name string) (*meta.Att
 		o.byCell[cell] = root
 	}
 	for root.conn != nil || root.connect(ctx, o.gateway.sisterDialer(root.cell, rootProtocol)) {
-		reply, err := decodeAnswer(root.ask(name))
+		answer, err := root.ask(name)
+		reply, err := decodeAnswer(answer, err)
 		if err == nil {
 			return &reply.Attr, nil
 		} else if err == meta.NotFound {
+			o.mayBeLost = answer[1:] != lacksNoForward
 			return nil, err
 		}
 		root.hangUp()
@@ -129,6 +141,7 @@ const nowhere = -1
 // follow returns a name's home, and whether its way passes this cell, which has the given entry or nil.
 func (o *otherRoots) follow(ctx context.Context, name string, own *meta.Attr) (home int, passed bool, err error) {
 	g := o.gateway
+	o.mayBeLost = false
 	home, err = forward.Follow(name, 0, len(g.cells()), func(cell int) (entry *meta.Attr, err error) {
 		if cell == g.cellIndex {
 			entry, passed = own, true
@@ -149,6 +162,15 @@ func (o *otherRoots) follow(ctx context.Context, name string, own *meta.Attr) (h
 		return home, passed, nil
 	}
 	return home, passed, err
+}
+
+// isStray judges an entry of this cell's root that is no forward.
+func (o *otherRoots) isStray(ctx context.Context, entry meta.Entry) (bool, error) {
+	home, _, err := o.follow(ctx, entry.Name, &entry.Attr)
+	if err == nil && o.mayBeLost {
+		err = errMayBeLost
+	}
+	return err == nil && home != o.gateway.cellIndex, err
 }
 
 func (o *otherRoots) close() {

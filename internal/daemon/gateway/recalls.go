@@ -158,6 +158,9 @@ func (hs *cacheHolders) tell(directories []uint64, now node.Ticks) {
 		delete(hs.byDirectory, directory)
 	}
 	for p, directories := range recalled {
+		for i, directory := range directories {
+			directories[i] = meta.InCell(p.numbersCell(), directory)
+		}
 		p.outbox.expect(1)
 		p.outbox.put(api.RecallTag, append(meta.Cached.Reply(), meta.NumberList(slices.Compact(directories)...)...), meta.Cached)
 		p.stir()

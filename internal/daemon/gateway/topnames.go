@@ -16,7 +16,7 @@ import (
 // whatever program a client runs. Before a write that may give or take such a name, they follow its forwards:
 //
 //   - Nobody removes, moves or replaces a forward that counts. The paths beyond it may be locked.
-//   - No user makes a name whose home is elsewhere.
+//   - No user makes a name whose home is elsewhere, and nobody makes a vault beneath such a name.
 //   - Anybody may have an obsolete forward removed.
 
 var (
@@ -38,7 +38,7 @@ func (n writtenName) isPlainlyTop() bool { return n.at <= meta.Root && len(n.ste
 
 func (n writtenName) mayBeTop(flags meta.Flags) bool {
 	steps := n.steps()
-	return n.at <= meta.Root && len(steps) == 1 || len(steps) > 1 && (flags&meta.Direct == 0 || slices.Contains(steps, ".."))
+	return n.at <= meta.Root && len(steps) == 1 || len(steps) > 1 && (flags&meta.Direct == 0 || n.climbs())
 }
 
 // split returns a path to the directory, and the name in it.
@@ -82,6 +82,8 @@ func (g *gateway) topCheckFor(who *identity, r *meta.Request) topCheck {
 		return topWrite.keepForwards
 	case !who.admin && g.cellIndex > 0 && nameGivenBy(r).path != "" && nameGivenBy(r).mayBeTop(r.Flags):
 		return topWrite.keepHome
+	case who.admin && g.cellIndex > 0 && r.Op == meta.OpMakeVault:
+		return topWrite.keepVaultAtHome
 	}
 	return nil
 }
@@ -91,21 +93,38 @@ func isClearing(r *meta.Request) bool {
 	return r.Op == meta.OpUnlink && r.IfInode != 0 && r.Session == 0 && writtenName{r.At, r.Path}.isPlainlyTop()
 }
 
-// lstat reads as the writer, and at her cost. It returns nil for a path at which the write would fail or find nothing.
-func (w topWrite) lstat(ctx context.Context, at uint64, path string) (*meta.Attr, error) {
+// stat reads as the writer, and at her cost.
+func (w topWrite) stat(ctx context.Context, read meta.Request) (*meta.Attr, error) {
 	g := w.who.gateway
-	read := meta.Request{Op: meta.OpStat, At: at, Path: path, Flags: w.Flags & meta.Direct, As: w.As}
+	read.Op, read.As = meta.OpStat, w.As
+	read.Flags |= w.Flags & meta.Direct
 	call := read.Append(slices.Clone(w.who.encoded))
 	reply, err := decodeAnswer(await(ctx, g, func(answer func(string)) {
 		g.submit(w.who, voter.Request{Op: read.Op, Weight: read.Weight(), Call: call, To: recipient(func(reply []byte) { answer(string(reply)) })})
 	}))
-	if err == nil {
-		return &reply.Attr, nil
+	if err != nil {
+		return nil, err
 	}
-	if code, ok := err.(meta.Code); ok && !code.Refused() && code != meta.OutcomeUnknown {
+	return &reply.Attr, nil
+}
+
+// lstat returns nil for a path at which the write would fail or find nothing.
+func (w topWrite) lstat(ctx context.Context, at uint64, path string) (*meta.Attr, error) {
+	attr, err := w.stat(ctx, meta.Request{At: at, Path: path})
+	if isVoted(err) {
 		return nil, nil
 	}
-	return nil, err
+	return attr, err
+}
+
+// isVoted reports whether an error is the executors' answer.
+func isVoted(err error) bool {
+	code, ok := err.(meta.Code)
+	return ok && !code.Refused() && code != meta.OutcomeUnknown
+}
+
+func (w topWrite) subjectRead() meta.Request {
+	return meta.Request{Flags: w.Flags & meta.Follow, Session: w.Session, Handle: w.Handle, At: w.At, Path: w.Path, HintAt: w.HintAt, HintName: w.HintName}
 }
 
 // follow is forward.Follow from the first cell. A caller's walks take turns, since each costs the other cells a handshake.
@@ -120,12 +139,32 @@ func (w topWrite) follow(ctx context.Context, name string, own *meta.Attr) (home
 
 // keepHome checks a write that gives a name.
 func (w topWrite) keepHome(ctx context.Context) error {
+	err := w.settlePaths(ctx)
 	given := nameGivenBy(w.Request)
-	path, name := given.split()
-	directory, err := w.lstat(ctx, given.at, path)
-	if directory == nil || directory.Inode != meta.Root || name == "." || name == ".." || len(name) > meta.MaxName {
+	_, name := given.split()
+	if err != nil || !given.isPlainlyTop() || name == "." || name == ".." || len(name) > meta.MaxName {
 		return err
 	}
+	return w.demandHome(ctx, name)
+}
+
+// keepVaultAtHome checks a MakeVault. Beneath a stray, anybody could make the vault's path in the name's home, where clients would find it.
+func (w topWrite) keepVaultAtHome(ctx context.Context) error {
+	top, err := w.stat(ctx, w.subjectRead())
+	for err == nil && top.Parent > meta.Root {
+		top, err = w.stat(ctx, meta.Request{At: top.Parent})
+	}
+	switch {
+	case isVoted(err), err == nil && (top.Inode == meta.Root || top.Parent != meta.Root || top.Type != meta.TypeDirectory):
+		return nil // the write itself is refused
+	case err != nil:
+		return err
+	}
+	return w.demandHome(ctx, top.Text)
+}
+
+// demandHome returns errBreaksWay if an entry of this cell's root under the name would be a stray.
+func (w topWrite) demandHome(ctx context.Context, name string) error {
 	if w.isVouched(ctx, name) {
 		return nil
 	}
@@ -154,21 +193,20 @@ func (w topWrite) isVouched(ctx context.Context, name string) bool {
 
 // keepForwards checks an Unlink or a Rename. Where a forward is at risk, it binds the write to what it has read.
 func (w topWrite) keepForwards(ctx context.Context) error {
+	err := w.settlePaths(ctx)
 	from, to := writtenName{w.At, w.Path}, nameGivenBy(w.Request)
+	if err != nil || !from.isPlainlyTop() && !to.isPlainlyTop() {
+		return err
+	}
 	source, err := w.spare(ctx, from, w.IfInode)
 	if err != nil {
 		return err
 	}
-	atRisk, err := w.mayComeToForward(ctx, from)
-	if atRisk {
+	if from.isPlainlyTop() {
 		w.IfInode = cmp.Or(w.IfInode, guardFor(source))
 	}
-	if err != nil || w.Flags&meta.NoReplace != 0 {
-		return err
-	}
-	atRisk, err = w.mayComeToForward(ctx, to)
-	if !atRisk {
-		return err
+	if !to.isPlainlyTop() || w.Flags&meta.NoReplace != 0 {
+		return nil
 	}
 	exchanges := w.Flags&meta.Exchange != 0
 	if source != nil && source.Type == meta.TypeDirectory && !exchanges {
@@ -183,16 +221,6 @@ func (w topWrite) keepForwards(ctx context.Context) error {
 		w.IfTarget = cmp.Or(w.IfTarget, guardFor(target))
 	}
 	return err
-}
-
-// mayComeToForward reports whether a place is at the top, or would be a forward's if its path came to lead there before the write runs.
-func (w topWrite) mayComeToForward(ctx context.Context, n writtenName) (bool, error) {
-	if n.isPlainlyTop() || !n.mayBeTop(w.Flags) {
-		return n.isPlainlyTop(), nil
-	}
-	_, name := n.split()
-	entry, err := w.lstat(ctx, meta.Root, name)
-	return entry != nil && forward.Is(entry), err
 }
 
 // guardFor returns a number that no inode has if the entry is nil.

@@ -91,10 +91,14 @@ func (s metadataService) doLocal(ctx context.Context, request *meta.Request) (*m
 	topCheck := s.topCheckFor(who, request)
 	voted, err := await(ctx, s.gateway, func(answer func([]byte)) {
 		held := heldBack{who: who}
-		held.submit(voter.Request{Op: request.Op, Weight: weight, Call: call, To: recipient(func(reply []byte) {
+		r := voter.Request{Op: request.Op, Weight: weight, Call: call, To: recipient(func(reply []byte) {
 			who.account.settle(1, len(call))
 			answer(reply)
-		})}, topCheck)
+		})}
+		if s.cellIndex > 0 && topNameOf(request) != "" {
+			r.To = s.withVoucher(who, r)
+		}
+		held.submit(r, topCheck)
 		held.release()
 	})
 	if err != nil {

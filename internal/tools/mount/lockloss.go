@@ -70,7 +70,7 @@ func (t *leases) context(users ...*meta.User) context.Context {
 			guarding = append(guarding, lock)
 		}
 	}
-	return client.UnderLocks(context.Background(), held, guarding)
+	return client.UnderLocks(client.PassingRoot(context.Background()), held, guarding)
 }
 
 // binds reports whether a user may be working for the lease's holder. Root can act as anybody,

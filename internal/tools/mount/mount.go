@@ -130,6 +130,7 @@ func Start(ctx context.Context, dir string, c *client.Client, store *blob.Store,
 	fs.cell.afterLoss = fs.reopenAll
 	fs.ending = make(chan struct{})
 	fs.moving = make(chan struct{}, 1)
+	ctx = client.PassingRoot(ctx)
 	root, err := c.Stat(ctx, "/")
 	if err != nil {
 		return nil, err

@@ -126,7 +126,9 @@ func (c *cell) senderIn(session *client.Session) sender {
 
 // senderOf is for requests whose answers no holder of a lock sees.
 func senderOf(session *client.Session) sender {
-	return func(request *meta.Request) (*meta.Reply, error) { return session.Do(context.Background(), request) }
+	return func(request *meta.Request) (*meta.Reply, error) {
+		return session.Do(client.PassingRoot(context.Background()), request)
+	}
 }
 
 // reach sends a request whose subject is a node, to which the caller came by p. If that

@@ -139,10 +139,13 @@ func (c *Cell) Empty() {
 }
 
 // Copy returns the cell's records as a recovery would leave them.
-func (c *Cell) Copy() record.Batch {
+func (c *Cell) Copy() record.Batch { return c.CopyWithLeap(1 << 30) }
+
+// CopyWithLeap is Copy for a recovery that passes over so many numbers.
+func (c *Cell) CopyWithLeap(numbers uint64) record.Batch {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.machine.Leap(1 << 30)
+	return c.machine.Leap(numbers)
 }
 
 // Recover has the cell go on from what Copy returned.
