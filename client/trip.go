@@ -260,6 +260,9 @@ func (t *trip) climb(ctx context.Context, p place) error {
 		if err != nil {
 			return err
 		}
+		if i == 0 && len(components) == 1 && p.startsAtRoot() {
+			components = append(components, ".") // no read has shown that the caller may search the root
+		}
 		components = components[i+1:]
 		*p.at, *p.path = at, strings.Join(components, "/")
 	}

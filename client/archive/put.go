@@ -185,7 +185,7 @@ func (p *putter) locateTop(ctx context.Context, top *placing, remote string) (er
 		return errNeedsOwnPath
 	}
 	top.name = cmp.Or(name, ".")
-	top.in.attr, err = p.Session.MkdirAll(ctx, cmp.Or(parent, "/"), 0o755)
+	top.in.attr, err = p.Session.MkdirAll(client.PassingRoot(ctx), cmp.Or(parent, "/"), 0o755)
 	if err == nil {
 		top.in.inVault, err = p.isVault(ctx, top.in.attr)
 	}
