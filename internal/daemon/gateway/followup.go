@@ -140,7 +140,7 @@ func (e *followUp) progress() {
 func (e *followUp) send(caller []byte, request *meta.Request, next func()) {
 	g := e.who.gateway
 	if g.ticks-e.since > followUpTicks {
-		e.finish(meta.Overloaded.Reply())
+		e.finish(keepsChanging.Reply())
 		return
 	}
 	e.next = next
@@ -176,7 +176,7 @@ func (e *followUp) heedAnswer() {
 		s := &search{followUp: e}
 		s.askPlaces(meta.Place{})
 	case code == meta.NeedsHeavy || code == meta.PlaceNeeded:
-		e.finish(meta.Overloaded.Reply())
+		e.finish(keepsChanging.Reply())
 	case code == meta.Cached:
 		e.awaitCacheLeases()
 	case e.answered != nil:

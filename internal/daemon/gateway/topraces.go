@@ -29,7 +29,7 @@ func (r heldRequest) heedRace(sent voter.Request, reply []byte) {
 	case own.Session != 0 || !isChanged || !lostRace && !mayHaveLost:
 		r.To.Deliver(r.Tag, reply)
 	case r.rechecks == maxRechecks:
-		r.To.Deliver(r.Tag, meta.Overloaded.Reply())
+		r.To.Deliver(r.Tag, keepsChanging.Reply())
 	default:
 		r.write.Request, r.failed = own, sent.Call
 		r.rechecks++
