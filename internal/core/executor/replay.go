@@ -10,6 +10,7 @@ import (
 
 // A standby that the leader has held back may be asked to replay disputed rounds. They pass through a seat's
 // pipeline, but are neither journaled nor answered, and make no checkpoint. Only the status tells the result.
+// At a leap the replay waits. If it has agreed so far, the leader lets the store take the leap's checkpoint, and a new machine goes on.
 
 // dueReplay returns the replay that the view asks for, unless it has been made.
 func (h *Host) dueReplay() *wire.Replay {
@@ -35,7 +36,7 @@ func (h *Host) startReplay(replay *wire.Replay) {
 // replayIsOver reports whether the machine of a replay is to stop. One that has begun to
 // goes through with it, even if a new leader asks for the same replay again.
 func (s *seat) replayIsOver(due *wire.Replay) bool {
-	return s.replay.Serial != due.GetSerial() || s.machine != nil && s.next == 0
+	return s.replay.Serial != due.GetSerial() || s.replay.Base != due.GetBase() || s.machine != nil && s.next == 0
 }
 
 // sealReplayed is a replay's last stage, in place of the journal.
@@ -49,6 +50,7 @@ func (s *seat) sealReplayed(batch []*step, resultBytes int) {
 			}
 			if step.entry.Number <= s.replay.LastRound {
 				replayed.Round, replayed.Chain = step.entry.Number, s.votes
+				replayed.AtLeap = step.leaps()
 			}
 		}
 		return nil

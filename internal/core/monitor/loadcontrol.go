@@ -73,6 +73,7 @@ func (l *leader) tickGate() {
 		Proposed: l.nextRound() - 1, Committed: l.state.Round, Settled: l.judge.Settled(),
 		OldestOmission: l.judge.OldestOmission(), Shorthanded: l.judge.Shorthanded(), TwoLag: l.judge.TwoLag(), Now: l.env.Now(),
 	}
+	l.control.Certifier.MeasureLog(l.past.size())
 	progress.SecondStore, progress.SlowestStore = l.judge.StoreLags()
 	// What waits for want of a majority must not be called an overload, which clients hardly retry.
 	if l.lacksMajority() || l.replica.isolation() >= silenceTicks {

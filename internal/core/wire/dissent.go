@@ -50,3 +50,8 @@ func (v *View) Member(id string) *Member {
 	}
 	return nil
 }
+
+// BaseOf returns the checkpoint from which an executor's replay starts, or goes on after a leap.
+func (d *Dissent) BaseOf(executor string) uint64 {
+	return max(d.Base, d.CheckOf(executor).GetReached())
+}

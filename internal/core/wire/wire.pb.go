@@ -85,6 +85,8 @@ const (
 	Dissent_Check_DIFFERS Dissent_Check_Outcome = 3
 	// It did not answer while it could.
 	Dissent_Check_LAPSED Dissent_Check_Outcome = 4
+	// It was away for some of that time, and is asked again when it is back. 0.5.0 takes this for LAPSED.
+	Dissent_Check_AWAY Dissent_Check_Outcome = 5
 )
 
 // Enum value maps for Dissent_Check_Outcome.
@@ -95,6 +97,7 @@ var (
 		2: "BACKS",
 		3: "DIFFERS",
 		4: "LAPSED",
+		5: "AWAY",
 	}
 	Dissent_Check_Outcome_value = map[string]int32{
 		"PENDING": 0,
@@ -102,6 +105,7 @@ var (
 		"BACKS":   2,
 		"DIFFERS": 3,
 		"LAPSED":  4,
+		"AWAY":    5,
 	}
 )
 
@@ -2492,7 +2496,13 @@ type Control struct {
 	// The serials of the dissents that end.
 	Closed []uint64 `protobuf:"varint,702,rep,packed,name=closed,proto3" json:"closed,omitempty"`
 	// These are added to State.unchecked.
-	Unchecked     []*Unchecked `protobuf:"bytes,703,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
+	Unchecked []*Unchecked `protobuf:"bytes,703,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// The rest is under any rules, and monitors of 0.5.0 pass it over. Unless it is 0, this is the new State.rotate_at.
+	RotateAt int64 `protobuf:"varint,710,opt,name=rotate_at,json=rotateAt,proto3" json:"rotate_at,omitempty"`
+	// Lies that were proved only after their teller had been decommissioned. Each amends the ejection with its serial.
+	Strikes []*Ejection `protobuf:"bytes,711,rep,name=strikes,proto3" json:"strikes,omitempty"`
+	// How far audits have now borne out these suspects.
+	Audited       []*Suspect `protobuf:"bytes,712,rep,name=audited,proto3" json:"audited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2691,6 +2701,27 @@ func (x *Control) GetClosed() []uint64 {
 func (x *Control) GetUnchecked() []*Unchecked {
 	if x != nil {
 		return x.Unchecked
+	}
+	return nil
+}
+
+func (x *Control) GetRotateAt() int64 {
+	if x != nil {
+		return x.RotateAt
+	}
+	return 0
+}
+
+func (x *Control) GetStrikes() []*Ejection {
+	if x != nil {
+		return x.Strikes
+	}
+	return nil
+}
+
+func (x *Control) GetAudited() []*Suspect {
+	if x != nil {
+		return x.Audited
 	}
 	return nil
 }
@@ -3284,10 +3315,14 @@ func (x *Tie) GetClaims() []*Tie_Claim {
 
 // Suspect is a copy that has outvoted an executor, and has not been audited in full since. It may have rotted.
 type Suspect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Executor      string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Outvotes      uint32                 `protobuf:"varint,3,opt,name=outvotes,proto3" json:"outvotes,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Executor    string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Outvotes    uint32                 `protobuf:"varint,3,opt,name=outvotes,proto3" json:"outvotes,omitempty"`
+	// The part of its store that audits have borne out, from which a new leader goes on.
+	Covered []*Suspect_Span `protobuf:"bytes,710,rep,name=covered,proto3" json:"covered,omitempty"`
+	// It has outvoted another since the first of those audits.
+	Overtaken     bool `protobuf:"varint,711,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3343,6 +3378,20 @@ func (x *Suspect) GetOutvotes() uint32 {
 	return 0
 }
 
+func (x *Suspect) GetCovered() []*Suspect_Span {
+	if x != nil {
+		return x.Covered
+	}
+	return nil
+}
+
+func (x *Suspect) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
+}
+
 // Dissent stands for rounds that lack a third matching vote, because an executor was outvoted or left its place.
 // It is kept until replays have shown that the certified history is sound.
 type Dissent struct {
@@ -3361,13 +3410,16 @@ type Dissent struct {
 	Base    uint64 `protobuf:"varint,8,opt,name=base,proto3" json:"base,omitempty"`
 	Through uint64 `protobuf:"varint,9,opt,name=through,proto3" json:"through,omitempty"`
 	// At most one for each variant, and none for an outvoted executor's. One that left without voting has its own besides.
+	// Those that are recalled come on top.
 	Checks []*Dissent_Check `protobuf:"bytes,10,rep,name=checks,proto3" json:"checks,omitempty"`
 	// Two variants contradict the seats, and the other replays cannot outweigh that. Writes are refused, and no store is deleted.
 	Tied bool `protobuf:"varint,11,opt,name=tied,proto3" json:"tied,omitempty"`
 	// It is about a write, or a replay has contradicted the certificate. Any other ends once no replay is pending.
 	NeedsProof bool `protobuf:"varint,12,opt,name=needs_proof,json=needsProof,proto3" json:"needs_proof,omitempty"`
 	// It may be about a read, which no replay repeats. Replays that agree then do not show that it was false.
-	MayBeRead     bool `protobuf:"varint,13,opt,name=may_be_read,json=mayBeRead,proto3" json:"may_be_read,omitempty"`
+	MayBeRead bool `protobuf:"varint,13,opt,name=may_be_read,json=mayBeRead,proto3" json:"may_be_read,omitempty"`
+	// The executor contradicted the seats in a replay. It counts as outvoted, with an answer that no replay gives.
+	ByReplay      bool `protobuf:"varint,14,opt,name=by_replay,json=byReplay,proto3" json:"by_replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3493,10 +3545,17 @@ func (x *Dissent) GetMayBeRead() bool {
 	return false
 }
 
+func (x *Dissent) GetByReplay() bool {
+	if x != nil {
+		return x.ByReplay
+	}
+	return false
+}
+
 // Replay asks a standby to execute the rounds after checkpoint base, through last_round, and to keep nothing of them.
 type Replay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// These four are as in the Dissent.
+	// These four are as in the Dissent, but the base moves on to each leap that the replay has reached.
 	Serial        uint64 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	Base          uint64 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
 	Round         uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
@@ -3579,7 +3638,9 @@ type Replayed struct {
 	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	Chain []byte `protobuf:"bytes,3,opt,name=chain,proto3" json:"chain,omitempty"`
 	// As in the Dissent. It is empty for a read, whose calls the log does not hold.
-	Answer        []byte `protobuf:"bytes,4,opt,name=answer,proto3" json:"answer,omitempty"`
+	Answer []byte `protobuf:"bytes,4,opt,name=answer,proto3" json:"answer,omitempty"`
+	// That round is a leap, which no machine passes. It waits to be given the leap's checkpoint as its base.
+	AtLeap        bool `protobuf:"varint,5,opt,name=at_leap,json=atLeap,proto3" json:"at_leap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3640,6 +3701,13 @@ func (x *Replayed) GetAnswer() []byte {
 		return x.Answer
 	}
 	return nil
+}
+
+func (x *Replayed) GetAtLeap() bool {
+	if x != nil {
+		return x.AtLeap
+	}
+	return false
 }
 
 // Order is an administrator's, for a tenure or a store to end.
@@ -3741,7 +3809,9 @@ type Ejection struct {
 	// From its first omission to the ejection.
 	OwedMs uint32 `protobuf:"varint,150,opt,name=owed_ms,json=owedMs,proto3" json:"owed_ms,omitempty"`
 	// Those that outvoted it.
-	Witnesses     []*Suspect `protobuf:"bytes,360,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Witnesses []*Suspect `protobuf:"bytes,360,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// It was late because its whole machine was away or had just started, which does not show that machine to be slow.
+	MachineAway   bool `protobuf:"varint,710,opt,name=machine_away,json=machineAway,proto3" json:"machine_away,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3872,6 +3942,13 @@ func (x *Ejection) GetWitnesses() []*Suspect {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *Ejection) GetMachineAway() bool {
+	if x != nil {
+		return x.MachineAway
+	}
+	return false
 }
 
 // Evidence is a statement with the certificate of the key that signed it.
@@ -4042,6 +4119,8 @@ type State struct {
 	Dissents []*Dissent `protobuf:"bytes,701,rep,name=dissents,proto3" json:"dissents,omitempty"`
 	// Oldest first. No round ever leaves it.
 	Unchecked []*Unchecked `protobuf:"bytes,703,rep,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// The wall time from which the next rotation is due, or 0.
+	RotateAt int64 `protobuf:"varint,710,opt,name=rotate_at,json=rotateAt,proto3" json:"rotate_at,omitempty"`
 	// The last that was committed. There is none under `up`, or just after a recovery.
 	Layout        *CellLayout `protobuf:"bytes,910,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4321,6 +4400,13 @@ func (x *State) GetUnchecked() []*Unchecked {
 		return x.Unchecked
 	}
 	return nil
+}
+
+func (x *State) GetRotateAt() int64 {
+	if x != nil {
+		return x.RotateAt
+	}
+	return 0
 }
 
 func (x *State) GetLayout() *CellLayout {
@@ -8576,19 +8662,77 @@ func (x *Tie_Claim) GetAnswer() []byte {
 	return nil
 }
 
+// Span is a range of keys. It has no end if that is empty.
+type Suspect_Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspect_Span) Reset() {
+	*x = Suspect_Span{}
+	mi := &file_internal_core_wire_wire_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspect_Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspect_Span) ProtoMessage() {}
+
+func (x *Suspect_Span) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_wire_wire_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspect_Span.ProtoReflect.Descriptor instead.
+func (*Suspect_Span) Descriptor() ([]byte, []int) {
+	return file_internal_core_wire_wire_proto_rawDescGZIP(), []int{25, 0}
+}
+
+func (x *Suspect_Span) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Suspect_Span) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 // Check is the replay that one standby has been asked for.
 type Dissent_Check struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Executor      string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Outcome       Dissent_Check_Outcome  `protobuf:"varint,3,opt,name=outcome,proto3,enum=ledgerline.wire.Dissent_Check_Outcome" json:"outcome,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Executor    string                 `protobuf:"bytes,1,opt,name=executor,proto3" json:"executor,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Outcome     Dissent_Check_Outcome  `protobuf:"varint,3,opt,name=outcome,proto3,enum=ledgerline.wire.Dissent_Check_Outcome" json:"outcome,omitempty"`
+	// The checkpoint of the last leap through which its replay has agreed, or 0. It goes on from there.
+	Reached uint64 `protobuf:"varint,4,opt,name=reached,proto3" json:"reached,omitempty"`
+	// How often it has been asked on its return, and the checkpoint that was certified when it last was.
+	Recalls       uint32 `protobuf:"varint,5,opt,name=recalls,proto3" json:"recalls,omitempty"`
+	RecalledAt    uint64 `protobuf:"varint,6,opt,name=recalled_at,json=recalledAt,proto3" json:"recalled_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Dissent_Check) Reset() {
 	*x = Dissent_Check{}
-	mi := &file_internal_core_wire_wire_proto_msgTypes[84]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8600,7 +8744,7 @@ func (x *Dissent_Check) String() string {
 func (*Dissent_Check) ProtoMessage() {}
 
 func (x *Dissent_Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_wire_wire_proto_msgTypes[84]
+	mi := &file_internal_core_wire_wire_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8635,6 +8779,27 @@ func (x *Dissent_Check) GetOutcome() Dissent_Check_Outcome {
 		return x.Outcome
 	}
 	return Dissent_Check_PENDING
+}
+
+func (x *Dissent_Check) GetReached() uint64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+}
+
+func (x *Dissent_Check) GetRecalls() uint32 {
+	if x != nil {
+		return x.Recalls
+	}
+	return 0
+}
+
+func (x *Dissent_Check) GetRecalledAt() uint64 {
+	if x != nil {
+		return x.RecalledAt
+	}
+	return 0
 }
 
 var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
@@ -8818,7 +8983,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05moves\x18\x05 \x01(\x04R\x05moves\x12\x14\n" +
 	"\x05links\x18\x06 \x01(\tR\x05links\x12\x18\n" +
 	"\aclients\x18\a \x01(\tR\aclients\x12\x18\n" +
-	"\ametrics\x18\b \x01(\tR\ametrics\"\xb2\a\n" +
+	"\ametrics\x18\b \x01(\tR\ametrics\"\xbb\b\n" +
 	"\aControl\x126\n" +
 	"\acertify\x18\x01 \x01(\v2\x1c.ledgerline.wire.CertificateR\acertify\x127\n" +
 	"\tejections\x18\x02 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x10\n" +
@@ -8846,7 +9011,10 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x06agreed\x18\xbc\x05 \x01(\x04R\x06agreed\x125\n" +
 	"\bdissents\x18\xbd\x05 \x03(\v2\x18.ledgerline.wire.DissentR\bdissents\x12\x17\n" +
 	"\x06closed\x18\xbe\x05 \x03(\x04R\x06closed\x129\n" +
-	"\tunchecked\x18\xbf\x05 \x03(\v2\x1a.ledgerline.wire.UncheckedR\tuncheckedB\n" +
+	"\tunchecked\x18\xbf\x05 \x03(\v2\x1a.ledgerline.wire.UncheckedR\tunchecked\x12\x1c\n" +
+	"\trotate_at\x18\xc6\x05 \x01(\x03R\brotateAt\x124\n" +
+	"\astrikes\x18\xc7\x05 \x03(\v2\x19.ledgerline.wire.EjectionR\astrikes\x123\n" +
+	"\aaudited\x18\xc8\x05 \x03(\v2\x18.ledgerline.wire.SuspectR\aauditedB\n" +
 	"\n" +
 	"\b_trustedB\x0e\n" +
 	"\f_quarantined\"w\n" +
@@ -8904,11 +9072,16 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05Claim\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
-	"\x06answer\x18\x03 \x01(\fR\x06answer\"c\n" +
+	"\x06answer\x18\x03 \x01(\fR\x06answer\"\xec\x01\n" +
 	"\aSuspect\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
-	"\boutvotes\x18\x03 \x01(\rR\boutvotes\"\xd4\x04\n" +
+	"\boutvotes\x18\x03 \x01(\rR\boutvotes\x128\n" +
+	"\acovered\x18\xc6\x05 \x03(\v2\x1d.ledgerline.wire.Suspect.SpanR\acovered\x12\x1d\n" +
+	"\tovertaken\x18\xc7\x05 \x01(\bR\tovertaken\x1a.\n" +
+	"\x04Span\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xd0\x05\n" +
 	"\aDissent\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1a\n" +
 	"\bexecutor\x18\x02 \x01(\tR\bexecutor\x12 \n" +
@@ -8924,11 +9097,16 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x04tied\x18\v \x01(\bR\x04tied\x12\x1f\n" +
 	"\vneeds_proof\x18\f \x01(\bR\n" +
 	"needsProof\x12\x1e\n" +
-	"\vmay_be_read\x18\r \x01(\bR\tmayBeRead\x1a\xcf\x01\n" +
+	"\vmay_be_read\x18\r \x01(\bR\tmayBeRead\x12\x1b\n" +
+	"\tby_replay\x18\x0e \x01(\bR\bbyReplay\x1a\xae\x02\n" +
 	"\x05Check\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12@\n" +
-	"\aoutcome\x18\x03 \x01(\x0e2&.ledgerline.wire.Dissent.Check.OutcomeR\aoutcome\"F\n" +
+	"\aoutcome\x18\x03 \x01(\x0e2&.ledgerline.wire.Dissent.Check.OutcomeR\aoutcome\x12\x18\n" +
+	"\areached\x18\x04 \x01(\x04R\areached\x12\x18\n" +
+	"\arecalls\x18\x05 \x01(\rR\arecalls\x12\x1f\n" +
+	"\vrecalled_at\x18\x06 \x01(\x04R\n" +
+	"recalledAt\"P\n" +
 	"\aOutcome\x12\v\n" +
 	"\aPENDING\x10\x00\x12\n" +
 	"\n" +
@@ -8936,25 +9114,27 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x05BACKS\x10\x02\x12\v\n" +
 	"\aDIFFERS\x10\x03\x12\n" +
 	"\n" +
-	"\x06LAPSED\x10\x04\"\x85\x01\n" +
+	"\x06LAPSED\x10\x04\x12\b\n" +
+	"\x04AWAY\x10\x05\"\x85\x01\n" +
 	"\x06Replay\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x1a\n" +
 	"\bquestion\x18\x04 \x01(\fR\bquestion\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x05 \x01(\x04R\tlastRound\"f\n" +
+	"last_round\x18\x05 \x01(\x04R\tlastRound\"\x7f\n" +
 	"\bReplayed\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05chain\x18\x03 \x01(\fR\x05chain\x12\x16\n" +
-	"\x06answer\x18\x04 \x01(\fR\x06answer\"\xab\x01\n" +
+	"\x06answer\x18\x04 \x01(\fR\x06answer\x12\x17\n" +
+	"\aat_leap\x18\x05 \x01(\bR\x06atLeap\"\xab\x01\n" +
 	"\x05Order\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
 	"\bexecutor\x18\x02 \x01(\tR\bexecutor\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\twall_time\x18\x05 \x01(\x03R\bwallTime\"\xe8\x04\n" +
+	"\twall_time\x18\x05 \x01(\x03R\bwallTime\"\x8c\x05\n" +
 	"\bEjection\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x18\n" +
 	"\avariant\x18\x02 \x01(\tR\avariant\x12 \n" +
@@ -8972,7 +9152,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vrestored_ms\x18\f \x01(\rH\x00R\n" +
 	"restoredMs\x88\x01\x01\x12\x18\n" +
 	"\aowed_ms\x18\x96\x01 \x01(\rR\x06owedMs\x127\n" +
-	"\twitnesses\x18\xe8\x02 \x03(\v2\x18.ledgerline.wire.SuspectR\twitnesses\"h\n" +
+	"\twitnesses\x18\xe8\x02 \x03(\v2\x18.ledgerline.wire.SuspectR\twitnesses\x12\"\n" +
+	"\fmachine_away\x18\xc6\x05 \x01(\bR\vmachineAway\"h\n" +
 	"\x06Reason\x12\t\n" +
 	"\x05WRONG\x10\x00\x12\b\n" +
 	"\x04DEAD\x10\x01\x12\b\n" +
@@ -8989,8 +9170,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\vRestoration\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1f\n" +
 	"\vrestored_ms\x18\x02 \x01(\rR\n" +
-	"restoredMs\"\xfa\n" +
-	"\n" +
+	"restoredMs\"\x98\v\n" +
 	"\x05State\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1b\n" +
@@ -9034,7 +9214,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x04eras\x18\x9c\x04 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\x12\x17\n" +
 	"\x06agreed\x18\xbc\x05 \x01(\x04R\x06agreed\x125\n" +
 	"\bdissents\x18\xbd\x05 \x03(\v2\x18.ledgerline.wire.DissentR\bdissents\x129\n" +
-	"\tunchecked\x18\xbf\x05 \x03(\v2\x1a.ledgerline.wire.UncheckedR\tunchecked\x124\n" +
+	"\tunchecked\x18\xbf\x05 \x03(\v2\x1a.ledgerline.wire.UncheckedR\tunchecked\x12\x1c\n" +
+	"\trotate_at\x18\xc6\x05 \x01(\x03R\brotateAt\x124\n" +
 	"\x06layout\x18\x8e\a \x01(\v2\x1b.ledgerline.wire.CellLayoutR\x06layoutJ\x06\b\xe7\x01\x10\xe8\x01\"U\n" +
 	"\x03Era\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
@@ -9473,7 +9654,7 @@ func file_internal_core_wire_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_wire_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_internal_core_wire_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_internal_core_wire_wire_proto_goTypes = []any{
 	(Refusal_Reason)(0),        // 0: ledgerline.wire.Refusal.Reason
 	(Dissent_Check_Outcome)(0), // 1: ledgerline.wire.Dissent.Check.Outcome
@@ -9567,7 +9748,8 @@ var file_internal_core_wire_wire_proto_goTypes = []any{
 	(*JournalEntry)(nil),       // 89: ledgerline.wire.JournalEntry
 	(*CellLayout_Node)(nil),    // 90: ledgerline.wire.CellLayout.Node
 	(*Tie_Claim)(nil),          // 91: ledgerline.wire.Tie.Claim
-	(*Dissent_Check)(nil),      // 92: ledgerline.wire.Dissent.Check
+	(*Suspect_Span)(nil),       // 92: ledgerline.wire.Suspect.Span
+	(*Dissent_Check)(nil),      // 93: ledgerline.wire.Dissent.Check
 }
 var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	71,  // 0: ledgerline.wire.Message.clock_probe:type_name -> ledgerline.wire.ClockProbe
@@ -9629,86 +9811,89 @@ var file_internal_core_wire_wire_proto_depIdxs = []int32{
 	37,  // 56: ledgerline.wire.Control.orders:type_name -> ledgerline.wire.Order
 	34,  // 57: ledgerline.wire.Control.dissents:type_name -> ledgerline.wire.Dissent
 	25,  // 58: ledgerline.wire.Control.unchecked:type_name -> ledgerline.wire.Unchecked
-	28,  // 59: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
-	31,  // 60: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
-	29,  // 61: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
-	91,  // 62: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
-	92,  // 63: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
-	7,   // 64: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
-	2,   // 65: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
-	39,  // 66: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
-	33,  // 67: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
-	56,  // 68: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
-	28,  // 69: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
-	45,  // 70: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
-	29,  // 71: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
-	38,  // 72: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
-	46,  // 73: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
-	78,  // 74: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
-	32,  // 75: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
-	33,  // 76: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
-	37,  // 77: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
-	42,  // 78: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
-	34,  // 79: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
-	25,  // 80: ledgerline.wire.State.unchecked:type_name -> ledgerline.wire.Unchecked
-	23,  // 81: ledgerline.wire.State.layout:type_name -> ledgerline.wire.CellLayout
-	43,  // 82: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
-	51,  // 83: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
-	9,   // 84: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
-	47,  // 85: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
-	48,  // 86: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
-	17,  // 87: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
-	49,  // 88: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
-	52,  // 89: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
-	56,  // 90: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
-	52,  // 91: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
-	56,  // 92: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
-	56,  // 93: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
-	3,   // 94: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
-	56,  // 95: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
-	56,  // 96: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
-	56,  // 97: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
-	65,  // 98: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
-	4,   // 99: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
-	56,  // 100: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
-	62,  // 101: ledgerline.wire.Status.opening:type_name -> ledgerline.wire.Opening
-	61,  // 102: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
-	36,  // 103: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
-	56,  // 104: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
-	65,  // 105: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
-	56,  // 106: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
-	75,  // 107: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
-	51,  // 108: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
-	51,  // 109: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
-	78,  // 110: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
-	5,   // 111: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
-	83,  // 112: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
-	23,  // 113: ledgerline.wire.Processes.offers:type_name -> ledgerline.wire.CellLayout
-	45,  // 114: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
-	39,  // 115: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
-	82,  // 116: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
-	23,  // 117: ledgerline.wire.DisposalReport.layout:type_name -> ledgerline.wire.CellLayout
-	81,  // 118: ledgerline.wire.DisposalReport.silences:type_name -> ledgerline.wire.Silence
-	28,  // 119: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
-	85,  // 120: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
-	46,  // 121: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
-	14,  // 122: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
-	13,  // 123: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
-	25,  // 124: ledgerline.wire.View.unchecked:type_name -> ledgerline.wire.Unchecked
-	6,   // 125: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
-	83,  // 126: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
-	60,  // 127: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
-	35,  // 128: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
-	38,  // 129: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
-	42,  // 130: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
-	7,   // 131: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
-	51,  // 132: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
-	1,   // 133: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
-	134, // [134:134] is the sub-list for method output_type
-	134, // [134:134] is the sub-list for method input_type
-	134, // [134:134] is the sub-list for extension type_name
-	134, // [134:134] is the sub-list for extension extendee
-	0,   // [0:134] is the sub-list for field type_name
+	38,  // 59: ledgerline.wire.Control.strikes:type_name -> ledgerline.wire.Ejection
+	33,  // 60: ledgerline.wire.Control.audited:type_name -> ledgerline.wire.Suspect
+	28,  // 61: ledgerline.wire.Seating.seat:type_name -> ledgerline.wire.Seat
+	31,  // 62: ledgerline.wire.Certificate.audit:type_name -> ledgerline.wire.Audit
+	29,  // 63: ledgerline.wire.Certificates.certificates:type_name -> ledgerline.wire.Certificate
+	91,  // 64: ledgerline.wire.Tie.claims:type_name -> ledgerline.wire.Tie.Claim
+	92,  // 65: ledgerline.wire.Suspect.covered:type_name -> ledgerline.wire.Suspect.Span
+	93,  // 66: ledgerline.wire.Dissent.checks:type_name -> ledgerline.wire.Dissent.Check
+	7,   // 67: ledgerline.wire.Order.kind:type_name -> ledgerline.wire.Command.Kind
+	2,   // 68: ledgerline.wire.Ejection.reason:type_name -> ledgerline.wire.Ejection.Reason
+	39,  // 69: ledgerline.wire.Ejection.evidence:type_name -> ledgerline.wire.Evidence
+	33,  // 70: ledgerline.wire.Ejection.witnesses:type_name -> ledgerline.wire.Suspect
+	56,  // 71: ledgerline.wire.Evidence.statement:type_name -> ledgerline.wire.Statement
+	28,  // 72: ledgerline.wire.State.seats:type_name -> ledgerline.wire.Seat
+	45,  // 73: ledgerline.wire.State.directives:type_name -> ledgerline.wire.Directive
+	29,  // 74: ledgerline.wire.State.checkpoints:type_name -> ledgerline.wire.Certificate
+	38,  // 75: ledgerline.wire.State.ejections:type_name -> ledgerline.wire.Ejection
+	46,  // 76: ledgerline.wire.State.counters:type_name -> ledgerline.wire.Counters
+	78,  // 77: ledgerline.wire.State.membership:type_name -> ledgerline.wire.Membership
+	32,  // 78: ledgerline.wire.State.ties:type_name -> ledgerline.wire.Tie
+	33,  // 79: ledgerline.wire.State.suspects:type_name -> ledgerline.wire.Suspect
+	37,  // 80: ledgerline.wire.State.orders:type_name -> ledgerline.wire.Order
+	42,  // 81: ledgerline.wire.State.eras:type_name -> ledgerline.wire.Era
+	34,  // 82: ledgerline.wire.State.dissents:type_name -> ledgerline.wire.Dissent
+	25,  // 83: ledgerline.wire.State.unchecked:type_name -> ledgerline.wire.Unchecked
+	23,  // 84: ledgerline.wire.State.layout:type_name -> ledgerline.wire.CellLayout
+	43,  // 85: ledgerline.wire.KeptState.copy:type_name -> ledgerline.wire.StateCopy
+	51,  // 86: ledgerline.wire.Delivery.position:type_name -> ledgerline.wire.Position
+	9,   // 87: ledgerline.wire.Placement.bundle:type_name -> ledgerline.wire.Bundle
+	47,  // 88: ledgerline.wire.Deliveries.deliveries:type_name -> ledgerline.wire.Delivery
+	48,  // 89: ledgerline.wire.Deliveries.preview:type_name -> ledgerline.wire.Preview
+	17,  // 90: ledgerline.wire.Deliveries.resend:type_name -> ledgerline.wire.Resend
+	49,  // 91: ledgerline.wire.Deliveries.placements:type_name -> ledgerline.wire.Placement
+	52,  // 92: ledgerline.wire.Replies.replies:type_name -> ledgerline.wire.Reply
+	56,  // 93: ledgerline.wire.Replies.statement:type_name -> ledgerline.wire.Statement
+	52,  // 94: ledgerline.wire.Relay.replies:type_name -> ledgerline.wire.Reply
+	56,  // 95: ledgerline.wire.Relay.statement:type_name -> ledgerline.wire.Statement
+	56,  // 96: ledgerline.wire.Dispute.ballots:type_name -> ledgerline.wire.Statement
+	3,   // 97: ledgerline.wire.Statement.kind:type_name -> ledgerline.wire.Statement.Kind
+	56,  // 98: ledgerline.wire.Vote.statement:type_name -> ledgerline.wire.Statement
+	56,  // 99: ledgerline.wire.Complaint.statements:type_name -> ledgerline.wire.Statement
+	56,  // 100: ledgerline.wire.Complaint.belied:type_name -> ledgerline.wire.Statement
+	65,  // 101: ledgerline.wire.Complaint.range:type_name -> ledgerline.wire.RangeRequest
+	4,   // 102: ledgerline.wire.Status.phase:type_name -> ledgerline.wire.Status.Phase
+	56,  // 103: ledgerline.wire.Status.durability:type_name -> ledgerline.wire.Statement
+	62,  // 104: ledgerline.wire.Status.opening:type_name -> ledgerline.wire.Opening
+	61,  // 105: ledgerline.wire.Status.progress:type_name -> ledgerline.wire.Progress
+	36,  // 106: ledgerline.wire.Status.replayed:type_name -> ledgerline.wire.Replayed
+	56,  // 107: ledgerline.wire.CheckpointPart.statement:type_name -> ledgerline.wire.Statement
+	65,  // 108: ledgerline.wire.Range.request:type_name -> ledgerline.wire.RangeRequest
+	56,  // 109: ledgerline.wire.Range.statement:type_name -> ledgerline.wire.Statement
+	75,  // 110: ledgerline.wire.Ping.fitness:type_name -> ledgerline.wire.Fitness
+	51,  // 111: ledgerline.wire.Inquiry.last:type_name -> ledgerline.wire.Position
+	51,  // 112: ledgerline.wire.Standing.last:type_name -> ledgerline.wire.Position
+	78,  // 113: ledgerline.wire.Standing.change:type_name -> ledgerline.wire.Membership
+	5,   // 114: ledgerline.wire.Membership.step:type_name -> ledgerline.wire.Membership.Step
+	83,  // 115: ledgerline.wire.Processes.processes:type_name -> ledgerline.wire.Process
+	23,  // 116: ledgerline.wire.Processes.offers:type_name -> ledgerline.wire.CellLayout
+	45,  // 117: ledgerline.wire.DisposalReport.directives:type_name -> ledgerline.wire.Directive
+	39,  // 118: ledgerline.wire.DisposalReport.durability_proofs:type_name -> ledgerline.wire.Evidence
+	82,  // 119: ledgerline.wire.DisposalReport.reach:type_name -> ledgerline.wire.Reach
+	23,  // 120: ledgerline.wire.DisposalReport.layout:type_name -> ledgerline.wire.CellLayout
+	81,  // 121: ledgerline.wire.DisposalReport.silences:type_name -> ledgerline.wire.Silence
+	28,  // 122: ledgerline.wire.View.seats:type_name -> ledgerline.wire.Seat
+	85,  // 123: ledgerline.wire.View.members:type_name -> ledgerline.wire.Member
+	46,  // 124: ledgerline.wire.View.counters:type_name -> ledgerline.wire.Counters
+	14,  // 125: ledgerline.wire.View.callers:type_name -> ledgerline.wire.Callers
+	13,  // 126: ledgerline.wire.View.budget:type_name -> ledgerline.wire.Budget
+	25,  // 127: ledgerline.wire.View.unchecked:type_name -> ledgerline.wire.Unchecked
+	6,   // 128: ledgerline.wire.Member.role:type_name -> ledgerline.wire.Member.Role
+	83,  // 129: ledgerline.wire.Member.process:type_name -> ledgerline.wire.Process
+	60,  // 130: ledgerline.wire.Member.status:type_name -> ledgerline.wire.Status
+	35,  // 131: ledgerline.wire.Member.replay:type_name -> ledgerline.wire.Replay
+	38,  // 132: ledgerline.wire.History.ejections:type_name -> ledgerline.wire.Ejection
+	42,  // 133: ledgerline.wire.History.eras:type_name -> ledgerline.wire.Era
+	7,   // 134: ledgerline.wire.Command.kind:type_name -> ledgerline.wire.Command.Kind
+	51,  // 135: ledgerline.wire.JournalEntry.position:type_name -> ledgerline.wire.Position
+	1,   // 136: ledgerline.wire.Dissent.Check.outcome:type_name -> ledgerline.wire.Dissent.Check.Outcome
+	137, // [137:137] is the sub-list for method output_type
+	137, // [137:137] is the sub-list for method input_type
+	137, // [137:137] is the sub-list for extension type_name
+	137, // [137:137] is the sub-list for extension extendee
+	0,   // [0:137] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_wire_wire_proto_init() }
@@ -9767,7 +9952,7 @@ func file_internal_core_wire_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_wire_wire_proto_rawDesc), len(file_internal_core_wire_wire_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   85,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

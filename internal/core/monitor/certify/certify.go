@@ -47,6 +47,9 @@ type Certifier struct {
 	asked uint64
 	// uncut are the dissents that ended unchecked before their last checkpoint was cut.
 	uncut []*wire.Dissent
+	// settled are the dissents that the proposed entry ends because the certified history is corroborated.
+	settled  []*wire.Dissent
+	logBytes uint64
 
 	straggler      string
 	stragglerUntil node.Ticks
@@ -65,6 +68,9 @@ func New(cell *node.Cell, s *state.State, heard *census.Census, j *judge.Judge, 
 // Committed follows a control entry, which may be nil, that the state has just applied.
 func (c *Certifier) Committed(entry *wire.Control) {
 	c.noteOutvotes(entry)
+	if entry != nil {
+		c.findRefuted()
+	}
 	if entry.GetCut() {
 		c.cutAt = c.judge.Now()
 		for _, open := range c.audits.open {

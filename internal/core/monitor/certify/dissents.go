@@ -24,11 +24,12 @@ import (
 //  3. One that needs proof ends only when a sound copy must be among those that reached the certified history, on an order,
 //     or when an earlier store of its executor is kept in its stead.
 //  4. The log reaches back to the base of each dissent that is being replayed, or is tied.
+//     While it has room, it also reaches back to each that needs proof (room.go).
 //  5. The entry that lets the rearguards pass a round without a third vote, or an earlier one, asks them to replay it first.
 const (
 	// A replay waits so many checkpoints for three seats to vote again, which is the 5 s that they may take.
 	replayDelay = 20
-	// It is given up after so many checkpoints or bytes of writes, since a full log stops the cell.
+	// It is given up after so many checkpoints or bytes of writes, since a full log stops the cell. See recall.go for what follows.
 	maxReplayWait      = 120
 	maxReplayWaitBytes = 256 << 20
 	// Beyond maxDissents, only those that need proof are recorded. An executor has at most two of them.
@@ -41,6 +42,8 @@ const (
 type replayWait struct {
 	since   node.Ticks
 	written uint64
+	// absent has the replayers that have been away for some of that time.
+	absent []string
 }
 
 // decideDissents adds to an entry, whose seatings are decided, the dissents that begin, change or end.
@@ -54,40 +57,51 @@ func (c *Certifier) decideDissents(entry *wire.Control) {
 		entry.Agreed = agreed
 	}
 	c.completeUnchecked(entry)
+	var begun []*wire.Dissent
 	for _, old := range c.state.Dissents {
 		c.noteWait(old)
 		d := proto.CloneOf(old)
 		for _, check := range d.Checks {
 			if check.Pending() {
+				c.followLeap(d, check)
 				check.Outcome = c.outcome(d, check, entry)
 			}
 		}
+		c.recall(d, entry)
 		switch {
 		case slices.Contains(entry.Closed, d.Serial):
 		case c.state.Redundant(old), c.weighDissent(d):
 			entry.Closed = append(entry.Closed, d.Serial)
 			c.noteUnchecked(entry, d)
+			c.noteRefuted(d)
+		case c.isLeftToReplayers(d):
+			entry.Closed = append(entry.Closed, d.Serial)
+			c.noteUnchecked(entry, d)
+			begun = append(begun, replayersDissents(d)...)
 		case !proto.Equal(d, old):
 			entry.Dissents = append(entry.Dissents, d)
 		}
 	}
 	maps.DeleteFunc(c.waits, func(serial uint64, _ replayWait) bool { return slices.Contains(entry.Closed, serial) })
-	for i, d := range c.newDissents(entry) {
+	for _, d := range c.newDissents(entry) {
 		if !c.passFoundingLeap(d) {
 			continue
 		}
-		d.Serial = (c.state.Round+1)<<serialBits + uint64(i)
 		d.Checks = c.chooseReplayers(d, entry)
 		if d.NeedsProof || len(c.state.Dissents) < maxDissents && (d.Outvoted() || c.awaitsReplay(d)) {
-			entry.Dissents = append(entry.Dissents, d)
+			begun = append(begun, d)
 		} else {
 			c.noteUnchecked(entry, d)
 		}
 	}
+	for i, d := range begun {
+		d.Serial = (c.state.Round+1)<<serialBits + uint64(i)
+	}
+	entry.Dissents = append(entry.Dissents, begun...)
 }
 
 // passFoundingLeap has a dissent without an answer begin after the leap with which a cell of an imported cluster
-// begins, since that holds no request and no replay can pass it. It reports whether the dissent has any rounds left.
+// begins, since that holds no request to check. It reports whether the dissent has any rounds left.
 func (c *Certifier) passFoundingLeap(d *wire.Dissent) bool {
 	base := c.state.Checkpoint(d.Base)
 	if c.cell.ImportedAt == 0 || d.Outvoted() || base == nil || base.Round > 0 {
@@ -182,7 +196,7 @@ func (c *Certifier) canReplay(d *wire.Dissent, check *wire.Dissent_Check, entry 
 	gone := check.Incarnation <= s.DirectiveOf(check.Executor).GetDecommissioned() || status.GetPhase() == wire.Status_REBUILDING
 	ejected := slices.IndexFunc(entry.Ejections, func(e *wire.Ejection) bool { return e.Executor == check.Executor })
 	gone = gone || ejected >= 0 && entry.Ejections[ejected].Rebuild
-	passed := status.GetApplied() > d.Base || s.SeatOf(check.Executor) >= 0 && check.Executor != d.Executor
+	passed := status.GetApplied() > d.BaseOf(check.Executor) || s.SeatOf(check.Executor) >= 0 && check.Executor != d.Executor
 	away := len(d.Dissenters()) == 0 && !c.judge.Present(check.Executor) && !c.isSpared(d, check)
 	cutOff := d.Base < s.Trimmed || status.GetPhase() == wire.Status_WHOLE && status.Applied < s.Forgotten()
 	return !gone && !passed && !away && !cutOff && !s.Frozen(check.Executor)
@@ -194,23 +208,47 @@ func (c *Certifier) isSpared(d *wire.Dissent, check *wire.Dissent_Check) bool {
 	return len(d.Dissenters()) == 0 && c.judge.VariantOf(check.Executor) == c.judge.VariantOf(d.Executor)
 }
 
+// result returns what a replayer has come to, and at which certified checkpoint: the dissent's last, or a leap's on the way. Both are nil until then.
+func (c *Certifier) result(d *wire.Dissent, check *wire.Dissent_Check) (*wire.Replayed, *wire.Certificate) {
+	heard := c.census.Of(check.Executor)
+	replayed := heard.Status.GetReplayed()
+	if replayed.GetSerial() != d.Serial || heard.Peer.Incarnation != check.Incarnation {
+		return nil, nil
+	}
+	for number := d.BaseOf(check.Executor) + 1; number <= d.Through; number++ {
+		at := c.state.Checkpoint(number)
+		if at.GetChain() != nil && at.Round == replayed.Round && (number == d.Through || replayed.AtLeap) {
+			return replayed, at
+		}
+	}
+	return nil, nil
+}
+
+// followLeap lets a replayer that has agreed as far as a leap take that checkpoint, which it has then borne out itself.
+func (c *Certifier) followLeap(d *wire.Dissent, check *wire.Dissent_Check) {
+	replayed, at := c.result(d, check)
+	if at != nil && at.Number < d.Through && bytes.Equal(replayed.Chain, at.Chain) {
+		check.Reached = at.Number
+	}
+}
+
 // outcome returns what has become of a check that was pending.
 func (c *Certifier) outcome(d *wire.Dissent, check *wire.Dissent_Check, entry *wire.Control) wire.Dissent_Check_Outcome {
-	heard := c.census.Of(check.Executor)
-	replayed, through := heard.Status.GetReplayed(), c.state.Checkpoint(d.Through)
-	done := replayed.GetSerial() == d.Serial && heard.Peer.Incarnation == check.Incarnation &&
-		through.GetChain() != nil && replayed.Round == through.Round
+	replayed, at := c.result(d, check)
+	done := at != nil
 	switch {
-	case done && bytes.Equal(replayed.Chain, through.Chain):
+	case done && bytes.Equal(replayed.Chain, at.Chain):
 		return wire.Dissent_Check_AGREES
 	case done && d.Outvoted() && bytes.Equal(replayed.Answer, d.Answer):
 		return wire.Dissent_Check_BACKS
 	case done:
 		return wire.Dissent_Check_DIFFERS
-	case !c.canReplay(d, check, entry) || c.overdue(d):
-		return wire.Dissent_Check_LAPSED
+	case c.canReplay(d, check, entry) && !c.overdue(d):
+		return wire.Dissent_Check_PENDING
+	case slices.Contains(c.waits[d.Serial].absent, check.Executor) && check.Recalls < maxRecalls:
+		return wire.Dissent_Check_AWAY
 	}
-	return wire.Dissent_Check_PENDING
+	return wire.Dissent_Check_LAPSED
 }
 
 // noteWait starts a dissent's time. That of one which needs proof runs only once its replays can be made.
@@ -222,14 +260,23 @@ func (c *Certifier) noteWait(d *wire.Dissent) {
 	if !known || d.NeedsProof && d.Through > c.state.Certified {
 		wait.since = c.judge.Now()
 	}
+	for _, executor := range replayers(d, wire.Dissent_Check_PENDING) {
+		if !c.isBack(executor) && !slices.Contains(wait.absent, executor) {
+			wait.absent = append(wait.absent, executor)
+		}
+	}
 	c.waits[d.Serial] = wait
 }
 
-// hasWaited reports whether so many checkpoints have followed a dissent's, or the time for them has passed.
+// hasWaited reports whether so many checkpoints have followed a dissent's and its last recall, or the time for them has passed.
 // The count outlasts an election, and the time passes in a cell that has stopped.
 func (c *Certifier) hasWaited(d *wire.Dissent, checkpoints uint64) bool {
 	wait, known := c.waits[d.Serial]
-	return c.state.Certified >= d.Through+checkpoints || known && c.judge.Now()-wait.since >= node.Ticks(checkpoints)*cutTicks
+	since := d.Through
+	for _, check := range d.Checks {
+		since = max(since, check.RecalledAt)
+	}
+	return c.state.Certified >= since+checkpoints || known && c.judge.Now()-wait.since >= node.Ticks(checkpoints)*cutTicks
 }
 
 func (c *Certifier) overdue(d *wire.Dissent) bool {
@@ -325,11 +372,11 @@ func (c *Certifier) Replay(executor string) *wire.Replay {
 	begun := c.census.Of(executor).Status.GetReplayed().GetSerial() == d.Serial
 	challenged := slices.ContainsFunc(s.Seats[wire.SeatCount:], func(seat *wire.Seat) bool { return !seat.Empty() })
 	outvotedSince := slices.ContainsFunc(s.Dissents, func(later *wire.Dissent) bool { return later.Serial > d.Serial && later.Outvoted() })
-	waited := c.hasWaited(d, replayDelay) || s.Certified >= s.Agreed+replayDelay
+	waited := d.CheckOf(executor).Recalls > 0 || c.hasWaited(d, replayDelay) || s.Certified >= s.Agreed+replayDelay
 	if !begun && c.judge.Voting() < wire.SeatCount && challenged && !outvotedSince && !waited {
 		return nil
 	}
-	return &wire.Replay{Serial: d.Serial, Base: d.Base, Round: d.Round, Question: d.Question, LastRound: s.Checkpoint(d.Through).Round}
+	return &wire.Replay{Serial: d.Serial, Base: d.BaseOf(executor), Round: d.Round, Question: d.Question, LastRound: s.Checkpoint(d.Through).Round}
 }
 
 func (c *Certifier) dissentAlarms() (alarms []string) {
@@ -338,7 +385,10 @@ func (c *Certifier) dissentAlarms() (alarms []string) {
 			continue
 		}
 		event := fmt.Sprintf("outvoted it in round %d", d.Round)
-		if !d.Outvoted() {
+		switch {
+		case d.ByReplay:
+			event = fmt.Sprintf("agreed from round %d on without a third seat", d.Round)
+		case !d.Outvoted():
 			event = fmt.Sprintf("agreed from round %d on without %s", d.Round, cmp.Or(d.Executor, "a third seat"))
 		}
 		alarms = append(alarms, fmt.Sprintf("the dissent of %s is unresolved: %s %s, and %s: see docs/operating/ALERTS.md",
@@ -350,6 +400,9 @@ func (c *Certifier) dissentAlarms() (alarms []string) {
 func describeReplays(d *wire.Dissent) string {
 	backing := strings.Join(replayers(d, wire.Dissent_Check_BACKS), " and ")
 	differing := strings.Join(replayers(d, wire.Dissent_Check_DIFFERS), " and ")
+	if d.ByReplay {
+		differing = strings.Join(d.Dissenters(), " and ")
+	}
 	switch {
 	case d.Tied && backing != "":
 		return fmt.Sprintf("the replay by %s backs %s, so writes are refused and no store is deleted", backing, d.Executor)

@@ -24,7 +24,7 @@ const (
 // trim lets the log and the kept checkpoints go as far as is safe.
 func (c *Certifier) trim(entry *wire.Control) {
 	behind := func(n uint64) uint64 { return c.state.Certified - min(n, c.state.Certified) }
-	trim := min(c.survivingCheckpoint(), behind(judge.CurrentCheckpoints), c.replayableFrom(entry.Dissents...))
+	trim := min(c.survivingCheckpoint(), behind(judge.CurrentCheckpoints), c.replayableFrom(entry.Dissents...), c.provableFrom(entry.Dissents...))
 	for place, seat := range c.state.Seats {
 		if seat.Empty() || c.judge.Backlog(place).WriteBytes > maxSeatLagBytes {
 			continue

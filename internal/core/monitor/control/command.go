@@ -147,6 +147,8 @@ func (c *Control) trustOnOrder(executor string) error {
 	switch claiming := len(c.Judge.AttestingVariants("")); {
 	case claiming > 2 || claiming == 2 && c.Judge.Now()-c.threeHeldAt < trustTicks:
 		return errors.New("two variants hold the state, so none needs to be trusted alone")
+	case c.state.Frozen(executor):
+		return fmt.Errorf("%s contradicts the certified history, so no copy can be made from it: choose a side first, as docs/operating/ALERTS.md says", executor)
 	case !c.Judge.Durable(executor):
 		return fmt.Errorf("%s does not hold the current state", executor)
 	}

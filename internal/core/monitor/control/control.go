@@ -76,6 +76,7 @@ func (c *Control) Decide() *wire.Control {
 	entry := c.next
 	c.Judge.FindDead()
 	c.Judge.FindUpheld()
+	c.Judge.FindFrozen()
 	c.Seating.Decide(entry)
 	c.Certifier.Decide(entry)
 	if proto.Size(entry) == 0 {

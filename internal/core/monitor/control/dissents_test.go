@@ -108,9 +108,10 @@ func TestAStoreStaysUntilAnOrderIfOnlyTheLiarReplaysItsDissent(t *testing.T) {
 	if c.mayDelete("b1") || c.state.HasTie() || !strings.Contains(c.status(), "too few standbys could replay it") {
 		t.Fatalf("after the replay has lapsed: %s", c.status())
 	}
-	if !c.judge.Current("a3") || c.state.Trimmed <= c.state.Dissents[0].Through {
-		t.Errorf("the silent rearguard, or the log, is still held back: %s", c.status())
+	if !c.judge.Current("a3") {
+		t.Errorf("the silent rearguard is still held back: %s", c.status())
 	}
+	c.expectTheLogToGiveWay(t)
 	c.obey(t, "b1: distrust", "run 1s")
 	if !c.mayDelete("b1") || len(c.control.View().Alarms) > 0 {
 		t.Errorf("after the order: %s", c.status())
@@ -261,9 +262,10 @@ func TestThreeSeatsVoteAgainAfterLiesThatNobodyCouldReplay(t *testing.T) {
 				c.obey(t, lie...)
 				c.obey(t, "run 200ms", "c: become honest", "c: restart", "run 20s", "c: restart", "run 20s")
 			}
-			if c.judge.Voting() < wire.SeatCount || c.state.Trimmed+40 < c.state.Certified {
-				t.Errorf("a seat stays vacant, or the log is held: %s", c.status())
+			if c.judge.Voting() < wire.SeatCount {
+				t.Errorf("a seat stays vacant: %s", c.status())
 			}
+			c.expectTheLogToGiveWay(t)
 			if c.mayDelete("c1") || c.judge.Refuted("c") {
 				t.Errorf("silence has settled the first dissent: %v", c.state.DirectiveOf("c1"))
 			}

@@ -89,14 +89,27 @@ func (j *Judge) FindUpheld() {
 		if e.Reason != wire.Ejection_WRONG || e.Rebuild || e.Incarnation <= j.state.DirectiveOf(e.Executor).GetDecommissioned() || !j.state.Upheld(e) {
 			continue
 		}
-		hasPlace := j.state.DirectiveOf(e.Executor).GetKept() == 0 && !j.KeepsOldStore(e.Executor)
-		if j.state.HasDissent(e.Executor, e.Incarnation) && !hasPlace {
+		if j.state.HasDissent(e.Executor, e.Incarnation) && !j.hasPlaceAside(e.Executor) {
 			continue // its store is to be kept aside
 		}
 		upheld := j.decommissioning(e.Executor, e.Incarnation, e.Reason, e.Detail, nil)
 		upheld.Evidence = e.Evidence
 		j.Find(upheld)
 	}
+}
+
+// FindFrozen decommissions the replayers whose dissent nobody can settle. That dissent keeps each one's store aside.
+func (j *Judge) FindFrozen() {
+	for _, d := range j.state.Dissents {
+		if d.ByReplay && j.hasPlaceAside(d.Executor) && !j.state.HasTie() && j.CanSpare(d.Executor) {
+			j.Decommission(d.Executor, d.Incarnation, wire.Ejection_WRONG,
+				fmt.Sprintf("its replay from round %d on contradicts the seats, and no other copy can tell who is right", d.Round))
+		}
+	}
+}
+
+func (j *Judge) hasPlaceAside(executor string) bool {
+	return j.state.DirectiveOf(executor).GetKept() == 0 && !j.KeepsOldStore(executor)
 }
 
 // Decommission finds that an executor is to be ejected, re-keyed and rebuilt.

@@ -51,17 +51,19 @@ func (t *tenure) agreed() uint64 { return max(t.matched, t.AfterRound) }
 func (t *tenure) hasMatched(round uint64) bool { return t.AfterRound < round && round <= t.matched }
 
 // HeldAt returns the last checkpoint that an executor may apply, if it is held back.
-// A holder or challenger never is.
+// A holder or challenger never is, nor the trusted copy: the others are rebuilt from it, and no third vote comes before that.
 func (j *Judge) HeldAt(executor string) (checkpoint uint64, held bool) {
 	s := j.state
-	owed := s.NextReplay(executor)
+	bases := j.replayBases(executor)
 	switch {
 	case !s.HasRearguards() || s.SeatOf(executor) >= 0:
 		return 0, false
 	case s.Frozen(executor):
 		return 0, true
-	case owed != nil:
-		return owed.Base, true
+	case executor == s.Trusted:
+		return 0, false
+	case len(bases) > 0:
+		return slices.Min(bases), true
 	}
 	copies := j.spareCopies(executor)
 	if !j.isRearguard(executor, copies) {

@@ -101,6 +101,10 @@ func (d *draft) challenge(seat int) {
 		return
 	}
 	standby := d.bestStandby(seat, func(member node.Member) bool {
+		// A tenure would take it past the rounds that only it can check. While the cell serves, it replays those first.
+		if d.judge.IsRecalled(member.ID) && d.othersSettle(seat) {
+			return false
+		}
 		return d.inTrouble(seat) || d.relieves(seat, member.ID) && !d.state.StoreWaitsFor(member.ID)
 	})
 	place := d.room(seat)

@@ -52,7 +52,7 @@ func (s *State) Frozen(executor string) bool {
 // NextReplay returns the dissent with the lowest base among those that an executor has yet to replay, or nil.
 func (s *State) NextReplay(executor string) (next *wire.Dissent) {
 	for _, d := range s.Dissents {
-		if d.CheckOf(executor).Pending() && (next == nil || d.Base < next.Base) {
+		if d.CheckOf(executor).Pending() && (next == nil || d.BaseOf(executor) < next.BaseOf(executor)) {
 			next = d
 		}
 	}
