@@ -22,9 +22,6 @@ import (
 	"ledgerline/meta"
 )
 
-// ofThreeVariants lets the judge part the seats of a small pool. It changes no seat's variant for that.
-const ofThreeVariants = "variants = ['lsm', 'btree', 'isam']\n"
-
 // deployCommand returns a `deploy` of the cluster file as it is now, from one copy of the administrator's folder.
 func (f *fleet) deployCommand(folder string, flags ...string) *exec.Cmd {
 	command := exec.CommandContext(f.Context(), f.path("bin", "ledgerline"), append([]string{"deploy", f.clusterFile(), "--dir", f.path(folder)}, flags...)...)
@@ -60,7 +57,7 @@ func (f *fleet) awaitFoldersSent() {
 
 // In the end no gateway is where the clients were told at their start.
 func TestWatchReplacesTheMachineOfEachGatewayInTurn(t *testing.T) {
-	f := prepareFleet(t, ofThreeVariants+"gateways = 2\nstandbys = 3")
+	f := prepareFleet(t, "gateways = 2\nstandbys = 1")
 	f.copiesFolders = true
 	for _, name := range []string{"a", "b", "c"} {
 		f.list(name, "")
@@ -123,7 +120,7 @@ func TestDeployReplacesMachinesWhileOneIsOffAndWithNoGateway(t *testing.T) {
 
 // The first run is killed after its first move. Then two copies of the folder, one of them stale, finish the change together.
 func TestOneEditReplacesAMachineAndAddsNodes(t *testing.T) {
-	f := prepareFleet(t, ofThreeVariants+"gateways = 2\nstandbys = 1")
+	f := prepareFleet(t, "gateways = 2\nstandbys = 1")
 	f.copiesFolders = true
 	for _, name := range []string{"a", "b", "c"} {
 		f.list(name, "")
@@ -134,7 +131,7 @@ func TestOneEditReplacesAMachineAndAddsNodes(t *testing.T) {
 	f.must(os.CopyFS(f.path("copy"), os.DirFS(f.path("deployment"))))
 	before := f.layout().Cells[0]
 
-	f.settings = ofThreeVariants + "gateways = 3\nstandbys = 2"
+	f.settings = "gateways = 3\nstandbys = 2"
 	delete(f.machines, "a")
 	f.list("d", "")
 	killed := f.deployCommand("deployment", "--apply")
@@ -165,7 +162,7 @@ func TestOneEditReplacesAMachineAndAddsNodes(t *testing.T) {
 	}
 	f.expectEachGatewayServes()
 
-	f.settings = ofThreeVariants + "gateways = 1\nstandbys = 0"
+	f.settings = "gateways = 1\nstandbys = 0"
 	f.must(f.deployCommand("deployment", "--apply").Run())
 	f.await("a whole cell of seven nodes", func(s cell.Status) bool { return s.Whole() && len(s.Nodes) == 7 })
 	f.serve()

@@ -168,3 +168,6 @@ func (p *Ping) Echo() *Message { return &Message{Body: &Message_Echo{Echo: &Echo
 
 // IsForALie reports whether the executor said something false, rather than too little.
 func (e *Ejection) IsForALie() bool { return e.Reason == Ejection_WRONG || e.Reason == Ejection_EARLY }
+
+// IsStrike reports whether an ejection counts towards its variant's quarantine.
+func (e *Ejection) IsStrike() bool { return e.IsForALie() && e.WasSeated && e.Rebuild }

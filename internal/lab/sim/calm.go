@@ -40,7 +40,6 @@ func (w *world) awaitCalm() {
 		if w.now > w.storm.ends+rotatesFor {
 			w.cell.RotateEvery = 0
 		}
-		w.overruleLiars()
 		if ailment := w.ailment(); ailment != "" {
 			if ailingAt = w.now; w.now > w.storm.ends+recoveryLimit {
 				w.violate(Recovers, "%s\nThe last view: %v", ailment, w.oracle.view)

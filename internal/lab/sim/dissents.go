@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -10,6 +11,7 @@ import (
 
 // dissented holds a committed dissent to what one lying variant can bring about.
 func (o *oracle) dissented(d *wire.Dissent) {
+	o.w.note("", "a dissent stands thus: %v", describe(d))
 	if d.Tied {
 		o.w.violate(Serves, "one liar has made a tie: %v", d)
 	}
@@ -37,4 +39,12 @@ func (w *world) overruleLiars() {
 		})
 		s.ordered = true
 	}
+}
+
+func describe(d *wire.Dissent) string {
+	words := fmt.Sprintf("%d of %s, outvoted %v, needs proof %v, checkpoints %d to %d, witnesses %v", d.Serial, d.Executor, d.Outvoted(), d.NeedsProof, d.Base, d.Through, d.Witnesses)
+	for _, check := range d.Checks {
+		words += fmt.Sprintf(", %s %v", check.Executor, check.Outcome)
+	}
+	return words
 }

@@ -27,6 +27,12 @@ type Entry struct {
 	// Slow says that a monitor's disk has long been slow beside the others'.
 	Slow bool
 
+	// former is its last incarnation before Peer's.
+	former *node.Peer
+	// conduct was noted at judgedAt.
+	conduct  Conduct
+	judgedAt node.Ticks
+
 	heardAt node.Ticks
 	// advancedAt is when it last said that its store had moved.
 	advancedAt node.Ticks
@@ -65,6 +71,7 @@ func (c *Census) Link(peer *node.Peer, up bool) {
 	e := c.Of(peer.ID)
 	if e.Peer != nil && e.Peer.Incarnation != peer.Incarnation {
 		e.Status = nil
+		e.former = e.Peer
 	}
 	e.Peer, e.Linked = peer, up
 }
@@ -133,4 +140,42 @@ func (c *Census) Expect(id string) { c.Of(id).expectedAt = c.ticks }
 func (c *Census) Unwatched(id string) node.Ticks {
 	e := c.Of(id)
 	return c.ticks - max(e.watchedAt, e.expectedAt)
+}
+
+// SignerOf returns the present or the former incarnation of an executor, if it signed a statement; or nil.
+func (c *Census) SignerOf(s *wire.Statement) *node.Peer {
+	e := c.Of(s.Executor)
+	for _, peer := range []*node.Peer{e.Peer, e.former} {
+		if peer != nil && peer.Signed(s) {
+			return peer
+		}
+	}
+	return nil
+}
+
+// Conduct is what this monitor has seen of a tenure while it led. It outlasts the term,
+// or terms that are shorter than a holder may be late would keep a hung one seated.
+type Conduct struct {
+	// Epoch names the tenure.
+	Epoch uint64
+	// Overdue and Silence are as in judge.Standing. OwingFor and ProvedFor are the ages of its OwingSince and ProvedAt.
+	Overdue, Silence, OwingFor, ProvedFor node.Ticks
+}
+
+// conductTicks is how long that counts. Under another leader the executor may have made it all good.
+const conductTicks = 3 * node.Second
+
+// NoteConduct takes the judge's latest on an executor.
+func (c *Census) NoteConduct(id string, conduct Conduct) {
+	e := c.Of(id)
+	e.conduct, e.judgedAt = conduct, c.ticks
+}
+
+// ConductIn returns what was lately noted of a tenure, or nothing.
+func (c *Census) ConductIn(seat *wire.Seat) Conduct {
+	e := c.Of(seat.Executor)
+	if e.conduct.Epoch != seat.Epoch || c.ticks-e.judgedAt >= conductTicks {
+		return Conduct{}
+	}
+	return e.conduct
 }

@@ -60,7 +60,7 @@ func New(cell *node.Cell, s *state.State, heard *census.Census, j *judge.Judge, 
 	return &Certifier{
 		cell: cell, state: s, census: heard, judge: j, draw: draw,
 		polls: map[uint64]*judge.Statements{}, attested: map[string]uint64{}, inherited: s.Certified, oldestInherited: s.Forgotten(),
-		audits: audits{cursor: s.AuditCursor, missed: map[string]int{}}, covered: map[string]*coverage{},
+		audits: audits{cursor: s.AuditCursor, missed: map[string]int{}}, covered: inheritCoverage(s.Suspects),
 		waits: map[uint64]replayWait{},
 	}
 }

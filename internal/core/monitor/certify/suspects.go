@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"ledgerline/internal/core/wire"
 )
 
@@ -45,6 +47,28 @@ func (c *coverage) add(added span) {
 
 func (c *coverage) complete() bool {
 	return len(c.spans) == 1 && len(c.spans[0].start) == 0 && len(c.spans[0].end) == 0
+}
+
+// of returns a suspect with this coverage. It is committed, since a sweep may take longer than any leader lasts.
+func (c *coverage) of(suspect *wire.Suspect) *wire.Suspect {
+	with := &wire.Suspect{Executor: suspect.Executor, Incarnation: suspect.Incarnation, Outvotes: suspect.Outvotes, Overtaken: c.overtaken}
+	for _, s := range c.spans {
+		with.Covered = append(with.Covered, &wire.Suspect_Span{Start: s.start, End: s.end})
+	}
+	return with
+}
+
+// inheritCoverage returns what earlier leaders have committed.
+func inheritCoverage(suspects []*wire.Suspect) map[string]*coverage {
+	all := map[string]*coverage{}
+	for _, suspect := range suspects {
+		covered := &coverage{overtaken: suspect.Overtaken}
+		for _, s := range suspect.Covered {
+			covered.add(span{s.Start, s.End})
+		}
+		all[suspect.Executor] = covered
+	}
+	return all
 }
 
 // noteOutvotes starts the witnesses' audits afresh, since a record may have rotted behind the sweep.
@@ -87,6 +111,9 @@ func (c *Certifier) clearSuspects(entry *wire.Control) {
 		}
 		switch {
 		case !covered.complete():
+			if progress := covered.of(suspect); !proto.Equal(progress, suspect) {
+				entry.Audited = append(entry.Audited, progress)
+			}
 		case covered.overtaken:
 			entry.Eased = append(entry.Eased, suspect.Executor)
 		default:

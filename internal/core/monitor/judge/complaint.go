@@ -81,7 +81,7 @@ func (j *Judge) omitted(shown *Statements, complainer string) (variants []string
 // Dispute weighs the three statements that a gateway shows on one reply. The
 // gateway may be lying, so only signatures count.
 func (j *Judge) Dispute(gateway string, d *wire.Dispute) {
-	if len(d.Ballots) != wire.SeatCount || j.doomed(d.Ballots[0].Executor) {
+	if len(d.Ballots) != wire.SeatCount || j.isConvicted(d.Ballots[0].Executor, d.Ballots[0].Incarnation) {
 		return
 	}
 	admitted := j.admitComplaint(gateway)
@@ -91,14 +91,15 @@ func (j *Judge) Dispute(gateway string, d *wire.Dispute) {
 	question := d.Question(gateway)
 	var variants []string
 	var answers [][]byte
-	for _, s := range d.Ballots {
+	for i, s := range d.Ballots {
 		variant := j.VariantOf(s.Executor)
 		answer := s.AnswerTo(question)
 		if variant == "" || slices.Contains(variants, variant) || answer == nil {
 			return
 		}
-		signer := j.census.Of(s.Executor).Peer
-		if signer == nil || !signer.Signed(s) {
+		// The accused may have been given a new key since. A witness that has is no longer believed.
+		signer := j.census.SignerOf(s)
+		if signer == nil || i > 0 && signer != j.census.Of(s.Executor).Peer {
 			return
 		}
 		variants = append(variants, variant)

@@ -61,9 +61,6 @@ func contradiction(claim, first, second quorum.Claim[*wire.Statement], what stri
 // If one of them is doubted already, the signer loses its place and keeps its data: each successor would meet the same fate.
 // So does one whose warden has its one place aside taken by a kept store. Neither is spared once the fault is known to lie with its variant.
 func (j *Judge) outvote(detail string, said *wire.Dissent, dissent *wire.Statement, witnesses ...*wire.Statement) {
-	if dissent.Incarnation <= j.state.DirectiveOf(dissent.Executor).GetDecommissioned() {
-		return
-	}
 	e := j.decommissioning(dissent.Executor, dissent.Incarnation, wire.Ejection_WRONG, detail, append([]*wire.Statement{dissent}, witnesses...))
 	for _, s := range witnesses {
 		e.Witnesses = append(e.Witnesses, &wire.Suspect{Executor: s.Executor, Incarnation: s.Incarnation})
@@ -79,6 +76,10 @@ func (j *Judge) outvote(detail string, said *wire.Dissent, dissent *wire.Stateme
 	doubted := slices.ContainsFunc(e.Witnesses, func(witness *wire.Suspect) bool { return j.state.Doubts(witness.Executor) })
 	noPlace := len(e.Witnesses) > 0 && j.state.DirectiveOf(e.Executor).GetKept() != 0
 	e.Rebuild = !doubted && !noPlace || j.knownFaulty(e)
+	if j.isTooLate(e) {
+		j.noteLateProof(e)
+		return
+	}
 	j.noteDissent(e, said)
 	j.Find(e)
 }
@@ -114,9 +115,12 @@ func (j *Judge) hasPlaceAside(executor string) bool {
 
 // Decommission finds that an executor is to be ejected, re-keyed and rebuilt.
 func (j *Judge) Decommission(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence ...*wire.Statement) {
-	if incarnation > j.state.DirectiveOf(executor).GetDecommissioned() {
-		j.Find(j.decommissioning(executor, incarnation, reason, detail, evidence))
+	e := j.decommissioning(executor, incarnation, reason, detail, evidence)
+	if j.isTooLate(e) {
+		j.noteLateProof(e)
+		return
 	}
+	j.Find(e)
 }
 
 func (j *Judge) decommissioning(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence []*wire.Statement) *wire.Ejection {
@@ -126,8 +130,8 @@ func (j *Judge) decommissioning(executor string, incarnation uint64, reason wire
 	for _, statement := range evidence {
 		item := &wire.Evidence{Statement: statement}
 		// After a rotation of keys, the incarnation alone does not say which of them signed.
-		peer := j.census.Of(statement.Executor).Peer
-		if peer != nil && peer.Signed(statement) {
+		peer := j.census.SignerOf(statement)
+		if peer != nil {
 			item.Certificate = peer.Certificate
 		}
 		e.Evidence = append(e.Evidence, item)
@@ -163,6 +167,8 @@ func (j *Judge) Find(e *wire.Ejection) {
 		j.findings = append(j.findings, e)
 	case e.Rebuild && !j.findings[i].Rebuild:
 		j.findings[i] = e
+	default:
+		j.noteLateProof(e)
 	}
 }
 

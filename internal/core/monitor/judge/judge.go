@@ -3,7 +3,7 @@
 // and their contradictions and deaths into findings. Package seating acts on both.
 //
 // It is a state machine without I/O, clock or randomness. All that it holds is
-// soft, and starts afresh with a new leader.
+// soft, and starts afresh with a new leader. One that leads again keeps the standings (terms.go).
 package judge
 
 import (
@@ -39,6 +39,8 @@ type Judge struct {
 	findings []*wire.Ejection
 	// dissents go with the findings against those that were outvoted.
 	dissents []*wire.Dissent
+	// lateProofs wait until the decommissioning that forestalled each is committed.
+	lateProofs []*wire.Ejection
 	// proposed is the control entry that awaits its commit, if any.
 	proposed *wire.Control
 }
@@ -80,6 +82,7 @@ func (j *Judge) Tick(owed Obligations, strain Strain) {
 			j.reckon(t, owed)
 			t.bear(strain)
 			j.charge(t)
+			j.noteConduct(t)
 		}
 	}
 	j.noteTwoLag()

@@ -102,6 +102,8 @@ type tenure struct {
 	// behindAt is the last tick in which it was behind. The time up to then is in its overdue ticks.
 	behindAt node.Ticks
 	pace     pace
+	// provedFor is how long it had been proved when this monitor's last term ended.
+	provedFor node.Ticks
 }
 
 // omission holds the marks of one obligation that have fallen due and are not delivered, ascending.
@@ -154,14 +156,19 @@ func (j *Judge) reckon(t *tenure, owed Obligations) {
 	var ages [len(obligationNames)]node.Ticks
 	for obligation, name := range obligationNames {
 		ages[obligation] = t.omissions[obligation].age(delivered[obligation], due[obligation], j.now)
+		if obligation == 0 && !t.Started && t.voted < due[0] {
+			ages[0] = max(ages[0], t.Silence) // it may have begun in the last term
+		}
 		t.omissionAge = max(t.omissionAge, ages[obligation])
 		if t.omissionAge >= BehindTicks && t.Owes == "" {
 			t.Owes = name
 		}
 	}
 	t.Behind = t.Owes != ""
-	t.Silence++
-	if t.voted >= due[0] {
+	switch {
+	case t.voted < due[0]:
+		t.Silence++
+	case due[0] > 0: // nothing is due until a round of this term has settled
 		t.Silence = 0
 	}
 	j.followPace(t, ages[0])
@@ -253,6 +260,7 @@ func (j *Judge) followPlaces() {
 				Seat: seat, Standing: Standing{Since: j.now},
 				voted: seat.AfterRound, provesAt: max(j.votes.settled.number, j.votes.afterLeap), behindAt: j.now - BehindTicks,
 			}
+			j.resume(tenures[i])
 			// A challenger sheds no overdue ticks by beginning again.
 			if i < len(j.tenures) && j.tenures[i] != nil && j.tenures[i].Executor == seat.Executor {
 				tenures[i].OverdueTicks = j.tenures[i].OverdueTicks

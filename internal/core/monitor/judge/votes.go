@@ -162,8 +162,7 @@ func (j *Judge) count(number uint64, r *round) {
 			t.matchedAt = j.now
 		}
 		if !t.Proved && number >= t.provesAt {
-			t.Proved = true
-			t.ProvedAt = j.now
+			j.prove(t)
 		}
 	}
 }

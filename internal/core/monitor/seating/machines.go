@@ -24,18 +24,31 @@ const (
 
 func (d *draft) machineOf(id string) string { return d.census.Of(id).Process.GetMachine() }
 
+// lateness returns the ejection of a holder that is late or silent. That says nothing of a machine which is
+// off or cut off, so that not even its warden is heard, or which has started the executor anew.
+func (d *draft) lateness(holder *wire.Seat, reason wire.Ejection_Reason, detail string) *wire.Ejection {
+	e := d.judge.Ejection(holder.Executor, reason, detail)
+	unheard := !d.census.Hears(holder.Executor) && !d.census.HearsWardenOf(holder.Executor)
+	e.MachineAway = unheard || d.census.Of(holder.Executor).Process.GetInstance() > holder.Instance
+	return e
+}
+
 // lateOn returns the ejections for lateness that count against a machine, the latest first.
 func (d *draft) lateOn(machine string) (late []*wire.Ejection) {
 	for _, e := range slices.Backward(append(slices.Clip(d.state.Ejections), d.entry.GetEjections()...)) {
 		if d.ageOf(e) >= machineMemory {
 			break
 		}
-		moved := e.Incarnation/incarnation.Generation != d.census.Of(e.Executor).Process.GetIncarnation()/incarnation.Generation
-		if (e.Reason == wire.Ejection_LATE || e.Reason == wire.Ejection_SILENT) && !moved && d.machineOf(e.Executor) == machine {
+		if (e.Reason == wire.Ejection_LATE || e.Reason == wire.Ejection_SILENT) && !d.hasMoved(e) && !e.MachineAway && d.machineOf(e.Executor) == machine {
 			late = append(late, e)
 		}
 	}
 	return late
+}
+
+// hasMoved reports whether an ejected executor has since been given another machine.
+func (d *draft) hasMoved(e *wire.Ejection) bool {
+	return e.Incarnation/incarnation.Generation != d.census.Of(e.Executor).Process.GetIncarnation()/incarnation.Generation
 }
 
 func (d *draft) ageOf(e *wire.Ejection) time.Duration {

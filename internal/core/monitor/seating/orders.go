@@ -33,8 +33,8 @@ type orders struct {
 	successor string
 	purpose   purpose
 
-	rotateAt, reviewAt, raceAt node.Ticks
-	races                      int
+	reviewAt, raceAt node.Ticks
+	races            int
 }
 
 type purpose int
@@ -94,7 +94,10 @@ func (d *draft) retire(holder *wire.Seat) {
 func (d *draft) reviewOrders() {
 	o := &d.orders
 	successorGone := o.successor != "" && (!d.judge.Present(o.successor) || d.judge.Accused(o.successor))
-	if o.leaving != d.places[o.seat] || d.now >= o.lapsesAt || successorGone {
+	if o.leaving != nil && (o.leaving != d.places[o.seat] || d.now >= o.lapsesAt || successorGone) {
+		if o.purpose == rotation {
+			d.scheduleRotation()
+		}
 		o.leaving = nil
 	}
 	for seat := range wire.SeatCount {
@@ -104,9 +107,10 @@ func (d *draft) reviewOrders() {
 			o.leaving = nil
 		}
 	}
-	every := node.Ticks(d.cell.RotateEvery / node.Tick)
-	if o.rotateAt == 0 && every > 0 {
-		o.rotateAt = d.now + every/2 + node.Ticks(d.draw()%uint64(every))
+	// The wait is too long if the period has been shortened.
+	wait := time.Duration(d.state.RotateAt - d.state.WallTime)
+	if d.state.RotateAt == 0 || wait > d.cell.RotateEvery*3/2 {
+		d.scheduleRotation()
 	}
 	if o.leaving != nil && d.now >= o.reviewAt && d.holdsUpAnotherSeat() {
 		o.leaving = nil
@@ -114,13 +118,21 @@ func (d *draft) reviewOrders() {
 	if o.leaving != nil || len(d.entry.Ejections) > 0 {
 		return
 	}
-	if every > 0 && d.now >= o.rotateAt {
+	if d.cell.RotateEvery > 0 && d.state.RotateAt != 0 && d.entry.RotateAt == 0 && wait <= 0 {
 		// It may wait for a spare standby for ever, and must not hold up an upgrade.
 		_ = d.rotate("")
 	}
 	if o.leaving == nil && d.now >= o.reviewAt {
 		o.reviewAt = d.now + reviewTicks
 		d.relieve()
+	}
+}
+
+// scheduleRotation draws the time of the next. That is committed, and stands until a rotation's order has ended, so no election puts it off.
+func (d *draft) scheduleRotation() {
+	every := d.cell.RotateEvery
+	if every > 0 && d.state.WallTime != 0 {
+		d.entry.RotateAt = d.state.WallTime + int64(every/2) + int64(d.draw()%uint64(every))
 	}
 }
 
@@ -162,7 +174,6 @@ func (d *draft) rotate(executor string) error {
 		return errors.New("a rotation would take a variant's last ready standby")
 	}
 	d.order(seat, successor.Executor, rotation)
-	d.orders.rotateAt = 0
 	return nil
 }
 
@@ -192,7 +203,7 @@ func (d *draft) relieve() {
 	if d.judge.Voting() < wire.SeatCount {
 		return
 	}
-	for seat, holder := range d.safestSeating(slices.Clone(d.places[:wire.SeatCount]), 0) {
+	for seat, holder := range d.saferSeating() {
 		if holder != d.places[seat] {
 			d.order(seat, holder.Executor, relief)
 			return

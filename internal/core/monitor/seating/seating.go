@@ -95,6 +95,9 @@ func (s *Seating) Decide(entry *wire.Control) {
 	for _, finding := range s.judge.Findings() {
 		d.carryOut(finding)
 	}
+	for _, proof := range s.judge.TakeLateProofs() {
+		d.strike(proof)
+	}
 	d.reviewOrders()
 	for seat := range wire.SeatCount {
 		if d.inTrouble(seat) {
@@ -127,7 +130,7 @@ func (d *draft) changeHolder(seat int) {
 	case holder.Empty() && replacement != nil:
 		d.promote(seat, replacement)
 	case standing.Late() && replacement != nil && d.outdoes(replacement, standing):
-		late := d.judge.Ejection(holder.Executor, wire.Ejection_LATE, fmt.Sprintf("owed %s, and %s overtook it", standing.Owes, replacement.Executor))
+		late := d.lateness(holder, wire.Ejection_LATE, fmt.Sprintf("owed %s, and %s overtook it", standing.Owes, replacement.Executor))
 		if standing.Slow() && d.census.Hears(holder.Executor) || d.census.Opening(holder.Executor) {
 			late.Instance = 0 // a restart would mend nothing, and cost a starved cell a standby
 		}
@@ -137,7 +140,7 @@ func (d *draft) changeHolder(seat int) {
 		d.retire(holder)
 		d.promote(seat, replacement)
 	case standing.Silence >= silentTicks && len(d.heardChallengers(seat)) == 0 && d.othersSettle(seat) && !d.census.Opening(holder.Executor):
-		d.eject(d.judge.Ejection(holder.Executor, wire.Ejection_SILENT,
+		d.eject(d.lateness(holder, wire.Ejection_SILENT,
 			fmt.Sprintf("delivered nothing for %v while the other two settled rounds", silentTicks.Duration())))
 	}
 }
@@ -246,19 +249,6 @@ func (d *draft) carryOut(e *wire.Ejection) {
 	}
 }
 
-// liedBeforeLeaving reports whether a lie was told in a seat that its teller has since lost, as by exiting before the proof came.
-func (d *draft) liedBeforeLeaving(e *wire.Ejection) bool {
-	executing := slices.ContainsFunc(e.Evidence, func(item *wire.Evidence) bool {
-		return item.Statement.Kind == wire.Statement_VOTE || item.Statement.Kind == wire.Statement_REPLY
-	})
-	for _, earlier := range slices.Backward(d.state.Ejections) {
-		if earlier.Executor == e.Executor {
-			return executing && earlier.WasSeated && earlier.Incarnation == e.Incarnation
-		}
-	}
-	return false
-}
-
 func (d *draft) eject(e *wire.Ejection) {
 	d.entry.Ejections = append(d.entry.Ejections, e)
 	place := d.state.SeatOf(e.Executor)
@@ -277,24 +267,6 @@ func (d *draft) promote(seat int, replacement *wire.Seat) {
 func (d *draft) move(replacement *wire.Seat, seat int) {
 	d.places[slices.Index(d.places, replacement)] = new(wire.Seat)
 	d.places[seat] = replacement
-}
-
-// considerQuarantine bars a variant that lies while executing, after it has lied in a
-// seat, if the cell has a fourth to take its place.
-func (d *draft) considerQuarantine(e *wire.Ejection) {
-	variants := map[string]bool{}
-	for _, member := range d.cell.Executors {
-		variants[member.Variant] = true
-	}
-	if !e.IsForALie() || !e.Rebuild || d.state.SeatOf(e.Executor) < 0 && !e.WasSeated || len(variants) <= wire.SeatCount || d.state.Quarantined != "" || d.entry.Quarantined != nil {
-		return
-	}
-	holds := slices.ContainsFunc(d.places[:wire.SeatCount], func(holder *wire.Seat) bool { return holder.Variant == e.Variant })
-	for _, earlier := range d.state.Ejections {
-		if !holds && earlier.Variant == e.Variant && earlier.WasSeated && earlier.IsForALie() && earlier.Rebuild && earlier.Serial > d.state.Pardoned {
-			d.entry.Quarantined = new(e.Variant)
-		}
-	}
 }
 
 // Alarms names the seats that no standby can help.

@@ -6,16 +6,48 @@ import (
 	"ledgerline/internal/core/wire"
 )
 
+// saferSeating returns the holders that the seats should move to. They keep their variants,
+// unless only the variant in reserve can part two that share a machine or a site.
+func (d *draft) saferSeating() []*wire.Seat {
+	holders := slices.Clone(d.places[:wire.SeatCount])
+	best := d.safestSeating(holders, 0, false)
+	if d.now < d.orders.raceAt {
+		return best // the variant in reserve may just have lost a race
+	}
+	other := d.safestSeating(holders, 0, true)
+	if d.totalExposure(other) < d.totalExposure(best) {
+		return other
+	}
+	return best
+}
+
+// isFitReserve reports whether a variant has no lie on record, and no recent trouble in a seat that was its own doing.
+func (d *draft) isFitReserve(variant string) bool {
+	var troubles []*wire.Ejection
+	for _, e := range slices.Backward(d.state.Ejections) {
+		switch {
+		case e.Variant != variant:
+		case e.IsForALie() && e.Serial > d.state.Pardoned:
+			return false
+		case e.WasSeated && !e.MachineAway && !d.hasMoved(e) && d.ageOf(e) < machineMemory:
+			troubles = append(troubles, e)
+		}
+	}
+	return len(troubles) == 0 || !d.stillCount(troubles)
+}
+
 // safestSeating tries every current copy in each seat from the i-th on, since
 // the way to a safer seating may begin with a change that gains nothing. Of the
 // safest, it returns one with the fewest changes.
-func (d *draft) safestSeating(seats []*wire.Seat, i int) []*wire.Seat {
+func (d *draft) safestSeating(seats []*wire.Seat, i int, withReserve bool) []*wire.Seat {
 	if i == len(seats) {
 		return seats
 	}
-	best := d.safestSeating(seats, i+1)
+	best := d.safestSeating(seats, i+1, withReserve)
 	for _, member := range d.cell.Executors {
-		if member.Variant != seats[i].Variant || !d.judge.Current(member.ID) || d.state.Doubts(member.ID) || !d.eligible(i, member) {
+		seated := slices.ContainsFunc(seats, func(seat *wire.Seat) bool { return seat.Variant == member.Variant })
+		fits := member.Variant == seats[i].Variant || withReserve && !seated && d.isFitReserve(member.Variant)
+		if !fits || !d.judge.Current(member.ID) || d.state.Doubts(member.ID) || !d.eligible(i, member) {
 			continue
 		}
 		other := slices.Clone(seats)
@@ -23,7 +55,7 @@ func (d *draft) safestSeating(seats []*wire.Seat, i int) []*wire.Seat {
 		if other[i] == nil || d.keepsBeingLate(member) {
 			continue
 		}
-		other = d.safestSeating(other, i+1)
+		other = d.safestSeating(other, i+1, withReserve)
 		if slices.Compare(d.cost(other), d.cost(best)) < 0 {
 			best = other
 		}
@@ -32,17 +64,23 @@ func (d *draft) safestSeating(seats []*wire.Seat, i int) []*wire.Seat {
 }
 
 func (d *draft) cost(seats []*wire.Seat) []int {
-	slow, exposure, changes := 0, 0, 0
+	slow, changes := 0, 0
 	for i, seat := range seats {
 		if d.onSlowMachine(seat.Executor) {
 			slow++
 		}
-		exposure += d.exposure(seat.Executor, seats, i)
 		if seat != d.state.Seats[i] {
 			changes++
 		}
 	}
-	return []int{slow, exposure, changes}
+	return []int{slow, d.totalExposure(seats), changes}
+}
+
+func (d *draft) totalExposure(seats []*wire.Seat) (exposure int) {
+	for i, seat := range seats {
+		exposure += d.exposure(seat.Executor, seats, i)
+	}
+	return exposure
 }
 
 // exposure counts the other seats that one failure could take along with an

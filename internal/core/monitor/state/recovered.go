@@ -69,6 +69,8 @@ func (s *State) inForce(c *wire.Control) *wire.Control {
 	c = proto.CloneOf(c)
 	c.Certify = nil
 	c.Ejections = nil
+	c.Strikes = nil
+	c.Audited = nil
 	c.Orders = nil
 	c.Seatings = nil
 	c.Promotions = nil

@@ -4,6 +4,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -168,6 +169,10 @@ func (s *State) control(c *wire.Control) {
 	for _, restoration := range c.Restorations {
 		s.restore(restoration)
 	}
+	for _, strike := range c.Strikes {
+		s.strike(strike)
+	}
+	s.RotateAt = cmp.Or(c.RotateAt, s.RotateAt)
 	s.Trimmed = max(s.Trimmed, c.Trim)
 	if c.Forget > s.Forgotten() {
 		s.Checkpoints = s.Checkpoints[c.Forget-s.Forgotten():]
@@ -304,6 +309,17 @@ func (s *State) restore(r *wire.Restoration) {
 			if r.Withdraws() {
 				s.Ejections[i].RestoredMs = nil
 			}
+		}
+	}
+}
+
+// strike has the record of a decommissioning name the lie that has been proved since.
+func (s *State) strike(lie *wire.Ejection) {
+	for i, ejection := range s.Ejections {
+		if ejection.Serial == lie.Serial {
+			e := proto.CloneOf(ejection)
+			e.Reason, e.Detail, e.Evidence, e.WasSeated = lie.Reason, lie.Detail, lie.Evidence, true
+			s.Ejections[i] = e
 		}
 	}
 }

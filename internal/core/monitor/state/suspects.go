@@ -35,6 +35,12 @@ func (s *State) noteSuspects(c *wire.Control) {
 	for _, suspect := range s.Suspects {
 		if slices.Contains(c.Eased, suspect.Executor) {
 			suspect.Outvotes = 1
+			suspect.Covered, suspect.Overtaken = nil, false
+		}
+		for _, audited := range c.Audited {
+			if audited.Executor == suspect.Executor {
+				suspect.Covered, suspect.Overtaken = audited.Covered, audited.Overtaken
+			}
 		}
 	}
 	for _, e := range c.Ejections {
