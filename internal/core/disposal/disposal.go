@@ -9,6 +9,7 @@ package disposal
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -78,7 +79,9 @@ func (r Reports) MayDelete(cell *Cell, executor string, incarnation uint64, now 
 func (c *Cell) allows(report *wire.DisposalReport, executor string, incarnation uint64) bool {
 	directive := directiveIn(report, executor)
 	decommissioned, known := c.executor(executor)
-	if !known || directive.GetDecommissioned() < incarnation || directive.GetKept() == incarnation {
+	// A store is kept in case it is the sound one, which it is not once replays have refuted it.
+	kept := directive.GetKept() == incarnation && !directive.GetRefuted()
+	if !known || directive.GetDecommissioned() < incarnation || kept {
 		return false
 	}
 	// Of three variants one may lie, which leaves two to rebuild from. If the liar
@@ -109,6 +112,9 @@ func (c *Cell) allows(report *wire.DisposalReport, executor string, incarnation 
 //
 // If the store's own variant is one of them, it is either a liar's or has been replaced. Otherwise it must be
 // useless, and its variant must keep another: they could all be waiting for each other to be rebuilt.
+//
+// A layout may give a variant only one disk. All its copies then do for a store that has been replaced: the successor is
+// newer and on the same machine. If that is a rotten copy's heir, the liar that helped could give the third word anyway.
 func (c *Cell) addsNothing(decommissioned Executor, useless bool, durable []Executor) bool {
 	oneMachine := !slices.ContainsFunc(c.Executors, func(e Executor) bool { return e.Machine != decommissioned.Machine })
 	twice := map[string]bool{}
@@ -120,9 +126,16 @@ func (c *Cell) addsNothing(decommissioned Executor, useless bool, durable []Exec
 			twice[e.Variant] = true
 		}
 	}
+	enough := maps.Clone(twice)
+	for _, e := range durable {
+		missing := func(other Executor) bool { return other.Variant == e.Variant && !slices.Contains(durable, other) }
+		if !slices.ContainsFunc(c.Executors, missing) {
+			enough[e.Variant] = true
+		}
+	}
 	later := c.Executors[slices.Index(c.Executors, decommissioned)+1:]
 	anotherStays := slices.ContainsFunc(later, func(e Executor) bool { return e.Variant == decommissioned.Variant })
-	return len(twice) >= variantsNeeded && (twice[decommissioned.Variant] || useless && anotherStays)
+	return len(enough) >= variantsNeeded && enough[decommissioned.Variant] || len(twice) >= variantsNeeded && useless && anotherStays
 }
 
 // outlastAnyMachine reports whether so many variants have a copy whichever machine is lost. That is all

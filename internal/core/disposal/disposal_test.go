@@ -106,6 +106,10 @@ func TestEachClauseOfTheRuleForDeleting(t *testing.T) {
 		{"a useless store, and two other variants twice each", oneMachine, "b1 b2 c1 c2", useless, true},
 		{"a useless store, and another variant once", oneMachine, "b1 b2 c1", useless, false},
 		{"the last useless store of its variant", "a2 a1 b1 b2 c1 c2", "b1 b2 c1 c2", useless, false},
+		{"the only copies of its own variant and another", "a1 b1 c1", "a1 b1", first(durability("a1", 2, directiveRound+1)), true},
+		{"its successor, and one of another variant's two copies", "a1 b1 b2 c1", "a1 b1", first(durability("a1", 2, directiveRound+1)), false},
+		{"its successor alone", "a1 b1 c1", "a1", first(durability("a1", 2, directiveRound+1)), false},
+		{"a useless store, and the only copies of two other variants", "a1 a2 b1 c1", "b1 c1", useless, false},
 		{"its witnesses are suspects", oneMachine, "a2 b1 b2 c1 c2 d1", kept, false},
 		{"a later incarnation's witnesses are suspects", oneMachine, "a2 b1 c1", laterKept, true},
 
@@ -222,5 +226,14 @@ func TestAStoreThatFollowsAKeptOneNeedsThreeVariants(t *testing.T) {
 		if (Reports{"m1": report, "m2": report}).MayDelete(cellOf("a1 a2 b1 c1"), "a1", 2, now) != want {
 			t.Errorf("with %s durable, deleted is not %v", durable, want)
 		}
+	}
+}
+
+// The liar c signs no durability statement, and a1 has been rebuilt. Until its old store goes, it cannot be again.
+func TestALiarBlocksNoRebuildInAPoolWithoutStandbys(t *testing.T) {
+	report := reportOf("b1")
+	report.DurabilityProofs = append(report.DurabilityProofs, durability("a1", 2, directiveRound+1))
+	if !(Reports{"m1": report, "m2": report, "m3": report}).MayDelete(cellOf("a1 b1 c1"), "a1", 1, now) {
+		t.Error("the old store stays for as long as the liar likes")
 	}
 }

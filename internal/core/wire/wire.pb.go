@@ -3811,7 +3811,9 @@ type Ejection struct {
 	// Those that outvoted it.
 	Witnesses []*Suspect `protobuf:"bytes,360,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// It was late because its whole machine was away or had just started, which does not show that machine to be slow.
-	MachineAway   bool `protobuf:"varint,710,opt,name=machine_away,json=machineAway,proto3" json:"machine_away,omitempty"`
+	MachineAway bool `protobuf:"varint,710,opt,name=machine_away,json=machineAway,proto3" json:"machine_away,omitempty"`
+	// Its replay contradicted a history that is known to be right.
+	Refuted       bool `protobuf:"varint,711,opt,name=refuted,proto3" json:"refuted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3947,6 +3949,13 @@ func (x *Ejection) GetWitnesses() []*Suspect {
 func (x *Ejection) GetMachineAway() bool {
 	if x != nil {
 		return x.MachineAway
+	}
+	return false
+}
+
+func (x *Ejection) GetRefuted() bool {
+	if x != nil {
+		return x.Refuted
 	}
 	return false
 }
@@ -9134,7 +9143,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\bexecutor\x18\x02 \x01(\tR\bexecutor\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\twall_time\x18\x05 \x01(\x03R\bwallTime\"\x8c\x05\n" +
+	"\twall_time\x18\x05 \x01(\x03R\bwallTime\"\xa7\x05\n" +
 	"\bEjection\x12\x1a\n" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x18\n" +
 	"\avariant\x18\x02 \x01(\tR\avariant\x12 \n" +
@@ -9153,7 +9162,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"restoredMs\x88\x01\x01\x12\x18\n" +
 	"\aowed_ms\x18\x96\x01 \x01(\rR\x06owedMs\x127\n" +
 	"\twitnesses\x18\xe8\x02 \x03(\v2\x18.ledgerline.wire.SuspectR\twitnesses\x12\"\n" +
-	"\fmachine_away\x18\xc6\x05 \x01(\bR\vmachineAway\"h\n" +
+	"\fmachine_away\x18\xc6\x05 \x01(\bR\vmachineAway\x12\x19\n" +
+	"\arefuted\x18\xc7\x05 \x01(\bR\arefuted\"h\n" +
 	"\x06Reason\x12\t\n" +
 	"\x05WRONG\x10\x00\x12\b\n" +
 	"\x04DEAD\x10\x01\x12\b\n" +

@@ -35,11 +35,13 @@ const (
 // awaitCalm runs on until the cell is healthy.
 func (w *world) awaitCalm() {
 	w.note("", "the faults are over")
+	raisedAt := map[*site]time.Duration{}
 	for ailingAt := w.now; w.broken == nil && w.now-ailingAt < steadyFor; {
 		w.runUntil(w.now + lookEvery)
 		if w.now > w.storm.ends+rotatesFor {
 			w.cell.RotateEvery = 0
 		}
+		w.answerAlarms(raisedAt)
 		if ailment := w.ailment(); ailment != "" {
 			if ailingAt = w.now; w.now > w.storm.ends+recoveryLimit {
 				w.violate(Recovers, "%s\nThe last view: %v", ailment, w.oracle.view)

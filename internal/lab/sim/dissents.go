@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -22,13 +24,26 @@ func (o *oracle) dissented(d *wire.Dissent) {
 	}
 }
 
-// overruleLiars does what an operator is told to, for a liar whose dissent too few standbys could replay.
-func (w *world) overruleLiars() {
+// answerAlarms stands for the known issue Z2a: a dissent that no copy is left to replay needs an operator. She knows
+// only the view, and acts only once every node is back and has had a moment to replay it. The oracle holds her to be right.
+func (w *world) answerAlarms(raisedAt map[*site]time.Duration) {
+	view := w.oracle.view
+	away := slices.ContainsFunc(view.GetMembers(), func(m *wire.Member) bool {
+		return m.Role == wire.Member_DOWN && m.Decommissioned < w.byID[m.Id].Incarnation
+	})
+	gateway := w.sitesOf(node.Gateway)[0].running
 	for _, s := range w.sitesOf(node.Executor) {
 		namesIt := func(alarm string) bool { return strings.HasPrefix(alarm, "the dissent of "+s.ID+" is unresolved") }
-		gateway := w.sitesOf(node.Gateway)[0].running
-		if !s.lied || gateway == nil || !slices.ContainsFunc(w.oracle.view.GetAlarms(), namesIt) {
+		if away || gateway == nil || !slices.ContainsFunc(view.GetAlarms(), namesIt) {
+			delete(raisedAt, s)
 			continue
+		}
+		raisedAt[s] = cmp.Or(raisedAt[s], w.now)
+		if w.now-raisedAt[s] < steadyFor {
+			continue
+		}
+		if !s.lied {
+			w.violate(Recovers, "the alarm has the operator distrust the honest %s", s.ID)
 		}
 		gateway.after(0, func() {
 			gateway.voter.Command(&wire.Command{Kind: wire.Command_REBUILD, Executor: s.ID, Distrust: true}, func(err error) {

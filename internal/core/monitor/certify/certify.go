@@ -47,7 +47,7 @@ type Certifier struct {
 	asked uint64
 	// uncut are the dissents that ended unchecked before their last checkpoint was cut.
 	uncut []*wire.Dissent
-	// settled are the dissents that the proposed entry ends because the certified history is corroborated.
+	// settled are the dissents that the proposed entry ends because the certified history is known to be right.
 	settled  []*wire.Dissent
 	logBytes uint64
 

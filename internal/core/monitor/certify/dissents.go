@@ -22,7 +22,7 @@ import (
 //     replays only if the seat was not outvoted, and only once another replay has contradicted the certificate.
 //  2. A dissent is tied only if two variants contradict the seats, which one liar cannot arrange.
 //  3. One that needs proof ends only when a sound copy must be among those that reached the certified history, on an order,
-//     or when an earlier store of its executor is kept in its stead.
+//     when its variant is discredited, or when an earlier store of its executor is kept in its stead.
 //  4. The log reaches back to the base of each dissent that is being replayed, or is tied.
 //     While it has room, it also reaches back to each that needs proof (room.go).
 //  5. The entry that lets the rearguards pass a round without a third vote, or an earlier one, asks them to replay it first.
@@ -285,18 +285,23 @@ func (c *Certifier) overdue(d *wire.Dissent) bool {
 
 // weighDissent draws the conclusions from a dissent's checks, and reports whether it ends.
 func (c *Certifier) weighDissent(d *wire.Dissent) (ends bool) {
-	d.NeedsProof = d.NeedsProof && !c.judge.Refuted(c.judge.VariantOf(d.Executor)) || slices.ContainsFunc(d.Checks, (*wire.Dissent_Check).Contradicts)
 	for _, voter := range c.judge.Voters(d) {
-		if !d.Outvoted() && !slices.Contains(d.Witnesses, voter) {
+		party := d.Outvoted() && c.judge.VariantOf(voter) == c.judge.VariantOf(d.Executor)
+		if !party && !slices.Contains(d.Witnesses, voter) {
 			d.Witnesses = append(d.Witnesses, voter)
 		}
 	}
+	d.NeedsProof = (d.NeedsProof || slices.ContainsFunc(d.Checks, (*wire.Dissent_Check).Contradicts)) && !c.isDiscredited(d)
 	agreeing := agreeing(d)
 	// A liar may back a copy that has rotted. That must stop no write while replays that are under way could outweigh the two.
 	underWay := slices.DeleteFunc(replayers(d, wire.Dissent_Check_PENDING), func(executor string) bool { return !c.judge.Present(executor) })
-	against := slices.Compact(c.variantsOf(slices.Concat(d.Dissenters(), c.outvotedWithin(d))))
-	d.Tied = len(against) >= 2 && !c.corroborated(slices.Concat(agreeing, underWay))
+	d.Tied = len(c.against(d)) >= 2 && !c.corroborated(slices.Concat(agreeing, underWay))
 	return c.corroborated(agreeing) || !d.NeedsProof && !c.awaitsReplay(d)
+}
+
+// against lists the variants that contradict the seats on a dissent's rounds.
+func (c *Certifier) against(d *wire.Dissent) []string {
+	return slices.Compact(c.variantsOf(slices.Concat(d.Dissenters(), c.outvotedWithin(d))))
 }
 
 // agreeing lists those that have reached the certified history.

@@ -1,7 +1,6 @@
 package certify
 
 import (
-	"fmt"
 	"slices"
 
 	"ledgerline/internal/core/node"
@@ -42,9 +41,9 @@ func (c *Certifier) recall(d *wire.Dissent, entry *wire.Control) {
 	}
 }
 
-// noteRefuted remembers the replayers that have contradicted a history which is now corroborated.
+// noteRefuted remembers the replayers that have contradicted a history which is now known to be right.
 func (c *Certifier) noteRefuted(d *wire.Dissent) {
-	if c.corroborated(agreeing(d)) {
+	if c.corroborated(agreeing(d)) || c.isDiscredited(d) {
 		c.settled = append(c.settled, d)
 	}
 }
@@ -54,8 +53,7 @@ func (c *Certifier) findRefuted() {
 	for _, d := range c.settled {
 		for _, check := range d.Checks {
 			if check.Contradicts() {
-				c.judge.Decommission(check.Executor, check.Incarnation, wire.Ejection_WRONG,
-					fmt.Sprintf("its replay from round %d on contradicts the seats, and other copies have borne those out", d.Round))
+				c.judge.FindRefuted(d, check)
 			}
 		}
 	}

@@ -86,3 +86,29 @@ func TestTheOnlyMachineIsNotBlamed(t *testing.T) {
 		t.Errorf("after %d ejections: %s", len(c.state.Ejections), c.status())
 	}
 }
+
+// A hung puppet's warden is not heard either.
+func TestAMachineThatWasOffIsNotCalledSlow(t *testing.T) {
+	c := spread(threeMachines)
+	c.obey(t, "run 2s", "c1 b2 d2: become hung", "run 4s", "b2 d2: become honest", "run 4s")
+	c.obey(t, "b2 d2: become hung", "run 4s", "*: restart", "*: become honest")
+	if c.runWithSlowHolders(3) == 0 || len(c.state.Ejections) != 2 || c.blames("z") {
+		t.Errorf("after %d ejections: %s", len(c.state.Ejections), c.status())
+	}
+}
+
+func TestTheVariantInReservePartsSeatsThatNoOtherCopyCan(t *testing.T) {
+	c := spread("a1@x b1@x c1@y d1@z")
+	c.run(10 * node.Second)
+	if !c.state.Holds("c1") || !c.state.Holds("d1") || c.state.Counters.Rotations != 1 {
+		t.Errorf("after %d moves: %s", c.state.Counters.Rotations, c.status())
+	}
+}
+
+func TestNoSeatIsMovedBackToALiarToPartTheSeats(t *testing.T) {
+	c := spread("a1@x b1@y c1@z d1@x")
+	c.obey(t, "run 1s", "c1: become lying", "run 200ms", "c1: restart", "run 40s")
+	if c.state.Holds("c1") {
+		t.Error(c.status())
+	}
+}

@@ -55,14 +55,47 @@ func TestAMachineThatReturnsExposesAFalseWriteOfItsAbsence(t *testing.T) {
 
 func TestAReplayerThatNobodyCanJudgeIsRebuiltAndItsStoreKept(t *testing.T) {
 	c := cellOf(t, threeVariants, falseReplaysBesideAnAbsence...)
-	c.expectTheLogToGiveWay(t)
-	c.obey(t, "c: restart", "run 3s", "b: restart", "run 3s")
+	c.obey(t, "c: damaged", "run 1s", "c: restart", "run 3s", "b: restart", "run 3s")
 	c.expectWholePool(t)
 	if c.mayDelete("b2") || c.mayDelete("b3") || !strings.Contains(c.status(), "the replay by b2 contradicts them, so that store is kept") {
 		t.Errorf("nothing keeps the stores that may be sound: %s", c.status())
 	}
 	c.obey(t, "b2 b3: distrust", "run 1s")
 	c.expectSettled(t, "b2")
+}
+
+func TestAVariantThatManyCopiesContradictNeedsNoReplay(t *testing.T) {
+	c := cellOf(t, threeVariants, "a2 a3 b2 b3: become mute", "c1: become lying", "run 200ms", "c1: restart", "run 35s")
+	c.obey(t, "a b: become honest", "a1: eject", "run 2s", "ask", "round", "c2: dissent a2 b1", "run 2s")
+	if c.mayDelete("c1") {
+		t.Fatalf("a rotten b1 and a lying variant a would explain both: %s", c.status())
+	}
+	c.obey(t, "b1: eject", "run 2s", "ask", "round", "C: dissent a2 b2", "run 2s")
+	if c.state.HasDissent("c1", 1) {
+		t.Errorf("it still needs an operator: %s", c.status())
+	}
+}
+
+func TestAFalseDigestBesideATrueVoteNeedsNoOperator(t *testing.T) {
+	c := cellOf(t, "a1 b1 c1", "c1: become mute", "run 1s")
+	liar, last := c.puppet("c1"), c.state.Certified
+	c.control.Certifier.Statement(liar.peer(), liar.says(wire.Statement_CHECKPOINT, last, slices.Concat(digest(last, false), digest(last, true))))
+	c.obey(t, "run 4s")
+	c.expectSettled(t, "c1")
+}
+
+func TestAReplayerThatIsNeededInASeatSettlesTheDissentByItsVotes(t *testing.T) {
+	c := cellOf(t, "a1 b1 c1 d1", "d1: crash", "c1: become lying", "run 1s", "b1: crash", "run 1s", "d1: restart", "run 1s", "b c: restart", "run 5s")
+	c.expectSettled(t, "c1")
+}
+
+// A warden without room for two stores can rebuild the liar only then.
+func TestAStoreThatReplaysHaveRefutedWaitsForNoAudit(t *testing.T) {
+	c := slowSweep(t, threeVariants)
+	c.obey(t, "c1: become lying", "run 2s")
+	if len(c.state.Suspects) == 0 || !c.mayDelete("c1") {
+		t.Errorf("with the suspects %v, its directive is %v", c.state.Suspects, c.state.DirectiveOf("c1"))
+	}
 }
 
 func TestAReplayerThatKeepsLeavingIsGivenUp(t *testing.T) {

@@ -74,3 +74,49 @@ func TestALiarThatExitsBeforeTheProofComesStillHasAStrike(t *testing.T) {
 		}
 	}
 }
+
+// With its false reply the liar says that it is stranded, which reaches the leader before the gateway's proof.
+func TestALiarThatGivesUpItsStoreBeforeTheProofComesStillHasAStrike(t *testing.T) {
+	c := cellWithAReserve()
+	liar := c.puppet("c1")
+	lie := liar.says(wire.Statement_REPLY, 1, digest(1, true))
+	liar.feigns = true
+	c.mustDo(t, "c1: stranded", "round")
+	c.judge.Decommission(liar.id, lie.Incarnation, wire.Ejection_WRONG, "as the test says", lie)
+	c.run(node.Second)
+	if !slices.ContainsFunc(c.state.Ejections, func(e *wire.Ejection) bool { return e.IsForALie() && e.WasSeated }) {
+		t.Errorf("the lie from a seat has left no strike: %v", c.state.Ejections)
+	}
+}
+
+func TestNoWayOfBeingDecommissionedFirstEscapesTheQuarantine(t *testing.T) {
+	for name, escape := range map[string]func(c *cell, liar *puppet){
+		"it is stranded in the same entry": func(c *cell, liar *puppet) {
+			c.judge.Decommission(liar.id, 1, wire.Ejection_STRANDED, "as the test says")
+		},
+		"it is stranded in the entry in flight": func(c *cell, liar *puppet) {
+			c.judge.Decommission(liar.id, 1, wire.Ejection_STRANDED, "as the test says")
+			c.propose()
+		},
+		"it exits as damaged": func(c *cell, liar *puppet) {
+			c.mustDo(t, liar.id+": crash", "round", liar.id+": damaged", "round")
+		},
+		"it fails an audit as a standby": func(c *cell, liar *puppet) {
+			c.mustDo(t, liar.id+": crash", "round")
+			c.convict(liar.id, wire.Statement_AUDIT)
+		},
+	} {
+		c := cellWithAReserve()
+		c.mustDo(t, "d: crash", "run 1s")
+		for _, id := range []string{"c1", "c2"} {
+			if !c.state.Holds(id) || c.state.Quarantined != "" {
+				t.Fatalf("%s: before the lie of %s: %s", name, id, c.status())
+			}
+			escape(c, c.puppet(id))
+			c.mustDo(t, id+": dissent a1 b1", "run 1s", id+": dissent a1 b1", "run 2s")
+		}
+		if c.state.Quarantined != "c" {
+			t.Errorf("%s, and the ejections are %v", name, c.state.Ejections)
+		}
+	}
+}

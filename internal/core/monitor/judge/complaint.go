@@ -121,7 +121,7 @@ func (j *Judge) CheckAgainstCertificate(s *wire.Statement, witnesses ...*wire.St
 	if certificate == nil || s.Number > j.state.Certified || bytes.Equal(s.Digests, slices.Concat(certificate.Chain, certificate.Digest)) {
 		return
 	}
-	j.outvote(fmt.Sprintf("its digest of checkpoint %d contradicts the certificate", s.Number), dissentAt(certificate, s), s, witnesses...)
+	j.outvote(fmt.Sprintf("its digest of checkpoint %d contradicts the certificate", s.Number), dissentAt(certificate, s, certificate.Chain), s, witnesses...)
 }
 
 // accusation is one executor's word that another sent it corrupt bytes.

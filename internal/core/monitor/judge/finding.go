@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -29,15 +30,17 @@ func (j *Judge) Weigh(poll *Statements, from *node.Peer, s *wire.Statement, what
 	first, second, found := poll.Majority()
 	if found {
 		for _, claim := range poll.Dissent(first) {
-			j.outvote(contradiction(claim, first, second, what), dissentAt(j.state.Checkpoint(s.Number), claim.Evidence),
+			j.outvote(contradiction(claim, first, second, what), dissentAt(j.state.Checkpoint(s.Number), claim.Evidence, first.Evidence.Digests[:sha256.Size]),
 				claim.Evidence, first.Evidence, second.Evidence)
 		}
 	}
 }
 
-// dissentAt returns the vote with which a statement on a checkpoint begins.
-func dissentAt(checkpoint *wire.Certificate, s *wire.Statement) *wire.Dissent {
-	return &wire.Dissent{Round: checkpoint.Round, Answer: s.Digests[:sha256.Size], NeedsProof: true}
+// dissentAt returns the vote with which a statement on a checkpoint begins. If that is the
+// agreed vote, which covers every change, the statement contradicts itself and needs no proof.
+func dissentAt(checkpoint *wire.Certificate, s *wire.Statement, agreed []byte) *wire.Dissent {
+	vote := s.Digests[:sha256.Size]
+	return &wire.Dissent{Round: checkpoint.Round, Answer: vote, NeedsProof: !bytes.Equal(vote, agreed)}
 }
 
 // WeighStores finds wrong every copy that dissents from the verdict on what the stores
@@ -96,6 +99,16 @@ func (j *Judge) FindUpheld() {
 		upheld := j.decommissioning(e.Executor, e.Incarnation, e.Reason, e.Detail, nil)
 		upheld.Evidence = e.Evidence
 		j.Find(upheld)
+	}
+}
+
+// FindRefuted decommissions a replayer that has contradicted a history which is now known to be right.
+func (j *Judge) FindRefuted(d *wire.Dissent, check *wire.Dissent_Check) {
+	detail := fmt.Sprintf("its replay from round %d on contradicts the seats, and other copies have borne those out", d.Round)
+	e := j.decommissioning(check.Executor, check.Incarnation, wire.Ejection_WRONG, detail, nil)
+	e.Refuted = true
+	if !j.isTooLate(e) {
+		j.Find(e)
 	}
 }
 

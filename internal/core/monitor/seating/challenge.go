@@ -210,9 +210,12 @@ func (d *draft) candidate(executor string, seat int) *wire.Seat {
 		return nil
 	}
 	heard := d.census.Of(executor)
+	if heard.Status.Applied > d.state.Certified {
+		return nil // after a recovery, it cannot start until others have made its checkpoints again
+	}
 	return &wire.Seat{
 		Executor: executor, Variant: heard.Peer.Variant, Incarnation: heard.Peer.Incarnation, Instance: heard.Process.Instance,
-		Base: min(heard.Status.Applied, d.state.Certified), Challenges: uint32(seat),
+		Base: heard.Status.Applied, Challenges: uint32(seat),
 	}
 }
 

@@ -1,0 +1,62 @@
+package certify
+
+import (
+	"slices"
+	"time"
+
+	"ledgerline/internal/core/wire"
+)
+
+// A dissenter is right only if all that contradict it are one rotten copy and one liar's. The same two would have to
+// explain every other contradiction of its variant. So those add up, and can settle a dissent that no copy can replay.
+
+// contradictionMemory is how long an ejection counts in that sum. Two copies do not rot within it.
+const contradictionMemory = 10 * time.Minute
+
+// isDiscredited reports whether all who uphold a dissent are of one variant, and the liar or the rotten copy must be of that.
+func (c *Certifier) isDiscredited(d *wire.Dissent) bool {
+	variant := c.soleDissenter(d)
+	if variant == "" {
+		return false
+	}
+	if c.judge.Refuted(variant) || slices.ContainsFunc(c.recentlyWrong(variant), (*wire.Ejection).GetRefuted) {
+		return true
+	}
+	// During a tie the copies that agree may all have taken one false write.
+	return !c.state.HasTie() && c.corroborated(slices.Concat(agreeing(d), c.opponents(variant)))
+}
+
+// soleDissenter returns the variant of those that uphold a dissent, or "" unless that is just one.
+func (c *Certifier) soleDissenter(d *wire.Dissent) string {
+	against := c.against(d)
+	if len(against) != 1 {
+		return ""
+	}
+	return against[0]
+}
+
+// opponents lists the executors that have lately given another answer than a copy of a variant.
+func (c *Certifier) opponents(variant string) (executors []string) {
+	for _, d := range c.state.Dissents {
+		if !d.MayBeRead && c.soleDissenter(d) == variant {
+			executors = append(executors, agreeing(d)...)
+		}
+	}
+	for _, e := range c.recentlyWrong(variant) {
+		for _, item := range e.Evidence {
+			if item.Statement.Executor != e.Executor {
+				executors = append(executors, item.Statement.Executor)
+			}
+		}
+	}
+	return executors
+}
+
+func (c *Certifier) recentlyWrong(variant string) (ejections []*wire.Ejection) {
+	for _, e := range c.state.Ejections {
+		if e.Variant == variant && e.Reason == wire.Ejection_WRONG && time.Duration(c.state.WallTime-e.WallTime) < contradictionMemory {
+			ejections = append(ejections, e)
+		}
+	}
+	return ejections
+}
