@@ -74,7 +74,7 @@ func Decide(cell *cluster.Cell, trust pki.Trust, gathered []*Gathered, choices C
 		return !p.staysInUse(c.folder) || !p.holdsState(c.folder)
 	})
 	p.traceHistory(certificates)
-	p.bridgeGap(certificates)
+	p.bridgeGap(p.avoidLoneCheckpoints(certificates))
 	p.takeRevocations()
 	p.findSeats()
 	return p, nil
