@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/fault"
 )
 
@@ -25,4 +26,21 @@ func TestReplaysSettleALiarsDissentWithoutAnOperator(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The rounds just after the admission lack the absent machine's vote, and a leap is among them.
+func TestAReplayPassesTheLeapOfAnAdmission(t *testing.T) {
+	stageMachines(t, func(c cast) {
+		const absence = 10*time.Second + 2*breakLasts
+		boots := c.now + absence
+		c.cutPowerOfAll(absence)
+		c.admitUntil(boots - 5*time.Second)
+		c.runUntil(boots - time.Second)
+		for _, member := range c.oracle.view.Members {
+			if member.Role == wire.Member_REBUILDING && member.Replay != nil && member.Replay.Base+30 < c.oracle.view.Certified {
+				c.violate(Recovers, "the replay by %s stands still\nThe last view: %v", member.Id, c.oracle.view)
+			}
+		}
+		c.runUntil(boots)
+	})
 }
