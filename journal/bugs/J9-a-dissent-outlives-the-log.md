@@ -2,9 +2,14 @@
 
 **Found by** an independent reading of the manual, the journal and the code of 5b613b91.
 
-**How it shows.** Two seats outvote a sound third, and no replay settles it. After 30 s the log is trimmed, so a later recovery from the sound store loses the writes since. It says so, and needs `--accept-loss`.
+**How it showed.** Two seats outvote a sound third, and no replay settles it. After 30 s the log is trimmed, so a later recovery from the sound store loses the writes since. It says so, and needs `--accept-loss`.
 
-## Why no program can prevent it
+**Fix.** A dissent that needs proof keeps the log for as long as it has room (`certify/room.go`): up to half of what the log may hold, which is 512 MiB or 16,384 checkpoints, while the kept checkpoints fit, and while no disk is short of space.
+The size is the log's own, so an election does not renew it. The same log lets a returning copy settle the dissent ([Z2](Z2-a-dissent-was-never-asked-again.md)).
+
+**Cost.** One liar whom nobody can replay can make each monitor hold that much, and the journals and kept checkpoints with it, for up to 68 minutes. It cannot stop the cell that way.
+
+## Why some bound must stay
 
 Take seats a, b and c, with no other copy that can answer. In round r, b differs from a and c. There are two worlds:
 
@@ -26,8 +31,5 @@ Commit d0e45250 kept the log for up to 68 minutes or 256 MiB. That only moves th
 
 The other side's stores are kept by such a recovery, and she can export that side first. So the later writes can be copied back by hand.
 
-**Test.** `control.TestTheLogWaitsForAnOperatorToChooseASideWhileItHasRoom` is expected to fail.
-
-## Attacked
-
-By reading. The argument holds for a dissent that lasts without bound. It does not show that 30 s is the most that could be kept: that bound is a choice, which two tests of liars fix.
+**Test.** `control.TestTheLogWaitsForAnOperatorToChooseASideWhileItHasRoom` and `TestALiarsDissentFillsNeitherTheCheckpointsNorTheirDisks`.
+Two tests of liars demanded the trim after 30 s, which was this bug. They now demand it within half a second of the log being half full.

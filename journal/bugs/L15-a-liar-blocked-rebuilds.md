@@ -18,10 +18,13 @@ Two variants are enough if each has copies on two disks (`custody.addsNothing`).
 
 The simulator no longer plays the operator, and its oracle has the new clause.
 
-## What remains (K21)
+## A variant with one copy (K21)
 
-Where an honest variant has one copy, its successor and one other variant are all that can vouch, and they may be a rotten copy's heir and the liar. The old store then stays until an operator moves it.
-`custody.TestALiarBlocksNoRebuildInAPoolWithoutStandbys` is expected to fail. With one honest variant left, nothing shows which of two is the honest one, so only `trust` ends a rebuild.
+Where an honest variant has one copy, its successor and one other variant are all that can vouch, and they may be a rotten copy's heir and the liar. The old store then stayed until an operator moved it.
+That protected nothing, since such a liar could give the third word too. So for a store that has been replaced, a variant now also counts if all its executors are durable.
+The successor is newer and on the same machine, so no loss of a machine is made worse (`disposal.TestALiarBlocksNoRebuildInAPoolWithoutStandbys`).
+
+With one honest variant left, nothing shows which of two is the honest one, so only `trust` ends a rebuild.
 That a liar can slow a resync, or keep the newest checkpoint to itself after `recover`, was not worked on.
 
 ## Cost

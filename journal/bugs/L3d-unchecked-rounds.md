@@ -15,7 +15,7 @@ It does not make the cell `DEGRADED`. A plain crash in a small pool adds to the 
 
 **What remains.** The false write itself. Two seats that agree beside a silent third send the same messages whether both are sound or both are false, and the cell must serve in the first case. Only a fourth seat would part the two.
 
-J9 is open. Without a tie the log is trimmed after 30 s, so a recovery from the dissenter's store loses the later writes. It says so, and needs `--accept-loss`. Commit d0e45250 kept the log for such a dissent for up to 68 minutes or 256 MiB, and its test passed. But one liar could then hold the log, the journals and the kept checkpoints that long, which `TestAStoreStaysUntilAnOrderIfOnlyTheLiarReplaysItsDissent` and `TestThreeSeatsVoteAgainAfterLiesThatNobodyCouldReplay` forbid. It was taken back. Any bound only moves the loss, and no bound lets one liar stop the cell. With a tie, writes that met the damage must get other results when they run again, since their first results were the false ones.
+The log is kept for such a dissent while it has room ([J9](J9-a-dissent-outlives-the-log.md)). With a tie, writes that met the damage must get other results when they run again, since their first results were the false ones.
 
 ## Attacked
 

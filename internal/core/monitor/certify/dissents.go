@@ -197,6 +197,8 @@ func (c *Certifier) canReplay(d *wire.Dissent, check *wire.Dissent_Check, entry 
 	ejected := slices.IndexFunc(entry.Ejections, func(e *wire.Ejection) bool { return e.Executor == check.Executor })
 	gone = gone || ejected >= 0 && entry.Ejections[ejected].Rebuild
 	passed := status.GetApplied() > d.BaseOf(check.Executor) || s.SeatOf(check.Executor) >= 0 && check.Executor != d.Executor
+	// A store that a crash has torn is whole again only at the newest checkpoint that any of its files had reached.
+	passed = passed || c.isBack(check.Executor) && status.Phase == wire.Status_RECOVERING && status.Applied == d.BaseOf(check.Executor)
 	away := len(d.Dissenters()) == 0 && !c.judge.Present(check.Executor) && !c.isSpared(d, check)
 	cutOff := d.Base < s.Trimmed || status.GetPhase() == wire.Status_WHOLE && status.Applied < s.Forgotten()
 	return !gone && !passed && !away && !cutOff && !s.Frozen(check.Executor)

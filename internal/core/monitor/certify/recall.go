@@ -13,9 +13,9 @@ import (
 // maxRecalls bounds how often one executor is asked again, since the replay may be what ends it.
 const maxRecalls = 3
 
-// isBack reports whether an executor runs, and has found out what its store holds.
+// isBack reports whether an executor runs, and has opened its store.
 func (c *Certifier) isBack(executor string) bool {
-	return c.judge.Present(executor) && c.census.Of(executor).Status.Phase != wire.Status_RECOVERING
+	return c.judge.Present(executor) && c.census.Of(executor).Status.Opening == nil
 }
 
 // recall asks those that a dissent has awaited, and that are back, and gives them a replay's full time.
@@ -60,10 +60,10 @@ func (c *Certifier) findRefuted() {
 	c.settled = nil
 }
 
-// isLeftToReplayers reports whether only replayers uphold a dissent, and no copy is left that could settle it.
+// isLeftToReplayers reports whether only replayers uphold a dissent, and no copy that could settle it can be waited for.
 func (c *Certifier) isLeftToReplayers(d *wire.Dissent) bool {
 	awaited := slices.ContainsFunc(c.cell.Executors, func(m node.Member) bool { return c.judge.Recalls(d, m.ID) })
-	return !d.Outvoted() && !d.Tied && c.AwaitsOperator(d) && !awaited && c.overdue(d)
+	return !d.Outvoted() && !d.Tied && c.AwaitsOperator(d) && c.overdue(d) && (!awaited || !c.hasRoomToSpare())
 }
 
 // replayersDissents gives each of those a dissent of its own. Its store is then set aside and kept as an outvoted seat's is,

@@ -76,6 +76,8 @@ type puppet struct {
 	// The copy of one that is flushing is not durable, and that of one that is forked is from another log.
 	flushing, forked, stranded bool
 	setAside, waiting          string
+	// tornUntil is the first checkpoint at which its store is whole.
+	tornUntil uint64
 	// rotsLast has its store differ in the sweep's last range.
 	rotsLast bool
 	// holds is the checkpoint on its disk, and claims the one that it says is.
@@ -152,6 +154,9 @@ func (c *cell) announce(p *puppet) {
 		}
 		if p.forked {
 			status.Durability.Digests = digest(p.claims, true)
+		}
+		if p.holds < p.tornUntil {
+			status.Phase = wire.Status_RECOVERING
 		}
 		if p.feigns {
 			status.Phase = wire.Status_REBUILDING

@@ -98,6 +98,13 @@ func TestAStoreThatReplaysHaveRefutedWaitsForNoAudit(t *testing.T) {
 	}
 }
 
+func TestACopyThatReturnsTornIsNotHeldWhereItCannotBeWhole(t *testing.T) {
+	c := cellOf(t, oneSpareEach, "a2: crash", "c1: become lying", "run 200ms", "c1: restart", "run 32s")
+	c.puppet("a2").tornUntil = c.state.Dissents[0].Base + 1
+	c.obey(t, "a2: restart", "run 1s")
+	c.expectWholePool(t)
+}
+
 func TestAReplayerThatKeepsLeavingIsGivenUp(t *testing.T) {
 	c := cellOf(t, oneSpareEach, "a2: crash", "c1: become lying", "run 200ms", "c1: restart", "run 32s")
 	for range 3 {

@@ -85,6 +85,9 @@ func (d *draft) order(seat int, successor string, why purpose) {
 func (d *draft) retire(holder *wire.Seat) {
 	d.entry.Retire = holder.Executor
 	rotates := d.orders.concerns(holder) && d.orders.purpose == rotation
+	if rotates {
+		d.scheduleRotation()
+	}
 	d.entry.Relief = !rotates || len(d.entry.Ejections) > 0 || d.state.HasTie() || d.judge.CheckGivingUp(holder.Executor, false) != nil
 	// A move to a safer machine gives no cause for a restart, which would cost the pool a standby.
 	d.entry.KeepsProcess = !rotates && !d.outdated(holder.Executor)
@@ -95,8 +98,8 @@ func (d *draft) reviewOrders() {
 	o := &d.orders
 	successorGone := o.successor != "" && (!d.judge.Present(o.successor) || d.judge.Accused(o.successor))
 	if o.leaving != nil && (o.leaving != d.places[o.seat] || d.now >= o.lapsesAt || successorGone) {
-		if o.purpose == rotation {
-			d.scheduleRotation()
+		if o.purpose == rotation && o.leaving == d.places[o.seat] {
+			d.scheduleRotation() // it has lapsed
 		}
 		o.leaving = nil
 	}

@@ -41,6 +41,7 @@ func Recovered(kept *wire.State, certificates []*wire.Certificate, through, reco
 	s.Trimmed = last.Number
 	s.Seats = Genesis().Seats
 	s.Trusted = ""
+	s.RotateAt = 0
 	s.Agreed = min(s.Agreed, last.Number)
 	// The new seats execute these dissents' rounds afresh, and vote on them again.
 	s.Dissents = slices.DeleteFunc(s.Dissents, func(d *wire.Dissent) bool { return d.Round > last.Round || d.Base >= last.Number })
@@ -69,6 +70,7 @@ func (s *State) inForce(c *wire.Control) *wire.Control {
 	c = proto.CloneOf(c)
 	c.Certify = nil
 	c.Ejections = nil
+	c.RotateAt = 0
 	c.Strikes = nil
 	c.Audited = nil
 	c.Orders = nil
