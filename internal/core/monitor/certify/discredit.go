@@ -19,11 +19,15 @@ func (c *Certifier) isDiscredited(d *wire.Dissent) bool {
 	if variant == "" {
 		return false
 	}
-	if c.judge.Refuted(variant) || slices.ContainsFunc(c.recentlyWrong(variant), (*wire.Ejection).GetRefuted) {
-		return true
-	}
-	// During a tie the copies that agree may all have taken one false write.
-	return !c.state.HasTie() && c.corroborated(slices.Concat(agreeing(d), c.opponents(variant)))
+	outweighed := slices.ContainsFunc(c.recentlyWrong(variant), (*wire.Ejection).GetRefuted) ||
+		c.corroborated(slices.Concat(agreeing(d), c.opponents(variant)))
+	return c.judge.Refuted(variant) || outweighed && c.standsAlone(variant)
+}
+
+// standsAlone reports whether no other variant disputes a write or a store. If one does, the copies that agree may all have taken one false write.
+func (c *Certifier) standsAlone(variant string) bool {
+	another := slices.ContainsFunc(c.state.Dissents, func(d *wire.Dissent) bool { return d.NeedsProof && c.soleDissenter(d) != variant })
+	return variant != "" && !another && !c.state.HasTie()
 }
 
 // soleDissenter returns the variant of those that uphold a dissent, or "" unless that is just one.

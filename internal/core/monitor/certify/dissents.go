@@ -288,8 +288,8 @@ func (c *Certifier) overdue(d *wire.Dissent) bool {
 // weighDissent draws the conclusions from a dissent's checks, and reports whether it ends.
 func (c *Certifier) weighDissent(d *wire.Dissent) (ends bool) {
 	for _, voter := range c.judge.Voters(d) {
-		party := d.Outvoted() && c.judge.VariantOf(voter) == c.judge.VariantOf(d.Executor)
-		if !party && !slices.Contains(d.Witnesses, voter) {
+		// Two challengers may match each other against the certificate, which only their digests show.
+		if !d.Outvoted() && c.attested[voter] >= d.Through && !slices.Contains(d.Witnesses, voter) {
 			d.Witnesses = append(d.Witnesses, voter)
 		}
 	}

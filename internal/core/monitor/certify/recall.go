@@ -43,7 +43,7 @@ func (c *Certifier) recall(d *wire.Dissent, entry *wire.Control) {
 
 // noteRefuted remembers the replayers that have contradicted a history which is now known to be right.
 func (c *Certifier) noteRefuted(d *wire.Dissent) {
-	if c.corroborated(agreeing(d)) || c.isDiscredited(d) {
+	if c.standsAlone(c.soleDissenter(d)) && (c.corroborated(agreeing(d)) || c.isDiscredited(d)) {
 		c.settled = append(c.settled, d)
 	}
 }

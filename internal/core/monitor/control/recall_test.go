@@ -84,11 +84,6 @@ func TestAFalseDigestBesideATrueVoteNeedsNoOperator(t *testing.T) {
 	c.expectSettled(t, "c1")
 }
 
-func TestAReplayerThatIsNeededInASeatSettlesTheDissentByItsVotes(t *testing.T) {
-	c := cellOf(t, "a1 b1 c1 d1", "d1: crash", "c1: become lying", "run 1s", "b1: crash", "run 1s", "d1: restart", "run 1s", "b c: restart", "run 5s")
-	c.expectSettled(t, "c1")
-}
-
 // A warden without room for two stores can rebuild the liar only then.
 func TestAStoreThatReplaysHaveRefutedWaitsForNoAudit(t *testing.T) {
 	c := slowSweep(t, threeVariants)

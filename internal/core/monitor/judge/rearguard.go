@@ -114,6 +114,7 @@ func (j *Judge) isRearguard(executor string, copies []string) bool {
 // Unvoted returns a dissent without an answer for each holder or challenger that an entry removes or passes over,
 // if that leaves rounds after the covered checkpoint on which no three variants have voted. One that was
 // outvoted has a dissent for them already, unless that begins where the rearguards no longer wait.
+// Those that stay become witnesses only once they have matched (Voters), since one of them may yet be outvoted.
 func (j *Judge) Unvoted(entry *wire.Control, covered uint64) (dissents []*wire.Dissent) {
 	var leaving []*tenure
 	var staying []*wire.Seat
@@ -140,11 +141,6 @@ func (j *Judge) Unvoted(entry *wire.Control, covered uint64) (dissents []*wire.D
 		}
 		if d.Through <= d.Base || d.Through <= j.state.LastCut() && j.state.Checkpoint(d.Through).GetRound() <= agreed {
 			continue
-		}
-		for _, seat := range staying {
-			if j.state.Holds(seat.Executor) && seat.Base <= d.Base {
-				d.Witnesses = append(d.Witnesses, seat.Executor)
-			}
 		}
 		dissents = append(dissents, d)
 	}

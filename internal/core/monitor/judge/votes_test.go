@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"testing"
 
+	"ledgerline/internal/core/monitor/census"
 	"ledgerline/internal/core/monitor/state"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -30,7 +31,7 @@ func TestAChallengerThatNeverVotesPinsFewVotes(t *testing.T) {
 	for _, executor := range []string{"a1", "b1", "c1", "c2"} {
 		s.Seats = append(s.Seats, &wire.Seat{Executor: executor, Variant: executor[:1], Incarnation: 1})
 	}
-	j := New(new(node.Cell), s, nil)
+	j := New(new(node.Cell), s, census.New())
 	before := heapBytes()
 	for range maxOpenRounds {
 		s.Round++
