@@ -20,7 +20,7 @@ type overheard struct {
 	status atomic.Pointer[wire.Status]
 
 	votes, reports, disputes atomic.Uint64
-	refusedBundles           [wire.Refusal_NO_MAJORITY + 1]atomic.Uint64
+	refusedBundles           [wire.Refusal_REVOCATIONS + 1]atomic.Uint64
 }
 
 // metered serves the actor's own metrics if it has any, and else those overheard.
@@ -89,6 +89,9 @@ func (o *overheard) writeMonitor(page metric.Page) {
 	page.Counter("ledgerline_monitor_timer_reports_total", "Fired timers that executors reported.", o.reports.Load())
 	page.Counter("ledgerline_monitor_disputes_total", "Disputes that gateways brought.", o.disputes.Load())
 	for reason := range o.refusedBundles {
+		if wire.Refusal_Reason_name[int32(reason)] == "" {
+			continue
+		}
 		page.Counter("ledgerline_monitor_refused_bundles_total", "Bundles refused before they were proposed.",
 			o.refusedBundles[reason].Load(), "reason", wire.Refusal_Reason(reason).String())
 	}
