@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -10,6 +13,7 @@ import (
 
 // dissented holds a committed dissent to what one lying variant can bring about.
 func (o *oracle) dissented(d *wire.Dissent) {
+	o.w.note("", "a dissent stands thus: %v", describe(d))
 	if d.Tied {
 		o.w.violate(Serves, "one liar has made a tie: %v", d)
 	}
@@ -20,13 +24,26 @@ func (o *oracle) dissented(d *wire.Dissent) {
 	}
 }
 
-// overruleLiars does what an operator is told to, for a liar whose dissent too few standbys could replay.
-func (w *world) overruleLiars() {
+// answerAlarms stands for the known issue Z2a: a dissent that no copy is left to replay needs an operator. She knows
+// only the view, and acts only once every node is back and has had a moment to replay it. The oracle holds her to be right.
+func (w *world) answerAlarms(raisedAt map[*site]time.Duration) {
+	view := w.oracle.view
+	away := slices.ContainsFunc(view.GetMembers(), func(m *wire.Member) bool {
+		return m.Role == wire.Member_DOWN && m.Decommissioned < w.byID[m.Id].Incarnation
+	})
+	gateway := w.sitesOf(node.Gateway)[0].running
 	for _, s := range w.sitesOf(node.Executor) {
 		namesIt := func(alarm string) bool { return strings.HasPrefix(alarm, "the dissent of "+s.ID+" is unresolved") }
-		gateway := w.sitesOf(node.Gateway)[0].running
-		if !s.lied || gateway == nil || !slices.ContainsFunc(w.oracle.view.GetAlarms(), namesIt) {
+		if away || gateway == nil || !slices.ContainsFunc(view.GetAlarms(), namesIt) {
+			delete(raisedAt, s)
 			continue
+		}
+		raisedAt[s] = cmp.Or(raisedAt[s], w.now)
+		if w.now-raisedAt[s] < steadyFor {
+			continue
+		}
+		if !s.lied {
+			w.violate(Recovers, "the alarm has the operator distrust the honest %s", s.ID)
 		}
 		gateway.after(0, func() {
 			gateway.voter.Command(&wire.Command{Kind: wire.Command_REBUILD, Executor: s.ID, Distrust: true}, func(err error) {
@@ -37,4 +54,12 @@ func (w *world) overruleLiars() {
 		})
 		s.ordered = true
 	}
+}
+
+func describe(d *wire.Dissent) string {
+	words := fmt.Sprintf("%d of %s, outvoted %v, needs proof %v, checkpoints %d to %d, witnesses %v", d.Serial, d.Executor, d.Outvoted(), d.NeedsProof, d.Base, d.Through, d.Witnesses)
+	for _, check := range d.Checks {
+		words += fmt.Sprintf(", %s %v", check.Executor, check.Outcome)
+	}
+	return words
 }

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -29,15 +30,17 @@ func (j *Judge) Weigh(poll *Statements, from *node.Peer, s *wire.Statement, what
 	first, second, found := poll.Majority()
 	if found {
 		for _, claim := range poll.Dissent(first) {
-			j.outvote(contradiction(claim, first, second, what), dissentAt(j.state.Checkpoint(s.Number), claim.Evidence),
+			j.outvote(contradiction(claim, first, second, what), dissentAt(j.state.Checkpoint(s.Number), claim.Evidence, first.Evidence.Digests[:sha256.Size]),
 				claim.Evidence, first.Evidence, second.Evidence)
 		}
 	}
 }
 
-// dissentAt returns the vote with which a statement on a checkpoint begins.
-func dissentAt(checkpoint *wire.Certificate, s *wire.Statement) *wire.Dissent {
-	return &wire.Dissent{Round: checkpoint.Round, Answer: s.Digests[:sha256.Size], NeedsProof: true}
+// dissentAt returns the vote with which a statement on a checkpoint begins. If that is the
+// agreed vote, which covers every change, the statement contradicts itself and needs no proof.
+func dissentAt(checkpoint *wire.Certificate, s *wire.Statement, agreed []byte) *wire.Dissent {
+	vote := s.Digests[:sha256.Size]
+	return &wire.Dissent{Round: checkpoint.Round, Answer: vote, NeedsProof: !bytes.Equal(vote, agreed)}
 }
 
 // WeighStores finds wrong every copy that dissents from the verdict on what the stores
@@ -61,9 +64,6 @@ func contradiction(claim, first, second quorum.Claim[*wire.Statement], what stri
 // If one of them is doubted already, the signer loses its place and keeps its data: each successor would meet the same fate.
 // So does one whose warden has its one place aside taken by a kept store. Neither is spared once the fault is known to lie with its variant.
 func (j *Judge) outvote(detail string, said *wire.Dissent, dissent *wire.Statement, witnesses ...*wire.Statement) {
-	if dissent.Incarnation <= j.state.DirectiveOf(dissent.Executor).GetDecommissioned() {
-		return
-	}
 	e := j.decommissioning(dissent.Executor, dissent.Incarnation, wire.Ejection_WRONG, detail, append([]*wire.Statement{dissent}, witnesses...))
 	for _, s := range witnesses {
 		e.Witnesses = append(e.Witnesses, &wire.Suspect{Executor: s.Executor, Incarnation: s.Incarnation})
@@ -79,6 +79,10 @@ func (j *Judge) outvote(detail string, said *wire.Dissent, dissent *wire.Stateme
 	doubted := slices.ContainsFunc(e.Witnesses, func(witness *wire.Suspect) bool { return j.state.Doubts(witness.Executor) })
 	noPlace := len(e.Witnesses) > 0 && j.state.DirectiveOf(e.Executor).GetKept() != 0
 	e.Rebuild = !doubted && !noPlace || j.knownFaulty(e)
+	if j.isTooLate(e) {
+		j.noteLateProof(e)
+		return
+	}
 	j.noteDissent(e, said)
 	j.Find(e)
 }
@@ -89,8 +93,7 @@ func (j *Judge) FindUpheld() {
 		if e.Reason != wire.Ejection_WRONG || e.Rebuild || e.Incarnation <= j.state.DirectiveOf(e.Executor).GetDecommissioned() || !j.state.Upheld(e) {
 			continue
 		}
-		hasPlace := j.state.DirectiveOf(e.Executor).GetKept() == 0 && !j.KeepsOldStore(e.Executor)
-		if j.state.HasDissent(e.Executor, e.Incarnation) && !hasPlace {
+		if j.state.HasDissent(e.Executor, e.Incarnation) && !j.hasPlaceAside(e.Executor) {
 			continue // its store is to be kept aside
 		}
 		upheld := j.decommissioning(e.Executor, e.Incarnation, e.Reason, e.Detail, nil)
@@ -99,11 +102,38 @@ func (j *Judge) FindUpheld() {
 	}
 }
 
+// FindRefuted decommissions a replayer that has contradicted a history which is now known to be right.
+func (j *Judge) FindRefuted(d *wire.Dissent, check *wire.Dissent_Check) {
+	detail := fmt.Sprintf("its replay from round %d on contradicts the seats, and other copies have borne those out", d.Round)
+	e := j.decommissioning(check.Executor, check.Incarnation, wire.Ejection_WRONG, detail, nil)
+	e.Refuted = true
+	if !j.isTooLate(e) {
+		j.Find(e)
+	}
+}
+
+// FindFrozen decommissions the replayers whose dissent nobody can settle. That dissent keeps each one's store aside.
+func (j *Judge) FindFrozen() {
+	for _, d := range j.state.Dissents {
+		if d.ByReplay && j.hasPlaceAside(d.Executor) && !j.state.HasTie() && j.CanSpare(d.Executor) {
+			j.Decommission(d.Executor, d.Incarnation, wire.Ejection_WRONG,
+				fmt.Sprintf("its replay from round %d on contradicts the seats, and no other copy can tell who is right", d.Round))
+		}
+	}
+}
+
+func (j *Judge) hasPlaceAside(executor string) bool {
+	return j.state.DirectiveOf(executor).GetKept() == 0 && !j.KeepsOldStore(executor)
+}
+
 // Decommission finds that an executor is to be ejected, re-keyed and rebuilt.
 func (j *Judge) Decommission(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence ...*wire.Statement) {
-	if incarnation > j.state.DirectiveOf(executor).GetDecommissioned() {
-		j.Find(j.decommissioning(executor, incarnation, reason, detail, evidence))
+	e := j.decommissioning(executor, incarnation, reason, detail, evidence)
+	if j.isTooLate(e) {
+		j.noteLateProof(e)
+		return
 	}
+	j.Find(e)
 }
 
 func (j *Judge) decommissioning(executor string, incarnation uint64, reason wire.Ejection_Reason, detail string, evidence []*wire.Statement) *wire.Ejection {
@@ -113,8 +143,8 @@ func (j *Judge) decommissioning(executor string, incarnation uint64, reason wire
 	for _, statement := range evidence {
 		item := &wire.Evidence{Statement: statement}
 		// After a rotation of keys, the incarnation alone does not say which of them signed.
-		peer := j.census.Of(statement.Executor).Peer
-		if peer != nil && peer.Signed(statement) {
+		peer := j.census.SignerOf(statement)
+		if peer != nil {
 			item.Certificate = peer.Certificate
 		}
 		e.Evidence = append(e.Evidence, item)
@@ -150,6 +180,8 @@ func (j *Judge) Find(e *wire.Ejection) {
 		j.findings = append(j.findings, e)
 	case e.Rebuild && !j.findings[i].Rebuild:
 		j.findings[i] = e
+	default:
+		j.noteLateProof(e)
 	}
 }
 
