@@ -55,6 +55,26 @@ func (p *Plan) Conclude(running *Layout) *Layout {
 	return l
 }
 
+// Readmit lists each machine that has nodes and is missing, as after a cell's part was replaced by the committed one.
+// It takes the machine from one of some other layouts, or else gives its warden a new ID.
+func (l *Layout) Readmit(others []*Layout) {
+	for _, c := range l.Cells {
+		for _, n := range c.Nodes {
+			if _, listed := l.Machine(n.Machine); listed {
+				continue
+			}
+			m := Machine{Name: n.Machine, Host: n.host(), Warden: fmt.Sprint("w", l.lastWarden()+1)}
+			for _, other := range others {
+				known, listed := other.Machine(n.Machine)
+				if listed && !slices.ContainsFunc(l.Machines, func(m Machine) bool { return m.Warden == known.Warden }) {
+					m = known
+				}
+			}
+			l.Machines = append(l.Machines, m)
+		}
+	}
+}
+
 // IsEmpty reports whether a machine has no nodes.
 func (l *Layout) IsEmpty(machine string) bool { return len(l.nodesOn(machine)) == 0 }
 
@@ -94,13 +114,14 @@ func (p *Plan) Moves(running *Layout) (moves []Move, err error) {
 		pl.polish(goal.Cells)
 	}
 	for i := range goal.Cells {
-		moves = append(moves, p.movesBetween(&running.Cells[i], &goal.Cells[i])...)
+		moves = append(moves, p.movesBetween(running, &goal.Cells[i])...)
 	}
 	return moves, goal.Check()
 }
 
 // movesBetween moves as few nodes as it can: those of one kind and variant may take each other's places in the goal.
-func (p *Plan) movesBetween(running, goal *Cell) (moves []Move) {
+func (p *Plan) movesBetween(l *Layout, goal *Cell) (moves []Move) {
+	running := l.Cell(goal.Name)
 	places := slices.Clone(goal.Nodes)
 	take := func(n Node, anywhere bool) (machine string) {
 		i := slices.IndexFunc(places, func(place Node) bool {
@@ -122,7 +143,7 @@ func (p *Plan) movesBetween(running, goal *Cell) (moves []Move) {
 		home := p.host(take(*old, false))
 		if home == nil {
 			homeless = append(homeless, *old)
-		} else if home.Address != old.host() {
+		} else if home.Address != old.host() || l.isDisplaced(old) {
 			moves = append(moves, old.moveTo(goal.Name, home))
 		}
 	}
@@ -174,7 +195,7 @@ func (l *Layout) After(moves []Move) *Layout {
 		}
 		n := c.Node(m.Node)
 		n.Moves++
-		next.settle(n, &Host{Name: m.To, Address: m.Host})
+		next.resettle(c, n, &Host{Name: m.To, Address: m.Host})
 		slices.SortFunc(c.Nodes, compareNodes)
 	}
 	next.descendFrom(l)
@@ -206,5 +227,5 @@ func (m Move) IsMade(l *Layout) bool {
 	if n == nil {
 		return m.To == ""
 	}
-	return n.Machine == m.To && n.host() == m.Host
+	return n.Machine == m.To && n.host() == m.Host && n.Moves > m.Generation
 }

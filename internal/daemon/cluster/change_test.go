@@ -95,3 +95,46 @@ func TestOnlyTheAuthoritySignsALayout(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineCannotTakeTheHostOfAnothersNodes(t *testing.T) {
+	running, _ := arrive(t, planOf(3, 0, 1), nil)
+	renamed, swapped := planOf(3, 0, 1), planOf(3, 0, 1)
+	renamed.Hosts[0].Name = "renamed"
+	swapped.Hosts[0].Address, swapped.Hosts[1].Address = swapped.Hosts[1].Address, swapped.Hosts[0].Address
+	for _, p := range []*Plan{renamed, swapped} {
+		_, whole := p.Prepare(running)
+		_, _, step := p.Place(running)
+		if whole == nil || step == nil {
+			t.Errorf("%+v: the whole change gives %v, and one step %v", p.Hosts, whole, step)
+		}
+	}
+}
+
+// Each cell commits a move that was planned without the other's.
+func TestMovesOfTwoCellsNeverTakeOnePort(t *testing.T) {
+	running, _ := arrive(t, planOf(3, 0, 2), nil)
+	var addresses []string
+	for _, c := range running.Cells {
+		next := running.After([]Move{c.Node("m1").moveTo(c.Name, &Host{Name: "spare", Address: "spare"})})
+		addresses = append(addresses, next.Cell(c.Name).Node("m1").Links)
+	}
+	if addresses[0] == addresses[1] {
+		t.Errorf("both get %s", addresses[0])
+	}
+}
+
+func TestAChangePartsTwoNodesThatHaveOnePort(t *testing.T) {
+	p := planOf(3, 0, 2)
+	running, _ := arrive(t, p, nil)
+	here := running.nodesOn(p.Hosts[0].Name)
+	displaced := here[len(here)-1]
+	displaced.Links = here[0].Links
+	moves, err := p.Moves(running)
+	if err != nil || len(moves) != 1 || moves[0].IsMade(running) {
+		t.Fatalf("the moves are %v (%v)", moves, err)
+	}
+	next := running.After(moves)
+	if next.isDisplaced(next.Cells[1].Node(displaced.ID)) || !moves[0].IsMade(next) {
+		t.Errorf("after %v the nodes are %+v", moves, next.Cells[1].Nodes)
+	}
+}

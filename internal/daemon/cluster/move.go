@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"ledgerline/internal/core/node"
 )
@@ -13,7 +14,7 @@ import (
 // A node that moves starts empty, so a running cell can afford only so many
 // moves at once: those of lost machines or of one other, or else one node of each kind.
 
-// Move is one node's change of machine or of host. From is empty if it is added, and To if it is removed.
+// Move is one node's change of machine or of address. From is empty if it is added, and To if it is removed.
 type Move struct {
 	Cell, Node, From, To string
 	Kind                 node.Kind
@@ -69,6 +70,17 @@ func (p *placer) resume(running *Layout) error {
 // wardensPerLayout is far more than one change adds.
 const wardensPerLayout = 10_000
 
+// lastWarden returns the number after which the next layout numbers the wardens that it adds.
+// A machine that was removed may boot again, so each layout has numbers of its own.
+func (l *Layout) lastWarden() int {
+	last := int(l.Serial+1) * wardensPerLayout
+	for _, m := range l.Machines {
+		number, _ := strconv.Atoi(m.Warden[1:])
+		last = max(last, number)
+	}
+	return last
+}
+
 // inherit gives the nodes and wardens of a running cluster their places.
 func (p *placer) inherit(running *Layout) error {
 	if len(running.Cells) > len(p.layout.Cells) {
@@ -77,6 +89,10 @@ func (p *placer) inherit(running *Layout) error {
 	// Confinement lets a running executor reach only the ports that were foreseen when it started.
 	if running.FirstPort != 0 && running.FirstPort != p.FirstPort {
 		return fmt.Errorf("the first_port of a running cluster cannot change: set it to %d again", running.FirstPort)
+	}
+	err := p.checkHostsAreFree(running)
+	if err != nil {
+		return err
 	}
 	p.layout.Serial, p.layout.Secret = running.Serial+1, cmp.Or(running.Secret, p.layout.Secret)
 	p.layout.Backup = running.Backup
@@ -93,12 +109,7 @@ func (p *placer) inherit(running *Layout) error {
 		p.layout.Cells[i].Imported = old.Imported
 		p.layout.Cells[i].FirstLeaseMillis = old.FirstLeaseMillis
 	}
-	// A machine that was removed may boot again, so each layout has numbers of its own for the wardens that it adds.
-	last := int(p.layout.Serial) * wardensPerLayout
-	for _, m := range running.Machines {
-		number, _ := strconv.Atoi(m.Warden[1:])
-		last = max(last, number)
-	}
+	last := running.lastWarden()
 	for i := range p.layout.Machines {
 		m := &p.layout.Machines[i]
 		if old, ok := running.Machine(m.Name); ok {
@@ -111,6 +122,26 @@ func (p *placer) inherit(running *Layout) error {
 		}
 	}
 	return nil
+}
+
+// checkHostsAreFree refuses to give a machine the host at which another has nodes.
+// A host has one warden, so the start of the new one would end those nodes before they had moved.
+func (p *Plan) checkHostsAreFree(running *Layout) error {
+	for _, h := range p.Hosts {
+		for _, m := range running.Machines {
+			isThere := func(n *Node) bool { return strings.EqualFold(n.host(), h.Address) }
+			if m.Name != h.Name && slices.ContainsFunc(running.nodesOn(m.Name), isThere) && !slices.ContainsFunc(running.nodesOn(h.Name), isThere) {
+				return HostIsTaken(h.Name, m.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// HostIsTaken is the refusal of a machine whose host is that of another.
+func HostIsTaken(machine, holder string) error {
+	return fmt.Errorf("the host of %s is that of %s, which still has nodes: list it as name = %q, "+
+		"even if its hardware is new, or move those nodes to other hosts first", machine, holder, holder)
 }
 
 // Standstill returns the layout in which a running cluster has the plan's hosts and settings,
@@ -253,5 +284,5 @@ const worthPercent = 50
 func (p *placer) move(c *Cell, n *Node, to *Host) {
 	p.moves = append(p.moves, n.moveTo(c.Name, to))
 	n.Moves++
-	p.layout.settle(n, to)
+	p.layout.resettle(c, n, to)
 }

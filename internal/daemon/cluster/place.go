@@ -286,14 +286,36 @@ func count(is bool) int {
 // portsPerNode is one each for links, metrics and clients.
 const portsPerNode = 3
 
+// freePort returns the lowest that a node can have on a machine. It tries every stride-th set of ports, from the first-th.
+func (l *Layout) freePort(n *Node, h *Host, first, stride int) int {
+	port := l.FirstPort + first*portsPerNode
+	for port == l.FirstPort+wardenPortOffset || slices.ContainsFunc(l.nodesOn(h.Name), func(other *Node) bool { return other != n && portOf(other.Links) == port }) {
+		port += stride * portsPerNode
+	}
+	return port
+}
+
 // settle puts a node on a machine, at the lowest ports that are free there.
 func (l *Layout) settle(n *Node, h *Host) {
-	port := l.FirstPort
-	for port == l.FirstPort+wardenPortOffset || slices.ContainsFunc(l.nodesOn(h.Name), func(other *Node) bool { return other != n && portOf(other.Links) == port }) {
-		port += portsPerNode
-	}
 	n.Machine = h.Name
-	n.listenAt(h.Address, port)
+	n.listenAt(h.Address, l.freePort(n, h, 0, 1))
+}
+
+// resettle is settle for a node of a running cell. Another cell may be about to commit a move that
+// this layout lacks, so the ports are dealt to the cells in turn, and each takes its own while they last.
+func (l *Layout) resettle(c *Cell, n *Node, h *Host) {
+	l.settle(n, h)
+	turn := slices.IndexFunc(l.Cells, func(other Cell) bool { return other.Name == c.Name })
+	own := l.freePort(n, h, turn, len(l.Cells))
+	if own < l.FirstPort+wardenPortOffset {
+		n.listenAt(h.Address, own)
+	}
+}
+
+// isDisplaced reports whether a node of an earlier cell has the same ports.
+func (l *Layout) isDisplaced(n *Node) bool {
+	here := l.nodesOn(n.Machine)
+	return slices.ContainsFunc(here[:slices.Index(here, n)], func(other *Node) bool { return other.Links == n.Links })
 }
 
 // maxNodesPerMachine bounds the ports that LinkPorts foresees.
