@@ -16,6 +16,9 @@ type Choice struct {
 	Folder *wire.CellLayout
 	// Committed is the latest that the warden knows the cell to have, or nil.
 	Committed *wire.CellLayout
+	// RecoveredAt is the recovery that began the log which Committed is from, and FolderRecoveredAt the last
+	// that the folder knows of. A recovery may go back to an earlier layout, so serials count only within one log.
+	RecoveredAt, FolderRecoveredAt uint64
 }
 
 // InForce returns the layout to run.
@@ -34,15 +37,26 @@ func (c *Choice) MayBegin(id string) bool {
 }
 
 // Hear takes the latest report of each of a cell's monitors, just after one has sent a new one.
-// It reports whether Committed has changed.
+// It reports whether Committed or RecoveredAt has changed.
 func (c *Choice) Hear(reports map[string]*wire.DisposalReport, from string, monitors int) bool {
-	next := reports[from].Layout
-	unable := 0
+	next, recoveredAt := reports[from].Layout, reports[from].Reach.GetRecoveredAt()
+	if recoveredAt > c.RecoveredAt && next != nil {
+		c.Committed, c.RecoveredAt = next, recoveredAt
+		return true
+	}
+	unable, unrecovered := 0, 0
 	for _, report := range reports {
 		isFresh := time.Duration(reports[from].AskedAt-report.AskedAt).Abs() < time.Second
 		if isFresh && !report.KeepsLayouts {
 			unable++
 		}
+		if isFresh && report.Reach.GetRecoveredAt() < c.RecoveredAt {
+			unrecovered++
+		}
+	}
+	// That monitor missed a recovery, unless no log of the recovery is left.
+	if recoveredAt < c.RecoveredAt && unrecovered < monitors {
+		next = nil
 	}
 	if unable > monitors/2 && c.Folder.Signature != nil {
 		next = c.Folder
@@ -50,15 +64,24 @@ func (c *Choice) Hear(reports map[string]*wire.DisposalReport, from string, moni
 	if next == nil || next.Serial < c.Committed.GetSerial() || bytes.Equal(next.Signature, c.Committed.GetSignature()) {
 		return false
 	}
-	c.Committed = next
+	c.Committed, c.RecoveredAt = next, min(c.RecoveredAt, recoveredAt)
 	return true
 }
 
 // Tell adds to a warden's report the layouts that a monitor lacks, by that one's last report. Both that and
 // proposed, which is from `deploy`, may be nil. The committed one is among them, since a recovered log has none.
+// What is from before that recovery is left out.
 func (c *Choice) Tell(p *wire.Processes, last *wire.DisposalReport, proposed *wire.CellLayout) {
-	p.LayoutSignature = c.Committed.GetSignature()
-	for _, l := range []*wire.CellLayout{c.Committed, c.Folder, proposed} {
+	var known []*wire.CellLayout
+	recoveredAt := last.GetReach().GetRecoveredAt()
+	if c.RecoveredAt >= recoveredAt {
+		p.LayoutSignature = c.Committed.GetSignature()
+		known = append(known, c.Committed)
+	}
+	if c.FolderRecoveredAt >= recoveredAt {
+		known = append(known, c.Folder)
+	}
+	for _, l := range append(known, proposed) {
 		if last.GetKeepsLayouts() && l.GetSignature() != nil && l.Serial > last.LayoutSerial {
 			p.Offers = append(p.Offers, l)
 		}

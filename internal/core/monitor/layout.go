@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"ledgerline/internal/core/layout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
@@ -18,7 +19,18 @@ import (
 // lostTicks is how long a machine may be silent before an alarm names it.
 const lostTicks = 3 * node.Second
 
-// considerOffers has the next round carry the first layout that may follow the committed one.
+// moving is what a leader keeps of the layouts that have yet to take effect.
+type moving struct {
+	// refusal is why the cell would not survive the last that was offered, or nil.
+	refusal   error
+	refusedAt node.Ticks
+	// noticedAt is the index at which it found that a monitor's move lacks its succession, or 0.
+	noticedAt uint64
+	// leavesAt is when it may next offer the lead, if it is to move itself.
+	leavesAt node.Ticks
+}
+
+// considerOffers has the next round carry the first layout that may follow the committed one, and that the cell would survive.
 func (l *leader) considerOffers(offers []*wire.CellLayout) {
 	if l.offer != nil || l.offeredIn > l.state.Round || l.cell.Authority == nil || !l.check.Passed() {
 		return
@@ -26,15 +38,32 @@ func (l *leader) considerOffers(offers []*wire.CellLayout) {
 	for _, offer := range offers {
 		// Anything follows a recovered log, which has no layout. A warden that was long away must not be the first.
 		isOutdated := l.state.Layout == nil && offer.Serial < l.cell.LayoutSerial
-		if offer.Cell != l.cell.Name || isOutdated || !offer.Follows(l.state.Layout) {
+		if offer.Cell != l.cell.Name || isOutdated || !layout.Succeeds(offer, l.state.Layout) {
 			continue
 		}
-		if !l.givesUpEvidence(offer) && l.cell.Authority.Verify(offer.Signed(), offer.Signature) {
-			l.offer = offer
-			l.roundDue = true
-			return
+		if l.givesUpEvidence(offer) || !l.cell.Authority.Verify(offer.Signed(), offer.Signature) {
+			continue
 		}
+		err := layout.CheckSurvives(l.state.Layout, offer, append(l.monitors(), l.control.View().Members...))
+		// One that this monitor was started from is in force already, although the log lacks it.
+		if err != nil && offer.Serial > l.cell.LayoutSerial {
+			l.moving.refusal, l.moving.refusedAt = err, l.ticks
+			continue
+		}
+		l.offer = offer
+		l.roundDue = true
+		l.moving.refusal = nil
+		return
 	}
+}
+
+// layoutAlarms tells of a layout that is still being offered in vain, and of lost machines.
+func (l *leader) layoutAlarms() []string {
+	alarms := l.lostMachineAlarms()
+	if l.moving.refusal != nil && l.ticks-l.moving.refusedAt < node.Second {
+		alarms = append(alarms, fmt.Sprintf("a new layout waits, because %v: bring the others back, or run `ledgerline deploy --apply`", l.moving.refusal))
+	}
+	return alarms
 }
 
 // givesUpEvidence reports whether a layout takes away a store that may hold records which the others
@@ -102,7 +131,7 @@ func (m *Monitor) followLayout() {
 func (m *Monitor) describeLayout(report *wire.DisposalReport, asked *wire.Processes) {
 	report.KeepsLayouts = m.state.Round > 0 || m.cell.Founded
 	report.LayoutSerial = m.state.Layout.GetSerial()
-	if !bytes.Equal(asked.LayoutSignature, m.state.Layout.GetSignature()) {
+	if !bytes.Equal(asked.LayoutSignature, m.state.Layout.GetSignature()) && m.unsucceeded() == nil {
 		report.Layout = m.state.Layout
 	}
 	for _, n := range m.layout.GetNodes() {

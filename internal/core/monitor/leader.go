@@ -59,6 +59,7 @@ type leader struct {
 	// offer is the layout for the next round, or nil. The last was in round offeredIn.
 	offer     *wire.CellLayout
 	offeredIn uint64
+	moving    moving
 	// repeatedLayout says that a round has carried the committed layout since a monitor last linked.
 	repeatedLayout bool
 	// pause is a backup's. No other is taken before nextPauseAt.

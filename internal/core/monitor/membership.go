@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -147,20 +148,80 @@ func (r *replica) meet(peer *node.Peer) bool {
 	if generation < decodeChange(r.m.state.Membership).Generations[id] {
 		return false
 	}
-	current, succeeds := r.m.joiner.gate.Meet(id, generation)
-	if succeeds && r.acknowledgedBy(id).Index > 0 {
-		r.startOver()
-	}
+	current := r.meetGeneration(id, generation)
 	if current {
 		r.hear(id)
 	}
 	return current
 }
 
+func (r *replica) meetGeneration(id rejoin.ID, generation rejoin.Generation) (current bool) {
+	current, succeeds := r.m.joiner.gate.Meet(id, generation)
+	if succeeds && r.acknowledgedBy(id).Index > 0 {
+		r.startOver()
+	}
+	return current
+}
+
+// unsucceeded returns the monitors that the committed layout moves, and whose successions are not committed.
+//
+// Until they are, no warden hears of the layout, so the old copy runs on. Were it stopped first, neither copy
+// could help to admit a peer whose machine had rebooted, and among three no succession could be committed without that peer.
+func (m *Monitor) unsucceeded() (monitors []rejoin.ID) {
+	recorded := decodeChange(m.state.Membership).Generations
+	for i, name := range m.cell.Monitors {
+		if m.generationByLayout(name) > recorded[i+1] {
+			monitors = append(monitors, m.idOf(name))
+		}
+	}
+	return monitors
+}
+
+func (m *Monitor) generationByLayout(monitor string) rejoin.Generation {
+	return rejoin.Generation(m.state.Layout.Node(monitor).GetMoves())
+}
+
+// leaveEveryTicks spaces a moving leader's offers of the lead, since no round is proposed during one.
+const leaveEveryTicks = 5 * node.Second
+
+// expectSuccessors has a leader treat the successors that the layout names as met, or hand the lead over if it has one itself.
+// It first waits for a majority of monitors that stay to show that they still take entries.
+func (r *replica) expectSuccessors() {
+	l, leaving := r.m.leader, r.m.unsucceeded()
+	if leaving == nil {
+		l.moving.noticedAt = 0
+		return
+	}
+	l.moving.noticedAt = cmp.Or(l.moving.noticedAt, r.m.applied.Index)
+	var staying []rejoin.ID
+	for _, name := range r.m.cell.Monitors {
+		id := r.m.idOf(name)
+		if !slices.Contains(leaving, id) && (id == r.m.self() || r.counts(id) && r.matched(id) >= l.moving.noticedAt) {
+			staying = append(staying, id)
+		}
+	}
+	switch {
+	case len(staying) <= len(r.m.cell.Monitors)/2:
+	case !slices.Contains(leaving, r.m.self()):
+		for _, id := range leaving {
+			r.meetGeneration(id, r.m.generationByLayout(r.m.nameOf(id)))
+		}
+	case l.ticks >= l.moving.leavesAt && !r.handingOver():
+		l.moving.leavesAt = l.ticks + leaveEveryTicks
+		r.raft.TransferLeader(uint64(staying[node.Draw(r.m.env)%uint64(len(staying))]))
+	}
+}
+
 // changeMembership has a leader put a follower that has moved in the place of its
 // old copy, and promote one that the last release left demoted, even if it is still away.
 func (r *replica) changeMembership() {
 	if r.m.leader == nil {
+		return
+	}
+	r.expectSuccessors()
+	if !r.leads() {
+		r.m.stepDown()
+		r.run()
 		return
 	}
 	change, due := r.roster().Next(r.m.joiner.gate.Met())

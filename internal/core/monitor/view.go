@@ -23,7 +23,7 @@ func (l *leader) announce(withHistory bool) {
 	view.Era = l.state.Era().GetId()
 	view.Members = append(l.monitors(), view.Members...)
 	view.Alarms = append(view.Alarms, l.absenceAlarms()...)
-	view.Alarms = append(view.Alarms, l.lostMachineAlarms()...)
+	view.Alarms = append(view.Alarms, l.layoutAlarms()...)
 	if l.logIsFull() {
 		view.Alarms = append(view.Alarms, "too few executors hold a checkpoint for the log to be trimmed: requests are refused")
 	}

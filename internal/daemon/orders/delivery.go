@@ -38,7 +38,7 @@ func (d *Delivery) orders(dir string) (*Orders, error) {
 }
 
 // accept writes a delivery that may follow both the orders in use and those in the folder.
-func (d *Delivery) accept(present *Orders) error {
+func (d *Delivery) accept(present *Orders, w *warden.Warden) error {
 	next, err := d.orders(present.Dir)
 	if err != nil {
 		return err
@@ -47,10 +47,10 @@ func (d *Delivery) accept(present *Orders) error {
 		return errors.New("the cluster's authority did not sign the layout")
 	}
 	written, err := present.Reread()
-	if err == nil && written.checkFollows(present) == nil {
+	if err == nil && written.checkFollows(present, w) == nil {
 		present = written
 	}
-	err = next.checkFollows(present)
+	err = next.checkFollows(present, w)
 	if err != nil {
 		return err
 	}

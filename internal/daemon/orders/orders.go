@@ -71,6 +71,9 @@ func assemble(dir string, layout *cluster.Layout, deputy *pki.Authority) (*Order
 // Obey runs a warden until ctx ends, and has it follow the folder that the orders are from.
 func (o *Orders) Obey(ctx context.Context, w *warden.Warden, programs warden.Programs, announcer *Announcer) error {
 	err := w.CheckIdentity(ctx, o.Layout, o.Machine)
+	if err == nil {
+		err = w.CheckHasEveryCell(o.Layout)
+	}
 	if err != nil {
 		return err
 	}
@@ -82,7 +85,7 @@ func (o *Orders) Obey(ctx context.Context, w *warden.Warden, programs warden.Pro
 	if o.Layout.FirstPort != 0 {
 		go remote.run(ctx, announcer.Warnings)
 	}
-	go o.Watch(ctx, func(next *Orders, err error) {
+	go o.Watch(ctx, w, func(next *Orders, err error) {
 		if err != nil {
 			fmt.Fprintln(announcer.Warnings, "keeping the present layout and keys:", err)
 			return

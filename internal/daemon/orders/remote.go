@@ -43,6 +43,8 @@ type Answer struct {
 	Error string
 	// Layout is the text of the one in its folder, or empty if the folder cannot be read.
 	Layout string
+	// InUse is that of the one that it goes by, if that is another, as when it has refused the folder.
+	InUse  string
 	Series pki.Series
 	Cells  map[string]warden.CellState
 	// TellsOfImport says that its nodes are given node.Cell.ImportedAt, which a warden of 0.5.0 leaves out.
@@ -150,7 +152,7 @@ func (s *server) answer(request *Request) *Answer {
 	answer := &Answer{TellsOfImport: true}
 	present := s.orders.Load()
 	if request.Delivery != nil {
-		err := request.Delivery.accept(present)
+		err := request.Delivery.accept(present, s.warden)
 		if err != nil {
 			answer.Error = err.Error()
 		}
@@ -159,6 +161,9 @@ func (s *server) answer(request *Request) *Answer {
 	if err == nil {
 		answer.Layout = string(written.Layout.Text())
 		answer.Series = written.series()
+	}
+	if inUse := string(present.Layout.Text()); inUse != answer.Layout {
+		answer.InUse = inUse
 	}
 	answer.Cells = s.warden.States()
 	return answer

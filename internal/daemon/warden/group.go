@@ -29,8 +29,9 @@ type config struct {
 	disposal  *disposal.Cell
 	linkPorts []uint16
 	directory []string
-	// committed is as in layout.Choice.
-	committed *wire.CellLayout
+	// committed and recoveredAt are as in layout.Choice.
+	committed   *wire.CellLayout
+	recoveredAt uint64
 	// superseded is closed once the group has a newer config.
 	superseded chan struct{}
 }
@@ -82,6 +83,7 @@ func (w *Warden) newCellGroup(o orders, cell string, programs Programs, observe 
 	g.founding.dir, g.founding.cell = w.ordersDir, g.name
 	g.reports.Store(new(disposal.Reports))
 	g.choice.Committed = w.notedLayout(cell)
+	g.choice.RecoveredAt, _ = LastRecovery(w.path(layoutsDir), cell) // without it, the monitors tell of the layout again
 	g.config.Store(g.takeOrders(o))
 	return g
 }

@@ -1,6 +1,7 @@
 package warden
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/disk"
+	"ledgerline/internal/core/layout"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/osdisk"
@@ -24,13 +26,47 @@ const (
 	newsLasts = time.Second
 )
 
-// NoteLayout records, in a warden's own folder, the layout that a cell is to start with.
-func NoteLayout(dir string, l *wire.CellLayout) error {
+// NoteLayout records, in a warden's own folder, the layout that a cell is to start with, and the recovery that began its log.
+func NoteLayout(dir string, l *wire.CellLayout, recoveredAt uint64) error {
 	encoded, err := proto.Marshal(l)
+	if err == nil {
+		err = disk.Replace(osdisk.Dir(dir), layoutsDir+"/"+l.Cell, encoded)
+	}
 	if err != nil {
 		return err
 	}
-	return disk.Replace(osdisk.Dir(dir), layoutsDir+"/"+l.Cell, encoded)
+	return NoteRecovery(filepath.Join(dir, layoutsDir), l.Cell, recoveredAt)
+}
+
+// CheckHasEveryCell refuses a layout from before a cell was added, whatever its serial. Gateways that do not tell of every cell serve nobody.
+func (w *Warden) CheckHasEveryCell(l *cluster.Layout) error {
+	notes, _ := os.ReadDir(w.path(layoutsDir)) // a new machine has none
+	for _, note := range notes {
+		if l.Cell(note.Name()) == nil && w.notedLayout(note.Name()) != nil {
+			return errStaleFolder(note.Name())
+		}
+	}
+	return nil
+}
+
+// CheckKeepsEveryMachine refuses a layout that drops a machine on which a cell has committed nodes, and does not move them. Its warden would be shut out.
+func (w *Warden) CheckKeepsEveryMachine(present, next *cluster.Layout) error {
+	for _, c := range next.Cells {
+		committed := w.notedLayout(c.Name)
+		for _, n := range committed.GetNodes() {
+			_, was := present.Machine(n.Machine)
+			_, stays := next.Machine(n.Machine)
+			if was && !stays && !layout.Succeeds(next.Of(&c), committed) {
+				return errStaleFolder("machine " + n.Machine)
+			}
+		}
+	}
+	return nil
+}
+
+func errStaleFolder(lacks string) error {
+	return fmt.Errorf("the machine's folder lacks %s, so a stale copy of the deployment's folder wrote it: "+
+		"copy it from the current one, which `ledgerline deploy --apply` makes of any", lacks)
 }
 
 // notedLayout returns nil if there is no sound note. The monitors then tell of the layout again.
@@ -54,6 +90,7 @@ func (g *cellGroup) takeOrders(o orders) *config {
 	if !g.warden.isSigned(g.name, g.choice.Folder) {
 		g.choice.Folder.Signature = nil
 	}
+	g.choice.FolderRecoveredAt, _ = LastRecovery(g.warden.ordersDir, g.name) // a damaged note only keeps the folder from being offered
 	return g.configInForce()
 }
 
@@ -65,7 +102,7 @@ func (g *cellGroup) configInForce() *config {
 	cell.Set(inForce)
 	cfg := o.configOf(cell)
 	cfg.described.LayoutSerial = inForce.Serial
-	cfg.committed = g.choice.Committed
+	cfg.committed, cfg.recoveredAt = g.choice.Committed, g.choice.RecoveredAt
 	return cfg
 }
 
@@ -79,7 +116,7 @@ func (g *cellGroup) hearLayout(monitor string, report *wire.DisposalReport) {
 		return
 	}
 	g.log.Info("the cell has committed a layout", "serial", g.choice.Committed.Serial, "in_the_folder", g.choice.Folder.Serial)
-	err := NoteLayout(g.warden.dir, g.choice.Committed)
+	err := NoteLayout(g.warden.dir, g.choice.Committed, g.choice.RecoveredAt)
 	if err != nil {
 		g.log.Error("cannot note the layout", "error", err)
 	}
@@ -114,7 +151,9 @@ func (d *dated[T]) within(age time.Duration) *T {
 // CellState is what a warden has lately heard of one cell. Its pointers may be nil.
 type CellState struct {
 	Committed *wire.CellLayout
-	View      *wire.View
+	// RecoveredAt is as in layout.Choice. A warden of 0.5.0 does not say.
+	RecoveredAt *uint64
+	View        *wire.View
 	// Silences has an entry for each monitor that answers.
 	Silences map[string][]*wire.Silence
 }
@@ -124,7 +163,8 @@ func (w *Warden) States() map[string]CellState {
 	states := map[string]CellState{}
 	for _, group := range w.groups.Range {
 		g := group.(*cellGroup)
-		state := CellState{Committed: g.config.Load().committed, View: g.shownView.Load().within(newsLasts), Silences: map[string][]*wire.Silence{}}
+		cfg := g.config.Load()
+		state := CellState{Committed: cfg.committed, RecoveredAt: &cfg.recoveredAt, View: g.shownView.Load().within(newsLasts), Silences: map[string][]*wire.Silence{}}
 		for monitor, report := range *g.reports.Load() {
 			if g.now()-time.Duration(report.AskedAt) < newsLasts {
 				state.Silences[monitor] = report.Silences

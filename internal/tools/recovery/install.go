@@ -81,7 +81,7 @@ func Install(m Machine, log *Log) (steps []string, err error) {
 	}
 	if m.Layout != nil {
 		// The new log names this layout's monitors, so they must start before it can commit anything.
-		err = warden.NoteLayout(m.Dir, m.Layout)
+		err = warden.NoteLayout(m.Dir, m.Layout, first.RecoveredAt)
 		if err != nil {
 			return steps, fmt.Errorf("noting the layout: %w", err)
 		}
