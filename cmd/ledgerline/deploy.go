@@ -88,6 +88,10 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 		fmt.Fprintf(command.OutOrStdout(), "watching %d machines: one that is silent for %v is replaced\n", len(running.Machines), *o.replaceAfter)
 		return folder.Watch(command.Context(), path, *o.replaceAfter, command.OutOrStdout())
 	}
+	running, err = folder.Running(command.Context(), running)
+	if err != nil {
+		return err
+	}
 	layout, moves, err := deploy.Foresee(plan, running)
 	if err == nil && !o.dryRun {
 		moves = nil // each is printed when it is made
@@ -113,13 +117,19 @@ func describeLayout(command *cobra.Command, running, layout *cluster.Layout, mov
 }
 
 // place writes the folders of a new cluster, or those of a running one's next step.
-func (o *deployOptions) place(command *cobra.Command, plan *cluster.Plan, running *cluster.Layout) error {
+func (o *deployOptions) place(command *cobra.Command, plan *cluster.Plan, running *cluster.Layout) (err error) {
+	if running != nil && !o.dryRun {
+		return o.step(command, plan)
+	}
+	if running != nil {
+		running, err = deploy.Folder(o.dir).Running(command.Context(), running)
+		if err != nil {
+			return err
+		}
+	}
 	layout, moves, err := plan.Place(running)
 	if err != nil {
 		return err
-	}
-	if running != nil && !o.dryRun {
-		return o.step(command, plan)
 	}
 	describeLayout(command, running, layout, moves)
 	if o.dryRun {
@@ -135,23 +145,25 @@ func (o *deployOptions) step(command *cobra.Command, plan *cluster.Plan) error {
 		return err
 	}
 	defer unlock()
-	running, err := folder.Layout() // a --watch may have changed it just before the lock was taken
+	written, err := folder.Layout() // a --watch may have changed it just before the lock was taken
 	if err != nil {
 		return err
 	}
+	_, moves, _ := plan.Place(written) // only the layout in force can show that the plan is wrong
+	state, err := stateOf(command.Context(), folder, written, len(moves) > 0, command.OutOrStdout())
+	if err != nil {
+		return err
+	}
+	running := state.layout
 	layout, moves, err := plan.Place(running)
 	if err != nil {
 		return err
 	}
-	var state *clusterState
 	var obstacle error
-	if !slices.EqualFunc(layout.Cells, running.Cells, sameNodes) {
-		state, obstacle = stateOf(command.Context(), folder, running, len(moves) > 0)
+	if state.survey == nil && len(moves) > 0 {
+		obstacle = state.askGateway(command.Context(), folder)
 	}
-	if errors.Is(obstacle, errOvertaken) {
-		return obstacle
-	}
-	if state != nil && state.survey != nil {
+	if state.survey != nil {
 		err = state.survey.CheckGrowth(running, layout)
 		if err != nil {
 			return err
@@ -172,28 +184,34 @@ func (o *deployOptions) step(command *cobra.Command, plan *cluster.Plan) error {
 	obstacle = cmp.Or(o.checkMajorities(command.Context(), running, layout), obstacle)
 	switch {
 	case obstacle == nil:
+		// The step that was written before may be on its way to the machines, and the same one must not become its rival.
+		for i, c := range written.Cells {
+			if sameNodes(c, layout.Cells[i]) {
+				layout.Cells[i].Lineage = c.Lineage
+			}
+		}
 		return folder.Write(layout)
 	case len(moves) == 0:
 		return obstacle
 	}
-	return o.writeWithoutMoves(command, plan, running, obstacle)
+	return o.writeWithoutMoves(command, plan, written, running, obstacle)
 }
 
 func sameNodes(a, b cluster.Cell) bool { return slices.Equal(a.Nodes, b.Nodes) }
 
 // writeWithoutMoves writes what a node that is not ready may be waiting for: a corrected host,
 // or the folders that the last run did not get to. With nothing of the kind, the obstacle stands.
-func (o *deployOptions) writeWithoutMoves(command *cobra.Command, plan *cluster.Plan, running *cluster.Layout, obstacle error) error {
+func (o *deployOptions) writeWithoutMoves(command *cobra.Command, plan *cluster.Plan, written, running *cluster.Layout, obstacle error) error {
 	folder := deploy.Folder(o.dir)
 	layout, err := plan.Standstill(running)
 	if err == nil {
 		err = o.checkMajorities(command.Context(), running, layout)
 	}
 	if err != nil || slices.EqualFunc(layout.Cells, running.Cells, sameNodes) {
-		if folder.IsWritten(running) {
+		if folder.IsWritten(written) {
 			return obstacle
 		}
-		layout = running
+		layout = written
 	}
 	err = folder.Write(layout)
 	if err != nil {

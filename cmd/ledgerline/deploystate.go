@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -16,6 +18,7 @@ var errOvertaken = errors.New("nothing was written, because the cluster has a la
 
 // clusterState is what a single step of `deploy` goes by.
 type clusterState struct {
+	// layout has the nodes where the cells have committed them, as far as that is known.
 	layout *cluster.Layout
 	// health is by cell, and nil for one that has no leader.
 	health map[string]deploy.Health
@@ -23,32 +26,32 @@ type clusterState struct {
 	survey *deploy.Survey
 }
 
-// stateOf asks the wardens. If none answers, as none of the last release does, it asks a gateway, provided that nodes are to move.
-func stateOf(ctx context.Context, folder deploy.Folder, running *cluster.Layout, moving bool) (*clusterState, error) {
-	state := &clusterState{layout: running, health: map[string]deploy.Health{}}
+// stateOf asks the wardens. It gives the cells time to commit a step that was just copied to them, and to elect a leader if nodes are to move.
+func stateOf(ctx context.Context, folder deploy.Folder, written *cluster.Layout, moving bool, out io.Writer) (*clusterState, error) {
+	state := &clusterState{layout: written, health: map[string]deploy.Health{}}
 	for began := time.Now(); ; time.Sleep(electionPatience / 30) {
-		survey, err := folder.Survey(ctx, running)
+		survey, err := folder.Survey(ctx, written)
 		if err != nil {
 			return nil, err
 		}
-		if survey.IsEmpty() && moving {
-			return state, state.askGateway(ctx, folder)
+		if survey.IsEmpty() {
+			return state, nil
 		}
-		state.survey = survey
-		led := true
-		for _, c := range running.Cells {
-			if survey.Overtaken(running, &c) {
-				return nil, errOvertaken
+		if survey.IsStale() {
+			return nil, errOvertaken
+		}
+		settled := !slices.ContainsFunc(written.Cells, func(c cluster.Cell) bool { return survey.IsAhead(&c) || moving && survey.Health(&c) == nil })
+		if settled || time.Since(began) > electionPatience {
+			state.survey, state.layout = survey, survey.InForce(ctx, out)
+			for _, c := range state.layout.Cells {
+				state.health[c.Name] = survey.Health(&c)
 			}
-			state.health[c.Name] = survey.Health(&c)
-			led = led && state.health[c.Name] != nil
-		}
-		if led || !moving || time.Since(began) > electionPatience {
 			return state, nil
 		}
 	}
 }
 
+// askGateway stands in for the wardens if none answers, as none of release 0.4.0 does.
 func (s *clusterState) askGateway(ctx context.Context, folder deploy.Folder) error {
 	status, err := statusOfFolder(ctx, folder)
 	if err != nil {
@@ -101,6 +104,14 @@ func (s *clusterState) checkAffordable(moves []cluster.Move) error {
 		err := s.health[c.Name].CheckAffordable(&c, moves)
 		if err != nil {
 			return fmt.Errorf("nothing was written, since %w: try again when that has changed", err)
+		}
+		for _, m := range moves {
+			if m.Cell == c.Name {
+				err = cmp.Or(err, s.health[c.Name].CheckNotLastCopy(&c, moves, m))
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("nothing was written, because %w: `deploy --apply` moves them in turn", err)
 		}
 	}
 	return nil

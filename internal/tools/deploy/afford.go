@@ -15,6 +15,8 @@ type Condition int
 // The conditions.
 const (
 	Down Condition = iota
+	// Starting is down on a machine whose warden answers.
+	Starting
 	CatchingUp
 	Ready
 )
@@ -25,7 +27,7 @@ type Health map[string]Condition
 // IsOff reports whether a machine has nodes of a cell, and all of them are down.
 func (h Health) IsOff(c *cluster.Cell, machine string) bool {
 	here := slices.DeleteFunc(slices.Clone(c.Nodes), func(n cluster.Node) bool { return n.Machine != machine })
-	return len(here) > 0 && !slices.ContainsFunc(here, func(n cluster.Node) bool { return h[n.ID] != Down })
+	return len(here) > 0 && !slices.ContainsFunc(here, func(n cluster.Node) bool { return h[n.ID] >= CatchingUp })
 }
 
 // CheckAffordable names a node without which a cell cannot afford some moves at once. A node that moves starts empty.
@@ -100,7 +102,36 @@ func (h Health) affordable(c *cluster.Cell, moves []cluster.Move) (now []cluster
 			obstacle = err
 			continue
 		}
-		now = append(now, next...)
+		for _, m := range next {
+			err = h.CheckNotLastCopy(c, next, m)
+			if err != nil {
+				obstacle = err
+				continue
+			}
+			now = append(now, m)
+		}
 	}
 	return now, obstacle
+}
+
+// CheckNotLastCopy holds one of some moves back if it gives up a variant's last store while only two variants are ready,
+// and another executor of that variant can be filled first. If one of the two will not serve its data, only that store's return helps.
+func (h Health) CheckNotLastCopy(c *cluster.Cell, moves []cluster.Move, m cluster.Move) error {
+	own := c.Node(m.Node)
+	ready := slices.DeleteFunc(slices.Clone(c.Nodes), func(n cluster.Node) bool { return n.Kind != node.Executor || h[n.ID] != Ready })
+	if m.Kind != node.Executor || own == nil || m.From == m.To || variantsOf(ready) >= wire.SeatCount {
+		return nil
+	}
+	var err error
+	for _, n := range c.Nodes {
+		i := slices.IndexFunc(moves, func(other cluster.Move) bool { return other.Cell == c.Name && other.Node == n.ID })
+		switch {
+		case n.Variant != own.Variant || n.ID == own.ID:
+		case h[n.ID] == Ready, i > slices.Index(moves, m):
+			return nil
+		case i >= 0 && moves[i].To != "", i < 0 && n.Moves > 0 && h[n.ID] != Down:
+			err = fmt.Errorf("%s of %s may have the last store of %s, and stays until %s is ready", m.Node, c.Name, own.Variant, n.ID)
+		}
+	}
+	return err
 }

@@ -47,3 +47,26 @@ func TestWhatACellCanAfford(t *testing.T) {
 		}
 	}
 }
+
+// If a or b lies, nothing can be rebuilt until a copy of c comes back, and one that has moved counts no more.
+func TestOneCopyOfAThirdVariantStaysWhileOnlyTwoAreReady(t *testing.T) {
+	cell := new(cluster.Cell)
+	for id := range strings.FieldsSeq("a1 b1 c1 c2") {
+		cell.Nodes = append(cell.Nodes, cluster.Node{ID: id, Kind: node.Executor, Variant: id[:1]})
+	}
+	var moves []cluster.Move
+	for _, id := range []string{"c1", "c2"} {
+		moves = append(moves, cluster.Move{Node: id, Kind: node.Executor, From: "lost", To: "spare"})
+	}
+	now, _ := Health{"a1": Ready, "b1": Ready}.affordable(cell, moves)
+	if !slices.Equal(now, moves[:1]) {
+		t.Fatalf("of the third variant's copies, these are given up at once: %v", now)
+	}
+	cell.Node("c1").Moves++
+	for _, condition := range []Condition{Starting, CatchingUp, Ready} {
+		now, _ = Health{"a1": Ready, "b1": Ready, "c1": condition}.affordable(cell, moves[1:])
+		if (len(now) > 0) != (condition == Ready) {
+			t.Errorf("with the first in condition %d, the moves are %v", condition, now)
+		}
+	}
+}

@@ -102,7 +102,7 @@ func Foresee(plan *cluster.Plan, running *cluster.Layout) (*cluster.Layout, []cl
 }
 
 func (a *applying) act(ctx context.Context) error {
-	err := a.checkWardens()
+	err := cmp.Or(a.checkNewHosts(), a.checkWardens())
 	if err != nil {
 		return err
 	}
@@ -135,6 +135,17 @@ func (a *applying) act(ctx context.Context) error {
 func (a *applying) isOff(machine string) bool {
 	m, known := a.layout.Machine(machine)
 	return known && !m.Awaited && !a.survey.Answers(machine)
+}
+
+// checkNewHosts refuses a new machine whose host turns out to be another spelling of one that has nodes.
+func (a *applying) checkNewHosts() error {
+	for _, m := range a.layout.Machines {
+		var holder otherMachine
+		if m.Awaited && !a.plan.GivesUp(a.layout, m) && errors.As(a.survey.failures[m.Name], &holder) && !a.layout.IsEmpty(string(holder)) {
+			return cluster.HostIsTaken(m.Name, string(holder))
+		}
+	}
+	return nil
 }
 
 // checkWardens refuses to go on while a warden is at work but out of reach: one of the last release would never hear of the change.

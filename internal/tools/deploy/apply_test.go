@@ -3,6 +3,7 @@ package deploy
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -70,12 +71,16 @@ func TestAChangeAllowsForAMonitorThatAnotherRunHasMoved(t *testing.T) {
 		rival.Node, rival.From = "m2", d.layout.Cells[0].Node("m2").Machine
 		d.move(rival)
 		for _, m := range d.change.Moves {
-			if m.IsDue(d.layout) && len(withoutCrowding(&d.layout.Cells[0], []cluster.Move{m})) > 0 {
+			if m.IsDue(d.layout) && slices.Contains(withoutCrowding(&d.layout.Cells[0], d.change.due(d.layout)), m) {
 				d.move(m)
 			}
 		}
 		if !d.layout.IsEmpty(d.drained) {
 			t.Errorf("once %v, the change %v never empties %s", rival, d.change.Moves, d.drained)
+		}
+		machines := slices.Sorted(maps.Values(d.layout.Cells[0].Describe().MonitorMachines))
+		if len(slices.Compact(slices.Clone(machines))) < len(machines) {
+			t.Errorf("once %v, the monitors end up on %v", rival, machines)
 		}
 	}
 }
@@ -103,5 +108,33 @@ func TestNoCellIsAddedToAnImportedClusterUnderAnOldWarden(t *testing.T) {
 		if strings.Contains(fmt.Sprint(err), "old warden of n3") != c.refused {
 			t.Errorf("%+v: %v", c, err)
 		}
+	}
+}
+
+func TestEveryMoveOfAChangeToOneMachineCanBeMade(t *testing.T) {
+	d := newDrainTrial(t)
+	for i := range d.plan.Hosts {
+		d.plan.Hosts[i].Drain = !d.plan.Hosts[i].Drain
+	}
+	for d.move(); len(d.change.due(d.layout)) > 0; {
+		possible := withoutCrowding(&d.layout.Cells[0], d.change.due(d.layout))
+		if len(possible) == 0 {
+			t.Fatalf("these wait for ever: %v", d.change.due(d.layout))
+		}
+		d.move(possible[0])
+	}
+}
+
+func TestANewMachineIsRefusedIfAnotherAnswersAtItsHost(t *testing.T) {
+	d := newDrainTrial(t)
+	d.plan.Hosts = append(d.plan.Hosts, cluster.Host{Name: "new", Address: "localhost", Cores: 8})
+	var err error
+	d.layout, err = d.plan.Prepare(d.layout)
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.survey.failures = map[string]error{"new": otherMachine("n0")}
+	if err = d.checkNewHosts(); !strings.Contains(fmt.Sprint(err), `name = "n0"`) {
+		t.Error(err)
 	}
 }

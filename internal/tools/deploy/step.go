@@ -17,6 +17,7 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/orders"
+	"ledgerline/internal/daemon/warden"
 )
 
 // Apply and Watch both go in steps. Each surveys the cluster, brings the folders up to what the cells have committed,
@@ -84,24 +85,21 @@ func (r *run) step(ctx context.Context, act func(context.Context) error) error {
 	return act(ctx)
 }
 
-// look finds the cluster's layout, which may be ahead of the folder's.
+// look finds the cluster's layout, which may be ahead of the folder's, or behind it.
 func (r *run) look(ctx context.Context) error {
 	own, err := r.folder.Layout()
 	if err != nil {
 		return err
 	}
-	r.survey = nil
-	for newest := own; r.survey == nil || newest != r.survey.layout; newest = r.survey.newestLayout() {
-		r.survey, err = r.folder.Survey(ctx, newest)
-		if err != nil {
-			return err
-		}
+	r.survey, err = r.folder.surveyNewest(ctx, own)
+	if err != nil {
+		return err
 	}
 	s := r.survey
 	if s.IsEmpty() {
 		return obstacle{fmt.Errorf("no warden answers: start them, and restart those of the last release (%w)", s.failures[s.layout.Machines[0].Name]), startPatience}
 	}
-	r.layout = s.layout.Clone()
+	r.layout = s.InForce(ctx, r.out)
 	series := s.authority.Trust().Series
 	for machine, answer := range s.answers {
 		if answer.Series.Newest > series.Newest || answer.Series.Oldest > series.Oldest {
@@ -114,16 +112,14 @@ func (r *run) look(ctx context.Context) error {
 	for i, m := range r.layout.Machines {
 		r.layout.Machines[i].Awaited = m.Awaited && !s.Answers(m.Name)
 	}
-	for i := range r.layout.Cells {
-		c := &r.layout.Cells[i]
-		if s.Overtaken(r.layout, c) {
-			c.Set(s.committed(c.Name))
-		}
+	for _, c := range s.layout.Cells {
 		if s.view(c.Name) != nil {
 			err = r.folder.NoteFounding(c.Name)
-			if err != nil {
-				return err
-			}
+		} else if s.IsAhead(&c) && warden.BeginningIn(string(r.folder), c.Name).Founded {
+			err = leaderless(&c) // the folder's moves may be neither sent nor withdrawn
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -134,8 +130,9 @@ func (r *run) look(ctx context.Context) error {
 func (r *run) publish(ctx context.Context, plan *cluster.Plan, layout *cluster.Layout) error {
 	s := r.survey
 	layout.Sign(s.authority)
-	if !bytes.Equal(layout.Signature, s.layout.Signature) {
-		layout.Serial = s.layout.Serial + 1
+	highest := s.highestSerial()
+	if !bytes.Equal(layout.Signature, s.layout.Signature) || layout.Serial < highest {
+		layout.Serial = highest + 1
 		layout.Sign(s.authority)
 	}
 	if !bytes.Equal(layout.Signature, r.written) {
@@ -225,7 +222,7 @@ var errCommitting = errors.New("the monitors have not committed the next layout:
 
 func (r *run) choose(c *cluster.Cell, moves []cluster.Move) (now []cluster.Move, obstacles []obstacle) {
 	var possible []cluster.Move
-	for _, m := range moves {
+	for _, m := range withoutCrowding(c, moves) {
 		switch {
 		case m.Cell != c.Name:
 		// A new host gets no folder until its machine's old keys are superseded.
@@ -248,7 +245,7 @@ func (r *run) choose(c *cluster.Cell, moves []cluster.Move) (now []cluster.Move,
 	case !r.survey.hasCommitted(r.layout, c):
 		return nil, []obstacle{{errCommitting, usualPatience}}
 	}
-	now, err := health.affordable(c, withoutCrowding(c, possible))
+	now, err := health.affordable(c, possible)
 	if err != nil {
 		obstacles = append(obstacles, obstacle{err, health.patience()})
 	}
@@ -257,8 +254,9 @@ func (r *run) choose(c *cluster.Cell, moves []cluster.Move) (now []cluster.Move,
 
 // withoutCrowding holds a monitor back while another has yet to leave its new machine.
 func withoutCrowding(c *cluster.Cell, moves []cluster.Move) []cluster.Move {
-	return slices.DeleteFunc(moves, func(m cluster.Move) bool {
-		return m.Kind == node.Monitor && m.From != m.To && slices.ContainsFunc(c.Nodes, func(n cluster.Node) bool { return n.Kind == m.Kind && n.Machine == m.To })
+	leaves := func(m cluster.Move) bool { return m.Cell == c.Name && m.Kind == node.Monitor && m.From != m.To }
+	return slices.DeleteFunc(slices.Clone(moves), func(m cluster.Move) bool {
+		return leaves(m) && slices.ContainsFunc(moves, func(other cluster.Move) bool { return leaves(other) && other.From == m.To })
 	})
 }
 

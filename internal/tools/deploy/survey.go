@@ -2,7 +2,6 @@ package deploy
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -14,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"ledgerline/internal/core/layout"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/orders"
@@ -71,6 +71,13 @@ func (s *Survey) ask(ctx context.Context, requests map[string]*orders.Request) {
 	calls.Wait()
 }
 
+// otherMachine is the name of one whose warden answers in the place of the one that was called.
+type otherMachine string
+
+func (o otherMachine) Error() string {
+	return "it runs on another machine's folder, that of " + string(o)
+}
+
 func (s *Survey) call(ctx context.Context, machine string, request *orders.Request) (*orders.Answer, error) {
 	conn, err := s.dial(ctx, machine)
 	if err != nil {
@@ -81,8 +88,11 @@ func (s *Survey) call(ctx context.Context, machine string, request *orders.Reque
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
 	shown := conn.ConnectionState().PeerCertificates
-	if len(shown) < 2 || shown[1].Subject.CommonName != machine {
-		return nil, errors.New("it runs on another machine's folder")
+	if len(shown) < 2 {
+		return nil, errors.New("it runs on no machine's folder")
+	}
+	if shown[1].Subject.CommonName != machine {
+		return nil, otherMachine(shown[1].Subject.CommonName)
 	}
 	answer := new(orders.Answer)
 	err = json.NewEncoder(conn).Encode(request)
@@ -138,41 +148,29 @@ func (s *Survey) CheckGrowth(running, next *cluster.Layout) error {
 	return nil
 }
 
-// committed returns the latest layout that any warden knows a cell to have, or nil.
+// committed returns the latest layout that any warden knows a cell to have, or nil. Those from before a recovery do not count.
 func (s *Survey) committed(cell string) (latest *wire.CellLayout) {
 	key := pki.AuthorityKey(s.authority.Trust().Ever())
+	var recoveredAt uint64
 	for _, answer := range s.answers {
-		l := answer.Cells[cell].Committed
-		if l.GetSerial() > latest.GetSerial() && l.Cell == cell && !slices.Contains(l.Nodes, nil) && key.Verify(l.Signed(), l.Signature) {
+		if at := answer.Cells[cell].RecoveredAt; at != nil {
+			recoveredAt = max(recoveredAt, *at)
+		}
+	}
+	for _, answer := range s.answers {
+		state := answer.Cells[cell]
+		l := state.Committed
+		isLater := l.GetSerial() > latest.GetSerial() && (state.RecoveredAt == nil || *state.RecoveredAt == recoveredAt)
+		if isLater && l.GetCell() == cell && !slices.Contains(l.Nodes, nil) && key.Verify(l.Signed(), l.Signature) {
 			latest = l
 		}
 	}
 	return latest
 }
 
-// Overtaken reports whether a cell has committed a layout that its part of l neither is nor follows.
-func (s *Survey) Overtaken(l *cluster.Layout, c *cluster.Cell) bool {
-	return !s.hasCommitted(l, c) && !l.Of(c).Follows(s.committed(c.Name))
-}
-
 func (s *Survey) hasCommitted(l *cluster.Layout, c *cluster.Cell) bool {
 	committed := s.committed(c.Name)
 	return committed != nil && bytes.Equal(l.Of(c).Hash(), committed.Hash())
-}
-
-// newestLayout returns the surveyed one, unless a warden has a later one from another copy of the folder.
-func (s *Survey) newestLayout() *cluster.Layout {
-	newest, own := s.layout, string(s.layout.Text())
-	for _, answer := range s.answers {
-		if answer.Layout == own {
-			continue
-		}
-		l, err := cluster.Parse(answer.Layout)
-		if err == nil && cmp.Or(cmp.Compare(l.Serial, newest.Serial), bytes.Compare(l.Signature, newest.Signature)) > 0 && l.IsSigned(s.authority.Trust()) {
-			newest = l
-		}
-	}
-	return newest
 }
 
 // view returns nil unless a warden hears the cell's leader.
@@ -196,8 +194,11 @@ func (s *Survey) Health(c *cluster.Cell) Health {
 	for _, m := range view.Members {
 		n := c.Node(m.GetId())
 		switch {
-		// The incarnation shows whether the node's last move has happened. A seat that nobody can take over stays active when it is silent.
-		case n == nil, m.Process.GetIncarnation() < n.Identity(c.Name).Incarnation, m.Role == wire.Member_DOWN, m.Variant != "" && m.Status == nil:
+		case n == nil:
+		case !layout.IsPresent(m, n.Moves):
+			if s.Answers(n.Machine) {
+				health[m.Id] = Starting
+			}
 		case m.Ready():
 			health[m.Id] = Ready
 		default:

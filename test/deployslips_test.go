@@ -1,0 +1,94 @@
+package test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/orders"
+	"ledgerline/internal/daemon/pki"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/tools/deploy"
+	"ledgerline/meta"
+)
+
+const ofFewNodes = ofThreeVariants + "gateways = 2\nstandbys = 0\n"
+
+// startFleetOnCopies has three machines, which see nothing of what a plain `deploy` writes.
+func startFleetOnCopies(t *testing.T) *fleet {
+	f := prepareFleet(t, ofFewNodes)
+	f.copiesFolders = true
+	for _, name := range []string{"a", "b", "c"} {
+		f.list(name, "")
+	}
+	f.start()
+	f.awaitFirstLayoutOf("cell-0")
+	return f
+}
+
+func (f *fleet) awaitFirstLayoutOf(name string) {
+	for machine := range f.wardens {
+		f.await(machine+" to hear of the layout of "+name, func(cell.Status) bool {
+			_, err := os.Stat(f.path("data", machine, "layouts", name))
+			return err == nil
+		})
+	}
+}
+
+func TestApplyWithdrawsAStepThatWasNeverCopied(t *testing.T) {
+	f := startFleetOnCopies(t)
+	delete(f.machines, "a")
+	f.list("d", "")
+	f.deploy()
+	delete(f.machines, "d")
+	f.list("a", "")
+	f.must(f.deployCommand("deployment", "--apply").Run())
+	for _, n := range f.layout().Cells[0].Nodes {
+		if n.Moves > 0 {
+			t.Errorf("%s has moved", n.ID)
+		}
+	}
+	f.awaitFoldersSent()
+	f.awaitSeatsApart()
+}
+
+func TestAStaleCopyOfTheFolderRemovesNoCell(t *testing.T) {
+	f := startFleetOnCopies(t)
+	f.must(os.CopyFS(f.path("copy"), os.DirFS(f.path("deployment"))))
+	f.settings = ofFewNodes + "cells = 2"
+	f.must(f.deployCommand("deployment", "--apply").Run())
+	f.awaitFirstLayoutOf("cell-1")
+	f.settings = ofFewNodes
+	if f.deployCommand("copy").Run() == nil {
+		t.Error("deploy wrote folders without the second cell")
+	}
+
+	// Out of the wardens' reach it would, and any number of times.
+	stale := deploy.Folder(f.path("copy"))
+	layout, err := stale.Layout()
+	f.must(err)
+	layout.Serial += 100
+	f.must(stale.Write(layout))
+	for name := range f.wardens {
+		for _, file := range []string{orders.DeputyName, orders.LayoutName} {
+			text, err := os.ReadFile(f.path("copy", "machines", name, file))
+			f.must(err)
+			f.must(pki.WritePrivate(f.path("etc", name, file), text))
+		}
+	}
+	apply := f.deployCommand("copy", "--apply")
+	apply.Stdout, apply.Stderr = nil, nil
+	printed, err := apply.CombinedOutput()
+	if !strings.Contains(string(printed), "a cell cannot be removed") {
+		t.Errorf("--apply ended with %v:\n%s", err, printed)
+	}
+	f.settings = ofFewNodes + "cells = 2"
+	f.must(f.deployCommand("copy", "--apply").Run())
+	mended, err := cluster.Read(f.path("etc", "a", orders.LayoutName))
+	f.must(err)
+	if len(mended.Cells) != 2 || mended.Cells[1].Lineage.Base != f.layout().Cells[1].Lineage.Base {
+		t.Errorf("the machine's folder has these cells: %+v", mended.Cells)
+	}
+	f.do(meta.Request{Op: meta.OpStat})
+}
