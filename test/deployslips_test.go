@@ -2,12 +2,12 @@ package test
 
 import (
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/orders"
-	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/lab/cell"
 	"ledgerline/internal/tools/deploy"
 	"ledgerline/meta"
@@ -71,11 +71,7 @@ func TestAStaleCopyOfTheFolderRemovesNoCell(t *testing.T) {
 	layout.Serial += 100
 	f.must(stale.Write(layout))
 	for name := range f.wardens {
-		for _, file := range []string{orders.DeputyName, orders.LayoutName} {
-			text, err := os.ReadFile(f.path("copy", "machines", name, file))
-			f.must(err)
-			f.must(pki.WritePrivate(f.path("etc", name, file), text))
-		}
+		f.copyOver("copy", name)
 	}
 	apply := f.deployCommand("copy", "--apply")
 	apply.Stdout, apply.Stderr = nil, nil
@@ -91,4 +87,43 @@ func TestAStaleCopyOfTheFolderRemovesNoCell(t *testing.T) {
 		t.Errorf("the machine's folder has these cells: %+v", mended.Cells)
 	}
 	f.do(meta.Request{Op: meta.OpStat})
+}
+
+// copyOver gives a machine its folder from one copy of the deployment's.
+func (f *fleet) copyOver(folder, machine string) {
+	f.must(exec.Command("cp", "-rT", f.path(folder, "machines", machine), f.path("etc", machine)).Run())
+}
+
+func TestACellThatTwoCopiesOfTheFolderAddBeginsOnce(t *testing.T) {
+	f := startFleetOnCopies(t)
+	f.must(os.CopyFS(f.path("copy"), os.DirFS(f.path("deployment"))))
+	f.settings = ofFewNodes + "cells = 2"
+	listFor := func(machine string) {
+		for name := range f.machines {
+			f.list(name, `cells = ["cell-0"]`)
+		}
+		f.list(machine, "")
+	}
+	folders := map[string]string{"a": "deployment", "b": "copy"}
+	for machine, folder := range folders {
+		listFor(machine)
+		f.must(f.deployCommand(folder).Run())
+	}
+	for machine, folder := range folders {
+		f.copyOver(folder, machine)
+	}
+	hasRun := func(machine string) bool {
+		_, err := os.Stat(f.path("data", machine, "keys", "cell-1", "m1.pem"))
+		return err == nil
+	}
+	f.await("the new cell to start", func(cell.Status) bool { return hasRun("a") || hasRun("b") })
+	winner, loser := "a", "b"
+	if hasRun("b") {
+		winner, loser = loser, winner
+	}
+	listFor(winner)
+	f.must(f.deployCommand(folders[loser], "--apply").Run())
+	if hasRun(loser) {
+		t.Error("two machines have started the same monitor")
+	}
 }

@@ -186,7 +186,7 @@ func (o *deployOptions) step(command *cobra.Command, plan *cluster.Plan) error {
 	case obstacle == nil:
 		// The step that was written before may be on its way to the machines, and the same one must not become its rival.
 		for i, c := range written.Cells {
-			if sameNodes(c, layout.Cells[i]) {
+			if sameNodes(c, layout.Cells[i]) && len(layout.Cells) == len(written.Cells) {
 				layout.Cells[i].Lineage = c.Lineage
 			}
 		}

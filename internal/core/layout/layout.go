@@ -19,6 +19,8 @@ type Choice struct {
 	// RecoveredAt is the recovery that began the log which Committed is from, and FolderRecoveredAt the last
 	// that the folder knows of. A recovery may go back to an earlier layout, so serials count only within one log.
 	RecoveredAt, FolderRecoveredAt uint64
+	// Unclaimed is what AwaitsClaim says. The folder may then be a rival's, and is neither begun nor offered.
+	Unclaimed bool
 }
 
 // InForce returns the layout to run.
@@ -33,7 +35,7 @@ func (c *Choice) InForce() *wire.CellLayout {
 // MayBegin reports whether a node of that layout may be given the first key of its generation. Until
 // the warden has heard from the cell, that may commit a layout which gives it to another machine.
 func (c *Choice) MayBegin(id string) bool {
-	return c.Committed != nil || c.Folder.Signature == nil || c.Folder.Node(id).GetMoves() == 0
+	return c.Committed != nil || c.Folder.Signature == nil || !c.Unclaimed && c.Folder.Node(id).GetMoves() == 0
 }
 
 // Hear takes the latest report of each of a cell's monitors, just after one has sent a new one.
@@ -58,7 +60,7 @@ func (c *Choice) Hear(reports map[string]*wire.DisposalReport, from string, moni
 	if recoveredAt < c.RecoveredAt && unrecovered < monitors {
 		next = nil
 	}
-	if unable > monitors/2 && c.Folder.Signature != nil {
+	if unable > monitors/2 && c.Folder.Signature != nil && !c.Unclaimed {
 		next = c.Folder
 	}
 	if next == nil || next.Serial < c.Committed.GetSerial() || bytes.Equal(next.Signature, c.Committed.GetSignature()) {
@@ -78,7 +80,7 @@ func (c *Choice) Tell(p *wire.Processes, last *wire.DisposalReport, proposed *wi
 		p.LayoutSignature = c.Committed.GetSignature()
 		known = append(known, c.Committed)
 	}
-	if c.FolderRecoveredAt >= recoveredAt {
+	if c.FolderRecoveredAt >= recoveredAt && !c.Unclaimed {
 		known = append(known, c.Folder)
 	}
 	for _, l := range append(known, proposed) {

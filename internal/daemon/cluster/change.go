@@ -45,6 +45,7 @@ func (p *Plan) Prepare(running *Layout) (*Layout, error) {
 	}
 	pl.polish(added)
 	l.descendFrom(running)
+	l.claimAdded(running)
 	return l, l.Check()
 }
 

@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	rule "ledgerline/internal/core/layout"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
 )
 
@@ -136,5 +138,43 @@ func TestAChangePartsTwoNodesThatHaveOnePort(t *testing.T) {
 	next := running.After(moves)
 	if next.isDisplaced(next.Cells[1].Node(displaced.ID)) || !moves[0].IsMade(next) {
 		t.Errorf("after %v the nodes are %+v", moves, next.Cells[1].Nodes)
+	}
+}
+
+func TestTwoCopiesOfTheFolderThatAddOneCellMakeNoTwins(t *testing.T) {
+	running, _ := arrive(t, planOf(3, 0, 1), nil)
+	add := func(only int) *Layout {
+		p := planOf(3, 0, 2)
+		for i := range p.Hosts {
+			p.Hosts[i].Cells = []string{"cell-0"}
+		}
+		p.Hosts[only].Cells = nil
+		l, err := p.Prepare(running)
+		if only == 0 {
+			l, _, err = p.Place(running)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.Cells[1].Lineage.Signature = []byte("signed")
+		return l
+	}
+	begins := func(folder, committed *Layout) bool {
+		c := rule.Choice{Folder: folder.Of(&folder.Cells[1])}
+		c.Unclaimed = rule.AwaitsClaim("cell-1", folder.Of(&folder.Cells[0]), committed.Of(&committed.Cells[0]), false)
+		c.Hear(map[string]*wire.DisposalReport{"m1": {}, "m2": {}}, "m2", 3)
+		return c.MayBegin("m1")
+	}
+	for winner := range 2 {
+		won, lost := add(winner), add(1-winner)
+		if begins(won, running) || !begins(won, won) || begins(lost, won) || lost.Of(&lost.Cells[0]).Follows(won.Of(&won.Cells[0])) {
+			t.Error("the cell does not begin by the committed claim alone")
+		}
+		caughtUp := lost.Clone()
+		caughtUp.Cells[0] = won.Cells[0]
+		caughtUp.KeepClaims(lost)
+		if !begins(caughtUp, won) || !slices.Equal(caughtUp.Cells[1].Nodes, won.Cells[1].Nodes) {
+			t.Errorf("the copy that lost goes on with %+v", caughtUp.Cells[1].Nodes)
+		}
 	}
 }

@@ -48,6 +48,7 @@ func (p *Plan) Place(running *Layout) (*Layout, []Move, error) {
 	if running != nil {
 		pl.polish(pl.layout.Cells[len(running.Cells):])
 		pl.layout.descendFrom(running)
+		pl.layout.claimAdded(running)
 	} else {
 		pl.polish(pl.layout.Cells)
 	}

@@ -133,6 +133,9 @@ func (g *cellGroup) attend(ctx context.Context) error {
 				g.follow(ctx, mesh, g.configInForce())
 			}
 		case <-ticker.C:
+			if g.choice.Unclaimed && !g.awaitsClaim() {
+				g.follow(ctx, mesh, g.takeOrders(g.orders))
+			}
 			g.review()
 			g.report(mesh)
 		case <-g.changed:

@@ -91,7 +91,13 @@ func (g *cellGroup) takeOrders(o orders) *config {
 		g.choice.Folder.Signature = nil
 	}
 	g.choice.FolderRecoveredAt, _ = LastRecovery(g.warden.ordersDir, g.name) // a damaged note only keeps the folder from being offered
+	g.choice.Unclaimed = g.awaitsClaim()
 	return g.configInForce()
+}
+
+func (g *cellGroup) awaitsClaim() bool {
+	first := &g.orders.layout.Cells[0]
+	return layout.AwaitsClaim(g.name, g.orders.layout.Of(first), g.warden.notedLayout(first.Name), hasNote(g.warden.ordersDir, g.name))
 }
 
 func (g *cellGroup) configInForce() *config {

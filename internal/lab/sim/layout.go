@@ -58,6 +58,11 @@ func (d *warden) withLayouts(p *wire.Processes, monitor string) *wire.Processes 
 	if d.site.choice == nil {
 		return p
 	}
+	for i, s := range d.nodes {
+		if s.running != nil {
+			p.Processes[i].Pid = 1 // without one, no node is ready for another to move
+		}
+	}
 	p = &wire.Processes{AskedAt: p.AskedAt, Processes: p.Processes}
 	d.site.choice.Tell(p, d.site.reports[monitor], nil)
 	return p

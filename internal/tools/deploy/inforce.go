@@ -53,6 +53,9 @@ func (s *Survey) InForce(ctx context.Context, out io.Writer) *cluster.Layout {
 			c.Set(committed.Child(l.Of(c).Serial+1, committed.Nodes))
 			fmt.Fprintf(out, "%s has not taken the step that an earlier `deploy` wrote, so this run begins without it\n", c.Name)
 		}
+		if i == 0 {
+			l.KeepClaims(s.layout)
+		}
 	}
 	l.Readmit(s.otherLayouts())
 	elsewhere := map[string]*orders.Request{}
