@@ -93,12 +93,9 @@ A machine that drops packets adds 1.5 s to each survey, which is probably most o
 
 ## Limits
 
-The first three are open bugs, R19a to R19c, and each has a failing test of its rule. None was reproduced on real processes.
-
-- If a lost machine had a variant's only copies and just two variants stay, they are moved all the same. Should one of the two then refuse to serve, the old copies are on their disk but count no more.
-- A new cell's first layout has no cell to commit it. Two copies of the folder that add the same cell in different ways are not kept apart until it has begun.
-- A recovery goes by the operator's folder. If that is a stale copy, a warden that missed the recovery can bring the later layout back.
+- If a lost machine had a variant's only executor and just two variants stay, it is moved all the same. Should one of the two then refuse to serve, the old copy is on its disk but counts no more ([R19a](bugs/R19a-a-variants-last-stores.md)).
+- With three monitors, a reboot within the commit of a succession needs `admit` ([J62](bugs/J62-a-reboot-during-a-move.md)).
 - A client that starts with a `client.toml` in which every gateway has since moved finds none.
 
-We looked for a small fix of each, by reading. For R19a, holding one copy back does nothing where the variant has only one, and would stall a machine's new host, which gets no folder until all its old keys are superseded.
-R19b needs some other cell to commit a first layout. For R19c a monitor cannot tell a descendant of the recovered layout that was signed before the recovery from one signed after it, so a layout would have to name the recovery.
+Three rules came later. The leader refuses a layout that the cell would not survive ([D1](bugs/D1-an-uncopied-step-was-made-unchecked.md)), the first cell commits an added cell's first layout ([R19b](bugs/R19b-one-cell-added-twice.md)),
+and serials count only within one log ([R19c](bugs/R19c-a-layout-from-before-a-recovery.md)).

@@ -115,7 +115,7 @@ No run of the product lost a confirmed write or gave a stale read. It found two 
 | altered to four machines | 3 | 11,938 | Our mistake: they get four monitors, so the drain was rightly refused. |
 | altered to three monitors on five machines | 3 | 215,809 | **The cell stopped** in the eleventh change, until we ran `admit` 77 s later. Nothing was lost. |
 
-**That stop is not mended.** One monitor's machine was switched off 0.2 s after another monitor's move was committed, and before the successor had started. With all machines back, the one that had rebooted waited for the
+**That stop** was later narrowed to one commit ([J62](bugs/J62-a-reboot-during-a-move.md)). One monitor's machine was switched off 0.2 s after another monitor's move was committed, and before the successor had started. With all machines back, the one that had rebooted waited for the
 successor, which counted only once the others had recorded it. That is the documented limit of three monitors, one away and another rebooting, except that the absent one can never return.
 A cure would have the successor catch up before the old monitor is barred.
 

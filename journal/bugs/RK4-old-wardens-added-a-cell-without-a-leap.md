@@ -12,4 +12,6 @@
 
 **Test.** `deploy.TestNoCellIsAddedToAnImportedClusterUnderAnOldWarden`.
 
-**What remains.** A plain `deploy` cannot tell a warden of 0.4.0, or one that it cannot reach, from one that is stopped.
+**The rest.** A plain `deploy` cannot tell a warden of 0.4.0, or one that it cannot reach, from one that is stopped. So a warden now also says when its cluster was *not* imported, and an added cell leaps unless it is told that.
+Under old wardens, an added cell's numbers thus begin high in any cluster. Every added cell keeps below the line, at 262,144 numbers a second. Monitors that are themselves of 0.5.0 make no leap, as in B1.
+The test is `monitor.TestAnAddedCellLeapsIfItsWardenIsTooOldToTellOfAnImport`.

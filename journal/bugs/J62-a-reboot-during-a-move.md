@@ -1,0 +1,15 @@
+# J62: a reboot during a monitor's move needed `admit`
+
+**Found by** a run of `test/blackbox/machines` with three monitors on five machines.
+
+**How it showed.** One monitor's machine was switched off 0.2 s after another's move was committed. With all machines back, the cell waited for `admit`.
+
+**Cause.** The old copy was stopped as the layout was committed, but the succession was proposed only once the leader met the successor. Between the two, neither copy could help to admit the one that had rebooted, and without that one no succession could be committed.
+
+**Fix.** The leader takes the committed layout for a meeting with the successor, once a majority of monitors that stay holds that layout. If it is to move itself, it hands the lead over. Monitors tell wardens of the layout only when the succession is committed. The rules of package `rejoin` are unchanged: its model lets a meeting happen at any time.
+
+**Cost.** None in the usual case: the change of term comes before the successor's start, and not after it.
+
+**Test.** `monitor.TestACellNeedsNoOperatorIfMachinesRebootAsAMonitorMoves`.
+
+**Still open** for the time of one commit. A succession that is in a log, and not known to be committed, bars the old copy and does not yet let the new one in. A peer that reboots just then would need the word of both, which the gate cannot take. `monitor.TestARebootWhileASuccessionIsPendingNeedsNoOperator` shows it.

@@ -1,0 +1,13 @@
+# R19c: a warden brought back a layout from before a recovery
+
+**Found by** reading the design of committed layouts for faults.
+
+**How it showed.** Only in a test of the rule. A recovery from a stale folder goes back to an earlier layout, and a warden that had missed it offered the later one.
+
+**Cause.** Serials were compared across logs. A monitor cannot tell when a layout was signed.
+
+**Fix.** A warden can: it notes the recovery of the log that its layout is from, and its folder has the last recovery that `deploy` knew of. It offers a recovered log nothing older than that log, takes that log's layout whatever its serial, and ignores a monitor with the old log. `deploy` ignores such a warden's layout too.
+
+**Cost.** One small file in the warden's folder, and one field in its answer. A warden of 0.5.0 still offers its layout, which the leader now takes only if the cell would survive it.
+
+**Test.** `layout.TestAWardenThatMissedARecoveryBringsNoLayoutBack`. It replaces a test of the monitor, whose log was not a recovered one, and whose later layout did not descend from the earlier.
