@@ -1,9 +1,12 @@
 package test
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 
 	"ledgerline/internal/daemon/cluster"
@@ -126,4 +129,44 @@ func TestACellThatTwoCopiesOfTheFolderAddBeginsOnce(t *testing.T) {
 	if hasRun(loser) {
 		t.Error("two machines have started the same monitor")
 	}
+}
+
+func TestAMachineThatMissedARecoveryFromAStaleFolderTakesItsLayout(t *testing.T) {
+	f := prepareFleet(t, ofFewNodes)
+	f.copiesFolders = true
+	recovering := []string{"a", "b", "c"}
+	for _, name := range recovering {
+		f.list(name, "")
+	}
+	f.list("d", "drain = true")
+	f.start()
+	f.must(os.CopyFS(f.path("copy"), os.DirFS(f.path("deployment"))))
+	f.list("c", `roles = ["executor", "gateway"]`)
+	f.list("d", `roles = ["monitor"]`)
+	f.must(f.deployCommand("copy", "--apply").Run())
+	f.do(meta.Request{Op: meta.OpMkdir, Path: "/kept", Mode: 0o755})
+
+	for name, warden := range f.wardens {
+		f.must(errors.Join(warden.Process.Signal(syscall.SIGTERM), warden.Wait()))
+		delete(f.wardens, name)
+	}
+	decide := []string{"recover", "--dir", f.path("deployment"), "--accept-loss"}
+	for _, name := range recovering {
+		f.copyOver("deployment", name)
+		f.mustCommand("recover", "gather", f.path(name), "--machine", f.path("etc", name), "--data", f.path("data", name))
+		decide = append(decide, f.path(name))
+	}
+	f.mustCommand(decide...)
+	f.boot("d")
+	for _, name := range recovering {
+		f.mustCommand("recover", "install", f.path("deployment", "cell-0.recovered"), "--machine", f.path("etc", name), "--data", f.path("data", name))
+		f.boot(name)
+	}
+	f.await("the wardens to agree on a layout", func(cell.Status) bool {
+		recovered, _ := os.ReadFile(f.path("data", "a", "layouts", "cell-0"))
+		missed, _ := os.ReadFile(f.path("data", "d", "layouts", "cell-0"))
+		return bytes.Equal(recovered, missed)
+	})
+	f.awaitSeatsApart() // with every node where the stale folder has it
+	f.do(meta.Request{Op: meta.OpStat, Path: "/kept"})
 }

@@ -163,11 +163,9 @@ func (o *deployOptions) step(command *cobra.Command, plan *cluster.Plan) error {
 	if state.survey == nil && len(moves) > 0 {
 		obstacle = state.askGateway(command.Context(), folder)
 	}
-	if state.survey != nil {
-		err = state.survey.CheckGrowth(running, layout)
-		if err != nil {
-			return err
-		}
+	err = cmp.Or(state.survey, new(deploy.Survey)).CheckGrowth(running, layout)
+	if err != nil {
+		return err
 	}
 	if len(moves) > 0 && obstacle == nil {
 		layout, moves, err = plan.Avoiding(state.isOff).Place(running)

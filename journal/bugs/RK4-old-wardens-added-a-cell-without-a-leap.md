@@ -12,6 +12,5 @@
 
 **Test.** `deploy.TestNoCellIsAddedToAnImportedClusterUnderAnOldWarden`.
 
-**The rest.** A plain `deploy` cannot tell a warden of 0.4.0, or one that it cannot reach, from one that is stopped. So a warden now also says when its cluster was *not* imported, and an added cell leaps unless it is told that.
-Under old wardens, an added cell's numbers thus begin high in any cluster. Every added cell keeps below the line, at 262,144 numbers a second. Monitors that are themselves of 0.5.0 make no leap, as in B1.
-The test is `monitor.TestAnAddedCellLeapsIfItsWardenIsTooOldToTellOfAnImport`.
+**The rest.** A plain `deploy` cannot tell a warden of 0.4.0, or one that it cannot reach, from one that is stopped. So it also refuses while a machine of the cluster that would get one of the new monitors is silent (`deploy.TestNoCellIsAddedToAnImportedClusterUnderAWardenThatIsNotHeard`).
+We first had an added cell leap unless its warden denied an import. That failed, since stopped wardens of 0.5.0 may start again with monitors of 0.5.0.

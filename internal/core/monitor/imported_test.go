@@ -80,10 +80,3 @@ func TestACellThatAnOlderReleaseImportedAsksForItsMigrationAndExecutorsHearOfThe
 		t.Errorf("after the migration, the cell migrates: %v; a recovered one would: %v (%v)", c.view.Migrating, kept.Migrating, err)
 	}
 }
-
-func TestAnAddedCellLeapsIfItsWardenIsTooOldToTellOfAnImport(t *testing.T) {
-	c := newImportedCell(t, 0)
-	c.layout.ImportedAt, c.layout.Added = 0, true
-	c.startMonitors()
-	c.expectOneLeap(1)
-}

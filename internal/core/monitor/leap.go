@@ -26,7 +26,7 @@ func (l *leader) owesLeap() bool { return len(l.inFlight) == 0 && (l.mayLackRoun
 
 // founds reports whether the cell is about to begin in an imported cluster. The backup may lack it, its seeds may have
 // been used before, and one clock dated them. So it leaps too, past all that an earlier cell of its name can have drawn.
-func (l *leader) founds() bool { return l.state.Round == 0 && l.cell.BeginsWithLeap() }
+func (l *leader) founds() bool { return l.state.Round == 0 && l.cell.ImportedAt != 0 }
 
 // unmendedLeap is as in wire.View.
 func (l *leader) unmendedLeap() int64 {

@@ -38,9 +38,8 @@ func (d *drawing) ahead(now time.Duration) time.Duration {
 const leeway = 50 * time.Millisecond
 
 // awaitsLine reports whether the next round must wait. A cell that has never leapt is years below the line.
-// One that was added may have begun with a leap, under another warden than the present one.
 func (l *leader) awaitsLine() bool {
-	if l.state.LostBelow == 0 && l.cell.ImportedAt == 0 && !l.cell.Added {
+	if l.state.LostBelow == 0 && l.cell.ImportedAt == 0 {
 		return false
 	}
 	return l.holdBack(l.drawing.ahead(l.env.Now())-leeway, true)

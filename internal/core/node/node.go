@@ -66,8 +66,6 @@ type Cell struct {
 	MayNeedMigration bool
 	// ImportedAt is when the cluster was imported, in seconds since 1970, or 0. It is set also in a cell that the backup lacked.
 	ImportedAt int64
-	// NeverImported says that an ImportedAt of 0 is true. A warden of 0.5.0 or older leaves both out.
-	NeverImported bool
 	// FirstLeaseMillis is the lease time of the backup, by which its vaults tell the age of their files.
 	FirstLeaseMillis uint64
 	// Added says that the cell joined a cluster that had begun, and so must copy its revocations before it serves.
@@ -152,6 +150,3 @@ var ErrDamaged = errors.New("the node's data is damaged")
 // ErrForeign, wrapped in the error that ends a node, says that it has met a format
 // or rules that belong to another release. Nothing is wrong with its data.
 var ErrForeign = errors.New("this is the work of another release")
-
-// BeginsWithLeap reports whether an earlier cell of this name may have drawn numbers, in a cluster that this one was imported from.
-func (c *Cell) BeginsWithLeap() bool { return c.ImportedAt != 0 || c.Added && !c.NeverImported }

@@ -195,7 +195,6 @@ func (c *Cell) Describe() node.Cell {
 func (l *Layout) Describe(c *Cell) node.Cell {
 	described := c.Describe()
 	described.ImportedAt = l.ImportedAt
-	described.NeverImported = l.ImportedAt == 0
 	described.MayNeedMigration = c.Imported && !l.SeedsAreMigrated
 	return described
 }

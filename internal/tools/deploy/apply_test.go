@@ -138,3 +138,16 @@ func TestANewMachineIsRefusedIfAnotherAnswersAtItsHost(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestNoCellIsAddedToAnImportedClusterUnderAWardenThatIsNotHeard(t *testing.T) {
+	d := newDrainTrial(t)
+	d.layout.ImportedAt = 1
+	d.plan.Cells++
+	next, err := d.plan.Prepare(d.layout)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if new(Survey).CheckGrowth(d.layout, next) == nil {
+		t.Error("the cell is added")
+	}
+}

@@ -134,7 +134,7 @@ func (s *Survey) Answers(machine string) bool { return s.answers[machine] != nil
 // IsEmpty reports whether no warden has answered.
 func (s *Survey) IsEmpty() bool { return len(s.answers) == 0 }
 
-// CheckGrowth refuses to add a cell to an imported cluster under a warden that would have it begin without a leap.
+// CheckGrowth refuses to add a cell to an imported cluster under a warden that might have it begin without a leap.
 func (s *Survey) CheckGrowth(running, next *cluster.Layout) error {
 	if running.ImportedAt == 0 || len(next.Cells) <= len(running.Cells) {
 		return nil
@@ -143,6 +143,13 @@ func (s *Survey) CheckGrowth(running, next *cluster.Layout) error {
 		if s.Answers(m.Name) && !s.answers[m.Name].TellsOfImport {
 			return fmt.Errorf("no cell was added, because under the old warden of %s it would use the numbers of the cluster "+
 				"that this one was imported from: upgrade and restart the wardens first", m.Name)
+		}
+		founds := func(c cluster.Cell) bool {
+			return slices.Contains(slices.Collect(maps.Values(c.Describe().MonitorMachines)), m.Name)
+		}
+		if !s.Answers(m.Name) && !m.Awaited && slices.ContainsFunc(next.Cells[len(running.Cells):], founds) {
+			return fmt.Errorf("no cell was added, because the warden of %s does not answer, and under an old one the cell would use the numbers "+
+				"of the cluster that this one was imported from: start it with this release, or open %s", m.Name, running.WardenAddress(m))
 		}
 	}
 	return nil

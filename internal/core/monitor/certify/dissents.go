@@ -90,7 +90,7 @@ func (c *Certifier) decideDissents(entry *wire.Control) {
 // begins, since that holds no request and no replay can pass it. It reports whether the dissent has any rounds left.
 func (c *Certifier) passFoundingLeap(d *wire.Dissent) bool {
 	base := c.state.Checkpoint(d.Base)
-	if !c.cell.BeginsWithLeap() || d.Outvoted() || base == nil || base.Round > 0 {
+	if c.cell.ImportedAt == 0 || d.Outvoted() || base == nil || base.Round > 0 {
 		return true
 	}
 	d.Base, d.Round = d.Base+1, max(d.Round, 2)
