@@ -4,6 +4,7 @@ package layout
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"ledgerline/internal/core/incarnation"
@@ -72,10 +73,15 @@ func (c *Choice) Hear(reports map[string]*wire.DisposalReport, from string, moni
 
 // Tell adds to a warden's report the layouts that a monitor lacks, by that one's last report. Both that and
 // proposed, which is from `deploy`, may be nil. The committed one is among them, since a recovered log has none.
-// What is from before that recovery is left out.
+// What may be from before that recovery is left out.
 func (c *Choice) Tell(p *wire.Processes, last *wire.DisposalReport, proposed *wire.CellLayout) {
 	var known []*wire.CellLayout
 	recoveredAt := last.GetReach().GetRecoveredAt()
+	missedRecovery := c.RecoveredAt < recoveredAt && c.Committed != nil && last.KeepsLayouts
+	if c.Folder.Signature != nil && (last == nil || missedRecovery) {
+		// A monitor never goes back from a generation that it has been told of.
+		p.Processes = slices.DeleteFunc(slices.Clone(p.Processes), func(p *wire.Process) bool { return p.Incarnation > incarnation.Generation })
+	}
 	if c.RecoveredAt >= recoveredAt {
 		p.LayoutSignature = c.Committed.GetSignature()
 		known = append(known, c.Committed)

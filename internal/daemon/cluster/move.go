@@ -29,6 +29,11 @@ func (n *Node) moveTo(cell string, to *Host) Move {
 	return Move{Cell: cell, Node: n.ID, From: n.Machine, To: to.Name, Kind: n.Kind, Variant: n.Variant, Host: to.Address, Generation: n.Moves}
 }
 
+// Rekeying returns the move that leaves a node on its machine, and gives it a new generation.
+func (n *Node) Rekeying(cell string) Move {
+	return n.moveTo(cell, &Host{Name: n.Machine, Address: n.host()})
+}
+
 func (m Move) String() string {
 	switch {
 	case m.From == "":

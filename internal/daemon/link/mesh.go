@@ -33,6 +33,8 @@ type Address struct {
 	HostPort string
 	// Incarnation is the least that the node can have there. A lower one is a copy that was left behind.
 	Incarnation uint64
+	// Below is above every incarnation that it can have, unless it is 0.
+	Below uint64 `json:",omitempty"`
 	// Pass is known to that node and this one, and to no other executor.
 	Pass string
 }
@@ -279,6 +281,9 @@ func (p *peer) adopt(c *conn) error {
 	defer p.mu.Unlock()
 	if c.peer.Incarnation < p.address.Incarnation {
 		return fmt.Errorf("%s has moved to %s", p.ID, p.address.HostPort)
+	}
+	if p.address.Below != 0 && c.peer.Incarnation >= p.address.Below {
+		return fmt.Errorf("incarnation %d of %s is from a layout that the cell is not known to have committed since its recovery", c.peer.Incarnation, p.ID)
 	}
 	if c.peer.Incarnation <= p.decommissioned {
 		return fmt.Errorf("%s: %w", p.ID, errDecommissioned)

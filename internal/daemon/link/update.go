@@ -37,6 +37,7 @@ func newPeer(at Address) *peer {
 func (p *peer) relocate(to Address) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.address.Below = to.Below
 	p.address.Pass = to.Pass // a new pass is no reason to end a link, which it never vouched for
 	if to == p.address {
 		return

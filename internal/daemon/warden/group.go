@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/disposal"
+	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/layout"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
@@ -32,6 +33,8 @@ type config struct {
 	// committed and recoveredAt are as in layout.Choice.
 	committed   *wire.CellLayout
 	recoveredAt uint64
+	// inFolder is its Folder.
+	inFolder *wire.CellLayout
 	// superseded is closed once the group has a newer config.
 	superseded chan struct{}
 }
@@ -44,7 +47,18 @@ func (o orders) configOf(cell *cluster.Cell) *config {
 	}
 }
 
-func (cfg *config) addressesFor(id string) []link.Address { return cfg.layout.Addresses(cfg.cell, id) }
+// addressesFor has the nodes of a recovered cell refuse later generations than the warden knows of. A machine
+// that missed the recovery may start one by a layout that was given up, and it would supersede the true node.
+func (cfg *config) addressesFor(id string) []link.Address {
+	addresses := cfg.layout.Addresses(cfg.cell, id)
+	for i, a := range addresses {
+		n := cfg.cell.Node(a.ID)
+		if cfg.recoveredAt != 0 && n != nil && id != cfg.machine.Warden {
+			addresses[i].Below = (max(n.Moves, cfg.inFolder.Node(n.ID).GetMoves()) + 1) * incarnation.Generation
+		}
+	}
+	return addresses
+}
 
 // cellGroup is the nodes of one cell on this machine, and the links to its monitors.
 type cellGroup struct {
@@ -71,6 +85,8 @@ type cellGroup struct {
 	choice      layout.Choice
 	supervisors []*supervisor
 	view        *wire.View
+	// sinceLink has each monitor's last report on its present link. An earlier one may be from before a recovery.
+	sinceLink map[string]*wire.DisposalReport
 	// silence counts the ticks since a view came.
 	silence int
 }
@@ -82,6 +98,7 @@ func (w *Warden) newCellGroup(o orders, cell string, programs Programs, observe 
 	}
 	g.founding.dir, g.founding.cell = w.ordersDir, g.name
 	g.reports.Store(new(disposal.Reports))
+	g.sinceLink = map[string]*wire.DisposalReport{}
 	g.choice.Committed = w.notedLayout(cell)
 	g.choice.RecoveredAt, _ = LastRecovery(w.path(layoutsDir), cell) // without it, the monitors tell of the layout again
 	g.config.Store(g.takeOrders(o))
@@ -214,13 +231,14 @@ func (g *cellGroup) report(mesh *link.Mesh) {
 	}
 	for _, monitor := range g.config.Load().described.Monitors {
 		processes := &wire.Processes{AskedAt: int64(g.now()), Processes: described}
-		g.choice.Tell(processes, (*g.reports.Load())[monitor], g.proposed.Load().within(proposalLasts))
+		g.choice.Tell(processes, g.sinceLink[monitor], g.proposed.Load().within(proposalLasts))
 		mesh.Send(monitor, &wire.Message{Body: &wire.Message_Processes{Processes: processes}})
 	}
 }
 
 // Link implements link.Receiver.
-func (g *cellGroup) Link(_ *node.Peer, up bool) {
+func (g *cellGroup) Link(peer *node.Peer, up bool) {
+	delete(g.sinceLink, peer.ID)
 	if up {
 		signal(g.changed)
 	}
@@ -231,6 +249,10 @@ func (g *cellGroup) Receive(from *node.Peer, m *wire.Message) {
 	if report := m.GetDisposalReport(); report != nil {
 		g.hear(from.ID, report)
 		g.hearLayout(from.ID, report)
+		if g.sinceLink[from.ID] == nil {
+			signal(g.changed)
+		}
+		g.sinceLink[from.ID] = report
 	}
 	view := m.GetView()
 	if view != nil && view.Supersedes(g.view) {

@@ -109,6 +109,7 @@ func (g *cellGroup) configInForce() *config {
 	cfg := o.configOf(cell)
 	cfg.described.LayoutSerial = inForce.Serial
 	cfg.committed, cfg.recoveredAt = g.choice.Committed, g.choice.RecoveredAt
+	cfg.inFolder = g.choice.Folder
 	return cfg
 }
 

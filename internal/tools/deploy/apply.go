@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"ledgerline/internal/core/disk"
+	"ledgerline/internal/core/layout"
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/meta"
@@ -186,6 +188,7 @@ func (a *applying) planChange(plan *cluster.Plan, prepared *cluster.Layout) erro
 	if err != nil {
 		return err
 	}
+	moves = append(moves, a.rekeyings(prepared, moves)...)
 	for _, m := range moves {
 		view := a.survey.view(m.Cell)
 		switch {
@@ -203,6 +206,21 @@ func (a *applying) planChange(plan *cluster.Plan, prepared *cluster.Layout) erro
 		return err
 	}
 	return disk.Replace(osdisk.Dir(a.folder), changeName, text)
+}
+
+// rekeyings gives a new generation, in its place, to each executor that is not among some moves and whose
+// present one the cell has barred. A recovery from a folder from before the executor's removal leaves it so.
+func (a *applying) rekeyings(l *cluster.Layout, moves []cluster.Move) (more []cluster.Move) {
+	for _, c := range l.Cells {
+		for _, member := range a.survey.view(c.Name).GetMembers() {
+			n := c.Node(member.GetId())
+			isMoved := slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == c.Name && m.Node == member.GetId() })
+			if n != nil && !isMoved && member.Role == wire.Member_DOWN && layout.HasLeft(n.Identity(c.Name).Incarnation, member.Decommissioned) {
+				more = append(more, n.Rekeying(c.Name))
+			}
+		}
+	}
+	return more
 }
 
 // unfinished returns what is left to wait for once every move is committed.

@@ -8,8 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"ledgerline/internal/core/incarnation"
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/orders"
+	"ledgerline/internal/daemon/warden"
 )
 
 // drainTrial is a run that drains one machine of seven, and has planned that.
@@ -149,5 +152,15 @@ func TestNoCellIsAddedToAnImportedClusterUnderAWardenThatIsNotHeard(t *testing.T
 	}
 	if new(Survey).CheckGrowth(d.layout, next) == nil {
 		t.Error("the cell is added")
+	}
+}
+
+func TestAnExecutorWhoseGenerationIsBarredGetsTheNext(t *testing.T) {
+	d := newDrainTrial(t)
+	view := &wire.View{Term: 1, Members: []*wire.Member{{Id: "e1", Decommissioned: 1}, {Id: "e2", Decommissioned: incarnation.Generation - 1}}}
+	d.survey.answers["n0"].Cells = map[string]warden.CellState{"cell-0": {View: view}}
+	c := d.layout.After(d.rekeyings(d.layout, nil)).Cells[0]
+	if c.Node("e1").Moves != 0 || c.Node("e2").Moves != 1 {
+		t.Errorf("the nodes become %+v", c.Nodes)
 	}
 }
