@@ -1,0 +1,172 @@
+package test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"ledgerline/internal/daemon/cluster"
+	"ledgerline/internal/daemon/orders"
+	"ledgerline/internal/lab/cell"
+	"ledgerline/internal/tools/deploy"
+	"ledgerline/meta"
+)
+
+const ofFewNodes = ofThreeVariants + "gateways = 2\nstandbys = 0\n"
+
+// startFleetOnCopies has three machines, which see nothing of what a plain `deploy` writes.
+func startFleetOnCopies(t *testing.T) *fleet {
+	f := prepareFleet(t, ofFewNodes)
+	f.copiesFolders = true
+	for _, name := range []string{"a", "b", "c"} {
+		f.list(name, "")
+	}
+	f.start()
+	f.awaitFirstLayoutOf("cell-0")
+	return f
+}
+
+func (f *fleet) awaitFirstLayoutOf(name string) {
+	for machine := range f.wardens {
+		f.await(machine+" to hear of the layout of "+name, func(cell.Status) bool {
+			_, err := os.Stat(f.path("data", machine, "layouts", name))
+			return err == nil
+		})
+	}
+}
+
+func TestApplyWithdrawsAStepThatWasNeverCopied(t *testing.T) {
+	f := startFleetOnCopies(t)
+	delete(f.machines, "a")
+	f.list("d", "")
+	f.deploy()
+	delete(f.machines, "d")
+	f.list("a", "")
+	f.must(f.deployCommand("deployment", "--apply").Run())
+	for _, n := range f.layout().Cells[0].Nodes {
+		if n.Moves > 0 {
+			t.Errorf("%s has moved", n.ID)
+		}
+	}
+	f.awaitFoldersSent()
+	f.awaitSeatsApart()
+}
+
+func TestAStaleCopyOfTheFolderRemovesNoCell(t *testing.T) {
+	f := startFleetOnCopies(t)
+	f.must(os.CopyFS(f.path("copy"), os.DirFS(f.path("deployment"))))
+	f.settings = ofFewNodes + "cells = 2"
+	f.must(f.deployCommand("deployment", "--apply").Run())
+	f.awaitFirstLayoutOf("cell-1")
+	f.settings = ofFewNodes
+	if f.deployCommand("copy").Run() == nil {
+		t.Error("deploy wrote folders without the second cell")
+	}
+
+	// Out of the wardens' reach it would, and any number of times.
+	stale := deploy.Folder(f.path("copy"))
+	layout, err := stale.Layout()
+	f.must(err)
+	layout.Serial += 100
+	f.must(stale.Write(layout))
+	for name := range f.wardens {
+		f.copyOver("copy", name)
+	}
+	apply := f.deployCommand("copy", "--apply")
+	apply.Stdout, apply.Stderr = nil, nil
+	printed, err := apply.CombinedOutput()
+	if !strings.Contains(string(printed), "a cell cannot be removed") {
+		t.Errorf("--apply ended with %v:\n%s", err, printed)
+	}
+	f.settings = ofFewNodes + "cells = 2"
+	f.must(f.deployCommand("copy", "--apply").Run())
+	mended, err := cluster.Read(f.path("etc", "a", orders.LayoutName))
+	f.must(err)
+	if len(mended.Cells) != 2 || mended.Cells[1].Lineage.Base != f.layout().Cells[1].Lineage.Base {
+		t.Errorf("the machine's folder has these cells: %+v", mended.Cells)
+	}
+	f.do(meta.Request{Op: meta.OpStat})
+}
+
+// copyOver gives a machine its folder from one copy of the deployment's.
+func (f *fleet) copyOver(folder, machine string) {
+	f.must(exec.Command("cp", "-rT", f.path(folder, "machines", machine), f.path("etc", machine)).Run())
+}
+
+func TestACellThatTwoCopiesOfTheFolderAddBeginsOnce(t *testing.T) {
+	f := startFleetOnCopies(t)
+	f.must(os.CopyFS(f.path("copy"), os.DirFS(f.path("deployment"))))
+	f.settings = ofFewNodes + "cells = 2"
+	listFor := func(machine string) {
+		for name := range f.machines {
+			f.list(name, `cells = ["cell-0"]`)
+		}
+		f.list(machine, "")
+	}
+	folders := map[string]string{"a": "deployment", "b": "copy"}
+	for machine, folder := range folders {
+		listFor(machine)
+		f.must(f.deployCommand(folder).Run())
+	}
+	for machine, folder := range folders {
+		f.copyOver(folder, machine)
+	}
+	hasRun := func(machine string) bool {
+		_, err := os.Stat(f.path("data", machine, "keys", "cell-1", "m1.pem"))
+		return err == nil
+	}
+	f.await("the new cell to start", func(cell.Status) bool { return hasRun("a") || hasRun("b") })
+	winner, loser := "a", "b"
+	if hasRun("b") {
+		winner, loser = loser, winner
+	}
+	listFor(winner)
+	f.must(f.deployCommand(folders[loser], "--apply").Run())
+	if hasRun(loser) {
+		t.Error("two machines have started the same monitor")
+	}
+}
+
+func TestAMachineThatMissedARecoveryFromAStaleFolderTakesItsLayout(t *testing.T) {
+	f := prepareFleet(t, ofFewNodes)
+	f.copiesFolders = true
+	recovering := []string{"a", "b", "c"}
+	for _, name := range recovering {
+		f.list(name, "")
+	}
+	f.list("d", "drain = true")
+	f.start()
+	f.must(os.CopyFS(f.path("copy"), os.DirFS(f.path("deployment"))))
+	f.list("c", "drain = true")
+	f.list("d", "")
+	f.must(f.deployCommand("copy", "--apply").Run())
+	f.do(meta.Request{Op: meta.OpMkdir, Path: "/kept", Mode: 0o755})
+
+	for name, warden := range f.wardens {
+		f.must(errors.Join(warden.Process.Signal(syscall.SIGTERM), warden.Wait()))
+		delete(f.wardens, name)
+	}
+	decide := []string{"recover", "--dir", f.path("deployment"), "--accept-loss"}
+	for _, name := range recovering {
+		f.copyOver("deployment", name)
+		f.mustCommand("recover", "gather", f.path(name), "--machine", f.path("etc", name), "--data", f.path("data", name))
+		decide = append(decide, f.path(name))
+	}
+	f.mustCommand(decide...)
+	f.boot("d")
+	for _, name := range recovering {
+		f.mustCommand("recover", "install", f.path("deployment", "cell-0.recovered"), "--machine", f.path("etc", name), "--data", f.path("data", name))
+		f.boot(name)
+	}
+	f.await("the wardens to agree on a layout", func(cell.Status) bool {
+		recovered, _ := os.ReadFile(f.path("data", "a", "layouts", "cell-0"))
+		missed, _ := os.ReadFile(f.path("data", "d", "layouts", "cell-0"))
+		return bytes.Equal(recovered, missed)
+	})
+	f.awaitSeatsApart() // with every node where the stale folder has it
+	f.do(meta.Request{Op: meta.OpStat, Path: "/kept"})
+}
