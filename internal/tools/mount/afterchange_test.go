@@ -84,3 +84,26 @@ func TestAChangeOfOwnerDropsNoTimeThatTheWriterHadSet(t *testing.T) {
 		t.Errorf("it has the atime %d and the mtime %d", attr.Atime, attr.Mtime)
 	}
 }
+
+func TestAMergeKeepsAnMtimeThatWasSetAfterEveryWrite(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for _, c := range []struct{ sets, writesLast bool }{{true, false}, {true, true}, {false, false}} {
+		r.ok(here.write("f", "...."))
+		file := r.openWith(here.path("f"), os.O_WRONLY)
+		must(file.WriteString("A"))
+		r.awaitAsking(here, file)
+		r.ok(useFile(there.path("f"), os.O_WRONLY, writingAt("B", 2)))
+		if c.sets {
+			r.ok(os.Chtimes(there.path("f"), firstTime, firstTime))
+		}
+		theirs := must(os.Stat(there.path("f"))).ModTime()
+		if c.writesLast {
+			must(file.WriteString("A"))
+		}
+		r.ok(file.Close())
+		if after := must(os.Stat(there.path("f"))).ModTime(); after.Equal(theirs) != (c.sets && !c.writesLast) {
+			t.Errorf("%+v: it was dated %v, and is now %v", c, theirs, after)
+		}
+	}
+}

@@ -25,10 +25,11 @@ func TestANamelessFileOutlivesAPauseAndEndsWithItsClose(t *testing.T) {
 		text   string
 		flags  int
 	}{
-		"unread":          {gatewaytest.Admin, "text", os.O_RDONLY},
-		"large":           {gatewaytest.Admin, large, os.O_RDWR},
-		"a user's, large": {gatewaytest.User, large, os.O_RDONLY},
-		"synced":          {gatewaytest.User, "", os.O_RDWR},
+		"unread":           {gatewaytest.Admin, "text", os.O_RDONLY},
+		"large":            {gatewaytest.Admin, large, os.O_RDWR},
+		"a user's, large":  {gatewaytest.User, large, os.O_RDONLY},
+		"synced":           {gatewaytest.User, "", os.O_RDWR},
+		"a user's, unread": {gatewaytest.User, "text", os.O_RDONLY},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)

@@ -47,7 +47,7 @@ func (fs *filesystem) refresh(n *node) error {
 		reply, err = fs.statByAnchor(n, err)
 	}
 	if err == nil {
-		n.observe(&reply.Attr)
+		fs.observe(n, &reply.Attr)
 	} else if errors.Is(err, meta.NotFound) {
 		n.observeGone()
 	}
@@ -230,7 +230,7 @@ func (fs *filesystem) sendAttributes(n *node, header *fuse.InHeader, request *me
 	if err != nil {
 		return staleIfGone(err)
 	}
-	n.observe(&reply.Attr)
+	fs.observe(n, &reply.Attr)
 	return nil
 }
 

@@ -98,6 +98,9 @@ func (fs *filesystem) read(h *handle, in *fuse.ReadIn, buffer []byte) (count int
 	if err != nil && err != io.EOF {
 		return count, false, fs.staleIfReplaced(n, source, err)
 	}
+	if n.draft == nil && source == n.scratch {
+		_ = fs.reckon(n, n.baseAttr()) // at worst the read does not count for a later write
+	}
 	h.noteRead(contents.Extent{Start: offset, End: offset + int64(count)}, in.Pid)
 	if isIntoPages(in) {
 		h.view.fills.note(contents.Extent{Start: offset, End: offset + int64(in.Size)}, in.Pid)
@@ -250,7 +253,6 @@ func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	h := fs.handles.get(in.Fh)
 	h.view.endWriting() // the kernel has locked the inode
 	h.view.expectGap(end)
-	known := h.node.stored()
 	err := fs.takeInNewest(h.node)
 	if err != nil {
 		return fs.status(err)
@@ -265,7 +267,7 @@ func (fs *filesystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 			zeroed = contents.Extent{Start: int64(in.Offset), End: min(int64(end), d.size)}
 		}
 		err := n.scratch.Localize() // unlike the allocation, this changes nothing if it fails
-		if err == nil && zeroed.Start < zeroed.End && fs.hasNotSeenSince(h, known, zeroed) {
+		if err == nil && zeroed.Start < zeroed.End && h.hasNotSeen(zeroed) {
 			err = h.view.refuseUnseen()
 		}
 		if err == nil {
@@ -308,7 +310,6 @@ const (
 )
 
 func (fs *filesystem) resize(h *handle, size int64, from origin) error {
-	known := h.node.stored()
 	var err error
 	if from == byDescriptor {
 		err = fs.takeInNewest(h.node)
@@ -319,14 +320,14 @@ func (fs *filesystem) resize(h *handle, size int64, from origin) error {
 		return err
 	}
 	return fs.edit(h, uint64(size), fs.lockBetweenWrites, func(n *node, d *draft) (effect, error) {
-		if from == byDescriptor && size < d.size && h.mayCutUnseen(known, size) {
+		if from == byDescriptor && size < d.size && h.mayCutUnseen(size) {
 			return effect{}, h.view.refuseUnseen()
 		}
 		err := n.scratch.Truncate(size)
 		if err != nil {
 			return effect{}, err
 		}
-		n.forgetUnseenBeyond(size)
+		n.noteCut(size)
 		n.edits.Resize(d.size, size)
 		d.size = size
 		d.blank = d.blank || size == 0
@@ -362,7 +363,7 @@ func (fs *filesystem) withdraw(h *handle, why error) error {
 	case n.draft == nil || n.edits.changes > 1:
 		return fmt.Errorf("storing inode %d: %v", n.inode, why)
 	}
-	n.loseDraft()
+	fs.loseDraft(n)
 	go fs.updateKernel(n) // the kernel writes back no page until a truncation is answered
 	return why
 }
@@ -410,14 +411,13 @@ func (fs *filesystem) editLocked(h *handle, end uint64, apply change) (err error
 func (fs *filesystem) editOnce(h *handle, emptying bool, apply change) (mayRetry bool, err error) {
 	n := h.node
 	d := draft{handle: h, author: h.user}
+	var broken passes
 	if n.edits == nil {
-		fs.breakPasses(h, toWrite, n.viewsWith(anyHandle)...)
+		broken = fs.passesOfKept(h, toWrite, n.viewsWith(anyHandle)...)
 		err = fs.beginEdits(n, emptying)
 		if err != nil {
-			return false, err
+			return err == errSuperseded, err
 		}
-		// No read can show that bytes were cut off, so only this call is judged by that.
-		defer n.forgetUnseenBeyond(int64(n.edits.Base().Size))
 	}
 	d.base = n.edits.Base()
 	if n.draft == nil {
@@ -433,6 +433,7 @@ func (fs *filesystem) editOnce(h *handle, emptying bool, apply change) (mayRetry
 	done, failure := apply(n, &d)
 	err = fs.staleIfReplaced(n, n.scratch, failure)
 	if err == nil {
+		broken.breakOff()
 		h.view.publish(&d, done)
 		n.edits.changes++
 		fs.askAfterChange(n)
@@ -456,12 +457,17 @@ func (fs *filesystem) beginEdits(n *node, emptying bool) error {
 	if !emptying {
 		err := fs.load(n)
 		if err == nil {
+			err = fs.reckon(n, n.baseAttr())
+		}
+		if err == nil {
 			n.edits = &edits{Edits: contents.NewEdits(n.fetched)}
-			fs.noteKeptVersions(n)
 		}
 		return err
 	}
 	attr, err := fs.unveiled(n)
+	if err == nil {
+		err = fs.reckon(n, attr)
+	}
 	if err != nil {
 		return err
 	}

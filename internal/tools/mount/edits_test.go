@@ -91,7 +91,7 @@ func TestWhatIsLaidOverAnotherMountsWrite(t *testing.T) {
 		plain := must(os.OpenFile(here.path(name), os.O_RDWR, 0))
 		appending := must(os.OpenFile(here.path(name), os.O_WRONLY|os.O_APPEND, 0))
 		c.edit(plain, appending)
-		r.ok(there.write(name, "0X2345"))
+		r.ok(useFile(there.path(name), os.O_WRONLY, writingXAnd45))
 		err := errors.Join(plain.Sync(), appending.Close(), plain.Close())
 		if c.want == "" {
 			r.want(err, syscall.ESTALE)
@@ -102,6 +102,11 @@ func TestWhatIsLaidOverAnotherMountsWrite(t *testing.T) {
 		r.holds(there.path(name), c.want)
 		r.holds(here.path(name), c.want)
 	}
+}
+
+// writingXAnd45 makes "0X2345" of "0123", and writes no other byte.
+func writingXAnd45(file *os.File) error {
+	return errors.Join(writingAt("X", 1)(file), writingAt("45", 4)(file))
 }
 
 func punch(file *os.File, offset int64) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"runtime"
 	"syscall"
 	"testing"
@@ -82,5 +83,36 @@ func TestOnlyItsOwnProgramsReadCountsForADescriptorThatOnlyWrites(t *testing.T) 
 		r.want(writingAt("mine", 5)(file), refusal)
 		r.ok(file.Close())
 		r.holds(there.path("f"), saved)
+	}
+}
+
+func TestAWaiterThatPollsSeldomHoldsNoOtherBack(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("log", "an old line"))
+	slow := r.openWith(here.path("log"), os.O_RDONLY)
+	h := here.fs.handles.get(here.lastHandle())
+	must(io.ReadAll(slow))
+	for range pollsOfAWaiter {
+		must(slow.Stat())
+	}
+	sleeper := exec.Command("cat")
+	sleeper.ExtraFiles = []*os.File{slow}
+	stay := must(sleeper.StdinPipe())
+	r.ok(sleeper.Start())
+	defer sleeper.Wait()
+	defer stay.Close()
+	h.node.mu.Lock()
+	h.process = uint32(sleeper.Process.Pid)
+	h.node.mu.Unlock()
+
+	fast := r.openWith(here.path("log"), os.O_RDONLY)
+	must(io.ReadAll(fast))
+	r.ok(there.write("log", "new"))
+	for range pollsOfAWaiter {
+		must(fast.Stat())
+	}
+	if size := must(fast.Stat()).Size(); size != 3 {
+		t.Errorf("the waiter still sees %d bytes", size)
 	}
 }

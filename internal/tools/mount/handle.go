@@ -13,6 +13,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"ledgerline/blob"
 	"ledgerline/client"
 	"ledgerline/internal/tools/mount/contents"
 	"ledgerline/meta"
@@ -210,8 +211,9 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	exposed, err := fs.sharesPagesWithWriters(h)
 	if exposed {
 		// The name now leads to another view. A reader that came by no name can only read past the pages.
+		// A private mapping would still show those, and cannot be refused by itself.
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
-		if !fs.turnedBack.triesAgain(refusedOpen{in.Pid, h.node.inode}) {
+		if !fs.turnedBack.triesAgain(refusedOpen{in.Pid, h.node.inode}) || fs.isMappedForWriting(h.view) {
 			err = syscall.ESTALE
 		}
 	}
@@ -243,6 +245,9 @@ func (fs *filesystem) startFromNewest(h *handle, thread uint32) error {
 		err = fs.catchUp(n)
 		h.noteOpen()
 		h.pastPages = h.readsBusyLog()
+	}
+	if err == nil && h.session != nil && !fs.shared && h.reads() && n.stored().Size < blob.LargeBytes {
+		_, _ = fs.source(h.view) // a pause would end the handle that keeps the contents, and a read reports any failure
 	}
 	if err != nil || h.session != nil {
 		return err
@@ -358,7 +363,7 @@ func (fs *filesystem) sendOpen(h *handle, session *client.Session, request meta.
 	if errors.Is(err, meta.OutcomeUnknown) {
 		return nil, meta.NoMajority // at worst the session holds a handle that nobody uses
 	} else if err == nil {
-		h.node.observe(&reply.Attr)
+		fs.observe(h.node, &reply.Attr)
 	}
 	return reply, err
 }

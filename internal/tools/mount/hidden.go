@@ -28,6 +28,6 @@ func (fs *filesystem) unveiled(n *node) (meta.Attr, error) {
 	} else if err != nil {
 		return attr, staleIfGone(err)
 	}
-	n.observe(&reply.Attr)
+	fs.observe(n, &reply.Attr)
 	return reply.Attr, nil
 }

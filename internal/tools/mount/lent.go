@@ -12,7 +12,7 @@ import (
 
 // mustBeHeard needs mu.
 func (h *handle) mustBeHeard() bool {
-	return !h.released.Load() && (h.broken != nil || h.mayMap && (len(h.unseen) > 0 || h.node.isBehindLocked()))
+	return !h.released.Load() && (h.broken != nil || h.mayMap && (len(h.unseen) > 0 || h.node.isBehindLocked() || h.node.draft == nil && h.lags(&h.node.attr)))
 }
 
 // lendIfAwaited is called for the pages that a thread's read through a handle has fetched.

@@ -21,7 +21,7 @@ func TestAReadFromTheKernelsCacheLetsADescriptorWrite(t *testing.T) {
 			r.ok(here.write("f", "...."))
 			file, earlier := r.open(here.path("f")), r.openWith(here.path("f"), os.O_RDONLY)
 			r.ok(writingAt("A", 0)(file))
-			r.ok(there.write("f", "..B."))
+			r.ok(useFile(there.path("f"), os.O_WRONLY, writingAt("B", 2)))
 			fetch(r, earlier)
 			readAt(file, 2, 1)
 			if err := writingAt("C", 2)(file); err != nil {

@@ -53,6 +53,9 @@ func (fs *filesystem) enter(attr *meta.Attr, header *fuse.InHeader, name string,
 	if attr.Type == meta.TypeDirectory {
 		fs.moves.beginIn(meta.CellOf(attr.Inode))
 	}
+	if n := fs.nodes.get(attr.Inode); n != nil && attr.Version < n.stored().Version {
+		fs.observe(n, attr)
+	}
 	v := fs.nodes.remember(attr, fs.needsOwnView(header.Pid, attr.Inode))
 	if p := (place{header.NodeId, name}); attr.Type == meta.TypeDirectory {
 		fs.tree.put(attr.Inode, p)

@@ -41,24 +41,35 @@ func (fs *filesystem) fetchLatest(n *node) (*contents.Copy, meta.Attr, error) {
 	}
 }
 
-// fetchNewer is fetchLatest for a merge. Appends conflict with nothing, and so need no history.
+// errSuperseded says that contents were replaced and collected just now, and that the node knows of newer ones.
+var errSuperseded = errors.New("other clients keep replacing the file")
+
+// historyOf returns that of some contents. It may fail with errSuperseded.
+func (fs *filesystem) historyOf(n *node, attr *meta.Attr) (contents.History, error) {
+	history, err := contents.HistoryOf(fs.store, attr)
+	if err != nil || !history.IsLost(attr) {
+		return history, err
+	}
+	err = fs.refresh(n)
+	if err == nil && contentOf(new(n.stored())) != contentOf(attr) {
+		err = errSuperseded
+	}
+	return history, err
+}
+
+// fetchNewer is fetchLatest for a merge.
 func (fs *filesystem) fetchNewer(n *node) (contents.Newer, meta.Attr, error) {
 	for {
 		latest, attr, err := fs.fetchLatest(n)
-		newer := contents.Newer{Copy: latest, Content: contentOf(&attr), BeginStream: fs.streamOf(n)}
-		if err != nil || !n.edits.Overwrites() {
-			return newer, attr, err
+		if err != nil {
+			return contents.Newer{}, attr, err
 		}
-		newer.History, err = contents.HistoryOf(fs.store, &attr)
-		isLost := newer.History.IsLost(&attr)
-		if err == nil && isLost {
-			err = fs.refresh(n) // it may have been replaced and collected just now
-		}
-		if err == nil && (!isLost || contentOf(new(n.stored())) == newer.Content) {
-			return newer, attr, nil
+		history, err := fs.historyOf(n, &attr)
+		if err == nil {
+			return contents.Newer{Copy: latest, Content: contentOf(&attr), History: history, BeginStream: fs.streamOf(n)}, attr, nil
 		}
 		latest.Close()
-		if err != nil {
+		if err != errSuperseded {
 			return contents.Newer{}, attr, err
 		}
 	}
@@ -106,7 +117,7 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	if err != nil {
 		return attr, err
 	}
-	d := *n.draft
+	d, old := *n.draft, n.baseAttr()
 	appended := n.edits.Appended(d.size)
 	d.size, err = n.edits.LayOver(newer, n.scratch, d.size)
 	if err != nil {
@@ -122,10 +133,17 @@ func (fs *filesystem) rebase(n *node) (meta.Attr, error) {
 	if n.edits.Appended(d.size) != appended {
 		moved = appended
 	}
-	n.noteMerge(newer.Copy, moved)
+	changes := contents.Differences(n.scratch, newer.Copy)
+	for _, written := range newer.History.WrittenSince(contentOf(&old), newer.Content) {
+		changes.Cover(written)
+	}
+	n.noteMerge(&attr, changes, d.size, moved)
+	if !newer.History.ReachesBackTo(&old) {
+		fs.passesOfMerged(n, newer.Copy, newer.History.Replaces(&old, &attr)).breakOff()
+	}
 	n.scratch.Close()
 	n.scratch = newer.Copy
-	n.setMergedDraft(&d)
+	n.setMergedDraft(&d, newer.History)
 	n.outdate()
 	return attr, nil
 }
@@ -169,7 +187,7 @@ func (fs *filesystem) abandon(n *node, why error) error {
 			h.failure = failure
 		}
 	}
-	n.loseDraft()
+	fs.loseDraft(n)
 	return failure
 }
 

@@ -37,15 +37,13 @@ type node struct {
 	// scratch holds the draft if there is one, and otherwise the contents named by fetched.
 	scratch *contents.Copy
 	fetched client.Content
-	// lastSaved names what this mount last saved.
-	lastSaved client.Content
 	// savingPart says that the save which is under way is of a deposit whose writer has not finished.
 	savingPart bool
 	// edits is there exactly while there is a draft.
 	edits *edits
 
 	mu sync.Mutex
-	// attr has the highest version that the cell has shown.
+	// attr has the highest version that the cell has shown, and has not lost.
 	attr  meta.Attr
 	times ownTimes
 	later laterTimes
@@ -123,8 +121,8 @@ func contentOf(attr *meta.Attr) client.Content {
 
 func hasSeveralLinks(attr *meta.Attr) bool { return attr.Nlink > 1 && attr.Type != meta.TypeDirectory }
 
-// observe takes note of a reply, and keeps none of its memory.
-func (n *node) observe(attr *meta.Attr) {
+// observe takes note of a reply, unless it knows of a later version.
+func (n *node) observe(attr *meta.Attr) (isTaken bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.linked = n.linked || hasSeveralLinks(attr)
@@ -136,8 +134,14 @@ func (n *node) observe(attr *meta.Attr) {
 	}
 	// Another cell answers for the root while the first is slow, and its versions are not in order with the first's.
 	if attr.Version < n.attr.Version && (n.inode != meta.Root || meta.CellOf(attr.Version) == meta.CellOf(n.attr.Version)) {
-		return
+		return false
 	}
+	n.take(attr)
+	return true
+}
+
+// take keeps none of the memory of the attributes. It needs mu.
+func (n *node) take(attr *meta.Attr) {
 	before := n.attr
 	n.attr = *attr
 	n.attr.Locator, n.attr.Text, n.attr.Holds = strings.Clone(attr.Locator), strings.Clone(attr.Text), make([]string, len(attr.Holds))
@@ -213,6 +217,7 @@ func (n *node) openHandles() []*handle {
 func (n *node) addHandle(h *handle) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	h.basis = h.view.saved()
 	n.handles = append(n.handles, h)
 }
 
@@ -227,6 +232,10 @@ func (n *node) endDraft() {
 	n.mu.Lock()
 	n.draft = nil
 	n.later.supersede(meta.SetAtime | meta.SetMtime)
+	for _, h := range n.handles {
+		h.miss(h.cutOff)
+		h.cutOff = nil
+	}
 	n.mu.Unlock()
 	if n.edits != nil {
 		n.edits.Close()
@@ -242,14 +251,22 @@ func (n *node) endSavedDraft(saved *meta.Attr) {
 		n.times.savedMtime = saved.Mtime
 	}
 	n.draft = nil
+	for _, h := range n.handles {
+		h.basis, h.cutOff = *saved, nil
+	}
 	n.keep(saved) // another client's save may have followed, and been seen first
 	n.mu.Unlock()
 	n.endDraft()
 }
 
 // loseDraft drops a draft that will not be saved. It needs the work lock.
-func (n *node) loseDraft() {
-	n.noteLostDraft()
+func (fs *filesystem) loseDraft(n *node) {
+	if n.draft != nil {
+		lost, base := n.scratch.Share(), n.baseAttr()
+		n.discard()
+		fs.passesOfLost(n, lost, base).breakOff()
+		lost.Close()
+	}
 	n.discard()
 	n.outdate()
 	n.failed.Store(true)

@@ -1,10 +1,12 @@
 package mount
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -13,7 +15,7 @@ import (
 	"ledgerline/meta"
 )
 
-// This file is about a descriptor that is partway through a version when another descriptor's lock, write or open moves its view on.
+// This file is about a descriptor that is partway through a version when a lock, a write, an open, a merge or the loss of a draft moves its view on.
 // It may be working for that other, so a read from a place that it chooses gets the newer version. But if it just reads
 // on, its program would take parts of two versions for one. Unless the part that it has read is the same in both, it gets ESTALE.
 // A file that several machines, this one among them, are changing in place has no versions to speak of, and reads as on a local disk.
@@ -28,6 +30,7 @@ type brokenPass struct {
 	// positions are those of the descriptors that may be its own. If /proc has shown none, its next read gives one.
 	positions []int64
 	// fetched is how far it had fetched the file in order, if that was far, and short of the end. Otherwise it is 0.
+	// For a bystander, any of whose reads may be going on, it is the size.
 	fetched int64
 }
 
@@ -52,57 +55,119 @@ func (fs *filesystem) isChangedInPlace(n *node, old *version) bool {
 	return history.ReachesBackTo(&old.attr)
 }
 
-// breakPasses comes before a handle's call moves on some views. A handle that takes locks
-// itself knows when the file may change, and is spared the comparison. It needs the work lock.
-func (fs *filesystem) breakPasses(by *handle, why motive, views ...*view) {
-	n := by.node
+// isReplaced reports whether they keep nothing of it, or may not.
+func (fs *filesystem) isReplaced(n *node, old *meta.Attr) bool {
+	newest := n.stored()
+	history, _ := contents.HistoryOf(fs.store, &newest)
+	return contentOf(old) != contentOf(&newest) && history.Replaces(old, &newest)
+}
+
+// passes has those that a move would break.
+type passes map[*handle]*brokenPass
+
+// breakOff comes before the move.
+func (p passes) breakOff() {
+	for h, pass := range p {
+		h.node.mu.Lock()
+		h.broken = pass
+		h.node.mu.Unlock()
+	}
+}
+
+// sides gives the copies from which and to which a view moves. It is called only if they must be compared.
+type sides func() (from, to *contents.Copy, err error)
+
+// passesOfKept is for a handle's call that is to move on some views. It needs the work lock.
+func (fs *filesystem) passesOfKept(by *handle, why motive, views ...*view) passes {
+	n, all := by.node, passes{}
 	for _, v := range views {
 		kept := v.keptVersion()
-		if kept == nil || !v.begun {
+		if kept == nil {
 			continue
 		}
-		for _, h := range v.readers() {
-			if h == by || h.takesLocks || h.released.Load() || h.currentBrokenPass() != nil {
-				continue
+		mover := cmp.Or(by.process, by.usingProcess())
+		isReplaced := sync.OnceValue(func() bool { return fs.isReplaced(n, &kept.attr) })
+		isBystander := func(h *handle) bool { return h.process != 0 && mover != 0 && h.process != mover && isReplaced() }
+		found := fs.passesOf(v.readers(), int64(kept.attr.Size), isBystander, func() (from, to *contents.Copy, err error) {
+			from, err = fs.source(v)
+			if err == nil {
+				err = fs.load(n)
 			}
-			pass := fs.passOf(h, kept)
-			if pass == nil || why == toWrite && fs.isChangedInPlace(n, kept) {
-				continue
-			}
-			if pass.fetched > 0 && h.isOfProcess(by.process) {
+			return from, n.scratch, err
+		})
+		if len(found) == 0 || why == toWrite && fs.isChangedInPlace(n, kept) {
+			continue
+		}
+		for h, pass := range found {
+			if h.isOfProcess(mover) {
 				pass.fetched = 0 // a program that reads at offsets has chosen this order itself
 			}
-			n.mu.Lock()
-			h.broken = pass
-			n.mu.Unlock()
+			all[h] = pass
 		}
 	}
+	return all
+}
+
+// passesOfMerged is for a copy that is to take the draft's place, after another client has replaced or shortened the file. It needs the work lock.
+func (fs *filesystem) passesOfMerged(n *node, merged *contents.Copy, isReplaced bool) passes {
+	return fs.passesOf(n.handles, n.scratch.Size(), func(*handle) bool { return isReplaced }, func() (from, to *contents.Copy, err error) { return n.scratch, merged, nil })
+}
+
+// passesOfLost is for the copy of a draft that has just been dropped. It needs the work lock.
+func (fs *filesystem) passesOfLost(n *node, lost *contents.Copy, base meta.Attr) passes {
+	isReplaced := sync.OnceValue(func() bool { return fs.isReplaced(n, &base) })
+	load := sync.OnceValue(func() error { return fs.load(n) })
+	return fs.passesOf(n.handles, lost.Size(), func(*handle) bool { return isReplaced() }, func() (from, to *contents.Copy, err error) {
+		err = load()
+		return lost, n.scratch, err
+	})
+}
+
+// passesOf is for a move of some handles from contents of some size. One that takes locks itself knows when the file may change.
+// A bystander is one whose process has no part in a move to contents that have replaced its own.
+func (fs *filesystem) passesOf(handles []*handle, size int64, isBystander func(*handle) bool, move sides) passes {
+	found := passes{}
+	for _, h := range handles {
+		if !h.view.begun || h.takesLocks || h.released.Load() || h.currentBrokenPass() != nil {
+			continue
+		}
+		if pass := fs.passOf(h, size, isBystander, move); pass != nil {
+			found[h] = pass
+		}
+	}
+	return found
 }
 
 func (h *handle) isOfProcess(process uint32) bool {
 	return process != 0 && h.process == process
 }
 
-// passOf returns nil if the newest contents have all that a handle may have read of an older version.
-func (fs *filesystem) passOf(h *handle, old *version) *brokenPass {
+// passOf returns nil if a move changes nothing that a handle may have read.
+func (fs *filesystem) passOf(h *handle, size int64, isBystander func(*handle) bool, move sides) *brokenPass {
 	n := h.node
 	n.mu.Lock()
 	read := slices.Clone(h.read)
-	pass := &brokenPass{size: int64(old.attr.Size)}
+	pass := &brokenPass{size: size}
 	if f := h.fetched; len(f) == 1 && f[0].Start == 0 && leastPassBytes <= f[0].End && f[0].End < pass.size {
 		pass.fetched = f[0].End
 	}
 	n.mu.Unlock()
-	pass.positions = slices.Concat(fs.positionsIn(h.process, n), fs.positionsIn(h.reader.Load(), n))
-	if len(read) == 0 || pass.fetched == 0 && len(pass.positions) > 0 && slices.Max(pass.positions) == 0 {
+	if len(read) == 0 {
 		return nil
 	}
-	former, err := fs.source(h.view)
-	if err != nil || fs.load(n) != nil {
+	if !h.writes() && isBystander(h) {
+		pass.fetched = size
+	}
+	pass.positions = slices.Concat(fs.positionsIn(h.process, n), fs.positionsIn(h.reader.Load(), n))
+	if pass.fetched == 0 && len(pass.positions) > 0 && slices.Max(pass.positions) == 0 {
+		return nil
+	}
+	from, to, err := move()
+	if err != nil {
 		return pass
 	}
 	var differs bool
-	pass.differsFrom, differs = contents.FirstDifference(former, n.scratch, read)
+	pass.differsFrom, differs = contents.FirstDifference(from, to, read)
 	if !differs {
 		return nil
 	}

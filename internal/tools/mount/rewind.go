@@ -102,13 +102,29 @@ func (fs *filesystem) noteStat(v *view, caller fuse.Caller) error {
 	if h.polls == pollsOfAWaiter {
 		h.waitingSince = time.Now()
 	}
-	if !slices.ContainsFunc(v.readers(), func(h *handle) bool { return h.polls < pollsOfAWaiter }) {
+	if h.polls >= pollsOfAWaiter && !slices.ContainsFunc(v.readers(), func(h *handle) bool { return !fs.waitsAtEnd(h, kept) }) {
 		n.retireIfReplaced()
 		v.follow()
 	} else if h.polls > 2*pollsOfAWaiter && time.Since(h.waitingSince) > waiterTime {
 		return syscall.ESTALE
 	}
 	return nil
+}
+
+// waitsAtEnd also counts the polls from before the version was replaced, since the next may be far off.
+// The kernel's pages may have answered a read since those, so the reader must still be at the end. It needs the work lock.
+func (fs *filesystem) waitsAtEnd(h *handle, kept *version) bool {
+	if h.polls >= pollsOfAWaiter {
+		return true
+	}
+	h.node.mu.Lock()
+	waits := h.waits
+	h.node.mu.Unlock()
+	if waits < pollsOfAWaiter {
+		return false
+	}
+	positions := fs.positionsIn(h.process, h.node)
+	return len(positions) > 0 && slices.Min(positions) >= int64(kept.attr.Size) && len(fs.mappingsIn(h.process, h.node)) == 0
 }
 
 func (v *view) readers() []*handle {

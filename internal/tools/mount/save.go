@@ -21,7 +21,7 @@ func (fs *filesystem) save(h, closing *handle) error {
 	fs.lockBetweenWrites(n)
 	defer n.work.Unlock()
 	h.unreported.Store(false) // the caller is told
-	if n.draft == nil && h.failure == nil && fs.wasDestroyed(h) {
+	if n.draft == nil && h.failure == nil && h.writes() && fs.wasDestroyed(h) {
 		return syscall.ESTALE
 	}
 	err := fs.finishDeposit(h, closing != nil)
@@ -111,7 +111,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	d := n.draft
 	content := client.Content{Size: uint64(d.size)}
 	if !d.blank {
-		content, err = n.scratch.Put(fs.store, &attr, n.edits.HistoryAfter(fs.store, &attr, d.size))
+		content, err = n.scratch.Put(fs.store, &attr, n.edits.HistoryAfter(fs.store, &attr, d.size, fs.mtimeOfSave(n, &attr)))
 		if err != nil {
 			return err
 		}
@@ -137,7 +137,6 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	}
 	n.scratch.Saved(content)
 	n.fetched = content
-	n.lastSaved = content
 	n.failed.Store(false)
 	for _, h := range n.edits.writers {
 		h.progress.unfinished = false

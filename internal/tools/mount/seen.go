@@ -21,50 +21,17 @@ import (
 type sight struct {
 	// read covers what it may have read since it was opened.
 	read contents.Extents
-	// unseen covers what other clients have changed, and it has not been shown. It may not change those bytes.
+	// unseen covers what other clients have written up to the contents named by basis, and it has not been shown. It may not change those bytes.
 	unseen contents.Extents
+	basis  meta.Attr
+	// cutOff covers the unseen bytes that the draft has cut off. They are back if that is dropped.
+	cutOff contents.Extents
 	// misled says that a merge has moved appended bytes, from movedFrom on, which it may have read.
 	misled    bool
 	movedFrom int64
 }
 
 func beyond(size int64) contents.Extent { return contents.Extent{Start: size, End: math.MaxInt64} }
-
-// noteKeptVersions is called when a draft is begun, which will move on every view. It needs the work lock.
-func (fs *filesystem) noteKeptVersions(n *node) {
-	for _, v := range n.viewsWith((*handle).writes) {
-		if kept := v.behindDraft(); kept != nil {
-			fs.noteChangesSince(v, kept)
-		}
-	}
-}
-
-// noteChangesSince takes note that a view's writers have not seen how the scratch copy differs from an older version. It needs the work lock.
-func (fs *filesystem) noteChangesSince(v *view, old *version) {
-	n := v.node
-	var err error
-	if old.copy == nil {
-		old.copy, err = contents.Open(fs.store, &old.attr)
-	}
-	changes := contents.Extents{beyond(0)}
-	if err == nil {
-		changes = contents.Differences(old.copy, n.scratch)
-	} else if isCollected(err) && !v.begun && !v.sizeAsked.Load() {
-		return // it knows nothing of that version, and might as well have opened the newer
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	v.miss(changes)
-}
-
-// miss comes before a view moves on to other clients' changes, unless a lock moves it. It needs mu.
-func (v *view) miss(changes contents.Extents) {
-	for _, h := range v.node.handles {
-		if h.view == v {
-			h.miss(changes)
-		}
-	}
-}
 
 // miss needs mu.
 func (h *handle) miss(changes contents.Extents) {
@@ -79,15 +46,13 @@ func (h *handle) miss(changes contents.Extents) {
 	}
 }
 
-// noteMerge is called before a merged draft takes the place of the scratch copy. Moved is where that has the bytes
-// which now lie elsewhere. It needs the work lock.
-func (n *node) noteMerge(merged *contents.Copy, moved contents.Extent) {
-	changes := contents.Differences(n.scratch, merged)
+// noteMerge is called before a draft that was laid over newer contents, which have some attributes and changes, takes the
+// place of the scratch copy. Moved is where that has the bytes which now lie elsewhere. It needs the work lock.
+func (n *node) noteMerge(newer *meta.Attr, changes contents.Extents, size int64, moved contents.Extent) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, h := range n.handles {
-		h.miss(changes)
-		h.unseen.Remove(beyond(merged.Size()))
+		h.advance(newer, changes, size)
 		if !h.misled && h.read.Overlaps(moved) {
 			h.misled = true
 			h.movedFrom = moved.Start
@@ -99,24 +64,14 @@ func (n *node) noteMerge(merged *contents.Copy, moved contents.Extent) {
 	}
 }
 
-// noteLostDraft is called before a draft is dropped, whereupon every view shows what the cell holds. It needs the work lock.
-func (n *node) noteLostDraft() {
-	if !n.isBehind() {
-		return
-	}
+// noteCut is for a draft that has been given some size.
+func (n *node) noteCut(size int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, h := range n.handles {
-		h.miss(h.read)
-		h.unseen.Remove(beyond(int64(n.attr.Size)))
-	}
-}
-
-// forgetUnseenBeyond is for a file that has had some size since, so that nothing of other clients' lies beyond that.
-func (n *node) forgetUnseenBeyond(size int64) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, h := range n.handles {
+		for _, cut := range h.unseen.Within(contents.Extents{beyond(size)}) {
+			h.cutOff.Cover(cut)
+		}
 		h.unseen.Remove(beyond(size))
 	}
 }
@@ -147,9 +102,12 @@ func (h *handle) readsFor(writer *handle) bool {
 	if writer.reads() {
 		return writer == h
 	}
-	process := processOf(fuse.Caller{Pid: writer.thread.Load()})
+	process := writer.usingProcess()
 	return process == 0 || process == h.process
 }
+
+// usingProcess returns the latest to have opened, written or synced it, or 0.
+func (h *handle) usingProcess() uint32 { return processOf(fuse.Caller{Pid: h.thread.Load()}) }
 
 // noteAppend takes note that those who had read up to some appended bytes can read on from the kernel's pages.
 func (v *view) noteAppend(appended contents.Extent) {
@@ -177,7 +135,8 @@ func (h *handle) noteEndReached() {
 func (h *handle) noteOpen() {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
-	h.sight = sight{}
+	h.sight = sight{basis: h.view.saved()}
+	h.broken = nil
 }
 
 // noteSync lets a handle write to the version that it has saved itself, except where it has read an older one.
@@ -196,7 +155,7 @@ func (n *node) noteLock(taken lock) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, h := range n.handles {
-		h.sight = sight{read: h.read}
+		h.sight = sight{read: h.read, basis: n.attr}
 		h.view.latest.unseen = nil
 		if h.takesLocks {
 			h.broken = nil
@@ -221,24 +180,9 @@ func (v *view) refuseUnseen() error {
 	return syscall.ESTALE
 }
 
-// hasJustLearned reports whether a call is beginning a draft from other contents than the mount knew of when it came. It needs the work lock.
-func (n *node) hasJustLearned(known *meta.Attr) bool {
-	return n.draft == nil && contentOf(known) != n.edits.Base() && n.edits.Base() != n.lastSaved
-}
-
-// hasNotSeenSince is hasNotSeen for a call that has asked the cell, before which the mount knew some attributes. It needs the work lock.
-func (fs *filesystem) hasNotSeenSince(h *handle, known meta.Attr, changed contents.Extent) bool {
-	if h.view.keptVersion() == nil && h.node.hasJustLearned(&known) {
-		old := &version{attr: known}
-		fs.noteChangesSince(h.view, old)
-		old.close()
-	}
-	return h.hasNotSeen(changed)
-}
-
-// mayCutUnseen is like hasNotSeenSince, for a truncation that shortens the file. Any change that it has not seen counts, until the view has moved on.
-func (h *handle) mayCutUnseen(known meta.Attr, size int64) bool {
-	return h.view.behindDraft() != nil || h.node.hasJustLearned(&known) || h.hasNotSeen(beyond(size))
+// mayCutUnseen is hasNotSeen for a truncation that shortens the file. Any change that it has not seen counts, until the view has moved on.
+func (h *handle) mayCutUnseen(size int64) bool {
+	return h.view.behindDraft() != nil || h.hasNotSeen(beyond(size))
 }
 
 // unseenByCall returns what a write has not seen. Its further parts are judged by that, whatever others read meanwhile.

@@ -52,7 +52,7 @@ func TestADescriptorMayChangeWhatItHasReadAgain(t *testing.T) {
 	file := r.open(here.path("f"))
 	readAt(file, 0, 4)
 	r.ok(writingAt("a", 0)(file))
-	r.ok(there.write("f", "01X3"))
+	r.ok(useFile(there.path("f"), os.O_WRONLY, writingAt("X", 2)))
 	r.ok(file.Sync())
 	r.want(writingAt("b", 2)(file), syscall.ESTALE)
 	readAt(file, 0, 4)

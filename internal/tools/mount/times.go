@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/tools/mount/contents"
 	"ledgerline/meta"
 )
 
@@ -40,6 +41,8 @@ type laterTimes struct {
 	// set says which there are.
 	set   meta.Set
 	mtime int64
+	// withSave says that the mtime has changed since then too, but so have the contents. Only their history can say why.
+	withSave bool
 }
 
 // note follows a change of the attributes that the cell shows. In doubt the draft's own change
@@ -47,6 +50,7 @@ type laterTimes struct {
 func (t *laterTimes) note(before, after *meta.Attr) {
 	if before.Size != after.Size || before.Digest != after.Digest || before.Locator != after.Locator {
 		t.set &^= meta.SetMtime // the merge will date the draft
+		t.withSave = t.checked == t.changes
 	} else if t.checked == t.changes && before.Mtime != after.Mtime {
 		t.set |= meta.SetMtime
 		t.mtime = after.Mtime
@@ -60,6 +64,7 @@ func (t *laterTimes) note(before, after *meta.Attr) {
 func (t *laterTimes) supersede(times meta.Set) {
 	t.changes++
 	t.set &^= times
+	t.withSave = t.withSave && times&meta.SetMtime == 0
 }
 
 // over returns a draft with these times.
@@ -81,6 +86,23 @@ func (n *node) draftToSave(base *meta.Attr) *draft {
 		d.mtime = base.Mtime
 	}
 	return d
+}
+
+// mtimeOfSave returns the one that the draft's save will give a file, or 0 if the cell may date that itself.
+func (fs *filesystem) mtimeOfSave(n *node, base *meta.Attr) int64 {
+	d := n.draftToSave(base)
+	if !fs.maySetTimes(d.author, n) {
+		return 0
+	}
+	return d.mtime
+}
+
+// maySetTimes takes nil for the certificate's user.
+func (fs *filesystem) maySetTimes(user *meta.User, n *node) bool {
+	if user == nil {
+		user = new(fs.cell.client.User())
+	}
+	return user.UID == 0 || user.UID == n.stored().UID
 }
 
 // cellTime clamps a time to the range that the cell can hold, as Linux does for its own file systems.
@@ -125,13 +147,17 @@ func (n *node) date(d *draft) {
 	n.later.supersede(meta.SetMtime)
 }
 
-// setMergedDraft is setDraft for one that has taken in another client's changes.
-func (n *node) setMergedDraft(d *draft) {
+// setMergedDraft is setDraft for one that has taken in another client's changes, which have some history.
+func (n *node) setMergedDraft(d *draft, history contents.History) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	now := n.stamp()
 	if d.keep&meta.SetMtime == 0 {
 		d.mtime = now
+	}
+	if n.later.withSave && d.base == contentOf(&n.attr) && history.IsRedated(&n.attr) {
+		n.later.set |= meta.SetMtime
+		n.later.mtime = n.attr.Mtime
 	}
 	n.draft = d
 }
@@ -204,11 +230,7 @@ func (fs *filesystem) timesOfDraft(n *node, request *meta.Request) (meta.Set, er
 		return 0, nil
 	}
 	err := fs.mayChange(n, request.As)
-	user := request.As
-	if user == nil {
-		user = new(fs.cell.client.User())
-	}
-	if user.UID == 0 || user.UID == n.stored().UID {
+	if fs.maySetTimes(request.As, n) {
 		return request.Set & (setsAtime | setsMtime), err
 	}
 	return request.Set & meta.SetMtimeNow, err // the cell judges the caller by the rest

@@ -168,6 +168,11 @@ func (v *view) followLocked() {
 	v.kept.close()
 	v.kept = nil
 	v.outdate()
+	for _, h := range v.node.handles {
+		if h.view == v {
+			h.unseen.Remove(beyond(int64(h.basis.Size)))
+		}
+	}
 }
 
 // followEverywhere is for a lock, since any descriptor on this machine may be working for its holder. It needs the work lock.
@@ -175,8 +180,8 @@ func (fs *filesystem) followEverywhere(taken lock) {
 	n := taken.handle.node
 	n.retireIfReplaced()
 	n.noteLock(taken)
-	views := n.viewsWith(anyHandle)
-	fs.breakPasses(taken.handle, taken.motive(), views...)
+	views := slices.DeleteFunc(n.viewsWith(anyHandle), func(v *view) bool { return fs.staysBehind(v, taken) })
+	fs.passesOfKept(taken.handle, taken.motive(), views...).breakOff()
 	for _, v := range views {
 		v.follow()
 	}
@@ -306,11 +311,9 @@ func (fs *filesystem) followAppends(v *view) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	v.miss(contents.Extents{{Start: int64(kept.attr.Size), End: int64(n.fetched.Size)}})
 	v.followLocked()
 	// The file may have been saved again during the comparison.
-	attr.Size, attr.Digest, attr.Locator = n.fetched.Size, n.fetched.Digest, n.fetched.Locator
-	n.keep(&attr)
+	n.keep(new(n.attrOf(n.fetched)))
 }
 
 // behindDraft returns the version that a view keeps, unless the draft that is being begun starts from that.
@@ -338,14 +341,7 @@ func (fs *filesystem) admit(h *handle, thread uint32) error {
 		fs.outdatedOpens.put(open, v.node.stored().Version)
 		return syscall.ESTALE
 	default:
-		fs.breakPasses(h, toRead, v)
-		if kept != nil && slices.Contains(v.node.viewsWith(func(other *handle) bool { return other != h && other.writes() }), v) {
-			err := fs.load(v.node)
-			if err != nil {
-				return err
-			}
-			fs.noteChangesSince(v, kept)
-		}
+		fs.passesOfKept(h, toRead, v).breakOff()
 		v.follow()
 	}
 	return nil

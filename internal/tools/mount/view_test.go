@@ -283,7 +283,7 @@ func TestADescriptorUndoesNoWriteThatItWasNotShown(t *testing.T) {
 	r.ok(there.write("f", "0123"))
 	file := r.open(here.path("f"))
 	readAt(file, 0, 4)
-	r.ok(there.write("f", "0X2345"))
+	r.ok(useFile(there.path("f"), os.O_WRONLY, writingXAnd45))
 	r.holds(here.path("f"), "0X2345")
 	r.want(writingAt("a", 1)(file), unix.ESTALE)
 	r.want(writingAt("a", 4)(file), unix.ESTALE)

@@ -198,7 +198,7 @@ func (w *writeThrough) saveChange(h *handle) fuse.Status {
 		_ = w.abandon(n, syscall.Errno(status))
 		h.failure = syscall.Errno(status)
 	default:
-		n.loseDraft()
+		w.loseDraft(n)
 	}
 	return status
 }

@@ -190,7 +190,7 @@ func (e *Edits) checkAgainst(newer Newer, draft *Copy) error {
 	if e.whole || e.mayAppend && newer.Content.Size < e.base.Size {
 		return ErrConflict
 	}
-	for _, both := range e.written.Within(newer.History.writtenSince(e.base, newer.Content)) {
+	for _, both := range e.written.Within(newer.History.WrittenSince(e.base, newer.Content)) {
 		err := CheckSame(draft, newer.Copy, both)
 		if err != nil {
 			return err

@@ -17,12 +17,12 @@ import (
 // maxWrites bounds the ranges of a history. It leaves room for all of any one save's.
 const maxWrites = 2 * maxExtents
 
-// History says where a file has been written in place. A comparison of two versions cannot, since a write may give a
+// History says where a file has been written. A comparison of two versions cannot, since a write may give a
 // byte the value that it had. Each save stores it with its blob, and takes over that of the one before, which may be collected.
 //
-// A save is known by the version of the inode that it replaced, which its locator shows.
+// A save is known by the version of the inode that it replaced, which its locator shows. One that stores no history has written the whole file.
 type History struct {
-	// began is the last save that replaced or shortened the file, or that stored no history since it only added to the end.
+	// began is the last save that replaced or shortened the file, or that gave it its first blob since.
 	began uint64
 	// forgotten is the last save whose writes may be missing.
 	forgotten uint64
@@ -30,6 +30,8 @@ type History struct {
 	filled int64
 	// writes are sorted, and do not overlap.
 	writes []savedWrite
+	// mtime is the one that the last save gave the file, or 0 if that is not known.
+	mtime int64
 }
 
 // savedWrite is some bytes, and the last save that wrote them.
@@ -44,15 +46,17 @@ func saveOf(blobLocator string) uint64 {
 	return parts.Version
 }
 
+func isBlank(file *meta.Attr) bool { return file.Size == 0 || file.Digest == meta.Digest{} }
+
 // HistoryOf returns that of what a file points at. If that is lost, all of it counts as forgotten.
 func HistoryOf(store *blob.Store, file *meta.Attr) (History, error) {
-	if file.Digest == (meta.Digest{}) {
+	if isBlank(file) {
 		return History{}, nil
 	}
 	save := saveOf(file.Locator)
 	stored, err := store.Writes(context.Background(), file)
 	if err == nil && stored == nil {
-		return History{began: save, filled: int64(file.Size)}, nil
+		return History{began: save, filled: int64(file.Size), writes: []savedWrite{{Extent{0, int64(file.Size)}, save}}}, nil
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blob.ErrCorrupt) {
 		return History{forgotten: save}, err
@@ -69,16 +73,59 @@ func (h History) IsLost(file *meta.Attr) bool {
 	return h.forgotten != 0 && h.forgotten == saveOf(file.Locator)
 }
 
-// ReachesBackTo reports whether every save since some contents has changed the file in place.
+// IsRedated reports whether the mtime of the file whose history this is has been set since its last save.
+func (h History) IsRedated(file *meta.Attr) bool { return h.mtime != 0 && h.mtime != file.Mtime }
+
+// ReachesBackTo reports whether every save since some contents has changed the file in place, or added to it.
 func (h History) ReachesBackTo(older *meta.Attr) bool {
+	if isBlank(older) { // no save made those, but any that replaced them has filled the file
+		return len(h.writes) > 0 && h.forgotten == 0 && h.filled == 0
+	}
 	return len(h.writes) > 0 && max(h.began, h.forgotten) <= saveOf(older.Locator)
 }
 
-// writtenSince covers what was written between some base and the newer contents whose history this is.
-// A program that replaces a whole file means only what it changes, unless it changes nothing.
-func (h History) writtenSince(base, newer client.Content) (written Extents) {
+// Replaces reports whether the newer contents whose history this is were written anew, and keep nothing of older ones.
+func (h History) Replaces(older, newer *meta.Attr) bool {
+	kept := Extents{{0, int64(newer.Size)}}
+	for _, written := range h.writtenBetween(older, newer) {
+		kept.Remove(written)
+	}
+	return !h.ReachesBackTo(older) && (isBlank(newer) || len(kept) == 0)
+}
+
+func (h History) writtenBetween(older, newer *meta.Attr) Extents {
+	return h.WrittenSince(client.Content{Size: older.Size, Locator: older.Locator}, client.Content{Size: newer.Size})
+}
+
+// Changes covers what was written, zeroed or cut off between older contents and the newer ones whose history this is. In doubt that is all.
+func (h History) Changes(store *blob.Store, older, newer *meta.Attr) Extents {
+	written := h.writtenBetween(older, newer)
+	if isBlank(older) || h.ReachesBackTo(older) && saveOf(older.Locator) < saveOf(newer.Locator) {
+		return written
+	}
+	all := Extents{{0, int64(max(older.Size, newer.Size))}}
+	if h.Replaces(older, newer) {
+		return all
+	}
+	var copies [2]*Copy
+	for i, file := range []*meta.Attr{older, newer} {
+		c, err := Open(store, file)
+		if err != nil {
+			return all
+		}
+		defer c.Close()
+		copies[i] = c
+	}
+	for _, changed := range Differences(copies[0], copies[1]) {
+		written.Add(changed)
+	}
+	return written
+}
+
+// WrittenSince covers what was written between some base and the newer contents whose history this is.
+func (h History) WrittenSince(base, newer client.Content) (written Extents) {
 	since := saveOf(base.Locator)
-	if h.forgotten > since || h.began > since && newer.Digest == base.Digest {
+	if h.forgotten > since {
 		return Extents{{0, int64(newer.Size)}}
 	}
 	for _, w := range h.writes {
@@ -90,15 +137,14 @@ func (h History) writtenSince(base, newer client.Content) (written Extents) {
 	return written
 }
 
-// HistoryAfter returns what to store with a draft of some size that is to replace what a file points at.
-// That is nil if HistoryOf would say as much without, as for every file that is written from start to end.
-func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size int64) []byte {
+// HistoryAfter returns what to store with a draft of some size and mtime that is to replace what a file points at.
+// That is nil if HistoryOf would say as much without, as for every file that is written from start to end and saved once.
+func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size, mtime int64) []byte {
 	if e.untracked {
 		return nil
 	}
 	h, _ := HistoryOf(store, file) // what is forgotten can only cause a conflict, which is no reason to fail this save
-	isPlain := len(h.writes) == 0 && h.forgotten == 0 && (e.whole || h.began == saveOf(file.Locator))
-	if e.whole {
+	if e.whole || isBlank(file) {
 		h.began = file.Version
 	}
 	written := slices.Clone(e.written)
@@ -107,11 +153,13 @@ func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size int64) []b
 	if e.whole || h.filled == grown.Start && slices.Equal(written.Within(Extents{grown}), Extents{grown}) {
 		h.filled = size
 		written.Remove(grown)
-		if isPlain && len(written) == 0 {
+		if file.Size == 0 && len(written) == 0 {
 			return nil
 		}
 	}
+	written.Add(Extent{size, int64(file.Size)}) // whatever fills that again is new
 	h.add(written, file.Version)
+	h.mtime = mtime
 	return h.encode()
 }
 
@@ -139,12 +187,16 @@ func (h *History) add(written Extents, save uint64) {
 }
 
 // encode gives triples of varints: began, forgotten and filled, and then each write's distance from the one before, its length and its save.
+// The mtime may follow.
 func (h History) encode() (stored []byte) {
 	numbers := []uint64{h.began, h.forgotten, uint64(h.filled)}
 	var end int64
 	for _, w := range h.writes {
 		numbers = append(numbers, uint64(w.Start-end), uint64(w.End-w.Start), w.save)
 		end = w.End
+	}
+	if h.mtime != 0 {
+		numbers = append(numbers, uint64(h.mtime))
 	}
 	for _, number := range numbers {
 		stored = binary.AppendUvarint(stored, number)
@@ -162,10 +214,13 @@ func decodeHistory(stored []byte) (h History, ok bool) {
 		numbers = append(numbers, number)
 		stored = stored[length:]
 	}
-	if len(numbers) == 0 || len(numbers)%3 != 0 {
+	if len(numbers) < 3 || len(numbers)%3 == 2 {
 		return h, false
 	}
 	h = History{began: numbers[0], forgotten: numbers[1], filled: int64(numbers[2])}
+	if last := len(numbers) - 1; last%3 == 0 {
+		h.mtime, numbers = int64(numbers[last]), numbers[:last]
+	}
 	var end int64
 	for triple := range slices.Chunk(numbers[3:], 3) {
 		start := end + int64(triple[0])

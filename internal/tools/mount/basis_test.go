@@ -1,0 +1,91 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestNothingThatOthersDoLetsADescriptorUndoASave(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	type theirs struct {
+		flags, at  int
+		text, want string
+	}
+	for how, save := range map[string]theirs{
+		"append": {0, 4, "XY", "0123XY"}, "change": {0, 2, "XY", "01XY"}, "same": {0, 2, "23", "0123"}, "rewrite": {os.O_TRUNC, 0, "0123XY", "0123XY"},
+	} {
+		for event, happen := range map[string]func(neighbour *os.File, save func()){
+			"stat":    func(n *os.File, save func()) { save(); must(os.Stat(n.Name())); must(n.Stat()) },
+			"collect": func(n *os.File, save func()) { save(); must(os.Stat(n.Name())); r.collect() },
+			"merge":   func(n *os.File, save func()) { r.ok(n.Truncate(4)); save(); r.ok(n.Sync()) },
+			"conflict": func(n *os.File, save func()) {
+				r.ok(n.Truncate(1))
+				save()
+				r.want(n.Sync(), syscall.ESTALE)
+			},
+			"lost cut": func(n *os.File, save func()) {
+				save()
+				emptier := r.openWith(n.Name(), os.O_WRONLY|os.O_TRUNC)
+				r.ok(useFile(strings.Replace(n.Name(), here.dir, there.dir, 1), os.O_WRONLY, writingAt("1", 1)))
+				r.want(emptier.Close(), syscall.ESTALE)
+			},
+		} {
+			for _, access := range []int{os.O_WRONLY, os.O_RDWR} {
+				name := fmt.Sprint(how, ",", event, ",", access)
+				r.ok(here.write(name, "0123"))
+				file := r.openWith(here.path(name), access)
+				happen(r.openWith(here.path(name), os.O_WRONLY), func() {
+					r.ok(useFile(there.path(name), os.O_WRONLY|save.flags, writingAt(save.text, save.at)))
+				})
+				for _, err := range []error{file.Truncate(0), file.Truncate(0), writingAt("!", save.at)(file), file.Truncate(3)} {
+					if !errors.Is(err, syscall.ESTALE) {
+						t.Fatalf("%s: a change gave %v", name, err)
+					}
+				}
+				r.ok(flock(file, unix.LOCK_EX))
+				r.holds(there.path(name), save.want)
+				r.ok(errors.Join(writingAt("!", save.at)(file), file.Close()))
+			}
+		}
+	}
+}
+
+func TestADescriptorThatOnlyWritesGoesOnBesideAnotherMountsSaves(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(here.write("f", "0123"))
+	file, log := r.openWith(here.path("f"), os.O_WRONLY), r.openWith(here.path("f"), os.O_WRONLY|os.O_APPEND)
+	for at := range 3 {
+		r.appendTo(there.path("f"), "T")
+		r.collect()
+		must(os.Stat(here.path("f")))
+		r.ok(errors.Join(writingAt("w", at)(file), writing("a")(log), file.Sync()))
+	}
+	r.holds(there.path("f"), "www3TaTaTa")
+}
+
+func TestAReaderNeverReadsOnFromADraftIntoARewrite(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for flags, outcome := range map[int]error{os.O_APPEND: nil, 0: syscall.ESTALE} {
+		name := fmt.Sprint(flags)
+		r.ok(here.write(name, strings.Repeat("1", 4*page)))
+		reader, byOffset := r.openWith(here.path(name), os.O_RDONLY), r.openWith(here.path(name), os.O_RDONLY)
+		neighbour := r.openWith(here.path(name), os.O_WRONLY|flags)
+		must(reader.Read(make([]byte, page)))
+		readAt(byOffset, 0, page)
+		must(neighbour.WriteString("1"))
+		r.ok(there.write(name, strings.Repeat("2", 4*page)))
+		r.want(neighbour.Close(), outcome)
+		_, err := reader.Read(make([]byte, page))
+		r.want(err, syscall.ESTALE)
+		r.want(failureOfReadAt(byOffset, page), syscall.ESTALE)
+	}
+}

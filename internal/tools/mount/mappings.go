@@ -1,0 +1,48 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// This file is about who has a file mapped. Linux does not tell the mount, and a mapping can be given no error but SIGBUS.
+
+// mappingsIn returns the permissions, such as "rw-s", of a process's mappings of a file.
+func (fs *filesystem) mappingsIn(process uint32, n *node) (permissions []string) {
+	maps, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", process)) // the process may be hidden from the mount
+	device := fs.device.Load()
+	file := []string{fmt.Sprintf("%02x:%02x", unix.Major(device), unix.Minor(device)), strconv.FormatUint(n.inode, 10)}
+	for line := range strings.Lines(string(maps)) {
+		if fields := strings.Fields(line); len(fields) >= 5 && slices.Equal(fields[3:5], file) {
+			permissions = append(permissions, fields[1])
+		}
+	}
+	return permissions
+}
+
+// isMappedForWriting reports whether some process is known to be able to change a view's pages with no call.
+func (fs *filesystem) isMappedForWriting(v *view) bool {
+	return slices.ContainsFunc(v.mappers(), func(h *handle) bool {
+		return slices.ContainsFunc(fs.mappingsIn(h.process, v.node), func(permissions string) bool { return strings.HasSuffix(permissions, "s") })
+	})
+}
+
+// staysBehind reports whether a lock is to leave a view its version: that is mapped, the file has been replaced, and
+// neither the locker nor anybody who writes or takes locks can be using the view. It needs the work lock.
+func (fs *filesystem) staysBehind(v *view, taken lock) bool {
+	n, kept := v.node, v.keptVersion()
+	mayServeLocker := func(h *handle) bool {
+		return h.view == v && (h.writes() || h.takesLocks || h.process == 0 || h.isOfProcess(taken.pid) || h.isOfProcess(taken.handle.usingProcess()))
+	}
+	if kept == nil || slices.ContainsFunc(n.handles, mayServeLocker) {
+		return false
+	}
+	isMapped := slices.ContainsFunc(v.readers(), func(h *handle) bool { return len(fs.mappingsIn(h.process, n)) > 0 })
+	mayHaveInherited := len(fs.positionsIn(taken.pid, n)) != 1 || len(fs.mappingsIn(taken.pid, n)) > 0
+	return isMapped && v.begun && !mayHaveInherited && fs.isReplaced(n, &kept.attr)
+}

@@ -1,0 +1,52 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAnotherProcessesLockTearsNoMappingAndNoReadByOffset(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	begin := func(name string) *os.File {
+		r.ok(there.write(name, strings.Repeat("1", 2*page)))
+		return r.openWith(here.path(name), os.O_RDONLY)
+	}
+	rewriteAndLock := func(name string, inherited ...*os.File) {
+		r.ok(there.write(name, strings.Repeat("2", 2*page)))
+		locker := exec.Command("flock", "-s", here.path(name), "true")
+		locker.ExtraFiles = inherited
+		r.ok(locker.Run())
+	}
+	file := begin("read")
+	readAt(file, 0, page)
+	rewriteAndLock("read")
+	r.want(failureOfReadAt(file, page), syscall.ESTALE)
+
+	file = begin("mapped")
+	pages := must(unix.Mmap(int(file.Fd()), 0, 2*page, unix.PROT_READ, unix.MAP_SHARED))
+	defer unix.Munmap(pages)
+	copied := r.openWith(t.TempDir()+"/copy", os.O_RDWR|os.O_CREATE)
+	must(copied.Write(pages[:1])) // a fault in Go's own code could stop the mount
+	rewriteAndLock("mapped")
+	must(copied.Write(pages[page:][:1]))
+	rewriteAndLock("mapped", file)
+	must(copied.Write(pages[:1]))
+	r.holds(copied.Name(), "112")
+}
+
+func TestALockedFileThatAWriterHasMappedOpensOnlyByName(t *testing.T) {
+	eachLock(t, func(r *rig, writer *os.File, lock func()) {
+		defer unix.Munmap(must(unix.Mmap(int(writer.Fd()), 0, page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)))
+		lock()
+		_, err := os.ReadFile(fmt.Sprint("/proc/self/fd/", writer.Fd()))
+		r.want(err, syscall.ESTALE)
+		must(os.ReadFile(writer.Name()))
+	})
+}
