@@ -10,12 +10,12 @@ Only the last was built. The others were judged on paper.
 
 | Option | Verdict |
 |---|---|
-| Call a save that changes nothing a conflict | It passes the reproductions, but misses a record that is rewritten with one field changed. It is kept for saves that replace the file. |
+| Call a save that changes nothing a conflict | It passes the reproductions, but misses a record that is rewritten with one field changed. |
 | Call every concurrent save a conflict | Writes to different places are promised to be kept. |
 | An extended attribute | It cannot be set in one step with the contents, takes a second voted write, and shows in feeds and copies. |
 | The locator | It has no room for many ranges, and 0.5.0 could not read the file. |
 | An object beside each blob with that save's ranges | A merge would need those of collected blobs. |
 | The same, with the ranges of earlier saves taken over | Chosen. It is durable before the cell points at it, and goes with its blob. |
 
-A file that is written from start to end, or only appended to, has no list, so the usual save costs nothing more.
-A replacement counts only where it changes something, since 0.5.0 promised that merge, and a program that rewrites a whole file to change one line means only that line.
+A file that is written from start to end and saved once has no list, so the usual save costs nothing more.
+At first appends had none either, and a replacement counted only where it changed something, as in 0.5.0. That lost writes ([RJ5](bugs/RJ5-a-rewrite-writes-every-byte.md)).

@@ -22,7 +22,7 @@ One more object in the store for a file that is changed in place, and a read and
 
 ## What remains
 
-A save that replaces the file counts as writing only what it changes or adds, unless it changes nothing. So does a save by 0.5.0. A mapping's store of the same value cannot be seen at all.
+A save that replaced the file counted only where it differed: [RJ5](RJ5-a-rewrite-writes-every-byte.md). A mapping's store of the same value cannot be seen at all.
 
 ## Test
 

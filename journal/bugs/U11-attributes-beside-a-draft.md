@@ -32,4 +32,4 @@ A time that is set before that answer counts as earlier than the write. On a mou
 
 ## Attacked
 
-A `chown` dropped the writer's own times: [RJ1](RJ1-times-beside-a-change-of-owner.md). A time that another mount sets after a save of its own is still replaced by the merge (RJ2), since nothing tells it from the time of that mount's write.
+A `chown` dropped the writer's own times: [RJ1](RJ1-times-beside-a-change-of-owner.md). A time that another mount sets after a save of its own was replaced by the merge: [RJ2](RJ2-a-merge-and-a-later-mtime.md).

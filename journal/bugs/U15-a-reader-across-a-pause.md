@@ -22,8 +22,7 @@ A reader's first lock opens the file in the other session too, which costs two m
 
 ## What remains
 
-On a mount that is not shared this holds only for large files. It could not always open a file again for a lock, and two handles for every small file would double its writes.
-There it also takes an operator who drops the trash during the pause.
+A mount that is not shared could not always open a file again for a lock, so it fetches small files at the open: [RJ9](RJ9-a-users-reader-across-a-pause.md).
 
 ## Test
 

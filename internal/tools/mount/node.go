@@ -233,7 +233,7 @@ func (n *node) endDraft() {
 	n.draft = nil
 	n.later.supersede(meta.SetAtime | meta.SetMtime)
 	for _, h := range n.handles {
-		h.miss(h.cutOff)
+		h.miss(h.cutOff.Within(contents.Extents{{End: int64(h.basis.Size)}}))
 		h.cutOff = nil
 	}
 	n.mu.Unlock()

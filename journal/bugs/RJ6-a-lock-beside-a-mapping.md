@@ -1,0 +1,31 @@
+# RJ6: another process's lock tore a mapping and a short pread
+
+## Who found it
+
+Independent testing of the fixes to the mount's contents, on 511f982f.
+
+## How it showed
+
+Both were halfway through a file that another mount rewrote. After an unrelated `flock` they went on in the new version.
+
+## Cause
+
+A lock moved every view on, and a `pread` showed a pass only if that was long.
+
+## Fix
+
+If the file was replaced as a whole, another process's read-only descriptor gets `ESTALE` for any `pread` beyond the first changed byte that it has read. A mapped view of only such descriptors keeps its version (`mappings.go`).
+
+Wrong guess: that this could go for every descriptor, and after a truncation too. `TestAgainstADisk` has read-write descriptors that work for another process's lock, and they were refused.
+
+## Cost
+
+Such a lock reads `/proc/PID/maps`. A read-only process that relies on another's lock must open the file again after a rewrite, or lock it itself.
+
+## What remains
+
+A mapping still moves on if it shares its version with the locker or a writer, since Linux has one set of pages for them. Both still move on after a change in place.
+
+## Test
+
+`TestAnotherProcessesLockTearsNoMappingAndNoReadByOffset` in `internal/tools/mount`, seen to fail without the fix.
