@@ -50,6 +50,7 @@ type Monitor struct {
 	reckoner reckoning
 	joiner   *joiner
 	words    words
+	doors    doors
 	// leader is set while this monitor leads and has applied all earlier terms' rounds.
 	leader *leader
 }
@@ -200,6 +201,7 @@ func (m *Monitor) logControl(c *wire.Control) {
 
 // Receive implements node.Actor.
 func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
+	m.doors.hear(from)
 	if from.Kind == node.Monitor && !m.replica.meet(from) {
 		return
 	}
@@ -316,6 +318,7 @@ func (m *Monitor) Link(peer *node.Peer, up bool) {
 // Tick implements node.Actor.
 func (m *Monitor) Tick() {
 	m.census.Tick()
+	m.doors.tick()
 	m.joiner.tick()
 	m.replica.tick()
 	m.replica.shrink()
