@@ -21,7 +21,7 @@ func TestAFullHistoryForgetsItsOldestWrites(t *testing.T) {
 		t.Fatalf("it has %d writes, and has forgotten save %d", len(h.writes), h.forgotten)
 	}
 	const size = 4 * maxExtents
-	if got := h.writtenSince(client.Content{}, client.Content{Size: size}); !slices.Equal(got, Extents{{0, size}}) {
+	if got := h.WrittenSince(client.Content{}, client.Content{Size: size}); !slices.Equal(got, Extents{{0, size}}) {
 		t.Errorf("since a save that is forgotten, only %d ranges count as written", len(got))
 	}
 }
