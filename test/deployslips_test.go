@@ -16,7 +16,7 @@ import (
 	"ledgerline/meta"
 )
 
-const ofFewNodes = ofThreeVariants + "gateways = 2\nstandbys = 0\n"
+const ofFewNodes = "variants = ['lsm', 'btree', 'isam']\ngateways = 2\nstandbys = 0\n"
 
 // startFleetOnCopies has three machines, which see nothing of what a plain `deploy` writes.
 func startFleetOnCopies(t *testing.T) *fleet {
