@@ -5,51 +5,28 @@ Each is to end as fixed, as a [known issue](../README.md#known-issues) with its 
 
 In the last column, **read** means that the mechanism was seen in the named file, and **unconfirmed** that only the source says so. *Inferred* marks a consequence that no source states.
 
-## Lost data
-
-| ID | What may happen | Source |
-|---|---|---|
-| J9 | After two seats have outvoted a sound third, only a tie keeps the log beyond 30 s or 256 MiB. Without one, an operator who recovers from the sound side may lose all writes since. With one, those writes run again, and may get other results than their clients were told. | ALERTS.md, An unresolved dissent; rearguard.md, What remains. **read** (`monitor/certify/dissents.go`) |
-
-## Wrong answers
-
-| ID | What may happen | Source |
-|---|---|---|
-| J33 | Two cells' cursors can collide after a leap of one of them, with a chance of at most 2^-20. | CHANGELOG.md, In programs; moving-to-rules-6.md, Cursors of different cells. **read** (`meta/cursor.go`) |
-| J35 | With `--cache`, a name can lead to the file that it used to name. SQLite on several machines is then not safe, nor is it in WAL mode on any mount. | MOUNT.md, What you can rely on and Locks. **unconfirmed** |
-
 ## Security holes
 
 | ID | What may happen | Source |
 |---|---|---|
-| J38 | With several cells, a user can lead clients to a forged directory under a vault's top-level name. That is open after a cell is added, or a vault is made by gRPC, until an operator runs `vault reserve`. Nothing does that by itself. | VAULTS.md, Limits; CELLS.md, After adding a cell; closing-early.md, Vaults. **read** (`client/namespace.go`, `cmd/ledgerline/vault.go`) |
-| J44 | While the first cell is down, a new client believes a user's forged volume if that was made before the root was closed. It also believes a voucher that she wrote while the root lacked its sticky bit. | CELLS.md, While a cell is down; bugs/C4, What remains and Attacked. **read** (`client/stray.go`) |
-| J46 | If `hold` or `retain` ends with `OUTCOME_UNKNOWN`, the file can show its lock while some of its links' paths are unprotected, until the command is repeated. Another file can be put at those. | VAULTS.md, Outside a vault; rules-6.md, Attacked. **unconfirmed** |
 | J50 | With a bucket, any user who can deposit can destroy retained contents, unless the operator has written the bucket's policy rightly. Nothing checks that policy. Older blobs are not encrypted, and members of a folder store's former group may still know their names. | STORE.md, Folders and Buckets; VAULTS.md, What is locked; bugs/M17, What cannot be enforced. **unconfirmed** |
 | J51 | One user's 2,048 gRPC calls can hold about 0.7 GB of a gateway's memory, and a padded chain of certificates about 0.3 MB for each connection. Both are by arithmetic. A hundred users took one trusted node to 5.2 GiB. | bugs/C2, Fix; bugs/C1, Attacked; hostile-users.md, Measured. **unconfirmed** |
 | J52 | Many users together can fill the tables of sessions, handles, leases and retry records for all other users. About 46 names take every handle, and six readers all the locks that a file's readers may have. | SECURITY.md, Clients; bugs/P6, Cost; bugs/S26a. **unconfirmed** |
 | J56 | A liar that lags on purpose can hold an overloaded cell to a quarter of what it can do, and one whose leader is short of processor time to 1,100 requests a second. | SECURITY.md, Judging; waiting-for-the-slowest.md, What remains. **read** (`flow/floor.go`) |
 | J57 | A user who may write beneath a watched directory can push an unread event out of an auditor's feed, by making many more. The reader gets `CURSOR_EXPIRED`, and the record of who did what is gone. | bugs/S18, Cost; bugs/C9, What is left. **read** (`spec/SPEC.md`) |
-| J59 | A user can keep a directory's owner from renaming it for up to 366 days, by retaining a file beneath it. She can make a volume count as full for everybody at `quota set` or `recount`, by a deep tree or constant writing. And whoever may rename a file can make its owner's saves fail. | SECURITY.md, Clients; QUOTAS.md, Volumes; bugs/S4, Fix. **read** (`spec/SPEC.md`, for the first case) See `TestAVolumeIsFullWhileAPartOfItIsTooDeepToCount`. |
-| J61 | A log's header has only a plain checksum, and its records are not encrypted. A disk that puts another block in the place of a file's first could make a client's bytes pass for a header. Found on paper. | bugs/O1-planted-records, Fix. **read** (`wal/segment.go`) |
 
 ## Crashes and hangs
 
 | ID | What may happen | Source |
 |---|---|---|
 | J62 | With three monitors, the whole cell stops if one's machine reboots just after another's move was committed. It stays down with every machine back, until `admit`. A real run stopped so for 77 s, and `deploy --watch` makes such moves unattended. | promise-checks.md ("That stop is not mended"); DEPLOYMENT.md, Monitors. **read** (`monitor/rejoin/roster.go`) |
-| J63 | With one of three monitors away, a reboot of another's machine, or only a restart of its warden, stops the cell until `admit`. No disk need be lost, so O11 does not cover it. Release 0.4.0 went on by itself. | no-demotion.md; CHANGELOG.md, What breaks; BACK4, BACK9. **read** (`warden/note.go`) See `TestOneMachineDoesNotBootAfterAPowerCut`. |
 | J65 | The live tables at their limits take 0.9 to 2.2 GB in a variant, and all users' retry records 190 MB, while an executor may be given as little as 256 MiB. So load within the quotas may make executors run out of memory. That was not tried. | bugs/S3, Cost; the last sections of variant-lsm.md, -btree, -isam and -pagelog; memory-outside-the-heap.md. **unconfirmed** |
 | J66 | A round on which all three variants differ is never dropped. So one such request stops the cell until a variant is fixed and upgraded. | ALERTS.md, Seats and voting. **unconfirmed** |
 | J67 | A liar beside one damaged standby can make a tie, which refuses all writes until an operator chooses a side. Reads stop too once the log is full. | rearguard.md, Every round without a third matching vote; ALERTS.md, An unresolved dissent. **read** (`monitor/certify/dissents.go`) |
 | J69 | When another program fills two machines' disks, the monitors' reserved room runs out, in about eleven minutes at a light load, and the cell stops. A monitor that restarts on a full disk may not start at all. | room-held-in-advance.md, What it does not do; QUOTAS.md, Full disks; against DISK1. **unconfirmed** |
 | J70 | In a small pool, one absent executor, or a liar that confirms nothing, keeps the log from being trimmed. The cell refuses all requests at 1 GiB of log, or after 2.3 to 8.6 hours if it is quiet, and cannot be exported. | bugs/L1, Cost; ALERTS.md, The monitors' log. **read** (`monitor/loadcontrol.go`, `monitor/certify/pace.go`) See `TestAFullLogSaysSoAndTakesNoIdleRounds`. |
-| J72 | If a monitor that an election needs takes over about 4 s to sync, the election may never end. | bugs/O12, Cost. **read** (`monitor/replica.go`) |
-| J73 | A recovered cell finds no majority if its newest checkpoint is only on a liar's disk. It may also refuse again when two executors return whose folders were not gathered. Both need a second `recover`. PROMISES.md says that the liar cannot stop the cell afterwards. | RECOVERY.md, Limits; bugs/L15, What remains. **unconfirmed** |
-| J74 | An outvoted executor with no room for a second store stays down for a whole pass of the audit, which is about a day at 200 GB. Each new leader starts that count again. In the large run the liar's rebuild never began. | bugs/L3a, Cost; the-stand-in.md, The third question. **unconfirmed** |
 | J75 | A liar's folder can make `recover` hold up to 2 GiB for each of its executors, and cost a warden a few times 512 MB and minutes of one core. A warden that runs out of memory takes its machine's nodes with it. | bugs/R17, Attacked; bugs/O1-stores-ahead-of-the-history, Attacked. **read** (`recovery/gather.go`, for `recover`) |
 | J76 | An administrator, or five users together, whose small replies suddenly turn large can overflow a link between a seat and a gateway. | PROMISES.md, last section. **read** (`gateway/window.go`) |
-| J78 | After most monitors' machines restart, a silent liar beside one lost seat keeps the cell down 10 s longer. If the silent executors are more than one variant and one machine, it waits for them or for `admit`. | PROMISES.md, last section; bugs/K29-silent-witnesses, Cost. **read** (`monitor/logcheck/check.go`) See `TestHowLongALeaderWaits`. |
 | J79 | While one honest copy is away, a liar can pause an upgrade or a rotation of keys, including the upgrade that would patch it. It can also keep a working executor from being moved or rebuilt. | PROMISES.md, last section; SECURITY.md, Judging; turns.md; against JUDGE10. **read** (`warden/turn.go`) |
 
 ## Other broken promises
@@ -61,17 +38,13 @@ In the last column, **read** means that the mechanism was seen in the named file
 | J82 | The brief's 2 billion files have never been held by these variants. That run was dropped because a tenth of the size failed under faults. The 200 million were never read back, and 40,000 connections were tried only on a million files, for 12 s. | SCALE.md; the-stand-in.md; B12. **unconfirmed** |
 | J83 | Three votes can take over 5 s in more ways than F1 says: 5.1 s after overlapping faults, and by reasoning about 6 s in a full cell whose reserve variant lies. The first variants took 7.2 and 14.8 s at 110 million files. `make test` only logs this limit. | waiting-for-the-slowest.md, What remains; PROMISES.md, last sections. **unconfirmed** |
 | J84 | A user's removals are refused as `OVERLOADED` once the disks are down to half their reserve, also through root's mount. TRASH3 says that a removal never fails for want of room, and DISK1 that full disks still answer removals. | QUOTAS.md, Full disks, against TRASH.md, Room. **read** (`gateway/room.go`) See `TestNoWriteOfAUserUsesUpTheReserve`. |
-| J85 | A vault locks the first part of a deposit for its whole period, if the writer dies just after a save or its mount is then cut off. A file can also settle half a second early. The promise is "A vault locks no part of a deposit that broke off". | VAULTS.md, Limits; times-and-failed-saves.md, What no program can tell; bugs/N6. **read** (`monitor/clock/clock.go`, for the half second) See `TestADeadMountsDepositIsLockedUnlessItHadMoreToSave`. |
 | J86 | An overload of a starved gateway ends mostly in `OUTCOME_UNKNOWN`, and not in the promised refusal. After the mend, two runs still had 292,921 and 202,777 unknown writes beside about 18,000 that were done, and the test passed. | rare-failures.md, No refusal from a starved cell; starvation.md, What remains. **unconfirmed** See `TestACellThatCannotKeepUpStaysWhole`. |
 | J87 | A healthy holder also loses its seat if it stays cut off from one gateway, if it restarts just as a gateway falls silent, or to an equal if it is under 4% too slow. By reading, a read that is slow in every variant can hold up earlier votes as N9 did. | PROMISES.md, last section; votes-that-last.md, Overtaking; bugs/N9. **unconfirmed** |
 | J88 | A liar keeps its seat while it runs no timers and only repeats the cell's decisions, leaves some reports out, or stays just under half a second behind. A standby that answers no audits still counts as a copy. The brief has any executor ejected that fails to report. | SECURITY.md, Judging; duties.md, Timer reports; independent-checks.md, Changes to tests since 01824be. **read** (`monitor/obligation/samples.go`, for the reports) |
 | J90 | One hostile user has raised a bystander's p99 by up to 4.9 times, and by 20 times for one who arrived during the attack. The promise is at most twice. | PROMISES.md, last section; hostile-users.md. **unconfirmed** |
 | J91 | "An upgrade gives clients no error, and ejects nobody." But a write without a session on a restarting gateway ends as `OUTCOME_UNKNOWN`, and restarting a warden ends its executors. After the switch, mounts and programs of 0.4.0 cannot read newly saved files of 8 MiB or more. | UPGRADING.md; versions.md, What is left; CHANGELOG.md, On mounts. **unconfirmed** |
-| J93 | With the default four variants and fewer than three standbys, two seats can share a machine for good. The promise is that such seats are moved apart. | four-by-default.md; commit 3e24e4f3. **unconfirmed** |
-| J94 | Two needless `ESTALE`s: locks and changes of attributes give it on an open new file that another client removes within 0.1 s of its first `close`. And `open` with `O_CREAT` can, if it loses a race twice over another user's file in a sticky directory. | MOUNT.md, Open files; bugs/M28, Fix. **read** (`mount/pause.go`, `mount/handle.go`) See `TestAnotherClientRemovesAFileDuringItsPause`. |
 | J95 | `tail -f` is not told that another machine has rewritten its file, if the mount cannot see it or its process has two such descriptors. The other cases are [fixed](bugs/J95-tail-beside-an-idle-reader.md). | **read** (`mount/rewind.go`) |
 | J96 | `collect` never frees contents from before an import, and frees those from before a `recover` or `admit` only with `--accept-loss`. On MinIO it left a killed mount's unfinished uploads. TRASH4 says that it frees all that nothing needs. | STORE.md, Collection; contents-by-ranges.md, What is worse. **read** (`blob/collect.go`) |
-| J99 | MOUNT.md says that `SetSize` alone leaves the old digest and makes a file unreadable. The rules refuse that request as `INVALID`, so the page is wrong. | MOUNT.md, Other differences. **read** (`spec/SPEC.md`) |
 
 ## Unexplained failures, and tests that fail now and then
 
@@ -104,8 +77,9 @@ Those who made or tested the fixes saw these by reading, unless a line says othe
 - **Trash.** A plain `undelete FILE` after one writing in several saves gives the save before the last. An empty file that was overwritten before the switch to rules 7 may be passed over in silence afterwards. A user who makes `/ledgerline-lost+found` may have `undelete /` pass over the lost records. `status` leaves out the trash of a cell that is slow, and with it the alarm about periods.
 - **`verify`.** A root with no room for attributes raises no alarm. No alert fires when `ledgerline_verify_bad_files` is absent. The `verify` of 0.5.0 may evict the set of bad files.
 - **Recovery.** A gateway that moves away and back may resume an old, low mark. A rolling upgrade under load with no standby left three spans of unchecked rounds. A rollback that also sets the clocks back may pass a client's receipt. One run of the outside check with power cuts, on an overloaded machine, had six violations of feeds; they fit K30e, but no control was run.
-- **Membership.** A machine's folder that is read-only cannot give up its permit, so a new cell would wait. A bad sector in a monitor's `stints` keeps it down, as in E6.
-- **Several cells.** A request with two faults often gets another error than from one cell. `..` at the root needs no right to search it. A refused rename to the top leaves its forward.
-- **Vaults.** A period runs from a file's ctime, but settling by lease time, so after a long outage a file may settle with none of its period left.
+- **Membership.** A machine's folder that is read-only cannot give up its permit, so a new cell would wait.
 - **Executors.** One that was cut off for over 10 s may call itself stranded if the first peers that it reaches were rebuilt meanwhile. Several on one machine may count on the same free room for a second store. A follower whose disk hangs may gather snapshots without bound.
 - **Commands.** `SIGHUP` ends `export` as a kill does. A `store set` that fails at its last write may leave the store closed. The locks of a mount were not tried across an `admit` that loses writes.
+- **Leases.** A session that is older than the rounds which an `admit` loses is not told of a lease that was granted in them, until it renews. A lease can be lost by a client that needs over 1 s beyond its term to reconnect, or by a gRPC program that floods the connection by which it renews.
+- **Mappings.** One may write over another mount's write that it has not been shown, if that changed no byte of its page.
+- **Certificates and clocks.** An `admit` that loses rounds does not read the deployment's note of revocations. `cert revoke` was seen to fail, and not to try again, during a rolling upgrade. A cell that has followed fast clocks by under a minute stays ahead for up to 33 hours, with no alarm.
