@@ -54,7 +54,7 @@ func (l *leader) askForHeads() {
 
 func (l *leader) tickCheck() {
 	if !l.check.Passed() {
-		l.excuseDecommissioned()
+		l.hearWardens()
 	}
 	l.check.Tick(l.state.Seats[:wire.SeatCount])
 	if l.ticks%idleTicks == 0 {
@@ -81,11 +81,13 @@ func (l *leader) whyRefusing() string {
 		"Requests are refused: set the wrong clock, bring back the absent monitor, or name the one whose clock is right with `ledgerline accept-clocks MONITOR`"
 }
 
-// excuseDecommissioned goes by the wardens. One that finds a store ahead of the log keeps that executor as a witness.
-func (l *leader) excuseDecommissioned() {
+// hearWardens tells the check why executors are silent. A warden that finds a store ahead of the log keeps that executor as a witness.
+func (l *leader) hearWardens() {
 	for _, executor := range l.cell.Executors {
 		process := l.census.Of(executor.ID).Process
 		waits := process.GetWaiting() != "" && process.GetWaiting() != disposal.Ahead
 		l.check.Excuse(executor.ID, waits && process.Incarnation == l.state.DirectiveOf(executor.ID).GetDecommissioned())
+		isAhead := process.GetWaiting() == disposal.Ahead
+		l.check.NoteFailing(executor.ID, process != nil && !isAhead && (process.Pid == 0 || process.Exited != 0))
 	}
 }

@@ -55,6 +55,8 @@ type Check struct {
 	answered map[string]bool
 	// excused has those that can hold no round which the log lacks.
 	excused map[string]bool
+	// failing has those that their wardens cannot keep running.
+	failing map[string]bool
 	// proven has the monitors that say so of themselves.
 	proven map[string]bool
 	// electors has those of them that voted for this leader.
@@ -86,7 +88,7 @@ func New(cell *node.Cell, leader string, nonce uint64) *Check {
 	return &Check{
 		cell: cell, machine: cell.MonitorMachines[leader], nonce: nonce,
 		verdicts: map[string]verdict{}, answered: map[string]bool{}, proven: map[string]bool{}, excused: map[string]bool{},
-		electors: map[string]bool{},
+		electors: map[string]bool{}, failing: map[string]bool{},
 	}
 }
 
@@ -171,16 +173,24 @@ func (c *Check) RestsOnAWord() bool { return c.onAWord }
 // no later round, and stays down until a leader lets its store go, so its silence needs no explanation.
 func (c *Check) Excuse(executor string, excused bool) { c.excused[executor] = excused }
 
+// NoteFailing says whether an executor's warden has failed to start it, or has seen it end.
+func (c *Check) NoteFailing(executor string, failing bool) { c.failing[executor] = failing }
+
+// mayBeDead is false on the leader's own machine, unless the executor has had its time and cannot start, as on a spoilt disk.
+func (c *Check) mayBeDead(e node.Member) bool {
+	return e.Machine != c.machine || c.failing[e.ID] && c.verdicts[e.ID] == silent && c.ticks >= anyTicks
+}
+
 // Vouch lets the wait end in its time, whoever is silent. It is for when an operator has just admitted a monitor.
 func (c *Check) Vouch() { c.vouched = true }
 
-// explained reports whether all who have not confirmed the log are of one variant, or on one other machine.
+// explained reports whether all who have not confirmed the log are of one variant, or on one machine that may be dead.
 func (c *Check) explained() bool {
 	doubters := slices.DeleteFunc(slices.Clone(c.cell.Executors), func(e node.Member) bool {
 		return c.verdicts[e.ID] == confirms || c.verdicts[e.ID] == silent && c.excused[e.ID]
 	})
 	for _, dead := range doubters {
-		rest := slices.DeleteFunc(slices.Clone(doubters), func(e node.Member) bool { return e.Machine == dead.Machine && e.Machine != c.machine })
+		rest := slices.DeleteFunc(slices.Clone(doubters), func(e node.Member) bool { return e.Machine == dead.Machine && c.mayBeDead(e) })
 		if !slices.ContainsFunc(rest, func(e node.Member) bool { return e.Variant != rest[0].Variant }) {
 			return true
 		}

@@ -150,3 +150,15 @@ func TestAMonitorIsProvenOnceItHasCaughtUpWithACheckedLog(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderDoesWithoutItsOwnMachinesExecutorsOnlyIfTheyCannotStart(t *testing.T) {
+	for failing, want := range map[bool]node.Ticks{false: never, true: anyTicks} {
+		check := newCheck()
+		hear(check, "b1 c1 a2 c2", current)
+		check.NoteFailing("a1", failing)
+		check.NoteFailing("b2", failing)
+		if got := ticksToPass(check); got != want {
+			t.Errorf("failing is %v: the leader waited %v; want %v", failing, got.Duration(), want.Duration())
+		}
+	}
+}
