@@ -9,7 +9,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 
 | ID | What may happen | Source |
 |---|---|---|
-| J50 | With a bucket, any user who can deposit can destroy retained contents, unless the operator has written the bucket's policy rightly. Nothing checks that policy. Older blobs are not encrypted, and members of a folder store's former group may still know their names. | STORE.md, Folders and Buckets; VAULTS.md, What is locked; bugs/M17, What cannot be enforced. **unconfirmed** |
 | J51 | One user's 2,048 gRPC calls can hold about 0.7 GB of a gateway's memory, and a padded chain of certificates about 0.3 MB for each connection. Both are by arithmetic. A hundred users took one trusted node to 5.2 GiB. | bugs/C2, Fix; bugs/C1, Attacked; hostile-users.md, Measured. **unconfirmed** |
 | J52 | Many users together can fill the tables of sessions, handles, leases and retry records for all other users. About 46 names take every handle, and six readers all the locks that a file's readers may have. | SECURITY.md, Clients; bugs/P6, Cost; bugs/S26a. **unconfirmed** |
 | J56 | A liar that lags on purpose can hold an overloaded cell to a quarter of what it can do, and one whose leader is short of processor time to 1,100 requests a second. | SECURITY.md, Judging; waiting-for-the-slowest.md, What remains. **read** (`flow/floor.go`) |
@@ -21,9 +20,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 |---|---|---|
 | J62 | With three monitors, the whole cell stops if one's machine reboots just after another's move was committed. It stays down with every machine back, until `admit`. A real run stopped so for 77 s, and `deploy --watch` makes such moves unattended. | promise-checks.md ("That stop is not mended"); DEPLOYMENT.md, Monitors. **read** (`monitor/rejoin/roster.go`) |
 | J65 | The live tables at their limits take 0.9 to 2.2 GB in a variant, and all users' retry records 190 MB, while an executor may be given as little as 256 MiB. So load within the quotas may make executors run out of memory. That was not tried. | bugs/S3, Cost; the last sections of variant-lsm.md, -btree, -isam and -pagelog; memory-outside-the-heap.md. **unconfirmed** |
-| J66 | A round on which all three variants differ is never dropped. So one such request stops the cell until a variant is fixed and upgraded. | ALERTS.md, Seats and voting. **unconfirmed** |
-| J67 | A liar beside one damaged standby can make a tie, which refuses all writes until an operator chooses a side. Reads stop too once the log is full. | rearguard.md, Every round without a third matching vote; ALERTS.md, An unresolved dissent. **read** (`monitor/certify/dissents.go`) |
-| J69 | When another program fills two machines' disks, the monitors' reserved room runs out, in about eleven minutes at a light load, and the cell stops. A monitor that restarts on a full disk may not start at all. | room-held-in-advance.md, What it does not do; QUOTAS.md, Full disks; against DISK1. **unconfirmed** |
 | J70 | In a small pool, one absent executor, or a liar that confirms nothing, keeps the log from being trimmed. The cell refuses all requests at 1 GiB of log, or after 2.3 to 8.6 hours if it is quiet, and cannot be exported. | bugs/L1, Cost; ALERTS.md, The monitors' log. **read** (`monitor/loadcontrol.go`, `monitor/certify/pace.go`) See `TestAFullLogSaysSoAndTakesNoIdleRounds`. |
 | J75 | A liar's folder can make `recover` hold up to 2 GiB for each of its executors, and cost a warden a few times 512 MB and minutes of one core. A warden that runs out of memory takes its machine's nodes with it. | bugs/R17, Attacked; bugs/O1-stores-ahead-of-the-history, Attacked. **read** (`recovery/gather.go`, for `recover`) |
 | J76 | An administrator, or five users together, whose small replies suddenly turn large can overflow a link between a seat and a gateway. | PROMISES.md, last section. **read** (`gateway/window.go`) |
@@ -37,7 +33,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 | J81 | At 200 million files, healthy executors lose their seats: one in three fills, and three under load. Two or three more do whenever all restart, since a store takes 3 to 8 s to open. The promise is "No healthy executor is ejected". | SCALE.md; the-stand-in.md; what-remains.md, Keeping the cell serving. **read** (`monitor/seating/seating.go`, for the opening) |
 | J82 | The brief's 2 billion files have never been held by these variants. That run was dropped because a tenth of the size failed under faults. The 200 million were never read back, and 40,000 connections were tried only on a million files, for 12 s. | SCALE.md; the-stand-in.md; B12. **unconfirmed** |
 | J83 | Three votes can take over 5 s in more ways than F1 says: 5.1 s after overlapping faults, and by reasoning about 6 s in a full cell whose reserve variant lies. The first variants took 7.2 and 14.8 s at 110 million files. `make test` only logs this limit. | waiting-for-the-slowest.md, What remains; PROMISES.md, last sections. **unconfirmed** |
-| J84 | A user's removals are refused as `OVERLOADED` once the disks are down to half their reserve, also through root's mount. TRASH3 says that a removal never fails for want of room, and DISK1 that full disks still answer removals. | QUOTAS.md, Full disks, against TRASH.md, Room. **read** (`gateway/room.go`) See `TestNoWriteOfAUserUsesUpTheReserve`. |
 | J86 | An overload of a starved gateway ends mostly in `OUTCOME_UNKNOWN`, and not in the promised refusal. After the mend, two runs still had 292,921 and 202,777 unknown writes beside about 18,000 that were done, and the test passed. | rare-failures.md, No refusal from a starved cell; starvation.md, What remains. **unconfirmed** See `TestACellThatCannotKeepUpStaysWhole`. |
 | J87 | A healthy holder also loses its seat if it stays cut off from one gateway, if it restarts just as a gateway falls silent, or to an equal if it is under 4% too slow. By reading, a read that is slow in every variant can hold up earlier votes as N9 did. | PROMISES.md, last section; votes-that-last.md, Overtaking; bugs/N9. **unconfirmed** |
 | J88 | A liar keeps its seat while it runs no timers and only repeats the cell's decisions, leaves some reports out, or stays just under half a second behind. A standby that answers no audits still counts as a copy. The brief has any executor ejected that fails to report. | SECURITY.md, Judging; duties.md, Timer reports; independent-checks.md, Changes to tests since 01824be. **read** (`monitor/obligation/samples.go`, for the reports) |

@@ -42,7 +42,8 @@ func fillForGood(t *testing.T, disk string) (stop func()) {
 	}
 }
 
-func TestReadsAndRemovalsGoOnWhileTwoMachinesDisksAreFull(t *testing.T) {
+// startFleetOnTwoSmallDisks gives those to the machines a and b, of three.
+func startFleetOnTwoSmallDisks(t *testing.T) (*fleet, []string) {
 	f := prepareFleet(t, "gateways = 1\nexecutor_memory = \"256 MiB\"")
 	for _, name := range []string{"a", "b", "c"} {
 		f.list(name, "")
@@ -53,6 +54,11 @@ func TestReadsAndRemovalsGoOnWhileTwoMachinesDisksAreFull(t *testing.T) {
 		mountSmallDisk(t, disk)
 	}
 	f.start()
+	return f, disks
+}
+
+func TestReadsAndRemovalsGoOnWhileTwoMachinesDisksAreFull(t *testing.T) {
+	f, disks := startFleetOnTwoSmallDisks(t)
 	session, err := f.client.OpenSession(f.patiently(), time.Minute)
 	f.must(err)
 	_, err = session.Create(f.patiently(), "/kept", 0o644, client.Content{})
