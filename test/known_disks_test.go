@@ -3,27 +3,25 @@
 package test
 
 import (
-	"syscall"
+	"strings"
 	"testing"
-	"time"
 
 	"ledgerline/meta"
 )
 
-func TestMonitorsRestartOnFullDisks(t *testing.T) {
+func TestReadsGoOnOnceTheMonitorsHaveUsedUpTheirRoom(t *testing.T) {
 	f, disks := startFleetOnTwoSmallDisks(t)
-	nodes := f.awaitWhole().Nodes
+	f.do(meta.Request{Op: meta.OpCreate, Path: "/litter"})
 	for _, disk := range disks {
 		defer fillForGood(t, disk)()
 	}
-	for _, n := range nodes {
-		if n.Kind == "monitor" && n.Machine != "c" {
-			f.must(syscall.Kill(int(n.PID), syscall.SIGKILL))
-			time.Sleep(10 * time.Second)
-		}
+	write := meta.Request{Op: meta.OpSetXattr, Path: "/litter", Name: "user.bulk", Value: strings.Repeat("x", meta.MaxXattrValue)}
+	var err error
+	for written := 0; err == nil && written < 256<<20; written += len(write.Value) {
+		_, err = f.client.Bulk().Do(f.patiently(), new(write))
 	}
-	_, err := f.client.Bulk().Do(f.patiently(), &meta.Request{Op: meta.OpStat, Path: "/"})
+	_, err = f.client.Bulk().Do(f.patiently(), &meta.Request{Op: meta.OpStat, Path: "/"})
 	if err != nil {
-		t.Errorf("the monitors stay down: %v", err)
+		t.Errorf("the cell has stopped: %v", err)
 	}
 }
