@@ -18,7 +18,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 
 | ID | What may happen | Source |
 |---|---|---|
-| J62 | With three monitors, the whole cell stops if one's machine reboots just after another's move was committed. It stays down with every machine back, until `admit`. A real run stopped so for 77 s, and `deploy --watch` makes such moves unattended. | promise-checks.md ("That stop is not mended"); DEPLOYMENT.md, Monitors. **read** (`monitor/rejoin/roster.go`) |
 | J65 | The live tables at their limits take 0.9 to 2.2 GB in a variant, and all users' retry records 190 MB, while an executor may be given as little as 256 MiB. So load within the quotas may make executors run out of memory. That was not tried. | bugs/S3, Cost; the last sections of variant-lsm.md, -btree, -isam and -pagelog; memory-outside-the-heap.md. **unconfirmed** |
 | J70 | In a small pool, one absent executor, or a liar that confirms nothing, keeps the log from being trimmed. The cell refuses all requests at 1 GiB of log, or after 2.3 to 8.6 hours if it is quiet, and cannot be exported. | bugs/L1, Cost; ALERTS.md, The monitors' log. **read** (`monitor/loadcontrol.go`, `monitor/certify/pace.go`) See `TestAFullLogSaysSoAndTakesNoIdleRounds`. |
 | J75 | A liar's folder can make `recover` hold up to 2 GiB for each of its executors, and cost a warden a few times 512 MB and minutes of one core. A warden that runs out of memory takes its machine's nodes with it. | bugs/R17, Attacked; bugs/O1-stores-ahead-of-the-history, Attacked. **read** (`recovery/gather.go`, for `recover`) |
