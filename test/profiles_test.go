@@ -12,12 +12,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// socketOf makes a socket that belongs to a user. Its thread ends with it.
+// socketOf makes a socket that belongs to a user. Its thread must not end, since a process that it has started would end too.
 func socketOf(uid int, address string) (conn net.Conn, err error) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
 		_ = unix.Setfsuid(uid) // it reports no failure
 		if now, _ := unix.SetfsuidRetUid(uid); now != uid {
 			err = os.ErrPermission

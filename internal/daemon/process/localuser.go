@@ -13,10 +13,16 @@ import (
 // tcpEstablished is the state of a socket that still has an owner. A closed one is listed as root's.
 const tcpEstablished = 1
 
+// socketLooks allows for a list that skips a socket while others come and go.
+const socketLooks = 3
+
 // forOwner serves only root and this process's user. A profile or a trace slows the node, which no other user may do at will.
 func forOwner(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		uid, known := userOf(r)
+		for looks := 1; !known && looks < socketLooks; looks++ {
+			uid, known = userOf(r)
+		}
 		if !known || uid != 0 && uid != os.Geteuid() {
 			http.Error(w, "this is only for root and the node's own user, on its machine", http.StatusForbidden)
 			return
