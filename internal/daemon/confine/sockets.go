@@ -21,7 +21,9 @@ func socketsHoldOver(process procfs.Proc, bytes int64) bool {
 			own[target] = true
 		}
 	})
+	//lint:ignore SA1019 It is slower than netlink, but seldom read, and needs no further library.
 	tcp, _ := system.NetTCP()
+	//lint:ignore SA1019 It is slower than netlink, but seldom read, and needs no further library.
 	tcp6, _ := system.NetTCP6()
 	udp, _ := system.NetUDP()
 	udp6, _ := system.NetUDP6()
