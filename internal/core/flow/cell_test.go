@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -47,7 +48,7 @@ type cell struct {
 	rounds                                                    []*round
 	pruned, committed, executed, settled, answered, thirdDone int
 	views                                                     []sentView
-	calls                                                     map[*wire.Bundle][]call
+	calls                                                     map[*wire.Bundle][]sent
 	owed                                                      map[string]uint32
 	outcome
 }
@@ -67,7 +68,7 @@ type testGateway struct {
 	*Queue[call]
 	cell   *cell
 	names  map[string]*Name[call]
-	unsent []call
+	unsent []sent
 }
 
 type call struct {
@@ -75,6 +76,12 @@ type call struct {
 	name   string
 	from   *Name[call]
 	sentAt node.Ticks
+}
+
+// sent is a call in a bundle, perhaps for the second time.
+type sent struct {
+	call
+	again bool
 }
 
 // outcome is what became of the weight that each name offered, the longest that
@@ -98,7 +105,7 @@ func load(weight uint32) offer { return offer{name: "a", weight: weight} }
 func newCell(capacity uint32) *cell { return newRatedCell(capacity, ratedLoad) }
 
 func newRatedCell(capacity, rating uint32) *cell {
-	c := &cell{gate: NewGate(int(rating)), rating: rating, capacity: capacity, tickLength: node.Tick, calls: map[*wire.Bundle][]call{}, owed: map[string]uint32{}}
+	c := &cell{gate: NewGate(int(rating)), rating: rating, capacity: capacity, tickLength: node.Tick, calls: map[*wire.Bundle][]sent{}, owed: map[string]uint32{}}
 	for i := range c.gateways {
 		g := &testGateway{cell: c, names: map[string]*Name[call]{}}
 		g.Queue = NewQueue(g, func() time.Duration { return c.clock })
@@ -110,7 +117,7 @@ func newRatedCell(capacity, rating uint32) *cell {
 
 func (g *testGateway) Pass(k call) {
 	k.from.Sent(k.Weight, k.Urgent)
-	g.unsent = append(g.unsent, k)
+	g.unsent = append(g.unsent, sent{call: k})
 }
 
 func (g *testGateway) Refuse(k call, _ []byte) { g.cell.refused[k.name] += uint32(k.Weight) }
@@ -191,6 +198,19 @@ func (c *cell) answer(bundle *wire.Bundle, voted bool) {
 		}
 	}
 	delete(c.calls, bundle)
+}
+
+// triesAgain does what a voter does with a call that has waited too long at the leader.
+func (c *cell) triesAgain(k sent) bool {
+	if k.again || k.Urgent || !k.from.IsModest() {
+		return false
+	}
+	for _, g := range c.gateways {
+		if k.from.gateway == &g.flight {
+			g.unsent = append(g.unsent, sent{k.call, true})
+		}
+	}
+	return true
 }
 
 func (c *cell) proposed() int { return c.pruned + len(c.rounds) }
@@ -279,6 +299,7 @@ func (c *cell) tick() {
 		OldestOmission: c.lag(), SlowestStore: c.storeLag, Shorthanded: c.shorthanded, TwoLag: c.twoLag, Now: c.clock,
 	}
 	for _, bundle := range c.gate.Tick(c.backlogs(), progress) {
+		c.calls[bundle] = slices.DeleteFunc(c.calls[bundle], c.triesAgain)
 		c.answer(bundle, false)
 	}
 	if c.now%viewTicks == 0 {

@@ -27,6 +27,10 @@ const (
 
 	// share is the part of the rating that is left during a loan, and of the two fastest seats' pace during a shortfall.
 	share = 0.25
+	// It takes about doubtTicks at the full pace to show a shortfall. The work of that time counts towards the share,
+	// so while a seat works it off, the cell may go at as little as leastShare.
+	doubtTicks = 4 * node.Tenth
+	leastShare = share / 4
 	// creditTicks of the floor can be saved up, or owed.
 	creditTicks = node.Tenth
 	// leastPace is the weight a tick that is always left.
@@ -84,6 +88,8 @@ type floor struct {
 	twoLagged bool
 	// shortPace is that of the two fastest when they last fell short.
 	shortPace float64
+	// ahead is the weight by which the cell has lately done more than its share of that.
+	ahead float64
 
 	// tickLength is the recent mean, as of tickedAt.
 	tickLength, tickedAt time.Duration
@@ -123,6 +129,7 @@ func (f *floor) spend(weight float64, urgent bool) {
 	}
 	if !urgent || f.shortfall > 0 {
 		f.credit -= weight
+		f.ahead += weight
 		f.borrowed -= weight / f.rated()
 	}
 }
@@ -143,13 +150,19 @@ func (f *floor) tick(w *window, progress Progress, bearable float64, trails, bra
 	}
 	f.borrowed = min(max(f.borrowed+owed-forgiven, 0), loanTicks)
 
+	fastest := w.pace
+	if f.shortfall > 0 {
+		fastest = f.shortPace
+	}
+	f.ahead = min(max(f.ahead-share*fastest, 0), (1-share)*fastest*float64(doubtTicks))
+
 	pace, urgentPace := rated, f.ratedCalls
 	switch {
 	case f.shortfall > 0:
 		pace = min(max(share*f.shortPace, leastPace), rated)
 		urgentPace = pace
 		if f.shortPace > 0 { // or else the leader is starved
-			pace = min(max(pace, bearable), rated)
+			pace = min(max(f.leastPaceWhenShort(progress), leastPace, bearable), rated)
 		}
 	case f.borrowed < loanTicks-float64(node.Tenth) && f.sinceShortfall >= lingerTicks: // a loan would hide the next shortfall
 		pace = share * rated
@@ -158,6 +171,14 @@ func (f *floor) tick(w *window, progress Progress, bearable float64, trails, bra
 	f.urgentCredit = refill(f.urgentCredit, urgentPace, trails || f.urgentOver > 0)
 	f.offeredCalls -= f.offeredCalls / float64(offerTicks)
 	f.offeredWeight -= f.offeredWeight / float64(offerTicks)
+}
+
+// leastPaceWhenShort keeps the cell at its share on average, and goes below that only as an overload begins.
+func (f *floor) leastPaceWhenShort(progress Progress) float64 {
+	if f.lasted < mostShortfall && f.ahead > share*f.shortPace*float64(creditTicks) && progress.OldestOmission > trailOmission {
+		return leastShare * f.shortPace
+	}
+	return share * f.shortPace
 }
 
 // elapsed counts the ticks that the leader has missed too, since clients go on through them.

@@ -20,7 +20,7 @@ func TestAnOverloadedCellIsKeptBusyWithAShortQueue(t *testing.T) {
 			c.run(long, load(2*capacity))
 			o := c.run(long, load(2*capacity))
 			expectShare(t, fmt.Sprintf("with a capacity of %d and a latency of %d, the load", capacity, latency), o.done["a"], capacity, 0.95, 1.05)
-			if o.longestWait > 5*latency/2+2*node.Tenth { // the known issue F4 asks for less
+			if o.longestWait > latency+2*node.Tenth {
 				t.Errorf("with a capacity of %d and a latency of %d, work waited %d ticks", capacity, latency, o.longestWait)
 			}
 		}

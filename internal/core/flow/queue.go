@@ -100,7 +100,13 @@ type flight struct {
 type Account struct {
 	gateway *flight
 	weight  meta.Weight
+	// shedsUntil is when the name's excess is no longer refused on arrival.
+	shedsUntil node.Ticks
 }
+
+// IsModest reports whether the name's turns are enough for what it asks. The leader cannot tell, and refuses
+// whatever has waited there too long. So such a name's calls are sent once more, into the room that the others' have left.
+func (a *Account) IsModest() bool { return a.gateway.now >= a.shedsUntil }
 
 // Sent counts a call.
 func (a *Account) Sent(weight meta.Weight, urgent bool) {
@@ -136,7 +142,7 @@ type Name[Call any] struct {
 	// listed says that it is in the line or among the held. The other two say that it is in the list of that name.
 	listed, held, backlogged bool
 	// busyAt is the last tick at which it had a call waiting, or the part was in use.
-	shedsUntil, busyAt node.Ticks
+	busyAt node.Ticks
 	// Lease time stands still for its renewals until owedUntil, or until they have all been sent.
 	owedUntil node.Ticks
 }
@@ -317,6 +323,22 @@ func (q *Queue[Call]) releaseUrgent() {
 	q.crowded = !q.hasUrgentRoom()
 }
 
+// releaseStranded serves a name that has had no turn because the part has shrunk below what others have in flight.
+// All such names together get at most half a part more.
+func (q *Queue[Call]) releaseStranded(n *Name[Call]) {
+	if n.queued == 0 || n.held || q.now-n.next().first().since <= hurtTicks || q.stoodStillAt == q.now || n.next().first().Urgent {
+		return
+	}
+	room := q.part/float64(2*len(q.backlogged)) - float64(n.weight)
+	for n.queued > 0 && !q.isOverPace(n, 0) {
+		room -= float64(max(n.next().first().Weight, 1))
+		if room < 0 {
+			return
+		}
+		n.place += q.pass(n, n.next())
+	}
+}
+
 // next is for a name that has a call waiting.
 func (n *Name[Call]) next() *fifo[waiting[Call]] {
 	return &n.calls[slices.IndexFunc(n.calls[:], func(calls fifo[waiting[Call]]) bool { return !calls.empty() })]
@@ -360,6 +382,7 @@ func (q *Queue[Call]) Tick() *wire.Submission {
 	q.backlogged = slices.DeleteFunc(q.backlogged, func(n *Name[Call]) bool {
 		n.served -= n.served / float64(calmTicks)
 		q.followRenewals(n)
+		q.releaseStranded(n)
 		for class := range n.calls {
 			q.expire(n, &n.calls[class])
 		}

@@ -171,3 +171,21 @@ func TestRefusalsEndWithTheOverloadThoughTheLoadComesInBursts(t *testing.T) {
 	}
 	expectNoRefusals(t, o)
 }
+
+// The two fastest seats do the rating in weight, and the third does a third of that.
+func TestAFloodOfUsersGivesWayToAHolderThatCannotDoItsRatedWeight(t *testing.T) {
+	for what, cost := range map[string]Cost{"heavy renames": heavyRename, "listings": longListing} {
+		c := newCell(ratedCalls)
+		c.thirdCapacity = ratedCalls / 3
+		c.users = func() { c.flood(100, cost, 10) }
+		var behind node.Ticks
+		for range 8 * node.Second {
+			if c.run(1).longestLag >= behindTicks {
+				behind++
+			}
+		}
+		if behind > node.Second {
+			t.Errorf("beside %s, the slow holder was behind for %v", what, behind.Duration())
+		}
+	}
+}

@@ -9,7 +9,7 @@ const (
 	// maxDelay keeps the work in flight well within the time for which a gateway waits.
 	maxDelay = 6 * node.Tenth
 	// Seats that have shown nothing are given firstWindow, and as much again for each slackTicks that a commit takes.
-	// Once they have proved slow, that is cut to what they do in slowTicks, but never below leastWindow.
+	// Once they have proved slow, that is cut to what they do in slowTicks and two commits, but never below leastWindow, which grows likewise.
 	firstWindow = 512
 	leastWindow = 64
 	slowTicks   = 2 * node.Tenth
@@ -65,6 +65,8 @@ type window struct {
 	// full counts the ticks since work began to wait for the window, and limited those for the window or the floor.
 	full, limited spell
 
+	plateau plateau
+
 	// helping is the weight that may still be ordered in this tick, once the window has proved full.
 	helping float64
 	// overflow is the weight of renewals and keepalives that may still be ordered without room.
@@ -107,16 +109,21 @@ func (s *spell) tick(holds bool) {
 }
 
 // length is the time whose work the window holds.
-func (w *window) length() node.Ticks { return 2*w.delay + slackTicks }
+func (w *window) length() node.Ticks {
+	if w.plateau.reached {
+		return w.delay + min(w.delay, spareTicks) + slackTicks
+	}
+	return 2*w.delay + slackTicks
+}
 
 func (w *window) size() float64 { return max(w.pace*float64(w.length()), w.least()) }
 
 func (w *window) least() float64 {
-	least := float64(firstWindow)
-	if w.limited.length > provenTicks {
-		least = min(max(w.pace*float64(slowTicks), leastWindow), firstWindow)
+	slowness := 1 + w.commit/float64(slackTicks)
+	if w.limited.length <= provenTicks {
+		return firstWindow * slowness
 	}
-	return least * (1 + w.commit/float64(slackTicks))
+	return min(max(w.pace*(float64(slowTicks)+2*w.commit), leastWindow*slowness), firstWindow*slowness)
 }
 
 // isOpen reports whether any room in the window may be used now.
@@ -145,11 +152,15 @@ func (w *window) tick(progress Progress, done float64, idle, full, braked bool) 
 	w.full.tick(full)
 	w.limited.tick(full || braked)
 	helping := helpingTicks * w.size() / float64(w.length())
+	if w.plateau.reached {
+		helping = plateauHelping * w.plateau.pace
+	}
 	w.helping = min(max(w.helping, -firstWindow)+helping, helping)
 	overflow := overflowShare * w.size()
 	w.overflow = min(max(w.overflow, -overflow)+overflow/float64(w.length()), overflow)
 	w.timeRounds(progress)
 	w.measurePace(max(done, w.done), idle)
+	w.plateau.tick(w)
 }
 
 func (w *window) timeRounds(progress Progress) {

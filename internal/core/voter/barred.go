@@ -20,17 +20,14 @@ func (v *Voter) dropBarred(b *box) {
 		return
 	}
 	all := b.contents
-	b.contents = contents{arrivedAt: all.arrivedAt}
+	b.contents = contents{arrivedAt: all.arrivedAt, secondTry: all.secondTry}
 	barred := &box{class: b.class}
 	for _, w := range all.waiting {
 		into := b
 		if w.isBarred() {
 			into = barred
 		}
-		into.add(Request{
-			Op: w.op, Weight: w.weight, Call: all.calls[w.start:w.end],
-			To: w.to, Tag: w.tag, Resender: w.resender, Account: w.account, Caller: w.caller,
-		})
+		into.adopt(w, all.calls)
 	}
 	v.fail(barred, meta.NoMajority)
 	if b.count == 0 {

@@ -75,6 +75,8 @@ type contents struct {
 	count      int
 	weight     meta.Weight
 	waiting    []waiter
+	// secondTry says that the leader has once had no room for them.
+	secondTry bool
 
 	// arrivedAt is for the traffic alone. Every deadline is in ticks.
 	arrivedAt time.Duration
@@ -133,6 +135,14 @@ func (b *box) add(r Request) {
 	b.replyBytes += mostReplyBytes(r.Op)
 	b.count++
 	b.weight += r.Weight
+}
+
+// adopt adds a request from the calls of another box.
+func (b *box) adopt(w waiter, calls []byte) {
+	b.add(Request{
+		Op: w.op, Weight: w.weight, Call: calls[w.start:w.end],
+		To: w.to, Tag: w.tag, Resender: w.resender, Account: w.account, Caller: w.caller,
+	})
 }
 
 // mostReplyBytes bounds a reply with its length. One that is not bulky holds at

@@ -69,6 +69,7 @@ func (v *Voter) refused(by string, refusal *wire.Refusal) {
 			v.sendAgain(b)
 		case refusal.Reason == wire.Refusal_OVERLOADED:
 			b.sentTo = ""
+			v.retryModest(b)
 			v.fail(b, meta.Overloaded)
 		default:
 			b.sentTo = ""
