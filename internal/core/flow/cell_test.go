@@ -41,6 +41,7 @@ type cell struct {
 	slowestLag          node.Ticks
 	storeLag            uint64
 	shorthanded, twoLag bool
+	successorTrails     bool
 	// users sends their calls in each tick. With it, no call stands for several.
 	users func()
 
@@ -295,7 +296,7 @@ func (c *cell) lag() node.Ticks {
 func (c *cell) tick() {
 	c.longestLag = max(c.longestLag, c.lag())
 	progress := Progress{
-		Proposed: uint64(c.proposed()), Committed: uint64(c.committed), Settled: uint64(c.settled),
+		Proposed: uint64(c.proposed()), Committed: uint64(c.committed), Settled: uint64(c.settled), SuccessorTrails: c.successorTrails,
 		OldestOmission: c.lag(), SlowestStore: c.storeLag, Shorthanded: c.shorthanded, TwoLag: c.twoLag, Now: c.clock,
 	}
 	for _, bundle := range c.gate.Tick(c.backlogs(), progress) {

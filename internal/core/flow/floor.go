@@ -40,6 +40,9 @@ const (
 	loanTicks = float64(10 * node.Second)
 	forgiven  = 0.03
 
+	// A successor that has caught up is waited for during successorTicks more, or all that was held back would hit it at once.
+	successorTicks = node.Second / 2
+
 	// Each sign of a shortfall is believed for a second more than it has lasted, up to mostShortfall.
 	mostShortfall = 8 * node.Second
 	// Seats that do under 1/stallFactor of what they lately did may only be stalling, and have a second to recover.
@@ -60,6 +63,7 @@ const (
 //
 //   - It is offered more than its rating. The floor is then the rating, or less on a loan.
 //   - The two fastest seats fall short of the rating, two variants lag, or the leader is starved. The floor is then a share of their pace.
+//   - One variant has been ejected, and its successor of another trails. The floor is then as above the rating, on the same loan.
 type floor struct {
 	// ratedCalls is the rated load in requests a tick.
 	ratedCalls float64
@@ -70,6 +74,8 @@ type floor struct {
 	// These are excess and over for renewals and keepalives, which have a rating of their own and get no loan.
 	urgentExcess float64
 	urgentOver   node.Ticks
+	// succeeding counts down from when a successor last trailed.
+	succeeding node.Ticks
 	// borrowed is from 0 to loanTicks.
 	borrowed float64
 
@@ -105,7 +111,9 @@ func newFloor(ratedLoad int) floor {
 }
 
 // applies leaves the seats alone while they may be about to show a shortfall.
-func (f *floor) applies() bool { return f.shortfall > 0 || f.over > 0 && f.short == 0 }
+func (f *floor) applies() bool {
+	return f.shortfall > 0 || f.succeeding > 0 || f.over > 0 && f.short == 0
+}
 
 // rated is the rated load in weight a tick, for requests like those that are being offered.
 func (f *floor) rated() float64 {
@@ -140,6 +148,10 @@ func (f *floor) tick(w *window, progress Progress, bearable float64, trails, bra
 	f.excess = max(f.excess-rated*f.elapsed(progress), 0)
 	f.followOffers(rated, braked, hurt)
 	f.followShortfall(rated, w, progress, braked, hurt)
+	f.succeeding = max(f.succeeding-1, 0)
+	if progress.SuccessorTrails {
+		f.succeeding = successorTicks
+	}
 
 	owed := min(max(f.offeredWeight, 0)/float64(offerTicks)/rated, 1)
 	if braked {
@@ -164,7 +176,10 @@ func (f *floor) tick(w *window, progress Progress, bearable float64, trails, bra
 		if f.shortPace > 0 { // or else the leader is starved
 			pace = min(max(f.leastPaceWhenShort(progress), leastPace, bearable), rated)
 		}
-	case f.borrowed < loanTicks-float64(node.Tenth) && f.sinceShortfall >= lingerTicks: // a loan would hide the next shortfall
+	case f.borrowed >= loanTicks-float64(node.Tenth):
+	case f.succeeding > 0:
+		pace = min(max(share*rated, bearable), rated)
+	case f.sinceShortfall >= lingerTicks: // a loan would hide the next shortfall
 		pace = share * rated
 	}
 	f.credit = refill(f.credit, pace, trails)

@@ -43,6 +43,8 @@ type Progress struct {
 	Shorthanded bool
 	// TwoLag is set while a holder and a challenger of another variant both fail to keep the pace. One of them is honest.
 	TwoLag bool
+	// SuccessorTrails is set while the third vote waits for an executor of another variant than the one that was just ejected.
+	SuccessorTrails bool
 	// Now is the leader's monotonic clock.
 	Now time.Duration
 }

@@ -70,7 +70,7 @@ func (l *leader) hearDemand(gateway string, demand *wire.Demand) {
 
 func (l *leader) tickGate() {
 	progress := flow.Progress{
-		Proposed: l.nextRound() - 1, Committed: l.state.Round, Settled: l.judge.Settled(),
+		Proposed: l.nextRound() - 1, Committed: l.state.Round, Settled: l.judge.Settled(), SuccessorTrails: l.judge.SuccessorTrails(),
 		OldestOmission: l.judge.OldestOmission(), Shorthanded: l.judge.Shorthanded(), TwoLag: l.judge.TwoLag(), Now: l.env.Now(),
 	}
 	progress.SecondStore, progress.SlowestStore = l.judge.StoreLags()

@@ -32,6 +32,8 @@ type Entry struct {
 	advancedAt node.Ticks
 	// watchedAt is when its warden last reported.
 	watchedAt node.Ticks
+	// startedAt is when its warden first told of its present process, and openingAt when that last said that it was opening its store.
+	startedAt, openingAt node.Ticks
 	// expectedAt is when it was last given a new place.
 	expectedAt node.Ticks
 }
@@ -75,6 +77,9 @@ func (c *Census) Hear(from *node.Peer, status *wire.Status) {
 	if status.Applied != e.Status.GetApplied() {
 		e.advancedAt = c.ticks
 	}
+	if status.Opening != nil {
+		e.openingAt = c.ticks
+	}
 	e.Peer = from
 	e.Status = status
 	e.heardAt = c.ticks
@@ -86,6 +91,9 @@ func (c *Census) Watch(processes *wire.Processes) {
 		e := c.Of(process.Id)
 		if process.Incarnation/incarnation.Generation < e.Process.GetIncarnation()/incarnation.Generation {
 			continue // from a machine that the node has left
+		}
+		if process.Instance != e.Process.GetInstance() {
+			e.startedAt = c.ticks
 		}
 		e.Process = process
 		e.watchedAt = c.ticks
@@ -107,6 +115,12 @@ func (c *Census) Opening(id string) bool {
 	opening := c.Of(id).Status.GetOpening()
 	return c.Hears(id) && opening != nil && opening.Seconds < maxOpeningSeconds
 }
+
+// Running is how long a node's warden has told of its present process.
+func (c *Census) Running(id string) node.Ticks { return c.ticks - c.Of(id).startedAt }
+
+// OpenedIn is how much of that time it has taken to open its store.
+func (c *Census) OpenedIn(id string) node.Ticks { return max(c.Of(id).openingAt-c.Of(id).startedAt, 0) }
 
 // Silence is the time since an executor's last status.
 func (c *Census) Silence(id string) node.Ticks { return c.ticks - c.Of(id).heardAt }

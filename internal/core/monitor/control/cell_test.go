@@ -85,6 +85,8 @@ type puppet struct {
 	replayed      *wire.Replayed
 	// opening is what one that is hung says all the same.
 	opening *wire.Opening
+	// restarts counts the processes that began with a new warden, which saw no exit.
+	restarts uint64
 
 	// The rest is its work in the seat that it took in this epoch.
 	epoch, voted, attested uint64
@@ -132,7 +134,7 @@ func (p *puppet) peer() *node.Peer {
 
 // announce tells the census what a puppet and its warden have to say.
 func (c *cell) announce(p *puppet) {
-	process := &wire.Process{Id: p.id, Instance: p.instance, Exited: p.instance - 1, Incarnation: p.incarnation, Damaged: p.damaged, SetAside: p.setAside, Waiting: p.waiting}
+	process := &wire.Process{Id: p.id, Instance: p.instance + p.restarts, Exited: p.instance - 1, Incarnation: p.incarnation, Damaged: p.damaged, SetAside: p.setAside, Waiting: p.waiting}
 	process.Machine, process.Site, process.Outdated = p.machine, strings.TrimRight(p.machine, "0123456789"), p.outdated
 	process.KeepBytes = p.room
 	if p.down {
@@ -142,10 +144,10 @@ func (c *cell) announce(p *puppet) {
 	peer := p.peer()
 	c.census.Link(peer, !p.down)
 	if p.opening != nil {
-		c.census.Hear(peer, &wire.Status{Instance: p.instance, Opening: p.opening})
+		c.census.Hear(peer, &wire.Status{Instance: p.instance + p.restarts, Opening: p.opening})
 	}
 	if !p.down && p.habit != "hung" {
-		status := &wire.Status{Phase: wire.Status_WHOLE, Applied: p.claims, Instance: p.instance, Stranded: p.stranded, KeptBytes: p.keptBytes, Replayed: p.replayed}
+		status := &wire.Status{Phase: wire.Status_WHOLE, Applied: p.claims, Instance: p.instance + p.restarts, Stranded: p.stranded, KeptBytes: p.keptBytes, Replayed: p.replayed}
 		if held := c.state.Checkpoint(p.claims); held != nil && !p.flushing {
 			status.Durability = p.says(wire.Statement_DURABILITY, p.claims, held.Hash)
 			status.Durability.Subject = wire.Number(held.Round)
@@ -384,7 +386,7 @@ func (c *cell) rangeAfter(start []byte) []byte {
 // executing reports whether a puppet has a seat and the checkpoint to start from.
 func (c *cell) executing(p *puppet) bool {
 	i := c.judge.SeatOf(p.peer())
-	if i < 0 || p.down || c.state.Seats[i].Instance != p.instance || c.state.Seats[i].Base > c.state.Certified || p.habit == "cut-off" && c.state.Seats[i].Base > p.holds {
+	if i < 0 || p.down || c.state.Seats[i].Instance < p.instance || c.state.Seats[i].Base > c.state.Certified || p.habit == "cut-off" && c.state.Seats[i].Base > p.holds {
 		return false
 	}
 	if seat := c.state.Seats[i]; p.epoch != seat.Epoch {

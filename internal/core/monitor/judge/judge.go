@@ -23,9 +23,10 @@ type Judge struct {
 	now    node.Ticks
 
 	// tenures[i] belongs to state.Seats[i], and is nil while that place is empty.
-	tenures []*tenure
-	votes   votes
-	early   []earlyReport
+	tenures     []*tenure
+	votes       votes
+	early       []earlyReport
+	successions [wire.SeatCount]succession
 	// returning are the executors that have not caught up since they were last out of hearing, or held back.
 	returning map[string]bool
 	// awaitsStore is set while a full cell waits for a store.
@@ -62,6 +63,7 @@ func (j *Judge) Committed(round *wire.Round) {
 	}
 	if round.Control != nil {
 		j.proposed = nil
+		j.beginSuccessions(round.Control)
 		j.followPlaces()
 	}
 }
@@ -83,6 +85,7 @@ func (j *Judge) Tick(owed Obligations, strain Strain) {
 		}
 	}
 	j.noteTwoLag()
+	j.followSuccessions()
 }
 
 // Now is the number of ticks so far.

@@ -124,6 +124,7 @@ func (d *draft) changeHolder(seat int) {
 	standing := d.judge.Standing(holder)
 	replacement := d.replacement(seat)
 	switch {
+	case standing.Late() && replacement != nil && d.stillStarting(holder, replacement):
 	case holder.Empty() && replacement != nil:
 		d.promote(seat, replacement)
 	case standing.Late() && replacement != nil && d.outdoes(replacement, standing):

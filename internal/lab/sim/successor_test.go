@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"ledgerline/internal/core/wire"
+	"ledgerline/internal/fault"
+)
+
+// The load is within the rating, and the two seats that are left can do it. No standby can until it is warm.
+func TestThreeVoteSoonThoughEverySuccessorIsTooColdForTheLoad(t *testing.T) {
+	const offered, coldWrite, span = 8000, 500 * time.Microsecond, 7 * time.Second
+	stage(t, func(c cast) {
+		inReserve := func(e *site) bool {
+			return !slices.ContainsFunc(c.seats, func(s *site) bool { return s.Variant == e.Variant })
+		}
+		if !slices.ContainsFunc(c.standbys, inReserve) {
+			return // a successor of the same variant may be the same liar
+		}
+		c.offer("load", offered, span+time.Second)
+		c.runUntil(c.now + time.Second)
+		c.set(fault.Setting{Kind: fault.SlowWrites, Span: coldWrite}, span, c.standbys...)
+		c.keepDown(span, c.seats[0])
+		var shortUntil time.Duration
+		for lostAt := c.now; c.broken == nil && c.now-lostAt < span; c.runUntil(c.now + lookEvery) {
+			if c.oracle.view.Voting < wire.SeatCount {
+				shortUntil = c.now - lostAt
+			}
+		}
+		if shortUntil >= restoreLimit {
+			c.violate(Restored, "under three seats voted %v after the fault", shortUntil)
+		}
+		c.runUntil(c.now + 3*time.Second)
+	})
+}
