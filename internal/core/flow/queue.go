@@ -50,7 +50,7 @@ type Cost struct {
 	Weight, Price meta.Weight
 	// Urgent is for a renewal or a keepalive.
 	Urgent bool
-	// Continues says that it is a later step of a request, and goes before its name's new ones.
+	// Continues says that it is a later step of a request, and takes turns with its name's new ones, however many those are.
 	Continues bool
 }
 
@@ -137,6 +137,8 @@ type Name[Call any] struct {
 	calls [3]fifo[waiting[Call]]
 	// queued is the price of all those, and served about that of those which left in the last calmTicks.
 	queued, served float64
+	// continuing is the part of queued that is of calls that continue. The others may pass those by the price of the last, which is othersTurn.
+	continuing, othersTurn float64
 	// place is the price that it has been served, on the scale of front. due adds its next call, and orders the line.
 	place, due float64
 	// listed says that it is in the line or among the held. The other two say that it is in the list of that name.
@@ -211,7 +213,7 @@ func (q *Queue[Call]) Sheds(n *Name[Call], cost Cost) (reply []byte) {
 }
 
 func (n *Name[Call]) room() float64 {
-	return max(n.served*float64(shedTicks)/float64(calmTicks), leastQueue)
+	return max(n.served*float64(shedTicks)/float64(calmTicks), leastQueue) + n.continuing
 }
 
 // Hold keeps a call until its turn.
@@ -223,6 +225,7 @@ func (q *Queue[Call]) Hold(n *Name[Call], cost Cost, call Call) {
 		q.urgent++
 	case cost.Continues:
 		class = 1
+		n.continuing += float64(cost.Price)
 	}
 	// What a user asks for beyond its pace must not put the cell over its rating.
 	offered := !cost.Urgent && !n.held
@@ -341,6 +344,9 @@ func (q *Queue[Call]) releaseStranded(n *Name[Call]) {
 
 // next is for a name that has a call waiting.
 func (n *Name[Call]) next() *fifo[waiting[Call]] {
+	if n.othersTurn > 0 && n.calls[0].empty() && !n.calls[2].empty() {
+		return &n.calls[2]
+	}
 	return &n.calls[slices.IndexFunc(n.calls[:], func(calls fifo[waiting[Call]]) bool { return !calls.empty() })]
 }
 
@@ -354,6 +360,12 @@ func (q *Queue[Call]) pass(n *Name[Call], calls *fifo[waiting[Call]]) (price flo
 		n.credit -= price
 	}
 	n.served += price
+	switch calls {
+	case &n.calls[1]:
+		n.othersTurn = price
+	case &n.calls[2]:
+		n.othersTurn = max(n.othersTurn-price, 0)
+	}
 	if w.Urgent && calls.empty() {
 		n.owedUntil = 0
 	}
@@ -366,6 +378,8 @@ func (q *Queue[Call]) take(n *Name[Call], calls *fifo[waiting[Call]]) waiting[Ca
 	n.queued -= float64(w.Price)
 	if w.Urgent {
 		q.urgent--
+	} else if w.Continues {
+		n.continuing -= float64(w.Price)
 	}
 	return w
 }

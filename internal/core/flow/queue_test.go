@@ -347,3 +347,25 @@ func TestAUsersRenewalsPassWhileItsWritesAreHeldUp(t *testing.T) {
 	})
 	expectAbout(t, "renewals", l.passed["ada renews"], int(15*node.Tenth))
 }
+
+// An administrator's name may stand for many clients, of which one reads large xattrs without end.
+func TestAFloodOfFollowUpsLeavesItsNamesOtherCallsTheirTurns(t *testing.T) {
+	l := newLone(firstWindow)
+	l.send("admin", meta.OpStat, 1, 1)
+	step := CostOf(meta.OpGetXattr, meta.HeavyWeight, 0)
+	step.Continues = true
+	steps := 0
+	l.run(5*node.Second, func() {
+		l.capacity = 0
+		if l.now%node.Tenth == 0 {
+			l.capacity = meta.HeavyWeight
+			l.send("admin", meta.OpStat, 1, 5)
+		}
+		for ; steps-l.passed["steps"]-l.refused["steps"] < 30; steps++ {
+			submit(l.Queue, l.names["admin"], step, call{Cost: step, name: "steps", from: l.names["admin"]})
+		}
+	})
+	if l.refused["admin"] > 0 || l.passed["steps"] < 25 {
+		t.Errorf("%v passed, and %d of the other calls were refused", l.passed, l.refused["admin"])
+	}
+}

@@ -15,14 +15,49 @@ const (
 	followUpTicks = 60 * node.Second
 	// maxSearches ends the pursuit of a file that keeps moving.
 	maxSearches = 8
+	// A connection's follow-ups count as a flood once it has fewFollowUps waiting.
+	fewFollowUps = 8
 )
 
 // followUps are one caller's. They belong to the actor.
 type followUps struct {
 	// running never exceeds the caller's quota.
 	running int
-	// waiting is oldest first. The caller's quota of calls bounds it.
-	waiting []*followUp
+	// waiting has the floods apart from the rest, each oldest first. The two take turns, so that
+	// one client of a name cannot have the others refused. The caller's quota of calls bounds them.
+	waiting [2][]*followUp
+	turn    int
+	// waitingOf counts them by connection.
+	waitingOf map[*identity]int
+}
+
+func (f *followUps) add(e *followUp) {
+	if f.waitingOf == nil {
+		f.waitingOf = map[*identity]int{}
+	}
+	line := min(f.waitingOf[e.who]/fewFollowUps, 1)
+	f.waiting[line] = append(f.waiting[line], e)
+	f.waitingOf[e.who]++
+}
+
+// take returns a follow-up that is late, or with room the one whose turn it is; or nil.
+func (f *followUps) take(room bool) *followUp {
+	for _, line := range [...]int{f.turn, 1 - f.turn} {
+		waiting := f.waiting[line]
+		if len(waiting) == 0 || !room && !waiting[0].isLate() {
+			continue
+		}
+		e := waiting[0]
+		waiting[0], f.waiting[line] = nil, waiting[1:]
+		if f.waitingOf[e.who]--; f.waitingOf[e.who] == 0 {
+			delete(f.waitingOf, e.who)
+		}
+		if !e.isLate() {
+			f.turn = 1 - line
+		}
+		return e
+	}
+	return nil
 }
 
 // followUp is a request that is heavy, or that was answered NEEDS_HEAVY or
@@ -78,21 +113,22 @@ func (who *identity) Resend(r voter.Request, why meta.Code) {
 
 func (e *followUp) enqueue() {
 	a := e.who.account
-	a.followUps.waiting = append(a.followUps.waiting, e)
+	a.followUps.add(e)
 	e.who.gateway.startFollowUps(a)
 }
 
-// startFollowUps gives a caller's free turns to the follow-ups that have waited longest.
+func (e *followUp) isLate() bool {
+	return e.who.gateway.ticks-e.since > followUpWaitTicks && !e.tookEffect
+}
+
+// startFollowUps gives a caller's free turns to the follow-ups that wait.
 func (g *gateway) startFollowUps(a *account) {
-	for len(a.followUps.waiting) > 0 {
-		e := a.followUps.waiting[0]
-		late := g.ticks-e.since > followUpWaitTicks && !e.tookEffect
-		if !late && a.followUps.running >= a.quota.followUps {
+	for {
+		e := a.followUps.take(a.followUps.running < a.quota.followUps)
+		if e == nil {
 			return
 		}
-		a.followUps.waiting[0] = nil
-		a.followUps.waiting = a.followUps.waiting[1:]
-		if late {
+		if e.isLate() {
 			g.overQuota.Add(1)
 			e.to.Deliver(e.tag, tooManyCalls.Reply())
 			continue

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"google.golang.org/grpc/credentials"
@@ -113,5 +114,26 @@ func TestABulkyReadThatWaitedTooLongIsRefused(t *testing.T) {
 	s.refuseAll()
 	if s.replies[meta.Overloaded] != 2000-sent || len(s.env.bundles) > 0 || ada.window.taken != 0 {
 		t.Errorf("the replies were %v, and %d places are still taken", s.replies, ada.window.taken)
+	}
+}
+
+func TestACallersConnectionsTakeTurnsAtHeavyRequests(t *testing.T) {
+	s, ada := newStalled(), newAccount("ada", userQuota)
+	send := func(count int, to voter.Recipient) {
+		who := newIdentity(s.gateway, meta.Caller{}, credentials.TLSInfo{}, ada)
+		r := meta.Request{Op: meta.OpStat, Path: "/f", Flags: meta.Heavy}
+		for range count {
+			s.submit(who, voter.Request{Op: r.Op, Weight: r.Weight(), Call: r.Append(slices.Clone(who.encoded)), To: to})
+		}
+	}
+	bystander := &stalled{replies: map[meta.Code]int{}}
+	send(100, s)
+	send(1, bystander)
+	s.Flush()
+	for range 4 {
+		s.refuseAll()
+	}
+	if bystander.replies[meta.NoMajority] != 1 {
+		t.Errorf("its call has not reached the cell after %d of the flood's", s.replies[meta.NoMajority])
 	}
 }

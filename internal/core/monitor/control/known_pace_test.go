@@ -1,0 +1,38 @@
+//go:build known
+
+package control
+
+import (
+	"testing"
+
+	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
+)
+
+// journal/bugs/J80-slow-or-lying.md explains these.
+
+func TestThreeVoteThoughOneOfThreeVariantsCannotDoTheLoad(t *testing.T) {
+	c := loadedCell("a1", "b1", "c1", "a2", "b2", "c2")
+	c.setSpeed(750, "c")
+	c.runBraking(fullLoad/2, 30*node.Second)
+	if c.judge.Voting() < wire.SeatCount {
+		t.Errorf("the third seat is behind by %v", c.judge.Behind(2).Duration())
+	}
+}
+
+func TestAHolderThatIsBarelyTooSlowIsNotOvertakenByItsEqual(t *testing.T) {
+	c := loadedCell("a1", "b1", "c1", "a2", "b2", "c2")
+	c.setSpeed(980, "c")
+	c.runBraking(fullLoad/2, 60*node.Second)
+	if len(c.state.Ejections) > 0 {
+		t.Errorf("an equal overtook it %d times", len(c.state.Ejections))
+	}
+}
+
+func TestALiarThatAlwaysTrailsLosesItsSeat(t *testing.T) {
+	c := loadedCell("a1", "b1", "c1", "d1")
+	c.obey(t, "c1: become trailing", "run 60s")
+	if c.state.Holds("c1") {
+		t.Errorf("it keeps its seat: %s", c.status())
+	}
+}
