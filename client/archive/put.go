@@ -128,8 +128,10 @@ type placing struct {
 	partial string
 	// found is what had its name there, or nil.
 	found *meta.Attr
-	// hasTwin says that a file with the right contents has its name, and is to give way unasked only for the sake of a link.
+	// hasTwin says that a file with the right contents has its name, and is to give way unasked only for the sake of a link, or of a vault's lock.
 	hasTwin bool
+	// seal is nil unless its copy waits for that write, to be locked by a vault.
+	seal *meta.Request
 }
 
 func (p *placing) request(op meta.Op, name string) *meta.Request {
@@ -185,7 +187,7 @@ func (p *putter) locateTop(ctx context.Context, top *placing, remote string) (er
 		return errNeedsOwnPath
 	}
 	top.name = cmp.Or(name, ".")
-	top.in.attr, err = p.Session.MkdirAll(ctx, cmp.Or(parent, "/"), 0o755)
+	top.in.attr, err = p.Session.MkdirAll(client.PassingRoot(ctx), cmp.Or(parent, "/"), 0o755)
 	if err == nil {
 		top.in.inVault, err = p.isVault(ctx, top.in.attr)
 	}
