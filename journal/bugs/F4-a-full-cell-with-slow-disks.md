@@ -21,7 +21,7 @@ Any change of pace ends that for twenty delays. This is the slack for jitter tha
 | When a gateway's part shrank below what a heavy name had in flight, nobody there had a turn for over a second. | After 0.6 s a name with little in flight may pass. |
 | The least window of slow seats grew by four times the time of a commit. | It grows by twice that. |
 
-With commits and votes each delayed by 0.1 to 0.4 s, two capacities, and the light name at either gateway, 256 runs refused it a weight of 6,688. They now refuse 52, all at 0.3 s or more.
+With commits and votes each delayed by 0.1 to 0.4 s, two capacities, and the light name at either gateway, 256 runs refused it a weight of 6,724. They now refuse 52, all at 0.3 s or more.
 
 **What failed.** A smaller window alone left a fifth of the test's refusals. Letting bundles wait at the leader for as long as an answer could still come in time gained nothing.
 

@@ -27,6 +27,7 @@ func TestAModestNamesCallGetsASecondTryAtAFullLeader(t *testing.T) {
 		if !queue.Passes(&heavy, cost) || !queue.Passes(&modest, cost) {
 			t.Fatal("an empty queue holds calls back")
 		}
+		queue.See(&wire.View{Budget: &wire.Budget{Window: 1}}, "g1")
 		queue.Hold(&heavy, cost, Request{})
 		for range node.Second + 1 {
 			modest.Answered(0, false, true)

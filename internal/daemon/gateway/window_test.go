@@ -130,7 +130,7 @@ func TestACallersConnectionsTakeTurnsAtHeavyRequests(t *testing.T) {
 	send(100, s)
 	send(1, bystander)
 	s.Flush()
-	for range 4 {
+	for range 12 {
 		s.refuseAll()
 	}
 	if bystander.replies[meta.NoMajority] != 1 {
