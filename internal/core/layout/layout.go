@@ -4,6 +4,7 @@ package layout
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"ledgerline/internal/core/incarnation"
@@ -16,6 +17,11 @@ type Choice struct {
 	Folder *wire.CellLayout
 	// Committed is the latest that the warden knows the cell to have, or nil.
 	Committed *wire.CellLayout
+	// RecoveredAt is the recovery that began the log which Committed is from, and FolderRecoveredAt the last
+	// that the folder knows of. A recovery may go back to an earlier layout, so serials count only within one log.
+	RecoveredAt, FolderRecoveredAt uint64
+	// Unclaimed is what AwaitsClaim says. The folder may then be a rival's, and is neither begun nor offered.
+	Unclaimed bool
 }
 
 // InForce returns the layout to run.
@@ -30,35 +36,60 @@ func (c *Choice) InForce() *wire.CellLayout {
 // MayBegin reports whether a node of that layout may be given the first key of its generation. Until
 // the warden has heard from the cell, that may commit a layout which gives it to another machine.
 func (c *Choice) MayBegin(id string) bool {
-	return c.Committed != nil || c.Folder.Signature == nil || c.Folder.Node(id).GetMoves() == 0
+	return c.Committed != nil || c.Folder.Signature == nil || !c.Unclaimed && c.Folder.Node(id).GetMoves() == 0
 }
 
 // Hear takes the latest report of each of a cell's monitors, just after one has sent a new one.
-// It reports whether Committed has changed.
+// It reports whether Committed or RecoveredAt has changed.
 func (c *Choice) Hear(reports map[string]*wire.DisposalReport, from string, monitors int) bool {
-	next := reports[from].Layout
-	unable := 0
+	next, recoveredAt := reports[from].Layout, reports[from].Reach.GetRecoveredAt()
+	if recoveredAt > c.RecoveredAt && next != nil {
+		c.Committed, c.RecoveredAt = next, recoveredAt
+		return true
+	}
+	unable, unrecovered := 0, 0
 	for _, report := range reports {
 		isFresh := time.Duration(reports[from].AskedAt-report.AskedAt).Abs() < time.Second
 		if isFresh && !report.KeepsLayouts {
 			unable++
 		}
+		if isFresh && report.Reach.GetRecoveredAt() < c.RecoveredAt {
+			unrecovered++
+		}
 	}
-	if unable > monitors/2 && c.Folder.Signature != nil {
+	// That monitor missed a recovery, unless no log of the recovery is left.
+	if recoveredAt < c.RecoveredAt && unrecovered < monitors {
+		next = nil
+	}
+	if unable > monitors/2 && c.Folder.Signature != nil && !c.Unclaimed {
 		next = c.Folder
 	}
 	if next == nil || next.Serial < c.Committed.GetSerial() || bytes.Equal(next.Signature, c.Committed.GetSignature()) {
 		return false
 	}
-	c.Committed = next
+	c.Committed, c.RecoveredAt = next, min(c.RecoveredAt, recoveredAt)
 	return true
 }
 
 // Tell adds to a warden's report the layouts that a monitor lacks, by that one's last report. Both that and
 // proposed, which is from `deploy`, may be nil. The committed one is among them, since a recovered log has none.
+// What may be from before that recovery is left out.
 func (c *Choice) Tell(p *wire.Processes, last *wire.DisposalReport, proposed *wire.CellLayout) {
-	p.LayoutSignature = c.Committed.GetSignature()
-	for _, l := range []*wire.CellLayout{c.Committed, c.Folder, proposed} {
+	var known []*wire.CellLayout
+	recoveredAt := last.GetReach().GetRecoveredAt()
+	missedRecovery := c.RecoveredAt < recoveredAt && c.Committed != nil && last.KeepsLayouts
+	if c.Folder.Signature != nil && (last == nil || missedRecovery) {
+		// A monitor never goes back from a generation that it has been told of.
+		p.Processes = slices.DeleteFunc(slices.Clone(p.Processes), func(p *wire.Process) bool { return p.Incarnation > incarnation.Generation })
+	}
+	if c.RecoveredAt >= recoveredAt {
+		p.LayoutSignature = c.Committed.GetSignature()
+		known = append(known, c.Committed)
+	}
+	if c.FolderRecoveredAt >= recoveredAt && !c.Unclaimed {
+		known = append(known, c.Folder)
+	}
+	for _, l := range append(known, proposed) {
 		if last.GetKeepsLayouts() && l.GetSignature() != nil && l.Serial > last.LayoutSerial {
 			p.Offers = append(p.Offers, l)
 		}

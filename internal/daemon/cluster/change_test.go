@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	rule "ledgerline/internal/core/layout"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
 )
 
@@ -92,6 +94,87 @@ func TestOnlyTheAuthoritySignsALayout(t *testing.T) {
 			if err != nil || read.IsSigned(authority.Trust()) {
 				t.Errorf("the signature holds with %s (%v)", edited, err)
 			}
+		}
+	}
+}
+
+func TestAMachineCannotTakeTheHostOfAnothersNodes(t *testing.T) {
+	running, _ := arrive(t, planOf(3, 0, 1), nil)
+	renamed, swapped := planOf(3, 0, 1), planOf(3, 0, 1)
+	renamed.Hosts[0].Name = "renamed"
+	swapped.Hosts[0].Address, swapped.Hosts[1].Address = swapped.Hosts[1].Address, swapped.Hosts[0].Address
+	for _, p := range []*Plan{renamed, swapped} {
+		_, whole := p.Prepare(running)
+		_, _, step := p.Place(running)
+		if whole == nil || step == nil {
+			t.Errorf("%+v: the whole change gives %v, and one step %v", p.Hosts, whole, step)
+		}
+	}
+}
+
+// Each cell commits a move that was planned without the other's.
+func TestMovesOfTwoCellsNeverTakeOnePort(t *testing.T) {
+	running, _ := arrive(t, planOf(3, 0, 2), nil)
+	var addresses []string
+	for _, c := range running.Cells {
+		next := running.After([]Move{c.Node("m1").moveTo(c.Name, &Host{Name: "spare", Address: "spare"})})
+		addresses = append(addresses, next.Cell(c.Name).Node("m1").Links)
+	}
+	if addresses[0] == addresses[1] {
+		t.Errorf("both get %s", addresses[0])
+	}
+}
+
+func TestAChangePartsTwoNodesThatHaveOnePort(t *testing.T) {
+	p := planOf(3, 0, 2)
+	running, _ := arrive(t, p, nil)
+	here := running.nodesOn(p.Hosts[0].Name)
+	displaced := here[len(here)-1]
+	displaced.Links = here[0].Links
+	moves, err := p.Moves(running)
+	if err != nil || len(moves) != 1 || moves[0].IsMade(running) {
+		t.Fatalf("the moves are %v (%v)", moves, err)
+	}
+	next := running.After(moves)
+	if next.isDisplaced(next.Cells[1].Node(displaced.ID)) || !moves[0].IsMade(next) {
+		t.Errorf("after %v the nodes are %+v", moves, next.Cells[1].Nodes)
+	}
+}
+
+func TestTwoCopiesOfTheFolderThatAddOneCellMakeNoTwins(t *testing.T) {
+	running, _ := arrive(t, planOf(3, 0, 1), nil)
+	add := func(only int) *Layout {
+		p := planOf(3, 0, 2)
+		for i := range p.Hosts {
+			p.Hosts[i].Cells = []string{"cell-0"}
+		}
+		p.Hosts[only].Cells = nil
+		l, err := p.Prepare(running)
+		if only == 0 {
+			l, _, err = p.Place(running)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.Cells[1].Lineage.Signature = []byte("signed")
+		return l
+	}
+	begins := func(folder, committed *Layout) bool {
+		c := rule.Choice{Folder: folder.Of(&folder.Cells[1])}
+		c.Unclaimed = rule.AwaitsClaim("cell-1", folder.Of(&folder.Cells[0]), committed.Of(&committed.Cells[0]), false)
+		c.Hear(map[string]*wire.DisposalReport{"m1": {}, "m2": {}}, "m2", 3)
+		return c.MayBegin("m1")
+	}
+	for winner := range 2 {
+		won, lost := add(winner), add(1-winner)
+		if begins(won, running) || !begins(won, won) || begins(lost, won) || lost.Of(&lost.Cells[0]).Follows(won.Of(&won.Cells[0])) {
+			t.Error("the cell does not begin by the committed claim alone")
+		}
+		caughtUp := lost.Clone()
+		caughtUp.Cells[0] = won.Cells[0]
+		caughtUp.KeepClaims(lost)
+		if !begins(caughtUp, won) || !slices.Equal(caughtUp.Cells[1].Nodes, won.Cells[1].Nodes) {
+			t.Errorf("the copy that lost goes on with %+v", caughtUp.Cells[1].Nodes)
 		}
 	}
 }

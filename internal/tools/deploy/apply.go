@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"ledgerline/internal/core/disk"
+	"ledgerline/internal/core/layout"
+	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/meta"
@@ -102,7 +104,7 @@ func Foresee(plan *cluster.Plan, running *cluster.Layout) (*cluster.Layout, []cl
 }
 
 func (a *applying) act(ctx context.Context) error {
-	err := a.checkWardens()
+	err := cmp.Or(a.checkNewHosts(), a.checkWardens())
 	if err != nil {
 		return err
 	}
@@ -135,6 +137,17 @@ func (a *applying) act(ctx context.Context) error {
 func (a *applying) isOff(machine string) bool {
 	m, known := a.layout.Machine(machine)
 	return known && !m.Awaited && !a.survey.Answers(machine)
+}
+
+// checkNewHosts refuses a new machine whose host turns out to be another spelling of one that has nodes.
+func (a *applying) checkNewHosts() error {
+	for _, m := range a.layout.Machines {
+		var holder otherMachine
+		if m.Awaited && !a.plan.GivesUp(a.layout, m) && errors.As(a.survey.failures[m.Name], &holder) && !a.layout.IsEmpty(string(holder)) {
+			return cluster.HostIsTaken(m.Name, string(holder))
+		}
+	}
+	return nil
 }
 
 // checkWardens refuses to go on while a warden is at work but out of reach: one of the last release would never hear of the change.
@@ -175,6 +188,7 @@ func (a *applying) planChange(plan *cluster.Plan, prepared *cluster.Layout) erro
 	if err != nil {
 		return err
 	}
+	moves = append(moves, a.rekeyings(prepared, moves)...)
 	for _, m := range moves {
 		view := a.survey.view(m.Cell)
 		switch {
@@ -192,6 +206,21 @@ func (a *applying) planChange(plan *cluster.Plan, prepared *cluster.Layout) erro
 		return err
 	}
 	return disk.Replace(osdisk.Dir(a.folder), changeName, text)
+}
+
+// rekeyings gives a new generation, in its place, to each executor that is not among some moves and whose
+// present one the cell has barred. A recovery from a folder from before the executor's removal leaves it so.
+func (a *applying) rekeyings(l *cluster.Layout, moves []cluster.Move) (more []cluster.Move) {
+	for _, c := range l.Cells {
+		for _, member := range a.survey.view(c.Name).GetMembers() {
+			n := c.Node(member.GetId())
+			isMoved := slices.ContainsFunc(moves, func(m cluster.Move) bool { return m.Cell == c.Name && m.Node == member.GetId() })
+			if n != nil && !isMoved && member.Role == wire.Member_DOWN && layout.HasLeft(n.Identity(c.Name).Incarnation, member.Decommissioned) {
+				more = append(more, n.Rekeying(c.Name))
+			}
+		}
+	}
+	return more
 }
 
 // unfinished returns what is left to wait for once every move is committed.

@@ -47,6 +47,9 @@ type Certifier struct {
 	asked uint64
 	// uncut are the dissents that ended unchecked before their last checkpoint was cut.
 	uncut []*wire.Dissent
+	// settled are the dissents that the proposed entry ends because the certified history is known to be right.
+	settled  []*wire.Dissent
+	logBytes uint64
 
 	straggler      string
 	stragglerUntil node.Ticks
@@ -57,7 +60,7 @@ func New(cell *node.Cell, s *state.State, heard *census.Census, j *judge.Judge, 
 	return &Certifier{
 		cell: cell, state: s, census: heard, judge: j, draw: draw,
 		polls: map[uint64]*judge.Statements{}, attested: map[string]uint64{}, inherited: s.Certified, oldestInherited: s.Forgotten(),
-		audits: audits{cursor: s.AuditCursor, missed: map[string]int{}}, covered: map[string]*coverage{},
+		audits: audits{cursor: s.AuditCursor, missed: map[string]int{}}, covered: inheritCoverage(s.Suspects),
 		waits: map[uint64]replayWait{},
 	}
 }
@@ -65,6 +68,9 @@ func New(cell *node.Cell, s *state.State, heard *census.Census, j *judge.Judge, 
 // Committed follows a control entry, which may be nil, that the state has just applied.
 func (c *Certifier) Committed(entry *wire.Control) {
 	c.noteOutvotes(entry)
+	if entry != nil {
+		c.findRefuted()
+	}
 	if entry.GetCut() {
 		c.cutAt = c.judge.Now()
 		for _, open := range c.audits.open {

@@ -51,17 +51,19 @@ func (t *tenure) agreed() uint64 { return max(t.matched, t.AfterRound) }
 func (t *tenure) hasMatched(round uint64) bool { return t.AfterRound < round && round <= t.matched }
 
 // HeldAt returns the last checkpoint that an executor may apply, if it is held back.
-// A holder or challenger never is.
+// A holder or challenger never is, nor the trusted copy: the others are rebuilt from it, and no third vote comes before that.
 func (j *Judge) HeldAt(executor string) (checkpoint uint64, held bool) {
 	s := j.state
-	owed := s.NextReplay(executor)
+	bases := j.replayBases(executor)
 	switch {
 	case !s.HasRearguards() || s.SeatOf(executor) >= 0:
 		return 0, false
 	case s.Frozen(executor):
 		return 0, true
-	case owed != nil:
-		return owed.Base, true
+	case executor == s.Trusted:
+		return 0, false
+	case len(bases) > 0:
+		return slices.Min(bases), true
 	}
 	copies := j.spareCopies(executor)
 	if !j.isRearguard(executor, copies) {
@@ -112,6 +114,7 @@ func (j *Judge) isRearguard(executor string, copies []string) bool {
 // Unvoted returns a dissent without an answer for each holder or challenger that an entry removes or passes over,
 // if that leaves rounds after the covered checkpoint on which no three variants have voted. One that was
 // outvoted has a dissent for them already, unless that begins where the rearguards no longer wait.
+// Those that stay become witnesses only once they have matched (Voters), since one of them may yet be outvoted.
 func (j *Judge) Unvoted(entry *wire.Control, covered uint64) (dissents []*wire.Dissent) {
 	var leaving []*tenure
 	var staying []*wire.Seat
@@ -138,11 +141,6 @@ func (j *Judge) Unvoted(entry *wire.Control, covered uint64) (dissents []*wire.D
 		}
 		if d.Through <= d.Base || d.Through <= j.state.LastCut() && j.state.Checkpoint(d.Through).GetRound() <= agreed {
 			continue
-		}
-		for _, seat := range staying {
-			if j.state.Holds(seat.Executor) && seat.Base <= d.Base {
-				d.Witnesses = append(d.Witnesses, seat.Executor)
-			}
 		}
 		dissents = append(dissents, d)
 	}
