@@ -50,7 +50,7 @@ type Cost struct {
 	Weight, Price meta.Weight
 	// Urgent is for a renewal or a keepalive.
 	Urgent bool
-	// Continues says that it is a later step of a request, and goes before its name's new ones.
+	// Continues says that it is a later step of a request, and takes turns with its name's new ones, however many those are.
 	Continues bool
 }
 
@@ -100,7 +100,13 @@ type flight struct {
 type Account struct {
 	gateway *flight
 	weight  meta.Weight
+	// shedsUntil is when the name's excess is no longer refused on arrival.
+	shedsUntil node.Ticks
 }
+
+// IsModest reports whether the name's turns are enough for what it asks. The leader cannot tell, and refuses
+// whatever has waited there too long. So such a name's calls are sent once more, into the room that the others' have left.
+func (a *Account) IsModest() bool { return a.gateway.now >= a.shedsUntil }
 
 // Sent counts a call.
 func (a *Account) Sent(weight meta.Weight, urgent bool) {
@@ -131,12 +137,14 @@ type Name[Call any] struct {
 	calls [3]fifo[waiting[Call]]
 	// queued is the price of all those, and served about that of those which left in the last calmTicks.
 	queued, served float64
+	// continuing is the part of queued that is of calls that continue. The others may pass those by the price of the last, which is othersTurn.
+	continuing, othersTurn float64
 	// place is the price that it has been served, on the scale of front. due adds its next call, and orders the line.
 	place, due float64
 	// listed says that it is in the line or among the held. The other two say that it is in the list of that name.
 	listed, held, backlogged bool
 	// busyAt is the last tick at which it had a call waiting, or the part was in use.
-	shedsUntil, busyAt node.Ticks
+	busyAt node.Ticks
 	// Lease time stands still for its renewals until owedUntil, or until they have all been sent.
 	owedUntil node.Ticks
 }
@@ -205,7 +213,7 @@ func (q *Queue[Call]) Sheds(n *Name[Call], cost Cost) (reply []byte) {
 }
 
 func (n *Name[Call]) room() float64 {
-	return max(n.served*float64(shedTicks)/float64(calmTicks), leastQueue)
+	return max(n.served*float64(shedTicks)/float64(calmTicks), leastQueue) + n.continuing
 }
 
 // Hold keeps a call until its turn.
@@ -217,6 +225,7 @@ func (q *Queue[Call]) Hold(n *Name[Call], cost Cost, call Call) {
 		q.urgent++
 	case cost.Continues:
 		class = 1
+		n.continuing += float64(cost.Price)
 	}
 	// What a user asks for beyond its pace must not put the cell over its rating.
 	offered := !cost.Urgent && !n.held
@@ -317,8 +326,27 @@ func (q *Queue[Call]) releaseUrgent() {
 	q.crowded = !q.hasUrgentRoom()
 }
 
+// releaseStranded serves a name that has had no turn because the part has shrunk below what others have in flight.
+// All such names together get at most half a part more.
+func (q *Queue[Call]) releaseStranded(n *Name[Call]) {
+	if n.queued == 0 || n.held || q.now-n.next().first().since <= hurtTicks || q.stoodStillAt == q.now || n.next().first().Urgent {
+		return
+	}
+	room := q.part/float64(2*len(q.backlogged)) - float64(n.weight)
+	for n.queued > 0 && !q.isOverPace(n, 0) {
+		room -= float64(max(n.next().first().Weight, 1))
+		if room < 0 {
+			return
+		}
+		n.place += q.pass(n, n.next())
+	}
+}
+
 // next is for a name that has a call waiting.
 func (n *Name[Call]) next() *fifo[waiting[Call]] {
+	if n.othersTurn > 0 && n.calls[0].empty() && !n.calls[2].empty() {
+		return &n.calls[2]
+	}
 	return &n.calls[slices.IndexFunc(n.calls[:], func(calls fifo[waiting[Call]]) bool { return !calls.empty() })]
 }
 
@@ -332,6 +360,12 @@ func (q *Queue[Call]) pass(n *Name[Call], calls *fifo[waiting[Call]]) (price flo
 		n.credit -= price
 	}
 	n.served += price
+	switch calls {
+	case &n.calls[1]:
+		n.othersTurn = price
+	case &n.calls[2]:
+		n.othersTurn = max(n.othersTurn-price, 0)
+	}
 	if w.Urgent && calls.empty() {
 		n.owedUntil = 0
 	}
@@ -344,6 +378,8 @@ func (q *Queue[Call]) take(n *Name[Call], calls *fifo[waiting[Call]]) waiting[Ca
 	n.queued -= float64(w.Price)
 	if w.Urgent {
 		q.urgent--
+	} else if w.Continues {
+		n.continuing -= float64(w.Price)
 	}
 	return w
 }
@@ -360,6 +396,7 @@ func (q *Queue[Call]) Tick() *wire.Submission {
 	q.backlogged = slices.DeleteFunc(q.backlogged, func(n *Name[Call]) bool {
 		n.served -= n.served / float64(calmTicks)
 		q.followRenewals(n)
+		q.releaseStranded(n)
 		for class := range n.calls {
 			q.expire(n, &n.calls[class])
 		}
