@@ -9,9 +9,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 
 | ID | What may happen | Source |
 |---|---|---|
-| J51 | One user's 2,048 gRPC calls can hold about 0.7 GB of a gateway's memory, and a padded chain of certificates about 0.3 MB for each connection. Both are by arithmetic. A hundred users took one trusted node to 5.2 GiB. | bugs/C2, Fix; bugs/C1, Attacked; hostile-users.md, Measured. **unconfirmed** |
-| J52 | Many users together can fill the tables of sessions, handles, leases and retry records for all other users. About 46 names take every handle, and six readers all the locks that a file's readers may have. | SECURITY.md, Clients; bugs/P6, Cost; bugs/S26a. **unconfirmed** |
-| J56 | A liar that lags on purpose can hold an overloaded cell to a quarter of what it can do, and one whose leader is short of processor time to 1,100 requests a second. | SECURITY.md, Judging; waiting-for-the-slowest.md, What remains. **read** (`flow/floor.go`) |
 | J57 | A user who may write beneath a watched directory can push an unread event out of an auditor's feed, by making many more. The reader gets `CURSOR_EXPIRED`, and the record of who did what is gone. | bugs/S18, Cost; bugs/C9, What is left. **read** (`spec/SPEC.md`) |
 
 ## Crashes and hangs
@@ -21,20 +18,13 @@ In the last column, **read** means that the mechanism was seen in the named file
 | J65 | The live tables at their limits take 0.9 to 2.2 GB in a variant, and all users' retry records 190 MB, while an executor may be given as little as 256 MiB. So load within the quotas may make executors run out of memory. That was not tried. | bugs/S3, Cost; the last sections of variant-lsm.md, -btree, -isam and -pagelog; memory-outside-the-heap.md. **unconfirmed** |
 | J70 | In a small pool, one absent executor, or a liar that confirms nothing, keeps the log from being trimmed. The cell refuses all requests at 1 GiB of log, or after 2.3 to 8.6 hours if it is quiet, and cannot be exported. | bugs/L1, Cost; ALERTS.md, The monitors' log. **read** (`monitor/loadcontrol.go`, `monitor/certify/pace.go`) See `TestAFullLogSaysSoAndTakesNoIdleRounds`. |
 | J75 | A liar's folder can make `recover` hold up to 2 GiB for each of its executors, and cost a warden a few times 512 MB and minutes of one core. A warden that runs out of memory takes its machine's nodes with it. | bugs/R17, Attacked; bugs/O1-stores-ahead-of-the-history, Attacked. **read** (`recovery/gather.go`, for `recover`) |
-| J76 | An administrator, or five users together, whose small replies suddenly turn large can overflow a link between a seat and a gateway. | PROMISES.md, last section. **read** (`gateway/window.go`) |
 | J79 | While one honest copy is away, a liar can pause an upgrade or a rotation of keys, including the upgrade that would patch it. It can also keep a working executor from being moved or rebuilt. | PROMISES.md, last section; SECURITY.md, Judging; turns.md; against JUDGE10. **read** (`warden/turn.go`) |
 
 ## Other broken promises
 
 | ID | What may happen | Source |
 |---|---|---|
-| J80 | In a cell of three variants, a holder that cannot do the load which the other two can falls ever further behind. Only two seats vote for as long as that load lasts. | a-rating-that-is-too-high.md, What remains. **read** (`flow/floor.go`) |
-| J81 | At 200 million files, healthy executors lose their seats: one in three fills, and three under load. Two or three more do whenever all restart, since a store takes 3 to 8 s to open. The promise is "No healthy executor is ejected". | SCALE.md; the-stand-in.md; what-remains.md, Keeping the cell serving. **read** (`monitor/seating/seating.go`, for the opening) |
 | J82 | The brief's 2 billion files have never been held by these variants. That run was dropped because a tenth of the size failed under faults. The 200 million were never read back, and 40,000 connections were tried only on a million files, for 12 s. | SCALE.md; the-stand-in.md; B12. **unconfirmed** |
-| J83 | Three votes can take over 5 s in more ways than F1 says: 5.1 s after overlapping faults, and by reasoning about 6 s in a full cell whose reserve variant lies. The first variants took 7.2 and 14.8 s at 110 million files. `make test` only logs this limit. | waiting-for-the-slowest.md, What remains; PROMISES.md, last sections. **unconfirmed** |
-| J86 | An overload of a starved gateway ends mostly in `OUTCOME_UNKNOWN`, and not in the promised refusal. After the mend, two runs still had 292,921 and 202,777 unknown writes beside about 18,000 that were done, and the test passed. | rare-failures.md, No refusal from a starved cell; starvation.md, What remains. **unconfirmed** See `TestACellThatCannotKeepUpStaysWhole`. |
-| J87 | A healthy holder also loses its seat if it stays cut off from one gateway, if it restarts just as a gateway falls silent, or to an equal if it is under 4% too slow. By reading, a read that is slow in every variant can hold up earlier votes as N9 did. | PROMISES.md, last section; votes-that-last.md, Overtaking; bugs/N9. **unconfirmed** |
-| J88 | A liar keeps its seat while it runs no timers and only repeats the cell's decisions, leaves some reports out, or stays just under half a second behind. A standby that answers no audits still counts as a copy. The brief has any executor ejected that fails to report. | SECURITY.md, Judging; duties.md, Timer reports; independent-checks.md, Changes to tests since 01824be. **read** (`monitor/obligation/samples.go`, for the reports) |
 | J90 | One hostile user has raised a bystander's p99 by up to 4.9 times, and by 20 times for one who arrived during the attack. The promise is at most twice. | PROMISES.md, last section; hostile-users.md. **unconfirmed** |
 | J91 | "An upgrade gives clients no error, and ejects nobody." But a write without a session on a restarting gateway ends as `OUTCOME_UNKNOWN`, and restarting a warden ends its executors. After the switch, mounts and programs of 0.4.0 cannot read newly saved files of 8 MiB or more. | UPGRADING.md; versions.md, What is left; CHANGELOG.md, On mounts. **unconfirmed** |
 | J95 | `tail -f` is not told that another machine has rewritten its file, if the mount cannot see it or its process has two such descriptors. The other cases are [fixed](bugs/J95-tail-beside-an-idle-reader.md). | **read** (`mount/rewind.go`) |
@@ -53,7 +43,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 | J107 | Three outages of 6, 6 and 12 s without three votes were never explained: "we cannot say that they are cured". The judge and the variants have been replaced since. | bugs/K14, Still open. **unconfirmed** |
 | J108 | In one whole run on an overloaded machine ten tests failed, and the lab called one ejection false. For two the cause is only likely, and one kept no log. Two earlier whole runs on a busy machine had 21 and 3 failures. | rare-failures.md, The other eight. **unconfirmed** See `TestRepeatedPoisonLeavesThreeWayVoting`, `TestPoolRefillsAfterEachFault`, `TestMappingGivesTheRightAnswers`, `TestAWholeMachineIsRolledBack`, `TestTheHeaviestNameIsRefusedFirst`. |
 | J109 | Three cases see refusals or unknown outcomes at a load average of 300 to 440, which were never traced. | what-remains.md, Keeping the cell serving. **unconfirmed** See `TestActiveIsReplaced/withhold_replies`, `TestFaultsOfStoresAndTimersAreFoundInEveryVariant`. |
-| J110 | One run in six failed with the cell on one busy core: a flood of reads of large xattrs had other clients of the same name refused. The cure "is not built". | PROMISES.md, last section; moving-to-specification-2.md, What went wrong. **unconfirmed** See `TestLargeRepliesDisturbNobodyElse`. |
 | J111 | A test of a client that does not read failed once, and its log is lost. A limit of the kernel was then lifted for it, though nobody knows that this was the cause. | rare-failures.md, Found by reading. **unconfirmed** See `TestABareClientThatDoesNotReadIsBoundedAndDelaysNobody`. |
 | J112 | Two failures were mended on a cause that was only inferred: reads refused after 2 s as a new gateway came up, in one run of eight; and saves that crawled, with a failed `collect`, after a leader's pause (R18g). | committed-layouts.md, Checks; bugs/R18g. **unconfirmed** See `TestWatchReplacesTheMachineOfEachGatewayInTurn`. |
 | J113 | Each of these was seen once and not traced: a cell took 85 s of the allowed 90 to become whole; writes waited for three seconds after an ejection (drawn workload 109131); 16,591 requests were unknown or took over 10 s where refusals were due; and a test got `NO_MAJORITY` at a load average of 137. | promise-checks.md, commits b0d8cb95 to 1a9b2105; what-faults-cost.md; leaving-a-gateway.md, Later runs; bugs/collect-walked-the-tree. **unconfirmed** See `TestCollectorNeverTakesMovedForGone`. |
