@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -87,5 +88,78 @@ func TestAReaderNeverReadsOnFromADraftIntoARewrite(t *testing.T) {
 		_, err := reader.Read(make([]byte, page))
 		r.want(err, syscall.ESTALE)
 		r.want(failureOfReadAt(byOffset, page), syscall.ESTALE)
+	}
+}
+
+func TestASyncFreesOnlyADescriptorThatHasMovedOn(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for at, outcome := range map[int]error{2: syscall.ESTALE, 4: nil} {
+		name := fmt.Sprint(at)
+		r.ok(there.write(name, "0123"))
+		file := r.open(here.path(name))
+		r.ok(useFile(there.path(name), os.O_WRONLY, writingAt("X", at)))
+		must(file.Stat())
+		for range 2 {
+			r.ok(file.Sync())
+			r.want(writingAt("!", at)(file), outcome)
+			must(os.ReadFile(file.Name()))
+		}
+	}
+}
+
+func TestARewriteInStepsIsOneRewrite(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	rewrite := func() {
+		r.ok(there.write("f", "AAAA"))
+		r.appendTo(there.path("f"), "BBBB")
+		must(os.Stat(here.path("f")))
+	}
+	r.ok(errors.Join(there.write("f", ""), os.Truncate(there.path("f"), 8)))
+	writer := r.open(here.path("f"))
+	rewrite()
+	r.want(writingAt("!", 6)(writer), syscall.ESTALE)
+
+	r.ok(there.write("f", "01234567"))
+	reader := r.openWith(here.path("f"), os.O_RDONLY)
+	readAt(reader, 0, 4)
+	rewrite()
+	r.ok(exec.Command("flock", "-s", here.path("f"), "true").Run())
+	r.want(failureOfReadAt(reader, 4), syscall.ESTALE)
+}
+
+func TestADescriptorThatOnlyWritesGoesByTheReadsOfItsProcess(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for name, happen := range map[string]func(file *os.File, save func()){
+		"beside an idle reader": func(file *os.File, save func()) {
+			r.openWith(file.Name(), os.O_RDONLY)
+			save()
+		},
+		"after a child's write": func(file *os.File, save func()) {
+			child := exec.Command("printf", "0")
+			child.Stdout = file
+			r.ok(child.Run())
+			save()
+		},
+		"after a read and a merge": func(file *os.File, save func()) {
+			r.holds(file.Name(), "0123")
+			r.ok(writingAt("0", 0)(file))
+			save()
+			r.ok(file.Sync())
+		},
+	} {
+		r.ok(there.write(name, "0123"))
+		file := r.openWith(here.path(name), os.O_WRONLY)
+		happen(file, func() { r.ok(useFile(there.path(name), os.O_WRONLY, writingAt("X", 2))) })
+		must(exec.Command("cat", file.Name()).Output())
+		if err := writingAt("!", 2)(file); !errors.Is(err, syscall.ESTALE) {
+			t.Errorf("%s, a stranger's read lets a write give %v", name, err)
+		}
+		must(os.ReadFile(file.Name()))
+		if err := errors.Join(writingAt("!", 2)(file), file.Close()); err != nil {
+			t.Errorf("%s, its process's read leaves it with %v", name, err)
+		}
 	}
 }

@@ -101,7 +101,7 @@ func (fs *filesystem) read(h *handle, in *fuse.ReadIn, buffer []byte) (count int
 	if n.draft == nil && source == n.scratch {
 		_ = fs.reckon(n, n.baseAttr()) // at worst the read does not count for a later write
 	}
-	h.noteRead(contents.Extent{Start: offset, End: offset + int64(count)}, in.Pid)
+	fs.noteRead(h, contents.Extent{Start: offset, End: offset + int64(count)}, in.Pid)
 	if isIntoPages(in) {
 		h.view.fills.note(contents.Extent{Start: offset, End: offset + int64(in.Size)}, in.Pid)
 		fs.rememberPages(h.view, h.view.pages.NoteRead, buffer[:count], offset)

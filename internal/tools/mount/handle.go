@@ -463,7 +463,7 @@ func (fs *filesystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	}
 	err = cmp.Or(err, loss)
 	if err == nil {
-		h.noteSync()
+		fs.acceptSynced(h)
 	}
 	fs.updateKernel(h.node)
 	h.setLeastEnd(h.view.leastKernelSize())

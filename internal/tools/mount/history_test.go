@@ -21,18 +21,19 @@ func TestASavedWriteOfTheSameBytesIsNotOverwritten(t *testing.T) {
 		conflicts bool
 		want      string
 	}{
-		"alone":             {2, []save{{0, "a=1", 0}}, true, old},
-		"beside a change":   {2, []save{{0, "a=1 b=2", 0}}, true, "a=1 b=2"},
-		"before more saves": {2, []save{{0, "a=1", 0}, {0, "2", 6}, {os.O_APPEND, "!", 0}}, true, "a=1 b=2!"},
-		"there and back":    {2, []save{{0, "2", 2}, {0, "1", 2}, {0, "2", 6}}, true, "a=1 b=2"},
-		"the whole file":    {2, []save{{os.O_TRUNC, old, 0}}, true, old},
-		"a rewrite":         {2, []save{{os.O_TRUNC, "a=1 b=2", 0}}, true, "a=1 b=2"},
-		"a longer rewrite":  {2, []save{{os.O_TRUNC, "", 0}, {os.O_APPEND, old, 0}, {os.O_APPEND, "!", 0}}, true, old + "!"},
-		"an append":         {2, []save{{os.O_APPEND, "!", 0}}, false, "a=X b=1!"},
-		"appended zeros":    {8, []save{{os.O_APPEND, "\x00\x00", 0}}, true, old + "\x00\x00"},
-		"a distant zero":    {8, []save{{0, "\x00", 8}}, true, old + "\x00\x00"},
-		"elsewhere":         {2, []save{{0, "b=1", 4}}, false, "a=X b=1"},
-		"beyond a hole":     {8, []save{{0, "!", 9}}, false, old + "\x00X!"},
+		"alone":              {2, []save{{0, "a=1", 0}}, true, old},
+		"beside a change":    {2, []save{{0, "a=1 b=2", 0}}, true, "a=1 b=2"},
+		"before more saves":  {2, []save{{0, "a=1", 0}, {0, "2", 6}, {os.O_APPEND, "!", 0}}, true, "a=1 b=2!"},
+		"there and back":     {2, []save{{0, "2", 2}, {0, "1", 2}, {0, "2", 6}}, true, "a=1 b=2"},
+		"the whole file":     {2, []save{{os.O_TRUNC, old, 0}}, true, old},
+		"a rewrite":          {2, []save{{os.O_TRUNC, "a=1 b=2", 0}}, true, "a=1 b=2"},
+		"a longer rewrite":   {2, []save{{os.O_TRUNC, "", 0}, {os.O_APPEND, old, 0}, {os.O_APPEND, "!", 0}}, true, old + "!"},
+		"a rewrite in steps": {6, []save{{os.O_TRUNC, "a=2", 0}, {0, " b", 3}, {os.O_APPEND, "=1", 0}}, true, "a=2 b=1"},
+		"an append":          {2, []save{{os.O_APPEND, "!", 0}}, false, "a=X b=1!"},
+		"appended zeros":     {8, []save{{os.O_APPEND, "\x00\x00", 0}}, true, old + "\x00\x00"},
+		"a distant zero":     {8, []save{{0, "\x00", 8}}, true, old + "\x00\x00"},
+		"elsewhere":          {2, []save{{0, "b=1", 4}}, false, "a=X b=1"},
+		"beyond a hole":      {8, []save{{0, "!", 9}}, false, old + "\x00X!"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)

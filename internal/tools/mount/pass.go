@@ -2,10 +2,7 @@ package mount
 
 import (
 	"cmp"
-	"fmt"
-	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"syscall"
 
@@ -172,19 +169,6 @@ func (fs *filesystem) passOf(h *handle, size int64, isBystander func(*handle) bo
 		return nil
 	}
 	return pass
-}
-
-// positionsIn returns those of a thread's descriptors of a file.
-func (fs *filesystem) positionsIn(thread uint32, n *node) (positions []int64) {
-	dir := fmt.Sprintf("/proc/%d/fd/", thread)
-	entries, _ := os.ReadDir(dir) // the thread may be hidden from the mount
-	for _, entry := range entries {
-		descriptor, err := strconv.ParseUint(entry.Name(), 10, 32)
-		if err == nil && fs.inodeAt(dir+entry.Name()) == n.inode {
-			positions = append(positions, systemCall{thread: thread}.positionOf(descriptor))
-		}
-	}
-	return positions
 }
 
 func (h *handle) currentBrokenPass() *brokenPass {

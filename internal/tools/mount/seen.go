@@ -21,6 +21,8 @@ import (
 type sight struct {
 	// read covers what it may have read since it was opened.
 	read contents.Extents
+	// readByProcess is the same for the process of one that only writes.
+	readByProcess contents.Extents
 	// unseen covers what other clients have written up to the contents named by basis, and it has not been shown. It may not change those bytes.
 	unseen contents.Extents
 	basis  meta.Attr
@@ -77,7 +79,7 @@ func (n *node) noteCut(size int64) {
 }
 
 // noteRead takes note that a thread's read through a handle has shown its view some bytes.
-func (h *handle) noteRead(shown contents.Extent, thread uint32) {
+func (fs *filesystem) noteRead(h *handle, shown contents.Extent, thread uint32) {
 	n, v := h.node, h.view
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -88,7 +90,13 @@ func (h *handle) noteRead(shown contents.Extent, thread uint32) {
 			other.read.Cover(shown)
 			other.answered.Store(true)
 		}
-		if other.view == v && v.kept == nil && other.unseen.Overlaps(shown) && h.readsFor(other) {
+		if !fs.readsFor(h, other) {
+			continue
+		}
+		if other != h {
+			other.readByProcess.Cover(shown)
+		}
+		if v.kept == nil {
 			other.unseen.Remove(shown)
 		}
 	}
@@ -97,13 +105,16 @@ func (h *handle) noteRead(shown contents.Extent, thread uint32) {
 	}
 }
 
-// readsFor reports whether a handle's reads count as a writer's. One that cannot read goes by those of its process, or by all if that is unknown.
-func (h *handle) readsFor(writer *handle) bool {
+// readsFor reports whether a handle's reads count as a writer's. One that cannot read goes by those of its process, or by all if that is hidden.
+// If its latest user has ended, it goes by those of any process that may have it.
+func (fs *filesystem) readsFor(h, writer *handle) bool {
 	if writer.reads() {
 		return writer == h
 	}
-	process := writer.usingProcess()
-	return process == 0 || process == h.process
+	if process := writer.usingProcess(); process != 0 {
+		return process == h.process
+	}
+	return !isSeen(writer.thread.Load()) || h.process == 0 || fs.hasWriteOnly(h.process, h.node)
 }
 
 // usingProcess returns the latest to have opened, written or synced it, or 0.
@@ -139,11 +150,23 @@ func (h *handle) noteOpen() {
 	h.broken = nil
 }
 
-// noteSync lets a handle write to the version that it has saved itself, except where it has read an older one.
-func (h *handle) noteSync() {
-	h.node.mu.Lock()
-	defer h.node.mu.Unlock()
-	h.unseen = h.unseen.Within(h.read)
+// acceptSynced lets a handle write to the version that it has synced, except where it has read an older one, or still can.
+func (fs *filesystem) acceptSynced(h *handle) {
+	n := h.node
+	n.work.Lock()
+	defer n.work.Unlock()
+	if newest := n.stored(); h.access == meta.Read|meta.Write && n.draft == nil && h.view.keptVersion() == nil {
+		_ = fs.reckon(n, newest) // at worst the sync does not count for a later write
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if h.view.kept == nil {
+		read := h.read
+		if !h.reads() {
+			read = h.readByProcess
+		}
+		h.unseen = h.unseen.Within(read)
+	}
 }
 
 // noteLock is for a lock, whose holder knows that the file may have changed. An fcntl lock is a whole process's. It needs the work lock.
@@ -155,7 +178,7 @@ func (n *node) noteLock(taken lock) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, h := range n.handles {
-		h.sight = sight{read: h.read, basis: n.attr}
+		h.sight = sight{read: h.read, readByProcess: h.readByProcess, basis: n.attr}
 		h.view.latest.unseen = nil
 		if h.takesLocks {
 			h.broken = nil

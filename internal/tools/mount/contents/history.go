@@ -152,6 +152,8 @@ func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size, mtime int
 	grown := Extent{min(int64(file.Size), size), size}
 	if e.whole || h.filled == grown.Start && slices.Equal(written.Within(Extents{grown}), Extents{grown}) {
 		h.filled = size
+		// Whoever has seen a save since began finds these bytes by the size. To all others they are new, however long the file was.
+		h.add(written.Within(Extents{grown}), h.began)
 		written.Remove(grown)
 		if file.Size == 0 && len(written) == 0 {
 			return nil
@@ -183,7 +185,19 @@ func (h *History) add(written Extents, save uint64) {
 		writes = writes[excess:]
 	}
 	slices.SortFunc(writes, func(a, b savedWrite) int { return cmp.Compare(a.Start, b.Start) })
-	h.writes = writes
+	h.writes = joined(writes)
+}
+
+// joined makes one of the neighbours that belong to the same save.
+func joined(writes []savedWrite) (fewer []savedWrite) {
+	for _, w := range writes {
+		if last := len(fewer) - 1; last >= 0 && fewer[last].End == w.Start && fewer[last].save == w.save {
+			fewer[last].End = w.End
+		} else {
+			fewer = append(fewer, w)
+		}
+	}
+	return fewer
 }
 
 // encode gives triples of varints: began, forgotten and filled, and then each write's distance from the one before, its length and its save.

@@ -1,0 +1,42 @@
+package mount
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+)
+
+// This file is about who has a file open. Linux does not tell the mount when a descriptor is inherited.
+
+func descriptorPath(thread uint32, descriptor uint64) string {
+	return fmt.Sprintf("/proc/%d/fd/%d", thread, descriptor)
+}
+
+// descriptorsIn returns a thread's descriptors of a file.
+func (fs *filesystem) descriptorsIn(thread uint32, n *node) (descriptors []uint64) {
+	entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", thread)) // the thread may be hidden from the mount
+	for _, entry := range entries {
+		descriptor, err := strconv.ParseUint(entry.Name(), 10, 32)
+		if err == nil && fs.inodeAt(descriptorPath(thread, descriptor)) == n.inode {
+			descriptors = append(descriptors, descriptor)
+		}
+	}
+	return descriptors
+}
+
+// positionsIn returns those of a thread's descriptors of a file.
+func (fs *filesystem) positionsIn(thread uint32, n *node) (positions []int64) {
+	for _, descriptor := range fs.descriptorsIn(thread, n) {
+		positions = append(positions, systemCall{thread: thread}.positionOf(descriptor))
+	}
+	return positions
+}
+
+// hasWriteOnly reports whether any of them is write-only, which the mode of its link shows.
+func (fs *filesystem) hasWriteOnly(thread uint32, n *node) bool {
+	return slices.ContainsFunc(fs.descriptorsIn(thread, n), func(descriptor uint64) bool {
+		link, err := os.Lstat(descriptorPath(thread, descriptor))
+		return err == nil && link.Mode()&0o600 == 0o200
+	})
+}
