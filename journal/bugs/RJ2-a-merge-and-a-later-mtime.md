@@ -27,3 +27,7 @@ A save that replaces the file has no list, and the cell may date one that is not
 ## Test
 
 `TestAMergeKeepsAnMtimeThatWasSetAfterEveryWrite` in `internal/tools/mount`, seen to fail without the fix.
+
+## Attacked
+
+A time that is set after a rewrite is still replaced, as the script in `test/known` now shows.

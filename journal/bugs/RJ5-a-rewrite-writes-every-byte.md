@@ -25,3 +25,7 @@ Each save of an append reads and durably stores a small list. An unsaved write a
 ## Test
 
 Two cases of `TestASavedWriteOfTheSameBytesIsNotOverwritten` in `internal/tools/mount`, seen to fail without the fix.
+
+## Attacked
+
+A rewrite in several saves still counted only in part: [RW2](RW2-a-rewrite-in-steps.md). Two mounts and one of 0.5.0 appended to a small and a large file beside `collect`, and lost nothing. So it was with 0.4.0 and a small file.

@@ -29,3 +29,7 @@ A mapping still moves on if it shares its version with the locker or a writer, s
 ## Test
 
 `TestAnotherProcessesLockTearsNoMappingAndNoReadByOffset` in `internal/tools/mount`, seen to fail without the fix.
+
+## Attacked
+
+A change in place still tears both readers, as the script in `test/known` now shows. A rewrite in several saves tore a `pread` too ([RW2](RW2-a-rewrite-in-steps.md)), and still does if it leaves holes.

@@ -27,3 +27,7 @@ The writer may map the file after her open, or in another process than the one t
 ## Test
 
 `TestALockedFileThatAWriterHasMappedOpensOnlyByName` in `internal/tools/mount`, seen to fail without the fix.
+
+## Attacked
+
+A writer who maps the file after her open still shows her unsaved text, as the script in `test/known` now shows.

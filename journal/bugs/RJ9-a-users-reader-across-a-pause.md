@@ -23,3 +23,7 @@ Such an open costs the fetch, of less than 8 MiB, even if nothing is read.
 ## Test
 
 A case of `TestANamelessFileOutlivesAPauseAndEndsWithItsClose` in `internal/tools/mount`, seen to fail without the fix.
+
+## Attacked
+
+Only by reading, which found nothing.

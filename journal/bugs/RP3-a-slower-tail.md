@@ -27,3 +27,7 @@ A reader that is idle and does not poll still ends a waiter after 5 s. Linux has
 ## Test
 
 `TestAWaiterThatPollsSeldomHoldsNoOtherBack` in `internal/tools/mount`, seen to fail without the fix.
+
+## Attacked
+
+An idle reader still ends `tail -f`, as the script in `test/known` now shows.

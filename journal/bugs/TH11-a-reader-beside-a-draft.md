@@ -27,3 +27,7 @@ A mapping is moved on by a write on its own machine, as the manual says.
 ## Test
 
 `TestAReaderNeverReadsOnFromADraftIntoARewrite` in `internal/tools/mount`, seen to fail without the fix.
+
+## Attacked
+
+Only by reading, and through [RW2](RW2-a-rewrite-in-steps.md), which hid from these passes too that a file was replaced.

@@ -29,3 +29,7 @@ By reading: if a session is older than the lost rounds, its client is not told o
 ## Test
 
 `TestAMountForgetsWhatTheCellHasLost` in `internal/tools/mount`, seen to fail without the fix.
+
+## Attacked
+
+Only by reading, which found nothing.

@@ -29,3 +29,8 @@ By reading: a mapping may still write over an unseen write that changed no byte 
 ## Test
 
 `TestNothingThatOthersDoLetsADescriptorUndoASave` in `internal/tools/mount`, seen to fail without the fix.
+
+## Attacked
+
+Syncs, strangers' reads, inherited descriptors and hidden contents gave [RW1 and RW3 to RW6](RW1-what-frees-a-descriptor.md), and a file of holes gave [RW2](RW2-a-rewrite-in-steps.md).
+A few hundred random series of calls on two mounts lost no byte, but did not meet those bugs either. A mapping does write over another mount's bytes once its page has been fetched again, which counts as a read.

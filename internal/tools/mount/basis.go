@@ -80,7 +80,8 @@ func (fs *filesystem) reckon(n *node, newer meta.Attr) error {
 // changesBetween covers the bytes that were written, zeroed or cut off between two versions.
 func (fs *filesystem) changesBetween(n *node, old, newer *meta.Attr) (contents.Extents, error) {
 	if isHidden(old) || isHidden(newer) {
-		if old.Size == newer.Size && old.Mtime == newer.Mtime {
+		mayBeRewrite := isHidden(newer) && old.Version != newer.Version && old.Mode == newer.Mode
+		if old.Size == newer.Size && old.Mtime == newer.Mtime && !mayBeRewrite {
 			return nil, nil // the mount's own chmod may have hidden or shown them
 		}
 		return contents.Extents{beyond(0)}, nil

@@ -62,3 +62,12 @@ func TestAHiddenChangeOfTheSameSizeIsNotOverwritten(t *testing.T) {
 	r.want(file.Close(), syscall.ESTALE)
 	r.holds(admin.path("f"), "new")
 }
+
+func TestAHiddenRewriteOfTheSameSizeAndTimeIsNotCutOff(t *testing.T) {
+	r := newRig(t)
+	admin, user := othersFile(r, 0o622)
+	file, mtime := r.openWith(user.path("f"), os.O_WRONLY), must(os.Stat(admin.path("f"))).ModTime()
+	r.ok(admin.write("f", "new"))
+	r.ok(os.Chtimes(admin.path("f"), mtime, mtime))
+	r.want(file.Truncate(0), syscall.ESTALE)
+}
