@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -161,5 +162,43 @@ func TestADescriptorThatOnlyWritesGoesByTheReadsOfItsProcess(t *testing.T) {
 		if err := errors.Join(writingAt("!", 2)(file), file.Close()); err != nil {
 			t.Errorf("%s, its process's read leaves it with %v", name, err)
 		}
+	}
+}
+
+func TestASyncDoesNotForgetAReadFromAStrangersPages(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("f", "0123"))
+	writer, reader := r.openWith(here.path("f"), os.O_WRONLY), r.openWith(here.path("f"), os.O_RDONLY)
+	must(exec.Command("cat", here.path("f")).Output())
+	readAt(reader, 0, 4)
+	r.ok(writingAt("0", 0)(writer))
+	r.ok(useFile(there.path("f"), os.O_WRONLY, writingAt("X", 2)))
+	r.ok(writer.Sync())
+	r.want(writingAt("!", 2)(writer), syscall.ESTALE)
+}
+
+func TestAReadDoesNotGoThroughAllDescriptorsOfItsProcess(t *testing.T) {
+	const descriptors = 500
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("f", "0123"))
+	child := exec.Command("printf", "0")
+	child.Stdout = r.openWith(here.path("f"), os.O_WRONLY)
+	r.ok(child.Run())
+	for range descriptors {
+		r.open(os.DevNull)
+	}
+	r.openWith(here.path("f"), os.O_RDONLY)
+	handles := here.fs.handles.all()
+	reader, writer := handles[slices.IndexFunc(handles, (*handle).reads)], handles[slices.IndexFunc(handles, (*handle).writes)]
+	allocations := testing.AllocsPerRun(200, func() {
+		writer.node.mu.Lock()
+		writer.unseen.Cover(lastByteOf(4))
+		writer.node.mu.Unlock()
+		here.fs.noteRead(reader, lastByteOf(4), 0)
+	})
+	if allocations >= descriptors {
+		t.Errorf("a read makes %v allocations beside %d descriptors", allocations, descriptors)
 	}
 }

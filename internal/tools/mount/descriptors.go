@@ -40,3 +40,12 @@ func (fs *filesystem) hasWriteOnly(thread uint32, n *node) bool {
 		return err == nil && link.Mode()&0o600 == 0o200
 	})
 }
+
+// isBesideWriteOnly is hasWriteOnly for a reader's process, which may have too many descriptors to go through at each read. It needs mu.
+func (fs *filesystem) isBesideWriteOnly(h *handle) bool {
+	if h.besideWriteOnly == nil {
+		has := fs.hasWriteOnly(h.process, h.node)
+		h.besideWriteOnly = &has
+	}
+	return *h.besideWriteOnly
+}

@@ -91,6 +91,8 @@ type handle struct {
 	opener fuse.Caller
 	// process opened it, and may outlive that thread. It is 0 if the handle only writes, or /proc hides the caller.
 	process uint32
+	// besideWriteOnly says whether that has a write-only descriptor of the file. It is nil if nobody has looked since one was opened. The node's mu guards it.
+	besideWriteOnly *bool
 	// thread is the latest to have opened, written or synced it, and so is likely to have a descriptor of it.
 	thread atomic.Uint32
 	// polls counts its calls of fstat at the end of a replaced version, since that was last read. The work lock guards it.

@@ -21,7 +21,7 @@ import (
 type sight struct {
 	// read covers what it may have read since it was opened.
 	read contents.Extents
-	// readByProcess is the same for the process of one that only writes.
+	// readByProcess is the same for the process of one that only writes. Anybody's read counts, since it leaves pages.
 	readByProcess contents.Extents
 	// unseen covers what other clients have written up to the contents named by basis, and it has not been shown. It may not change those bytes.
 	unseen contents.Extents
@@ -90,13 +90,10 @@ func (fs *filesystem) noteRead(h *handle, shown contents.Extent, thread uint32) 
 			other.read.Cover(shown)
 			other.answered.Store(true)
 		}
-		if !fs.readsFor(h, other) {
-			continue
-		}
-		if other != h {
+		if !other.reads() {
 			other.readByProcess.Cover(shown)
 		}
-		if v.kept == nil {
+		if v.kept == nil && other.unseen.Overlaps(shown) && fs.readsFor(h, other) {
 			other.unseen.Remove(shown)
 		}
 	}
@@ -114,7 +111,7 @@ func (fs *filesystem) readsFor(h, writer *handle) bool {
 	if process := writer.usingProcess(); process != 0 {
 		return process == h.process
 	}
-	return !isSeen(writer.thread.Load()) || h.process == 0 || fs.hasWriteOnly(h.process, h.node)
+	return !isSeen(writer.thread.Load()) || h.process == 0 || fs.isBesideWriteOnly(h)
 }
 
 // usingProcess returns the latest to have opened, written or synced it, or 0.
@@ -148,6 +145,11 @@ func (h *handle) noteOpen() {
 	defer h.node.mu.Unlock()
 	h.sight = sight{basis: h.view.saved()}
 	h.broken = nil
+	if !h.reads() {
+		for _, other := range h.node.handles {
+			other.besideWriteOnly = nil
+		}
+	}
 }
 
 // acceptSynced lets a handle write to the version that it has synced, except where it has read an older one, or still can.
