@@ -37,3 +37,8 @@ By reading: a rewrite of hidden contents still goes unnoticed if it keeps the si
 ## Test
 
 `TestASyncFreesOnlyADescriptorThatHasMovedOn`, `TestADescriptorThatOnlyWritesGoesByTheReadsOfItsProcess` and `TestAHiddenRewriteOfTheSameSizeAndTimeIsNotCutOff` in `internal/tools/mount`, each seen to fail without the fix.
+
+## Attacked
+
+Timed reads and reads from a stranger's pages found [RZ1 and RZ2](RZ1-reads-beside-a-write-only-descriptor.md), whose fix ends the look in `/proc` at each read. The refusal after a rename is RZ3.
+A stranger who has a write-only descriptor of her own still frees one whose last user has ended. SQLite, appenders under locks, editors, `cp`, `rsync` and `git` gave the results of 0.5.0.

@@ -29,3 +29,7 @@ A rewrite in several saves that leaves holes counts as a change in place for [RJ
 ## Test
 
 `TestARewriteInStepsIsOneRewrite` and a case of `TestASavedWriteOfTheSameBytesIsNotOverwritten` in `internal/tools/mount`, seen to fail without the fix.
+
+## Attacked
+
+By reading, and with a log that is emptied under appenders on two mounts, `rsync --inplace` and SQLite's `VACUUM`. Nothing was found.
