@@ -245,6 +245,9 @@ func (p *putter) putFile(e *placing, found *meta.Attr) (*meta.Attr, error) {
 	if s.onlyToSettle && errors.Is(err, meta.Retained) { // it was locked meanwhile
 		return p.keep(e, found, s.xattrs)
 	}
+	if s.onlyToSettle && errors.Is(err, errMayBeWritten) {
+		return p.keepAndSeal(s, found)
+	}
 	if err == nil {
 		p.copied.Add(1)
 		p.bytes.Add(made.Size)

@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"ledgerline/meta"
 )
@@ -20,10 +23,11 @@ func sealOf(e *placing, file *meta.Attr) *meta.Request {
 }
 
 // saveAsPart saves and closes a partial file, and leaves its seal to the rename. The mtime
-// waits for the seal too, so that a later run can tell if that has not come.
+// waits for the seal too, so that a later run can tell if that has not come. So does a read-only mode, which would refuse the seal.
 func (p *putter) saveAsPart(e *placing, saveAndClose *meta.Request) (*meta.Attr, error) {
 	save := *saveAndClose
 	save.Op, save.Flags, save.Set = meta.OpSetAttr, meta.Abandon|e.Weight(), save.Set&^meta.SetMtime
+	save.Mode |= unix.S_IWUSR
 	file, err := p.change(&save)
 	if errors.Is(err, meta.Invalid) { // rules 5 lack the flag
 		return p.change(saveAndClose)
@@ -32,6 +36,7 @@ func (p *putter) saveAsPart(e *placing, saveAndClose *meta.Request) (*meta.Attr,
 		return nil, err
 	}
 	e.seal = sealOf(e, file)
+	e.seal.Mode = saveAndClose.Mode
 	_, err = p.bulk.Do(p.ctx, &meta.Request{Op: meta.OpClose, Handle: save.Handle})
 	return file, err
 }
@@ -82,13 +87,37 @@ func (p *putter) keepFile(s *source, found *meta.Attr) (*meta.Attr, error) {
 		e.hasTwin = !p.replacing.isAsked && !isLeftEmpty(found)
 		return nil, nil
 	}
+	return p.keepAndSeal(s, found)
+}
+
+func (p *putter) keepAndSeal(s *source, found *meta.Attr) (*meta.Attr, error) {
+	e := s.placing
 	kept, err := p.keep(e, found, s.xattrs)
 	if err != nil {
 		return nil, err
 	}
 	sealed, err := p.applyGuarded(e, kept, sealOf(e, kept))
+	if errors.Is(err, meta.AccessDenied) && p.owns(kept) {
+		sealed, err = p.sealReadOnly(e, kept)
+	}
 	if errors.Is(err, meta.Retained) {
 		return kept, nil
 	}
 	return sealed, err
+}
+
+// sealReadOnly goes through a handle, which the owner can have whatever the mode.
+func (p *putter) sealReadOnly(e *placing, file *meta.Attr) (*meta.Attr, error) {
+	open := e.request(meta.OpOpen, e.name)
+	open.Flags |= meta.Created
+	open.Access, open.IfInode, open.IfVersion = meta.Write, file.Inode, file.Version
+	opened, err := p.bulk.Do(p.ctx, open)
+	if err != nil {
+		return nil, err
+	}
+	seal := sealOf(e, file)
+	seal.At, seal.Path, seal.Handle, seal.IfVersion = 0, "", opened.Handle, opened.Attr.Version
+	sealed, err := p.change(seal)
+	_, failure := p.bulk.Do(context.WithoutCancel(p.ctx), &meta.Request{Op: meta.OpClose, Handle: opened.Handle})
+	return sealed, cmp.Or(err, failure)
 }

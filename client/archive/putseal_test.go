@@ -94,3 +94,32 @@ func TestARepeatedPutDelaysNoSettling(t *testing.T) {
 	first := versions()
 	r.equal("the versions", versions(), first)
 }
+
+func TestAUsersReadOnlyFileSettlesWhenItIsPutAgain(t *testing.T) {
+	for name, left := range map[string]string{"replaced": "draft\n", "kept": "deed\n"} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.shell("echo deed > f; chmod 400 f")
+			r.makeVault(settlingTime)
+			r.become(gatewaytest.User)
+			r.leavePart("/vault/f", left)
+			r.put("f", "/vault/f")
+			r.failed(nil)
+			r.awaitLock("/vault/f")
+			r.equal("its mode", r.lstat("/vault/f").Mode, uint32(0o400))
+			r.equal("its mtime", r.lstat("/vault/f").Mtime, must(os.Stat(r.local("f"))).ModTime().UnixNano())
+		})
+	}
+}
+
+func TestATouchedEmptyFileIsPutAgainUnderRules6(t *testing.T) {
+	r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules6))
+	r.shell("mkdir t; : > t/f")
+	r.makeVault(time.Hour)
+	r.put("t", "/vault/t")
+	r.shell("touch -d @1000 t/f")
+	r.put("t", "/vault/t")
+	r.failed(nil)
+	r.equal("its mtime", r.lstat("/vault/t/f").Mtime, int64(1000*time.Second))
+	r.equal("the partial files", len(r.find("/vault", Query{}, "name", PartialPrefix+"*")), 0)
+}

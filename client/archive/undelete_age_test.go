@@ -38,3 +38,30 @@ func TestAGrownFileOfUnknownAgeIsNamedAndLeftAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestAFileOfUnknownAgeThatGrewAndThenWentIsNamed(t *testing.T) {
+	for name, c := range map[string]struct {
+		end  func(*rig)
+		want string
+	}{
+		"removed":     {func(r *rig) { r.send(meta.Request{Op: meta.OpUnlink, Path: "/t/f"}) }, "good and more"},
+		"overwritten": {func(r *rig) { r.overwrite("/t/f", "bad") }, "good and more"},
+		"undone":      {func(r *rig) { r.overwrite("/t/f", "good") }, "good"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.mkdir("/t", 0o755)
+			r.shell("printf good > f; chmod 644 f")
+			r.put("f", "/t/f")
+			how := Restoration{Since: time.Now(), Replace: true}
+			now := time.Now().UnixNano()
+			r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t/f", Set: meta.SetAtime | meta.SetMtime, Atime: now, Mtime: now})
+			r.overwrite("/t/f", "good and more")
+			c.end(r)
+			r.create("/t/new", "new", 0o644)
+			must(r.undelete(how, "/t", ""))
+			r.failed(map[string]error{"/t/f": errAgeGuessed})
+			r.equal("its text", r.text("/t/f"), c.want)
+		})
+	}
+}

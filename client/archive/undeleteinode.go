@@ -28,6 +28,7 @@ const (
 var (
 	errUnrecorded = errors.New("it has been written since that time, and the trash does not show what it held then; it may have been empty, or be a new copy with an old atime")
 	errAgeless    = errors.New("it has only grown since that time, and the trash does not show whether it existed then; name the file itself to undo that")
+	errAgeGuessed = errors.New("it is back, but may be longer or shorter than it should be: it grew after that time, and the trash does not show whether it existed then")
 	errNoEnd      = fmt.Errorf("%w: it is back as it was removed, but was open then, and the trash lacks what may have been saved later", meta.NotFound)
 	errWasPrivate = fmt.Errorf("%w: its former contents were in a more private directory; bring them back by the path that they had there", meta.AccessDenied)
 )
@@ -303,7 +304,7 @@ func (u *undeleter) lacksARecord(a *meta.Attr) bool {
 func (u *undeleter) stateOf(own *trashed, e *walk.Entry) (state *trashed, doubt, err error) {
 	state = u.agreedFor(own, pastOf(e).live)
 	if !own.isRemoval() {
-		state, err = u.whole(state, e)
+		state, doubt, err = u.whole(state, e)
 	}
 	if err != nil {
 		return nil, nil, err

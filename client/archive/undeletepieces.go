@@ -34,15 +34,16 @@ func (t trashed) isFilling() bool {
 
 // whole takes an overwritten state of a file that was made since the given time, and follows it through the saves that only
 // added to its end. Those took nothing away. Only whoever names the live file itself can mean to undo them.
-func (u *undeleter) whole(piece *trashed, e *walk.Entry) (*trashed, error) {
+// Doubt says that the choice rests on a guess of the file's age.
+func (u *undeleter) whole(piece *trashed, e *walk.Entry) (state *trashed, doubt, err error) {
 	p, b := pastOf(e), u.inodes.files[piece.Attr.Inode]
 	hasName := p.live != nil && p.live.Inode == piece.Attr.Inode
 	if b == nil || u.how.Since.IsZero() || hasName && e.Parent == nil {
-		return piece, nil
+		return piece, nil, nil
 	}
-	isAgeless := hasName && u.inPlace && u.inodes.isAgeless(&piece.Attr)
+	isAgeless := u.inodes.isAgeless(&piece.Attr)
 	if u.inodes.existed(&piece.Attr) && !isAgeless {
-		return piece, nil
+		return piece, nil, nil
 	}
 	states := []*trashed{piece}
 	for _, version := range slices.Sorted(maps.Keys(b.steps)) {
@@ -69,10 +70,18 @@ func (u *undeleter) whole(piece *trashed, e *walk.Entry) (*trashed, error) {
 			return !isWhole
 		})
 	}
-	if err == nil && isAgeless && (piece.isFilling() || states[last].isMadeUp) && !hasSameContents(&piece.Attr, p.live) {
-		return nil, errAgeless
+	switch {
+	case err != nil || !isAgeless:
+		return states[last], nil, err
+	case hasName && u.inPlace && (piece.isFilling() || states[last].isMadeUp) && !hasSameContents(&piece.Attr, p.live):
+		return nil, nil, errAgeless
+	case !hasSameContents(&piece.Attr, &states[last].Attr):
+		doubt = errAgeGuessed
 	}
-	return states[last], err
+	if u.inodes.existed(&piece.Attr) || hasName && hasSameContents(&piece.Attr, p.live) { // its growth may just have been undone
+		return piece, doubt, nil
+	}
+	return states[last], doubt, nil
 }
 
 // growing returns the first of some states, and those after it while all are in the store and none is shorter.

@@ -21,6 +21,8 @@ type progress struct {
 	inDoubt bool
 	// unfinished says that it has changed the file, or failed to, since it last finished.
 	unfinished bool
+	// synced says that an fsync has succeeded, and no close has followed.
+	synced bool
 	// finishedIn is the cell's handle with which it made the file, or last finished.
 	finishedIn uint64
 	// failedChange is why its latest change failed, unless that asked for what no file can hold.
@@ -71,10 +73,22 @@ func (fs *filesystem) noteChange(h *handle, err error) {
 		return // the writer only learns what cannot be asked for
 	}
 	h.progress.unfinished = true
+	if err == nil || len(h.progress.saved) > 0 { // one who has only ever failed has no share in the deposit
+		h.joinOtherWriters()
+	}
 	if err != syscall.EFBIG {
 		h.progress.failedChange, h.progress.failedSync = err, nil
 	}
 	fs.keepMarked(h)
+}
+
+// joinOtherWriters counts as a writer's own save what another has synced, and has yet to close.
+func (h *handle) joinOtherWriters() {
+	attr := h.node.stored()
+	hasSynced := func(other *handle) bool { return other.progress.synced && other.progress.hasSaved(attr) }
+	if !h.progress.hasSaved(attr) && slices.ContainsFunc(h.node.handles, hasSynced) {
+		h.progress.noteSent(contentOf(&attr), !h.progress.inDoubt)
+	}
 }
 
 // noteFailedChange is noteChange for a failure outside the draft, which it returns.
@@ -110,6 +124,7 @@ func (fs *filesystem) noteSaved(writers []*handle, isPart bool) {
 // noteSync follows an fsync that was tried.
 func (fs *filesystem) noteSync(h *handle, err error) {
 	h.progress.failedSync = err
+	h.progress.synced = h.progress.synced || err == nil
 	if err != nil && !h.progress.marked && len(h.progress.saved) > 0 { // the cell may have taken it for whole
 		fs.retryMark(h)
 	}
@@ -229,7 +244,9 @@ func (fs *filesystem) keepBlankWhole(h *handle) error {
 // If all was saved as a part, the call has nothing to save, and only the mark is left to go.
 func (fs *filesystem) finishDeposit(h *handle, isClosing bool) error {
 	n := h.node
-	if !isClosing {
+	if isClosing {
+		h.progress.synced = false
+	} else {
 		h.progress.failedSync = nil
 	}
 	setback := cmp.Or(h.progress.setback(), n.setbackOfDraft())

@@ -142,3 +142,19 @@ func (r *rig) dialImpatiently() *client.Client {
 	r.Cleanup(c.Close)
 	return c
 }
+
+func TestADepositOfTwoWritersStaysUnlockedIfOneBreaksOff(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	m := r.mount()
+	r.smallScratch()
+	first, second := r.depositPart(m, "v/f"), r.open(m.path("v/f"))
+	must(second.WriteAt([]byte("more"), 4))
+	r.ok(second.Sync())
+	_, err := first.WriteAt(make([]byte, 2<<20), 8)
+	r.want(err, syscall.ENOSPC)
+	r.want(first.Close(), syscall.ENOSPC)
+	r.ok(second.Close())
+	r.awaitReleases(m)
+	r.expectUnlocked("v/f")
+}
