@@ -19,3 +19,7 @@ A save on a mount waits 30 s for a cell that is down. A cell that has never answ
 ## Test
 
 `TestANewBulkJobWaitsOnlyForACellThatHasAnsweredItsClient` in `client`.
+
+## Attacked
+
+A cell was killed during a `put` of 400 replacements into a vault. A write was on its way, so the run ended with `OUTCOME_UNKNOWN`, as it may. No partial file was locked. The waiting itself was only read.

@@ -23,3 +23,7 @@ One more sorted row for each place of a retained file.
 ## Test
 
 `TestAnImportAnchorsARetainedLinkThatLiesTooDeep`, which also counts the anchored directories. `TestAnImportAnchorsTheWaysOfOlderLocks` now expects the deep link's near way.
+
+## Attacked
+
+The change was only read. Nothing was found. The changed test still compares every directory's anchor, and its old expectation was the bug.

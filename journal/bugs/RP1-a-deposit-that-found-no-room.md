@@ -27,3 +27,7 @@ If the header was not synced, the close still saved it. [One mechanism](TH5-TH6-
 ## Test
 
 `TestADepositThatFindsNoRoomForItsRestStaysUnlocked` and `TestADepositThatIsGivenUpAfterAFailureStaysUnlocked`. Each fails without the fix.
+
+## Attacked
+
+A failed `fallocate` was followed by a write, an `fsync` or a `close`, with one descriptor and with two. One writer held under rules 6 and 7. Two did not ([RU2](TH5-TH6-TH8-a-deposits-mark.md#attacked)). Rules 5 cannot mark a part.

@@ -23,3 +23,7 @@ While it is open, each such file can take as much of the store as its volume's q
 ## Test
 
 `TestALargeFileNeedsNoScratchIfItsQuotaHasRoomByItsClose`. It fails without the fix.
+
+## Attacked
+
+The change was only read. Nothing was found.

@@ -19,3 +19,10 @@ Such a run fails although the guess might have been right. No node has a time of
 ## Test
 
 `TestAGrownFileOfUnknownAgeIsNamedAndLeftAlone` in `client/archive`.
+
+## Attacked
+
+Ten orders of touching, appending, overwriting and removing were undone. No new file was named wrongly.
+
+RU3: a file that grew and was then removed or overwritten came back by the guess, and the run exited 0. A run over the tree also brought back a growth that had just been undone.
+Now each file is named whose two readings differ. It comes back by the guess, unless it holds its earlier contents already. The test is `TestAFileOfUnknownAgeThatGrewAndThenWentIsNamed`.

@@ -28,3 +28,10 @@ A run within the settling time passes over an abandoned file that has all the or
 ## Test
 
 `TestARepeatedPutHasAVaultLockWhatABrokenDepositLeft` fails without the fix. `TestARepeatedPutDelaysNoSettling` guards the other side. The known test `TestAPutThatIsRepeatedAtOnceHasAVaultLockAnEqualPart` shows the rest.
+
+## Attacked
+
+Users repeated `put` under rules 5, 6 and 7, also in a vault of mode `none`. The fix had brought two false refusals.
+
+- RU1: the seal needs write permission, so a user's read-only file failed with `ACCESS_DENIED`. Its owner now seals it through a handle (`TestAUsersReadOnlyFileSettlesWhenItIsPutAgain`).
+- RU4: before rules 7, an empty file whose attributes had changed could not be made anew unasked. It is now sealed in place there (`TestATouchedEmptyFileIsPutAgainUnderRules6`). If a dead writer's session ends after that, the file needs a later run.

@@ -19,3 +19,7 @@ Until then the cell would not notice that the store had lost that mark. `store s
 ## Test
 
 `TestAFullRootStopsNeitherAMarkNorACollection` in `blob`.
+
+## Attacked
+
+With the root far over its quota, two exports and a collection succeeded, and `fsck` passed the first backup. Nothing was found.

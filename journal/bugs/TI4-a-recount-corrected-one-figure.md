@@ -19,3 +19,7 @@ A recount beside writers who never pause fails more often. A root with no limit 
 ## Test
 
 `TestARecountTakesAnUncountedVolumesBytesFromTheRoot` and `TestARecountsSurveyCorrectsTheFilesToo` in `cmd/ledgerline`.
+
+## Attacked
+
+Volumes with a limit of only files or only bytes were recounted, and so was a full root. The figures were right. No writers ran beside that.

@@ -19,3 +19,7 @@ Until `store set` is repeated, a save in an added cell needs the first cell.
 ## Test
 
 `TestAnAddedCellTakesNoSaveIntoAFormerStore` in `blob`.
+
+## Attacked
+
+The change and the callers of `ownAssignment` were only read. Nothing was found.

@@ -15,3 +15,7 @@ It always leaves one.
 ## Test
 
 `TestACloneThatHasOnlyStartedInAnotherFolderIsNoticed` in `blob`.
+
+## Attacked
+
+The change was only read. Nothing was found.

@@ -33,3 +33,10 @@ For a new name, a rename that fails beside its save, and a kill before that is p
 
 `TestAKillDuringAReplacementLocksNoPartialFile`. It used to demand that no partial file has contents, as a stand-in for being locked. It now waits out the settling time, and looks at the lock.
 The known test `TestAKillAfterAFailedRenameLocksNoPartialFile` shows the rest.
+
+## Attacked
+
+Files were replaced under rules 5, 6 and 7, also beneath a hold.
+
+RU1: the fix had brought a bug. A user's read-only replacement refused its own seal, so it never settled, or under rules 6 was locked with a wrong mtime.
+The part now stays writable for its owner until the seal gives it its mode (`TestAUsersReadOnlyFileSettlesWhenItIsPutAgain`).

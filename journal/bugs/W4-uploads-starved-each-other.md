@@ -20,3 +20,7 @@ A job begins with 16 uploads at once, and needs five round trips to reach 512. A
 ## Test
 
 `TestUploadsDoNotStarveEachOtherOnASlowLink` and the other tests of `blob/uplink_test.go`.
+
+## Attacked
+
+During a `put` of 401 files, the link to a bucket was cut for 3 s, and frozen for 22 s. Both runs copied everything. Frozen for good, the run failed after 38 s, and the next one finished the copy. A slow link was not tried again.

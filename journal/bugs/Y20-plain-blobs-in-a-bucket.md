@@ -21,3 +21,7 @@ A script that moves a folder into a bucket needs the flag. What `undelete` bring
 ## Test
 
 `TestAFoldersPlainBlobsAreRefusedInABucket` and `TestADuplicateOfAPlainBlobIsEncryptedInABucket` in `blob`.
+
+## Attacked
+
+The change was only read. A plain blob that only a backup names is not checked, which was not tried. The changed test only gained the flag that the move now needs.
