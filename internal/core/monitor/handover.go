@@ -41,7 +41,7 @@ func (m *Monitor) compareMonitors() {
 		return
 	}
 	successors := m.fitness.Successors()
-	if m.leader != nil && m.leader.isLastOutdated() {
+	if r.hasLostMajority() || m.leader != nil && m.leader.isLastOutdated() {
 		successors = m.fitness.Ranking()
 	}
 	i := slices.IndexFunc(successors, func(id string) bool { return r.mayOffer(m.idOf(id)) })
@@ -112,6 +112,12 @@ func (r *replica) handingOver() bool { return r.raft.BasicStatus().LeadTransfere
 
 // isolation is how long this monitor has had none of Raft's messages from a majority.
 func (r *replica) isolation() node.Ticks { return r.majoritySilence(&r.unheard) }
+
+// hasLostMajority reports whether any follower that still answers would do better than this leader. Among
+// four or five monitors that one may reach a majority, but only with this one's vote, so it cannot just leave.
+func (r *replica) hasLostMajority() bool {
+	return r.isolation() >= silenceTicks+r.m.fitness.Distance().Majority
+}
 
 // diskWait is how long the last write to the log took, or the one under way if that is longer.
 func (r *replica) diskWait() node.Ticks { return max(r.savedIn, r.savingFor) }

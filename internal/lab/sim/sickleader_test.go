@@ -141,3 +141,25 @@ func TestFourMonitorsServeSoonAfterARebootBesideTwoLostSeats(t *testing.T) {
 		}
 	}
 }
+
+// The follower in the middle is served by heartbeats, and needs the leader's vote. So the followers cannot leave.
+func TestALeaderThatLosesItsMajorityHandsOverWithinASecond(t *testing.T) {
+	t.Parallel()
+	for seed := range *plotSeeds {
+		w := newWorld(seed, plotTrace(t))
+		w.monitors = 4
+		_, err := w.simulate(staged(func(c cast) {
+			const span = 2 * breakLasts
+			ends := c.now + span
+			followers := without(c.sitesOf(node.Monitor), c.leader)
+			c.keepDown(span, followers[0])
+			c.runUntil(c.now + time.Second)
+			c.part(breakLasts, []*site{c.leader}, followers[1:2])
+			c.expectNoGap(breakLasts, time.Second)
+			c.runUntil(ends)
+		}))
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
