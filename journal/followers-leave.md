@@ -35,3 +35,9 @@ A monitor of 0.5.0 never says that it is unserved, and as a leader tells no head
 - A slow leader handed over to a quick follower although the third monitor had no vote. The slow disk was still needed, and the election cost over 1 s. Only voters' disks are compared now.
 - A follower's own pre-vote made its disk look slower, so it went back to the leader. And its patience counted the disk twice, since the timeout has it too. A hung disk then cost 353 ms in one seed of 60, where 296 are allowed.
 - The pre-vote waited for a sync, which a hand-over had not needed. Two seeds of 30 missed the limit. A follower that has left now answers it at once.
+
+## Attacked
+
+Independent testing ran five machines under a checked load with hung and slow disks, cuts, kills, power cuts and rollbacks. Nothing was lost or stale.
+Three machines with slow disks on all, and with round trips of 0.2 s, served about as 0.5.0 does. Four with one away showed [RT1 and RT2](bugs/RT1-a-leader-without-a-majority.md).
+In one run of two with flushes of 450 ms on all disks, a session of 3 s ended although it was kept alive. That is not explained.

@@ -11,3 +11,5 @@
 **Cost.** About 10 bytes on each probe of the clocks.
 
 **Test.** `sim.TestFollowersLeaveALeaderThatCommitsNothing`.
+
+**Attacked.** See [the design](../followers-leave.md#attacked).

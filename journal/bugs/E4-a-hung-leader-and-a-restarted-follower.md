@@ -11,3 +11,5 @@
 **Cost.** A follower that has failed again and again waits up to a minute for the next offer.
 
 **Test.** `sim.TestFollowersLeaveALeaderThatCommitsNothing`, and `monitor.TestALeaderOffersTheLeadLessAndLessToAMonitorThatNeverTakesIt`.
+
+**Attacked.** See [the design](../followers-leave.md#attacked).

@@ -12,3 +12,5 @@ and those that have waited too long get `NO_MAJORITY`, which clients retry. Read
 **Cost.** A cell whose commits are over 0.7 s apart shows that alarm between them.
 
 **Test.** `sim.TestASlowLeaderServesBesideAFasterMonitorThatCannotLead` and `sim.TestAnAlarmSaysThatNoWriteCanPass`.
+
+**Attacked.** See [the design](../followers-leave.md#attacked).

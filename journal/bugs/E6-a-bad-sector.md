@@ -23,3 +23,6 @@ We did not take an unreadable header for that of a spare file. It may be the new
 **What is left.** A folder that is a mount point cannot be renamed. An executor's own folder that cannot be listed, and an unreadable file of the machine's orders, need an operator.
 
 **Test.** `TestMonitorsAndGatewaysReturnFromUnreadableSectors` runs the programs on ext4, on a block device with bad sectors (`lab/badsector`). Also `monitor.TestAnOperatorDoesNotAdmitAMonitorWhoseStintsAreSpoilt`.
+
+**Attacked.** Bad sectors in text logs, keys, `lives/`, the noted layout and `reckoning` kept no monitor or gateway down. After bad sectors on all three monitors, `recover` lost nothing.
+An unreadable directory `keys/CELL` stops the warden, and so the whole machine (RT3, open).

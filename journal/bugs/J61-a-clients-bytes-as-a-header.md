@@ -13,3 +13,6 @@ A keyed header would need a key that outlives the folder's moves and recoveries,
 Executors' logs are not masked: what one of them holds is believed only with a monitor's signature or a second variant.
 
 **Test.** `wal.TestAMisplacedBlockNeverPassesForAHeader` and `wal.TestALogStaysMaskedAndKeepsItsPlainRecords`.
+
+**Attacked.** A cell of 0.5.0 was upgraded under a checked load, switched, cut from power and recovered from logs of both formats. Nothing was masked before the switch, and nothing was lost.
+By reading, two writes are still plain under rules 7: the log that `recover` makes, and the first batch of a monitor that refills.

@@ -9,3 +9,5 @@
 **Cost.** Beside such a disk, a campaign that fails is repeated five to eight syncs later.
 
 **Test.** `sim.TestAnElectionEndsHoweverSlowADiskThatItNeeds`.
+
+**Attacked.** See [the design](../followers-leave.md#attacked).

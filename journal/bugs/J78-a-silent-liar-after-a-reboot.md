@@ -13,3 +13,5 @@ It would not do to count any two of four: the other two, both rolled back, could
 A shorter wait would trade those 10 s for [stale answers](K29-silent-witnesses.md) after two rollbacks, so it stays.
 
 **Test.** `sim.TestFourMonitorsServeSoonAfterARebootBesideTwoLostSeats`. What is left is `sim.TestAllMonitorsRebootBesideADeadSeatAndASilentLiar`, with the tag `known`.
+
+**Attacked.** The argument was read again, and holds while the membership stays the same. Two rollbacks among four monitors were not tried on the programs.
