@@ -27,6 +27,10 @@ const (
 
 	// share is the part of the rating that is left during a loan, and of the two fastest seats' pace during a shortfall.
 	share = 0.25
+	// It takes about doubtTicks at the full pace to show a shortfall. The work of that time counts towards the share,
+	// so while a seat works it off, the cell may go at as little as leastShare.
+	doubtTicks = 4 * node.Tenth
+	leastShare = share / 4
 	// creditTicks of the floor can be saved up, or owed.
 	creditTicks = node.Tenth
 	// leastPace is the weight a tick that is always left.
@@ -35,6 +39,9 @@ const (
 	// the rating pays it back, and so does time, at the rate of forgiven.
 	loanTicks = float64(10 * node.Second)
 	forgiven  = 0.03
+
+	// A successor that has caught up is waited for during successorTicks more, or all that was held back would hit it at once.
+	successorTicks = node.Second / 2
 
 	// Each sign of a shortfall is believed for a second more than it has lasted, up to mostShortfall.
 	mostShortfall = 8 * node.Second
@@ -56,6 +63,7 @@ const (
 //
 //   - It is offered more than its rating. The floor is then the rating, or less on a loan.
 //   - The two fastest seats fall short of the rating, two variants lag, or the leader is starved. The floor is then a share of their pace.
+//   - One variant has been ejected, and its successor of another trails. The floor is then as above the rating, on the same loan.
 type floor struct {
 	// ratedCalls is the rated load in requests a tick.
 	ratedCalls float64
@@ -66,6 +74,8 @@ type floor struct {
 	// These are excess and over for renewals and keepalives, which have a rating of their own and get no loan.
 	urgentExcess float64
 	urgentOver   node.Ticks
+	// succeeding counts down from when a successor last trailed.
+	succeeding node.Ticks
 	// borrowed is from 0 to loanTicks.
 	borrowed float64
 
@@ -84,6 +94,8 @@ type floor struct {
 	twoLagged bool
 	// shortPace is that of the two fastest when they last fell short.
 	shortPace float64
+	// ahead is the weight by which the cell has lately done more than its share of that.
+	ahead float64
 
 	// tickLength is the recent mean, as of tickedAt.
 	tickLength, tickedAt time.Duration
@@ -99,7 +111,9 @@ func newFloor(ratedLoad int) floor {
 }
 
 // applies leaves the seats alone while they may be about to show a shortfall.
-func (f *floor) applies() bool { return f.shortfall > 0 || f.over > 0 && f.short == 0 }
+func (f *floor) applies() bool {
+	return f.shortfall > 0 || f.succeeding > 0 || f.over > 0 && f.short == 0
+}
 
 // rated is the rated load in weight a tick, for requests like those that are being offered.
 func (f *floor) rated() float64 {
@@ -123,6 +137,7 @@ func (f *floor) spend(weight float64, urgent bool) {
 	}
 	if !urgent || f.shortfall > 0 {
 		f.credit -= weight
+		f.ahead += weight
 		f.borrowed -= weight / f.rated()
 	}
 }
@@ -133,6 +148,10 @@ func (f *floor) tick(w *window, progress Progress, bearable float64, trails, bra
 	f.excess = max(f.excess-rated*f.elapsed(progress), 0)
 	f.followOffers(rated, braked, hurt)
 	f.followShortfall(rated, w, progress, braked, hurt)
+	f.succeeding = max(f.succeeding-1, 0)
+	if progress.SuccessorTrails {
+		f.succeeding = successorTicks
+	}
 
 	owed := min(max(f.offeredWeight, 0)/float64(offerTicks)/rated, 1)
 	if braked {
@@ -143,21 +162,38 @@ func (f *floor) tick(w *window, progress Progress, bearable float64, trails, bra
 	}
 	f.borrowed = min(max(f.borrowed+owed-forgiven, 0), loanTicks)
 
+	fastest := w.pace
+	if f.shortfall > 0 {
+		fastest = f.shortPace
+	}
+	f.ahead = min(max(f.ahead-share*fastest, 0), (1-share)*fastest*float64(doubtTicks))
+
 	pace, urgentPace := rated, f.ratedCalls
 	switch {
 	case f.shortfall > 0:
 		pace = min(max(share*f.shortPace, leastPace), rated)
 		urgentPace = pace
 		if f.shortPace > 0 { // or else the leader is starved
-			pace = min(max(pace, bearable), rated)
+			pace = min(max(f.leastPaceWhenShort(progress), leastPace, bearable), rated)
 		}
-	case f.borrowed < loanTicks-float64(node.Tenth) && f.sinceShortfall >= lingerTicks: // a loan would hide the next shortfall
+	case f.borrowed >= loanTicks-float64(node.Tenth):
+	case f.succeeding > 0:
+		pace = min(max(share*rated, bearable), rated)
+	case f.sinceShortfall >= lingerTicks: // a loan would hide the next shortfall
 		pace = share * rated
 	}
 	f.credit = refill(f.credit, pace, trails)
 	f.urgentCredit = refill(f.urgentCredit, urgentPace, trails || f.urgentOver > 0)
 	f.offeredCalls -= f.offeredCalls / float64(offerTicks)
 	f.offeredWeight -= f.offeredWeight / float64(offerTicks)
+}
+
+// leastPaceWhenShort keeps the cell at its share on average, and goes below that only as an overload begins.
+func (f *floor) leastPaceWhenShort(progress Progress) float64 {
+	if f.lasted < mostShortfall && f.ahead > share*f.shortPace*float64(creditTicks) && progress.OldestOmission > trailOmission {
+		return leastShare * f.shortPace
+	}
+	return share * f.shortPace
 }
 
 // elapsed counts the ticks that the leader has missed too, since clients go on through them.
