@@ -420,7 +420,7 @@ func (p *putter) fill(s *source, created *meta.Reply, replaced *meta.Attr, toget
 		err = p.name(s.placing, file.Inode, replaced)
 	}
 	if err == nil {
-		err = p.finishSeal(s.placing)
+		err = p.finishSeal(s.placing, file)
 	}
 	return file, err
 }

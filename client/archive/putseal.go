@@ -51,11 +51,20 @@ func (p *putter) renameAndSeal(ctx context.Context, e *placing, rename *meta.Req
 }
 
 // finishSeal follows a rename whose seal may have failed, and goes on though the run has been stopped.
-func (p *putter) finishSeal(e *placing) error {
+// The seal sets the size, so it must not follow another's save.
+func (p *putter) finishSeal(e *placing, saved *meta.Attr) error {
 	if e.seal == nil {
 		return nil
 	}
-	_, err := p.bulk.Do(context.WithoutCancel(p.ctx), e.seal)
+	ctx := context.WithoutCancel(p.ctx)
+	now, err := p.bulk.Do(ctx, e.request(meta.OpStat, e.name))
+	if err == nil && !hasSameContents(saved, &now.Attr) {
+		return errOvertaken
+	}
+	if err == nil {
+		e.seal.IfVersion = now.Attr.Version
+		_, err = p.bulk.Do(ctx, e.seal)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: its copy may never settle; run the command again", err)
 	}

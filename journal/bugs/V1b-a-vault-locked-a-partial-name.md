@@ -40,3 +40,5 @@ Files were replaced under rules 5, 6 and 7, also beneath a hold.
 
 RU1: the fix had brought a bug. A user's read-only replacement refused its own seal, so it never settled, or under rules 6 was locked with a wrong mtime.
 The part now stays writable for its owner until the seal gives it its mode (`TestAUsersReadOnlyFileSettlesWhenItIsPutAgain`).
+
+The repetition of a seal had no guard, and sets the size. It now follows no other's save (`TestARepeatedSealCutsOffNoLaterSave`).
