@@ -8,6 +8,10 @@ const (
 	// A client that has lost its gateways tries ever more rarely. So it gets twice the length of the outage to come
 	// back, up to returnTicks. Much more, and a write that waits for a dead client's cache lease would be refused.
 	returnTicks = node.Second
+	// Outages that follow each other closely must not stop lease time for good. So each tick that clients get
+	// is owed, until lease time has run for returnCost ticks. They can have two full returns in a row.
+	returnCost = 4
+	mostOwed   = 2 * returnTicks * returnCost
 )
 
 // doors follows whether clients have a way into the cell. Every monitor keeps it, so that a new leader knows.
@@ -18,6 +22,8 @@ type doors struct {
 	quietFor node.Ticks
 	// returnIn is what is left of the time that clients get after an outage.
 	returnIn node.Ticks
+	// owed is how long lease time must run to make up for the earlier returns.
+	owed node.Ticks
 }
 
 func (d *doors) hear(from *node.Peer) {
@@ -33,14 +39,20 @@ func (d *doors) hear(from *node.Peer) {
 
 func (d *doors) tick() {
 	d.quietFor++
-	if d.quietFor > gatewayQuietTicks {
-		d.returnIn = min(d.returnIn+2, returnTicks)
-	} else {
-		d.returnIn = max(d.returnIn-1, 0)
+	switch {
+	case d.isQuiet():
+		d.returnIn = min(d.returnIn+2, returnTicks, (mostOwed-d.owed)/returnCost)
+	case d.returnIn > 0:
+		d.returnIn--
+		d.owed += returnCost
+	case d.owed > 0:
+		d.owed--
 	}
 }
 
 // expectNobody is for a new cell, which has had no clients.
 func (d *doors) expectNobody() { *d = doors{heard: true} }
 
-func (d *doors) areOpen() bool { return d.heard && d.returnIn == 0 }
+func (d *doors) isQuiet() bool { return d.quietFor > gatewayQuietTicks }
+
+func (d *doors) areOpen() bool { return d.heard && !d.isQuiet() && d.returnIn == 0 }

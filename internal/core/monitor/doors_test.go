@@ -38,3 +38,29 @@ func (c *cell) expectTimeToReconnect() {
 		c.t.Errorf("only %d ms of lease time passed in the next 2 s", passed)
 	}
 }
+
+// stutter has the gateway fall silent for 0.7 s in every 1.6 s, and returns the lease time that passes.
+func (c *cell) stutter(times int) (millis uint64) {
+	for range times {
+		c.gatewayUnheard = true
+		millis += c.leaseMillisIn(7 * node.Tenth)
+		c.gatewayUnheard = false
+		millis += c.leaseMillisIn(9 * node.Tenth)
+	}
+	return millis
+}
+
+func TestLeaseTimeRunsBetweenTheStallsOfAGateway(t *testing.T) {
+	if passed := newCell(t).stutter(10); passed < 5000 {
+		t.Errorf("only %d ms of lease time passed in the 9 s for which the gateway served", passed)
+	}
+}
+
+func TestAnOutageLongAfterAGatewaysStallsLeavesTimeToReconnect(t *testing.T) {
+	c := newCell(t)
+	c.stutter(10)
+	c.roundsOf(5 * node.Second)
+	c.gatewayUnheard = true
+	c.roundsOf(node.Second)
+	c.expectTimeToReconnect()
+}
