@@ -342,3 +342,13 @@ func TestAPipelineGivesALaterHolderAHigherToken(t *testing.T) {
 		t.Errorf("another cell's number got %v", code)
 	}
 }
+
+func TestANameIsRefusedInTheCellOfItsStray(t *testing.T) {
+	cells, u := threeCells(t)
+	ctx := t.Context()
+	must(u.MakeVolume(ctx, "/new", 0o755, "cell-1"))
+	must(byGRPC(t, cells, 1, gatewaytest.Admin).Mkdir(ctx, &api.MkdirRequest{Path: "/films"}))
+	expect(t, errorOf(u.MakeVolume(ctx, "/films", 0o755, "cell-1")), meta.NotPermitted)
+	expect(t, u.Rename(ctx, "/new", "/films", 0), meta.CrossVolume)
+	must(u.Mkdir(ctx, "/films", 0o755))
+}

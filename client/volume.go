@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -145,7 +146,7 @@ func (t *trip) move(ctx context.Context, name string, from, to *cell) error {
 	next := home{cell: to}
 	if old, err := t.lstat(ctx, to, meta.Root, name); err == nil {
 		if _, ok := forwardIn(old); !ok {
-			return errAgain
+			return t.explainRival(ctx, name, from, root.Version)
 		}
 		if next.obsolete = old.Inode; !t.mayBringBack() || old.RetainMode != 0 {
 			return errKept
@@ -164,8 +165,22 @@ func (t *trip) move(ctx context.Context, name string, from, to *cell) error {
 	return t.clear(ctx, next, name)
 }
 
+// explainRival says why another cell has an entry under a name that was free here. Either the name has moved, or that is a stray.
+// It takes the version that this root had before the entry was read.
+func (t *trip) explainRival(ctx context.Context, name string, here *cell, rootVersion uint64) error {
+	_, err := t.lstat(ctx, here, meta.Root, name)
+	if err != meta.NotFound {
+		return cmp.Or(err, errAgain)
+	}
+	root, err := t.lstat(ctx, here, meta.Root, "")
+	if err != nil || root.Version != rootVersion {
+		return cmp.Or(err, errAgain)
+	}
+	return errKept
+}
+
 var (
-	errKept        = fmt.Errorf("%w: only an operator can bring a name back to a cell that it has left, and nobody one that a vault has reserved", meta.NotPermitted)
+	errKept        = fmt.Errorf("%w: only an operator can bring a name back to a cell that it has left, and nobody one that a vault has reserved or a stray has there", meta.NotPermitted)
 	errUnannounced = fmt.Errorf("%w: some gateways have yet to tell their clients of that cell", meta.NoMajority)
 )
 
