@@ -22,3 +22,7 @@ After such an outage a dead client's leases end up to a second later. An outage 
 ## Test
 
 `monitor.TestLeaseTimeStandsStillWhileNoGatewayIsHeard`, `monitor.TestARestartOfTheCellLeavesTimeToReconnect` and `client.TestAHolderIsBackWithinAFractionOfItsTTL`. The first used to demand that lease time run at once. It now demands the same pace after the pause, and allows 160 ms where it allowed 1,100.
+
+## Attacked
+
+A gateway that stalled again and again showed [RR1](RR1-a-stuttering-gateway-stopped-lease-time.md). Both first cases pass with its fix.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 `client.TestARenewalThatFailsIsRepeated`.
+
+## Attacked
+
+Nine clients contended for leases of 0.3 to 1.8 s, with fenced writes, through 14 kills and pauses of nodes. No two held one at once, tokens rose, and every write's answer was true.

@@ -22,3 +22,7 @@ Each of a caller's streams can make a gateway hold 512 KiB, not 256.
 ## Test
 
 `gateway.TestAMessageThatIsTooLongOrUnreadableIsInvalid`, `gateway.TestAnOversizedFrameCostsNoEarlierReply` and `gateway.TestUnwatchTakesAHandle`. `gateway.TestAFrameOfAMegabyteCostsNoEarlierReply` is expected to fail.
+
+## Attacked
+
+Typed calls of 262,200 and 400,000 bytes got `INVALID`, and the connection went on.

@@ -30,3 +30,7 @@ A session has 960 writes in flight, not 1,024. A client that is backed up has on
 ## Test
 
 `gateway.TestALeaseLastsWhicheverOfItsNamesLimitsIsFull`, `client.TestRenewalsDoNotWaitForTheSlotsOfRefusedWrites` and `client.TestRenewalsPassWhatTheGatewayHasYetToRead`.
+
+## Attacked
+
+A client with 30,000 reads in flight kept a lease of 15 s through 14 kills and pauses of nodes, some of them gateways. A user's ration was only read.

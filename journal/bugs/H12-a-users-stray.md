@@ -36,3 +36,7 @@ Paths of the second kind lose their atomicity, as in the Go client. In a session
 A rename or link costs a second read.
 
 Tests: `TestNoUserMakesAStrayThroughASymlinkOfTheSameFrame`, `TestNoUserMakesAStrayByAPathThatChangesAfterTheCheck`, `TestAUsersProgramWritesThroughAnySymlinkOfItsCell`.
+
+## Attacked again
+
+About 480 random writes of a user by `Pipeline`, through symlinks and `..`, got the same answers in a second cell as in a lone one, but for one `NO_MAJORITY` on a busy machine. Five ways to the top made no stray.

@@ -22,3 +22,7 @@ Outside the first cell, a read for each directory above a new vault. A vault tha
 ## Test
 
 `TestNoVaultIsMadeBeneathAStray`. `TestNoUserTakesTheNameOfAVaultThatIsNotReserved` passes without the fix too.
+
+## Attacked
+
+On real cells a vault in a stray was refused. One in a genuine volume was made while the first cell was paused.

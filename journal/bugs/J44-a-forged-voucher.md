@@ -22,3 +22,7 @@ Up to 4,096 walks after each start. A forged voucher lasts until then: a minute,
 ## Test
 
 `gateway.TestAVoucherThatAUserForgedIsDropped`.
+
+## Attacked
+
+The change was only read, and no fault was seen.

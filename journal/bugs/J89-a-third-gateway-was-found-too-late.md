@@ -20,3 +20,7 @@ An outage of over a second costs each busy client a connection to every gateway.
 ## Test
 
 `client.TestNoCallFailsWhenAGatewayAndItsSpareAreCutOff` and `client.TestAClientWithoutASpareLeavesASlowGateway`.
+
+## Attacked
+
+The change was only read, and no fault was seen.

@@ -20,3 +20,7 @@ Such a call can outlast its `Patience`, by ten minutes at most. Its context stil
 ## Test
 
 `client.TestAHoldOnAFileInAThousandDirectoriesIsConfirmed`, `client.TestAWideHoldIsConfirmedAmongSeveralCells` and `client.TestALongHoldIsAwaitedOnlyWhileItsGatewayIsWell`. The first still failed with the fix, because the pretend cell kept its gateway from answering pings during a chain of follow-ups.
+
+## Attacked
+
+In the second cell, a hold on a file with 3,000 parents was placed and lifted. A pause of the gateway after 5 s gave `OUTCOME_UNKNOWN` within a second. After a repetition, the two paths that were tried were protected.

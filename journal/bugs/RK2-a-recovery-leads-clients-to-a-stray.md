@@ -21,3 +21,7 @@ They record one only if the cell in which its way ends says that it has no forwa
 An entry that could never be checked is still taken for a volume, since nothing tells it from one. Only an administrator can make such a stray now ([H12](H12-a-users-stray.md)).
 It costs a walk for each top-level file outside the first cell, as it is made and in each sweep. Typed calls now wait for their vouchers too.
 Tests: the one above, `TestAStrayIsKnownAsOneOnceItsMakingIsConfirmed`, `TestAnEntryWhoseForwardIsYetToBeMendedIsNotTakenForAStray`.
+
+## Attacked
+
+The second fix was read, and no recovery was run. Giving a stray's name to its own cell showed [RR2](RR2-a-stray-was-taken-for-a-race.md).

@@ -37,3 +37,7 @@ A client's own memory would not have served a retry by another process.
 A path that another cell refuses, other than by `NOT_FOUND`, now gives `CROSS_VOLUME`. A retry by gRPC sees the kept code.
 
 Tests: `client/numbered_test.go`.
+
+## Attacked again
+
+440 random numbered writes each got the same answer when repeated. If both paths of a rename or link are bad, the error can be the target's, where one cell gives the source's.

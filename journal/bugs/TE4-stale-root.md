@@ -34,3 +34,7 @@ A mount's own root still shows the other cell's size and times. The kernel asks 
 
 Test: `TestTheRootIsNotStaleWhileTheFirstCellIsDown`. `TestTheOtherCellsServeWithoutTheFirst` demanded the stand-in of a plain `Stat`, and now asks for it.
 What remains is shown by `mount.TestAMountsRootIsNotStaleWhileTheFirstCellIsDown`.
+
+## Attacked again
+
+With the first cell paused, over 30 commands were run in the second, beside those of 0.5.0. None newly needed the first cell. A mount started and saved a file.

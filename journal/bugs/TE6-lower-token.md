@@ -32,3 +32,7 @@ Gateways translate the bytes of a gRPC `Pipeline` too (`meta/cellreply.go`), and
 Outside the first cell that costs a copy of each reply, which was not timed. The bare pipeline keeps the cell's own numbers, which the Go clients of all releases expect and translate.
 
 Tests: `TestAPipelineGivesALaterHolderAHigherToken`, `meta.TestAReplysBytesGetTheSameNumbersAsItsFields`.
+
+## Attacked again
+
+The second fix was read, and sessions by `Pipeline` were used in a second cell. No rolling upgrade was run.

@@ -38,3 +38,7 @@ A write in a session that loses a race at the top now gets `CONFLICT`, and so do
 Success needs a rule: a flag with which `Unlink` and `Rename` refuse to take a forward even for an operator. The known test demanded success, and its successor demands the refusal, no effect, and success under a new ID.
 
 Tests: `TestARenameInASessionThatLosesARaceIsToldSo`, `TestAVolumeThatIsMadeDuringAWriteByADetourKeepsItsName`.
+
+## Attacked again
+
+1,640 random writes of an administrator by `Pipeline`, below the top and through symlinks and `..`, got the same answers in a second cell as in a lone one. No race was run.
