@@ -1,0 +1,27 @@
+//go:build known
+
+package test
+
+import (
+	"strings"
+	"testing"
+
+	"ledgerline/meta"
+)
+
+func TestReadsGoOnOnceTheMonitorsHaveUsedUpTheirRoom(t *testing.T) {
+	f, disks := startFleetOnTwoSmallDisks(t)
+	f.do(meta.Request{Op: meta.OpCreate, Path: "/litter"})
+	for _, disk := range disks {
+		defer fillForGood(t, disk)()
+	}
+	write := meta.Request{Op: meta.OpSetXattr, Path: "/litter", Name: "user.bulk", Value: strings.Repeat("x", meta.MaxXattrValue)}
+	var err error
+	for written := 0; err == nil && written < 256<<20; written += len(write.Value) {
+		_, err = f.client.Bulk().Do(f.patiently(), new(write))
+	}
+	_, err = f.client.Bulk().Do(f.patiently(), &meta.Request{Op: meta.OpStat, Path: "/"})
+	if err != nil {
+		t.Errorf("the cell has stopped: %v", err)
+	}
+}
