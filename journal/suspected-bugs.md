@@ -68,3 +68,4 @@ Those who made or tested the fixes saw these by reading, unless a line says othe
 - **Certificates and clocks.** An `admit` that loses rounds does not read the deployment's note of revocations. `cert revoke` was seen to fail, and not to try again, during a rolling upgrade. A cell that has followed fast clocks by under a minute stays ahead for up to 33 hours, with no alarm.
 - **Vaults.** Two mounts that have each synced one deposit may have its part locked. A client whose clock is fast by the settling time may delay settling at each `put`. `tar x` into a vault failed once at a load of 490, and never in 160 repeats.
 - **Monitors.** The first log after `recover`, and a refill's first batch, are not masked. With every disk taking 0.45 s to flush, a session of 3 s that was kept alive ended in one run of two.
+- **Several cells.** If both paths of a numbered `Rename` or `Link` are bad, the Go client was seen to give the target's error, where one cell gives the source's.
