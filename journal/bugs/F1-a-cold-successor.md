@@ -31,3 +31,7 @@ If it succeeds an honest holder that failed, it can hold the heaviest names to a
 - J83's overlapping faults and lying reserve are unchanged.
 
 **Test.** `sim.TestThreeVoteSoonThoughEverySuccessorIsTooColdForTheLoad` fails without the fix, at 6.6 s. `control.TestOnlyAnotherVariantsSuccessorIsWaitedForAndNotForLong` and `flow`'s `successor_test.go` bound a liar.
+
+**Attacked.** Real cells rated for 3,000 were offered 2,200 a second, and a seat was killed. Nothing was refused, and three voted again in 28 ms.
+In two more runs the successor was then paused for 220 ms of every 230. Less load cannot help such a one, but the cell waited for it: requests took up to 0.5 and 1.2 s, and none was refused.
+It was overtaken no sooner than under 0.5.0, where clients did not wait for it. A successor with slow syncs was not tried.

@@ -15,3 +15,5 @@ To allow this throughout an overload let a liar hold the cell to 23% for 10 s, s
 **What remains.** A holder with a quarter of the others' pace or less stays behind.
 
 **Test.** `flow.TestAFloodOfUsersGivesWayToAHolderThatCannotDoItsRatedWeight`.
+
+**Attacked.** A second reader found nothing. The case itself was not tried on real processes.

@@ -12,3 +12,5 @@ Nothing changes where the challenger opened within 1.5 s or was not restarted, o
 **What remains.** The holders that were overtaken in fills and under load at that size are [slow holders](J80-slow-or-lying.md). No cell of that size has been run since.
 
 **Test.** `control.TestHoldersKeepTheirSeatsThoughStandbysOpenTheirStoresSooner` fails without the fix. `TestAHolderThatKeepsOpeningItsStoreHasNoLastingShelter` bounds a liar.
+
+**Attacked.** A second reader found nothing. It was not tried on real stores.

@@ -20,3 +20,8 @@ If most monitors' machines have restarted, one machine that is away and another 
 ## Test
 
 `TestALeaderDoesWithoutItsOwnMachinesExecutorsOnlyIfTheyCannotStart` in `internal/core/monitor/logcheck`.
+
+## Attacked
+
+A cell on one machine has no other leader, and there the fix lost a confirmed write after a rollback. That is [mended](RY1-one-machine-passed-a-stale-log.md).
+By reading, an executor that has exited once counts as failing although its next process runs. That matters only if it then stays silent for 10 s, and was not tried.

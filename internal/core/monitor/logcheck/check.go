@@ -178,7 +178,13 @@ func (c *Check) NoteFailing(executor string, failing bool) { c.failing[executor]
 
 // mayBeDead is false on the leader's own machine, unless the executor has had its time and cannot start, as on a spoilt disk.
 func (c *Check) mayBeDead(e node.Member) bool {
-	return e.Machine != c.machine || c.failing[e.ID] && c.verdicts[e.ID] == silent && c.ticks >= anyTicks
+	return e.Machine != c.machine || c.outlastsOwnMachine() && c.failing[e.ID] && c.verdicts[e.ID] == silent && c.ticks >= anyTicks
+}
+
+// outlastsOwnMachine reports whether the cell could serve without the leader's machine. If not, that may hold every seat.
+func (c *Check) outlastsOwnMachine() bool {
+	elsewhere := slices.DeleteFunc(slices.Clone(c.cell.Monitors), func(m string) bool { return c.cell.MonitorMachines[m] == c.machine })
+	return 2*len(elsewhere) > len(c.cell.Monitors)
 }
 
 // Vouch lets the wait end in its time, whoever is silent. It is for when an operator has just admitted a monitor.

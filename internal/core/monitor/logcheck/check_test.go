@@ -162,3 +162,25 @@ func TestALeaderDoesWithoutItsOwnMachinesExecutorsOnlyIfTheyCannotStart(t *testi
 		}
 	}
 }
+
+// Every seat may be among them, and no leader elsewhere would take that machine for dead.
+func TestACellOnOneMachineWaitsForTwoVariantsThatCannotStart(t *testing.T) {
+	for _, machine := range []string{"", "x"} {
+		cell := newCheck().cell
+		for _, id := range cell.Monitors {
+			cell.MonitorMachines[id] = machine
+		}
+		for i := range cell.Executors {
+			cell.Executors[i].Machine = machine
+		}
+		check := New(cell, "m1", nonce)
+		hear(check, "c1 a2 b2 c2", behind)
+		check.NoteFailing("a1", true)
+		check.NoteFailing("b1", true)
+		if got := ticksToPass(check); got != never {
+			t.Errorf("on machine %q the leader went on after %v", machine, got.Duration())
+		} else if !check.Waive() {
+			t.Errorf("on machine %q an operator cannot end the wait", machine)
+		}
+	}
+}
