@@ -19,11 +19,17 @@ import (
 // lostTicks is how long a machine may be silent before an alarm names it.
 const lostTicks = 3 * node.Second
 
+// offerTicks is how long an offer waits for the monitors that are to stay.
+const offerTicks = 5 * node.Second
+
 // moving is what a leader keeps of the layouts that have yet to take effect.
 type moving struct {
 	// refusal is why the cell would not survive the last that was offered, or nil.
 	refusal   error
 	refusedAt node.Ticks
+	// proof is the first index of the log after the leader took its offer, and lapsesAt when it gives that offer up.
+	proof    uint64
+	lapsesAt node.Ticks
 	// noticedAt is the index at which it found that a monitor's move lacks its succession, or 0.
 	noticedAt uint64
 	// leavesAt is when it may next offer the lead, if it is to move itself.
@@ -44,17 +50,39 @@ func (l *leader) considerOffers(offers []*wire.CellLayout) {
 		if l.givesUpEvidence(offer) || !l.cell.Authority.Verify(offer.Signed(), offer.Signature) {
 			continue
 		}
-		err := layout.CheckSurvives(l.state.Layout, offer, append(l.monitors(), l.control.View().Members...))
-		// One that this monitor was started from is in force already, although the log lacks it.
-		if err != nil && offer.Serial > l.cell.LayoutSerial {
-			l.moving.refusal, l.moving.refusedAt = err, l.ticks
-			continue
+		if l.survives(offer) {
+			l.offer = offer
+			l.roundDue = true
+			l.moving.proof, l.moving.lapsesAt = uint64(l.replica.tail.last.Index)+1, l.ticks+offerTicks
+			return
 		}
-		l.offer = offer
-		l.roundDue = true
-		l.moving.refusal = nil
-		return
 	}
+}
+
+// isInForce reports whether this monitor was started from a layout, which the log may lack.
+func (l *leader) isInForce(offer *wire.CellLayout) bool { return offer.Serial <= l.cell.LayoutSerial }
+
+// survives keeps the reason of a refusal for the alarm.
+func (l *leader) survives(offer *wire.CellLayout) bool {
+	l.moving.refusal, l.moving.refusedAt = nil, l.ticks
+	if !l.isInForce(offer) {
+		l.moving.refusal = layout.CheckSurvives(l.state.Layout, offer, append(l.monitors(), l.control.View().Members...))
+	}
+	return l.moving.refusal == nil
+}
+
+// ripeOffer holds a monitor's move back until those that stay have taken an entry since it was offered. A machine that has
+// lost its power looks ready for a while. A move committed then would get no succession, and no later layout could follow it.
+func (l *leader) ripeOffer() *wire.CellLayout {
+	leaving := l.unsucceededIn(l.offer)
+	switch {
+	case leaving == nil, l.state.Layout == nil, l.isInForce(l.offer):
+	case l.ticks > l.moving.lapsesAt, l.givesUpEvidence(l.offer), !l.survives(l.offer):
+		l.offer = nil
+	case l.replica.stayingMajority(leaving, l.moving.proof) == nil:
+		return nil
+	}
+	return l.offer
 }
 
 // layoutAlarms tells of a layout that is still being offered in vain, and of lost machines.
@@ -78,7 +106,7 @@ func (l *leader) givesUpEvidence(offer *wire.CellLayout) bool {
 
 // takeOffer returns the layout for the round that is being proposed, or nil.
 func (l *leader) takeOffer() *wire.CellLayout {
-	offer := l.offer
+	offer := l.ripeOffer()
 	if offer == nil && !l.repeatedLayout && l.offeredIn <= l.state.Round {
 		// For an upgrade from the last release: a monitor's snapshots lack the layouts that it applied while it ran that.
 		l.repeatedLayout = true

@@ -101,6 +101,19 @@ func TestACellRefusesALayoutThatItWouldNotSurvive(t *testing.T) {
 	c.awaitWardenHearsOf(3)
 }
 
+func TestNoMonitorMovesBesideOneWhoseLossIsNotYetNoticed(t *testing.T) {
+	c, follower := newPlacedCell(t)
+	c.cutOff = follower
+	c.offer(2, "a", c.view.Leader)
+	for range 6 {
+		if got := c.recordedSerials(); got != nil {
+			t.Fatalf("just after a monitor was lost, it recorded %v, which moves another", got)
+		}
+	}
+	c.offer(3, "a", follower)
+	c.awaitWardenHearsOf(3)
+}
+
 // awaitWardenHearsOf returns as soon as any monitor has told of a layout.
 func (c *cell) awaitWardenHearsOf(serial uint64) {
 	told := false

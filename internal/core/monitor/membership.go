@@ -167,18 +167,34 @@ func (r *replica) meetGeneration(id rejoin.ID, generation rejoin.Generation) (cu
 //
 // Until they are, no warden hears of the layout, so the old copy runs on. Were it stopped first, neither copy
 // could help to admit a peer whose machine had rebooted, and among three no succession could be committed without that peer.
-func (m *Monitor) unsucceeded() (monitors []rejoin.ID) {
+func (m *Monitor) unsucceeded() []rejoin.ID { return m.unsucceededIn(m.state.Layout) }
+
+func (m *Monitor) unsucceededIn(layout *wire.CellLayout) (monitors []rejoin.ID) {
 	recorded := decodeChange(m.state.Membership).Generations
 	for i, name := range m.cell.Monitors {
-		if m.generationByLayout(name) > recorded[i+1] {
+		if generationIn(layout, name) > recorded[i+1] {
 			monitors = append(monitors, m.idOf(name))
 		}
 	}
 	return monitors
 }
 
-func (m *Monitor) generationByLayout(monitor string) rejoin.Generation {
-	return rejoin.Generation(m.state.Layout.Node(monitor).GetMoves())
+func generationIn(layout *wire.CellLayout, monitor string) rejoin.Generation {
+	return rejoin.Generation(layout.Node(monitor).GetMoves())
+}
+
+// stayingMajority returns the monitors that are not leaving and hold the leader's log up to an index, or nil if they are no majority.
+func (r *replica) stayingMajority(leaving []rejoin.ID, index uint64) (staying []rejoin.ID) {
+	for _, name := range r.m.cell.Monitors {
+		id := r.m.idOf(name)
+		if !slices.Contains(leaving, id) && (id == r.m.self() || r.counts(id) && r.matched(id) >= index) {
+			staying = append(staying, id)
+		}
+	}
+	if len(staying) <= len(r.m.cell.Monitors)/2 {
+		return nil
+	}
+	return staying
 }
 
 // leaveEveryTicks spaces a moving leader's offers of the lead, since no round is proposed during one.
@@ -193,18 +209,12 @@ func (r *replica) expectSuccessors() {
 		return
 	}
 	l.moving.noticedAt = cmp.Or(l.moving.noticedAt, r.m.applied.Index)
-	var staying []rejoin.ID
-	for _, name := range r.m.cell.Monitors {
-		id := r.m.idOf(name)
-		if !slices.Contains(leaving, id) && (id == r.m.self() || r.counts(id) && r.matched(id) >= l.moving.noticedAt) {
-			staying = append(staying, id)
-		}
-	}
+	staying := r.stayingMajority(leaving, l.moving.noticedAt)
 	switch {
-	case len(staying) <= len(r.m.cell.Monitors)/2:
+	case staying == nil:
 	case !slices.Contains(leaving, r.m.self()):
 		for _, id := range leaving {
-			r.meetGeneration(id, r.m.generationByLayout(r.m.nameOf(id)))
+			r.meetGeneration(id, generationIn(r.m.state.Layout, r.m.nameOf(id)))
 		}
 	case l.ticks >= l.moving.leavesAt && !r.handingOver():
 		l.moving.leavesAt = l.ticks + leaveEveryTicks
