@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"reflect"
 	"strings"
 	"syscall"
 	"testing"
@@ -54,6 +55,60 @@ func TestApplyWithdrawsAStepThatWasNeverCopied(t *testing.T) {
 	}
 	f.awaitFoldersSent()
 	f.awaitSeatsApart()
+}
+
+func TestACellThatWasNeverCopiedIsNotAdded(t *testing.T) {
+	f := startFleetOnCopies(t)
+	for _, flags := range [][]string{nil, {"--apply"}} {
+		f.settings = ofFewNodes + "cells = 2"
+		f.deploy()
+		f.settings = ofFewNodes
+		f.must(f.deployCommand("deployment", flags...).Run())
+		if cells := len(f.layout().Cells); cells != 1 {
+			t.Fatalf("deploy %v leaves %d cells", flags, cells)
+		}
+	}
+	f.settings = ofFewNodes + "cells = 2"
+	f.deploy()
+	first := f.layout()
+	f.deploy()
+	if again := f.layout(); !reflect.DeepEqual(again.Cells, first.Cells) {
+		t.Error("a repeated run has written a rival of the first, which may be on its way to the machines")
+	}
+	f.must(f.deployCommand("deployment", "--apply").Run())
+	f.awaitFirstLayoutOf("cell-1")
+}
+
+func TestACopyFromBeforeARotationWritesNoFolders(t *testing.T) {
+	f := startFleetOnCopies(t)
+	f.must(os.CopyFS(f.path("copy"), os.DirFS(f.path("deployment"))))
+	f.mustCommand("cert", "rotate", "--dir", f.path("deployment"))
+	expectRefusal := func(after string) {
+		plain := f.deployCommand("copy")
+		plain.Stdout, plain.Stderr = nil, nil
+		printed, err := plain.CombinedOutput()
+		if err == nil || !strings.Contains(string(printed), "newer keys") {
+			t.Errorf("after %s, deploy ended with %v:\n%s", after, err, printed)
+		}
+	}
+	f.copyOver("deployment", "a")
+	expectRefusal("rotate")
+
+	f.must(deploy.Folder(f.path("deployment")).Retire())
+	f.stopWardens()
+	for name := range f.machines {
+		f.copyOver("deployment", name)
+		f.boot(name)
+	}
+	f.awaitSeatsApart()
+	expectRefusal("retire")
+}
+
+func (f *fleet) stopWardens() {
+	for name, warden := range f.wardens {
+		f.must(errors.Join(warden.Process.Signal(syscall.SIGTERM), warden.Wait()))
+		delete(f.wardens, name)
+	}
 }
 
 func TestAStaleCopyOfTheFolderRemovesNoCell(t *testing.T) {
@@ -146,10 +201,7 @@ func TestAMachineThatMissedARecoveryFromAStaleFolderTakesItsLayout(t *testing.T)
 	f.must(f.deployCommand("copy", "--apply").Run())
 	f.do(meta.Request{Op: meta.OpMkdir, Path: "/kept", Mode: 0o755})
 
-	for name, warden := range f.wardens {
-		f.must(errors.Join(warden.Process.Signal(syscall.SIGTERM), warden.Wait()))
-		delete(f.wardens, name)
-	}
+	f.stopWardens()
 	decide := []string{"recover", "--dir", f.path("deployment"), "--accept-loss"}
 	for _, name := range recovering {
 		f.copyOver("deployment", name)

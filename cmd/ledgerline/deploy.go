@@ -185,17 +185,25 @@ func (o *deployOptions) step(command *cobra.Command, plan *cluster.Plan) error {
 	obstacle = cmp.Or(o.checkMajorities(command.Context(), running, layout), obstacle)
 	switch {
 	case obstacle == nil:
-		// The step that was written before may be on its way to the machines, and the same one must not become its rival.
-		for i, c := range written.Cells {
-			if sameNodes(c, layout.Cells[i]) && len(layout.Cells) == len(written.Cells) {
-				layout.Cells[i].Lineage = c.Lineage
-			}
-		}
+		keepLineages(layout, written, len(running.Cells))
 		return folder.Write(layout)
 	case len(moves) == 0:
 		return obstacle
 	}
 	return o.writeWithoutMoves(command, plan, written, running, obstacle)
+}
+
+// keepLineages keeps a step from becoming the rival of the same one, which was written before and may be on its way to the machines.
+// The first cell's lineage claims the cells that follow the running ones, so those must all be the same.
+func keepLineages(layout, written *cluster.Layout, running int) {
+	if len(layout.Cells) != len(written.Cells) || !slices.EqualFunc(layout.Cells[running:], written.Cells[running:], sameNodes) {
+		return
+	}
+	for i, c := range written.Cells {
+		if sameNodes(c, layout.Cells[i]) {
+			layout.Cells[i].Lineage = c.Lineage
+		}
+	}
 }
 
 func sameNodes(a, b cluster.Cell) bool { return slices.Equal(a.Nodes, b.Nodes) }

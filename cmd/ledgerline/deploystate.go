@@ -31,6 +31,9 @@ func stateOf(ctx context.Context, folder deploy.Folder, written *cluster.Layout,
 	state := &clusterState{layout: written, health: map[string]deploy.Health{}}
 	for began := time.Now(); ; time.Sleep(electionPatience / 30) {
 		survey, err := folder.Survey(ctx, written)
+		if err == nil {
+			err = survey.CheckKeys(folder)
+		}
 		if err != nil {
 			return nil, err
 		}

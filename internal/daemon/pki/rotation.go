@@ -63,6 +63,11 @@ func (a *Authority) Signed(certificate *x509.Certificate) bool {
 	return certificate.CheckSignatureFrom(a.own.Certificate) == nil
 }
 
+// Predates reports whether a certificate is of a later series than this copy of the authority knows.
+func (a *Authority) Predates(certificate *x509.Certificate) bool {
+	return seriesOf(certificate) > a.Trust().Series.Newest
+}
+
 // Supersedes reports whether a node's key is of an earlier series than the authority now makes.
 func (a *Authority) Supersedes(c *Credentials) bool {
 	return seriesOf(c.Certificate) < a.Trust().Series.Newest

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -42,13 +43,16 @@ func (f Folder) surveyNewest(ctx context.Context, l *cluster.Layout) (*Survey, e
 // tells of each step that this withdraws. The survey then covers the machines of that layout.
 func (s *Survey) InForce(ctx context.Context, out io.Writer) *cluster.Layout {
 	l := s.layout.Clone()
+	for s.isUnsent(l.Cells[len(l.Cells)-1].Name) {
+		l.Cells = l.Cells[:len(l.Cells)-1]
+	}
 	for i := range l.Cells {
 		c := &l.Cells[i]
 		committed := s.committed(c.Name)
 		switch {
 		case s.overtaken(l, c):
 			c.Set(committed)
-		case s.IsAhead(c) && s.view(c.Name) != nil:
+		case s.IsAhead(c) && s.view(c.Name) != nil, i == 0 && len(l.Cells) < len(s.layout.Cells):
 			// Some machine may hold the step. Once the cell has committed this layout, it can never take that.
 			c.Set(committed.Child(l.Of(c).Serial+1, committed.Nodes))
 			fmt.Fprintf(out, "%s has not taken the step that an earlier `deploy` wrote, so this run begins without it\n", c.Name)
@@ -70,6 +74,23 @@ func (s *Survey) InForce(ctx context.Context, out io.Writer) *cluster.Layout {
 	rest := Survey{authority: s.authority, layout: l, answers: s.answers, failures: s.failures}
 	rest.ask(ctx, elsewhere)
 	return l
+}
+
+// isUnsent reports whether a cell is only in the folder: the first has a leader and has not committed its claim, and no warden that answers knows of it.
+func (s *Survey) isUnsent(cell string) bool {
+	first := &s.layout.Cells[0]
+	committed := s.committed(first.Name)
+	isPending := layout.Claim(s.layout.Of(first), cell) != nil && committed != nil && layout.Claim(committed, cell) == nil
+	if s.isBeingSent || !isPending || s.view(first.Name) == nil {
+		return false
+	}
+	text := string(s.layout.Text())
+	for _, answer := range s.answers {
+		if _, runs := answer.Cells[cell]; runs || answer.Layout == text {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(s.otherLayouts(), func(l *cluster.Layout) bool { return l.Cell(cell) != nil })
 }
 
 // IsAhead reports whether the surveyed layout has moves that a cell could commit, and is not known to have.
@@ -98,6 +119,18 @@ func (s *Survey) IsStale() bool {
 			// A rotation of the keys keeps the serial, so another signature shows nothing.
 			return l.Serial > own.Serial || len(l.Cells) > len(own.Cells) || l.Serial == own.Serial && !slices.Equal(l.Machines, own.Machines)
 		})
+}
+
+// CheckKeys refuses a copy of the folder that has missed a step of a rotation. The folders that it wrote would shut their machines out.
+func (s *Survey) CheckKeys(f Folder) error {
+	series := s.authority.Trust().Series
+	for _, m := range s.layout.Machines {
+		its := cmp.Or(s.answers[m.Name], new(orders.Answer)).Series
+		if its.Newest > series.Newest || its.Oldest > series.Oldest || errors.Is(s.failures[m.Name], errNewerKeys) {
+			return fmt.Errorf("%s has newer keys than %s: use the copy of that folder in which they were rotated", m.Name, f)
+		}
+	}
+	return nil
 }
 
 // otherLayouts returns the signed ones that wardens have, apart from the surveyed one.

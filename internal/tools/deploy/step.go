@@ -96,15 +96,17 @@ func (r *run) look(ctx context.Context) error {
 		return err
 	}
 	s := r.survey
+	err = s.CheckKeys(r.folder)
+	if err != nil {
+		return err
+	}
 	if s.IsEmpty() {
 		return obstacle{fmt.Errorf("no warden answers: start them, and restart those of the last release (%w)", s.failures[s.layout.Machines[0].Name]), startPatience}
 	}
+	s.isBeingSent = bytes.Equal(s.layout.Signature, r.written)
 	r.layout = s.InForce(ctx, r.out)
 	series := s.authority.Trust().Series
-	for machine, answer := range s.answers {
-		if answer.Series.Newest > series.Newest || answer.Series.Oldest > series.Oldest {
-			return fmt.Errorf("%s has newer keys than %s: use the copy of that folder in which they were rotated", machine, r.folder)
-		}
+	for _, answer := range s.answers {
 		if answer.Series.Newest < series.Newest {
 			r.layout.Secret = own.Secret // which the rotation has changed
 		}

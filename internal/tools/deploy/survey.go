@@ -35,6 +35,8 @@ type Survey struct {
 	layout   *cluster.Layout
 	answers  map[string]*orders.Answer
 	failures map[string]error
+	// isBeingSent says that the run which asks has written that layout itself.
+	isBeingSent bool
 }
 
 // Survey asks the warden of every machine in a layout.
@@ -71,6 +73,9 @@ func (s *Survey) ask(ctx context.Context, requests map[string]*orders.Request) {
 	calls.Wait()
 }
 
+// errNewerKeys goes by a warden's certificate, since that gives no answer to a caller whose key it has retired.
+var errNewerKeys = errors.New("it has newer keys")
+
 // otherMachine is the name of one whose warden answers in the place of the one that was called.
 type otherMachine string
 
@@ -93,6 +98,9 @@ func (s *Survey) call(ctx context.Context, machine string, request *orders.Reque
 	}
 	if shown[1].Subject.CommonName != machine {
 		return nil, otherMachine(shown[1].Subject.CommonName)
+	}
+	if s.authority.Predates(shown[1]) {
+		return nil, errNewerKeys
 	}
 	answer := new(orders.Answer)
 	err = json.NewEncoder(conn).Encode(request)
