@@ -14,3 +14,5 @@ The leader also judges each layout as it would commit it (`layout.CheckSurvives`
 **Test.** `test.TestApplyWithdrawsAStepThatWasNeverCopied`, `monitor.TestACellRefusesALayoutThatItWouldNotSurvive`, `layout.TestWhatACellSurvives`.
 
 **What remains.** A cell that has committed no layout, as under wardens of 0.4.0, goes by its folders.
+
+**Attacked.** An uncopied drain, removal and new host were each withdrawn, the drain after a `recover`. An uncopied cell was not ([RX1](RX1-an-uncopied-cell-was-added.md)). The leader's check passed a monitor whose machine had just died ([RX2](RX2-a-move-beside-a-dead-monitor.md)).

@@ -13,3 +13,5 @@
 **Test.** `test.TestAStaleCopyOfTheFolderRemovesNoCell`.
 
 **What remains.** A stale copy that reaches no warden can still undo a setting. A chain of whole layouts would stop that, but wardens of 0.5.0 could not check the signature of a layout with another field.
+
+**Attacked.** A copy from before a rotation of the keys was not seen to be stale ([RX3](RX3-a-stale-copy-wrote-retired-keys.md)).

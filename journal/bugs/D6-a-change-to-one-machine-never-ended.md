@@ -11,3 +11,5 @@
 **Cost.** None. `deploy` warns of the one machine, as for a new cluster.
 
 **Test.** `deploy.TestEveryMoveOfAChangeToOneMachineCanBeMade`.
+
+**Attacked.** A cell went from three machines to one and back, and was whole.

@@ -13,3 +13,5 @@
 **Test.** `monitor.TestACellNeedsNoOperatorIfMachinesRebootAsAMonitorMoves`.
 
 **Still open** for the time of one commit. A succession that is in a log, and not known to be committed, bars the old copy and does not yet let the new one in. A peer that reboots just then would need the word of both, which the gate cannot take. `monitor.TestARebootWhileASuccessionIsPendingNeedsNoOperator` shows it.
+
+**Attacked.** Machines were drained in turn for four minutes under writes, while machines were paused, and wardens, nodes and `--apply` were killed. Every change ended, and no confirmed write was lost. A layout that gets no succession stays hidden, and blocks all later ones ([RX2](RX2-a-move-beside-a-dead-monitor.md)).

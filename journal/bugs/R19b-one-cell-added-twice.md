@@ -12,3 +12,5 @@ The claim stands among the layout's ancestors. A new field would not be covered 
 **Cost.** A new cell starts only while the first has a leader. The first cell's next 64 layouts are each about 1 kB longer. Wardens of 0.5.0 heed no claim.
 
 **Test.** `cluster.TestTwoCopiesOfTheFolderThatAddOneCellMakeNoTwins`, `test.TestACellThatTwoCopiesOfTheFolderAddBeginsOnce`.
+
+**Attacked.** A cell was added while two wardens of four were of 0.5.0. It began once, under rules 7, so its nodes on an old machine waited for the upgrade. An addition that was never copied could not be taken back ([RX1](RX1-an-uncopied-cell-was-added.md)).

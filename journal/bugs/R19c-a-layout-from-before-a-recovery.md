@@ -12,3 +12,5 @@ On real processes that was not enough. The absent machine started its monitor be
 **Cost.** One small file in the warden's folder, and one field in its answer. A warden of 0.5.0 still offers its layout, which the leader now takes only if the cell would survive it. A machine of a recovered cell that was away while all other monitors moved needs its new folder.
 
 **Test.** `test.TestAMachineThatMissedARecoveryFromAStaleFolderTakesItsLayout` and `layout.TestAWardenThatMissedARecoveryBringsNoLayoutBack`. They replace a test of the monitor, whose log was not a recovered one, and whose later layout did not descend from the earlier.
+
+**Attacked.** A cell that 0.5.0 had recovered moved its nodes between the first restarts of an upgrade. A recovered cell also went through the storm of [J62](J62-a-reboot-during-a-move.md). No true node stayed shut out.

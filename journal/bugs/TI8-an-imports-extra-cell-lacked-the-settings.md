@@ -19,3 +19,7 @@ It first serves once the first cell does.
 ## Test
 
 `TestACellThatTheBackupLacksInheritsAsAnAddedOneDoes` in `cmd/ledgerline`.
+
+## Attacked
+
+A backup of two cells went onto three, with one machine of three not seeded. No read missed a volume while they started. The third cell had the trash's period, drew new numbers, and refused another cell's name.

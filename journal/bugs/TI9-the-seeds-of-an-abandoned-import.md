@@ -19,3 +19,7 @@ Seeds that an earlier release left have no note, and pass in any imported cluste
 ## Test
 
 `TestAWardenRefusesTheSeedsOfAnotherImport` in `internal/daemon/warden`.
+
+## Attacked
+
+Both wardens with the abandoned seeds refused to start. One machine was seeded again and the other emptied, and no read lacked the later backup's file.
