@@ -79,6 +79,17 @@ func TestACellThatWasNeverCopiedIsNotAdded(t *testing.T) {
 	f.awaitFirstLayoutOf("cell-1")
 }
 
+func TestAPlainDeployPutsNoNewCellOnALostMachine(t *testing.T) {
+	f := startFleetOnCopies(t)
+	f.lose("b")
+	f.await("the loss to be noticed", func(s cell.Status) bool { return strings.Contains(strings.Join(s.Alarms, "\n"), "machine b is lost") })
+	f.settings = ofFewNodes + "cells = 2"
+	printed, err := f.tryDeploy()
+	if err == nil || !strings.Contains(printed, "no machine may run") || len(f.layout().Cells) != 1 {
+		t.Errorf("deploy ended with %v:\n%s", err, printed)
+	}
+}
+
 func TestACopyFromBeforeARotationWritesNoFolders(t *testing.T) {
 	f := startFleetOnCopies(t)
 	f.must(os.CopyFS(f.path("copy"), os.DirFS(f.path("deployment"))))

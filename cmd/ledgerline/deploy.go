@@ -157,7 +157,12 @@ func (o *deployOptions) step(command *cobra.Command, plan *cluster.Plan) error {
 	if err != nil {
 		return err
 	}
-	running := state.layout
+	running, isBarred := state.layout, state.isSpent
+	if plan.Cells > len(running.Cells) {
+		// A cell begins only with all its monitors, and until then the root cannot be listed.
+		isBarred = state.isOff
+		plan = plan.Avoiding(isBarred)
+	}
 	layout, moves, err := plan.Place(running)
 	if err != nil {
 		return err
@@ -174,7 +179,7 @@ func (o *deployOptions) step(command *cobra.Command, plan *cluster.Plan) error {
 		layout, moves, err = plan.Avoiding(state.isOff).Place(running)
 		if err != nil || len(moves) == 0 {
 			// A machine whose nodes are down may only be starting, so its moves are refused and not left out.
-			layout, moves, err = plan.Avoiding(state.isSpent).Place(running)
+			layout, moves, err = plan.Avoiding(isBarred).Place(running)
 		}
 		if err != nil {
 			return err
