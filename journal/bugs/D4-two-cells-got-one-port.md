@@ -11,3 +11,5 @@
 **Cost.** With several cells, the ports in use have gaps. All stay below the warden's.
 
 **Test.** `cluster.TestMovesOfTwoCellsNeverTakeOnePort`, `cluster.TestAChangePartsTwoNodesThatHaveOnePort`.
+
+**Attacked.** The change was read, and its script run again. No fault was seen.

@@ -11,3 +11,5 @@
 **Cost.** Renaming, which happened to work in the same order, is refused too. New hardware at a lost machine's host keeps that machine's name.
 
 **Test.** `cluster.TestAMachineCannotTakeTheHostOfAnothersNodes`, `deploy.TestANewMachineIsRefusedIfAnotherAnswersAtItsHost`.
+
+**Attacked.** The change was read, and its script run again. No fault was seen.

@@ -19,3 +19,7 @@ Text is dropped while the disk is full, or once 1 MiB waits for it. The log says
 ## Test
 
 `TestANodeOutlivesTheFullDiskOfItsLog` and `TestANodeDoesNotWaitForALogThatHangs` in `internal/daemon/warden`.
+
+## Attacked
+
+The change was only read, and no fault was seen.

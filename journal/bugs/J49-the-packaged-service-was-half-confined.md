@@ -22,3 +22,7 @@ A compromised monitor or gateway can now read the machine's files, apart from `/
 
 `TestWithTheUnitsRightsEachExecutorHasItsOwnUserAndNoOtherNodeCanMount` in `packaging`.
 Under Debian 12's systemd and Linux 6.1, in an emulator, a cell of 0.5.0 was restarted under the new unit and then under the old one. It took a write each time, and kept the earlier ones.
+
+## Attacked
+
+With `setpriv` in the place of systemd, three machines went in turn from a user under 0.5.0 to root with the seven capabilities, and back. In between, a rebuild, a killed warden and a recovery all worked. The data folders were given to root by hand, as systemd does. The sandbox of the unit was not tried.

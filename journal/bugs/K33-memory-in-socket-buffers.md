@@ -16,3 +16,7 @@ A socket that has been closed belongs to no process, so what it has yet to send 
 ## Test
 
 `TestHoardingIsNoticed/socket_buffers` in `internal/daemon/confine`. `TestHoardingInClosedSocketsIsNoticed` shows what is left.
+
+## Attacked
+
+The change was only read, and no fault was seen.

@@ -13,3 +13,5 @@
 **Test.** `deploy.TestOneCopyOfAThirdVariantStaysWhileOnlyTwoAreReady`.
 
 **Still open** for a variant's only executor. Holding it back would leave the cell on two votes for good. It needs a further executor for the time of the move, or a way to give the old store a new key. `deploy.TestAVariantsOnlyStoreCountsUntilAnotherIsFilled` shows it.
+
+**Attacked.** The change was only read, and no fault was seen.

@@ -14,3 +14,5 @@
 
 **The rest.** A plain `deploy` cannot tell a warden of 0.4.0, or one that it cannot reach, from one that is stopped. So it also refuses while a machine of the cluster that would get one of the new monitors is silent (`deploy.TestNoCellIsAddedToAnImportedClusterUnderAWardenThatIsNotHeard`).
 We first had an added cell leap unless its warden denied an import. That failed, since stopped wardens of 0.5.0 may start again with monitors of 0.5.0.
+
+**Attacked.** The change was only read, and no fault was seen.
