@@ -330,13 +330,13 @@ func (c *Certifier) corroborated(executors []string) bool {
 	return quorum.Corroborated(variants, "")
 }
 
-// variantsOf returns one for each executor, sorted.
+// variantsOf returns one for each executor, sorted. One that a layout has removed has none, and must not pass for a further variant.
 func (c *Certifier) variantsOf(executors []string) (variants []string) {
 	for _, executor := range executors {
 		variants = append(variants, c.judge.VariantOf(executor))
 	}
 	slices.Sort(variants)
-	return variants
+	return slices.DeleteFunc(variants, func(variant string) bool { return variant == "" })
 }
 
 func replayers(d *wire.Dissent, outcome wire.Dissent_Check_Outcome) (executors []string) {

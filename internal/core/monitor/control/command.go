@@ -30,7 +30,9 @@ func (c *Control) Command(command *wire.Command) error {
 		c.next.Quarantined = new("")
 		return nil
 	}
-	if c.Judge.VariantOf(command.Executor) == "" && (command.Kind != wire.Command_ROTATE || command.Executor != "") {
+	// A dissent outlasts the removal of its executor.
+	overrules := command.Kind == wire.Command_REBUILD && command.Distrust && len(c.unresolved(command.Executor)) > 0
+	if c.Judge.VariantOf(command.Executor) == "" && !overrules && (command.Kind != wire.Command_ROTATE || command.Executor != "") {
 		return fmt.Errorf("the cell has no executor %q", command.Executor)
 	}
 	if command.Kind == wire.Command_TRUST {
@@ -40,7 +42,7 @@ func (c *Control) Command(command *wire.Command) error {
 		return errors.New("too many orders are waiting; try again")
 	}
 	executor := command.Executor
-	if command.Kind == wire.Command_REBUILD && command.Distrust && len(c.unresolved(executor)) > 0 {
+	if overrules {
 		c.overrule(executor)
 		return nil
 	}

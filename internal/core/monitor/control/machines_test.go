@@ -112,3 +112,16 @@ func TestNoSeatIsMovedBackToALiarToPartTheSeats(t *testing.T) {
 		t.Error(c.status())
 	}
 }
+
+func TestMachinesThatAMonitorHasNeverHeardAreNotTakenForOne(t *testing.T) {
+	c := spread("a1@x b1@y c1@z b2@v c2@w")
+	for i, p := range c.puppets {
+		c.layout.Executors[i].Machine = p.machine
+	}
+	c.obey(t, "b1: become slow", "run 4s", "c1: become slow", "run 4s", "b1 c1: become hung")
+	c.census.Of("b1").Process, c.census.Of("c1").Process = nil, nil
+	c.obey(t, "elect", "run 1s")
+	if len(c.state.Ejections) != 2 || strings.Contains(c.status(), "is slow") {
+		t.Errorf("after %d ejections: %s", len(c.state.Ejections), c.status())
+	}
+}

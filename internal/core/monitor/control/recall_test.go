@@ -158,3 +158,30 @@ func TestAReplayerTakesALeapsCheckpointOnlyIfItHasAgreedSoFar(t *testing.T) {
 		}
 	}
 }
+
+// disputedBySoundFellow has a rotten a1 and the liar c certify a false write. Only a3 contradicts it, and b returns with nothing.
+func disputedBySoundFellow(t *testing.T) *cell {
+	t.Helper()
+	c := cellOf(t, threeVariants, "c3: become lying", "a2 c2: become no-audits", "b: crash", "run 1s", "a1 c1: become lying", "run 200ms", "a1 c1: become honest", "run 45s")
+	c.obey(t, "a c: become honest", "b: damaged", "run 1s", "b: restart", "run 3s", "a3: restart", "run 3s")
+	c.expectKept(t, "a3")
+	return c
+}
+
+func (c *cell) expectKept(t *testing.T, dissenter string) {
+	t.Helper()
+	if c.mayDelete(dissenter) || !strings.Contains(c.status(), "the dissent of "+dissenter+" is unresolved") {
+		t.Fatalf("the sound store, or its alarm, is gone: %s", c.status())
+	}
+}
+
+func TestARottenSeatDoesNotDiscreditTheFellowThatContradictedIt(t *testing.T) {
+	for name, habit := range map[string]string{"an audit finds it": "rotten", "replays refute its next vote": "lying"} {
+		t.Run(name, func(t *testing.T) {
+			c := disputedBySoundFellow(t)
+			c.obey(t, "a1: become "+habit, "run 3s", "a1: restart", "run 3s")
+			c.expectDecommissioned(t, "a1 a3 b1 b2 b3")
+			c.expectKept(t, "a3")
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/disposal"
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/wire"
 )
 
@@ -100,5 +101,15 @@ func (j *Judge) pool() (pool disposal.Pool) {
 	return pool
 }
 
-// MachineOf returns the machine that an executor's warden says it is on.
-func (j *Judge) MachineOf(executor string) string { return j.census.Of(executor).Process.GetMachine() }
+// MachineOf returns the machine that an executor's or a monitor's warden says it is on, or the layout's until that warden is heard.
+func (j *Judge) MachineOf(id string) string {
+	process := j.census.Of(id).Process
+	if process != nil {
+		return process.Machine
+	}
+	i := slices.IndexFunc(j.cell.Executors, func(m node.Member) bool { return m.ID == id })
+	if i < 0 {
+		return j.cell.MonitorMachines[id]
+	}
+	return j.cell.Executors[i].Machine
+}

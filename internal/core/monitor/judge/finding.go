@@ -224,7 +224,7 @@ func (j *Judge) FindDead() {
 		if t == nil || !j.Ended(t.Seat) {
 			continue
 		}
-		exited := j.census.Of(t.Executor).Process.Exited
+		exited := j.census.Of(t.Executor).Process.GetExited()
 		e := j.Ejection(t.Executor, wire.Ejection_DEAD, "its warden saw it exit")
 		if exited < t.Instance {
 			e.Detail = "its warden has replaced it"

@@ -22,7 +22,7 @@ const (
 	maxAvoidance   = 8 * time.Minute
 )
 
-func (d *draft) machineOf(id string) string { return d.census.Of(id).Process.GetMachine() }
+func (d *draft) machineOf(id string) string { return d.judge.MachineOf(id) }
 
 // lateness returns the ejection of a holder that is late or silent. That says nothing of a machine which is
 // off or cut off, so that not even its warden is heard, or which has started the executor anew.

@@ -92,7 +92,7 @@ func (d *draft) exposure(executor string, seats []*wire.Seat, i int) (exposure i
 			continue
 		}
 		other := d.census.Of(seat.Executor).Process
-		if other.GetMachine() == own.GetMachine() {
+		if d.machineOf(seat.Executor) == d.machineOf(executor) {
 			exposure += wire.SeatCount
 		}
 		if other.GetSite() == own.GetSite() {
