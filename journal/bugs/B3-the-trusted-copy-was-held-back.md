@@ -11,3 +11,7 @@
 **Cost.** That copy replays nothing. Ending every hold by time was weighed and not built: a cell that stalls would lose its rearguards.
 
 **Test.** `control.TestTheTrustedCopyIsNotHeldBack`.
+
+## Attacked
+
+The latest fix was read by an independent tester, who found nothing.

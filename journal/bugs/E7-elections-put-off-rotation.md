@@ -11,3 +11,7 @@
 **Cost.** One field, which monitors of 0.5.0 pass over. A cell that was stopped beyond that time rotates once it is whole.
 
 **Test.** `control.TestElectionsDoNotPutOffARotation` and `TestAShorterPeriodOfRotationTakesEffectAtOnce`.
+
+## Attacked
+
+Two cells that rotate every 25 s had machines switched off in turn under load, one of them while it was upgraded from 0.5.0. Nothing was lost, and both ended healthy. The rotations were not counted.

@@ -13,3 +13,7 @@
 **Test.** `control.TestElectionsDoNotRestartTheAuditOfSuspects` and `TestAStoreThatReplaysHaveRefutedWaitsForNoAudit`.
 
 **What remains.** No replay can check a read. So an executor that lied about one, and has no room for a second store, stays down for one sweep. `control.TestALiarAboutAReadNeedsNoRoomForASecondStore` is expected to fail.
+
+## Attacked
+
+The latest fix was read by an independent tester, who found nothing.

@@ -33,3 +33,7 @@ The other side's stores are kept by such a recovery, and she can export that sid
 
 **Test.** `control.TestTheLogWaitsForAnOperatorToChooseASideWhileItHasRoom` and `TestALiarsDissentFillsNeitherTheCheckpointsNorTheirDisks`.
 Two tests of liars demanded the trim after 30 s, which was this bug. They now demand it within half a second of the log being half full.
+
+## Attacked
+
+By reading only, and nothing was found. No test fills a real log to the bound: those above give the certifier its size.

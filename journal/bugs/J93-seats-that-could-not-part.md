@@ -11,3 +11,7 @@
 **Cost.** Where only a known liar could part two seats, they stay together.
 
 **Test.** `control.TestTheVariantInReservePartsSeatsThatNoOtherCopyCan`, `TestNoSeatIsMovedBackToALiarToPartTheSeats`, `TestWatchReplacesTheMachineOfEachGatewayInTurn` and `TestOneEditReplacesAMachineAndAddsNodes`.
+
+## Attacked
+
+The latest fix was read by an independent tester, who found nothing.

@@ -40,3 +40,7 @@ and record it without ejecting the next incarnation. Two ways were weighed on pa
 **Its fix** is a third way. The late proof amends the ejection that decommissioned that incarnation: it gets the lie's reason and evidence, and so is a strike (`judge/strikes.go`, `seating/quarantine.go`).
 No directive, suspect or dissent changes, so a monitor of 0.5.0 that passes it over lacks only the strike. The census keeps each executor's former key to check the proof.
 `TestNoWayOfBeingDecommissionedFirstEscapesTheQuarantine` tries four ways round. A proof that comes two incarnations late is still dropped.
+
+## Attacked
+
+The latest fix was read by an independent tester, who found nothing.

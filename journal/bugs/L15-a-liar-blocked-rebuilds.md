@@ -38,3 +38,7 @@ After such a deletion a liar leaves one honest variant with a copy, but it did b
 ## Attacked
 
 The rule's test and the simulator's fail without the new clause. The simulator's oracle counts copies for that clause, and not machines, so only the rule's own test checks those. A second reader found nothing more, by reading.
+
+## Attacked
+
+The latest fix was read by an independent tester, who found nothing.

@@ -11,3 +11,7 @@
 **Cost.** A machine that keeps freezing as a whole gets a seat again each time.
 
 **Test.** `control.TestAMachineThatWasOffIsNotCalledSlow`.
+
+## Attacked
+
+After 15 reboots in two cells, no machine was called slow. Reading found what was left of [TG4](TG4-a-warden-that-was-never-heard.md).

@@ -11,3 +11,7 @@
 **Cost.** None. A monitor that has not led lately still starts from nothing, since it has seen no votes. So does every judgement if terms last under half a second.
 
 **Test.** `control.TestShortTermsKeepNoLateHolderSeated` and `TestShortTermsCostAHolderNoMoreForAPause`. A transcript that recorded the forgetting now records the ejection.
+
+## Attacked
+
+The latest fix was read by an independent tester, who found nothing.

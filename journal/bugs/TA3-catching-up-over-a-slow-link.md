@@ -20,3 +20,7 @@ After a spell on a slow link, a silent source can hold up one checkpoint for up 
 ## Test
 
 `TestAnExecutorCatchesUpOverASlowLinkAndWastesLittleOfIt` in `internal/core/checkpoint`.
+
+## Attacked
+
+The latest fix was read by an independent tester, who found nothing.

@@ -20,3 +20,7 @@ A resync takes about two seconds longer to reach its pace.
 ## Test
 
 `TestAResyncOverASlowWireKeepsWhatArrives` in `internal/core/checkpoint`.
+
+## Attacked
+
+Its script passes on real processes. Reading found nothing more.

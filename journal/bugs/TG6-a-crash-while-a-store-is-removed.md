@@ -15,3 +15,7 @@ An executor whose list says that it lacks everything removes the store before it
 ## Test
 
 `TestAResyncOutlastsACrashWhileItRemovesTheStore` in `internal/core/checkpoint`.
+
+## Attacked
+
+The latest fix was read by an independent tester, who found nothing.

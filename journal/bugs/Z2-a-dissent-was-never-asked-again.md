@@ -30,3 +30,8 @@ At first a copy was recalled only once it was whole. A store that a crash has to
 If no copy from before the lie is left, and the liar tells no other, the alarm and the old store stay until an order. That is so in a pool without standbys, when the replayers were needed in seats, or when the log ran out of room.
 The liar is rebuilt and three seats vote, unless its disk has no room for a second store. The monitors have then seen just what a rotten seat and a liar would show them beside a sound third, so to end it alone would delete what may be the only sound store.
 `control.TestALieThatNoCopyCanReplayNeedsNoOperator` is expected to fail.
+
+## Attacked
+
+A rotten seat and a liar, beside a lost disk, got the sound store deleted in two ways: [RV1](RV1-a-rotten-seat-discredited-its-fellow.md) and [RV2](RV2-a-removed-executor-in-a-dissent.md).
+False replays during a rolling upgrade from 0.5.0 lost nothing. A leader of that release recalls nobody, so the alarm stays, and the first new leader rebuilds the replayers.
