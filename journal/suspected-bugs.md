@@ -70,3 +70,4 @@ Those who made or tested the fixes saw these by reading, unless a line says othe
 - **Monitors.** The first log after `recover`, and a refill's first batch, are not masked. With every disk taking 0.45 s to flush, a session of 3 s that was kept alive ended in one run of two.
 - **Several cells.** If both paths of a numbered `Rename` or `Link` are bad, the Go client was seen to give the target's error, where one cell gives the source's.
 - **Deployments.** After `recover` and a warden's restart, a cell of rules 6 with no standbys was four times seen to stay degraded, with a seat that owed an audit; so was one of 0.5.0. A cell that is added during an upgrade begins under rules 7, so its nodes of 0.5.0 stay down. A stale copy of the folder that reaches no warden can undo a setting.
+- **Moves and dissents.** With three monitors, if one's machine dies in the round before another's move is committed, no `deploy` may change the cell until it is back. A log that is held for a dissent may make a small disk refuse writes. A layout may remove a replayer whose kept store `recover --restore` needs.
