@@ -66,3 +66,8 @@ Those who made or tested the fixes saw these by reading, unless a line says othe
 - **Leases.** A session that is older than the rounds which an `admit` loses is not told of a lease that was granted in them, until it renews. A lease can be lost by a client that needs over 1 s beyond its term to reconnect, or by a gRPC program that floods the connection by which it renews.
 - **Mappings.** One may write over another mount's write that it has not been shown, if that changed no byte of its page.
 - **Certificates and clocks.** An `admit` that loses rounds does not read the deployment's note of revocations. `cert revoke` was seen to fail, and not to try again, during a rolling upgrade. A cell that has followed fast clocks by under a minute stays ahead for up to 33 hours, with no alarm.
+- **Vaults.** Two mounts that have each synced one deposit may have its part locked. A client whose clock is fast by the settling time may delay settling at each `put`. `tar x` into a vault failed once at a load of 490, and never in 160 repeats.
+- **Monitors.** The first log after `recover`, and a refill's first batch, are not masked. With every disk taking 0.45 s to flush, a session of 3 s that was kept alive ended in one run of two.
+- **Several cells.** If both paths of a numbered `Rename` or `Link` are bad, the Go client was seen to give the target's error, where one cell gives the source's.
+- **Deployments.** After `recover` and a warden's restart, a cell of rules 6 with no standbys was four times seen to stay degraded, with a seat that owed an audit; so was one of 0.5.0. A cell that is added during an upgrade begins under rules 7, so its nodes of 0.5.0 stay down. A stale copy of the folder that reaches no warden can undo a setting.
+- **Moves and dissents.** With three monitors, if one's machine dies in the round before another's move is committed, no `deploy` may change the cell until it is back. A log that is held for a dissent may make a small disk refuse writes. A layout may remove a replayer whose kept store `recover --restore` needs.
