@@ -9,7 +9,7 @@ import (
 
 func TestACellWithMuchTrashIsWholeAgainInTime(t *testing.T) {
 	_, untrimmed := RunMoreMonitors(slowSeeds["TestMoreMonitors"], nil)
-	_, rebuilding := RunEvasions(slowSeeds["TestEvasionSeeds"], nil)
+	_, rebuilding := Run(slowSeeds["TestSeeds"], nil)
 	if err := errors.Join(untrimmed, rebuilding); err != nil {
 		t.Error(err)
 	}
