@@ -73,13 +73,26 @@ type survey struct {
 
 func (s *survey) has(name string) bool { return slices.Contains(s.names, name) }
 
+// readList takes a store that is being rebuilt to lack everything if its list is spoilt. It is no copy of anything, so nothing is lost.
+func (s *survey) readList(fs disk.FS) ([]span, error) {
+	missing, err := readMissing(fs)
+	if !errors.Is(err, node.ErrDamaged) || !s.has(standingFile) {
+		return missing, err
+	}
+	recorded, _, unreadable := readStanding(fs)
+	if unreadable != nil || recorded.whole {
+		return nil, err
+	}
+	return wholeSpans(), nil
+}
+
 // surveyFolder changes nothing. It opens only files that exist, since to open one creates it.
 func surveyFolder(fs disk.FS) (s survey, err error) {
 	if s.names, err = fs.List("."); err != nil {
 		return s, err
 	}
 	if s.has(missingFile) {
-		if s.missing, err = readMissing(fs); err != nil {
+		if s.missing, err = s.readList(fs); err != nil {
 			return s, err
 		}
 	}

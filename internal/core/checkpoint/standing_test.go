@@ -100,3 +100,16 @@ func TestAResyncOutlastsACrashWhileItRemovesTheStore(t *testing.T) {
 	c.cutPower(e)
 	c.awaitCurrent(e)
 }
+
+// An executor that cannot start gives no word on its journal, for which a leader may be waiting.
+func TestAResyncWhoseListIsSpoiltBeginsAgain(t *testing.T) {
+	c, e := halfBuilt(t)
+	if err := disk.Replace(e.env.Disk(), "resync", []byte("spoilt")); err != nil {
+		t.Fatal(err)
+	}
+	c.cutPower(e)
+	if phase := e.status().Phase; phase != wire.Status_REBUILDING {
+		t.Fatalf("half a store is %v", phase)
+	}
+	c.awaitCurrent(e)
+}
