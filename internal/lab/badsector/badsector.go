@@ -80,15 +80,16 @@ func (d *Disk) mount() error {
 	return errors.Join(run("mount", "-t", "ext4", "-o", "noinit_itable,errors=continue", loop, d.Dir), run("losetup", "--detach", loop))
 }
 
-// Spoil makes the first block of a file or a folder unreadable, until it is written. The name
+// Spoil makes the first block that a file or a folder has on the disk unreadable, until it is written. The name
 // is relative to Dir. It empties the kernel's caches as a boot would, so nothing may be open.
 func (d *Disk) Spoil(name string) error {
 	err := errors.Join(run("mount", "-o", "remount,ro", d.Dir), run("umount", d.Dir))
 	if err != nil {
 		return err
 	}
-	printed, err := exec.Command("debugfs", "-R", "bmap "+name+" 0", d.device.blocks.Name()).Output()
-	block, _ := strconv.ParseInt(strings.TrimSpace(string(printed)), 10, 64) // 0 stands for any failure
+	printed, err := exec.Command("debugfs", "-R", "blocks "+name, d.device.blocks.Name()).Output()
+	first, _, _ := strings.Cut(string(printed), " ")
+	block, _ := strconv.ParseInt(first, 10, 64) // 0 stands for any failure
 	if block == 0 {
 		return errors.Join(fmt.Errorf("debugfs finds no block of %s", name), err, d.mount())
 	}
