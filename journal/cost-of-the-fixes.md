@@ -106,4 +106,4 @@ Root's mount of a default cell ran on 5b613b91 and b9e7984a in turn, on such a m
 | 500 times `echo >> log` | 13.7, 8.4, 6.5 | 10.0, 8.6, 7.3 |
 
 That shows no cost. A mount that [hears no `syncfs`](a-mount-that-hears-no-syncfs.md) was not timed: by default it cannot take that `cp` at all.
-On fef25d52 and Linux 7.3, root's mount passed all 8,798 tests of pjdfstest (85a8aea), and three runs of fsx with 5,000 operations each.
+On 51770dd9 and Linux 7.3, root's mount passed all 8,798 tests of pjdfstest (85a8aea), and three runs of fsx with 5,000 operations each.

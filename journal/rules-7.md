@@ -28,7 +28,7 @@ A trace of one rebuild showed that about two ranges in five came back empty, and
 
 Each row has about 35 rebuilds, and any change shifts every seed's course. So these figures show no gain beyond their noise. With all three, two other seeds failed in the same ways, so they were undone.
 The two seeds are the known issue RS1, and the sweeps expect them to fail. In 462 the rebuilds end in time but a monitor's log is not yet trimmed, which was not traced.
-Later changes of the core moved the two to seeds 490, a slow rebuild, and 364, in which a monitor keeps 43 files of log where 40 are allowed.
+Later changes of the core moved them to seeds 490 and 1, which end in a slow rebuild, and 364, in which a monitor keeps 43 files of log where 40 are allowed.
 
 ## Rules that were wanted and left out
 

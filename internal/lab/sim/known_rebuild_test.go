@@ -10,7 +10,8 @@ import (
 func TestACellWithMuchTrashIsWholeAgainInTime(t *testing.T) {
 	_, untrimmed := RunMoreMonitors(slowSeeds["TestMoreMonitors"], nil)
 	_, rebuilding := Run(slowSeeds["TestSeeds"], nil)
-	if err := errors.Join(untrimmed, rebuilding); err != nil {
+	_, rebuildingAgain := RunEvasions(slowSeeds["TestEvasionSeeds"], nil)
+	if err := errors.Join(untrimmed, rebuilding, rebuildingAgain); err != nil {
 		t.Error(err)
 	}
 }
