@@ -210,9 +210,12 @@ func TestANodeThatLosesItsFolderIsRestarted(t *testing.T) {
 
 func TestOnlyAHungNodeIsRestarted(t *testing.T) {
 	m := newMachine(t)
-	hung, healthy, began := m.after("g1", nil), m.after("e1", nil), time.Now()
+	// Checks also fail while a node starts, so the time counts from before its start.
+	first, healthy, began := m.after("g1", nil), m.after("e1", nil), time.Now()
+	m.kill(first)
+	hung := m.after("g1", first)
 	m.tell("g1", "/hang")
-	if m.after("g1", hung); time.Since(began) < (maxUnanswered-1)*checkEvery || !alive(healthy) {
+	if m.after("g1", hung); time.Since(began) < maxUnanswered*checkEvery || !alive(healthy) {
 		t.Fatalf("restarted after %v; the healthy node lives: %v", time.Since(began), alive(healthy))
 	}
 }
