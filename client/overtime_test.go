@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -24,12 +25,7 @@ func expectAWideHoldToBeConfirmed(t *testing.T, cells ...*gatewaytest.Cell) {
 	cell, ctx := cells[0], t.Context()
 	admin := join(t, cell, gatewaytest.Admin, ample)
 	must(admin.Mkdir(ctx, "/v", 0o755))
-	must(admin.Create(ctx, "/v/f", 0o644, client.Content{}))
-	for i := range 1000 {
-		dir := fmt.Sprint("/v/", i)
-		must(admin.Mkdir(ctx, dir, 0o755))
-		must(admin.Link(ctx, "/v/f", dir+"/f"))
-	}
+	linkWidely(t, admin)
 	withUsualPatience := join(t, cell, gatewaytest.Admin, 0)
 	for _, cell := range cells {
 		cell.Decide(func(int, []meta.Call) gatewaytest.Fate {
@@ -40,5 +36,33 @@ func expectAWideHoldToBeConfirmed(t *testing.T, cells ...*gatewaytest.Cell) {
 	_, err := withUsualPatience.Hold(ctx, "/v/f", "case")
 	if err != nil {
 		t.Errorf("a healthy cell did not confirm the hold: %v", err)
+	}
+}
+
+func TestAWideHoldThatOutlastsItsCallersDeadlineIsNotCalledRefused(t *testing.T) {
+	t.Parallel()
+	cells, admin := threeCells(t)
+	ctx := t.Context()
+	must(admin.MakeVolume(ctx, "/v", 0o755, "cell-0"))
+	linkWidely(t, admin)
+	withUsualPatience := join(t, cells[0], gatewaytest.Admin, 0)
+	must(withUsualPatience.Hold(ctx, "/v", "first")) // which opens its session in that cell
+	cells[0].Decide(func(int, []meta.Call) gatewaytest.Fate {
+		time.Sleep(20 * time.Millisecond)
+		return gatewaytest.Answered
+	})
+	limited, cancel := context.WithTimeout(ctx, 6*time.Second)
+	defer cancel()
+	expect(t, errorOf(withUsualPatience.Hold(limited, "/v/f", "case")), meta.OutcomeUnknown)
+	cells[0].Decide(nil)
+}
+
+// linkWidely makes /v/f, with a link in each of a thousand directories.
+func linkWidely(t *testing.T, u user) {
+	must(u.Create(t.Context(), "/v/f", 0o644, client.Content{}))
+	for i := range 1000 {
+		dir := fmt.Sprint("/v/", i)
+		must(u.Mkdir(t.Context(), dir, 0o755))
+		must(u.Link(t.Context(), "/v/f", dir+"/f"))
 	}
 }

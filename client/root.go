@@ -127,7 +127,7 @@ func (t *trip) connectAtTop(ctx context.Context, from *cell, r meta.Request) (*m
 // fail on one, so nothing else may replace a top-level entry.
 func (t *trip) replaceAtTop(ctx context.Context, from *cell, h home, r meta.Request) (*meta.Reply, error) {
 	if r.Op == meta.OpLink || r.Flags&meta.NoReplace != 0 {
-		return nil, meta.Exists
+		return nil, t.refuseTakenName(ctx, from, h.entry, r)
 	}
 	source, err := t.lstat(ctx, from, r.At, r.Path)
 	switch {
@@ -149,6 +149,40 @@ func (t *trip) replaceAtTop(ctx context.Context, from *cell, h home, r meta.Requ
 		err = errAgain
 	}
 	return reply, err
+}
+
+// refuseTakenName returns the answer to a Link or Rename that may not replace the top-level entry which was read.
+// That is meta.Exists only if the source was there at the same moment.
+func (t *trip) refuseTakenName(ctx context.Context, from *cell, taken *meta.Attr, r meta.Request) error {
+	read := meta.Request{Op: meta.OpStat, At: r.At, Path: r.Path, Flags: r.Flags & meta.Follow, As: t.As}
+	if usesHandle(&r) {
+		read.Handle, read.Session = r.Handle, r.Session
+	}
+	source, err := attrOf(t.send(ctx, from, read))
+	if err != nil {
+		return err
+	}
+	name, _ := place{at: &r.ToAt, path: &r.ToPath}.top()
+	h, err := t.find(ctx, name)
+	switch {
+	case err != nil:
+		return err
+	case h.entry == nil:
+		return errAgain
+	case !isUnchanged(taken, h.entry):
+		if again, err := attrOf(t.send(ctx, from, read)); err != nil || !isUnchanged(source, again) {
+			return cmp.Or(err, errAgain)
+		}
+	}
+	if cmp.Or(t.IfInode, source.Inode) != source.Inode || cmp.Or(t.IfVersion, source.Version) != source.Version ||
+		cmp.Or(t.IfTarget, h.entry.Inode) != h.entry.Inode || cmp.Or(t.IfTargetVersion, h.entry.Version) != h.entry.Version {
+		return meta.VersionMismatch
+	}
+	return meta.Exists
+}
+
+func isUnchanged(before, after *meta.Attr) bool {
+	return before.Inode == after.Inode && before.Version == after.Version
 }
 
 // renameOntoItself sends a Rename whose source and target were both read as one
@@ -207,68 +241,7 @@ func (t *trip) atRoot(ctx context.Context, first *cell) (*meta.Reply, error) {
 	if !concernsEveryRoot(&t.Request) {
 		return reply, err
 	}
-	// A hold that one cell has as wanted may be missing in another, after a failure or a new cell.
-	var asWanted error
-	switch t.Op {
-	case meta.OpHold:
-		asWanted = meta.Exists
-	case meta.OpUnhold:
-		asWanted = meta.NotFound
-	}
-	if err != nil && err != asWanted && err != (keptRefusal{asWanted}) {
-		return nil, err
-	}
-	// What volumes inherit, and who may make them, must be alike everywhere.
-	r, failure := t.forOtherRoots(ctx, first)
-	if failure != nil {
-		return nil, partlyDone(failure)
-	} else if r == nil {
-		return reply, err
-	}
-	for cell := range t.client.everyCell {
-		if cell == first {
-			continue
-		}
-		other, failure := t.send(ctx, cell, *r)
-		switch {
-		case failure != nil && failure != asWanted:
-			return nil, partlyDone(fmt.Errorf("the root has changed in some cells, but %s said: %w", cell.gateways.cell, failure))
-		case failure == nil && err != nil:
-			reply, err = other, nil
-		}
-	}
-	return reply, err
-}
-
-// forOtherRoots returns what the other cells are sent once the first has taken a write to its root, or nil.
-func (t *trip) forOtherRoots(ctx context.Context, first *cell) (*meta.Request, error) {
-	r := t.Request
-	r.Session, r.ID, r.IfVersion, r.Lease = 0, 0, 0, 0
-	r.Handle, r.At, r.Path = 0, 0, ""
-	if r.Op == meta.OpClose {
-		r.Op, r.Flags = meta.OpSetAttr, r.Flags&^meta.AndSet
-	}
-	if !t.isNumbered() {
-		return &r, nil
-	}
-	// The answer may be from a retry record, and the others must not go back on what has been changed since.
-	root, err := t.lstat(ctx, first, meta.Root, "")
-	if err != nil {
-		return nil, err
-	}
-	switch r.Op {
-	case meta.OpSetAttr:
-		r.Mode, r.UID, r.GID = root.Mode, root.UID, root.GID
-	case meta.OpRetain:
-		if r.Flags&meta.Default == 0 {
-			r.RetainMode, r.Until = root.RetainMode, root.RetainUntil
-		}
-	default:
-		if slices.Contains(root.Holds, r.Name) != (r.Op == meta.OpHold) {
-			return nil, nil
-		}
-	}
-	return &r, nil
+	return t.spread(ctx, first, reply, err)
 }
 
 type passingKey struct{}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/api"
 	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
@@ -136,4 +137,50 @@ func TestALinkWithinACellIsOneStep(t *testing.T) {
 	// Once the directory has left its path, no link can be made by that path.
 	interposeOnce(cells[1], func(call meta.Call) bool { return call.Op == meta.OpLink }, meta.Request{Op: meta.OpRename, Path: "/v/d", ToPath: "/v/e"})
 	expect(t, errorOf(u.Link(ctx, "/v/d/file", "/v/d/link")), meta.NotFound)
+}
+
+func TestOverlappingChangesLeaveEveryCellsRootAlike(t *testing.T) {
+	hold, lift := meta.Request{Op: meta.OpHold, Name: "case"}, meta.Request{Op: meta.OpUnhold, Name: "case"}
+	shut, open := meta.Request{Op: meta.OpSetAttr, Set: meta.SetMode, Mode: 0o700}, meta.Request{Op: meta.OpSetAttr, Set: meta.SetMode, Mode: 0o755}
+	for _, writes := range [][2]meta.Request{{lift, hold}, {hold, lift}, {shut, open}} {
+		slow, quick := writes[0], writes[1]
+		cells, u := threeCells(t)
+		other := join(t, cells[0], gatewaytest.Admin, ample)
+		other.outcome(quick)
+		// The quick write reaches every cell between the slow one's first cell and its second.
+		atNth(cells[1], slow.Op, 1, func() gatewaytest.Fate {
+			call := meta.Call{Caller: gatewaytest.Admin, Request: quick}
+			cells[0].Plant(call)
+			cells[1].Interpose(call)
+			cells[2].Plant(call)
+			return gatewaytest.Answered
+		})
+		must(u.Do(t.Context(), &slow))
+		first := must(u.client.Stat(t.Context(), "/"))
+		for i := range cells {
+			root := must(byGRPC(t, cells, i, gatewaytest.Admin).Stat(t.Context(), &api.PathRequest{Path: "/"}))
+			if root.Mode != first.Mode || !slices.Equal(root.Holds, first.Holds) {
+				t.Errorf("after a slow %v, cell %d has mode %o and the holds %v, and the first %o and %v", slow.Op, i, root.Mode, root.Holds, first.Mode, first.Holds)
+			}
+		}
+	}
+}
+
+func TestAMissingSourceCountsBeforeATakenTopLevelName(t *testing.T) {
+	_, several := threeCells(t)
+	one := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample)
+	for _, r := range []meta.Request{
+		{Op: meta.OpMkdir, Path: "/v", Mode: 0o755},
+		{Op: meta.OpCreate, Path: "/v/f", Mode: 0o644},
+		{Op: meta.OpRename, Path: "/v/missing", ToPath: "/v", Flags: meta.NoReplace},
+		{Op: meta.OpLink, Path: "/v/missing", ToPath: "/v"},
+		{Op: meta.OpLink, Path: "/v/f", ToPath: "/v"},
+		{Op: meta.OpRename, Path: "/v/f", ToPath: "/v", Flags: meta.NoReplace},
+		{Op: meta.OpRename, Path: "/v/f", ToPath: "/v", Flags: meta.NoReplace, IfVersion: 1 << 50},
+		{Op: meta.OpRename, Path: "/v/f", ToPath: "/v", Flags: meta.NoReplace, IfTargetVersion: 1 << 50},
+	} {
+		if got, want := several.outcome(r), one.outcome(r); got != want {
+			t.Errorf("%v of %s gives %s, and in one cell %s", r.Op, r.Path, got, want)
+		}
+	}
 }

@@ -65,8 +65,8 @@ func (t *trip) inTime(ctx context.Context, finish func(context.Context) (*meta.R
 	limited, cancel := context.WithDeadlineCause(ctx, t.began.Add(t.client.patience+tripGrace), errTripOver)
 	defer cancel()
 	reply, err := finish(context.WithValue(limited, callersKey{}, ctx))
-	if errors.Is(err, context.DeadlineExceeded) && context.Cause(limited) == errTripOver {
-		err = errSilence // a call that was under way has given another error
+	if errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, meta.OutcomeUnknown) && context.Cause(limited) == errTripOver {
+		err = errSilence // no call was under way
 	}
 	return reply, err
 }
