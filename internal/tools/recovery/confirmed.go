@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/voter"
@@ -33,19 +35,25 @@ func gatherConfirmed(m Machine) map[string]voter.Confirmed {
 // gatewaysDoubts is empty if every gateway shows that it confirmed no write after the new log's last round.
 func (p *Plan) gatewaysDoubts() (lines []string) {
 	end, _ := p.history.end()
+	// An earlier recovery has answered for the marks from before it.
+	isBeyond := func(mark voter.Confirmed) bool { return mark.Round > end && mark.Term >= p.kept.GetRecoveredAt() }
 	var unknown []string
 	for _, n := range p.cell.Nodes {
-		mark, known := p.confirmed[n.ID]
-		answered := mark.Term < p.kept.GetRecoveredAt() // by an earlier recovery
-		switch {
-		case n.Kind != node.Gateway:
-		case !known, mark.MayBeLow && (answered || mark.Round <= end):
+		if n.Kind != node.Gateway {
+			continue
+		}
+		if mark, known := p.confirmed[n.Machine][n.ID]; !known || mark.MayBeLow && !isBeyond(mark) {
 			unknown = append(unknown, n.ID)
-		case answered:
-		case mark.Round > end && mark.AtMost:
-			lines = append(lines, fmt.Sprintf("%s saw round %d, and the folders end with round %d, so they could be old copies.", n.ID, mark.Round, end))
-		case mark.Round > end:
-			lines = append(lines, fmt.Sprintf("Writes ARE lost: %s confirmed one in round %d, and the folders end with round %d.", n.ID, mark.Round, end))
+		}
+		// A machine that was away when its gateway moved has a note too, which can only add a doubt.
+		for _, machine := range slices.Sorted(maps.Keys(p.confirmed)) {
+			switch mark := p.confirmed[machine][n.ID]; {
+			case !isBeyond(mark):
+			case mark.AtMost:
+				lines = append(lines, fmt.Sprintf("%s saw round %d, and the folders end with round %d, so they could be old copies.", n.ID, mark.Round, end))
+			default:
+				lines = append(lines, fmt.Sprintf("Writes ARE lost: %s confirmed one in round %d, and the folders end with round %d.", n.ID, mark.Round, end))
+			}
 		}
 	}
 	if len(unknown) > 0 {

@@ -23,3 +23,26 @@ func TestFoldersThatAgreeProveNothingWithoutTheGateways(t *testing.T) {
 	delete(p.confirmed, "g1")
 	p.expectDoubt("how far g1 confirmed", folders...)
 }
+
+func TestTheNoteOnAGatewaysFormerMachineRemovesNoDoubt(t *testing.T) {
+	p := newPast(t).runTo(25)
+	seats := p.seats(2, 25)
+	origin := Origin{Cluster: p.leader.Trust.Fingerprint(), Cell: p.cell.Name}
+	present := &Gathered{Origin: origin, Machine: p.node("g1").Machine, Folders: slices.Concat(seats, p.standbys(seats)), Confirmed: p.confirmed}
+	expectLossless := func(want bool, formerRound uint64) {
+		t.Helper()
+		former := &Gathered{Origin: origin, Machine: "former", Confirmed: map[string]voter.Confirmed{"g1": {Term: 2, Round: formerRound}}}
+		for _, gathered := range [][]*Gathered{{present, former}, {former, present}} {
+			if got := must(Decide(p.cell, p.leader.Trust, gathered, Choices{})).isLossless(); got != want {
+				t.Errorf("with the file of %s last, it is lossless: %v", gathered[1].Machine, got)
+			}
+		}
+	}
+	p.confirmed["g1"] = voter.Confirmed{Term: 2, Round: 25}
+	expectLossless(true, 20)
+	expectLossless(false, 26)
+	p.confirmed["g1"] = voter.Confirmed{Term: 2, Round: 26}
+	expectLossless(false, 20)
+	delete(p.confirmed, "g1")
+	expectLossless(false, 20)
+}

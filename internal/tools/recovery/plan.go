@@ -3,7 +3,6 @@ package recovery
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -39,8 +38,8 @@ type Plan struct {
 	unheardMachines              []string
 	// restored holds, by executor, the folder that the operator has chosen for it.
 	restored map[string]*Folder
-	// confirmed is as in Gathered, for all machines.
-	confirmed map[string]voter.Confirmed
+	// confirmed is as in Gathered, by machine.
+	confirmed map[string]map[string]voter.Confirmed
 
 	prover  *prover
 	history *history
@@ -109,7 +108,7 @@ func (p *Plan) firstState() *state.State { return state.First(new(p.cell.Describ
 
 func (p *Plan) takeFolders(gathered []*Gathered) error {
 	heard := map[string]bool{}
-	p.confirmed = map[string]voter.Confirmed{}
+	p.confirmed = map[string]map[string]voter.Confirmed{}
 	for _, g := range gathered {
 		if g.Origin != p.origin {
 			return fmt.Errorf("what was gathered on %s is not of this cluster's %s", g.Machine, p.cell.Name)
@@ -119,7 +118,7 @@ func (p *Plan) takeFolders(gathered []*Gathered) error {
 		}
 		heard[g.Machine] = true
 		p.folders = append(p.folders, g.Folders...)
-		maps.Copy(p.confirmed, g.Confirmed)
+		p.confirmed[g.Machine] = g.Confirmed
 	}
 	for _, n := range p.cell.Nodes {
 		if n.Kind != node.Gateway && !heard[n.Machine] && !slices.Contains(p.unheardMachines, n.Machine) {
