@@ -139,22 +139,25 @@ func TestALinkWithinACellIsOneStep(t *testing.T) {
 	expect(t, errorOf(u.Link(ctx, "/v/d/file", "/v/d/link")), meta.NotFound)
 }
 
+// overtake has a write reach all three cells between the first and the second step of the next one with op.
+func overtake(cells []*gatewaytest.Cell, op meta.Op, write meta.Request) {
+	atNth(cells[1], op, 1, func() gatewaytest.Fate {
+		call := meta.Call{Caller: gatewaytest.Admin, Request: write}
+		cells[0].Plant(call)
+		cells[1].Interpose(call)
+		cells[2].Plant(call)
+		return gatewaytest.Answered
+	})
+}
+
 func TestOverlappingChangesLeaveEveryCellsRootAlike(t *testing.T) {
 	hold, lift := meta.Request{Op: meta.OpHold, Name: "case"}, meta.Request{Op: meta.OpUnhold, Name: "case"}
 	shut, open := meta.Request{Op: meta.OpSetAttr, Set: meta.SetMode, Mode: 0o700}, meta.Request{Op: meta.OpSetAttr, Set: meta.SetMode, Mode: 0o755}
 	for _, writes := range [][2]meta.Request{{lift, hold}, {hold, lift}, {shut, open}} {
 		slow, quick := writes[0], writes[1]
 		cells, u := threeCells(t)
-		other := join(t, cells[0], gatewaytest.Admin, ample)
-		other.outcome(quick)
-		// The quick write reaches every cell between the slow one's first cell and its second.
-		atNth(cells[1], slow.Op, 1, func() gatewaytest.Fate {
-			call := meta.Call{Caller: gatewaytest.Admin, Request: quick}
-			cells[0].Plant(call)
-			cells[1].Interpose(call)
-			cells[2].Plant(call)
-			return gatewaytest.Answered
-		})
+		u.outcome(quick)
+		overtake(cells, slow.Op, quick)
 		must(u.Do(t.Context(), &slow))
 		first := must(u.client.Stat(t.Context(), "/"))
 		for i := range cells {

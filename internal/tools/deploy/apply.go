@@ -156,8 +156,8 @@ func (a *applying) checkWardens() error {
 		if !a.isOff(m.Name) || a.plan.GivesUp(a.layout, m) {
 			continue
 		}
-		if time.Since(a.began) < startPatience/2 {
-			return a.awaitWarden(m.Name)
+		if time.Since(a.began) < startPatience/2 { // its folder may have yet to be written, so nobody must copy that now
+			return obstacle{fmt.Errorf("the warden of %s has not answered yet", m.Name), operatorPatience}
 		}
 		for _, c := range a.layout.Cells {
 			health := a.survey.Health(&c)
