@@ -13,3 +13,13 @@ A walk that lists each directory once misses what moves behind it ([J34](bugs/J3
 A pass in which no directory has changed proves that nothing was missed. Where a writer never pauses there is no such pass. The walk then goes back eight times, and passes over inodes that were made after its first pass.
 It fails if the last time still finds an older one. That is no proof: a file that moves out of the way of all nine listings leaves only changed versions, as a temporary file does ([RM3](bugs/RM3-a-file-dodges-every-listing.md)).
 Failing on those would fail every walk of a busy tree. `hold -r` and `retain -r`, whose files' owners have a reason to dodge, do fail on them.
+
+## The census
+
+A directory's size is read in one step, so it counts a file that dodges the pages. From the seventh return on, the walk reads it just before each listing, and does not end while entries are unaccounted for.
+
+| What accounts for an entry | Verdict |
+|---|---|
+| Only the listing that follows. | By argument, a removal between the two reads looks like a dodge, so `rm -r` beside a walk would fail it. |
+| All that the walk has ever met there. | One removal, at any time, would hide a dodger for good. |
+| That listing and the one before it, summed over the directories. | Chosen. A shortfall then shows an entry that neither has seen. The sum keeps many directories with temporary files from making every return short. |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,5 +59,16 @@ func TestAPutThatIsRepeatedAtOnceHasAVaultLockAnEqualPart(t *testing.T) {
 	r.awaitSettlingTime("/vault/witness")
 	if !isLocked(must(r.client.Stat(t.Context(), "/vault/f"))) {
 		t.Error("the deposit was reported as done, and is not locked")
+	}
+}
+
+func TestAWalkNoticesAFileThatDodgesBesideRemovals(t *testing.T) {
+	var removed atomic.Int64
+	r := newRigWithPages(t, func(r *rig, isFirstPage bool) {
+		r.dodge(isFirstPage)
+		r.slipIn(meta.Request{Op: meta.OpUnlink, Path: pageFiller(int(removed.Add(1)))})
+	})
+	if r.find("/t", Query{}, "name", "[az]") == nil && len(r.failures) == 0 {
+		t.Error("a file was missed in silence")
 	}
 }

@@ -227,3 +227,80 @@ func TestDiskUsageSaysSoIfItVisitedAFilesNewPlaceFirst(t *testing.T) {
 	r.du("/t", 0)
 	r.failed(map[string]error{"/t/z": walk.ErrMetTwice})
 }
+
+func (r *rig) slipIn(request meta.Request) {
+	r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: request})
+}
+
+// newRigWithPages has a directory /t of two pages, and calls before ahead of each listing of one.
+func newRigWithPages(t *testing.T, before func(r *rig, isFirstPage bool)) *rig {
+	r := newRig(t)
+	dir := must(r.session.Mkdir(t.Context(), "/t", 0o755))
+	for i := range 400 {
+		r.cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpCreate, Path: pageFiller(i)}})
+	}
+	must(r.session.Create(t.Context(), "/t/z", 0o644, client.Content{}))
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if calls[0].Op == meta.OpList && calls[0].At == dir.Inode {
+			before(r, calls[0].Name == "")
+		}
+		return gatewaytest.Answered
+	})
+	return r
+}
+
+func pageFiller(i int) string { return fmt.Sprintf("/t/m%0239d", i) }
+
+// dodge keeps the file z off the page that is listed next.
+func (r *rig) dodge(isFirstPage bool) {
+	if isFirstPage {
+		r.slipIn(meta.Request{Op: meta.OpRename, Path: "/t/a", ToPath: "/t/z"})
+	} else {
+		r.slipIn(meta.Request{Op: meta.OpRename, Path: "/t/z", ToPath: "/t/a"})
+	}
+}
+
+func TestAWalkFailsIfAFileDodgesEveryListing(t *testing.T) {
+	var made atomic.Int64
+	r := newRigWithPages(t, func(r *rig, isFirstPage bool) {
+		r.dodge(isFirstPage)
+		r.slipIn(meta.Request{Op: meta.OpCreate, Path: fmt.Sprint("/t/new", made.Add(1))})
+	})
+	r.equal("find", r.find("/t", Query{}, "name", "[az]"), []string(nil))
+	r.failed(map[string]error{"/t": walk.ErrChanged})
+}
+
+func TestAWalkGoesOnForAFileThatHasDodgedNineListings(t *testing.T) {
+	var pages atomic.Int64
+	r := newRigWithPages(t, func(r *rig, isFirstPage bool) {
+		if pages.Add(1) <= 30 {
+			r.dodge(isFirstPage)
+		}
+	})
+	r.equal("matches", len(r.find("/t", Query{}, "name", "[az]")), 1)
+}
+
+func TestEndlessRemovalsAndTemporaryFilesFailNoWalk(t *testing.T) {
+	for name, step := range map[string]func(r *rig, i int){
+		"removals": func(r *rig, i int) { r.slipIn(meta.Request{Op: meta.OpUnlink, Path: pageFiller(400 - i)}) },
+		"temporary files": func(r *rig, i int) {
+			r.slipIn(meta.Request{Op: meta.OpUnlink, Path: fmt.Sprint("/t/temporary", i-1)})
+			r.slipIn(meta.Request{Op: meta.OpCreate, Path: fmt.Sprint("/t/temporary", i)})
+		},
+		"deposits by rename": func(r *rig, i int) {
+			r.slipIn(meta.Request{Op: meta.OpRename, Path: "/t/temporary", ToPath: fmt.Sprint("/t/a", i)})
+			r.slipIn(meta.Request{Op: meta.OpCreate, Path: "/t/temporary"})
+		},
+		"saves by rename": func(r *rig, i int) {
+			r.slipIn(meta.Request{Op: meta.OpRename, Path: "/t/temporary", ToPath: pageFiller(i)})
+			r.slipIn(meta.Request{Op: meta.OpCreate, Path: "/t/temporary"})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var steps atomic.Int64
+			r := newRigWithPages(t, func(r *rig, _ bool) { step(r, int(steps.Add(1))) })
+			r.equal("find", r.find("/t", Query{}, "name", "z"), []string{"/t/z"})
+			r.failed(nil)
+		})
+	}
+}

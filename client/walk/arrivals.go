@@ -119,18 +119,28 @@ func (r *wholeRun) stampedIn(dir *Entry) (stamped []*Entry, err error) {
 	if dir.Return != 0 || dir.Attr.Inode == meta.Root {
 		since = 0
 	}
+	err = r.relist(dir, func(name string, attr *meta.Attr) {
+		if attr.Version > since {
+			stamped = append(stamped, dir.Child(name, attr))
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(stamped, r.isPassing), nil
+}
+
+func (r *wholeRun) listAll(dir *Entry, visit func(name string, attr *meta.Attr)) error {
 	for after := ""; ; {
 		reply, err := r.listAfter(r.ctx, dir, after)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for name, attr := range reply.Page.All() {
-			if attr.Version > since {
-				stamped = append(stamped, dir.Child(name, attr))
-			}
+			visit(name, attr)
 		}
 		if !reply.More {
-			return slices.DeleteFunc(stamped, r.isPassing), nil
+			return nil
 		}
 		after = reply.Page.Last
 	}

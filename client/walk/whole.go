@@ -15,8 +15,12 @@ import (
 	"ledgerline/meta"
 )
 
-// maxReturns is how often a walk goes back to directories that keep changing.
-const maxReturns = 8
+const (
+	// enoughReturns is how often a walk goes back to directories that keep changing.
+	enoughReturns = 8
+	// maxReturns is how often it does if they have more entries than it has seen. A temporary file can make one return look so, but hardly so many.
+	maxReturns = 32
+)
 
 // ErrChanged says that entries have moved in a way that going back cannot make up for.
 var ErrChanged = errors.New("the tree changed while it was read")
@@ -25,6 +29,7 @@ var (
 	// ErrMetTwice is an ErrChanged by which nothing was missed.
 	ErrMetTwice  = fmt.Errorf("%w: an entry has moved to or from here, and was met twice; run the command again", ErrChanged)
 	errMoved     = fmt.Errorf("%w: this directory has moved and gained entries; run the command again", ErrChanged)
+	errUnseen    = fmt.Errorf("%w: this directory keeps having entries that no listing shows; run the command again", ErrChanged)
 	errUnsettled = fmt.Errorf("%w: entries keep moving here, so some may have been missed; run the command again", ErrChanged)
 )
 
@@ -84,12 +89,14 @@ type wholeRun struct {
 	versions map[uint64]uint64
 	// failed has the directories that the caller has been told of.
 	failed map[uint64]error
+	census census
 }
 
 // Walk visits all that is beneath top, and then lists again each directory that has changed, until none has. What is new
 // there is visited in a further pass, which also goes through the directories that lead to it.
 //
-// Where writers never pause, it ends after maxReturns passes, and fails if the last still finds an entry that is not newly made.
+// Where writers never pause, it ends after enoughReturns, with the first return whose census lacks nothing.
+// It fails if there is none, or if that still finds an entry that is not newly made.
 func (w *Whole) Walk(ctx context.Context, top *Entry) (err error) {
 	r := &wholeRun{Whole: w, ctx: ctx, top: top, horizon: map[int]uint64{}, versions: map[uint64]uint64{}, failed: map[uint64]error{}}
 	r.aboveNew = map[uint64]*Entry{}
@@ -109,14 +116,22 @@ func (w *Whole) Walk(ctx context.Context, top *Entry) (err error) {
 	if err == nil && top.Attr.Inode == meta.Root {
 		err = top.About(r.widenHorizonByRoots())
 	}
-	for isSettled := false; err == nil && !isSettled && r.returns < maxReturns; {
+	for isSettled := false; err == nil && !isSettled && !r.isLastReturn(); {
 		r.returns++
+		r.census = r.census.next()
 		isSettled, err = r.goBack()
+	}
+	if err == nil && r.census.unseen > 0 {
+		err = r.tell(r.census.short, errUnseen)
 	}
 	if err != nil {
 		return err
 	}
 	return r.tellOfDisplaced()
+}
+
+func (r *wholeRun) isLastReturn() bool {
+	return r.returns == maxReturns || r.returns >= enoughReturns && r.census.unseen <= 0
 }
 
 func (r *wholeRun) pass(top *Entry) error {
@@ -233,7 +248,7 @@ func (r *wholeRun) choose(top *Entry, ways map[*Entry]*Entry, e *Entry) error {
 		return err
 	}
 	in.adopt(e)
-	if r.returns == maxReturns {
+	if r.isLastReturn() {
 		return errUnsettled
 	}
 	return nil

@@ -14,14 +14,19 @@ A walk ends after eight returns, and fails only if the last one finds an older f
 
 ## Fix
 
-None yet. These were weighed, and none was built:
+The last returns compare each changing directory's size with its listings ([the census](../going-back.md#the-census)). The walk goes on while entries are unaccounted for, and fails after 32 returns.
 
-- Failing if a directory still changes would fail every walk beside a writer.
-- Comparing sizes and versions cannot tell a move there and back from a temporary file.
-- Only an owner may read a feed, and the root of several cells has none.
+## Cost
 
-A rule would do: each directory could note the last rename that took an entry from it. A walk could then tell a writer who only makes files from one who moves them, though not from one who renames new files.
+Only beside writers who never pause: a further read for each changing directory, 16 bytes for each of its entries, and up to 24 more returns.
+On the real programs, 362 runs of `find` beside temporary files, saves by rename, a spool, and `put` with `rm -r` had no failure by the census. Five failed in the older ways, as did three of 362 without it.
+
+## What is left
+
+A removal since the last listing makes up for a dodger in the count, and a file that hops between directories can dodge the reads of their sizes too. The root of several cells has no census.
+A client cannot tell those from a busy tree. Only an owner may read a feed, and the root of several cells has none. A rule would help: each directory could note the last rename that took an entry from it.
 
 ## Test
 
-A script on the real programs, which is expected to fail.
+In `client/archive`, and failing without the fix: `TestAWalkFailsIfAFileDodgesEveryListing` and `TestAWalkGoesOnForAFileThatHasDodgedNineListings`. The first script passes, with and without its trigger.
+`TestEndlessRemovalsAndTemporaryFilesFailNoWalk` guards the other side, and the known test `TestAWalkNoticesAFileThatDodgesBesideRemovals` shows what is left.
