@@ -38,6 +38,7 @@ func markerOf(cluster, id string) string { return cluster + "/store-" + id }
 // reach returns the store as it would be at an address. It makes and checks nothing.
 func reach(ctx context.Context, c *client.Client, id, where string) (s *Store, err error) {
 	s = &Store{client: c, cluster: clusterOf(c), id: id, where: where, tracers: map[int]*tracer{}, unconfirmed: map[string]*string{}}
+	s.latest = map[uint64]*meta.Attr{}
 	if bucketForm.MatchString(where) {
 		s.backend, err = openBucket(ctx, where)
 	} else {

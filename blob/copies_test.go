@@ -7,8 +7,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"ledgerline/blob"
+	"ledgerline/client"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
 
@@ -204,4 +207,22 @@ func TestACopyFromTheMiddleOfAnExportIsRefused(t *testing.T) {
 		t.Fatalf("the store has %q, and not only the mark's first part", marks)
 	}
 	a.fails(a.assign(where), blob.ErrIncomplete, "a copy with the start of a mark")
+}
+
+func TestNoWriteOnlySaveIsConfirmedOnADiskThatACopyHasReplaced(t *testing.T) {
+	for _, want := range []error{meta.OutcomeUnknown, nil} {
+		ctx, where := t.Context(), t.TempDir()
+		a := newArchive(t, where)
+		file := must(a.session.Create(ctx, "f", 0o622, client.Content{}))
+		user := a.dial(gatewaytest.User)
+		hers, copied := must(blob.Open(ctx, user, "")), copyOfStore(t, where)
+		content := must(hers.Put(ctx, file, strings.NewReader("text"), 4))
+		if want == nil {
+			copied = copyOfStore(t, where)
+		}
+		takeAddress(t, copied, where)
+		must(0, a.assign(where))
+		a.session = must(user.OpenSession(ctx, time.Minute))
+		a.fails(hers.Confirm(ctx, a.point(file.Inode, content)), want, "a save whose reply hides the locator")
+	}
 }

@@ -73,11 +73,17 @@ func (s *Store) checkStored(ctx context.Context, file *meta.Attr, storedIn *stri
 
 // checkStillStored is checkStored for a blob that a file has been pointed at since.
 func (s *Store) checkStillStored(ctx context.Context, file *meta.Attr) error {
+	if stored := s.takeLatest(file.Inode); stored != nil && file.Digest == meta.HiddenDigest {
+		file = stored
+	}
 	o, isBlob := blobOf(file)
 	storedIn := s.takeUnconfirmed(o.name)
 	a, err := s.ownAssignment(ctx, file.Inode)
 	if err != nil {
 		return err
+	}
+	if file.Digest == meta.HiddenDigest && a.Edition != s.firstEdition {
+		return errors.New("the store has been set again, and the new blob's name is no longer known")
 	}
 	if !isBlob || storedIn != nil && *storedIn == a.Edition {
 		return a.checkOpen()
@@ -86,13 +92,24 @@ func (s *Store) checkStillStored(ctx context.Context, file *meta.Attr) error {
 	return err
 }
 
-func (s *Store) noteUnconfirmed(name, edition string) {
+func (s *Store) noteUnconfirmed(stored *meta.Attr, edition string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.unconfirmed) == maxUnconfirmed {
 		clear(s.unconfirmed) // most are of saves that were given up
 	}
-	s.unconfirmed[name] = &edition
+	if len(s.latest) == maxUnconfirmed {
+		clear(s.latest)
+	}
+	s.unconfirmed[nameOf(stored.Locator)] = &edition
+	s.latest[stored.Inode] = stored
+}
+
+func (s *Store) takeLatest(inode uint64) *meta.Attr {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer delete(s.latest, inode)
+	return s.latest[inode]
 }
 
 func (s *Store) takeUnconfirmed(name string) (edition *string) {

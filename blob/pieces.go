@@ -74,15 +74,16 @@ func (s *Store) finishPut(ctx context.Context, o origin, size uint64, digest met
 		err = s.putWrites(ctx, o)
 	}
 	var edition string
+	stored := &meta.Attr{Inode: o.inode, Size: size, Digest: digest, Locator: o.locator()}
 	if err == nil {
 		// The folder may have been unmounted or replaced, or the cluster given another store, since the blob was begun.
-		edition, err = s.checkStored(ctx, &meta.Attr{Inode: o.inode, Size: size, Digest: digest, Locator: o.locator()}, &o.edition)
+		edition, err = s.checkStored(ctx, stored, &o.edition)
 	}
 	if err != nil {
 		tidy(ctx, func(ctx context.Context) error { return removeBlob(ctx, o.name, s.remove) })
 		return client.Content{}, fmt.Errorf("storing %s: %w", o.name, err)
 	}
-	s.noteUnconfirmed(o.name, edition)
+	s.noteUnconfirmed(stored, edition)
 	return client.Content{Size: size, Digest: digest, Locator: o.locator()}, nil
 }
 

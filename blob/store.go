@@ -106,6 +106,8 @@ type Store struct {
 	tracers map[int]*tracer
 	// unconfirmed has, for each new blob, an edition that is known to hold it.
 	unconfirmed map[string]*string
+	// latest has the last of those for each inode. No reply names it to a caller who may only write the file.
+	latest map[uint64]*meta.Attr
 }
 
 // Put stores new contents for a file durably. The caller must point the file at
