@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -235,16 +236,31 @@ func (k *collector) names(ctx context.Context, list func(context.Context, string
 	}
 }
 
+// removeGarbage frees room before it takes any. A folder can do without summaries, since no user can remove a trace there.
 func (k *collector) removeGarbage(ctx context.Context) error {
+	err := k.destroyAll(ctx, maps.Keys(k.garbage))
 	for t := range k.summaries {
-		err := k.putEmpty(ctx, t.newName(k.cluster))
-		if err != nil {
-			return err
+		if err == nil {
+			err = unlessFolderIsFull(k.putEmpty(ctx, t.newName(k.cluster)))
 		}
 	}
+	if err != nil {
+		return err
+	}
+	return k.destroyAll(ctx, slices.Values(k.oldTraces))
+}
+
+func unlessFolderIsFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return nil
+	}
+	return err
+}
+
+func (k *collector) destroyAll(ctx context.Context, names iter.Seq[string]) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(collectWidth)
-	for _, name := range slices.AppendSeq(k.oldTraces, maps.Keys(k.garbage)) {
+	for name := range names {
 		group.Go(func() error { return k.destroy(ctx, name) })
 	}
 	return group.Wait()
@@ -390,7 +406,7 @@ func (k *collector) surveyCell(ctx context.Context, index int) error {
 	l, missing, err := k.traceLineage(ctx, k.admin, index)
 	for _, name := range missing {
 		if err == nil && !k.DryRun {
-			err = k.mark(ctx, name)
+			err = unlessFolderIsFull(k.mark(ctx, name)) // the next run makes it, and without it a run only spares more
 		}
 	}
 	if err != nil {

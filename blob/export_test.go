@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -75,4 +76,23 @@ func AwaitEveryCell(t *testing.T) {
 	before := otherCellsPatience
 	t.Cleanup(func() { otherCellsPatience = before })
 	otherCellsPatience = time.Hour
+}
+
+// fullFolder has room for so many names.
+type fullFolder struct {
+	backend
+	store *Store
+	names int
+}
+
+func (f fullFolder) put(ctx context.Context, locator string, data *io.SectionReader) error {
+	if f.store.CountNames(ctx, "") >= f.names {
+		return syscall.ENOSPC
+	}
+	return f.backend.put(ctx, locator, data)
+}
+
+// RunOutOfInodes leaves the store no room for more names than it has.
+func (s *Store) RunOutOfInodes(ctx context.Context) {
+	s.backend = fullFolder{s.backend, s, s.CountNames(ctx, "")}
 }

@@ -244,3 +244,22 @@ func TestASaveOutlastsAnOverload(t *testing.T) {
 	})
 	a.holds(a.write("f", "text"), "text")
 }
+
+func TestACollectionFreesAFolderThatIsOutOfInodes(t *testing.T) {
+	for garbage := range 2 {
+		a := newArchive(t, t.TempDir())
+		for range garbage + 1 {
+			a.write("f", "text")
+		}
+		for _, name := range strings.Fields("a b c d e") {
+			a.save(name, "text")
+		}
+		a.elect()
+		before := a.CountNames(t.Context(), "/saved-")
+		a.RunOutOfInodes(t.Context())
+		a.collects(garbage, "in a full folder")
+		if after := a.CountNames(t.Context(), "/saved-"); after >= before {
+			t.Errorf("%d of %d traces are left", after, before)
+		}
+	}
+}
