@@ -10,13 +10,13 @@ import (
 	"ledgerline/meta"
 )
 
-func TestAUsersNewLinkedCopyWithAnOldAtimeFailsNoUndelete(t *testing.T) {
+func TestANewCopyWithAnOldAtimeAndALinkOutsideFailsNoUndelete(t *testing.T) {
 	r := newRig(t)
 	r.become(gatewaytest.User)
 	r.mkdir("/t", 0o755)
 	how := Restoration{Since: time.Now(), Replace: true}
 	r.create("/t/new", "new", 0o644)
-	r.send(meta.Request{Op: meta.OpLink, Path: "/t/new", ToPath: "/t/link"})
+	r.send(meta.Request{Op: meta.OpLink, Path: "/t/new", ToPath: "/link"})
 	r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t/new", Set: meta.SetAtime, Atime: 1})
 	r.create("/t/f", "f", 0o644)
 	r.removeTree("/t/f")

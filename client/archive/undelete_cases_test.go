@@ -559,3 +559,18 @@ func TestAFileThatWasEmptiedAfterItsRemovalComesBackAsItWasRemoved(t *testing.T)
 	r.failed(nil)
 	r.has("/log", "/log 0 644 1 good")
 }
+
+func TestAUsersNewLinkedCopyWithAnOldAtimeFailsNoUndelete(t *testing.T) {
+	r := newRig(t)
+	r.become(gatewaytest.User)
+	r.mkdir("/t", 0o755)
+	how := Restoration{Since: time.Now(), Replace: true}
+	r.create("/t/new", "new", 0o644)
+	r.send(meta.Request{Op: meta.OpLink, Path: "/t/new", ToPath: "/t/link"})
+	r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t/new", Set: meta.SetAtime, Atime: 1})
+	r.create("/t/f", "f", 0o644)
+	r.removeTree("/t/f")
+	if _, err := r.undelete(how, "/t", ""); len(r.failures) > 0 {
+		t.Errorf("a new file was taken for an overwritten one: %v (%v)", r.failures, err)
+	}
+}

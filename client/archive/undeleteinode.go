@@ -85,6 +85,11 @@ func (b *biography) isRecordedUpTo(from *trashed, to *meta.Attr) bool {
 	return to.Ctime == ended
 }
 
+// hasAllNamesInTree takes the earliest state that is known of the inode. A record does not say where its other names were.
+func (b *biography) hasAllNamesInTree(a *meta.Attr) bool {
+	return !b.isShared || b.first == nil && uint64(len(b.liveIn)) >= a.Nlink
+}
+
 type contents struct {
 	size   uint64
 	digest meta.Digest
@@ -292,7 +297,7 @@ func (u *undeleter) lacksARecord(a *meta.Attr) bool {
 	gauges, err := u.past.gauges[cell]()
 	// A user is shown each overwrite of her own file under a name in the tree.
 	b := n.files[a.Inode]
-	isShown := u.bulk.Client().SeesAllTrash() || u.owns(a) && (b == nil || !b.isShared)
+	isShown := u.bulk.Client().SeesAllTrash() || u.owns(a) && (b == nil || b.hasAllNamesInTree(a))
 	if err != nil || time.Since(n.since) > gauges.Period() || !isShown {
 		return true
 	}
