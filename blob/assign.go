@@ -199,6 +199,9 @@ func AssignWith(ctx context.Context, c *client.Client, where string, options Ass
 	}
 	err = in.checkFirst(ctx)
 	if err == nil {
+		err = in.checkPolicy(ctx)
+	}
+	if err == nil {
 		err = next.prepare(ctx, next.cluster)
 	}
 	switch {

@@ -8,12 +8,14 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
 // bucketBytes stands for the size of a bucket, which has none.
@@ -39,20 +41,9 @@ func openBucket(ctx context.Context, where string) (*bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport, err := minio.DefaultTransport(address.Scheme == "https")
-	if err != nil {
-		return nil, err
-	}
-	transport.DialContext = pacedDialer.DialContext
 	b := &bucket{uplink: newUplink()}
 	b.name, b.prefix, _ = strings.Cut(strings.Trim(address.Path, "/")+"/", "/")
-	b.s3, err = minio.NewCore(address.Host, &minio.Options{
-		Transport:  watchedTransport{transport},
-		Secure:     address.Scheme == "https",
-		Region:     os.Getenv("AWS_REGION"),
-		Creds:      keys,
-		MaxRetries: 1, // that is one try, and persist makes the others
-	})
+	b.s3, err = connect(address, os.Getenv("AWS_REGION"), keys)
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +55,21 @@ func openBucket(ctx context.Context, where string) (*bucket, error) {
 		err = fmt.Errorf("%s has no bucket %q", address.Host, b.name)
 	}
 	return b, err
+}
+
+func connect(address *url.URL, region string, keys *credentials.Credentials) (*minio.Core, error) {
+	transport, err := minio.DefaultTransport(address.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.DialContext = pacedDialer.DialContext
+	return minio.NewCore(address.Host, &minio.Options{
+		Transport:  watchedTransport{transport},
+		Secure:     address.Scheme == "https",
+		Region:     region,
+		Creds:      keys,
+		MaxRetries: 1, // that is one try, and persist makes the others
+	})
 }
 
 func codeOf(err error) string { return minio.ToErrorResponse(err).Code }

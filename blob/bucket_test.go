@@ -35,6 +35,8 @@ type fakeBucket struct {
 	s3      http.Handler
 	where   string
 	handler atomic.Value
+	// allowedUnsigned is the one method that needs no keys, if any.
+	allowedUnsigned atomic.Value
 }
 
 func newFakeBucket(t *testing.T) *fakeBucket {
@@ -42,7 +44,13 @@ func newFakeBucket(t *testing.T) *fakeBucket {
 	must(0, b.objects.CreateBucket("archive"))
 	b.s3 = copyingParts(gofakes3.New(b.objects).Server())
 	b.serveWith(b.s3.ServeHTTP)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { b.handler.Load().(http.HandlerFunc)(w, r) }))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") == "" && b.allowedUnsigned.Load() != r.Method {
+			refuse(w, r, http.StatusForbidden, "AccessDenied")
+			return
+		}
+		b.handler.Load().(http.HandlerFunc)(w, r)
+	}))
 	t.Cleanup(server.Close)
 	t.Setenv("AWS_ACCESS_KEY_ID", "key")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")

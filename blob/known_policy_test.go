@@ -3,23 +3,27 @@
 package blob_test
 
 import (
-	"net/http"
 	"strings"
 	"testing"
 
 	"ledgerline/blob"
+	"ledgerline/internal/daemon/gateway/gatewaytest"
 )
 
-func TestABucketInWhichAnybodyCanDeleteIsRefused(t *testing.T) {
+func TestABucketInWhichAUserCanDeleteIsRefused(t *testing.T) {
 	a, bucket := newArchive(t, t.TempDir()), newFakeBucket(t)
 	if a.assign(bucket.where) != nil {
 		return
 	}
-	a.Store = must(blob.Open(t.Context(), a.client, ""))
+	hers, err := blob.Open(t.Context(), a.dial(gatewaytest.User), "")
+	if err != nil {
+		return
+	}
+	a.Store = hers
 	file := a.write("deed", "text")
 	name, _, _ := strings.Cut(file.Locator, "+")
-	must(http.DefaultClient.Do(must(http.NewRequest(http.MethodDelete, bucket.where+"/"+name, nil)))).Body.Close()
+	hers.Overwrite(t.Context(), name, nil)
 	if a.Check(t.Context(), file, nil) != nil {
-		t.Error("the bucket was accepted, and a stranger has destroyed a file's contents")
+		t.Error("the bucket was accepted, and a user has destroyed a file's contents")
 	}
 }

@@ -193,7 +193,7 @@ func TestABucketShowsNoContentsAndNeedsNoRightToDestroy(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		lists := strings.Trim(r.URL.Path, "/") == "archive"
 		writes := r.Method == http.MethodPut && !r.URL.Query().Has("partNumber") || r.Method == http.MethodPost && r.URL.Query().Has("uploadId")
-		if limited.Load() && (lists || r.Method == http.MethodDelete || writes && r.Header.Get("If-None-Match") != "*") {
+		if r.Header.Get("Authorization") == "" || limited.Load() && (lists || r.Method == http.MethodDelete || writes && r.Header.Get("If-None-Match") != "*") {
 			w.WriteHeader(http.StatusForbidden)
 			return
 		}
