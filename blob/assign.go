@@ -280,7 +280,7 @@ func (in *inspection) replace(ctx context.Context, former *Store, cells []*cell)
 	for _, k := range slices.Backward(cells) {
 		err = next.record(ctx, k, func(a *assignment) bool { return a.Closing == next.id })
 		if err != nil {
-			return err
+			return errors.Join(err, in.undoUnlessRecorded(context.WithoutCancel(ctx), cells))
 		}
 	}
 	return nil
@@ -356,6 +356,21 @@ func (in *inspection) undo(ctx context.Context, cells []*cell) (err error) {
 		}))
 	}
 	return err
+}
+
+// undoUnlessRecorded reopens the former store only if no cell names the next. The last cell is the first to do so,
+// and once it has been undone, no record that is still on its way can succeed there.
+func (in *inspection) undoUnlessRecorded(ctx context.Context, cells []*cell) error {
+	last := len(cells) - 1
+	err := in.undo(ctx, cells[last:])
+	if err != nil {
+		return err
+	}
+	a, err := assignmentOrNone(ctx, in.client, cells[last].index)
+	if err != nil || a.ID != cells[last].ID {
+		return err
+	}
+	return in.undo(ctx, cells[:last])
 }
 
 // enrol records a store that the cluster has already in some of its cells, and disturbs no save.
