@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// root's commands get a context that SIGINT and SIGTERM cancel. An error that
+// root's commands get a context that SIGINT, SIGTERM and SIGHUP cancel. An error that
 // one returns becomes a line on standard error and a non-zero exit.
 var root = &cobra.Command{
 	Use:           "ledgerline",
@@ -24,7 +24,7 @@ var root = &cobra.Command{
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(untilHangup(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the program at once
 	if isMountHelper(os.Args[0]) {
 		os.Exit(runMountHelper(ctx))
@@ -35,6 +35,15 @@ func main() {
 		fmt.Fprintln(root.ErrOrStderr(), "ledgerline:", inPlainWords(err))
 		os.Exit(1)
 	}
+}
+
+// untilHangup lets a command tidy up when its terminal goes. That often brings two signals, so the second is caught too.
+func untilHangup() context.Context {
+	if signal.Ignored(syscall.SIGHUP) { // as by nohup
+		return context.Background()
+	}
+	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGHUP)
+	return ctx
 }
 
 // inPlainWords gives an error's text without Go's name for what a signal does.
