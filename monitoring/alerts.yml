@@ -97,11 +97,17 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Leases in {{ $labels.cell }} end over a second late"}
 
-      # These two come from the console, and are about the whole cluster.
+      # These three come from the console, and are about the whole cluster.
       - alert: ContentsDamaged
         expr: max(ledgerline_verify_bad_files) > 0
         labels: {severity: page}
         annotations: {summary: "The contents of {{ $value }} files are damaged or missing"}
+
+      - alert: ContentsUnwatched
+        expr: count(up{job="ledgerline-console"}) unless count(ledgerline_verify_bad_files)
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "No console tells the results of verify, so damaged contents would raise no alert"}
 
       - alert: VerifyOverdue
         expr: max(ledgerline_verify_due_timestamp_seconds) > 0 and time() - max(ledgerline_verify_due_timestamp_seconds) > 7 * 86400

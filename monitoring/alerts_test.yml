@@ -71,3 +71,14 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 90s
         exp_samples: [{labels: '{alertname="ContentsDamaged"}', value: 1}]
+
+  - name: a console that stops counting bad files is noticed, but a short gap is not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerline-console"}', values: "1x40"}
+      - {series: ledgerline_verify_bad_files, values: "0 stale _x8 0 stale"}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 20m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="ContentsUnwatched"}', value: 1}]
