@@ -228,9 +228,7 @@ func (c *Client) RevokeAll(ctx context.Context, requests ...*api.RevokeRequest) 
 	var steps progress
 	for cell := range c.everyCell {
 		for _, request := range requests {
-			err := Admin{cell}.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
-				return to.Revoke(ctx, request)
-			})
+			err := Admin{cell}.Revoke(ctx, request)
 			steps.note(cell, err)
 			if err != nil {
 				break
@@ -238,6 +236,11 @@ func (c *Client) RevokeAll(ctx context.Context, requests ...*api.RevokeRequest) 
 		}
 	}
 	return steps.err()
+}
+
+// Revoke is Client.RevokeAll for one request, in this cell alone. It is safe to repeat.
+func (a Admin) Revoke(ctx context.Context, request *api.RevokeRequest) error {
+	return a.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) { return to.Revoke(ctx, request) })
 }
 
 func (a Admin) order(ctx context.Context, call func(context.Context, api.CellClient) (any, error)) error {

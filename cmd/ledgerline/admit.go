@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -25,10 +26,21 @@ older contents, as after a recovery.`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}, func(admin client.Admin, ctx context.Context, _ string) error {
-		if acceptLoss {
-			return admin.AdmitAcceptingLoss(ctx)
+		if !acceptLoss {
+			return admin.Admit(ctx)
 		}
-		return admin.Admit(ctx)
+		err := admin.AdmitAcceptingLoss(ctx)
+		if err != nil {
+			return err
+		}
+		r, err := openRegister("")
+		if err == nil && r.folder != "" {
+			err = repeatRevocations(ctx, admin, r.folder)
+		}
+		if err != nil {
+			return advised{fmt.Errorf("the cell goes on, but may have lost its latest revocations, so repeat those with `ledgerline cert revoke`: %w", err)}
+		}
+		return nil
 	})
 	// This gains a cell that serves before the absent machine is back. It is off because confirmed writes may then be lost.
 	// Turn it on if no disk was rolled back, or that machine is gone for good (journal/high-water-marks.md).

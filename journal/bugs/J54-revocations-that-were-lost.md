@@ -30,4 +30,4 @@ A revocation that was made without that folder is lost with its round, like any 
 
 ## Attacked
 
-A second tester read the change, and did not try it on the real programs. Only `recover` reads the notes, so an `admit` that loses rounds may still lose a revocation. Those that an earlier release made have no note.
+A second tester read the change, and did not try it on the real programs. Only `recover` read the notes, so [an `admit` lost a revocation](an-admission-lost-a-revocation.md). Those that an earlier release made have no note.
