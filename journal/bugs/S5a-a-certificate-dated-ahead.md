@@ -23,6 +23,7 @@ A certificate that a fast clock issues to such a name afterwards is revoked too.
 ## What is left
 
 One that no gateway sees until its date is near is still served. It is then just like one that was issued at that date. Telling them apart takes a `cert issue` that asks the cell, or a `cert revoke` that always has the folder.
+Both histories give the same certificate, folder and log, so one promise would have to go. Refusing to revoke without the folder would leave a stolen key good while that is out of reach, and barring the name for ever would shut out its later certificates. Neither was built.
 
 ## Test
 
