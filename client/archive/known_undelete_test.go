@@ -36,3 +36,18 @@ func TestAFileStaysPrivateIfItsDirectoryWasOpenedAfterItsRemoval(t *testing.T) {
 		t.Errorf("everybody can now read the file (%v)", err)
 	}
 }
+
+func TestAnOverwriteThatLeftNoRecordIsNamedAfterTheSwitch(t *testing.T) {
+	r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules6))
+	r.mkdir("/t", 0o755)
+	r.send(meta.Request{Op: meta.OpCreate, Path: "/t/empty", Mode: 0o644})
+	r.create("/t/f", "f", 0o644)
+	how := Restoration{Since: time.Now(), Replace: true}
+	r.send(saving("/t/empty", "junk"))
+	r.removeTree("/t/f")
+	r.cell.Follow(meta.Rules7)
+	gatewaytest.Eventually(t, "the switch shows", func() bool { return must(r.client.RecordsEveryOverwrite(t.Context(), 0)) })
+	if _, err := r.undelete(how, "/t", ""); err == nil && len(r.failures) == 0 && r.lstat("/t/empty").Size > 0 {
+		t.Error("the overwrite was passed over in silence")
+	}
+}
