@@ -38,6 +38,7 @@ func markerOf(cluster, id string) string { return cluster + "/store-" + id }
 // reach returns the store as it would be at an address. It makes and checks nothing.
 func reach(ctx context.Context, c *client.Client, id, where string) (s *Store, err error) {
 	s = &Store{client: c, cluster: clusterOf(c), id: id, where: where, tracers: map[int]*tracer{}, unconfirmed: map[string]*string{}}
+	s.latest = map[uint64]*meta.Attr{}
 	if bucketForm.MatchString(where) {
 		s.backend, err = openBucket(ctx, where)
 	} else {
@@ -198,6 +199,9 @@ func AssignWith(ctx context.Context, c *client.Client, where string, options Ass
 	}
 	err = in.checkFirst(ctx)
 	if err == nil {
+		err = in.checkPolicy(ctx)
+	}
+	if err == nil {
 		err = next.prepare(ctx, next.cluster)
 	}
 	switch {
@@ -276,7 +280,7 @@ func (in *inspection) replace(ctx context.Context, former *Store, cells []*cell)
 	for _, k := range slices.Backward(cells) {
 		err = next.record(ctx, k, func(a *assignment) bool { return a.Closing == next.id })
 		if err != nil {
-			return err
+			return errors.Join(err, in.undoUnlessRecorded(context.WithoutCancel(ctx), cells))
 		}
 	}
 	return nil
@@ -352,6 +356,21 @@ func (in *inspection) undo(ctx context.Context, cells []*cell) (err error) {
 		}))
 	}
 	return err
+}
+
+// undoUnlessRecorded reopens the former store only if no cell names the next. The last cell is the first to do so,
+// and once it has been undone, no record that is still on its way can succeed there.
+func (in *inspection) undoUnlessRecorded(ctx context.Context, cells []*cell) error {
+	last := len(cells) - 1
+	err := in.undo(ctx, cells[last:])
+	if err != nil {
+		return err
+	}
+	a, err := assignmentOrNone(ctx, in.client, cells[last].index)
+	if err != nil || a.ID != cells[last].ID {
+		return err
+	}
+	return in.undo(ctx, cells[:last])
 }
 
 // enrol records a store that the cluster has already in some of its cells, and disturbs no save.
