@@ -11,7 +11,6 @@ The new rule waits for a majority to be unserved, which needs the leader's own w
 
 **Cost.** A needless term if that follower reaches no majority either. Three monitors are not affected.
 
-**What is left (RT2).** If the leader loses both links and only one returns, it keeps the longest log. It cannot win, and refuses the vote that is needed, until the other link or the absent monitor returns.
-A candidate would have to fetch the entries that it lacks, which was not tried.
+A leader that loses both links and gets one back is [RT2](RT2-the-only-electable-monitor-lagged.md).
 
 **Test.** `sim.TestALeaderThatLosesItsMajorityHandsOverWithinASecond`.

@@ -22,7 +22,7 @@ func (r *replica) contradictionIn(message *raftpb.Message) string {
 	case raftpb.MsgSnap:
 		claimed = positionOf(message.GetSnapshot().GetMetadata())
 	default:
-		claimed = rejoin.Position{Term: rejoin.Term(message.GetLogTerm()), Index: rejoin.Index(message.GetIndex())}
+		claimed = logPositionIn(message)
 		for _, entry := range message.Entries {
 			if entry.GetIndex() <= r.m.applied.Index {
 				claimed = positionOf(entry)

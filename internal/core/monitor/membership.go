@@ -131,6 +131,11 @@ func positionOf(p placed) rejoin.Position {
 	return rejoin.Position{Term: rejoin.Term(p.GetTerm()), Index: rejoin.Index(p.GetIndex())}
 }
 
+// logPositionIn returns the end of a candidate's log, or the entry that those of a message follow.
+func logPositionIn(message *raftpb.Message) rejoin.Position {
+	return rejoin.Position{Term: rejoin.Term(message.GetLogTerm()), Index: rejoin.Index(message.GetIndex())}
+}
+
 func encodePosition(p rejoin.Position) *wire.Position {
 	return &wire.Position{Term: uint64(p.Term), Index: uint64(p.Index)}
 }

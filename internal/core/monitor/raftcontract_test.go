@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/monitor/rejoin"
 )
@@ -126,5 +127,29 @@ func TestChangesOfMembershipAreCarriedAndChangeNoVoter(t *testing.T) {
 		if err != nil || carried != change || len(status.Config.Voters.IDs()) != 3 {
 			t.Errorf("%+v arrived as %+v (%v), and left the voters %v", change, carried, err, status.Config.Voters)
 		}
+	}
+}
+
+func TestLentEntriesLengthenALogAndChangeNothingElse(t *testing.T) {
+	b := newBareRaft(t)
+	follower, last := b.nodes[1], lastIn(b.storages[1])
+	before := follower.BasicStatus()
+	entries := []*raftpb.Entry{{Term: new(before.GetTerm()), Index: new(uint64(last.Index) + 1)}}
+	b.must(follower.Campaign())
+	b.must(follower.Step(refusalWithEntries(3, 2, before.GetTerm(), last, entries)))
+	b.settle()
+	if lastIn(b.storages[1]) != last {
+		t.Fatal("the library took the entries of a refusal")
+	}
+
+	b.must(follower.Step(appendToOwnLog(2, before.GetTerm(), last, entries)))
+	b.must(follower.ForgetLeader())
+	b.settle()
+	after := follower.BasicStatus()
+	if lastIn(b.storages[1]) != positionOf(entries[0]) || after.Lead != raft.None || !proto.Equal(after.HardState, before.HardState) {
+		t.Errorf("its log ends at %v, and its status is %+v", lastIn(b.storages[1]), after)
+	}
+	if matched := (&replica{raft: b.nodes[0]}).matched(2); matched != uint64(last.Index) {
+		t.Errorf("the leader counts on it for entry %d", matched)
 	}
 }

@@ -193,7 +193,7 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 	r.unheard[from] = 0
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		last := rejoin.Position{Term: rejoin.Term(message.GetLogTerm()), Index: rejoin.Index(message.GetIndex())}
+		last := logPositionIn(message)
 		if !gate.Fit(last) {
 			return
 		}
@@ -226,6 +226,12 @@ func (r *replica) receive(from rejoin.ID, data []byte) {
 		return
 	}
 	r.step(message)
+	switch {
+	case message.GetType() == raftpb.MsgPreVote:
+		r.lend(from, logPositionIn(message))
+	case message.GetType() == raftpb.MsgPreVoteResp && len(message.Entries) > 0:
+		r.borrow(message)
+	}
 }
 
 func (r *replica) resetTimers() {

@@ -163,3 +163,30 @@ func TestALeaderThatLosesItsMajorityHandsOverWithinASecond(t *testing.T) {
 		}
 	}
 }
+
+// One follower reaches a majority, but each of the other two may have entries that it lacks.
+func TestTheOnlyMonitorThatReachesAMajorityIsElectedThoughItLags(t *testing.T) {
+	t.Parallel()
+	for seed := range 2 * *plotSeeds {
+		w := newWorld(seed, plotTrace(t))
+		w.monitors = 4 + int(seed%2)
+		_, err := w.simulate(staged(func(c cast) {
+			const span, alone = 3 * breakLasts, silenceLimit + time.Second
+			ends := c.now + span
+			followers := without(c.sitesOf(node.Monitor), c.leader)
+			for _, spare := range followers[2:] {
+				c.keepDown(span, spare)
+			}
+			c.runUntil(c.now + time.Second)
+			term := c.oracle.view.Term
+			c.part(alone, []*site{c.leader}, followers[:1])
+			c.runUntil(c.now + pick(c.world, 0, 100*time.Millisecond))
+			c.part(ends-c.now, []*site{c.leader}, followers[1:2])
+			c.awaitLeaderAfter(term, alone+4*time.Second)
+			c.runUntil(ends)
+		}))
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
