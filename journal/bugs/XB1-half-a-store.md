@@ -10,7 +10,7 @@
 
 The other small files were read for the same mistake. `resync-tally` is for show. Without `monitor-state` a recovery doubts. An empty note of a recovery is an error. A monitor without its log is blank, and counts for nothing. `refilling` and the note of a founding are names, which cannot be emptied.
 
-**Cost.** One more small file. A whole store that loses it is rebuilt. So is one whose resync this release began and an earlier one finished.
+**Cost.** One more small file. A whole store that loses it is rebuilt. So at first was one whose resync an earlier release finished ([TI2](TI2-a-resync-that-the-last-release-ended.md)).
 
 **Test.** `checkpoint.TestHalfAStoreIsNotWholeWhicheverFileIsLost` and `TestAStoreOfAnEarlierReleaseIsTakenForWhatItIs`.
 

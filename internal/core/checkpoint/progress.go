@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +14,13 @@ import (
 // missingFile lists the spans that the store lacks: a digest, and then the start
 // and end of each. There is none when the store is whole.
 const missingFile = "resync"
+
+// unfinishedMark is a name that stands beside every list of this release. It is that of the list's draft in releases 0.4.0
+// and 0.5.0. So a list that is empty beside it was emptied by the disk, and not by one of those as it ended the resync.
+const unfinishedMark = missingFile + ".new"
+
+// missingDraft is this release's draft of the list.
+const missingDraft = "resync-draft"
 
 // ResyncFormat is the version of that file. A later one keeps the digest, and after it has
 // laterFormat, which begins no list, and then its version.
@@ -27,7 +35,14 @@ func writeMissing(fs disk.FS, spans []span) error {
 		list = wire.AppendItem(wire.AppendItem(list, s.start), s.end)
 	}
 	digest := wire.Hash(list)
-	return disk.Replace(fs, missingFile, append(digest[:], list...))
+	if err := disk.Touch(fs, unfinishedMark); err != nil {
+		return err
+	}
+	return disk.ReplaceThrough(fs, missingDraft, missingFile, append(digest[:], list...))
+}
+
+func removeMissing(fs disk.FS) error {
+	return errors.Join(fs.Remove(missingFile), fs.Remove(unfinishedMark))
 }
 
 func readMissing(fs disk.FS) (spans []span, err error) {

@@ -103,7 +103,8 @@ func surveyFolder(fs disk.FS) (s survey, err error) {
 		if err != nil {
 			return s, err
 		}
-		if s.whole && !recorded.whole {
+		endedByEarlierRelease := s.has(missingFile) && !s.has(unfinishedMark)
+		if s.whole && !recorded.whole && !endedByEarlierRelease {
 			return s, fmt.Errorf("%w: its store was being rebuilt, and the progress of that is lost", node.ErrDamaged)
 		}
 		if isIntact {
@@ -126,14 +127,17 @@ func surveyFolder(fs disk.FS) (s survey, err error) {
 // adoptFolder surveys a folder and puts the result on record. It comes before the store is opened or made.
 func adoptFolder(fs disk.FS) (survey, error) {
 	s, err := surveyFolder(fs)
+	if err == nil && !s.whole && !s.has(unfinishedMark) {
+		err = disk.Touch(fs, unfinishedMark)
+	}
 	if err == nil && (s.recorded == nil || *s.recorded != s.standing) {
 		err = s.write(fs)
 	}
 	if err != nil {
 		return s, err
 	}
-	if s.whole && s.has(missingFile) {
-		err = fs.Remove(missingFile)
+	if s.whole && (s.has(missingFile) || s.has(unfinishedMark)) {
+		err = removeMissing(fs)
 	}
 	if s.has(formerOffChainFile) {
 		err = errors.Join(err, fs.Remove(formerOffChainFile))
@@ -161,7 +165,7 @@ func (mgr *Manager) recordMissing(missing []span) error {
 	if err := mgr.amendStanding(s); err != nil || !s.whole {
 		return err
 	}
-	return mgr.env.Disk().Remove(missingFile)
+	return removeMissing(mgr.env.Disk())
 }
 
 // HoldsStore reports whether an executor's folder has a store that is not being

@@ -11,7 +11,13 @@ import (
 )
 
 var losses = map[string]func(disk.FS, string) error{
-	"emptied": func(folder disk.FS, name string) error { return disk.Replace(folder, name, nil) },
+	"emptied": func(folder disk.FS, name string) error {
+		f, err := folder.Open(name)
+		if err != nil {
+			return err
+		}
+		return errors.Join(f.Truncate(0), f.Close())
+	},
 	"removed": disk.FS.Remove,
 }
 
@@ -112,4 +118,25 @@ func TestAResyncWhoseListIsSpoiltBeginsAgain(t *testing.T) {
 		t.Fatalf("half a store is %v", phase)
 	}
 	c.awaitCurrent(e)
+}
+
+func TestAStoreIsWholeIfAnEarlierReleaseEndedItsResync(t *testing.T) {
+	c, e := halfBuilt(t)
+	unfinished := e.env.AfterPowerCut().Disk()
+	c.awaitCurrent(e)
+	// That release empties the list, and leaves the other small files as they were.
+	sets := smallFiles(t, unfinished)
+	for _, name := range sets[len(sets)-1] {
+		data, err := disk.ReadFile(unfinished, name)
+		if err := errors.Join(err, disk.Replace(e.env.Disk(), name, data)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := disk.Replace(e.env.Disk(), "resync", nil); err != nil {
+		t.Fatal(err)
+	}
+	c.cutPower(e)
+	if phase := e.status().Phase; phase != wire.Status_WHOLE {
+		t.Errorf("a whole store is %v", phase)
+	}
 }

@@ -57,9 +57,22 @@ func ReadFile(folder FS, name string) ([]byte, error) {
 	return data, err
 }
 
+// Touch creates a file unless it exists.
+func Touch(folder FS, name string) error {
+	f, err := folder.Open(name)
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
 // Replace gives a file new contents, all or nothing, durably.
 func Replace(folder FS, name string, data []byte) error {
-	draft := name + ".new"
+	return ReplaceThrough(folder, name+".new", name, data)
+}
+
+// ReplaceThrough is Replace with a draft of a given name.
+func ReplaceThrough(folder FS, draft, name string, data []byte) error {
 	if err := folder.Remove(draft); err != nil {
 		return err
 	}

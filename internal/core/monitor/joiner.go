@@ -8,6 +8,7 @@ import (
 	"math"
 	"strings"
 
+	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/monitor/rejoin"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/revocation"
@@ -103,7 +104,7 @@ func (j *joiner) begin() error {
 	if !j.refilling || len(marks) > 0 {
 		return nil
 	}
-	return touch(j.m.env.Disk(), refillingDir+"/log")
+	return disk.Touch(j.m.env.Disk(), refillingDir+"/log")
 }
 
 // takeWardensWord starts Raft at once if the folder holds all that an earlier instance noted.

@@ -25,7 +25,7 @@ func (m *Monitor) readWord() error {
 // noteWord reaches the disk before the term in which this monitor can vote does.
 func (m *Monitor) noteWord() {
 	m.words[m.self()] = true
-	m.replica.disk.Do(func() error { return touch(m.env.Disk(), wordDir+"/taken") }, nil)
+	m.replica.disk.Do(func() error { return disk.Touch(m.env.Disk(), wordDir+"/taken") }, nil)
 }
 
 // forgetWords follows a committed round of a term. If that is the present one, its leader has leapt, or needed no such vote.
@@ -37,12 +37,4 @@ func (m *Monitor) forgetWords(term uint64) {
 		m.replica.disk.Do(func() error { return m.env.Disk().Remove(wordDir) }, nil)
 	}
 	m.words = words{}
-}
-
-func touch(fs disk.FS, name string) error {
-	file, err := fs.Open(name)
-	if err != nil {
-		return err
-	}
-	return file.Close()
 }
