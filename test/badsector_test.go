@@ -17,6 +17,7 @@ func TestMonitorsAndGatewaysReturnFromUnreadableSectors(t *testing.T) {
 			"keys/cell-0/m3.pem", "keys/cell-0/g1.pem", "lives/cell-0/e1",
 		},
 		"the folder of a log":    {"data/cell-0/m2/raft"},
+		"the folder of the keys": {"keys/cell-0"},
 		"the nodes' own folders": {"data/cell-0/m3", "data/cell-0/g1"},
 	} {
 		t.Run(name, func(t *testing.T) {

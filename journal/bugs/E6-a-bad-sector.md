@@ -25,4 +25,4 @@ We did not take an unreadable header for that of a spare file. It may be the new
 **Test.** `TestMonitorsAndGatewaysReturnFromUnreadableSectors` runs the programs on ext4, on a block device with bad sectors (`lab/badsector`). Also `monitor.TestAnOperatorDoesNotAdmitAMonitorWhoseStintsAreSpoilt`.
 
 **Attacked.** Bad sectors in text logs, keys, `lives/`, the noted layout and `reckoning` kept no monitor or gateway down. After bad sectors on all three monitors, `recover` lost nothing.
-An unreadable directory `keys/CELL` stops the warden, and so the whole machine (RT3, open).
+An unreadable directory `keys/CELL` stopped the warden, and so the whole machine ([RT3](RT3-an-unreadable-folder-of-keys.md)).

@@ -52,6 +52,10 @@ func (w *Warden) rekey(authority *pki.Authority, n pki.Node, hosts ...string) (*
 	if err != nil {
 		return nil, err
 	}
+	err = w.leaveUnreadableKeys(folder(filepath.Dir(w.keyPath(n))))
+	if err != nil {
+		return nil, err
+	}
 	return credentials, credentials.Write(w.keyPath(n))
 }
 

@@ -47,6 +47,18 @@ func (sv *supervisor) leaveBadSectors() {
 	}
 }
 
+// leaveUnreadableKeys replaces a folder of keys that cannot be listed, and so takes no new one. Those in it are lost like any other.
+func (w *Warden) leaveUnreadableKeys(keys folder) error {
+	w.replacingKeys.Lock()
+	defer w.replacingKeys.Unlock()
+	ofNames, _ := keys.scan()
+	if ofNames == nil {
+		return nil
+	}
+	w.log.Warn("setting the unreadable folder of keys aside", "folder", keys, "error", ofNames)
+	return keys.replace()
+}
+
 // scan reads all that a node reads as it starts: every name, and the files that are not set aside.
 func (f folder) scan() (ofNames, ofContents error) {
 	tree := os.DirFS(string(f))

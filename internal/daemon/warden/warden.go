@@ -57,6 +57,8 @@ type Warden struct {
 	mark    string
 	log     *slog.Logger
 	logFile io.Closer
+	// replacingKeys keeps a second supervisor from setting aside the folder that the first has just made.
+	replacingKeys sync.Mutex
 }
 
 // Open takes charge of a folder that holds a whole cluster, authority and all.
