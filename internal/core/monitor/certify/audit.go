@@ -55,7 +55,7 @@ type audit struct {
 	owing []auditor
 }
 
-// auditor has the instance number that its warden gave it. A later one may never stop at that checkpoint.
+// auditor is the instance that was voting at the cut. A later one may never stop at that checkpoint, even if it had started by then.
 type auditor struct {
 	seat     *wire.Seat
 	instance uint64
@@ -84,8 +84,8 @@ func (c *Certifier) openAudit(question *wire.Audit) {
 		opened.order = c.audits.takeTurn()
 	}
 	for _, seat := range c.state.Seats {
-		if c.judge.Standing(seat).Ready() {
-			opened.owing = append(opened.owing, c.auditor(seat))
+		if standing := c.judge.Standing(seat); standing.Ready() {
+			opened.owing = append(opened.owing, auditor{seat, standing.Voter})
 		}
 	}
 	a := &c.audits
@@ -97,10 +97,6 @@ func (c *Certifier) openAudit(question *wire.Audit) {
 	}
 	a.open = append(a.open[max(len(a.open)+1-maxAudits, 0):], opened)
 	a.openedAt = c.judge.Now()
-}
-
-func (c *Certifier) auditor(seat *wire.Seat) auditor {
-	return auditor{seat, c.census.Of(seat.Executor).Process.GetInstance()}
 }
 
 func (c *Certifier) audited(from *node.Peer, s *wire.Statement) {
@@ -158,7 +154,7 @@ func (c *Certifier) awaited(a *audit) (variants []string) {
 func (c *Certifier) Audits(seat *wire.Seat) (delivered, due uint64) {
 	status := c.census.Of(seat.Executor).Status
 	denies := c.judge.Standing(seat).Proved && status.GetPhase() != wire.Status_WHOLE
-	self := c.auditor(seat)
+	self := auditor{seat, c.census.Of(seat.Executor).Process.GetInstance()}
 	for _, a := range c.audits.open {
 		if !a.decided {
 			continue

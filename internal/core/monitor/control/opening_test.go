@@ -33,3 +33,23 @@ func TestAHolderThatIsOpeningItsStoreLosesItsSeatButNotItsProcess(t *testing.T) 
 		t.Errorf("%s, after %v", c.status(), c.state.Ejections)
 	}
 }
+
+// A new warden has seen no exit, so the holder keeps its seat. Its store passes the checkpoints of that time without an audit.
+func TestAHolderOwesNoAuditFromBeforeItsProcessFirstVoted(t *testing.T) {
+	for phase := range node.Ticks(10) {
+		c := newCell([]string{"a1", "b1", "c1"})
+		c.run(2*node.Second + phase*node.Tenth/2)
+		p := c.puppet("c1")
+		p.restarts++
+		c.obey(t, "c1: become frozen", "run 1s")
+		p.holds = c.state.Certified
+		c.obey(t, "c1: become honest", "run 5s")
+		if c.judge.Voting() != wire.SeatCount {
+			t.Fatalf("it owes %q: %s", c.judge.Standing(c.state.Seats[2]).Owes, c.status())
+		}
+		c.obey(t, "c1: become no-audits", "run 5s")
+		if c.judge.Voting() == wire.SeatCount {
+			t.Fatal("it owes no later audit either")
+		}
+	}
+}

@@ -50,6 +50,8 @@ type Standing struct {
 	// Started is set by its first vote. Proved is set, at ProvedAt, when another variant first matches one.
 	Started, Proved bool
 	ProvedAt        node.Ticks
+	// Voter is the instance that was running, by its warden's word, when its last vote came.
+	Voter uint64
 	// Behind is set while something has been due from it for BehindTicks. Owes then names the first such obligation.
 	Behind bool
 	Owes   string

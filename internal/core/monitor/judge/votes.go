@@ -124,6 +124,7 @@ func (j *Judge) Vote(from *node.Peer, statement *wire.Statement) {
 		}
 		t.voted = number
 		t.Started = true
+		t.Voter = j.census.Of(t.Executor).Process.GetInstance()
 		t.Silence = 0
 		if number < j.votes.firstPoll {
 			continue
