@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"ledgerline/internal/daemon/warden"
 )
 
 func TestAWardenRefusesANeighboursFolder(t *testing.T) {
@@ -73,7 +75,13 @@ func TestACellWhoseMachinesHaveLostEverythingWaitsForAnOperatorsWord(t *testing.
 	}
 
 	for _, name := range names {
-		_, err := ledgerline("begin", "cell-0", "--dir", f.path("etc", name))
+		printed, err := ledgerline("begin", "cell-0", "--dir", f.path("etc", name))
+		if err == nil {
+			t.Fatalf("the first cell may begin again, without its revocations: %s", printed)
+		}
+		// Without the note, the folder is that of a new cell whose permit has run out.
+		f.must(os.RemoveAll(f.path("etc", name, warden.FoundedDir)))
+		_, err = ledgerline("begin", "cell-0", "--dir", f.path("etc", name))
 		f.must(err)
 	}
 	awaitPrinted("NOT_FOUND", 1, "stat", "/deeds")

@@ -87,19 +87,27 @@ func (f *founding) note() error {
 	return err
 }
 
+// StartAnew is the advice for a cluster whose first cell has lost everything.
+const StartAnew = "import a backup into a new folder, or start a new cluster in one. " +
+	"The first cell cannot begin again, since it held the cluster's revocations and led to the other cells' volumes"
+
 // CheckData refuses the folder of a whole cluster in which a cell that may not begin has no data at all.
 func CheckData(dir string, layout *cluster.Layout) error {
-	for _, cell := range layout.Cells {
-		if cell.Imported && !hasData(dir, cell) {
-			return fmt.Errorf("the data of %s is missing from %s: mount its disk, or put the folder back. "+
-				"If it is lost, import a backup into a new folder, since an imported cell cannot begin empty", cell.Name, DataDir(dir, cell.Name, ""))
-		}
+	for i, cell := range layout.Cells {
 		b := BeginningIn(dir, cell.Name)
-		if (b.Founded || b.PermittedUntil.IsZero() && HasAuthority(dir)) && !hasData(dir, cell) {
-			return fmt.Errorf("the data of %s is missing from %s: mount its disk, or put the folder back. "+
-				"If it is lost, import a backup into a new folder; or run `ledgerline begin %s --dir %s`, and the cell begins again, empty",
-				cell.Name, DataDir(dir, cell.Name, ""), cell.Name, dir)
+		needsData := cell.Imported || b.Founded || b.PermittedUntil.IsZero() && HasAuthority(dir)
+		if !needsData || hasData(dir, cell) {
+			continue
 		}
+		advice := fmt.Sprintf("import a backup into a new folder; or run `ledgerline begin %s --dir %s`, and the cell begins again, empty", cell.Name, dir)
+		switch {
+		case cell.Imported:
+			advice = "import a backup into a new folder, since an imported cell cannot begin empty"
+		case i == 0 && b.Founded:
+			advice = StartAnew
+		}
+		return fmt.Errorf("the data of %s is missing from %s: mount its disk, or put the folder back. If it is lost, %s",
+			cell.Name, DataDir(dir, cell.Name, ""), advice)
 	}
 	return nil
 }

@@ -64,6 +64,9 @@ func (f Folder) Begin(cell string) (until time.Time, err error) {
 		return until, err
 	}
 	defer unlock()
+	if cell == layout.Cells[0].Name && warden.BeginningIn(string(f), cell).Founded {
+		return until, fmt.Errorf("%s has begun before: mount its disks, or run `ledgerline recover`. If its data is lost, %s", cell, warden.StartAnew)
+	}
 	until = time.Now().Add(warden.PermitLasts)
 	return until, f.inAllOrders(func(dir string) error { return warden.PermitAgain(dir, cell, until) })
 }

@@ -1,0 +1,15 @@
+# TL2 and TL3: the first cell began again, without what the cluster needed of it
+
+**Found by** independent testing of the operator's tools on a9c50f9f.
+
+**How it showed.** The first cell lost all its data, and the operator ran `begin`, as `up` advised. A revoked administrator was then let in again (TL2). With two cells, the intact one's volumes were `NOT_FOUND`, and a user could put her own file at the path of one in a vault (TL3).
+
+**Cause.** `begin` was the operator's word to give up what one cell held. But the first also holds what is the whole cluster's, while the authority and the other cells live on.
+
+**Fix.** `begin` refuses the first cell in a folder which has noted that it has begun, and `up` no longer advises it. Both name an import or a new cluster, which have a new authority.
+
+To carry the folder's noted revocations into the new log would have mended neither TL3, nor a `begin` on the machines' folders, which have no such notes.
+
+**Cost.** After the loss of all the first cell's data, users need new certificates, as they do after an import. A copy of a folder from before the beginning has no note, so there `begin` has only the operator's word that the cell is new.
+
+**Test.** `deploy.TestAClustersFirstCellDoesNotBeginASecondTime`.
