@@ -23,8 +23,6 @@ const (
 	// reachTicks is how long an echo shows that a node is reached. How late it came does
 	// not matter, or the leader's own load would make it look cut off.
 	reachTicks = 2*pingTicks + reviewTicks
-	// answerTicks is how long an echo shows that a node answers at all, even under load.
-	answerTicks = node.Second
 	// patienceTicks is how long another monitor must be better. It outlasts the
 	// difference between the moments at which two monitors notice one event.
 	patienceTicks = 2 * node.Tenth
@@ -276,12 +274,6 @@ func (t *Table) MostAreUnserved() bool {
 		}
 	}
 	return 2*unserved > len(t.monitors)
-}
-
-// Answers reports whether a gateway or an executor has lately answered this monitor's pings.
-func (t *Table) Answers(id string) bool {
-	echoedAt, echoed := t.echoedAt[id]
-	return echoed && t.ticks-echoedAt <= answerTicks
 }
 
 // MajorityDiskWait is the wait of the slowest disk in the fastest majority that can vote, or 0 if there is none.
