@@ -32,8 +32,6 @@ type moving struct {
 	lapsesAt node.Ticks
 	// noticedAt is the index at which it found that a monitor's move lacks its succession, or 0.
 	noticedAt uint64
-	// leavesAt is when it may next offer the lead, if it is to move itself.
-	leavesAt node.Ticks
 }
 
 // considerOffers has the next round carry the first layout that may follow the committed one, and that the cell would survive.

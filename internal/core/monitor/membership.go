@@ -202,9 +202,6 @@ func (r *replica) stayingMajority(leaving []rejoin.ID, index uint64) (staying []
 	return staying
 }
 
-// leaveEveryTicks spaces a moving leader's offers of the lead, since no round is proposed during one.
-const leaveEveryTicks = 5 * node.Second
-
 // expectSuccessors has a leader treat the successors that the layout names as met, or hand the lead over if it has one itself.
 // It first waits for a majority of monitors that stay to show that they still take entries.
 func (r *replica) expectSuccessors() {
@@ -221,9 +218,10 @@ func (r *replica) expectSuccessors() {
 		for _, id := range leaving {
 			r.meetGeneration(id, generationIn(r.m.state.Layout, r.m.nameOf(id)))
 		}
-	case l.ticks >= l.moving.leavesAt && !r.handingOver():
-		l.moving.leavesAt = l.ticks + leaveEveryTicks
-		r.raft.TransferLeader(uint64(staying[node.Draw(r.m.env)%uint64(len(staying))]))
+	case !r.handingOver():
+		if i := slices.IndexFunc(staying, r.mayOffer); i >= 0 {
+			r.handOver(staying[i])
+		}
 	}
 }
 
