@@ -71,7 +71,11 @@ func describeVersions(cell client.CellStatus) string {
 	slices.Sort(releases)
 	text := fmt.Sprintf("rules %d, release %s", cell.Rules, strings.Join(slices.Compact(releases), " and "))
 	if cell.AttestedRules > cell.Rules {
-		text += fmt.Sprintf("; `ledgerline switch-rules %d` finishes the upgrade, and cannot be undone", cell.AttestedRules)
+		effect := "finishes the upgrade"
+		if cell.AttestedRules < meta.NewestRules {
+			effect = "is the next step of the upgrade"
+		}
+		text += fmt.Sprintf("; `ledgerline switch-rules %d` %s, and cannot be undone", cell.AttestedRules, effect)
 	}
 	return text
 }
