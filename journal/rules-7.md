@@ -30,6 +30,10 @@ Each row has about 35 rebuilds, and any change shifts every seed's course. So th
 The two seeds are the known issue RS1, and the sweeps expect them to fail. In 462 the rebuilds end in time but a monitor's log is not yet trimmed, which was not traced.
 Later changes of the core moved them to seeds 490 and 1, which end in a slow rebuild, and 364, in which a monitor keeps 43 files of log where 40 are allowed.
 
+Those three were then traced. Each has ranges of 600 bytes, a ten-thousandth of the real size, so a rebuild takes 20 to 43 s. None is stuck.
+In 490 and 1, an executor whose rebuild began in the storm is ejected as wrong once that ends, and is rebuilt a second time. In 490 the storm had altered its half-built store.
+In 364 the rebuilds take 37 of the 45 s. The log is trimmed, but its spare files are still being removed, about one a second. Only a faster resync would mend any of them.
+
 ## Rules that were wanted and left out
 
 | Rule | Why not |
