@@ -34,3 +34,7 @@ With commits and votes each delayed by 0.1 to 0.4 s, two capacities, and the lig
 The outside checker's floods, with elections and on a slow cell, and its elections on slow disks broke nothing in 183,874 answers. Nothing counted the second tries in those runs.
 By reading, a second try follows only the refusal of the monitor that had the bundle, has a new ID, and is checked for revocations again.
 The model cell has its own copy of the second try, so only the voter's test would notice its removal. No test bounds the light name's wait.
+
+## What is left
+
+F4b stays a known issue for delays of 0.3 s or more. `flow.TestAVerySlowSyncInAFullCellCostsALightNameNothing` is expected to fail: its 64 runs refuse the light name a weight of 40.

@@ -10,19 +10,19 @@ import (
 // The window that a slow sync has opened takes the seats longer than MaxWait, and the leader refuses without regard to names.
 func TestASlowSyncInAFullCellCostsALightNameNothing(t *testing.T) {
 	for gateway, where := range []string{"at the heavy name's gateway", "at another"} {
-		t.Run(where, func(t *testing.T) { slowSyncsBesideALightName(t, gateway) })
+		t.Run(where, func(t *testing.T) { slowSyncsBesideALightName(t, gateway, 2*node.Tenth) })
 	}
 }
 
-func slowSyncsBesideALightName(t *testing.T, gateway int) {
+func slowSyncsBesideALightName(t *testing.T, gateway int, delay node.Ticks) {
 	const capacity = 10
 	offers := []offer{{name: "heavy", weight: 3 * capacity}, {name: "light", weight: 1, gateway: gateway}}
 	var refused uint32
 	for before := node.Ticks(0); before < 4*node.Second; before += node.Second / 4 {
 		c := newCell(capacity)
 		c.run(before, offers...)
-		c.commitTicks = 2 * node.Tenth
-		c.latency = 2 * node.Tenth
+		c.commitTicks = delay
+		c.latency = delay
 		refused += c.run(3*node.Second, offers...).refused["light"]
 		c.commitTicks = 0
 		c.latency = 0
