@@ -37,3 +37,7 @@ Two tests of liars demanded the trim after 30 s, which was this bug. They now de
 ## Attacked
 
 By reading only, and nothing was found. No test fills a real log to the bound: those above give the certifier its size.
+
+## What is left
+
+The loss beyond the bound is listed as a limit of the design. `control.TestALongLogStillWaitsForAnOperatorToChooseASide` shows the trim, and is expected to fail.
