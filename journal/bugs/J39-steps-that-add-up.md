@@ -33,6 +33,7 @@ Pauses of a cell's virtual machines that their kernels do not count add up too, 
 
 Two wrong clocks can still end a retention up to a day early, in all. A smaller bound would stop writes after every pause of a cell's virtual machines, which looks the same.
 A step during a reboot of most monitors' machines, or one that moves their monotonic clocks too, looks like time that passed, and is bounded only singly.
+That is listed as a limit of the design. `monitor.TestStepsDuringRebootsAddUpToADayAtMost` is expected to fail: three such steps put the cell 30 hours ahead.
 
 ## Test
 
