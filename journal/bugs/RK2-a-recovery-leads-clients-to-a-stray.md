@@ -25,3 +25,7 @@ Tests: the one above, `TestAStrayIsKnownAsOneOnceItsMakingIsConfirmed`, `TestAnE
 ## Attacked
 
 The second fix was read, and no recovery was run. Giving a stray's name to its own cell showed [RR2](RR2-a-stray-was-taken-for-a-race.md).
+
+## What is left
+
+A stray that no gateway could check is a known issue. `gateway.TestARecoveryLeadsToNoStrayThatWasNeverChecked` is expected to fail.
