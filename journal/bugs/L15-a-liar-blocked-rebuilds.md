@@ -42,3 +42,7 @@ The rule's test and the simulator's fail without the new clause. The simulator's
 ## Attacked
 
 The latest fix was read by an independent tester, who found nothing.
+
+## What is left
+
+K21 with one honest variant is listed as a limit of the design. `checkpoint.TestARebuildFromTheLastHonestVariantNeedsNoOperator` is expected to fail.
