@@ -25,6 +25,6 @@ and [PROMISES.md](../docs/concepts/PROMISES.md) has the limits that are accepted
 | The serial stage in a cell | It is under half busy in the gate, but up to 0.65 where nine executors share a machine. | |
 | The worst request | The first listing after very many deletions is unbounded, in the specification too. A light rename can make 16 events. | A bound on both in the rules. |
 | Hostile users | [Five to eight attacks of 34](hostile-users.md) more than double a bystander's p99. A hundred names can cost a holder its seat, if they [outlast a loan](bugs/F2-a-hundred-users.md). | The full rating, and separate machines. |
-| The differential test | 100 million operations passed, but only 8 million under the race detector. One process runs out of 32 GB after about 140 seeds, so use `SHARDS`. Stopped machines of two variants stay reachable. | Finding whether the test holds them, or the variants do. An executor that is often seated would then leak. |
+| The differential test | 100 million operations passed, but only 8 million under the race detector. One process runs out of 32 GB after about 140 seeds, so use `SHARDS`. Stopped machines of two variants outlast a collection, but [do not leak](bugs/J102-stopped-machines.md). | A limit on the test's memory, as an executor has. |
 | Tests inside the variants | Their changes have had no second reader. The tables variant's power-cut test now replays from the oldest mark. | |
 | After an import | Old contents are collected only with `--accept-loss`. | |
