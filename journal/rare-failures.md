@@ -164,3 +164,7 @@ A whole run beside other clusters and compilers was stopped after these failed u
 At a load of 350 to 490, 24 of about 2,440 tests failed. Three were faults of tests or of their lists, and are mended. Two were the sweeps' RS1.
 The other 19 were tests on real processes, mostly with refusals or timeouts. Only one was traced, to stalls of seconds in its processes. All 19 passed in the next whole run, with no fix.
 In that run the cell of `TestRecoverOutlastsRoundsThatALiarShowsLater` did not start in 90 s. Its processes stalled throughout, while another job used the machine.
+
+## Later repeats
+
+Some of these tests were [repeated on a9c50f9f](old-failures.md).

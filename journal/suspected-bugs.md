@@ -5,50 +5,17 @@ Each is to end as fixed, as a [known issue](../README.md#known-issues) with its 
 
 In the last column, **read** means that the mechanism was seen in the named file, and **unconfirmed** that only the source says so. *Inferred* marks a consequence that no source states.
 
-## Security holes
-
-| ID | What may happen | Source |
-|---|---|---|
-| J57 | A user who may write beneath a watched directory can push an unread event out of an auditor's feed, by making many more. The reader gets `CURSOR_EXPIRED`, and the record of who did what is gone. | bugs/S18, Cost; bugs/C9, What is left. **read** (`spec/SPEC.md`) |
-
-## Crashes and hangs
-
-| ID | What may happen | Source |
-|---|---|---|
-| J65 | The live tables at their limits take 0.9 to 2.2 GB in a variant, and all users' retry records 190 MB, while an executor may be given as little as 256 MiB. So load within the quotas may make executors run out of memory. That was not tried. | bugs/S3, Cost; the last sections of variant-lsm.md, -btree, -isam and -pagelog; memory-outside-the-heap.md. **unconfirmed** |
-| J70 | In a small pool, one absent executor, or a liar that confirms nothing, keeps the log from being trimmed. The cell refuses all requests at 1 GiB of log, or after 2.3 to 8.6 hours if it is quiet, and cannot be exported. | bugs/L1, Cost; ALERTS.md, The monitors' log. **read** (`monitor/loadcontrol.go`, `monitor/certify/pace.go`) See `TestAFullLogSaysSoAndTakesNoIdleRounds`. |
-| J75 | A liar's folder can make `recover` hold up to 2 GiB for each of its executors, and cost a warden a few times 512 MB and minutes of one core. A warden that runs out of memory takes its machine's nodes with it. | bugs/R17, Attacked; bugs/O1-stores-ahead-of-the-history, Attacked. **read** (`recovery/gather.go`, for `recover`) |
-| J79 | While one honest copy is away, a liar can pause an upgrade or a rotation of keys, including the upgrade that would patch it. It can also keep a working executor from being moved or rebuilt. | PROMISES.md, last section; SECURITY.md, Judging; turns.md; against JUDGE10. **read** (`warden/turn.go`) |
-
 ## Other broken promises
 
 | ID | What may happen | Source |
 |---|---|---|
-| J82 | The brief's 2 billion files have never been held by these variants. That run was dropped because a tenth of the size failed under faults. The 200 million were never read back, and 40,000 connections were tried only on a million files, for 12 s. | SCALE.md; the-stand-in.md; B12. **unconfirmed** |
-| J90 | One hostile user has raised a bystander's p99 by up to 4.9 times, and by 20 times for one who arrived during the attack. The promise is at most twice. | PROMISES.md, last section; hostile-users.md. **unconfirmed** |
-| J91 | "An upgrade gives clients no error, and ejects nobody." But a write without a session on a restarting gateway ends as `OUTCOME_UNKNOWN`, and restarting a warden ends its executors. After the switch, mounts and programs of 0.4.0 cannot read newly saved files of 8 MiB or more. | UPGRADING.md; versions.md, What is left; CHANGELOG.md, On mounts. **unconfirmed** |
 | J95 | `tail -f` is not told that another machine has rewritten its file, if the mount cannot see it or its process has two such descriptors. The other cases are [fixed](bugs/J95-tail-beside-an-idle-reader.md). | **read** (`mount/rewind.go`) |
-| J96 | `collect` never frees contents from before an import, and frees those from before a `recover` or `admit` only with `--accept-loss`. On MinIO it left a killed mount's unfinished uploads. TRASH4 says that it frees all that nothing needs. | STORE.md, Collection; contents-by-ranges.md, What is worse. **read** (`blob/collect.go`) |
 
 ## Unexplained failures, and tests that fail now and then
 
 | ID | What may happen | Source |
 |---|---|---|
-| J101 | After simulated power cuts, 23 nodes found their data damaged. The lab's own unsynced rollbacks are the likely cause, but "this could hide a store that does not survive a power cut". The variants have been rewritten since. | long-outages.md, Left as it is. **unconfirmed** |
-| J102 | The differential test runs out of 32 GB after about 140 seeds, since stopped machines of two variants stay reachable. If the variants hold them, an executor that is often seated leaks. | what-remains.md, The second specification and its variants. **unconfirmed** See `TestDifferential`. |
-| J103 | Eight simulator seeds ended with an executor still `REBUILDING`, and were never traced. They passed later. Two others like them were traced to a bug that is now fixed. | An earlier sweep. **unconfirmed** See the simulator's sweeps. |
-| J104 | At 200 million files, `ingest` fell from 120,000 to 30,000 a second after a holder got two challengers, which is marked "Not mended". On c82c5785 every load had refusals and medians of 0.4 to 0.7 s, and a `pagelog` executor exited. No cause is proved. | the-stand-in.md, What the seats waited for, and the fourth and fifth questions. **unconfirmed** |
-| J105 | With 40,000 connections on three gateway machines, the cell answered half the load, with waits of seconds, in three runs. The virtual network was blamed, without proof. An earlier such collapse did not recover while the load lasted. | the-stand-in.md, 40,000 connections; many-connections.md, The runs. **unconfirmed** |
-| J106 | In the outside check `archive` (seed 853100), `verify` and `get` found nothing wrong after a blob was damaged. The check is thought to have damaged an unused twin, but the store was not kept. | promise-checks.md, before the release. **unconfirmed** |
-| J107 | Three outages of 6, 6 and 12 s without three votes were never explained: "we cannot say that they are cured". The judge and the variants have been replaced since. | bugs/K14, Still open. **unconfirmed** |
-| J108 | In one whole run on an overloaded machine ten tests failed, and the lab called one ejection false. For two the cause is only likely, and one kept no log. Two earlier whole runs on a busy machine had 21 and 3 failures. | rare-failures.md, The other eight. **unconfirmed** See `TestRepeatedPoisonLeavesThreeWayVoting`, `TestPoolRefillsAfterEachFault`, `TestMappingGivesTheRightAnswers`, `TestAWholeMachineIsRolledBack`, `TestTheHeaviestNameIsRefusedFirst`. |
-| J109 | Three cases see refusals or unknown outcomes at a load average of 300 to 440, which were never traced. | what-remains.md, Keeping the cell serving. **unconfirmed** See `TestActiveIsReplaced/withhold_replies`, `TestFaultsOfStoresAndTimersAreFoundInEveryVariant`. |
-| J111 | A test of a client that does not read failed once, and its log is lost. A limit of the kernel was then lifted for it, though nobody knows that this was the cause. | rare-failures.md, Found by reading. **unconfirmed** See `TestABareClientThatDoesNotReadIsBoundedAndDelaysNobody`. |
-| J112 | Two failures were mended on a cause that was only inferred: reads refused after 2 s as a new gateway came up, in one run of eight; and saves that crawled, with a failed `collect`, after a leader's pause (R18g). | committed-layouts.md, Checks; bugs/R18g. **unconfirmed** See `TestWatchReplacesTheMachineOfEachGatewayInTurn`. |
-| J113 | Each of these was seen once and not traced: a cell took 85 s of the allowed 90 to become whole; writes waited for three seconds after an ejection (drawn workload 109131); 16,591 requests were unknown or took over 10 s where refusals were due; and a test got `NO_MAJORITY` at a load average of 137. | promise-checks.md, commits b0d8cb95 to 1a9b2105; what-faults-cost.md; leaving-a-gateway.md, Later runs; bugs/collect-walked-the-tree. **unconfirmed** See `TestCollectorNeverTakesMovedForGone`. |
 | J114 | In `btree`, a lane read a value after giving up its lock, while another might replace it. It was found by reading, no test has shown it, and the journal does not say that it was mended. That code has been reworked since. | variant-btree.md, What went wrong. **unconfirmed** |
-| J115 | When the reproductions of an earlier hunt were last run, those of O10, P5, P9 and S15 failed, and those of M18, M24, O2, O13, R3, R4 and R5 gave no verdict. Each was put down to its scene or to a deliberate refusal. | promise-checks.md, The reproductions of the hunt on 01824be. **unconfirmed** |
-| J116 | The last whole check of the 148 promises had 72 held, 23 held in part, 2 broken, 24 not wholly run and 27 with no check. Never run: caches on several cells, beside a liar or across a recovery that loses rounds; `deploy` with several cells or partitions; real S3, systemd or arm64; and a soak at size. Two cures in the resync, and the waking of watchers at a leap, have no test of their own. | promise-checks.md; PROMISES.md, Promises with no test; resync.md; idle-watchers.md; packaging.md. **unconfirmed** |
 
 ## Left by the fixes after 0.5.0
 
