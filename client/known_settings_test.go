@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
 
