@@ -44,6 +44,8 @@ const (
 	HeavyHolders = 512
 	ReaderLocks  = 768
 	NameLocks    = 128
+	CrowdLocks   = 512
+	FewLocks     = 4
 )
 
 // The quotas of spec/SPEC.md §10. Each table has a figure for one share of a name, a total

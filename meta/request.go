@@ -77,7 +77,7 @@ type Request struct {
 	Start, Length uint64
 
 	Limit  uint32
-	Cursor uint64 // where Changes, Moves, Pin or Unhold goes on
+	Cursor uint64 // where Changes, Moves, Pin or Unhold goes on; Unlink and Rename take no forward of this version or a later one
 
 	RetainMode RetainMode
 	Until      int64  // wall time
@@ -92,6 +92,10 @@ type User struct {
 	UID, GID uint32
 	Groups   []uint32
 }
+
+// NoGroup is the gid that POSIX gives to no group. Under Rules7, a superuser who acts
+// with it ends only a feed that nobody with another has asked for (spec/SPEC.md §12).
+const NoGroup = 1<<32 - 1
 
 // Caller is who sent a request, as the gateway learned it from a certificate.
 type Caller struct {

@@ -24,7 +24,7 @@ import (
 var fingerprints = map[meta.Rules]string{
 	5: "2b56b12ee4727f73f93895b9",
 	6: "cc27480fcfb265f03160ca45",
-	7: "e9bca5aa12d3bea21b3c50ae",
+	7: "fbff14dcab0c96ee81260f53",
 }
 
 func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
@@ -57,7 +57,7 @@ func limitsOf(rules meta.Rules) []int64 {
 		limits = append(limits, meta.ShareCacheLeases, meta.UserCacheLeases, meta.MaxCacheLeases)
 	}
 	if rules >= meta.Rules7 {
-		limits = append(limits, meta.HeavyHolders, meta.OlderStretches)
+		limits = append(limits, meta.HeavyHolders, meta.OlderStretches, meta.CrowdLocks, meta.FewLocks, meta.AwaitingMark, meta.NoGroup)
 	}
 	return limits
 }

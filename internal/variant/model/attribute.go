@@ -163,6 +163,7 @@ func (r *request) setXattr() meta.Code {
 	isSetting := r.Name == meta.StoreXattr || r.Name == meta.HomesXattr && !r.isVersion5() ||
 		strings.HasPrefix(r.Name, "trusted.ledgerline.") && !r.isBeforeVersion7()
 	isExempt := r.isOperator() && subject.number == meta.Root && isSetting
+	r.ignoresLimits = isExempt && !r.isBeforeVersion7()
 	switch {
 	case r.protectedFromChange(subject) && !isExempt:
 		return meta.Retained

@@ -44,6 +44,9 @@ func (r *request) isForeign(f feed) bool {
 	return !r.isSuperuser() && !(covers(r.Caller.User, f.user) && covers(f.user, r.Caller.User))
 }
 
+// isNoGroup reports whether a gid is the one that makes a superuser's feed provisional.
+func (s *state) isNoGroup(gid uint32) bool { return gid == meta.NoGroup && !s.isBeforeVersion7() }
+
 // endFeed ends the feed whose watch record has this key, if there is one.
 func (s *state) endFeed(k string) {
 	f, _ := read(s, k, decodeFeed)
@@ -89,6 +92,10 @@ func (r *request) watch() meta.Code {
 		r.endFeed(watchKey(subject.number, r.class()))
 		r.put(watchKey(subject.number, r.class()), f.encode())
 	}
+	if r.isSuperuser() && r.isNoGroup(f.user.GID) {
+		f.user.GID = r.Caller.GID
+		r.put(watchKey(subject.number, superuserClass), f.encode())
+	}
 	r.replyAttr(subject)
 	r.reply = r.section(cursorTag).uint(f.cursorOf(f.next))
 	return meta.OK
@@ -106,10 +113,11 @@ func (r *request) unwatch() meta.Code {
 	case r.isSuperuser() && !r.isOperator() && isAudited && f.name != r.Caller.Name:
 		return meta.NotPermitted
 	}
-	if r.isOperator() && r.flag(meta.Override) {
-		r.endFeeds(subject.number)
-	} else {
-		r.endFeed(watchKey(subject.number, r.class()))
+	if r.isSuperuser() && (!r.isNoGroup(r.Caller.GID) || r.isNoGroup(f.user.GID)) {
+		r.endFeed(watchKey(subject.number, superuserClass))
+	}
+	if !r.isSuperuser() || r.overrides() {
+		r.endFeed(watchKey(subject.number, ownerClass))
 	}
 	return meta.OK
 }

@@ -109,7 +109,8 @@ func (r *request) leavesNoRoomForReader(locks []uint64) bool {
 			own++
 		}
 	}
-	return len(locks) >= meta.ReaderLocks || own >= meta.NameLocks && !r.Caller.Admin
+	isCrowding := len(locks) >= meta.CrowdLocks && own >= meta.FewLocks && !r.isBeforeVersion7()
+	return len(locks) >= meta.ReaderLocks || (own >= meta.NameLocks || isCrowding) && !r.Caller.Admin
 }
 
 func rangeEnd(start, length uint64) uint64 {

@@ -58,6 +58,8 @@ func (r *request) checkTake(i *inode) meta.Code {
 		return meta.NotPermitted
 	case i.isForward() && !r.isOperator():
 		return meta.NotPermitted
+	case i.isForward() && r.Cursor != 0 && i.version >= r.Cursor && !r.isBeforeVersion7():
+		return meta.VersionMismatch
 	}
 	return meta.OK
 }

@@ -89,7 +89,15 @@ func (r *request) passesLimit() bool {
 		return rise.Sign() > 0 && limit != 0 && (r.isLost(figure) || sum.Cmp(new(big.Int).SetUint64(limit)) > 0)
 	}
 	a, _ := r.account(r.charged)
-	return passes(a.files, &r.fileRise, a.fileLimit) || passes(a.bytes, &r.byteRise, a.byteLimit)
+	return passes(a.files, &r.fileRise, r.bindingFileLimit(a)) || passes(a.bytes, &r.byteRise, a.byteLimit)
+}
+
+// bindingFileLimit leaves out the mark of an account that awaits its first count.
+func (s *state) bindingFileLimit(a account) uint64 {
+	if a.fileLimit>>56 == meta.AwaitingMark && !s.isBeforeVersion7() {
+		return a.fileLimit % (1 << 56)
+	}
+	return a.fileLimit
 }
 
 // updateAccount adds the rises to the account's record, if it has one.
@@ -135,6 +143,9 @@ func (r *request) usage() meta.Code {
 	a, _ := r.account(number)
 	r.reply = append(r.section(usageTag).uint(number), a.encode()...)
 	r.replyVault(p)
+	if subject.member && subject.state == abandoned && !r.isBeforeVersion7() {
+		r.reply = r.section(moreTag)
+	}
 	r.replyGauges(number)
 	return meta.OK
 }

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"math/big"
 
@@ -27,6 +28,7 @@ type request struct {
 	charged            uint64 // the account
 	fileRise, byteRise big.Int
 	lacksRoom          bool
+	ignoresLimits      bool
 }
 
 var operations = map[meta.Op]func(*request) meta.Code{
@@ -117,6 +119,8 @@ func (r *request) write() []byte {
 		return r.checkSession().Reply()
 	case r.Op == meta.OpKeepAlive || r.Op == meta.OpCloseSession:
 		return r.attempt()
+	case isTaken && kept.id == r.ID && r.continues(kept):
+		return r.attemptNextStep()
 	case isTaken && kept.id == r.ID:
 		return []byte(kept.reply)
 	case kept.id > r.ID || r.ID <= r.session(r.Session).floor:
@@ -133,7 +137,25 @@ func (r *request) write() []byte {
 		return reply
 	}
 	if code != meta.NeedsHeavy && code != meta.PlaceNeeded && code != meta.Cached {
-		r.put(retryKey(r.Session, r.ID), retry{r.ID, r.leaseTime, string(reply)}.encode())
+		r.keep(reply)
+	}
+	return reply
+}
+
+func (r *request) keep(reply []byte) {
+	r.put(retryKey(r.Session, r.ID), retry{r.ID, r.leaseTime, string(reply)}.encode())
+}
+
+// continues reports whether the write is the next step of the Unhold whose reply is kept.
+func (r *request) continues(kept retry) bool {
+	ending := encoder{}.byte(moreTag).byte(cursorTag).uint(r.Cursor)
+	return !r.isBeforeVersion7() && r.Op == meta.OpUnhold && r.Cursor != 0 && bytes.HasSuffix([]byte(kept.reply), ending)
+}
+
+func (r *request) attemptNextStep() []byte {
+	reply := r.attempt()
+	if meta.Code(reply[0]) == meta.OK {
+		r.keep(reply)
 	}
 	return reply
 }
@@ -173,7 +195,7 @@ func (r *request) checkEffects() meta.Code {
 		return meta.NeedsHeavy
 	case r.isLight() && r.spread > meta.LightSteps:
 		return meta.NeedsHeavy
-	case r.passesLimit() || r.lacksRoom:
+	case r.passesLimit() && !r.ignoresLimits || r.lacksRoom:
 		return meta.NoSpace
 	}
 	return meta.OK

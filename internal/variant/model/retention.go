@@ -111,6 +111,9 @@ func (r *request) unhold() meta.Code {
 		return code
 	case !r.isOperator():
 		return meta.NotPermitted
+	case !slices.Contains(subject.holds, r.Name) && r.Cursor != 0 && !r.isBeforeVersion7():
+		r.replyAttr(subject)
+		return meta.OK
 	case !slices.Contains(subject.holds, r.Name):
 		return meta.NotFound
 	case !r.isVersion5() && r.Cursor != 0 && r.Cursor != subject.holdNumber+1:

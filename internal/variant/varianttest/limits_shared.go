@@ -138,9 +138,22 @@ func testReaderLocks(r *rig) {
 	exclusive.LeaseMode = meta.Exclusive
 	r.expect(meta.Conflict, bob, exclusive)
 
-	// An administrator meets only the limit of all readers.
+	// In a crowd, a name gets only a few.
 	mount := locks(admin, meta.Read)
-	r.repeat(meta.OK, admin, meta.ReaderLocks-2*meta.NameLocks-1, mount)
+	r.repeat(meta.OK, admin, meta.CrowdLocks-2*meta.NameLocks-1-2*meta.FewLocks, mount)
+	taken := meta.CrowdLocks + meta.FewLocks
+	for i, name := range []string{"early", "crowded"} {
+		caller := meta.Caller{Name: name, User: bob.User}
+		next := locks(caller, meta.Read)
+		r.repeat(meta.OK, caller, (2-i)*meta.FewLocks, next)
+		r.refuse(meta.NoSpace, caller, next(0))
+	}
+	r.repeat(meta.OK, alice, meta.FewLocks+1, locks(alice, meta.Read))
+	r.expect(meta.OK, carol, locks(carol, meta.Read|meta.Write)(0))
+	taken += meta.FewLocks + 2
+
+	// An administrator meets only the limit of all readers.
+	r.repeat(meta.OK, admin, meta.ReaderLocks-taken, mount)
 	r.refuse(meta.NoSpace, admin, mount(0))
 	for i, caller := range []meta.Caller{alice, super, bob} {
 		access := []meta.Access{meta.Read, meta.Read, meta.Read | meta.Write}[i]

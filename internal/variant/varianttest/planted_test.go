@@ -71,6 +71,16 @@ var bugs = []bug{
 	{"a stranger keeps an mtime", "random", "attribute.go", "i.mtime < r.Mtime", "i.mtime <= r.Mtime"},
 	{"every lock prolongs its session", "random", "lease.go", "l.space != 0 && r.TTL == meta.MaxTTLMillis", "false"},
 
+	// What version 7 changed.
+	{"a refused step of an Unhold is kept", "random", "request.go", "if meta.Code(reply[0]) == meta.OK {", "if true {"},
+	{"any cursor continues an Unhold", "random", "request.go", "bytes.HasSuffix([]byte(kept.reply), ending)", "bytes.Contains([]byte(kept.reply), ending[:2])"},
+	{"a forward of the cursor's version is taken", "random", "permission.go", "i.version >= r.Cursor", "i.version > r.Cursor"},
+	{"a feed stays provisional", "random", "feed.go", "f.user.GID = r.Caller.GID", ""},
+	{"a quota binds a setting", "random", "request.go", " && !r.ignoresLimits", ""},
+	{"a marked limit does not bind", "cases", "quota.go", "r.bindingFileLimit(a))", "a.fileLimit)"},
+	{"Usage hides that a file is abandoned", "random", "quota.go", "subject.state == abandoned", "false"},
+	{"a crowd begins a lock late", "limits", "lease.go", ">= meta.CrowdLocks", "> meta.CrowdLocks"},
+
 	// Cache leases.
 	{"a link does not disturb its subject", "random/caches", "create.go", "r.disturb(subject)", ""},
 	{"a directory moves beneath its cache lease", "random/caches", "inode.go", "r.disturb(i)", ""},

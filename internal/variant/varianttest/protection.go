@@ -10,7 +10,7 @@ import (
 // These stories reach the rules that protect paths and attributes, and default retention (§19).
 
 // protectionStories are told in every profile, after one call in protectionEvery.
-var protectionStories = []func(*generator){draftTale, draftTale, heldByTwoLinks, lockedLinks, lockedLinks, overriddenMove, leftoverDefault, strangersSave, deepAnchors, forwardTale, lockedRoot, closedReader, plantedSymlink, secondWriter}
+var protectionStories = []func(*generator){draftTale, draftTale, heldByTwoLinks, lockedLinks, lockedLinks, overriddenMove, leftoverDefault, strangersSave, deepAnchors, forwardTale, lockedRoot, closedReader, plantedSymlink, secondWriter, continuedUnhold, provisionalFeed}
 
 const protectionEvery = 150
 
@@ -182,24 +182,30 @@ func deepAnchors(g *generator) {
 func forwardTale(g *generator) {
 	name := g.freshName()
 	target := pick(g, name+"/moved-to-cell-1/in-place-of-0", "/moved-to-cell-", "a/b/moved-to-cell-1", "moved-to-cell-1")
-	g.as(alice, meta.Request{Op: meta.OpSymlink, Path: name, Value: target})
+	version := g.as(alice, meta.Request{Op: meta.OpSymlink, Path: name, Value: target}).Attr.Version
 	other := g.place(&g.inodes, false)
-	for range 2 {
-		g.as(pick(g, alice, super), pick(g,
+	for _, caller := range []meta.Caller{pick(g, alice, super), pick(g, alice, super), root, root} {
+		take := pick(g,
 			meta.Request{Op: meta.OpUnlink, Path: name},
 			meta.Request{Op: meta.OpRename, Path: name, ToPath: g.freshName()},
 			meta.Request{Op: meta.OpRename, At: other.At, Path: other.Path, ToPath: name, Flags: pick(g, 0, meta.Exchange)},
-		))
+		)
+		take.Cursor = pick(g, 0, 1, version, version+1)
+		g.as(caller, take)
 	}
 	g.as(root, meta.Request{Op: meta.OpUnlink, Path: name})
 }
 
-// lockedRoot changes an xattr of the root while that is held.
+// lockedRoot changes an xattr of the root while that is held, and perhaps full.
 func lockedRoot(g *generator) {
 	g.as(root, meta.Request{Op: meta.OpHold, Name: "root"})
+	g.as(root, meta.Request{Op: meta.OpSetQuota, Size: g.Uint64N(2)})
 	for range 3 {
-		g.as(pick(g, root, root, super), meta.Request{Op: pick(g, meta.OpSetXattr, meta.OpRemoveXattr), Name: pick(g, meta.StoreXattr, meta.HomesXattr, meta.OwnXattrPrefix+"a", "trusted.ledgerline", "a")})
+		name := pick(g, meta.StoreXattr, meta.HomesXattr, meta.OwnXattrPrefix+"a", "trusted.ledgerline", "a")
+		value := strings.Repeat("v", g.IntN(3*meta.SmallXattrBytes))
+		g.as(pick(g, root, root, super), meta.Request{Op: pick(g, meta.OpSetXattr, meta.OpRemoveXattr), Name: name, Value: value})
 	}
+	g.as(root, meta.Request{Op: meta.OpSetQuota})
 	g.as(root, meta.Request{Op: meta.OpUnhold, Name: "root"})
 }
 
@@ -251,10 +257,51 @@ func secondWriter(g *generator) {
 		request.Handle = pickRecent(g, c.handles)
 		g.in(c, request)
 	}
+	g.as(bob, meta.Request{Op: meta.OpUsage, At: directory, Path: name, Flags: pick(g, 0, meta.WithDetails)})
 	g.as(root, meta.Request{Op: meta.OpUnhold, At: directory, Name: "second"})
 	g.in(pick(g, writers...), pick(g,
 		meta.Request{Op: meta.OpCloseSession},
 		meta.Request{Op: meta.OpUnlink, At: directory, Path: name, Flags: pick(g, 0, meta.IfClosed, meta.IfClosed)},
 		meta.Request{Op: meta.OpRename, At: directory, Path: other, ToAt: directory, ToPath: name, Flags: meta.IfClosed | pick(g, 0, meta.Exchange)},
 	))
+}
+
+// continuedUnhold lifts a hold from a file with several parents in steps that share an ID, while others may change its holds.
+func continuedUnhold(g *generator) {
+	home, name := g.anyDirectory(), g.freshName()
+	file := g.as(root, meta.Request{Op: meta.OpCreate, At: home, Path: name}).Attr.Inode
+	if file == 0 {
+		return
+	}
+	for range 3 {
+		parent := g.as(root, meta.Request{Op: meta.OpMkdir, At: home, Path: g.freshName(), Mode: 0o777}).Attr.Inode
+		g.as(root, meta.Request{Op: meta.OpLink, At: file, ToAt: parent, ToPath: name})
+	}
+	cursor := g.as(root, meta.Request{Op: meta.OpHold, At: file, Name: "b"}).Cursor
+	for cursor != 0 {
+		cursor = g.as(root, meta.Request{Op: meta.OpPin, At: file, Cursor: cursor}).Cursor
+	}
+	c := g.newClient(root)
+	c.lastID++
+	step := meta.Request{Op: meta.OpUnhold, At: file, Name: "b", Session: c.number, ID: c.lastID}
+	cursor = g.as(root, step).Cursor
+	for range 7 {
+		if g.oneIn(6) {
+			g.as(root, meta.Request{Op: pick(g, meta.OpUnhold, meta.OpUnhold, meta.OpHold), At: file, Name: pick(g, "b", "b", "a")})
+		}
+		step.Cursor = pick(g, cursor, cursor, cursor, cursor, 0, cursor+1)
+		g.as(root, step)
+	}
+}
+
+// provisionalFeed has superusers watch and unwatch one directory, with and without the gid NoGroup.
+func provisionalFeed(g *generator) {
+	directory := g.anyDirectory()
+	for range 5 {
+		caller := pick(g, root, root, super)
+		caller.GID = pick[uint32](g, meta.NoGroup, meta.NoGroup, 10)
+		g.as(caller, meta.Request{Op: pick(g, meta.OpWatch, meta.OpWatch, meta.OpUnwatch), At: directory, Flags: pick(g, 0, 0, meta.Override)})
+		g.as(root, meta.Request{Op: meta.OpSetAttr, At: directory, Set: pick(g, 0, meta.SetAtimeNow)})
+	}
+	g.as(root, meta.Request{Op: meta.OpUnwatch, At: directory})
 }

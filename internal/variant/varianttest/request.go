@@ -66,6 +66,9 @@ func (g *generator) chooseCaller(call *meta.Call, subject *meta.Attr) {
 		call.Caller.GID = pick[uint32](g, call.Caller.GID, 10)
 		call.Caller.Groups = pick(g, nil, []uint32{10}, []uint32{30, 20, 10})
 	}
+	if (call.Op == meta.OpWatch || call.Op == meta.OpUnwatch) && g.oneIn(8) {
+		call.Caller.GID = meta.NoGroup
+	}
 }
 
 func (g *generator) chooseSession(call *meta.Call) {
@@ -177,6 +180,8 @@ func (g *generator) fitArguments(call *meta.Call, subject *meta.Attr) {
 	case meta.OpHold, meta.OpUnhold:
 		r.Cursor = pick(g, 0, 0, 0, 0, 1, subject.Version+1)
 		r.Name = pick(g, "b", "b", "b", "b", "a")
+	case meta.OpUnlink, meta.OpRmdir, meta.OpRename:
+		r.Cursor = pick(g, 0, 0, 1, subject.Version)
 	case meta.OpSymlink:
 		r.Value = pick(g, g.name(), g.blindPath(), "/"+pickRecent(g, g.paths), "/"+pickRecent(g, g.paths), "/", "..", r.Path)
 	case meta.OpSetXattr:
@@ -190,6 +195,7 @@ func (g *generator) fitArguments(call *meta.Call, subject *meta.Attr) {
 		r.TTL = pick[uint32](g, meta.MinTTLMillis, 50, 300, 2000)
 	case meta.OpSetQuota, meta.OpSetUsage:
 		r.Size = pick(g, 0, 0, r.Size, 1<<50)
+		r.Files |= pick[uint64](g, 0, 0, 0, 0, meta.AwaitingMark, meta.AwaitingMark-1) << 56
 		if subject.Inode == meta.Root && r.Op == meta.OpSetQuota && !g.oneIn(4) {
 			r.Files = 0
 			r.Size = 0
