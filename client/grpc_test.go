@@ -172,15 +172,21 @@ func TestARenameWithNoSessionNeverFailsAGuardThatItDidNotGive(t *testing.T) {
 	first := byGRPC(t, cells, 0, gatewaytest.Admin)
 	expect(t, codeIn(first.Rename(t.Context(), &api.RenameRequest{Path: "/new", ToPath: "/current", IfVersion: 12345})), meta.VersionMismatch)
 	expect(t, codeIn(first.Rename(t.Context(), &api.RenameRequest{Path: "/new", ToPath: "/current", NoReplace: true})), meta.Exists)
-	cells[0].Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-		if slices.ContainsFunc(calls, func(call meta.Call) bool { return call.Op == meta.OpRename }) {
-			for _, op := range []meta.Op{meta.OpUnlink, meta.OpCreate} {
-				cells[0].Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: op, Path: "current"}})
+	// Only a new forward makes it lose a race.
+	for _, rival := range []struct {
+		op   meta.Op
+		want meta.Code
+	}{{meta.OpSymlink, meta.Overloaded}, {meta.OpCreate, meta.OK}} {
+		cells[0].Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+			if slices.ContainsFunc(calls, func(call meta.Call) bool { return call.Op == meta.OpRename }) {
+				for _, op := range []meta.Op{meta.OpUnlink, rival.op} {
+					cells[0].Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: op, Path: "current", Value: "/moved-to-cell-"}})
+				}
 			}
-		}
-		return gatewaytest.Answered
-	})
-	expect(t, codeIn(first.Rename(t.Context(), &api.RenameRequest{Path: "/new", ToPath: "/current"})), meta.Overloaded)
+			return gatewaytest.Answered
+		})
+		expect(t, codeIn(first.Rename(t.Context(), &api.RenameRequest{Path: "/new", ToPath: "/current"})), rival.want)
+	}
 }
 
 func TestAVolumesOwnNameIsAnsweredWithoutTheFirstCell(t *testing.T) {
@@ -259,19 +265,48 @@ func TestAUsersProgramWritesThroughAnySymlinkOfItsCell(t *testing.T) {
 	}
 }
 
+func TestAWriteInASessionNeverFailsAGuardThatItDidNotGive(t *testing.T) {
+	remove, create := meta.Request{Op: meta.OpUnlink, Path: "current"}, meta.Request{Op: meta.OpCreate, Path: "current"}
+	idleForward := meta.Request{Op: meta.OpSymlink, Path: "current", Value: "current/moved-to-cell-2/in-place-of-0"}
+	for _, before := range []meta.Request{remove, create, idleForward} {
+		for _, write := range []meta.Request{remove, {Op: meta.OpRename, Path: "new", ToPath: "current"}, {Op: meta.OpRename, Path: "current", ToPath: "new"}} {
+			cells, _ := threeCells(t)
+			second := byGRPC(t, cells, 1, gatewaytest.Admin)
+			cells[1].Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpCreate, Path: "new"}})
+			cells[1].Plant(meta.Call{Caller: gatewaytest.Admin, Request: before})
+			write.Session, write.ID = must(second.OpenSession(t.Context(), &api.OpenSessionRequest{TtlMs: 600_000})).Session, 1
+			justBefore(cells[1], write.Op, remove, create)
+			if code := inOneFrame(t, second, write).Code; code != meta.OK {
+				t.Errorf("after %v, %v of %q got %v", before.Op, write.Op, write.Path, code)
+			}
+		}
+	}
+}
+
 func TestARenameInASessionThatLosesARaceIsToldSo(t *testing.T) {
-	cells, u := threeCells(t)
-	ctx, first := t.Context(), byGRPC(t, cells, 0, gatewaytest.Admin)
-	rename := &api.RenameRequest{Path: "/new", ToPath: "/current", Session: u.ownSession(t)}
-	for range 2 { // onto a free name, and onto a taken one
+	for rules, rival := range map[meta.Rules]meta.Op{meta.Rules6: meta.OpCreate, meta.Rules7: meta.OpSymlink} {
+		cells, u := threeCellsUnder(t, rules)
+		ctx, first := t.Context(), byGRPC(t, cells, 0, gatewaytest.Admin)
 		must(u.Create(ctx, "/new", 0o644, client.Content{}))
-		justBefore(cells[0], meta.OpRename, meta.Request{Op: meta.OpUnlink, Path: "current"}, meta.Request{Op: meta.OpCreate, Path: "current"})
-		rename.RequestId++
+		justBefore(cells[0], meta.OpRename, meta.Request{Op: rival, Path: "current", Value: "current/moved-to-cell-1/in-place-of-0"})
+		rename := &api.RenameRequest{Path: "/new", ToPath: "/current", Session: u.ownSession(t), RequestId: 1}
 		expect(t, codeIn(first.Rename(ctx, rename)), meta.Conflict)
 		expect(t, codeIn(first.Rename(ctx, rename)), meta.Conflict)
+		cells[0].Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpUnlink, Path: "current"}})
 		rename.RequestId++
 		must(first.Rename(ctx, rename))
 	}
+}
+
+func TestAForwardThatIsMadeBetweenTheReadsOfARenameIsKept(t *testing.T) {
+	cells, u := threeCells(t)
+	must(u.Create(t.Context(), "/name", 0o644, client.Content{}))
+	interposeOnce(cells[0], func(call meta.Call) bool { return call.Op == meta.OpStat && call.Path == "other" },
+		meta.Request{Op: meta.OpUnlink, Path: "name"},
+		meta.Request{Op: meta.OpSymlink, Path: "name", Value: "name/moved-to-cell-1/in-place-of-0"},
+		meta.Request{Op: meta.OpSymlink, Path: "other", Value: "/moved-to-cell-"})
+	rename := &api.RenameRequest{Path: "name", ToPath: "other"}
+	expect(t, codeIn(byGRPC(t, cells, 0, gatewaytest.Admin).Rename(t.Context(), rename)), meta.NotPermitted)
 }
 
 func TestAVolumeThatIsMadeDuringAWriteByADetourKeepsItsName(t *testing.T) {

@@ -16,7 +16,7 @@ It tries 64 more times, and then answers `OVERLOADED`, which truly says that the
 
 ## Cost, and what remains
 
-Such renames are slow under contention. In a session the cell keeps the first answer, so the wrong code remains there (TE7). That needs a rule by which a write refuses to take a forward.
+Before rules 7, such renames are slow under contention. Under them, only a new forward makes one lose a race ([TE7](TE7-moved-forward.md)).
 
 ## Test
 

@@ -42,3 +42,13 @@ Tests: `TestARenameInASessionThatLosesARaceIsToldSo`, `TestAVolumeThatIsMadeDuri
 ## Attacked again
 
 1,640 random writes of an administrator by `Pipeline`, below the top and through symlinks and `..`, got the same answers in a second cell as in a lone one. No race was run.
+
+## The third fix: a rule
+
+Under rules 7, `Unlink` and `Rename` take no forward whose version is at or above their `Cursor`. The gateway sets that above the forwards that it has checked, in place of its guards, so a race with any other entry goes as in one cell.
+A plain flag would not do: a forward that does not count must still be taken, and that write would again need a guard.
+
+A rename that meets a forward reads both places a second time, since an older forward could come to one while the other is read. A write in a session that loses to a new forward still gets `CONFLICT`: it may not take that one.
+So does the rename of a directory onto a forward, if the directory is replaced meanwhile. Rules 5 and 6 keep the guards.
+
+Tests: `TestAWriteInASessionNeverFailsAGuardThatItDidNotGive`, which fails without the fix; `TestAForwardThatIsMadeBetweenTheReadsOfARenameIsKept`; `spec/cases/08-later-forwards.txt`.

@@ -59,7 +59,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, guardsTargets, awaitsList, unmendedLeap, losslessLeap, lacksRoomForForward, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
+// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, followsRules7, awaitsList, unmendedLeap, losslessLeap, lacksRoomForForward, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
 type gateway struct {
 	*voter.Voter
 	id        string
@@ -74,8 +74,8 @@ type gateway struct {
 	vouchJobs   chan vouchJob
 	// cursorsHaveSlots says that the cell has been seen to follow rules 6.
 	cursorsHaveSlots atomic.Bool
-	// guardsTargets says the same of rules 7.
-	guardsTargets atomic.Bool
+	// followsRules7 says the same of rules 7.
+	followsRules7 atomic.Bool
 	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations and settings.
 	awaitsList atomic.Bool
 	// unmendedLeap is as in wire.View. While it is not 0, ownNames are the root's.
@@ -211,7 +211,7 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.room = roomIn(view)
 		g.userLimit.wanted = userLimitFor(view)
 		g.cursorsHaveSlots.Store(wire.RulesOf(view) >= meta.Rules6)
-		g.guardsTargets.Store(wire.RulesOf(view) >= meta.Rules7)
+		g.followsRules7.Store(wire.RulesOf(view) >= meta.Rules7)
 		g.openConns.expire(time.Unix(0, view.WallTime))
 		g.queue.See(view, g.id)
 		g.receipts.renew(view, history, g.openConns)

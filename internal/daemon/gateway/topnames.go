@@ -198,6 +198,59 @@ func (w topWrite) keepForwards(ctx context.Context) error {
 	if err != nil || !from.isPlainlyTop() && !to.isPlainlyTop() {
 		return err
 	}
+	if w.who.gateway.followsRules7.Load() {
+		return w.excludeLaterForwards(ctx, from, to)
+	}
+	return w.guardEntries(ctx, from, to)
+}
+
+// excludeLaterForwards lets the write take anything but a forward that is newer than those which were checked.
+func (w topWrite) excludeLaterForwards(ctx context.Context, from, to writtenName) error {
+	// An older forward may have come to one place while the other was read, so the reads are repeated.
+	for checked := uint64(0); ; {
+		newest, err := w.spareBoth(ctx, from, to)
+		if err != nil {
+			return err
+		}
+		if newest <= checked || w.Op == meta.OpUnlink {
+			w.Cursor = min(newest+1, cmp.Or(w.Cursor, newest+1))
+			return nil
+		}
+		checked = newest
+	}
+}
+
+// spareBoth is spare for each place of the write. It returns the highest version of a forward there, or 0.
+func (w topWrite) spareBoth(ctx context.Context, from, to writtenName) (uint64, error) {
+	source, err := w.spare(ctx, from, w.IfInode)
+	var target *meta.Attr
+	switch {
+	case err != nil || !to.isPlainlyTop() || w.Flags&meta.NoReplace != 0:
+	case w.replacesNoSymlink(source):
+		target, err = w.lstat(ctx, to.at, to.path)
+		if forwardVersion(target) != 0 {
+			w.IfInode = cmp.Or(w.IfInode, source.Inode)
+		}
+	default:
+		target, err = w.spare(ctx, to, 0)
+	}
+	return max(forwardVersion(source), forwardVersion(target)), err
+}
+
+func (w topWrite) replacesNoSymlink(source *meta.Attr) bool {
+	return source != nil && source.Type == meta.TypeDirectory && w.Flags&meta.Exchange == 0
+}
+
+// forwardVersion is 0 unless the rules take the entry for a forward, as they do some that lead nowhere.
+func forwardVersion(entry *meta.Attr) uint64 {
+	if entry == nil || entry.Type != meta.TypeSymlink || entry.Parent != meta.Root || !meta.IsForwardTarget(entry.Text) {
+		return 0
+	}
+	return entry.Version
+}
+
+// guardEntries does for rules 5 and 6. They cannot tell a new forward from any other new entry, or guard a target that exists.
+func (w topWrite) guardEntries(ctx context.Context, from, to writtenName) error {
 	source, err := w.spare(ctx, from, w.IfInode)
 	if err != nil {
 		return err
@@ -208,17 +261,13 @@ func (w topWrite) keepForwards(ctx context.Context) error {
 	if !to.isPlainlyTop() || w.Flags&meta.NoReplace != 0 {
 		return nil
 	}
-	exchanges := w.Flags&meta.Exchange != 0
-	if source != nil && source.Type == meta.TypeDirectory && !exchanges {
-		w.IfInode = cmp.Or(w.IfInode, source.Inode) // a directory can replace no symlink
+	if w.replacesNoSymlink(source) {
+		w.IfInode = cmp.Or(w.IfInode, source.Inode)
 		return nil
 	}
 	target, err := w.spare(ctx, to, 0)
-	switch {
-	case target == nil && !exchanges:
+	if target == nil && w.Flags&meta.Exchange == 0 {
 		w.Flags |= meta.NoReplace
-	case w.who.gateway.guardsTargets.Load():
-		w.IfTarget = cmp.Or(w.IfTarget, guardFor(target))
 	}
 	return err
 }

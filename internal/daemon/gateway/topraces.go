@@ -15,7 +15,7 @@ const maxResettles = 8
 func (r heldRequest) heedRace(sent voter.Request, reply []byte) {
 	who, code := r.write.who, codeOf(reply)
 	own := requestIn(who, r.Request)
-	isGuarded := own.IfInode|own.IfVersion|own.IfTarget|own.IfTargetVersion != 0
+	isGuarded := own.IfInode|own.IfVersion|own.IfTarget|own.IfTargetVersion|own.Cursor != 0
 	isChanged := !bytes.Equal(sent.Call, r.Call)
 	takesName := own.Op == meta.OpUnlink || own.Op == meta.OpRename
 	lostRace := takesName && (code == meta.VersionMismatch && !isGuarded || code == meta.Exists && own.Flags&meta.NoReplace == 0)
