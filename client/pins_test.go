@@ -235,3 +235,46 @@ func TestARetriedHoldOrUnholdGetsItsFirstAnswerOnceTheFileIsGone(t *testing.T) {
 		t.Errorf("the retry got %+v", again)
 	}
 }
+
+func TestARetriedUnholdGetsItsFirstAnswerThoughTheHoldIsBack(t *testing.T) {
+	lift := meta.Request{Op: meta.OpUnhold, Path: "/d0/f", Name: "case"}
+	for _, rivals := range []int{0, len(linkedDirectories)} {
+		cell := gatewaytest.Start(t, 1)
+		u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
+		linkEverywhere(t, u.Session)
+		must(u.Hold(ctx, "/d0/f", "case"))
+		atNth(cell, meta.OpUnhold, 2, func() gatewaytest.Fate {
+			for range rivals {
+				cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: lift})
+			}
+			return gatewaytest.Answered
+		})
+		unhold := lift
+		unhold.Session, unhold.ID = u.ownSession(t), 1
+		first := must(u.client.Do(ctx, &unhold))
+		must(u.Hold(ctx, "/d0/f", "case"))
+		again := inOneFrame(t, byGRPC(t, []*gatewaytest.Cell{cell}, 0, gatewaytest.Admin), unhold)
+		if again.Code != meta.OK || again.Attr.Version != first.Attr.Version {
+			t.Errorf("the retry of a confirmed Unhold got %v and %+v", again.Code, again.Attr)
+		}
+		expectMoves(t, u.Session, meta.Retained)
+	}
+}
+
+func TestAnUnholdIsFinishedThoughItsRetryRecordGoes(t *testing.T) {
+	for _, rules := range []meta.Rules{meta.Rules6, meta.Rules7} {
+		for _, op := range []meta.Op{meta.OpKeepAlive, meta.OpCloseSession, meta.OpNonce} {
+			cell := gatewaytest.StartUnder(t, 1, rules)
+			u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
+			linkEverywhere(t, u.Session)
+			must(u.Hold(ctx, "/d0/f", "case"))
+			own := u.ownSession(t)
+			atNth(cell, meta.OpUnhold, 2, func() gatewaytest.Fate {
+				cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: op, Session: own, ID: 1 + meta.RetrySlots}})
+				return gatewaytest.Answered
+			})
+			must(u.client.Do(ctx, &meta.Request{Op: meta.OpUnhold, Path: "/d0/f", Name: "case", Session: own, ID: 1}))
+			expectMoves(t, u.Session, meta.OK)
+		}
+	}
+}

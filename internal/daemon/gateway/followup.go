@@ -215,6 +215,10 @@ func (e *followUp) heedAnswer() {
 		e.finish(keepsChanging.Reply())
 	case code == meta.Cached:
 		e.awaitCacheLeases()
+	case e.tookEffect && e.request.ID != 0 && (code == meta.SessionEnded || code == meta.StaleRequest):
+		// No retry can ask for the answer any more, but the write must still be finished.
+		e.request.Session, e.request.ID = 0, 0
+		e.sendRequest()
 	case e.answered != nil:
 		e.passOn(e.answered)
 	default:
