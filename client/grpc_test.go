@@ -387,3 +387,15 @@ func TestANameIsRefusedInTheCellOfItsStray(t *testing.T) {
 	expect(t, u.Rename(ctx, "/new", "/films", 0), meta.CrossVolume)
 	must(u.Mkdir(ctx, "/films", 0o755))
 }
+
+func TestAProgramSeesTheTrueLimitsOfAVolumeThatAwaitsItsCount(t *testing.T) {
+	cells, u := threeCells(t)
+	must(u.MakeVolume(t.Context(), "/v", 0o755, "cell-0"))
+	limits := meta.Usage{FileLimit: 200, ByteLimit: 1000}
+	limits.MarkAwaiting()
+	must(0, u.SetQuota(t.Context(), "/v", limits.FileLimit, limits.ByteLimit))
+	shown := must(byGRPC(t, cells, 0, gatewaytest.User).Usage(t.Context(), &api.PathRequest{Path: "/v"}))
+	if shown.FileLimit != 200 || shown.ByteLimit != 1000 {
+		t.Errorf("it sees %v", shown)
+	}
+}

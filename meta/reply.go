@@ -93,9 +93,6 @@ type Usage struct {
 	FileLimit, ByteLimit uint64
 }
 
-// AwaitingMark is the top byte of a limit whose account awaits its first count (spec/SPEC.md §10).
-const AwaitingMark = 0x55
-
 // Vault is a directory beneath which every file is locked once it has settled.
 type Vault struct {
 	Inode         uint64

@@ -57,7 +57,7 @@ func (in *invocation) showUsage(path string) error {
 	if err != nil {
 		return err
 	}
-	awaitsCount := unmark(&u)
+	awaitsCount := u.Unmark()
 	subject := printable(volume)
 	if filepath.Join("/", path) != volume {
 		subject = printable(path) + " is counted with " + subject
@@ -141,10 +141,10 @@ func (in *invocation) setQuota(path string, change func(limits *meta.Usage)) err
 	if isNew {
 		limits = meta.Usage{}
 	}
-	awaitsCount := unmark(&limits) || isNew && dir.Size > 0
+	awaitsCount := limits.Unmark() || isNew && dir.Size > 0
 	change(&limits)
 	if awaitsCount {
-		markAwaiting(&limits)
+		limits.MarkAwaiting()
 	}
 	err = in.session.SetQuota(in.ctx, path, limits.FileLimit, limits.ByteLimit)
 	if err != nil {

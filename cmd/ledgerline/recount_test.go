@@ -213,6 +213,14 @@ func TestAQuotaWhoseFirstCountBrokeOffIsCountedWhenItIsSetAgain(t *testing.T) {
 }
 
 func TestALoneLimitOfFilesBindsThoughItsFirstCountBrokeOff(t *testing.T) {
+	expectFileLimitAfterBrokenCount(t, 0)
+}
+
+func TestALimitOfFilesBesideOneOfBytesBindsThoughItsFirstCountBrokeOff(t *testing.T) {
+	expectFileLimitAfterBrokenCount(t, 1000)
+}
+
+func expectFileLimitAfterBrokenCount(t *testing.T, byteLimit uint64) {
 	cell, c, s := startWithSession(t)
 	ctx, interrupt := context.WithCancel(t.Context())
 	in := &invocation{Client: c, ctx: ctx, session: s}
@@ -223,7 +231,7 @@ func TestALoneLimitOfFilesBindsThoughItsFirstCountBrokeOff(t *testing.T) {
 		}
 		return gatewaytest.Answered
 	})
-	limit := func(limits *meta.Usage) { limits.FileLimit = 1 }
+	limit := func(limits *meta.Usage) { limits.FileLimit, limits.ByteLimit = 1, byteLimit }
 	if in.setQuota("/v", limit) == nil {
 		t.Fatal("the count did not break off")
 	}
@@ -232,7 +240,7 @@ func TestALoneLimitOfFilesBindsThoughItsFirstCountBrokeOff(t *testing.T) {
 		t.Errorf("a second entry gave %v", err)
 	}
 	must(0, in.setQuota("/v", limit))
-	if u := must(c.Do(in.ctx, &meta.Request{Op: meta.OpUsage, Path: "v"})).Usage; u.Files != 2 || u.FileLimit != 1 || u.ByteLimit != 0 {
+	if u := must(c.Do(in.ctx, &meta.Request{Op: meta.OpUsage, Path: "v"})).Usage; u.Files != 2 || u.FileLimit != 1 || u.ByteLimit != byteLimit {
 		t.Errorf("once it was set again: %+v", u)
 	}
 }

@@ -18,7 +18,7 @@ The write that makes the account puts a mark in the top byte of a limit, which t
 
 ## Cost
 
-One more write. If both limits are set, that of files binds only after the first count, and gRPC's `Usage` shows the marked limit until then. A count that an earlier release left unfinished needs `quota recount`.
+One more write. The mark lifted a limit ([RM7](RM7-a-lifted-file-limit.md)). A count that an earlier release left unfinished needs `quota recount`.
 
 ## Test
 

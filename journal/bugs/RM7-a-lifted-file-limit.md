@@ -14,12 +14,13 @@ The mark of an unfinished count lies in the top byte of that limit.
 
 ## Fix
 
-In part: the mark goes into a limit that is not in use. If both are, that of files still binds only once the count has ended, and `quota` says that it has not. A whole fix needs a flag in the account, which is a rule.
+The mark goes into a limit that is not in use. If both are, it stays in that of files, and under rules 7 a file limit with the mark binds by its low 56 bits. gRPC's `Usage` and `df` take the mark off.
+A flag in the account would be plainer, but would change a stored record and a reply that older clients decode.
 
 ## Cost
 
-Until then, gRPC's `Usage` and `df` show the marked limit.
+Under rules 5 and 6, the limit of files beside one of bytes still binds only once the count has ended. The Go client's `Usage` gives the marked limit, and `meta.Usage.Unmark` the true one.
 
 ## Test
 
-`ledgerline.TestALoneLimitOfFilesBindsThoughItsFirstCountBrokeOff`, and for the rest a script that is expected to fail.
+`ledgerline.TestALoneLimitOfFilesBindsThoughItsFirstCountBrokeOff`, `ledgerline.TestALimitOfFilesBesideOneOfBytesBindsThoughItsFirstCountBrokeOff`, `client.TestAProgramSeesTheTrueLimitsOfAVolumeThatAwaitsItsCount` and `spec/cases/10-awaiting.txt`.

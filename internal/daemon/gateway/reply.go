@@ -124,6 +124,7 @@ func vaultOf(v meta.Vault) *api.Vault {
 
 func usageOf(r *meta.Reply) *api.UsageReply {
 	u := r.Usage
+	u.Unmark()
 	return &api.UsageReply{Account: u.Account, Files: u.Files, Bytes: u.Bytes, FileLimit: u.FileLimit, ByteLimit: u.ByteLimit, Vault: vaultOf(r.Vault)}
 }
 

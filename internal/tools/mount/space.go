@@ -31,6 +31,7 @@ func (fs *filesystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 		return fs.status(err)
 	}
 	usage := reply.Usage
+	usage.Unmark()
 	available := free
 	if usage.ByteLimit != 0 {
 		total = usage.ByteLimit
