@@ -99,11 +99,12 @@ func (in *invocation) recount(path string) error {
 	return cmp.Or(failure, err)
 }
 
-// watch returns the way to end the feed, which leaves alone one that was there before.
+// watch returns the way to end the feed, which leaves alone one that was there before, and under rules 7 one that another asks for meanwhile.
 func (c *counter) watch() (unwatch func(), err error) {
 	_, err = c.Do(c.ctx, &meta.Request{Op: meta.OpChanges, At: c.account})
 	isNew := errors.Is(err, meta.Invalid)
-	reply, err := c.Do(c.ctx, &meta.Request{Op: meta.OpWatch, At: c.account})
+	provisionally := &meta.User{UID: c.User().UID, GID: meta.NoGroup}
+	reply, err := c.Do(c.ctx, &meta.Request{Op: meta.OpWatch, At: c.account, As: provisionally})
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +113,7 @@ func (c *counter) watch() (unwatch func(), err error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), commandTTL)
 		defer cancel()
 		if isNew {
-			_, _ = c.Do(ctx, &meta.Request{Op: meta.OpUnwatch, At: c.account}) // a feed is bounded, so one that is left does little harm
+			_, _ = c.Do(ctx, &meta.Request{Op: meta.OpUnwatch, At: c.account, As: provisionally}) // a feed is bounded, so one that is left does little harm
 		}
 	}, nil
 }

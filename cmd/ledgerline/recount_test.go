@@ -244,3 +244,18 @@ func expectFileLimitAfterBrokenCount(t *testing.T, byteLimit uint64) {
 		t.Errorf("once it was set again: %+v", u)
 	}
 }
+
+func TestACountEndsNoFeedThatAnotherAskedForMeanwhile(t *testing.T) {
+	cell, c, s := startWithSession(t)
+	must(s.MkdirAll(t.Context(), "/v/old", 0o755))
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpSetUsage }) {
+			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpWatch, Path: "v"}})
+		}
+		return gatewaytest.Answered
+	})
+	must(0, runLine(t, io.Discard, "quota set /v --bytes 1M"))
+	if !must(c.Stat(t.Context(), "/v")).Watched {
+		t.Error("the count ended the feed")
+	}
+}
