@@ -14,7 +14,7 @@ If the cell refuses that write for room, or takes no writes, `export` and `colle
 
 ## Cost
 
-Until then the cell would not notice that the store had lost that mark. `store set` still refuses with `NO_SPACE`, until the root's quota is raised.
+Until then the cell would not notice that the store had lost that mark. Before rules 7, `store set` still refuses with `NO_SPACE`, until the root's quota is raised.
 
 ## Test
 
@@ -23,3 +23,9 @@ Until then the cell would not notice that the store had lost that mark. `store s
 ## Attacked
 
 With the root far over its quota, two exports and a collection succeeded, and `fsck` passed the first backup. Nothing was found.
+
+## The second fix: a rule
+
+Under rules 7, no quota refuses an operator's write of the root's own attributes: the names that a locked root takes too. They are still counted, so they can take the root a little past its limit.
+
+Tests: `TestAFullRootTakesAStore` in `blob`, which fails without the rule, and `spec/cases/10-settings.txt`.
