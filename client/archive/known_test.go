@@ -4,10 +4,8 @@ package archive
 
 import (
 	"fmt"
-	"os"
 	"sync"
 	"testing"
-	"time"
 
 	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
@@ -45,18 +43,5 @@ func TestAUsersFalseLocatorCountsAsNoLoss(t *testing.T) {
 	r.become(gatewaytest.Admin)
 	if found, _, _ := r.verify(Verification{}, "/"); found != nil {
 		t.Errorf("nothing was lost, but verify finds %q", found)
-	}
-}
-
-func TestAPutThatIsRepeatedAtOnceHasAVaultLockAnEqualPart(t *testing.T) {
-	r := newRig(t)
-	r.shell("umask 022; echo deed > f")
-	r.makeVault(5 * settlingTime)
-	must(0, os.Chtimes(r.local("f"), time.Time{}, time.Unix(0, r.leavePart("/vault/f", "deed\n").Mtime)))
-	r.put("f", "/vault/f")
-	r.failed(nil)
-	r.awaitSettlingTime("/vault/witness")
-	if !isLocked(must(r.client.Stat(t.Context(), "/vault/f"))) {
-		t.Error("the deposit was reported as done, and is not locked")
 	}
 }

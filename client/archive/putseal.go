@@ -71,14 +71,14 @@ func (p *putter) finishSeal(e *placing, saved *meta.Attr) error {
 	return nil
 }
 
-// keepFile is keep for a regular file, which a deposit that broke off may have left whole, but marked. No read shows the mark, and a seal starts
-// the settling time anew, so frequent runs must not seal every file that has yet to settle. They seal one that is changed anyway, or is overdue.
+// keepFile is keep for a regular file, which a deposit that broke off may have left whole, but marked. A seal starts the settling time anew, so frequent
+// runs must not seal every file that has yet to settle. They seal one that shows the mark, which none does before rules 7, or is changed anyway, or is overdue.
 func (p *putter) keepFile(s *source, found *meta.Attr) (*meta.Attr, error) {
 	e := s.placing
 	if !e.in.inVault || found.RetainMode != 0 || isLocked(found) {
 		return p.keep(e, found, s.xattrs)
 	}
-	usage, err := p.bulk.Do(p.ctx, &meta.Request{Op: meta.OpUsage, At: e.in.attr.Inode, Flags: e.Weight()})
+	usage, err := p.bulk.Do(p.ctx, &meta.Request{Op: meta.OpUsage, At: found.Inode, HintAt: e.in.attr.Inode, HintName: e.name, Flags: e.Weight()})
 	if err != nil {
 		return nil, err
 	}
@@ -86,8 +86,8 @@ func (p *putter) keepFile(s *source, found *meta.Attr) (*meta.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
-	vault := usage.Vault
-	if len(changes) == 0 && time.Since(time.Unix(0, found.Ctime)).Milliseconds() < int64(vault.SettleMillis) {
+	vault, isMarked := usage.Vault, usage.More
+	if !isMarked && len(changes) == 0 && time.Since(time.Unix(0, found.Ctime)).Milliseconds() < int64(vault.SettleMillis) {
 		return p.keep(e, found, s.xattrs)
 	}
 	// The end of a dead writer's session would mark a file without a digest again. A vault with no mode may have locked it unseen.

@@ -123,3 +123,16 @@ func TestATouchedEmptyFileIsPutAgainUnderRules6(t *testing.T) {
 	r.equal("its mtime", r.lstat("/vault/t/f").Mtime, int64(1000*time.Second))
 	r.equal("the partial files", len(r.find("/vault", Query{}, "name", PartialPrefix+"*")), 0)
 }
+
+func TestAPutThatIsRepeatedAtOnceHasAVaultLockAnEqualPart(t *testing.T) {
+	r := newRig(t)
+	r.shell("umask 022; echo deed > f")
+	r.makeVault(5 * settlingTime)
+	must(0, os.Chtimes(r.local("f"), time.Time{}, time.Unix(0, r.leavePart("/vault/f", "deed\n").Mtime)))
+	r.put("f", "/vault/f")
+	r.failed(nil)
+	r.awaitSettlingTime("/vault/witness")
+	if !isLocked(must(r.client.Stat(t.Context(), "/vault/f"))) {
+		t.Error("the deposit was reported as done, and is not locked")
+	}
+}

@@ -21,13 +21,15 @@ A file with no digest is made anew, since the end of a dead writer's session wou
 
 A few reads for each equal file that shows no retention. In a vault of mode `none` also one refused write for each.
 
-## What remains
+## TH2a, and its rule
 
-A run within the settling time passes over an abandoned file that has all the original's attributes, its mtime included. A later run mends that. A full fix needs a rule: the section attr shows whether a member is abandoned.
+A run within the settling time passed over an abandoned file that has all the original's attributes, its mtime included. A later run mended that.
+Under rules 7, `Usage` of an abandoned file has `more`, and `put` now asks that of the file in place of its directory. Attributes have no free bit, and older clients could not decode a longer form.
+A file without a digest is abandoned only when its dead writer's session ends, so no run before that can tell.
 
 ## Test
 
-`TestARepeatedPutHasAVaultLockWhatABrokenDepositLeft` fails without the fix. `TestARepeatedPutDelaysNoSettling` guards the other side. The known test `TestAPutThatIsRepeatedAtOnceHasAVaultLockAnEqualPart` shows the rest.
+`TestARepeatedPutHasAVaultLockWhatABrokenDepositLeft` fails without the fix. `TestARepeatedPutDelaysNoSettling` guards the other side. `TestAPutThatIsRepeatedAtOnceHasAVaultLockAnEqualPart` fails without the fix of TH2a.
 
 ## Attacked
 
