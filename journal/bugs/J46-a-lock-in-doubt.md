@@ -20,6 +20,17 @@ A file can have 65,000 parents, so the gateway protects them one write at a time
 
 `Hold`, and `Retain` with a mode, put a job for a file whose nlink is above 1. In each turn of that job the purge does what `Pin` does for the next parent. That bounds the gap, and no rule can close it without visiting every parent in one write.
 
+## Why rules 7 have no such rule
+
+These were weighed, and none was built.
+
+| Rule | Why not |
+|---|---|
+| That job | The lock still shows before its paths are protected, so the bug only gets shorter. A file has one job, which feeds use, and the purge would pin against an `Unhold` that is under way. |
+| The write itself protects every parent, up to a bound | The bug stays for files beyond the bound, and there are two mechanisms for one job. |
+| No directory moves while any lock is unfinished | An owner whose `Retain` breaks off would stop everybody's renames. |
+| Attributes hide a lock until it is whole | A file would be `RETAINED` with no lock to be seen, and nothing records how far a retention has come. |
+
 ## Verdict
 
 Open. No confirmed lock lacks a path, and the command says that it must be repeated.

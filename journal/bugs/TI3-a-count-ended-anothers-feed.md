@@ -17,7 +17,7 @@ To leave every count's feed in place was rejected: each write in the volume woul
 
 ## Cost
 
-Of two counts of one volume at a time, the first to finish can still end the feed of the other. That one fails, and asks for a recount.
+Of two counts of one volume at a time, the first to finish can still end the feed of the other. That one fails as if writers had outrun it, and asks for a recount.
 
 ## Test
 

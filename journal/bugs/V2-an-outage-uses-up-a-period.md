@@ -12,9 +12,17 @@ A cell was down for longer than a vault's period while a deposit had yet to sett
 
 Settling goes by lease time, which stands still in an outage. The period ends at the ctime + the settling time + the period, in wall time. Settling takes no write, so nothing records when it was.
 
-## The rule that would fix it
+## What was tried
 
-In §11, the `until` of a settled file that is not fixed becomes the later of the present one and now + (its *since* + the settling time + the period - the round's lease time). Every later outage would then lengthen the period too.
+**A rule without new state cannot be right.** A file's ctime and *since*, and the round's two times, are the same whether an outage came before it settled or after. So any such rule lengthens every period at every outage, and locks again a file whose period had ended.
+Its `until` would also move from round to round, which breaks what a cache lease covers.
+
+**A list of outages** was built in a copy of the model. A round put its two times in a gauge whenever wall time had gained a second on lease time. A file's moment of settling was turned into wall time by the last such record before it.
+A file that was eight seconds from settling at an outage of an hour then got its whole period, and a second outage changed nothing. It was not kept:
+
+- A file that was 10 ms from settling still lost the whole hour, since its moment fell before the first round after the outage. To mend that needs the times of the previous round, which no record has.
+- The list has no bound. Stalls lose lease time too, and to drop a record changes the `until` of files that have settled.
+- Every `Stat` in a vault would search it, so each variant needs a new index that its views share, and backups a new kind of gauge. That is too much for an amendment just before a release.
 
 ## Verdict
 
