@@ -201,7 +201,7 @@ func (s Session) Encode() []byte {
 // Watch is a watch record.
 type Watch struct {
 	Feed
-	// Watcher is the middle of the record, which never changes.
+	// Watcher is the middle of the record, which no event changes.
 	Watcher []byte
 }
 

@@ -207,8 +207,8 @@ func (r *request) changeXattr() {
 	sets := r.Op == meta.OpSetXattr
 	small, large := r.findXattr(&subject.Node)
 	exists := small != nil || large != nil
-	isExempt := subject.Inode == meta.Root && r.namesServiceXattr() && r.isOperator()
-	r.refuse(meta.Retained, !isExempt && r.isProtectedFromChange(subject))
+	isSetting := subject.Inode == meta.Root && r.namesServiceXattr() && r.isOperator()
+	r.refuse(meta.Retained, !isSetting && r.isProtectedFromChange(subject))
 	r.refuse(meta.NotPermitted, subject.Type == meta.TypeSymlink && !r.owns(subject.Access))
 	r.refuse(meta.NotPermitted, meta.IsPrivilegedXattr(r.Name) && !r.isSuperuser())
 	r.refuse(meta.NotPermitted, subject.IsDirectory() && subject.Mode&sticky != 0 && !r.owns(subject.Access))
@@ -234,6 +234,7 @@ func (r *request) changeXattr() {
 		r.addXattr(subject)
 	}
 	r.recharge(subject, before)
+	r.charge.Unlimited = isSetting && r.hasRules7()
 	r.moveUsed(taken, footprintOf(&subject.Node))
 	r.saveAndReply(subject)
 }

@@ -48,6 +48,11 @@ func hasGroupsOf(user, other *meta.User) bool {
 // isStale reports whether a feed is older than the last import or recovery, under rules 5 (§19).
 func (r *request) isStale(feed uint64) bool { return !r.hasRules6() && feed < r.Settings().Leap }
 
+// isProvisional reports whether a watch record is that of a tool which needs the feed only for a while (§12).
+func (r *request) isProvisional(key layout.Key) bool {
+	return r.hasRules7() && key.Minor == superuserClass && layout.ParseWatch(r.Get(key)).Caller().GID == meta.NoGroup
+}
+
 // endFeed ends the feed of a watch record, if there is one.
 func (r *request) endFeed(key layout.Key) {
 	value := r.Get(key)
@@ -83,8 +88,8 @@ func (r *request) watch() {
 	if r.refused() {
 		return
 	}
+	key := layout.Watches.Pair(subject.Inode, r.class())
 	if feed.Number == 0 {
-		key := layout.Watches.Pair(subject.Inode, r.class())
 		first := layout.MostEventsInWrite * r.number()
 		feed = layout.Feed{Number: r.number(), First: first, Next: first}
 		if r.hasRules6() {
@@ -92,6 +97,12 @@ func (r *request) watch() {
 		}
 		r.endFeed(key)
 		r.Put(key, layout.Watch{Feed: feed, Watcher: layout.EncodeWatcher(&r.Caller)}.Encode())
+	} else if r.isProvisional(key) {
+		watch := layout.ParseWatch(r.Get(key))
+		watcher := watch.Caller()
+		watcher.GID = r.Caller.GID
+		watch.Watcher = layout.EncodeWatcher(&watcher)
+		r.Put(key, watch.Encode())
 	}
 	r.replyAttr(subject)
 	r.replyNumber(cursorTag, feed.CursorOf(feed.Next))
@@ -115,12 +126,15 @@ func (r *request) unwatch() {
 	first := r.Settings().WatchersOf(subject.Inode)[superuserClass]
 	r.refuse(meta.NotPermitted, !r.owns(subject.Access))
 	r.refuse(meta.NotPermitted, r.isSuperuser() && !r.isOperator() && first != nil && first.Name != r.Caller.Name)
-	switch {
-	case r.refused():
-	case r.isOperator() && r.has(meta.Override):
-		r.endFeeds(subject.Inode)
-	default:
-		r.endFeed(layout.Watches.Pair(subject.Inode, r.class()))
+	if r.refused() {
+		return
+	}
+	for class := range uint64(live.Classes) {
+		key := layout.Watches.Pair(subject.Inode, class)
+		isSpared := r.hasRules7() && class == superuserClass && r.Caller.GID == meta.NoGroup && !r.isProvisional(key)
+		if (class == r.class() || r.overrides()) && !isSpared {
+			r.endFeed(key)
+		}
 	}
 }
 

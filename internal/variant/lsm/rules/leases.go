@@ -100,6 +100,9 @@ func (r *request) refuseReadersLock(i *inode) {
 	r.refuse(meta.NoSpace, r.Unusually(func(t *live.Tables) bool {
 		return t.LocksOn(number) >= meta.ReaderLocks || !claimant.Admin && t.LocksOfName(number, claimant.Name) >= meta.NameLocks
 	}))
+	r.refuse(meta.NoSpace, r.hasRules7() && !claimant.Admin && r.Unusually(func(t *live.Tables) bool {
+		return t.LocksOn(number) >= meta.CrowdLocks && t.LocksOfName(number, claimant.Name) >= meta.FewLocks
+	}))
 }
 
 // firstRival returns, to a read, the lowest lock that conflicts with one, or 0.

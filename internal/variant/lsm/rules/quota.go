@@ -55,6 +55,9 @@ func (r *request) usage() {
 	account := layout.ParseAccount(r.Get(layout.Accounts.Of(number)))
 	r.reply = r.reply.Byte(usageTag).Uint(number).Raw(account.Encode())
 	r.replyVault(w)
+	if r.hasRules7() && subject.IsMember && subject.State == layout.Abandoned {
+		r.replyMore()
+	}
 	if r.hasRules6() && r.has(meta.WithDetails) {
 		r.replyGauges(number)
 	}

@@ -5,6 +5,7 @@
 package rules
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 
@@ -68,6 +69,8 @@ type request struct {
 	repeating bool
 	// excused says that it runs although its caller has no room for a retry record.
 	excused bool
+	// continuing says that it runs although its ID has a retry record.
+	continuing bool
 
 	spare                *spare
 	waysUsed, inodesUsed int
@@ -206,6 +209,9 @@ func (r *request) write() {
 }
 
 func (r *request) keepsAnswer() bool {
+	if r.continuing {
+		return !r.refused()
+	}
 	if r.excused {
 		return r.Op != meta.OpRenew && !r.refused()
 	}
@@ -225,14 +231,22 @@ func (r *request) admit(slot layout.Key) bool {
 	}
 	kept := layout.ParseRetry(r.Get(slot))
 	if kept.ID == r.ID {
-		r.reply = append(r.reply[:0], kept.Reply...)
-		return false
+		r.continuing = r.continues(kept.Reply)
+		if !r.continuing {
+			r.reply = append(r.reply[:0], kept.Reply...)
+		}
+		return r.continuing
 	}
 	r.refuse(meta.StaleRequest, kept.ID > r.ID || r.ID <= session.Floor)
 	lacksRoom := kept.Reply == nil && r.isOutOf(live.RetryUnits) || r.Is(&r.Caller, live.Overdrawn)
 	r.excused = lacksRoom && r.hasRules7() && r.onlyKeepsOrGivesUp()
 	r.refuse(meta.Overloaded, lacksRoom && !r.excused)
 	return !r.refused()
+}
+
+// continues reports whether the write is the next step of an Unhold that gave a reply (§6).
+func (r *request) continues(reply []byte) bool {
+	return r.hasRules7() && r.Op == meta.OpUnhold && r.Cursor != 0 && bytes.HasSuffix(reply, layout.Writer{moreTag, cursorTag}.Uint(r.Cursor))
 }
 
 func (r *request) ownSession() layout.Session {

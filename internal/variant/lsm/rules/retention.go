@@ -206,6 +206,11 @@ func (r *request) changeHolds() {
 	r.refuse(meta.NotPermitted, !r.isOperator())
 	r.refuse(meta.Exists, adds && held)
 	r.refuse(meta.NoSpace, adds && len(names) >= meta.MaxHolds)
+	if !adds && !held && r.hasRules7() && r.Cursor != 0 && !r.refused() {
+		// Another has taken the last step.
+		r.replyAttr(subject)
+		return
+	}
 	r.refuse(meta.NotFound, !adds && !held)
 	r.refuse(meta.VersionMismatch, !adds && r.hasRules6() && r.Cursor != 0 && r.Cursor != subject.HoldNumber+1)
 	if r.refused() {

@@ -179,6 +179,7 @@ func (r *request) refuseTaking(i *inode) {
 	r.refuse(meta.NotPermitted, directory.Mode&sticky != 0 && !r.owns(directory) && !r.owns(i.Access))
 	r.refuse(meta.NotPermitted, !r.isOperator() && r.isVolume(i))
 	r.refuse(meta.NotPermitted, !r.isOperator() && i.isForward())
+	r.refuse(meta.VersionMismatch, r.hasRules7() && r.Cursor != 0 && i.Version >= r.Cursor && i.isForward())
 }
 
 func (i *inode) isForward() bool {

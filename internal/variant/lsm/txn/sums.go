@@ -59,6 +59,8 @@ type Charge struct {
 	Account      uint64
 	Files        int64
 	Gained, Lost uint64
+	// Unlimited says that the account's limits do not bind the write.
+	Unlimited bool
 }
 
 // Charge adds to an account's figures when the transaction commits, and reports whether its limits allow that. A guess assumes so.
@@ -71,12 +73,21 @@ func (tx *Tx) Charge(charge Charge) (allowed bool) {
 }
 
 func (r *Round) exceedsLimit(c Charge) bool {
-	if c.Account == 0 {
+	if c.Account == 0 || c.Unlimited {
 		return false
 	}
 	account := layout.ParseAccount(r.history.live.Get(layout.Accounts.Of(c.Account)))
-	return c.Files > 0 && exceeds(account.Files, uint64(c.Files), account.FileLimit) ||
+	return c.Files > 0 && exceeds(account.Files, uint64(c.Files), r.fileLimitOf(account)) ||
 		c.Gained > c.Lost && exceeds(account.Bytes, c.Gained-c.Lost, account.ByteLimit)
+}
+
+// fileLimitOf leaves out the mark of an account that awaits its first count (§10).
+func (r *Round) fileLimitOf(account layout.Account) uint64 {
+	const lowBits = 56
+	if r.rules >= meta.Rules7 && account.FileLimit>>lowBits == meta.AwaitingMark {
+		return account.FileLimit & (1<<lowBits - 1)
+	}
+	return account.FileLimit
 }
 
 // exceeds reports whether figure + rise is above a limit other than 0. A lost figure is above them all.
