@@ -10,6 +10,8 @@ type bill struct {
 	addedBytes, freedBytes uint64
 	// isLaborious says that an inode with many large xattrs is destroyed, or that a file's links lie far apart.
 	isLaborious bool
+	// isOfSetting says that the bytes are added whatever the limit.
+	isOfSetting bool
 	events      []event
 	// raised has each directory that is to be anchored, once.
 	raised []raise
@@ -61,10 +63,10 @@ func (t *task) approve(account uint64) meta.Code {
 		return meta.NeedsHeavy
 	}
 	a := t.account(account)
-	if b.files > 0 && exceeds(a.files, uint64(b.files), a.fileLimit) {
+	if b.files > 0 && exceeds(a.files, uint64(b.files), t.bindingFileLimit(a)) {
 		return meta.NoSpace
 	}
-	if b.addedBytes > b.freedBytes && exceeds(a.bytes, b.addedBytes-b.freedBytes, a.byteLimit) {
+	if b.addedBytes > b.freedBytes && !b.isOfSetting && exceeds(a.bytes, b.addedBytes-b.freedBytes, a.byteLimit) {
 		return meta.NoSpace
 	}
 	if t.lacksRoom(a) {
@@ -77,6 +79,15 @@ func (t *task) approve(account uint64) meta.Code {
 	t.deliver(post)
 	t.raiseAnchors()
 	return meta.OK
+}
+
+// bindingFileLimit leaves out the mark of an account that awaits its first count (§10).
+func (t *task) bindingFileLimit(a account) uint64 {
+	const lowBits = 56
+	if a.fileLimit>>lowBits == meta.AwaitingMark && t.isSince7() {
+		return a.fileLimit & (1<<lowBits - 1)
+	}
+	return a.fileLimit
 }
 
 func exceeds(figure int64, rise, limit uint64) bool {

@@ -34,6 +34,14 @@ func hasGroupsOf(user, other *meta.User) bool {
 	return isInGroup(user, other.GID) && !slices.ContainsFunc(other.Groups, func(gid uint32) bool { return !isInGroup(user, gid) })
 }
 
+// hasProvisionalFeed says that a directory has a feed of the superuser's class which only a tool has asked for.
+func (t *task) hasProvisionalFeed(directory uint64) bool {
+	w := t.feedsOf(directory)[superuserClass]
+	return w.watcher != nil && t.isNoGroup(w.user.GID)
+}
+
+func (t *task) isNoGroup(gid uint32) bool { return gid == meta.NoGroup && t.isSince7() }
+
 type startWatch struct{ aloneOnSubject }
 
 func (op startWatch) run(t *task) meta.Code {
@@ -63,6 +71,12 @@ func (op startWatch) run(t *task) meta.Code {
 		w.user.Groups = slices.Clone(w.user.Groups)
 		t.endFeed(i.number, t.callersClass())
 		t.ledger.setWatch(i.number, t.callersClass(), w)
+	} else if t.isSuperuser() && t.hasProvisionalFeed(i.number) && !t.isNoGroup(t.Caller.GID) {
+		// Older views still have the old watcher.
+		adopted := *w.watcher
+		adopted.user.GID = t.Caller.GID
+		w.watcher = &adopted
+		t.ledger.setWatch(i.number, superuserClass, w)
 	}
 	t.replyAttr(i)
 	t.reply = t.reply.byte(cursorSection).uint(w.cursorOf(w.next))
@@ -90,7 +104,9 @@ func (unwatch) run(t *task) meta.Code {
 	if !t.owns(&i.ownership) || t.isSuperuser() && !t.isOperator() && isAnothers {
 		return meta.NotPermitted
 	}
-	t.endFeed(i.number, t.callersClass())
+	if !t.isSuperuser() || !t.isNoGroup(t.Caller.GID) || t.hasProvisionalFeed(i.number) {
+		t.endFeed(i.number, t.callersClass())
+	}
 	if t.isOperator() && t.has(meta.Override) {
 		t.endFeed(i.number, ownerClass)
 	}

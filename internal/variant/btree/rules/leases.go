@@ -133,7 +133,11 @@ func (acquire) isClosedToReader(t *task, i *inode) bool {
 	if len(locks) >= meta.ReaderLocks {
 		return true
 	}
-	if t.Caller.Admin || len(locks) < meta.NameLocks {
+	allowed := meta.NameLocks
+	if len(locks) >= meta.CrowdLocks && t.isSince7() {
+		allowed = meta.FewLocks
+	}
+	if t.Caller.Admin || len(locks) < allowed {
 		return false
 	}
 	callers := t.session(t.Session).client
@@ -143,7 +147,7 @@ func (acquire) isClosedToReader(t *task, i *inode) bool {
 			own++
 		}
 	}
-	return own >= meta.NameLocks
+	return own >= allowed
 }
 
 type renew struct{ ofLedger }

@@ -330,6 +330,15 @@ func (l *Ledger) countLease(number uint64, counted lease, sign int64) {
 	l.locks.set(counted.inode, locks, len(locks) > 0)
 }
 
+func (l *Ledger) retryIn(key retrySlot) (r retry, exists bool) {
+	held := l.sessions.rows.get(key.session).holdings
+	position, exists := held.findRetry(key.slot)
+	if exists {
+		r = held.retries[position]
+	}
+	return r, exists
+}
+
 // putRetry copies the reply.
 func (l *Ledger) putRetry(number uint64, r retry) {
 	held := l.sessions.rows.get(number).holdings

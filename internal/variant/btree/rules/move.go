@@ -24,6 +24,8 @@ func (t *task) mayTake(i *inode) meta.Code {
 		return meta.NotPermitted
 	case (t.isVolume(i) || t.isForward(i)) && !t.isOperator():
 		return meta.NotPermitted
+	case t.Cursor != 0 && t.isSince7() && t.isForward(i) && i.version >= t.Cursor:
+		return meta.VersionMismatch
 	}
 	return meta.OK
 }

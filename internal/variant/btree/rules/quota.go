@@ -68,6 +68,9 @@ func (usage) run(t *task) meta.Code {
 	}
 	t.reply = t.reply.byte(usageSection).uint(number).account(t.account(number))
 	t.replyVault(w)
+	if i.isMember && i.state == abandoned && t.isSince7() {
+		t.reply = t.reply.byte(moreSection)
+	}
 	if t.has(meta.WithDetails) && t.isSince6() {
 		t.replyGauges(number)
 	}

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"bytes"
+
 	"ledgerline/internal/core/record"
 	"ledgerline/internal/variant"
 )
@@ -10,11 +12,15 @@ type report struct {
 	replies []byte
 	ends    []int
 	changes record.Batch
+	// continued has the retry records that the round has continued, as they were until then.
+	continued map[retrySlot]retry
 	// key and value are empty, and only lend their memory.
 	key, value encoder
 }
 
-func newReport() report { return report{key: make(encoder, 0, 512), value: make(encoder, 0, 8<<10)} }
+func newReport() report {
+	return report{continued: map[retrySlot]retry{}, key: make(encoder, 0, 512), value: make(encoder, 0, 8<<10)}
+}
 
 func (r *report) answer(reply []byte) {
 	r.replies = append(r.replies, reply...)
@@ -40,7 +46,7 @@ func reportRow[V comparable](r *report, key encoder, row V, encode func(encoder,
 	}
 }
 
-// Retry records are reported as they change, since none is ever put back as it was.
+// Retry records are reported as they change, since a new ID makes a new value. Only a continued one can end a round as it began it.
 func (r *report) retryKey(session uint64, slot uint16) encoder {
 	return r.key.stem(retryTable, session).be16(slot)
 }
@@ -49,8 +55,29 @@ func (r *report) putRetry(session uint64, kept retry) {
 	r.changes.Put(r.retryKey(session, kept.slot), r.value.uint(kept.id).uint(kept.leaseTime).raw(kept.reply))
 }
 
+// noteContinued is called before the record is replaced.
+func (r *report) noteContinued(l *Ledger, key retrySlot) {
+	_, isNoted := r.continued[key]
+	if !isNoted {
+		old, _ := l.retryIn(key)
+		old.reply = bytes.Clone(old.reply)
+		r.continued[key] = old
+	}
+}
+
+func (r *report) continuedRetries(l *Ledger) {
+	for key, old := range r.continued {
+		latest, exists := l.retryIn(key)
+		if exists && (latest.leaseTime != old.leaseTime || !bytes.Equal(latest.reply, old.reply)) {
+			r.putRetry(key.session, latest)
+		}
+	}
+	clear(r.continued)
+}
+
 // tables reports every other row that the round has changed.
 func (r *report) tables(l *Ledger, oldGlobals globals) {
+	r.continuedRetries(l)
 	if l.globals != oldGlobals {
 		reportRow(r, r.key.byte(globalsTable), l.globals, encoder.globals)
 	}

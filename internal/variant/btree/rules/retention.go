@@ -381,6 +381,9 @@ func (unhold) run(t *task) meta.Code {
 	switch {
 	case code != meta.OK:
 		return code
+	case !isHeld && t.Cursor != 0 && t.isSince7():
+		t.replyAttr(i)
+		return meta.OK
 	case !isHeld:
 		return meta.NotFound
 	case t.isSince6() && t.Cursor != 0 && t.Cursor != i.holdNumber+1:

@@ -129,8 +129,8 @@ func (s *schedule) declareAll(first, end int) {
 			// It must be admitted even if every earlier write of the stretch adds a long retry record.
 			worst := int64(position-first) * maxReplyUnits
 			hasRoom := !isRetried(t.Call) || t.headroom(retryQuota) > worst
-			refusal, _ := t.admit()
-			if !hasRoom || refusal != nil {
+			refusal, terms := t.admit()
+			if !hasRoom || refusal != nil || terms == continuing {
 				declared.pace = max(declared.pace, inTurn)
 			}
 			s.tickets[position].declaration = declared
@@ -221,10 +221,10 @@ func (s *schedule) takeTurn(position int) {
 	t := s.clerk
 	s.begin(t, position)
 	done := &s.tickets[position]
-	isExcused := false
+	terms := asUsual
 	if done.reply == nil {
 		var refusal []byte
-		refusal, isExcused = t.admit()
+		refusal, terms = t.admit()
 		if refusal != nil {
 			t.machine.report.answer(refusal)
 			return
@@ -235,10 +235,14 @@ func (s *schedule) takeTurn(position int) {
 		done.bill = t.bill
 	}
 	t.pay(&done.bill)
-	if t.keepsAnswer(meta.Code(done.reply[0]), isExcused) {
+	if t.keepsAnswer(meta.Code(done.reply[0]), terms) {
 		kept := retry{slot: slotOf(t.Call), id: t.ID, leaseTime: t.leaseTime, reply: done.reply}
+		if terms == continuing {
+			t.machine.report.noteContinued(t.ledger, retrySlot{t.Session, kept.slot})
+		} else {
+			t.machine.report.putRetry(t.Session, kept)
+		}
 		t.ledger.putRetry(t.Session, kept)
-		t.machine.report.putRetry(t.Session, kept)
 	}
 	t.machine.report.answer(done.reply)
 }

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"strings"
@@ -24,19 +25,29 @@ func isRetried(call *meta.Call) bool { return call.Session != 0 && call.Op.Needs
 
 func slotOf(call *meta.Call) uint16 { return uint16(call.ID % meta.RetrySlots) }
 
+// An admission says on what terms a write runs, which decides whether its answer is kept.
+type admission int
+
+const (
+	asUsual admission = iota
+	// A write is excused if it runs although its name has no retry units to spare.
+	excused
+	// A continuing one has the ID of a retry record, and takes the next step.
+	continuing
+)
+
 // admit returns the reply to a write that its session does not let run, or nil.
-// It also says whether the write may run although its name has no retry units to spare.
-func (t *task) admit() (reply []byte, isExcused bool) {
+func (t *task) admit() (reply []byte, terms admission) {
 	if t.Session == 0 || t.Op == meta.OpOpenSession {
-		return nil, false
+		return nil, asUsual
 	}
 	s := t.session(t.Session)
 	code := t.checkSession(s)
 	if code != meta.OK {
-		return code.Reply(), false
+		return code.Reply(), asUsual
 	}
 	if !isRetried(t.Call) {
-		return nil, false
+		return nil, asUsual
 	}
 	var last retry
 	position, found := s.holdings.findRetry(slotOf(t.Call))
@@ -44,16 +55,26 @@ func (t *task) admit() (reply []byte, isExcused bool) {
 		last = s.holdings.retries[position]
 	}
 	switch {
+	case last.id == t.ID && t.continues(last.reply):
+		return nil, continuing
 	case last.id == t.ID:
-		return last.reply, false
+		return last.reply, asUsual
 	case last.id > t.ID || t.ID <= s.floor:
-		return meta.StaleRequest.Reply(), false
+		return meta.StaleRequest.Reply(), asUsual
 	case !t.lacksRetryUnits(s.client, found):
-		return nil, false
+		return nil, asUsual
 	case t.isSince7() && (t.Op == meta.OpRenew || t.onlyGivesUp()):
-		return nil, true
+		return nil, excused
 	}
-	return meta.Overloaded.Reply(), false
+	return meta.Overloaded.Reply(), asUsual
+}
+
+// continues says that the write is the step of an Unhold for which a reply asks.
+func (t *task) continues(reply []byte) bool {
+	if t.Op != meta.OpUnhold || t.Cursor == 0 || !t.isSince7() {
+		return false
+	}
+	return bytes.HasSuffix(reply, encoder{}.byte(moreSection).byte(cursorSection).uint(t.Cursor))
 }
 
 func (t *task) lacksRetryUnits(c *client, reusesSlot bool) bool {
@@ -66,9 +87,12 @@ func (t *task) onlyGivesUp() bool {
 }
 
 // keepsAnswer says that a write which has run leaves a retry record.
-func (t *task) keepsAnswer(code meta.Code, isExcused bool) bool {
-	if isExcused {
+func (t *task) keepsAnswer(code meta.Code, terms admission) bool {
+	switch terms {
+	case excused:
 		return code == meta.OK && t.onlyGivesUp()
+	case continuing:
+		return code == meta.OK
 	}
 	return isRetried(t.Call) && code != meta.NeedsHeavy && code != meta.PlaceNeeded && code != meta.Cached
 }

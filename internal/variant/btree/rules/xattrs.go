@@ -133,7 +133,7 @@ func (op ofXattr) find(t *task) (*inode, xattr, meta.Code) {
 }
 
 // replace removes the old xattr, if there is one, and adds the request's if adds is set.
-func (ofXattr) replace(t *task, i *inode, old xattr, adds bool) meta.Code {
+func (op ofXattr) replace(t *task, i *inode, old xattr, adds bool) meta.Code {
 	t.bill.freedBytes = i.charge()
 	taken := i.roomTaken()
 	if old.large != nil {
@@ -158,6 +158,7 @@ func (ofXattr) replace(t *task, i *inode, old xattr, adds bool) meta.Code {
 	}
 	i.small = i.small.with(t.Name, item, 2)
 	t.bill.addedBytes = i.charge()
+	t.bill.isOfSetting = t.isSince7() && op.isExempt(t, i)
 	code := t.approveChange(i)
 	if code != meta.OK {
 		return code
