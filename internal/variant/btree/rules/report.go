@@ -68,7 +68,7 @@ func (r *report) noteContinued(l *Ledger, key retrySlot) {
 func (r *report) continuedRetries(l *Ledger) {
 	for key, old := range r.continued {
 		latest, exists := l.retryIn(key)
-		if exists && (latest.leaseTime != old.leaseTime || !bytes.Equal(latest.reply, old.reply)) {
+		if exists && (latest.id != old.id || latest.leaseTime != old.leaseTime || !bytes.Equal(latest.reply, old.reply)) {
 			r.putRetry(key.session, latest)
 		}
 	}
