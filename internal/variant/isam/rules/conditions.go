@@ -3,6 +3,7 @@ package rules
 import (
 	"strings"
 
+	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/live"
 	"ledgerline/meta"
 )
@@ -29,9 +30,14 @@ func wants(mode meta.LeaseMode) condition {
 	return func(r *request, _ *found) bool { return r.call.LeaseMode == mode }
 }
 
-func wantsLease(r *request, _ *found) bool { return r.call.LeaseMode != 0 }
-func creates(r *request, _ *found) bool    { return r.call.Op == meta.OpCreate }
-func opensToo(r *request, f *found) bool   { return creates(r, f) && r.has(meta.AndOpen) }
+func wantsLease(r *request, _ *found) bool  { return r.call.LeaseMode != 0 }
+func creates(r *request, _ *found) bool     { return r.call.Op == meta.OpCreate }
+func opensToo(r *request, f *found) bool    { return creates(r, f) && r.has(meta.AndOpen) }
+func givesCursor(r *request, _ *found) bool { return r.call.Cursor != 0 }
+
+func writesXattr(r *request, _ *found) bool {
+	return r.call.Op == meta.OpSetXattr || r.call.Op == meta.OpRemoveXattr
+}
 
 // givesUp says that the write only lets go of a lease or a handle.
 func givesUp(r *request, _ *found) bool {
@@ -144,6 +150,8 @@ func isForward(_ *request, f *found) bool {
 	return f.kind == meta.TypeSymlink && f.parent == meta.Root && meta.IsForwardTarget(string(f.target))
 }
 
+func reachesCursor(r *request, f *found) bool { return givesCursor(r, f) && f.version >= r.call.Cursor }
+
 func hasMostXattrs(_ *request, f *found) bool {
 	return f.smallXattrs.count+f.largeXattrs >= meta.MaxXattrs
 }
@@ -208,13 +216,22 @@ func isStale(r *request, _ *found) bool {
 	return r.retry.ID > r.call.ID || r.call.ID <= r.session.Floor
 }
 
+// continuesRetry says that an Unhold is the next step which the kept reply asks for.
+func continuesRetry(r *request, f *found) bool {
+	if r.call.Op != meta.OpUnhold || !givesCursor(r, f) || !isRepeated(r, f) || !underRules7(r, f) {
+		return false
+	}
+	ending := field.Writer{moreTag, cursorTag}
+	ending.Uint(r.call.Cursor)
+	return strings.HasSuffix(r.retry.Reply, string(ending))
+}
+
 // Of handles and leases.
 
 func handleExists(r *request, _ *found) bool { return r.handle.Exists() }
 func leaseExists(r *request, _ *found) bool  { return r.lease.Exists() }
 func leaseIsDead(r *request, _ *found) bool  { return r.isDead(r.lease.Lease) }
 func leaseIsHeld(r *request, _ *found) bool  { return r.holds(r.lease.Lease) }
-func hasMostLocks(r *request, f *found) bool { return r.live.Locks.Get(f.inode).Len() >= meta.MaxLocks }
 
 func fenceIsLost(r *request, _ *found) bool {
 	return r.call.Lease != 0 && !r.holds(r.live.Leases.Get(r.call.Lease))
@@ -242,22 +259,24 @@ func handleAllowsLock(r *request, f *found) bool {
 	return r.handle.Access&enough != 0
 }
 
-func hasMostReaderLocks(r *request, f *found) bool {
-	return r.live.Locks.Get(f.inode).Len() >= meta.ReaderLocks
+func hasLocks(least int) condition {
+	return func(r *request, f *found) bool { return r.live.Locks.Get(f.inode).Len() >= least }
 }
 
-func nameHasMostLocks(r *request, f *found) bool {
-	locks := r.live.Locks.Get(f.inode)
-	if locks.Len() < meta.NameLocks {
-		return false
-	}
-	named := 0
-	for i := range locks.Len() {
-		if r.live.Sessions.Get(r.live.Leases.Get(locks.At(i)).Session).Name == r.call.Caller.Name {
-			named++
+func nameHasLocks(least int) condition {
+	return func(r *request, f *found) bool {
+		locks := r.live.Locks.Get(f.inode)
+		if locks.Len() < least {
+			return false
 		}
+		named := 0
+		for i := range locks.Len() {
+			if r.live.Sessions.Get(r.live.Leases.Get(locks.At(i)).Session).Name == r.call.Caller.Name {
+				named++
+			}
+		}
+		return named >= least
 	}
-	return named >= meta.NameLocks
 }
 
 func leaseConflicts(r *request, f *found) bool {

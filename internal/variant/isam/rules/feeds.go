@@ -51,6 +51,15 @@ func feedGoesOn(r *request, f *found) bool {
 	return feedIsCallers(r, f) && !feedIsStale(r, f) && !feedIsForeign(r, f)
 }
 
+func feedIsProvisional(r *request, f *found) bool {
+	return underRules7(r, f) && bySuperuser(r, f) && r.watch.GID == meta.NoGroup
+}
+
+// sparesFeed says that an Unwatch leaves the superuser's feed, which another has asked for.
+func sparesFeed(r *request, f *found) bool {
+	return underRules7(r, f) && bySuperuser(r, f) && r.call.Caller.GID == meta.NoGroup && !feedIsProvisional(r, f)
+}
+
 func feedHasAnotherName(r *request, _ *found) bool {
 	return r.watch.Exists() && r.watch.Name != r.call.Caller.Name
 }
@@ -87,8 +96,17 @@ func beginFeed(r *request) {
 	r.live.Watches.Set(r.watchKey(), r.watch)
 }
 
-func endOwnFeed(r *request)   { r.endFeed(r.watchKey()) }
-func endBothFeeds(r *request) { r.endFeeds(r.subject.inode) }
+// adoptFeed makes a provisional feed last, unless the caller too has no group.
+func adoptFeed(r *request) {
+	r.watch.GID = r.call.Caller.GID
+	r.live.Watches.Set(r.watchKey(), r.watch)
+}
+
+func endOwnFeed(r *request) { r.endFeed(r.watchKey()) }
+
+func endOwnersFeed(r *request) {
+	r.endFeed(live.WatchKey{Directory: r.subject.inode, Class: live.OwnerClass})
+}
 
 func (r *request) endFeeds(directory uint64) {
 	for class := range feedCapacity {

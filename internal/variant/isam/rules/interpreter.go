@@ -205,10 +205,15 @@ func (r *request) write() {
 		return
 	}
 	r.session = r.live.Sessions.Get(call.Session)
-	slot := slotOf(call)
 	answer := r.verdict(ofTheSession)
 	if answer == carryOn && call.Op.NeedsID() {
-		r.retry = r.live.Retries.Get(slot)
+		r.retry = r.live.Retries.Get(slotOf(call))
+		if continuesRetry(r, nil) {
+			if r.interpret(op) == meta.OK {
+				r.keepReply()
+			}
+			return
+		}
 		answer = r.verdict(ofTheSlot)
 	}
 	if answer == keptReply {
@@ -226,8 +231,12 @@ func (r *request) write() {
 		isKept = answer == meta.OK && givesUp(r, nil)
 	}
 	if isKept {
-		r.live.Retries.Set(slot, live.Retry{ID: call.ID, LeaseTime: r.leaseTime, Reply: string(r.out[r.replyStart:])})
+		r.keepReply()
 	}
+}
+
+func (r *request) keepReply() {
+	r.live.Retries.Set(slotOf(r.call), live.Retry{ID: r.call.ID, LeaseTime: r.leaseTime, Reply: string(r.out[r.replyStart:])})
 }
 
 // foresee runs the part of a row that a plan can. The conditions of writes are left out, since they read what only the worker may.

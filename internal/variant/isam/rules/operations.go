@@ -40,7 +40,7 @@ var (
 	}
 	ofEveryDraft = clauses{
 		{isTooMuchForLight, meta.NeedsHeavy},
-		{overrunsAccount, meta.NoSpace},
+		{all(overrunsAccount, not(writesSetting)), meta.NoSpace},
 		{lacksRoom, meta.NoSpace},
 	}
 	afterEveryWrite = steps{raiseAnchors, chargeAccount, deliverEvents}
@@ -56,7 +56,8 @@ var (
 
 	stillWritten = clauses{{all(flag(meta.IfClosed), hasWriter), meta.Conflict}}
 
-	xattrEscapesLock = either(xattrNamesStore, either(all(xattrNamesHomes, underRules6), all(xattrIsOfTools, underRules7)))
+	xattrEscapesLock = all(isRoot, byOperator, either(xattrNamesStore, either(all(xattrNamesHomes, underRules6), all(xattrIsOfTools, underRules7))))
+	writesSetting    = all(underRules7, writesXattr, xattrEscapesLock)
 
 	intoDefault = clauses{{all(directoryHasDefault, underRules6), meta.Retained}}
 
@@ -65,6 +66,7 @@ var (
 		{isStuck, meta.NotPermitted},
 		{all(isVolume, not(byOperator)), meta.NotPermitted},
 		{all(isForward, not(byOperator)), meta.NotPermitted},
+		{all(reachesCursor, isForward, underRules7), meta.VersionMismatch},
 	}
 	notGrantable = clauses{
 		{all(wants(meta.Shared), not(may(toRead))), meta.AccessDenied},
@@ -99,7 +101,7 @@ var (
 		{all(hasDefault, underRules6, setsContents), meta.Retained},
 	})
 	xattrsAreClosed = join(fenced, subject, guard, clauses{
-		{all(protectedFromChange, not(all(isRoot, byOperator, xattrEscapesLock))), meta.Retained},
+		{all(protectedFromChange, not(xattrEscapesLock)), meta.Retained},
 		{all(is(meta.TypeSymlink), not(isOwned)), meta.NotPermitted},
 		{all(xattrIsPrivileged, not(bySuperuser)), meta.NotPermitted},
 		{all(isStickyDirectory, not(isOwned)), meta.NotPermitted},
@@ -360,7 +362,11 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpUsage: {
 		find:   steps{theSubject},
 		refuse: subject,
-		reply:  steps{lookInside, usageSection, only(placeIsInVault, vaultSection), only(all(flag(meta.WithDetails), underRules6), gaugesSection)},
+		reply: steps{
+			lookInside, usageSection, only(placeIsInVault, vaultSection),
+			only(all(isAbandoned, underRules7), moreSection),
+			only(all(flag(meta.WithDetails), underRules6), gaugesSection),
+		},
 	},
 	meta.OpSetQuota: {
 		find:    steps{theSubject},
@@ -433,6 +439,7 @@ var operations = [meta.LastOp + 1]operation{
 	meta.OpUnhold: {
 		find: steps{theSubject},
 		refuse: join(fenced, subject, guard, operator, clauses{
+			{all(not(hasHold), givesCursor, underRules7), meta.OK},
 			{not(hasHold), meta.NotFound},
 			{all(underRules6, cursorNamesOtherHold), meta.VersionMismatch},
 		}),
@@ -462,7 +469,7 @@ var operations = [meta.LastOp + 1]operation{
 			{not(may(toRead | toSearch)), meta.AccessDenied},
 			{all(not(feedGoesOn), either(outOf(live.WatchQuota), wayHasMostFeeds)), meta.NoSpace},
 		}),
-		effects: steps{only(not(feedGoesOn), beginFeed)},
+		effects: steps{only(not(feedGoesOn), beginFeed), only(feedIsProvisional, adoptFeed)},
 		reply:   steps{attrSection, nextCursorSection},
 	},
 	meta.OpUnwatch: {
@@ -471,7 +478,7 @@ var operations = [meta.LastOp + 1]operation{
 			{not(isOwned), meta.NotPermitted},
 			{all(bySuperuser, not(byOperator), feedHasAnotherName), meta.NotPermitted},
 		}),
-		effects: steps{endOwnFeed, only(overrides, endBothFeeds)},
+		effects: steps{only(not(sparesFeed), endOwnFeed), only(overrides, endOwnersFeed)},
 	},
 	meta.OpChanges: {
 		find: steps{theSubject, theFeed},
@@ -536,10 +543,11 @@ var (
 		refuse: join(subject, guard, clauses{
 			{not(either(handleAllowsLock, all(isRoot, underRules6, wantsSharedRange))), meta.AccessDenied},
 			{leaseExists, meta.Conflict},
-			{either(hasMostLocks, outOf(live.LeaseQuota)), meta.NoSpace},
+			{either(hasLocks(meta.MaxLocks), outOf(live.LeaseQuota)), meta.NoSpace},
 		}, where(all(not(handleMay(meta.Write)), not(isOwned)), clauses{
-			{hasMostReaderLocks, meta.NoSpace},
-			{all(not(byAdministrator), nameHasMostLocks), meta.NoSpace},
+			{hasLocks(meta.ReaderLocks), meta.NoSpace},
+			{all(not(byAdministrator), nameHasLocks(meta.NameLocks)), meta.NoSpace},
+			{all(underRules7, not(byAdministrator), hasLocks(meta.CrowdLocks), nameHasLocks(meta.FewLocks)), meta.NoSpace},
 		})),
 		effects: steps{grantLock},
 		reply:   steps{leaseSection},

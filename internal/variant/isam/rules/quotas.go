@@ -88,8 +88,17 @@ func overrunsAccount(r *request, _ *found) bool {
 		return false
 	}
 	_, account := r.billedAccount()
-	return b.files > 0 && passes(account.Files, uint64(b.files), account.FileLimit) ||
+	return b.files > 0 && passes(account.Files, uint64(b.files), r.bindingFileLimit(account)) ||
 		b.gained > b.lost && passes(account.Bytes, b.gained-b.lost, account.ByteLimit)
+}
+
+// bindingFileLimit leaves out the mark of an account that awaits its first count.
+func (r *request) bindingFileLimit(account live.Account) uint64 {
+	const lowBits = 56
+	if account.FileLimit>>lowBits == meta.AwaitingMark && underRules7(r, nil) {
+		return account.FileLimit & (1<<lowBits - 1)
+	}
+	return account.FileLimit
 }
 
 // passes reports whether a rise takes a figure above a limit other than 0.

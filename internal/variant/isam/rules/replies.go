@@ -157,11 +157,14 @@ func vaultSection(r *request) {
 	v.encode(r.section(vaultTag, v.inode))
 }
 
-// lookInside has the sections after it describe the places in the subject, if it has any.
+// lookInside has the sections after it describe the places in the subject, if it has any. Its state as a member stays.
 func lookInside(r *request) {
 	f := &r.subject
 	if f.isDirectory() && !f.isOrphan() {
-		*f = found{way: describe(f.way, f.name, f.traits())}
+		inside := found{way: describe(f.way, f.name, f.traits())}
+		inside.isMember = f.isMember
+		inside.state = f.state
+		*f = inside
 	}
 }
 

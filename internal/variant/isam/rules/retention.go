@@ -86,6 +86,7 @@ func isHeld(_ *request, f *found) bool      { return f.holds.count > 0 }
 func isUnderHold(_ *request, f *found) bool { return f.way.held }
 func isFixed(_ *request, f *found) bool     { return f.state == fixed }
 func isPlain(_ *request, f *found) bool     { return f.state == plain }
+func isAbandoned(_ *request, f *found) bool { return f.isMember && f.state == abandoned }
 func isClosed(_ *request, f *found) bool    { return f.state == closed }
 func isPinned(_ *request, f *found) bool    { return f.pins > 0 }
 func inRename(r *request, _ *found) bool    { return r.call.Op == meta.OpRename }
