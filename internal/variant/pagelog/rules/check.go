@@ -17,12 +17,12 @@ func (w *writer) checkAll() {
 	}
 	for i := range r.calls {
 		c := &r.calls[i]
-		if r.admissions[i] == admitted && c.Lease != 0 && r.leases[i] == "" && isFenced(c) {
+		if r.admissions[i].runs() && c.Lease != 0 && r.leases[i] == "" && isFenced(c) {
 			r.refusals[i] = meta.LeaseLost
 		}
 	}
 	for i := range r.calls {
-		if r.admissions[i] == admitted && r.refusals[i] == meta.OK {
+		if r.admissions[i].runs() && r.refusals[i] == meta.OK {
 			w.consult(r.notes[i])
 			r.refusals[i] = w.check(i)
 		}
@@ -39,6 +39,9 @@ func (w *writer) admit(i int) (admission, meta.Code) {
 	refusal := refuseSession(r.sessions[i], c)
 	if refusal == meta.OK && r.retryKeys[i] != "" {
 		kept := readRetry(r.retries[i])
+		if kept.id == c.ID && w.continues(c, kept.reply) {
+			return continuing, meta.OK
+		}
 		if kept.id == c.ID {
 			return repeated, meta.OK
 		}
@@ -51,6 +54,11 @@ func (w *writer) admit(i int) (admission, meta.Code) {
 		return turnedAway, refusal
 	}
 	return admitted, meta.OK
+}
+
+// continues reports whether a write is the step that the reply kept for its ID asks for (§6).
+func (m *moment) continues(c *meta.Call, reply string) bool {
+	return m.isFurtherUnhold(c) && strings.HasSuffix(reply, string(appendNumber([]byte{tagMore}, tagCursor, c.Cursor)))
 }
 
 // keepsOrGivesUp reports whether a write does no more than that to what its session holds.
@@ -189,7 +197,8 @@ func (w *writer) refuseTaking(c *meta.Call, f *found) meta.Code {
 	return cmp.Or(
 		refuseEntry(c, f),
 		refuse(parent.mode&sticky != 0 && !parent.ownedBy(user) && !f.ownedBy(user), meta.NotPermitted),
-		refuse((w.isVolume(f) || f.isForward()) && !isOperator(&c.Caller), meta.NotPermitted))
+		refuse((w.isVolume(f) || f.isForward()) && !isOperator(&c.Caller), meta.NotPermitted),
+		refuse(c.Cursor != 0 && f.version >= c.Cursor && f.isForward() && w.isVersion7(), meta.VersionMismatch))
 }
 
 // refuseKind is for an entry that is removed by something that wants a directory there, or does not.
@@ -286,16 +295,22 @@ func (w *writer) checkSetAttr(c *meta.Call, f *found) meta.Code {
 // storeXattr is an xattr that no lock on the root keeps from operators (§8).
 const storeXattr = "system.ledgerline.store"
 
+// writesSetting reports whether a write is a write of a setting (§8).
+func (m *moment) writesSetting(c *meta.Call, f *found) bool {
+	if f.inode != meta.Root || c.Op != meta.OpSetXattr && c.Op != meta.OpRemoveXattr || !isOperator(&c.Caller) {
+		return false
+	}
+	return c.Name == storeXattr || c.Name == meta.HomesXattr && !m.isVersion5() || strings.HasPrefix(c.Name, meta.OwnXattrPrefix) && m.isVersion7()
+}
+
 func (w *writer) checkXattr(c *meta.Call, f *found) meta.Code {
 	_, isSmall := f.smallXattrs.find(c.Name, xattrWidth)
 	_, isLarge := w.largeXattr(&f.node, c.Name)
 	has := isSmall || isLarge
 	removes := c.Op == meta.OpRemoveXattr
-	isSetting := c.Name == storeXattr || c.Name == meta.HomesXattr && !w.isVersion5() || strings.HasPrefix(c.Name, meta.OwnXattrPrefix) && w.isVersion7()
-	exempt := f.inode == meta.Root && isSetting && isOperator(&c.Caller)
 	reserved := f.kind == meta.TypeSymlink && !f.ownedBy(&c.Caller.User) || meta.IsPrivilegedXattr(c.Name) && c.Caller.UID != 0
 	return cmp.Or(
-		refuse(!exempt && w.refuseChange(c, f) != meta.OK, meta.Retained),
+		refuse(!w.writesSetting(c, f) && w.refuseChange(c, f) != meta.OK, meta.Retained),
 		refuse(reserved, meta.NotPermitted),
 		refuse(f.isDirectory() && f.mode&sticky != 0 && !f.ownedBy(&c.Caller.User), meta.NotPermitted),
 		refuse(!f.allow(&c.Caller.User, mayWrite), meta.AccessDenied),
@@ -344,8 +359,8 @@ func (w *writer) checkHold(c *meta.Call, f *found) meta.Code {
 		refuse(!isOperator(&c.Caller), meta.NotPermitted),
 		refuse(adds && has, meta.Exists),
 		refuse(adds && f.holds.count() >= meta.MaxHolds, meta.NoSpace),
-		refuse(!adds && !has, meta.NotFound),
-		refuse(!adds && meansAnother, meta.VersionMismatch))
+		refuse(!adds && !has && !w.isFurtherUnhold(c), meta.NotFound),
+		refuse(!adds && has && meansAnother, meta.VersionMismatch))
 }
 
 func (w *writer) checkMakeVault(c *meta.Call, f *found) meta.Code {
@@ -393,12 +408,16 @@ func (w *writer) checkAcquire(c *meta.Call, f *found, a *allowance) meta.Code {
 
 // crowdsLocks reports whether a mere reader would take a lock that is kept for others (§9), of an inode that has so many.
 func (w *writer) crowdsLocks(c *meta.Call, f *found, count int) bool {
+	allowed := meta.NameLocks
+	if count >= meta.CrowdLocks && w.isVersion7() {
+		allowed = meta.FewLocks
+	}
 	switch {
 	case f.access&meta.Write != 0 || f.ownedBy(&c.Caller.User):
 		return false
 	case count >= meta.ReaderLocks:
 		return true
-	case c.Caller.Admin || count < meta.NameLocks:
+	case c.Caller.Admin || count < allowed:
 		return false
 	}
 	held := 0
@@ -407,9 +426,9 @@ func (w *writer) crowdsLocks(c *meta.Call, f *found, count int) bool {
 		if w.session(readLease(value).session).name == c.Caller.Name {
 			held++
 		}
-		return held < meta.NameLocks
+		return held < allowed
 	})
-	return held >= meta.NameLocks
+	return held >= allowed
 }
 
 func (w *writer) checkLease(c *meta.Call, f *found, a *allowance) meta.Code {

@@ -36,6 +36,8 @@ func (w *writer) emitAll(out *variant.Results) {
 // keepsAnswer reports whether a write leaves a retry record (§6).
 func (r *run) keepsAnswer(i int, answer meta.Code) bool {
 	switch {
+	case r.admissions[i] == continuing:
+		return answer == meta.OK
 	case r.admissions[i] != admitted || r.retryKeys[i] == "":
 		return false
 	case r.overloaded[i]:
@@ -121,10 +123,7 @@ func (w *writer) emit(dst []byte, i int) ([]byte, meta.Code) {
 	case meta.OpWatch:
 		dst = w.emitWatch(dst, c, f, number)
 	case meta.OpUnwatch:
-		w.endFeed(feedID{f.inode, classOf(c)})
-		if isOperator(&c.Caller) && c.Flags&meta.Override != 0 {
-			w.endFeeds(f.inode)
-		}
+		w.emitUnwatch(c, f)
 	case meta.OpRevoke:
 		dst = w.emitRevoke(dst, c)
 	case meta.OpDropTrash:
@@ -152,7 +151,7 @@ func (w *writer) settle(c *meta.Call, t toll, destroyedXattrs uint64) meta.Code 
 	}
 	if len(w.caching.blocking) > 0 {
 		a := readAccount(w.value(w.key(accounts, t.account)))
-		return cmp.Or(refuse(!a.affords(t), meta.NoSpace), meta.Cached)
+		return cmp.Or(refuse(!w.affords(a, t), meta.NoSpace), meta.Cached)
 	}
 	paid := w.pay(t)
 	if !paid {
@@ -307,7 +306,7 @@ func (w *writer) emitChange(dst []byte, c *meta.Call, f *found, number uint64, d
 	changed := w.changedNode(c, f, number)
 	var t toll
 	if destroys || changed.charge() != f.charge() {
-		t = toll{account: w.accountOf(f), addedBytes: bit(changed.charge(), !destroys), removedBytes: f.charge()}
+		t = toll{account: w.accountOf(f), addedBytes: bit(changed.charge(), !destroys), removedBytes: f.charge(), unlimited: w.isVersion7() && w.writesSetting(c, f)}
 	}
 	overwrites := w.overwrites(c, f, &changed)
 	if overwrites {
@@ -539,8 +538,12 @@ func (w *writer) emitClose(dst []byte, i int) ([]byte, meta.Code) {
 
 func (w *writer) emitWatch(dst []byte, c *meta.Call, f *found, number uint64) []byte {
 	feed, has := w.soundFeed(c, f.inode)
+	id := feedID{f.inode, classOf(c)}
+	if has && w.isProvisional(id) && c.Caller.GID != meta.NoGroup {
+		feed.user.GID = c.Caller.GID
+		w.set(w.watchKey(id), w.watchRecord(id), encode(&w.scribe, feed))
+	}
 	if !has {
-		id := feedID{f.inode, classOf(c)}
 		feed = watch{feed: number, first: 4 * number, next: 4 * number, name: c.Caller.Name, user: c.Caller.User}
 		if !w.isVersion5() {
 			// The feed that this one replaces still has its slot.
@@ -553,6 +556,17 @@ func (w *writer) emitWatch(dst []byte, c *meta.Call, f *found, number uint64) []
 		w.census.count(feed.name, watchQuota, 1)
 	}
 	return appendNumber(w.appendAttr(dst, c, f), tagCursor, feed.cursorOf(feed.next))
+}
+
+func (w *writer) emitUnwatch(c *meta.Call, f *found) {
+	endsBoth := isOperator(&c.Caller) && c.Flags&meta.Override != 0
+	for k := range classCount {
+		id := feedID{f.inode, k}
+		spared := k == superuserClass && c.Caller.GID == meta.NoGroup && w.isVersion7() && !w.isProvisional(id)
+		if (endsBoth || k == classOf(c)) && !spared {
+			w.endFeed(id)
+		}
+	}
 }
 
 // emitSetting is for the writes by which an operator sets a figure.

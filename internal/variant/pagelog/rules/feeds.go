@@ -47,6 +47,11 @@ func (r *reader) callersFeed(c *meta.Call, directory uint64) (watch, bool) {
 
 func (m *moment) isStale(feed *watch) bool { return feed.feed < m.staleBelow }
 
+// isProvisional reports whether a feed is one that a tool needs only for a while (§12).
+func (r *reader) isProvisional(id feedID) bool {
+	return id.class == superuserClass && r.isVersion7() && readWatch(r.watchRecord(id)).user.GID == meta.NoGroup
+}
+
 // isForeign reports whether the caller's feed was made with other groups than the caller has now (§12).
 func isForeign(c *meta.Call, feed *watch) bool {
 	user := &c.Caller.User

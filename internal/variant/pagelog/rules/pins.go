@@ -80,8 +80,17 @@ func (w *writer) emitLock(dst []byte, c *meta.Call, f *found, number uint64) ([]
 // unholdCursor keeps an Unhold that is sent again from lifting a later hold.
 func (n *node) unholdCursor() uint64 { return n.holdNumber + 1 }
 
+// isFurtherUnhold reports whether a write is an Unhold that may continue a retry record, and is done if its hold is gone.
+func (m *moment) isFurtherUnhold(c *meta.Call) bool {
+	return c.Op == meta.OpUnhold && c.Cursor != 0 && m.isVersion7()
+}
+
 // emitUnhold keeps the only hold for as long as it pins more than one parent.
 func (w *writer) emitUnhold(dst []byte, c *meta.Call, f *found, number uint64) ([]byte, meta.Code) {
+	_, has := f.holds.find(c.Name, holdWidth)
+	if !has {
+		return w.appendAttr(dst, c, f), meta.OK
+	}
 	if f.holds.count() > 1 || f.anchor.firstPinned == f.anchor.lastPinned {
 		return w.emitChange(dst, c, f, number, false)
 	}

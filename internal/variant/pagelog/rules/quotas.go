@@ -225,9 +225,20 @@ type toll struct {
 	addedBytes, removedBytes uint64
 	// lacksRoom says that the write needs room, and there is none (§20).
 	lacksRoom bool
+	// unlimited says that the account's limits do not bind the write (§10).
+	unlimited bool
 }
 
-func (a *account) affords(t toll) bool {
+// markShift is how many bits of a file limit lie beneath meta.AwaitingMark.
+const markShift = 56
+
+func (m *moment) affords(a account, t toll) bool {
+	if t.unlimited {
+		return true
+	}
+	if a.fileLimit>>markShift == meta.AwaitingMark && m.isVersion7() {
+		a.fileLimit &= 1<<markShift - 1
+	}
 	return !exceeds(a.files, uint64(max(t.files, 0)), a.fileLimit) && !exceeds(a.bytes, t.addedBytes-min(t.addedBytes, t.removedBytes), a.byteLimit)
 }
 
@@ -242,7 +253,7 @@ func (w *writer) pay(t toll) bool {
 		return true
 	}
 	a := readAccount(before)
-	if !a.affords(t) {
+	if !w.affords(a, t) {
 		return false
 	}
 	a.files = moved(a.files, uint64(max(t.files, 0)), uint64(max(-t.files, 0)))

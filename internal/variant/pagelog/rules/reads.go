@@ -293,6 +293,9 @@ func (r *reader) usage(dst []byte, c *meta.Call, f *found) []byte {
 	}
 	dst = readAccount(r.value(r.key(accounts, number))).appendTo(appendNumber(dst, tagUsage, number))
 	dst = appendVault(dst, described)
+	if f.membership == abandoned && r.isVersion7() {
+		dst = append(dst, tagMore)
+	}
 	if c.Flags&meta.WithDetails == 0 || r.isVersion5() {
 		return dst
 	}

@@ -51,7 +51,11 @@ const (
 	turnedAway admission = iota
 	repeated
 	admitted
+	// continuing is for an Unhold that takes the next step after the one in its retry record.
+	continuing
 )
+
+func (a admission) runs() bool { return a == admitted || a == continuing }
 
 func (r *run) number(i int) uint64 { return r.base + uint64(i) }
 
