@@ -161,8 +161,12 @@ func (r *request) verdict(column clauses) meta.Code {
 func (r *request) interpret(op *operation) meta.Code {
 	r.run(op.find)
 	answer := r.verdict(op.refuse)
-	if answer == carryOn && r.writer != nil {
-		answer = r.takeEffect(op)
+	if r.writer != nil {
+		// A write that succeeds without effect has a reply too, which may read the draft.
+		r.draft.reset()
+		if answer == carryOn {
+			answer = r.takeEffect(op)
+		}
 	}
 	if answer == carryOn {
 		answer = meta.OK
@@ -179,7 +183,6 @@ func (r *request) interpret(op *operation) meta.Code {
 }
 
 func (r *request) takeEffect(op *operation) meta.Code {
-	r.draft.reset()
 	r.run(op.draft)
 	answer := r.verdict(ofEveryDraft)
 	if answer == carryOn && r.live.Total[live.CacheQuota] > 0 {
