@@ -202,3 +202,30 @@ func TestAReadDoesNotGoThroughAllDescriptorsOfItsProcess(t *testing.T) {
 		t.Errorf("a read makes %v allocations beside %d descriptors", allocations, descriptors)
 	}
 }
+
+func TestAStrangersOwnDescriptorFreesNoOther(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("f", "0123"))
+	file := r.openWith(here.path("f"), os.O_WRONLY)
+	child := exec.Command("printf", "0")
+	child.Stdout = file
+	r.ok(child.Run())
+	r.ok(useFile(there.path("f"), os.O_WRONLY, writingAt("X", 2)))
+	must(exec.Command("sh", "-c", `cat "$0" 3>>"$0"`, file.Name()).Output())
+	r.want(writingAt("!", 2)(file), syscall.ESTALE)
+}
+
+func TestItsOpenersReadFreesADescriptorBesideOthersThatOnlyWrite(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("f", "0123"))
+	file := r.openWith(here.path("f"), os.O_WRONLY)
+	r.openWith(here.path("f"), os.O_WRONLY)
+	child := exec.Command("printf", "0")
+	child.Stdout = file
+	r.ok(child.Run())
+	r.ok(useFile(there.path("f"), os.O_WRONLY, writingAt("X", 2)))
+	r.holds(file.Name(), "01X3")
+	r.ok(writingAt("!", 2)(file))
+}

@@ -41,6 +41,23 @@ func (fs *filesystem) hasWriteOnly(thread uint32, n *node) bool {
 	})
 }
 
+// holdsWriter reports whether a reader's process has a descriptor of a write-only handle. /proc does not say of which handle one is,
+// so the process must have opened that, or else the file must have no other. It needs mu.
+func (fs *filesystem) holdsWriter(h, writer *handle) bool {
+	hasOther := slices.ContainsFunc(h.node.handles, func(other *handle) bool { return other != writer && !other.reads() })
+	return (writer.writingOpener == h.process || !hasOther) && fs.isBesideWriteOnly(h)
+}
+
+// forgetDescriptors is for a handle that is opened or released. It needs mu.
+func (h *handle) forgetDescriptors() {
+	if h.reads() {
+		return
+	}
+	for _, other := range h.node.handles {
+		other.besideWriteOnly = nil
+	}
+}
+
 // isBesideWriteOnly is hasWriteOnly for a reader's process, which may have too many descriptors to go through at each read. It needs mu.
 func (fs *filesystem) isBesideWriteOnly(h *handle) bool {
 	if h.besideWriteOnly == nil {

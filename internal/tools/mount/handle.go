@@ -91,7 +91,9 @@ type handle struct {
 	opener fuse.Caller
 	// process opened it, and may outlive that thread. It is 0 if the handle only writes, or /proc hides the caller.
 	process uint32
-	// besideWriteOnly says whether that has a write-only descriptor of the file. It is nil if nobody has looked since one was opened. The node's mu guards it.
+	// writingOpener is the same for one that only writes.
+	writingOpener uint32
+	// besideWriteOnly says whether that has a write-only descriptor of the file. It is nil if nobody has looked since one was opened or released. The node's mu guards it.
 	besideWriteOnly *bool
 	// thread is the latest to have opened, written or synced it, and so is likely to have a descriptor of it.
 	thread atomic.Uint32
@@ -329,6 +331,8 @@ func (h *handle) noteOpener(caller fuse.Caller) {
 	h.thread.Store(caller.Pid)
 	if h.reads() {
 		h.process = processOf(caller)
+	} else {
+		h.writingOpener = processOf(caller)
 	}
 }
 

@@ -223,6 +223,7 @@ func (n *node) removeHandle(h *handle) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.handles = slices.DeleteFunc(n.handles, func(other *handle) bool { return other == h })
+	h.forgetDescriptors()
 }
 
 // endDraft forgets the draft, and leaves the scratch copy as it is.

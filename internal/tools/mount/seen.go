@@ -103,7 +103,7 @@ func (fs *filesystem) noteRead(h *handle, shown contents.Extent, thread uint32) 
 }
 
 // readsFor reports whether a handle's reads count as a writer's. One that cannot read goes by those of its process, or by all if that is hidden.
-// If its latest user has ended, it goes by those of any process that may have it.
+// If its latest user has ended, it goes by those of any process that has it.
 func (fs *filesystem) readsFor(h, writer *handle) bool {
 	if writer.reads() {
 		return writer == h
@@ -111,7 +111,7 @@ func (fs *filesystem) readsFor(h, writer *handle) bool {
 	if process := writer.usingProcess(); process != 0 {
 		return process == h.process
 	}
-	return !isSeen(writer.thread.Load()) || h.process == 0 || fs.isBesideWriteOnly(h)
+	return !isSeen(writer.thread.Load()) || h.process == 0 || fs.holdsWriter(h, writer)
 }
 
 // usingProcess returns the latest to have opened, written or synced it, or 0.
@@ -145,11 +145,7 @@ func (h *handle) noteOpen() {
 	defer h.node.mu.Unlock()
 	h.sight = sight{basis: h.view.saved()}
 	h.broken = nil
-	if !h.reads() {
-		for _, other := range h.node.handles {
-			other.besideWriteOnly = nil
-		}
-	}
+	h.forgetDescriptors()
 }
 
 // acceptSynced lets a handle write to the version that it has synced, except where it has read an older one, or still can.
