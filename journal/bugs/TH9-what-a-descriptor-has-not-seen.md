@@ -24,7 +24,7 @@ A read of the list at the first write or read after another mount's save. It rep
 
 ## What remains
 
-By reading: a mapping may still write over an unseen write that changed no byte of its page, once the mount knows of it.
+A mapping still wrote over an unseen write that changed no byte of its page. That is [SM2](SM2-same-bytes-beside-a-mapping.md).
 
 ## Test
 

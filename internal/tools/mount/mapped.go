@@ -200,7 +200,8 @@ func (fs *filesystem) writeChanges(h *handle, d *draft, pages []contents.MappedP
 		if err != nil {
 			return changed, err
 		}
-		if !isLocked && len(written) > 0 && h.hasNotSeen(p.Extent()) && !n.scratch.Holds(p.Before[:len(p.Now)], p.Offset) {
+		isOutdated := !isLocked && h.hasNotSeen(p.Extent()) && !n.scratch.Holds(p.Before[:len(p.Now)], p.Offset)
+		if isOutdated || h.hasNotFetched(p.Changes()) {
 			return changed, contents.ErrConflict
 		}
 		for _, run := range written {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"strconv"
@@ -125,5 +126,28 @@ func TestAMappingCanWriteToAPageThatHasGotAHole(t *testing.T) {
 		r.ok(mapping.write(offset, "b"))
 		r.ok(mapping.sync())
 		r.holds(there.path(name), want)
+	}
+}
+
+func TestAWriteOfTheSameBytesCountsBesideAMapping(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for _, c := range []struct{ theirs, mine string }{{"1", "2"}, {"2", "1"}} {
+		for _, isKnown := range []bool{false, true} {
+			name := fmt.Sprint(c, isKnown)
+			r.ok(there.write(name, "a=1"))
+			file := r.open(here.path(name))
+			mapping := r.mapper(file)
+			r.ok(mapping.mmap(page))
+			r.ok(mapping.order("expect", 0, "a=1"))
+			r.ok(useFile(there.path(name), os.O_WRONLY, writingAt(c.theirs, 2)))
+			if isKnown {
+				must(os.Stat(file.Name()))
+			}
+			r.ok(mapping.write(2, c.mine))
+			if err := mapping.sync(); err != syscall.ESTALE {
+				t.Errorf("%+v, with their save known (%v): msync gave %v", c, isKnown, err)
+			}
+		}
 	}
 }

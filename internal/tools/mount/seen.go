@@ -26,6 +26,8 @@ type sight struct {
 	// unseen covers what other clients have written up to the contents named by basis, and it has not been shown. It may not change those bytes.
 	unseen contents.Extents
 	basis  meta.Attr
+	// unfetched covers those of the unseen bytes that its view has not got through any other handle either. No mapping has been shown them.
+	unfetched contents.Extents
 	// cutOff covers the unseen bytes that the draft has cut off. They are back if that is dropped.
 	cutOff contents.Extents
 	// misled says that a merge has moved appended bytes, from movedFrom on, which it may have read.
@@ -42,6 +44,7 @@ func (h *handle) miss(changes contents.Extents) {
 	}
 	for _, changed := range changes {
 		h.unseen.Cover(changed)
+		h.unfetched.Cover(changed)
 		if h.view.latest.handle == h {
 			h.view.latest.unseen.Cover(changed)
 		}
@@ -92,6 +95,9 @@ func (fs *filesystem) noteRead(h *handle, shown contents.Extent, thread uint32) 
 		}
 		if !other.reads() {
 			other.readByProcess.Cover(shown)
+		}
+		if v.kept == nil && other.view == v {
+			other.unfetched.Remove(shown)
 		}
 		if v.kept == nil && other.unseen.Overlaps(shown) && fs.readsFor(h, other) {
 			other.unseen.Remove(shown)
@@ -189,6 +195,13 @@ func (h *handle) hasNotSeen(changed contents.Extent) bool {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	return h.unseen.Overlaps(changed)
+}
+
+// hasNotFetched is hasNotSeen for a mapping's changes, which the kernel may send through another handle than fetched their page.
+func (h *handle) hasNotFetched(changes contents.Extents) bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return slices.ContainsFunc(changes.Within(h.unfetched), h.unseen.Overlaps)
 }
 
 // refuseUnseen returns the error for such a change. updateKernelInChange must come after it.

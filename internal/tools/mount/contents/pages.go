@@ -211,19 +211,23 @@ type MappedPage struct {
 // Extent returns where it lies in its file.
 func (p MappedPage) Extent() Extent { return Extent{p.Offset, p.Offset + int64(len(p.Now))} }
 
+// Changes returns the bytes to which a mapping has given other values.
+func (p MappedPage) Changes() Extents { return differingRuns(p.Now, p.Before, p.Offset) }
+
 // MappedChanges returns a page of the draft with just those changes made that a mapping has made, and what of that counts as written:
-// those bytes if exact is set, and otherwise all of it. It fails with ErrConflict if the draft no longer has what the mapping has replaced.
+// those bytes if exact is set, and otherwise all of it, even if no byte has changed.
+// It fails with ErrConflict if the draft no longer has what the mapping has replaced.
 func (e *Edits) MappedChanges(draft *Copy, p MappedPage, exact bool) (merged []byte, written Extents, err error) {
 	if p.Unclear {
 		return nil, nil, fmt.Errorf("%w: Linux may have zeroed a mapped page at a former end", ErrConflict)
 	}
-	written = differingRuns(p.Now, p.Before, p.Offset)
+	written = p.Changes()
 	gone := Extent{draft.size, p.Extent().End}
 	if written.Overlaps(gone) && !e.shortened {
 		return nil, nil, ErrConflict
 	}
 	written.Remove(gone) // this machine's own truncation came after them
-	if len(written) == 0 {
+	if exact && len(written) == 0 || p.Offset >= draft.size {
 		return nil, nil, nil
 	}
 	merged, err = readPadded(draft, p.Offset, int64(len(p.Now)))
