@@ -39,4 +39,4 @@ The five tests of `progress_test.go`. Each fails without the fix.
 `cp`, `rsync` and `tar` deposited read-only, empty and sparse files through users' mounts that save at each write, under rules 5, 6 and 7. An owner appended who could not read her file, and so did another user who could. All settled.
 
 RU2: two descriptors each synced, and the first went on and broke off. The part was locked, since only a handle's own saves counted. A writer who goes on now also answers for what another on its mount has synced and not closed
-(`TestADepositOfTwoWritersStaysUnlockedIfOneBreaksOff`). So the file stays unlocked although the other's `close` succeeds. Another mount's save still counts as a whole file.
+(`TestADepositOfTwoWritersStaysUnlockedIfOneBreaksOff`). So the file stays unlocked although the other's `close` succeeds. The same on two mounts is [SM3](SM3-a-deposit-of-two-mounts.md).

@@ -78,7 +78,13 @@ func (fs *filesystem) closeInCell(h *handle) {
 func (fs *filesystem) closeDeposit(h *handle) bool {
 	n := h.node
 	n.work.Lock()
-	err := cmp.Or(fs.markPart(h), fs.keepBlankWhole(h))
+	var err error
+	if h.progress.hasGoneOn() {
+		err = fs.refresh(n) // another's save may have taken the mark away
+	}
+	if !isUnanswered(err) {
+		err = cmp.Or(fs.markPart(h), fs.keepBlankWhole(h))
+	}
 	mustNotLapse := h.hasLeftBlank() && !h.mayHaveLapsed()
 	n.work.Unlock()
 	if isUnanswered(err) {

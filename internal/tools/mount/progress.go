@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"ledgerline/client"
+	"ledgerline/internal/tools/mount/contents"
 	"ledgerline/meta"
 )
 
@@ -19,6 +20,8 @@ type progress struct {
 	// saved has its last save that the cell confirmed, and any later ones, which make it inDoubt.
 	saved   []client.Content
 	inDoubt bool
+	// replacedBy are the latest contents that have proved to keep nothing of those.
+	replacedBy client.Content
 	// unfinished says that it has changed the file, or failed to, since it last finished.
 	unfinished bool
 	// synced says that an fsync has succeeded, and no close has followed.
@@ -51,6 +54,9 @@ func (p *progress) hasSaved(attr meta.Attr) bool {
 		return c.Size == attr.Size && (c.Digest == attr.Digest || isHidden(&attr))
 	})
 }
+
+// hasGoneOn reports whether a writer has saved something, and has not finished.
+func (p *progress) hasGoneOn() bool { return p.unfinished && len(p.saved) > 0 }
 
 // hasLeftPart reports whether the file holds what a writer saved before it went on.
 func (h *handle) hasLeftPart() bool {
@@ -88,6 +94,21 @@ func (h *handle) joinOtherWriters() {
 	hasSynced := func(other *handle) bool { return other.progress.synced && other.progress.hasSaved(attr) }
 	if !h.progress.hasSaved(attr) && slices.ContainsFunc(h.node.handles, hasSynced) {
 		h.progress.noteSent(contentOf(&attr), !h.progress.inDoubt)
+	}
+}
+
+// joinLaterSaves counts as an unfinished writer's own save what others have made of that, by changing it in place or adding to it.
+func (fs *filesystem) joinLaterSaves(h *handle) {
+	attr, p := h.node.stored(), &h.progress
+	if !p.hasGoneOn() || p.hasSaved(attr) || p.replacedBy == contentOf(&attr) || isHidden(&attr) || !fs.isDeposit(h.node) {
+		return
+	}
+	history, err := contents.HistoryOf(fs.store, &attr)
+	own := p.saved[0]
+	if history.ReachesBackTo(&meta.Attr{Size: own.Size, Digest: own.Digest, Locator: own.Locator}) {
+		p.noteSent(contentOf(&attr), !p.inDoubt)
+	} else if err == nil { // or else the next call looks again
+		p.replacedBy = contentOf(&attr)
 	}
 }
 
@@ -157,8 +178,13 @@ func (fs *filesystem) retryMark(h *handle) {
 // markPart sets the mark if it is due. Rules 5 refuse the request.
 func (fs *filesystem) markPart(h *handle) error {
 	n, p := h.node, &h.progress
+	isDue := func() bool {
+		fs.joinLaterSaves(h)
+		return h.hasLeftPart()
+	}
+	hasLeftPart := isDue()
 	mayHaveLeftPart := p.unfinished && p.inDoubt && (p.setback() != nil || slices.Contains(n.handles, h))
-	if p.marked || !h.hasLeftPart() && !mayHaveLeftPart || !fs.isDeposit(n) {
+	if p.marked || !hasLeftPart && !mayHaveLeftPart || !fs.isDeposit(n) {
 		return nil
 	}
 	if p.inDoubt {
@@ -167,7 +193,7 @@ func (fs *filesystem) markPart(h *handle) error {
 			return err
 		}
 	}
-	err := fs.sendWhile(n, h.hasLeftPart, func(attr meta.Attr) error {
+	err := fs.sendWhile(n, isDue, func(attr meta.Attr) error {
 		_, err := fs.through(h, meta.Request{Op: meta.OpSetAttr, Flags: meta.Abandon, IfVersion: attr.Version, As: h.user})
 		return err
 	})
@@ -260,6 +286,9 @@ func (fs *filesystem) finishDeposit(h *handle, isClosing bool) error {
 	case h.hasLeftPart() && fs.isDeposit(n):
 		n.failed.Store(false)
 		return fs.unmark(h, h.hasLeftPart)
+	case h.progress.hasGoneOn():
+		h.progress.unfinished = false // the mark is for whoever has saved the file since
+		return nil
 	}
 	return fs.keepBlankWhole(h)
 }

@@ -158,3 +158,41 @@ func TestADepositOfTwoWritersStaysUnlockedIfOneBreaksOff(t *testing.T) {
 	r.awaitReleases(m)
 	r.expectUnlocked("v/f")
 }
+
+func TestADepositOfTwoMountsStaysUnlockedIfOneBreaksOff(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	here, there := r.mount(), r.mount()
+	names := []string{"v/idle", "v/writing"}
+	for _, name := range names {
+		first, second := r.depositPart(here, name), r.open(there.path(name))
+		if name == "v/writing" {
+			r.ok(writingAt("next", 8)(first))
+			r.awaitAsking(here, first)
+		}
+		r.ok(writingAt("more", 4)(second))
+		r.ok(second.Sync())
+		_, err := first.WriteAt([]byte("rest"), maxFileBytes)
+		r.want(err, syscall.EFBIG)
+		r.want(first.Close(), syscall.EFBIG)
+		r.ok(second.Close())
+	}
+	r.awaitReleases(here)
+	r.awaitReleases(there)
+	r.expectUnlocked(names...)
+}
+
+func TestADepositOfTwoMountsSettlesIfBothFinish(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	there := r.mount()
+	for name, here := range map[string]*Mount{"v/usual": r.mount(), "v/deaf": r.mountDeaf()} {
+		file := r.depositPart(here, name)
+		must(file.WriteString("next"))
+		r.ok(useFile(there.path(name), os.O_WRONLY, writingAt("more", 8)))
+		must(file.Stat())
+		r.ok(file.Close())
+		r.awaitLock(name)
+		r.holds(there.path(name), "partnextmore")
+	}
+}
