@@ -376,6 +376,7 @@ type change func(*node, *draft) (effect, error)
 // edit applies a change that reaches up to the offset end to the draft, which
 // it starts if need be. A change that ends at 0 needs none of the old contents. Lock takes the work lock.
 func (fs *filesystem) edit(h *handle, end uint64, lock func(*node), apply change) error {
+	h.mayBeClosed.Store(false)
 	h.view.changing.Add(1)
 	defer h.view.changing.Add(-1)
 	fs.collectBeside(h.node, h.view)

@@ -81,6 +81,8 @@ type handle struct {
 	leastEnd uint64
 	// unreported says that mappings have written since its last close or fsync. It is changed under the work lock.
 	unreported atomic.Bool
+	// mayBeClosed says that a close has followed its open, and every call that has changed the file through it.
+	mayBeClosed atomic.Bool
 	// released says that the kernel has released it.
 	released atomic.Bool
 	// finished says that its last read was at the end, or was of the whole file, as far as the mount has heard.
@@ -441,6 +443,7 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	}
 	h := fs.handles.get(in.Fh)
 	h.view.endWritingBy(in.Pid)
+	h.mayBeClosed.Store(true)
 	if h.writes() && h.reads() {
 		fs.closedMappers.Store(h, nil)
 	}

@@ -239,19 +239,35 @@ func (m *Mount) Run(ctx context.Context) (err error) {
 		case <-unmounted:
 		case <-time.After(lingerTime):
 			if busy.Load() || len(m.fs.handles.all()) > 0 {
-				return fmt.Errorf("%s was still in use; what was written and neither closed nor synced is lost", m.dir)
+				return m.errStillInUse()
 			}
 			return nil // another mount namespace has a copy, which nobody is using
 		}
 	}
-	// The kernel drops the releases that it had not yet sent.
-	open := m.fs.handles.drain()
+	return m.releaseClosedFiles()
+}
+
+func (m *Mount) errStillInUse() error {
+	return fmt.Errorf("%s was still in use; what was written and neither closed nor synced is lost", m.dir)
+}
+
+// releaseClosedFiles makes up for the releases that the kernel had not sent when it ended the connection.
+// A forced unmount ends that under files which are still being written. Those are left as by a mount that dies.
+func (m *Mount) releaseClosedFiles() (err error) {
+	open, isBusy := m.fs.handles.drain(), m.fs.isOnItsDirectory()
+	inUse := map[*node]bool{}
 	for _, h := range open {
 		h.released.Store(true)
 		h.view.endWriting()
+		if h.writes() && (isBusy || !h.mayBeClosed.Load()) {
+			inUse[h.node] = true
+			err = m.errStillInUse()
+		}
 	}
 	for _, h := range open {
-		err = errors.Join(err, m.fs.release(h))
+		if !inUse[h.node] {
+			err = errors.Join(err, m.fs.release(h))
+		}
 	}
 	return err
 }

@@ -76,3 +76,28 @@ func TestMountingClearsAKilledMountThatHadACache(t *testing.T) {
 	r.shell(m, 0, fmt.Sprintf("grep -c ' %s ' /proc/self/mountinfo", m.dir), "1")
 	r.ok(stop())
 }
+
+func TestAForcedUnmountSavesAndLocksNoOpenFile(t *testing.T) {
+	mounttest.NeedRoot(t, "to force an unmount")
+	for _, flags := range []int{unix.MNT_FORCE, unix.MNT_FORCE | unix.MNT_DETACH} {
+		r := newRig(t)
+		r.makeVault("v")
+		r.needLoopDevices()
+		m, stop := r.mountOn(mounttest.Dir(t), 0)
+		r.ok(m.write("f", "whole"))
+		must(r.openWith(m.path("f"), os.O_WRONLY|os.O_TRUNC).WriteString("half"))
+		must(r.open(m.path("v/half")).WriteString("half"))
+		empty := r.open(m.path("v/empty"))
+		if flags == unix.MNT_FORCE {
+			r.ok(closeCopy(empty))
+		}
+		_ = unix.Unmount(m.dir, flags) // it ends the connection even if the mount is busy
+		gatewaytest.Eventually(t, "the mount ends", m.fs.cell.closed.Load)
+		if stop() == nil {
+			t.Error("the mount reports no loss")
+		}
+		_ = unix.Unmount(m.dir, unix.MNT_DETACH) // it may be gone
+		r.holds(r.mount().path("f"), "whole")
+		r.expectUnlocked("v/half", "v/empty")
+	}
+}
