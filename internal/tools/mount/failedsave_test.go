@@ -2,6 +2,7 @@ package mount
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -227,4 +228,54 @@ func TestADeadMountsDepositIsLockedUnlessItHadMoreToSave(t *testing.T) {
 	if r.isLocked("v/part") {
 		t.Error("half a deposit is locked")
 	}
+}
+
+func TestAVaultDoesNotLockWhatFollowsAFailedClose(t *testing.T) {
+	r := newRig(t)
+	r.makeVault("v")
+	m := r.mount()
+	for name, goesOn := range map[string]bool{"v/given up": false, "v/finished": true} {
+		file := r.open(m.path(name))
+		must(file.WriteString("half"))
+		r.ok(os.Rename(r.storeDir, r.storeDir+".away"))
+		r.want(closeCopy(file), syscall.EIO)
+		r.ok(os.Rename(r.storeDir+".away", r.storeDir))
+		if goesOn {
+			must(file.WriteString("rest"))
+		}
+		if err := file.Close(); (err == nil) != goesOn {
+			t.Errorf("the last close of %s gave %v", name, err)
+		}
+	}
+	r.awaitReleases(m)
+	r.expectUnlocked("v/given up")
+	r.awaitLock("v/finished")
+}
+
+func TestAFailedCloseInAnOutageDropsNoOtherWritersChanges(t *testing.T) {
+	r := newRig(t)
+	there := r.mount()
+	r.ok(there.write("log", ""))
+	m := r.mountWith(r.dialImpatiently(), 0)
+	lasting, brief := r.openWith(m.path("log"), os.O_WRONLY|os.O_APPEND), r.openWith(m.path("log"), os.O_WRONLY|os.O_APPEND)
+	must(lasting.WriteString("one "))
+	must(brief.WriteString("two"))
+	r.awaitAsking(m, brief)
+	n := m.nodeOf(lasting)
+	haste.Store(int64(Patience))
+	defer haste.Store(0)
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(call meta.Call) bool { return call.Op == meta.OpSetAttr || call.Op == meta.OpUsage }) {
+			return gatewaytest.NoMajority
+		}
+		return gatewaytest.Answered
+	})
+	r.want(brief.Close(), syscall.EIO)
+	gatewaytest.Eventually(t, "it is released", func() bool { return len(n.openHandles()) == 1 })
+	n.work.Lock() // the release has it until it has tried to save
+	r.cell.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.Answered })
+	haste.Store(0)
+	n.work.Unlock()
+	r.ok(lasting.Close())
+	r.holds(there.path("log"), "one two")
 }

@@ -307,6 +307,9 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 		closeHandle(h.session, n.inode, h.id)
 		return nil, syscall.ESTALE
 	}
+	if h.writes() && len(n.viewsWith((*handle).writes)) > 0 {
+		fs.mayBeInVault(n) // in an outage it would count as a deposit, and one writer's failure would drop the other's changes
+	}
 	h.attach()
 	n.work.Lock()
 	defer n.work.Unlock()

@@ -29,7 +29,7 @@ type progress struct {
 	// finishedIn is the cell's handle with which it made the file, or last finished.
 	finishedIn uint64
 	// failedChange is why its latest change failed, unless that asked for what no file can hold.
-	// failedSync is why its latest fsync failed, unless a change has followed.
+	// failedSync is why its latest fsync or close failed, unless a change has followed.
 	failedChange, failedSync error
 	// marked says that the cell has answered the mark since the last save was sent, and retrying that keepMarked's tries go on.
 	marked, retrying bool
@@ -142,7 +142,7 @@ func (fs *filesystem) noteSaved(writers []*handle, isPart bool) {
 	}
 }
 
-// noteSync follows an fsync that was tried.
+// noteSync follows an fsync that was tried, or a close that failed and may not have been the last.
 func (fs *filesystem) noteSync(h *handle, err error) {
 	h.progress.failedSync = err
 	h.progress.synced = h.progress.synced || err == nil

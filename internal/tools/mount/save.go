@@ -28,7 +28,7 @@ func (fs *filesystem) save(h, closing *handle) error {
 	if err == nil {
 		err = fs.commitFor(h, closing)
 	}
-	if closing == nil {
+	if closing == nil || err != nil {
 		fs.noteSync(h, err)
 	}
 	return err
