@@ -20,7 +20,7 @@ A list of writes has the mtime of its save. Another one has been set since, and 
 
 Up to ten bytes in a list.
 
-## What remains
+## What the first fix left
 
 A save that replaces the file has no list, and the cell may date one that is not the owner's. A time that is set after those, or before the other's save, is still replaced.
 
@@ -30,4 +30,18 @@ A save that replaces the file has no list, and the cell may date one that is not
 
 ## Attacked
 
-A time that is set after a rewrite is still replaced, as the script in `test/known` now shows.
+A time that is set after a rewrite was still replaced.
+
+## The second fix
+
+A list also says when its mtime was decided, so a time that was set before the other's save stands if it was set after this mount's last write. That compares two machines' clocks, and costs up to ten more bytes.
+Where a save records no mtime, one stands if no write of that save can have given it: it is over 2 s older than the replaced contents or the recorded write, or as far in the future.
+
+A replacing save does not say when its time was set, so that counts as set at the save. If this mount wrote between the two, a local disk would show the write's time instead.
+
+Test: `TestAMergeKeepsALaterMtimeWhateverSaveCameWithIt`, six of whose twelve cases fail without the fix.
+
+## What remains
+
+A time between the former mtime and the present is still replaced after such a save, as the script in `test/known` shows. The cell then holds the same as if the other had written at that time and saved later.
+Letting it stand would hide the merge from whoever goes by the mtime. A list for every save would end it for mounts, at one more object in the store for each file. That was not built.

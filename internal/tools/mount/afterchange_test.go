@@ -107,3 +107,40 @@ func TestAMergeKeepsAnMtimeThatWasSetAfterEveryWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestAMergeKeepsALaterMtimeWhateverSaveCameWithIt(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	// This mount appends (a). The other writes (w), sets the mtime (t) and closes (c).
+	for _, c := range []struct {
+		uid, flags int
+		steps      string
+		stands     bool
+	}{
+		{0, os.O_TRUNC, "awct", true}, {0, os.O_TRUNC, "awtc", true}, {0, os.O_TRUNC, "awc", false}, {0, os.O_TRUNC, "wac", false}, {0, os.O_TRUNC, "awcta", false},
+		{0, 0, "awtc", true}, {0, 0, "watc", true}, {0, 0, "wtac", false},
+		{1000, 0, "awct", true}, {1000, 0, "awtc", true}, {1000, 0, "wtac", false}, {1000, 0, "wac", false},
+	} {
+		name := fmt.Sprint(c)
+		r.ok(errors.Join(here.write(name, "...."), os.Chmod(here.path(name), 0o666)))
+		mine, other := r.openWith(here.path(name), os.O_WRONLY|os.O_APPEND), r.openAs(c.uid, there.path(name), os.O_WRONLY|c.flags)
+		for _, step := range c.steps {
+			switch step {
+			case 'a':
+				must(mine.WriteString("A"))
+				r.awaitAsking(here, mine)
+			case 'w':
+				must(other.WriteString("BB"))
+			case 't':
+				r.ok(os.Chtimes(other.Name(), firstTime, firstTime))
+			case 'c':
+				r.ok(other.Close())
+			}
+		}
+		theirs := must(os.Stat(other.Name())).ModTime()
+		r.ok(mine.Close())
+		if after := must(os.Stat(other.Name())).ModTime(); after.Equal(theirs) != c.stands {
+			t.Errorf("%+v: it was dated %v, and is now %v", c, theirs, after)
+		}
+	}
+}

@@ -78,6 +78,8 @@ type draft struct {
 	base client.Content
 	// atime counts only if keep says so.
 	mtime, atime int64
+	// decided is when it got that mtime.
+	decided int64
 	// blank says that the contents are all zeros, and so need no blob.
 	blank bool
 	// handle is the one to store it through, and author the user to store it as.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -43,6 +44,8 @@ type laterTimes struct {
 	mtime int64
 	// withSave says that the mtime has changed since then too, but so have the contents. Only their history can say why.
 	withSave bool
+	// replaced is no later than the save of the contents which that one replaced.
+	replaced int64
 }
 
 // note follows a change of the attributes that the cell shows. In doubt the draft's own change
@@ -51,6 +54,7 @@ func (t *laterTimes) note(before, after *meta.Attr) {
 	if before.Size != after.Size || before.Digest != after.Digest || before.Locator != after.Locator {
 		t.set &^= meta.SetMtime // the merge will date the draft
 		t.withSave = t.checked == t.changes
+		t.replaced = min(before.Mtime, before.Ctime)
 	} else if t.checked == t.changes && before.Mtime != after.Mtime {
 		t.set |= meta.SetMtime
 		t.mtime = after.Mtime
@@ -83,13 +87,26 @@ func (n *node) draftToSave() *draft {
 	return n.later.over(*n.draft)
 }
 
-// mtimeOfSave returns the one that the draft's save will give a file, or 0 if the cell may date that itself.
-func (fs *filesystem) mtimeOfSave(n *node, base *meta.Attr) int64 {
+// datesOfSave leaves out the mtime if the cell may date the draft's save itself, and that will stand.
+func (fs *filesystem) datesOfSave(n *node) contents.Dates {
 	d := n.draftToSave()
-	if !fs.maySetTimes(d.author, n) {
-		return 0
+	if fs.maySetTimes(d.author, n) || fs.shared && d.keep&meta.SetMtime != 0 {
+		return contents.Dates{Mtime: d.mtime, Decided: d.decided}
 	}
-	return d.mtime
+	return contents.Dates{Decided: d.decided}
+}
+
+// wasSetAfter reports whether a file's mtime was set after some moment, which came before its last save. That has some dates.
+// If they lack the mtime, only one that no write can have given is known to have been set, and it counts as set with the save.
+func (t *laterTimes) wasSetAfter(moment int64, file *meta.Attr, saved contents.Dates) bool {
+	switch saved.Mtime {
+	case 0:
+		return file.Mtime < cmp.Or(saved.Decided, t.replaced)-int64(maxSkew) || file.Mtime > file.Ctime+int64(maxSkew)
+	case file.Mtime:
+		return saved.Mtime != saved.Decided && saved.Decided > moment
+	default:
+		return true
+	}
 }
 
 // maySetTimes takes nil for the certificate's user.
@@ -138,6 +155,7 @@ func (n *node) stamp() int64 {
 // date is stamp for a change of a draft's contents, or of its mtime to the present. It needs mu.
 func (n *node) date(d *draft) {
 	d.mtime = n.stamp()
+	d.decided = d.mtime
 	d.keep &^= meta.SetMtime
 	n.later.supersede(meta.SetMtime)
 }
@@ -146,13 +164,13 @@ func (n *node) date(d *draft) {
 func (n *node) setMergedDraft(d *draft, history contents.History) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	now := n.stamp()
-	if d.keep&meta.SetMtime == 0 {
-		d.mtime = now
-	}
-	if n.later.withSave && d.base == contentOf(&n.attr) && history.IsRedated(&n.attr) {
+	if n.later.withSave && d.base == contentOf(&n.attr) && n.later.wasSetAfter(d.decided, &n.attr, history.Dates) {
 		n.later.set |= meta.SetMtime
 		n.later.mtime = n.attr.Mtime
+	}
+	now := n.stamp()
+	if n.later.over(*d).keep&meta.SetMtime == 0 {
+		d.mtime, d.decided = now, now
 	}
 	n.draft = d
 }
@@ -241,7 +259,7 @@ func (n *node) applyToDraft(request *meta.Request, deferred meta.Set) {
 	d := *n.draft
 	if request.Set&meta.SetMtime != 0 {
 		d.mtime = request.Mtime
-		n.stamp()
+		d.decided = n.stamp()
 		n.later.supersede(meta.SetMtime)
 	} else if request.Set&meta.SetMtimeNow != 0 {
 		n.date(&d)

@@ -30,8 +30,16 @@ type History struct {
 	filled int64
 	// writes are sorted, and do not overlap.
 	writes []savedWrite
-	// mtime is the one that the last save gave the file, or 0 if that is not known.
-	mtime int64
+	// Dates are those of the last save.
+	Dates Dates
+}
+
+// Dates say how a save came by its mtime. Each is 0 if it is not known.
+type Dates struct {
+	// Mtime is the one that it gave the file.
+	Mtime int64
+	// Decided is when its draft was last written or merged, or had its mtime set.
+	Decided int64
 }
 
 // savedWrite is some bytes, and the last save that wrote them.
@@ -72,9 +80,6 @@ func HistoryOf(store *blob.Store, file *meta.Attr) (History, error) {
 func (h History) IsLost(file *meta.Attr) bool {
 	return h.forgotten != 0 && h.forgotten == saveOf(file.Locator)
 }
-
-// IsRedated reports whether the mtime of the file whose history this is has been set since its last save.
-func (h History) IsRedated(file *meta.Attr) bool { return h.mtime != 0 && h.mtime != file.Mtime }
 
 // ReachesBackTo reports whether every save since some contents has changed the file in place, or added to it.
 func (h History) ReachesBackTo(older *meta.Attr) bool {
@@ -137,9 +142,9 @@ func (h History) WrittenSince(base, newer client.Content) (written Extents) {
 	return written
 }
 
-// HistoryAfter returns what to store with a draft of some size and mtime that is to replace what a file points at.
+// HistoryAfter returns what to store with a draft of some size and dates that is to replace what a file points at.
 // That is nil if HistoryOf would say as much without, as for every file that is written from start to end and saved once.
-func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size, mtime int64) []byte {
+func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size int64, dates Dates) []byte {
 	if e.untracked {
 		return nil
 	}
@@ -161,7 +166,7 @@ func (e *Edits) HistoryAfter(store *blob.Store, file *meta.Attr, size, mtime int
 	}
 	written.Add(Extent{size, int64(file.Size)}) // whatever fills that again is new
 	h.add(written, file.Version)
-	h.mtime = mtime
+	h.Dates = dates
 	return h.encode()
 }
 
@@ -201,7 +206,7 @@ func joined(writes []savedWrite) (fewer []savedWrite) {
 }
 
 // encode gives triples of varints: began, forgotten and filled, and then each write's distance from the one before, its length and its save.
-// The mtime may follow.
+// The two dates follow, though a stored list may lack them.
 func (h History) encode() (stored []byte) {
 	numbers := []uint64{h.began, h.forgotten, uint64(h.filled)}
 	var end int64
@@ -209,9 +214,7 @@ func (h History) encode() (stored []byte) {
 		numbers = append(numbers, uint64(w.Start-end), uint64(w.End-w.Start), w.save)
 		end = w.End
 	}
-	if h.mtime != 0 {
-		numbers = append(numbers, uint64(h.mtime))
-	}
+	numbers = append(numbers, uint64(h.Dates.Mtime), uint64(h.Dates.Decided))
 	for _, number := range numbers {
 		stored = binary.AppendUvarint(stored, number)
 	}
@@ -228,15 +231,16 @@ func decodeHistory(stored []byte) (h History, ok bool) {
 		numbers = append(numbers, number)
 		stored = stored[length:]
 	}
-	if len(numbers) < 3 || len(numbers)%3 == 2 {
+	if len(numbers) < 3 {
 		return h, false
 	}
 	h = History{began: numbers[0], forgotten: numbers[1], filled: int64(numbers[2])}
-	if last := len(numbers) - 1; last%3 == 0 {
-		h.mtime, numbers = int64(numbers[last]), numbers[:last]
-	}
+	var dates [2]uint64
+	inTriples := len(numbers) - len(numbers)%3
+	copy(dates[:], numbers[inTriples:])
+	h.Dates = Dates{Mtime: int64(dates[0]), Decided: int64(dates[1])}
 	var end int64
-	for triple := range slices.Chunk(numbers[3:], 3) {
+	for triple := range slices.Chunk(numbers[3:inTriples], 3) {
 		start := end + int64(triple[0])
 		w := savedWrite{Extent{start, start + int64(triple[1])}, triple[2]}
 		if w.Start < end || w.End <= w.Start {
