@@ -23,3 +23,4 @@ That one read. In a vault, a writer whose child's close fails, and who changes n
 ## Test
 
 `TestAVaultDoesNotLockWhatFollowsAFailedClose` and `TestAFailedCloseInAnOutageDropsNoOtherWritersChanges` in `internal/tools/mount`, each seen to fail without its half of the fix.
+`TestAVaultDoesNotLockWhatAFailedDepositLeaves` expected such a draft to pass to a bystander, whose close could then have saved it as whole. It now demands that the draft is dropped.

@@ -83,7 +83,8 @@ func TestAVaultDoesNotLockWhatAFailedDepositLeaves(t *testing.T) {
 		r.want(r.withoutStore(m, func() error { return m.write("v/store", "text") }), syscall.EIO)
 		bystander := r.open(m.path("v/shared"))
 		r.want(m.write("v/shared", tooMuch), syscall.ENOSPC)
-		r.want(bystander.Close(), syscall.ENOSPC)
+		gatewaytest.Eventually(t, "the failed writer's release drops its draft", func() bool { return !m.nodeOf(bystander).hasDraft() })
+		r.ok(bystander.Close())
 		r.awaitReleases(m)
 		r.holds(m.path("v/quota"), "") // its maker looks at it
 
