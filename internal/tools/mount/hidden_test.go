@@ -71,3 +71,32 @@ func TestAHiddenRewriteOfTheSameSizeAndTimeIsNotCutOff(t *testing.T) {
 	r.ok(os.Chtimes(admin.path("f"), mtime, mtime))
 	r.want(file.Truncate(0), syscall.ESTALE)
 }
+
+func TestItsOwnMountsRenameIsNoRewriteOfAHiddenFile(t *testing.T) {
+	for rewrites, outcome := range map[bool]error{false: nil, true: syscall.ESTALE} {
+		r := newRig(t)
+		admin, user := othersFile(r, 0o622)
+		r.ok(os.Chmod(admin.dir, 0o777))
+		file, mtime := r.openWith(user.path("f"), os.O_WRONLY), must(os.Stat(admin.path("f"))).ModTime()
+		r.ok(os.Rename(user.path("f"), user.path("g")))
+		if rewrites {
+			r.ok(admin.write("g", "new"))
+			r.ok(os.Chtimes(admin.path("g"), mtime, mtime))
+		}
+		r.ok(os.Rename(user.path("g"), user.path("h")))
+		r.want(file.Truncate(0), outcome)
+	}
+}
+
+func TestItsOwnMountsUnlinkIsNoRewriteOfAHiddenFile(t *testing.T) {
+	r := newRig(t)
+	admin, user := othersFile(r, 0o622)
+	r.ok(os.Chmod(admin.dir, 0o777))
+	r.ok(os.Link(admin.path("f"), admin.path("g")))
+	file := r.openWith(user.path("f"), os.O_WRONLY|os.O_TRUNC)
+	must(file.WriteString("text"))
+	r.ok(file.Sync())
+	r.ok(os.Remove(user.path("g")))
+	r.ok(file.Truncate(0))
+	r.ok(file.Close())
+}

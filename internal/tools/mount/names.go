@@ -146,7 +146,7 @@ func (fs *filesystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte
 
 func (fs *filesystem) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	fs.resumeBefore(header.NodeId)
-	_, err := fs.ask(header, meta.Request{Op: meta.OpUnlink, Path: name})
+	err := fs.askAboutName(header, meta.Request{Op: meta.OpUnlink, Path: name})
 	if err == nil {
 		fs.sightings.forget(place{header.NodeId, name})
 	}
@@ -225,7 +225,7 @@ func (fs *filesystem) renameOverMeant(header *fuse.InHeader, request meta.Reques
 	if request.Flags == 0 && meta.CellOf(meant) == meta.CellOf(source) { // a request can name no inode of another cell
 		request.IfTarget = meant
 	}
-	_, err := fs.ask(header, request)
+	err := fs.askAboutName(header, request)
 	intoItself := source != header.NodeId && request.IfTarget != 0 && fs.tree.isWithin(request.ToAt, source)
 	if errors.Is(err, meta.Invalid) && request.IfTarget != 0 && !intoItself {
 		err = fs.renameAfterLook(header, request)
