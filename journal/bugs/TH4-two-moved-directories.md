@@ -30,4 +30,4 @@ Rules 5 have no list of moves. More moves than can be shown in 5 s may still fai
 
 ## Attacked
 
-On a busy machine the rename took 3 s after 300 later moves, and gave `ESTALE` after 1,500. That is RW7, which is open and has a script in `test/known`.
+On a busy machine the rename took 3 s after 300 later moves, and gave `ESTALE` after 1,500. That is [RW7](RW7-thousands-of-moves.md).

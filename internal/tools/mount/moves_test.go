@@ -85,3 +85,28 @@ func TestMovesElsewhereCauseNoCheckOfAKnownParent(t *testing.T) {
 		t.Errorf("%d bundles had a read about a directory that had not moved", checks.Load())
 	}
 }
+
+func TestARenameMeetsTwoDirectoriesThatWereMovedBeforeThousands(t *testing.T) {
+	const others = 4000
+	r := newRig(t)
+	plant := func(op meta.Op, path, to string) {
+		r.cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: op, Path: path, ToPath: to}})
+	}
+	for _, name := range []string{"old", "old/one", "old/two", "first", "second", "from", "to"} {
+		plant(meta.OpMkdir, name, "")
+	}
+	for i := range others {
+		plant(meta.OpMkdir, fmt.Sprint("from/", i), "")
+	}
+	m := r.mount()
+	move := func(from, to string) {
+		must(os.Stat(m.path(from)))
+		must(r.session.Do(t.Context(), &meta.Request{Op: meta.OpRename, Path: from, ToPath: to}))
+	}
+	move("old/one", "first/one")
+	move("old/two", "second/two")
+	for i := range others {
+		move(fmt.Sprint("from/", i), fmt.Sprint("to/", i))
+	}
+	r.ok(unix.Rename(m.path("first/one"), m.path("second/two")))
+}

@@ -65,7 +65,7 @@ func (fs *filesystem) expectRetry(inode uint64, p place, thread uint32) {
 }
 
 // finishMoveInto holds that second walk up at the new parent, until the kernel has been shown the move.
-// Any other move would fail the call, and nothing tells where that is going, so the kernel is shown them all.
+// Any other move would fail the call, and /proc may not tell where that is going, so the kernel is shown them all.
 func (fs *filesystem) finishMoveInto(parent uint64, thread uint32) {
 	move, found := fs.unshownMoves.take(witness{thread, parent})
 	if !found {
@@ -75,14 +75,34 @@ func (fs *filesystem) finishMoveInto(parent uint64, thread uint32) {
 	if n == nil || !fs.hasMoved(n) {
 		return
 	}
-	deadline := time.Now().Add(moveTime)
 	_ = fs.moves.catchUp(meta.CellOf(move.directory)) // at worst the kernel fails the call itself
-	for left := append([]unshownMove{move}, fs.tree.suspectsIn(meta.CellOf(move.directory))...); ; time.Sleep(retryTime) {
+	others := fs.inOrderOfNeed(fs.tree.suspectsIn(meta.CellOf(move.directory)), thread)
+	deadline := time.Now().Add(moveTime)
+	for left := append([]unshownMove{move}, others...); ; time.Sleep(retryTime) {
 		left = slices.DeleteFunc(left, func(move unshownMove) bool { return time.Now().After(deadline) || fs.showMove(move) })
 		if len(left) == 0 || fs.Cache > 0 || !fs.isOnItsDirectory() {
 			return
 		}
 	}
+}
+
+// inOrderOfNeed begins with the moves that a thread's call will meet, since there may be no time for all. A walk of its paths finds those.
+func (fs *filesystem) inOrderOfNeed(moves []unshownMove, thread uint32) []unshownMove {
+	if len(moves) <= fewMoves {
+		return moves
+	}
+	for _, path := range callOf(thread).paths() {
+		fs.inWalkersTurn(func(ctx context.Context) { _ = fs.runWalker(ctx, []string{path}) }) // it need not end at a directory
+	}
+	var met, rest []unshownMove
+	for _, move := range moves {
+		if n := fs.nodes.get(move.directory); n != nil && fs.hasMoved(n) {
+			met = append(met, move)
+		} else {
+			rest = append(rest, move)
+		}
+	}
+	return append(met, rest...)
 }
 
 // showMove makes one try for a directory that may have moved, and reports whether no other is needed or of any use.
@@ -137,25 +157,31 @@ func (fs *filesystem) showPlace(n *node) bool {
 // walkTo has the kernel look up a directory, and any name in it, if that is still needed once its turn has come. If it succeeds it returns
 // the parent of each directory on the way. It leaves the lookups to another process. One that waited for its own mount could not be killed.
 func (fs *filesystem) walkTo(directory uint64, name string, isNeeded func() bool) (parents map[uint64]uint64) {
+	fs.inWalkersTurn(func(ctx context.Context) {
+		if !isNeeded() || !fs.isOnItsDirectory() {
+			return
+		}
+		steps, passed, err := fs.stepsTo(directory)
+		if name != "" {
+			steps = append(steps, "./"+name)
+		}
+		if err == nil && fs.runWalker(ctx, steps) == nil {
+			parents = passed
+		}
+	})
+	return parents
+}
+
+// inWalkersTurn runs a walk, unless its turn does not come within moveTime.
+func (fs *filesystem) inWalkersTurn(run func(context.Context)) {
 	ctx, cancel := context.WithTimeout(context.Background(), moveTime)
 	defer cancel()
 	select {
 	case fs.moving <- struct{}{}:
 		defer func() { <-fs.moving }()
+		run(ctx)
 	case <-ctx.Done():
-		return nil
 	}
-	if !isNeeded() || !fs.isOnItsDirectory() {
-		return nil
-	}
-	steps, parents, err := fs.stepsTo(directory)
-	if name != "" {
-		steps = append(steps, "./"+name)
-	}
-	if err != nil || fs.runWalker(ctx, steps) != nil {
-		return nil
-	}
-	return parents
 }
 
 func (fs *filesystem) runWalker(ctx context.Context, steps []string) error {

@@ -127,6 +127,19 @@ func (c systemCall) isRename() bool {
 	return c.known && slices.Contains([]int{sysRename, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}, c.number)
 }
 
+// paths returns those of a rename, an open or a stat, as they lead this process to the same files.
+func (c systemCall) paths() []string {
+	switch {
+	case c.isRename() && c.number == sysRename:
+		return []string{c.pathAt(unix.AT_FDCWD, c.args[0]), c.pathAt(unix.AT_FDCWD, c.args[1])}
+	case c.isRename():
+		return []string{c.pathAt(int32(c.args[0]), c.args[1]), c.pathAt(int32(c.args[2]), c.args[3])}
+	case c.known && slices.Contains([]int{unix.SYS_OPENAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX}, c.number):
+		return []string{c.pathAt(int32(c.args[0]), c.args[1])}
+	}
+	return nil
+}
+
 func (c systemCall) isSeek() bool { return c.known && c.number == unix.SYS_LSEEK }
 
 func (c systemCall) seeksFromEnd() bool { return c.isSeek() && c.args[2] == unix.SEEK_END }
