@@ -27,7 +27,7 @@ It ends a `tail` that would have gone on once the other reader had closed the fi
 
 ## What remains
 
-A waiter that the mount cannot see, or whose process has two such descriptors, keeps its version and is not told.
+A waiter that the mount cannot see keeps its version and is not told. Linux names no handle and no position for an `fstat`, so that looks like one by any reader who is promised her version.
 
 ## Test
 
@@ -36,3 +36,8 @@ A waiter that the mount cannot see, or whose process has two such descriptors, k
 ## Attacked
 
 A `tail -f` also ends beside one that polls every 5 s, though both followed on 5b613b91. That is open.
+
+## The second fix
+
+A poll whose handle is in doubt, as in a process with two descriptors, now counts for the version. It moves no view on, but leads to the same `ESTALE`.
+`TestAWaiterWhoseProcessHasTwoDescriptorsIsTold` fails without that.

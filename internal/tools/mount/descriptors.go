@@ -33,12 +33,18 @@ func (fs *filesystem) positionsIn(thread uint32, n *node) (positions []int64) {
 	return positions
 }
 
-// hasWriteOnly reports whether any of them is write-only, which the mode of its link shows.
+// hasWriteOnly reports whether any of them is write-only.
 func (fs *filesystem) hasWriteOnly(thread uint32, n *node) bool {
-	return slices.ContainsFunc(fs.descriptorsIn(thread, n), func(descriptor uint64) bool {
-		link, err := os.Lstat(descriptorPath(thread, descriptor))
-		return err == nil && link.Mode()&0o600 == 0o200
-	})
+	return slices.ContainsFunc(fs.descriptorsIn(thread, n), func(descriptor uint64) bool { return hasMode(thread, descriptor, 0o200) })
+}
+
+// isOnReadOnly reports whether the call's first argument is a read-only descriptor.
+func (c systemCall) isOnReadOnly() bool { return hasMode(c.thread, c.args[0], 0o400) }
+
+// hasMode goes by a descriptor's link, whose mode shows its access.
+func hasMode(thread uint32, descriptor uint64, mode os.FileMode) bool {
+	link, err := os.Lstat(descriptorPath(thread, descriptor))
+	return err == nil && link.Mode()&0o600 == mode
 }
 
 // holdsWriter reports whether a reader's process has a descriptor of a write-only handle. /proc does not say of which handle one is,

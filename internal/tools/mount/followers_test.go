@@ -116,3 +116,22 @@ func TestAWaiterThatPollsSeldomHoldsNoOtherBack(t *testing.T) {
 		t.Errorf("the waiter still sees %d bytes", size)
 	}
 }
+
+func TestAWaiterWhoseProcessHasTwoDescriptorsIsTold(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	r.ok(there.write("log", "an old line"))
+	idle, waiter := r.openWith(here.path("log"), os.O_RDONLY), r.openWith(here.path("log"), os.O_RDONLY)
+	must(io.ReadAll(waiter))
+	r.ok(there.write("log", "new"))
+	for range 2 * pollsOfAWaiter {
+		must(waiter.Stat())
+	}
+	time.Sleep(waiterTime)
+	_, err := waiter.Stat()
+	r.want(err, syscall.ESTALE)
+	must(idle.Stat())
+	if got := string(must(io.ReadAll(idle))); got != "an old line" {
+		t.Errorf("the idle reader gets %q", got)
+	}
+}

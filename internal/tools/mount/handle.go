@@ -99,10 +99,7 @@ type handle struct {
 	besideWriteOnly *bool
 	// thread is the latest to have opened, written or synced it, and so is likely to have a descriptor of it.
 	thread atomic.Uint32
-	// polls counts its calls of fstat at the end of a replaced version, since that was last read. The work lock guards it.
-	polls int
-	// waitingSince is when those made it a waiter.
-	waitingSince time.Time
+	polling
 	// failure says why what was written through the handle is lost. The work lock guards it too.
 	failure error
 	// dropped says why changes were dropped under the locks that it has now, whoever wrote them.

@@ -59,6 +59,9 @@ func (fs *filesystem) notePageRequest(h *handle, thread uint32) {
 	for _, reader := range v.readers() {
 		reader.polls = 0
 	}
+	if kept := v.keptVersion(); kept != nil {
+		kept.unnamed.polls = 0
+	}
 	if v.hasPages.Swap(true) || v.keptVersion() == nil || !h.hasFinished() || !h.isOnlyReader() {
 		return
 	}
@@ -77,6 +80,13 @@ const pollsOfAWaiter = 2
 // waiterTime leaves other readers time to finish, or to prove waiters too.
 const waiterTime = 5 * time.Second
 
+// polling counts calls of fstat at the end of a replaced version, since that was last read. The work lock guards it.
+type polling struct {
+	polls int
+	// waitingSince is when those made their caller a waiter.
+	waitingSince time.Time
+}
+
 // noteStat moves a view on once all its readers are waiting at its end, as "tail -f" does. Its version will never grow.
 // The kernel can show no other to just one of them, so one that idle readers have held back for waiterTime gets ESTALE.
 func (fs *filesystem) noteStat(v *view, caller fuse.Caller) error {
@@ -89,7 +99,7 @@ func (fs *filesystem) noteStat(v *view, caller fuse.Caller) error {
 		return nil
 	}
 	call, h := callOf(caller.Pid), v.readerOf(caller)
-	if h == nil || h.access != meta.Read || !call.isStat() || call.position() < int64(kept.attr.Size) {
+	if !call.isStat() || call.position() < int64(kept.attr.Size) || !call.isOnReadOnly() {
 		return nil
 	}
 	if v.hasPages.Load() {
@@ -98,14 +108,18 @@ func (fs *filesystem) noteStat(v *view, caller fuse.Caller) error {
 	n := v.node
 	n.work.Lock()
 	defer n.work.Unlock()
-	h.polls++
-	if h.polls == pollsOfAWaiter {
-		h.waitingSince = time.Now()
+	p := &kept.unnamed
+	if h != nil && h.access == meta.Read {
+		p = &h.polling
 	}
-	if h.polls >= pollsOfAWaiter && !slices.ContainsFunc(v.readers(), func(h *handle) bool { return !fs.waitsAtEnd(h, kept) }) {
+	p.polls++
+	if p.polls == pollsOfAWaiter {
+		p.waitingSince = time.Now()
+	}
+	if p.polls >= pollsOfAWaiter && !slices.ContainsFunc(v.readers(), func(h *handle) bool { return !fs.waitsAtEnd(h, kept) }) {
 		n.retireIfReplaced()
 		v.follow()
-	} else if h.polls > 2*pollsOfAWaiter && time.Since(h.waitingSince) > waiterTime {
+	} else if p.polls > 2*pollsOfAWaiter && time.Since(p.waitingSince) > waiterTime {
 		return syscall.ESTALE
 	}
 	return nil

@@ -90,6 +90,8 @@ type version struct {
 	copy *contents.Copy
 	// unlike are the latest contents that have proved not to begin with these. The work lock guards it too.
 	unlike client.Content
+	// unnamed is that of the descriptors whose handles are in doubt.
+	unnamed polling
 }
 
 func (old *version) close() { old.copy.Close() }
