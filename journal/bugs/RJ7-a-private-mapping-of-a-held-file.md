@@ -20,14 +20,19 @@ That open gives `ESTALE` while a writer's process has a shared mapping of the fi
 
 Such a reader must open the file by name.
 
-## What remains
+## What the first fix left
 
 The writer may map the file after her open, or in another process than the one that opened it.
 
 ## Test
 
-`TestALockedFileThatAWriterHasMappedOpensOnlyByName` in `internal/tools/mount`, seen to fail without the fix.
+`TestALockedFileThatHasAWriterOpensOnlyByName` in `internal/tools/mount`, seen to fail without the fix.
 
 ## Attacked
 
-A writer who maps the file after her open still shows her unsaved text, as the script in `test/known` now shows.
+A writer who maps the file after her open still showed her unsaved text.
+
+## The second fix
+
+The open is the only call that the mount can refuse, so it now gives `ESTALE` beside every writer of the same pages. That deletes both exceptions.
+The cost is that plain reads through `/proc` or a bind mount of the file are refused too, until the writers have closed it.

@@ -58,15 +58,12 @@ func TestAnEarlierMappingLosesWhatIsWrittenToALockedFile(t *testing.T) {
 	})
 }
 
-func TestALockedFileThatIsOpenedByNoNameSharesNoWritersPages(t *testing.T) {
+func TestALockedFileThatHasAWriterOpensOnlyByName(t *testing.T) {
 	eachLock(t, func(r *rig, writer *os.File, lock func()) {
 		lock()
-		reader := r.openWith(fmt.Sprint("/proc/self/fd/", writer.Fd()), os.O_RDONLY)
-		pages, err := unix.Mmap(int(reader.Fd()), 0, page, unix.PROT_READ, unix.MAP_SHARED)
-		if err == nil {
-			r.ok(unix.Munmap(pages))
-		}
-		r.want(err, syscall.ENODEV)
+		_, err := os.ReadFile(fmt.Sprint("/proc/self/fd/", writer.Fd()))
+		r.want(err, syscall.ESTALE)
+		must(os.ReadFile(writer.Name()))
 	})
 }
 

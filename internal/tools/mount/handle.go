@@ -216,12 +216,9 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	fs.expireAttributes(h.view)
 	exposed, err := fs.sharesPagesWithWriters(h)
 	if exposed {
-		// The name now leads to another view. A reader that came by no name can only read past the pages.
-		// A private mapping would still show those, and cannot be refused by itself.
-		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
-		if !fs.turnedBack.triesAgain(refusedOpen{in.Pid, h.node.inode}) || fs.isMappedForWriting(h.view) {
-			err = syscall.ESTALE
-		}
+		// The name now leads to another view. A reader that came by no name could read past the pages,
+		// but a private mapping would still show those, and cannot be refused by itself.
+		err = syscall.ESTALE
 	}
 	if err == nil && in.Flags&syscall.O_TRUNC != 0 {
 		err = fs.resize(h, 0, byName)

@@ -25,13 +25,6 @@ func (fs *filesystem) mappingsIn(process uint32, n *node) (permissions []string)
 	return permissions
 }
 
-// isMappedForWriting reports whether some process is known to be able to change a view's pages with no call.
-func (fs *filesystem) isMappedForWriting(v *view) bool {
-	return slices.ContainsFunc(v.mappers(), func(h *handle) bool {
-		return slices.ContainsFunc(fs.mappingsIn(h.process, v.node), func(permissions string) bool { return strings.HasSuffix(permissions, "s") })
-	})
-}
-
 // staysBehind reports whether a lock is to leave a view its version: that is mapped, the file has been replaced, and
 // neither the locker nor anybody who writes or takes locks can be using the view. It needs the work lock.
 func (fs *filesystem) staysBehind(v *view, taken lock) bool {
