@@ -26,7 +26,7 @@ An earlier reader sees the text until the answer comes, or until Linux hands ove
 
 ## Test
 
-`TestAnEarlierMappingLosesWhatIsWrittenToALockedFile`, `TestALockedFileThatIsOpenedByNoNameSharesNoWritersPages` in `internal/tools/mount`. Each fails without the fix.
+`TestAnEarlierMappingLosesWhatIsWrittenToALockedFile`, `TestALockedFileThatHasAWriterOpensOnlyByName` in `internal/tools/mount`. Each fails without the fix.
 
 ## Attacked
 
