@@ -81,6 +81,8 @@ type handle struct {
 	leastEnd uint64
 	// unreported says that mappings have written since its last close or fsync. It is changed under the work lock.
 	unreported atomic.Bool
+	// mayBeClosed says that a close has followed its open, and every call that has changed the file through it.
+	mayBeClosed atomic.Bool
 	// released says that the kernel has released it.
 	released atomic.Bool
 	// finished says that its last read was at the end, or was of the whole file, as far as the mount has heard.
@@ -91,14 +93,13 @@ type handle struct {
 	opener fuse.Caller
 	// process opened it, and may outlive that thread. It is 0 if the handle only writes, or /proc hides the caller.
 	process uint32
-	// besideWriteOnly says whether that has a write-only descriptor of the file. It is nil if nobody has looked since one was opened. The node's mu guards it.
+	// writingOpener is the same for one that only writes.
+	writingOpener uint32
+	// besideWriteOnly says whether that has a write-only descriptor of the file. It is nil if nobody has looked since one was opened or released. The node's mu guards it.
 	besideWriteOnly *bool
 	// thread is the latest to have opened, written or synced it, and so is likely to have a descriptor of it.
 	thread atomic.Uint32
-	// polls counts its calls of fstat at the end of a replaced version, since that was last read. The work lock guards it.
-	polls int
-	// waitingSince is when those made it a waiter.
-	waitingSince time.Time
+	polling
 	// failure says why what was written through the handle is lost. The work lock guards it too.
 	failure error
 	// dropped says why changes were dropped under the locks that it has now, whoever wrote them.
@@ -215,12 +216,9 @@ func (fs *filesystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	fs.expireAttributes(h.view)
 	exposed, err := fs.sharesPagesWithWriters(h)
 	if exposed {
-		// The name now leads to another view. A reader that came by no name can only read past the pages.
-		// A private mapping would still show those, and cannot be refused by itself.
-		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
-		if !fs.turnedBack.triesAgain(refusedOpen{in.Pid, h.node.inode}) || fs.isMappedForWriting(h.view) {
-			err = syscall.ESTALE
-		}
+		// The name now leads to another view. A reader that came by no name could read past the pages,
+		// but a private mapping would still show those, and cannot be refused by itself.
+		err = syscall.ESTALE
 	}
 	if err == nil && in.Flags&syscall.O_TRUNC != 0 {
 		err = fs.resize(h, 0, byName)
@@ -303,6 +301,9 @@ func (fs *filesystem) open(v *view, caller fuse.Caller, access meta.Access) (*ha
 		closeHandle(h.session, n.inode, h.id)
 		return nil, syscall.ESTALE
 	}
+	if h.writes() && len(n.viewsWith((*handle).writes)) > 0 {
+		fs.mayBeInVault(n) // in an outage it would count as a deposit, and one writer's failure would drop the other's changes
+	}
 	h.attach()
 	n.work.Lock()
 	defer n.work.Unlock()
@@ -329,6 +330,8 @@ func (h *handle) noteOpener(caller fuse.Caller) {
 	h.thread.Store(caller.Pid)
 	if h.reads() {
 		h.process = processOf(caller)
+	} else {
+		h.writingOpener = processOf(caller)
 	}
 }
 
@@ -437,6 +440,7 @@ func (fs *filesystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	}
 	h := fs.handles.get(in.Fh)
 	h.view.endWritingBy(in.Pid)
+	h.mayBeClosed.Store(true)
 	if h.writes() && h.reads() {
 		fs.closedMappers.Store(h, nil)
 	}

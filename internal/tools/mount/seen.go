@@ -26,6 +26,8 @@ type sight struct {
 	// unseen covers what other clients have written up to the contents named by basis, and it has not been shown. It may not change those bytes.
 	unseen contents.Extents
 	basis  meta.Attr
+	// unfetched covers those of the unseen bytes that its view has not got through any other handle either. No mapping has been shown them.
+	unfetched contents.Extents
 	// cutOff covers the unseen bytes that the draft has cut off. They are back if that is dropped.
 	cutOff contents.Extents
 	// misled says that a merge has moved appended bytes, from movedFrom on, which it may have read.
@@ -42,6 +44,7 @@ func (h *handle) miss(changes contents.Extents) {
 	}
 	for _, changed := range changes {
 		h.unseen.Cover(changed)
+		h.unfetched.Cover(changed)
 		if h.view.latest.handle == h {
 			h.view.latest.unseen.Cover(changed)
 		}
@@ -93,6 +96,9 @@ func (fs *filesystem) noteRead(h *handle, shown contents.Extent, thread uint32) 
 		if !other.reads() {
 			other.readByProcess.Cover(shown)
 		}
+		if v.kept == nil && other.view == v {
+			other.unfetched.Remove(shown)
+		}
 		if v.kept == nil && other.unseen.Overlaps(shown) && fs.readsFor(h, other) {
 			other.unseen.Remove(shown)
 		}
@@ -103,7 +109,7 @@ func (fs *filesystem) noteRead(h *handle, shown contents.Extent, thread uint32) 
 }
 
 // readsFor reports whether a handle's reads count as a writer's. One that cannot read goes by those of its process, or by all if that is hidden.
-// If its latest user has ended, it goes by those of any process that may have it.
+// If its latest user has ended, it goes by those of any process that has it.
 func (fs *filesystem) readsFor(h, writer *handle) bool {
 	if writer.reads() {
 		return writer == h
@@ -111,7 +117,7 @@ func (fs *filesystem) readsFor(h, writer *handle) bool {
 	if process := writer.usingProcess(); process != 0 {
 		return process == h.process
 	}
-	return !isSeen(writer.thread.Load()) || h.process == 0 || fs.isBesideWriteOnly(h)
+	return !isSeen(writer.thread.Load()) || h.process == 0 || fs.holdsWriter(h, writer)
 }
 
 // usingProcess returns the latest to have opened, written or synced it, or 0.
@@ -145,11 +151,7 @@ func (h *handle) noteOpen() {
 	defer h.node.mu.Unlock()
 	h.sight = sight{basis: h.view.saved()}
 	h.broken = nil
-	if !h.reads() {
-		for _, other := range h.node.handles {
-			other.besideWriteOnly = nil
-		}
-	}
+	h.forgetDescriptors()
 }
 
 // acceptSynced lets a handle write to the version that it has synced, except where it has read an older one, or still can.
@@ -193,6 +195,13 @@ func (h *handle) hasNotSeen(changed contents.Extent) bool {
 	h.node.mu.Lock()
 	defer h.node.mu.Unlock()
 	return h.unseen.Overlaps(changed)
+}
+
+// hasNotFetched is hasNotSeen for a mapping's changes, which the kernel may send through another handle than fetched their page.
+func (h *handle) hasNotFetched(changes contents.Extents) bool {
+	h.node.mu.Lock()
+	defer h.node.mu.Unlock()
+	return slices.ContainsFunc(changes.Within(h.unfetched), h.unseen.Overlaps)
 }
 
 // refuseUnseen returns the error for such a change. updateKernelInChange must come after it.
