@@ -13,3 +13,5 @@ To carry the folder's noted revocations into the new log would have mended neith
 **Cost.** After the loss of all the first cell's data, users need new certificates, as they do after an import. A copy of a folder from before the beginning has no note, so there `begin` has only the operator's word that the cell is new.
 
 **Test.** `deploy.TestAClustersFirstCellDoesNotBeginASecondTime`.
+
+**Attacked (SA1).** Independent testing found that the folder of a deployment which 0.5.0 laid out gets no note, unless `--apply` or `--watch` is run. So a noted revocation now counts as one (`deploy.TestAFolderThatHasNotedARevocationDoesNotBeginItsFirstCell`). In such a folder with neither, `begin` still has only the operator's word.

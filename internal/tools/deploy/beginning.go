@@ -64,11 +64,16 @@ func (f Folder) Begin(cell string) (until time.Time, err error) {
 		return until, err
 	}
 	defer unlock()
-	if cell == layout.Cells[0].Name && warden.BeginningIn(string(f), cell).Founded {
+	if cell == layout.Cells[0].Name && f.showsBeginningOfFirst(cell) {
 		return until, fmt.Errorf("%s has begun before: mount its disks, or run `ledgerline recover`. If its data is lost, %s", cell, warden.StartAnew)
 	}
 	until = time.Now().Add(warden.PermitLasts)
 	return until, f.inAllOrders(func(dir string) error { return warden.PermitAgain(dir, cell, until) })
+}
+
+// showsBeginningOfFirst also goes by the revocations, which only a running cluster takes. An earlier release's deployment has no note.
+func (f Folder) showsBeginningOfFirst(cell string) bool {
+	return warden.BeginningIn(string(f), cell).Founded || f.has(revokedDir)
 }
 
 // inAllOrders takes the folder itself last, so that it shows whether all its machines' are done.

@@ -9,8 +9,7 @@ import (
 	"ledgerline/internal/daemon/warden"
 )
 
-// It alone is sure to have every revocation, and leads to the other cells' volumes.
-func TestAClustersFirstCellDoesNotBeginASecondTime(t *testing.T) {
+func folderOfTwoCells(t *testing.T) (Folder, *cluster.Layout) {
 	layout, err := cluster.Local(cluster.Shape{Cells: 2, Gateways: 1, Variants: cluster.DefaultPlan().Variants})
 	if err != nil {
 		t.Fatal(err)
@@ -18,20 +17,43 @@ func TestAClustersFirstCellDoesNotBeginASecondTime(t *testing.T) {
 	for i := range layout.Cells {
 		layout.Cells[i].RatedLoad = 1000
 	}
+	f := Folder(t.TempDir())
+	if err := errors.Join(layout.ChoosePorts(), layout.Write(f.path(LocalLayoutName))); err != nil {
+		t.Fatal(err)
+	}
+	return f, layout
+}
+
+// It alone is sure to have every revocation, and leads to the other cells' volumes.
+func TestAClustersFirstCellDoesNotBeginASecondTime(t *testing.T) {
 	for cell, mayBeginAgain := range map[string]bool{"cell-0": false, "cell-1": true} {
-		f := Folder(t.TempDir())
-		err := errors.Join(layout.ChoosePorts(), layout.Write(f.path(LocalLayoutName)))
+		f, layout := folderOfTwoCells(t)
 		_, firstTime := f.Begin(cell)
-		if err := errors.Join(err, firstTime, f.NoteFounding(cell)); err != nil {
+		if err := errors.Join(firstTime, f.NoteFounding(cell)); err != nil {
 			t.Fatal(err)
 		}
 		advice := warden.CheckData(string(f), layout)
 		if advice == nil || strings.Contains(advice.Error(), "ledgerline begin") != mayBeginAgain {
 			t.Errorf("without the data of %s, the advice is: %v", cell, advice)
 		}
-		_, err = f.Begin(cell)
+		_, err := f.Begin(cell)
 		if (err == nil) != mayBeginAgain || warden.BeginningIn(string(f), cell).Founded == mayBeginAgain {
 			t.Errorf("beginning %s again gave %v, and left %+v", cell, err, warden.BeginningIn(string(f), cell))
 		}
+	}
+}
+
+// Nothing gives the folder of an earlier release's deployment the note that its cells have begun, but `--apply` and `--watch`.
+func TestAFolderThatHasNotedARevocationDoesNotBeginItsFirstCell(t *testing.T) {
+	f, _ := folderOfTwoCells(t)
+	if err := f.NoteRevoked([]string{"0123"}); err != nil {
+		t.Fatal(err)
+	}
+	_, err := f.Begin("cell-0")
+	if left := warden.BeginningIn(string(f), "cell-0"); err == nil || !left.PermittedUntil.IsZero() {
+		t.Errorf("beginning the first cell gave %v, and left %+v", err, left)
+	}
+	if _, err := f.Begin("cell-1"); err != nil {
+		t.Error(err)
 	}
 }
