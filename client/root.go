@@ -175,7 +175,7 @@ func (t *trip) refuseTakenName(ctx context.Context, from *cell, taken *meta.Attr
 		}
 	}
 	if cmp.Or(t.IfInode, source.Inode) != source.Inode || cmp.Or(t.IfVersion, source.Version) != source.Version ||
-		cmp.Or(t.IfTarget, h.entry.Inode) != h.entry.Inode || cmp.Or(t.IfTargetVersion, h.entry.Version) != h.entry.Version {
+		r.Op == meta.OpRename && (cmp.Or(t.IfTarget, h.entry.Inode) != h.entry.Inode || cmp.Or(t.IfTargetVersion, h.entry.Version) != h.entry.Version) {
 		return meta.VersionMismatch
 	}
 	return meta.Exists

@@ -178,6 +178,7 @@ func TestAMissingSourceCountsBeforeATakenTopLevelName(t *testing.T) {
 		{Op: meta.OpRename, Path: "/v/missing", ToPath: "/v", Flags: meta.NoReplace},
 		{Op: meta.OpLink, Path: "/v/missing", ToPath: "/v"},
 		{Op: meta.OpLink, Path: "/v/f", ToPath: "/v"},
+		{Op: meta.OpLink, Path: "/v/f", ToPath: "/v", IfTarget: 1 << 50},
 		{Op: meta.OpRename, Path: "/v/f", ToPath: "/v", Flags: meta.NoReplace},
 		{Op: meta.OpRename, Path: "/v/f", ToPath: "/v", Flags: meta.NoReplace, IfVersion: 1 << 50},
 		{Op: meta.OpRename, Path: "/v/f", ToPath: "/v", Flags: meta.NoReplace, IfTargetVersion: 1 << 50},
