@@ -77,6 +77,9 @@ type wholeRun struct {
 	returns int
 	// hasVisited says that the trail has grown since it was last searched for repeats.
 	hasVisited bool
+	// hasDropped says that an arrival's directory was removed before its visit. The same return may have
+	// passed over that entry at its new place, so the next lists again all that has ever changed.
+	hasDropped bool
 	// aboveNew has the directories that hold newly made ones, which are not in the trail.
 	aboveNew map[uint64]*Entry
 	// horizon has the latest write that each cell was seen to have made by the end of the first pass.
@@ -244,14 +247,23 @@ func (r *wholeRun) goBack() (isSettled bool, err error) {
 // choose puts an arrival into the tree that the next pass goes through.
 func (r *wholeRun) choose(top *Entry, ways map[*Entry]*Entry, e *Entry) error {
 	in, err := r.wayTo(top, ways, e.Parent)
-	if err != nil {
+	switch {
+	case err == nil:
+		in.adopt(e)
+	case err == errMoved && r.isRemoved(e.Parent):
+		r.hasDropped = true
+	default:
 		return err
 	}
-	in.adopt(e)
 	if r.isLastReturn() {
 		return errUnsettled
 	}
 	return nil
+}
+
+func (r *wholeRun) isRemoved(dir *Entry) bool {
+	_, err := dir.PresentVersion(r.ctx, r.Bulk)
+	return errors.Is(err, meta.NotFound)
 }
 
 // wayTo returns the next pass's entry for a directory of the trail, if that is still where it was met.
@@ -295,6 +307,9 @@ func (r *wholeRun) changedDirectories() (map[uint64]*Entry, error) {
 	stats, ctx := errgroup.WithContext(r.ctx)
 	stats.SetLimit(4 * entriesAtOnce)
 	listed, failed := maps.Clone(r.versions), maps.Clone(r.failed)
+	if r.hasDropped {
+		listed, r.hasDropped = nil, false
+	}
 	err := r.trail.each(r.top, func(m mark) {
 		isGivenUp := failed[m.inode] != nil && !errors.Is(failed[m.inode], ErrMetTwice)
 		if m.kind != listedDirectory || isGivenUp || ctx.Err() != nil {
