@@ -71,6 +71,9 @@ func (in *invocation) recount(path string) error {
 	if dir.Inode == meta.Root && len(status.Cells) > 1 {
 		return fmt.Errorf("%w: the root of several cells cannot be recounted", meta.CrossVolume)
 	}
+	if !in.IsOperator() {
+		return meta.NotPermitted // the cell would say so only after watch had replaced the owner's feed
+	}
 	c := &counter{invocation: in, bulk: in.Bulk(), account: dir.Inode, listed: map[uint64]*subtotal{}, linked: map[uint64]linkedFile{}}
 	unwatch, err := c.watch()
 	if err != nil {

@@ -259,3 +259,21 @@ func TestACountEndsNoFeedThatAnotherAskedForMeanwhile(t *testing.T) {
 		t.Error("the count ended the feed")
 	}
 }
+
+func TestARefusedCountLeavesTheOwnersFeed(t *testing.T) {
+	cell, _, s := startWithSession(t)
+	ctx := t.Context()
+	must(s.Mkdir(ctx, "/v", 0o755))
+	must(0, s.SetQuota(ctx, "/v", 10, 0))
+	must(s.Chown(ctx, "/v", 1000, 1000))
+	owner, session := openSessionWith(t, cell.Config(meta.Caller{Name: "owner", Admin: true, User: meta.User{UID: 1000, GID: 1000}}))
+	cursor := must(owner.Watch(ctx, "/v", 0)).Cursor()
+	must(s.Mkdir(ctx, "/v/unread", 0o755))
+	in := &invocation{Client: owner, ctx: ctx, session: session, out: newPrinter(io.Discard, false)}
+	if err := in.recount("/v"); !errors.Is(err, meta.NotPermitted) {
+		t.Fatalf("the count gave %v", err)
+	}
+	if _, err := owner.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/v", Cursor: cursor}); err != nil {
+		t.Errorf("the feed says %v", err)
+	}
+}
