@@ -105,6 +105,8 @@ type call struct {
 	router router
 	// withdrawn is the caller's request, once a probe has taken its place.
 	withdrawn *meta.Request
+	// inquiresAbout is the request that was given up, if the call is a probe for its handle (lateopen.go).
+	inquiresAbout *meta.Request
 
 	startedAt, sentAt, retryAt time.Duration
 	link                       *link

@@ -46,6 +46,7 @@ func (c *cell) withdraw(k *call) {
 	case k.slot == noSlot:
 		c.fail(k, meta.NoMajority) // only a session of the client's own can give it a new ID
 	default:
+		k.withdrawn = r
 		c.probe(k, r)
 	}
 }
@@ -55,7 +56,6 @@ func (c *cell) withdraw(k *call) {
 // retry record. After any other voted answer the write has had no effect, and never will.
 func (c *cell) probe(k *call, r *meta.Request) {
 	probe := meta.Request{Op: meta.OpUnlink, Session: r.Session, ID: r.ID, As: r.As}
-	k.withdrawn = r
 	k.needs = probe.Needs()
 	c.callBytes -= len(k.request)
 	k.request = probe.Append(k.request[:0])

@@ -114,6 +114,9 @@ func (c *cell) mayAddLoad(k *call) bool {
 // error says so, and matches no other code.
 func (c *cell) fail(k *call, why error) {
 	if k.unresolved || k.link != nil && !k.op.IsRead() {
+		if why != meta.StaleRequest {
+			c.inquire(k)
+		}
 		if errors.As(why, new(meta.Code)) {
 			why = fmt.Errorf("%w: the request may have taken effect", meta.OutcomeUnknown)
 		} else {

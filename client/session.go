@@ -29,6 +29,8 @@ type Session struct {
 	// first is the cell session that was opened first. With one cell it is the only one.
 	first     atomic.Pointer[cellSession]
 	abandoned atomic.Bool
+	// lateOpen is nil until OnLateOpen is called.
+	lateOpen atomic.Pointer[func(meta.Op, *meta.Reply)]
 
 	mu sync.Mutex
 	// cellSessions and opening are by cell. A channel of opening is closed when an attempt ends.
@@ -266,7 +268,7 @@ func (s *Session) allCellSessions() (cellSessions []*cellSession) {
 
 // noteHandle learns from an answer which cell session a handle is in. The session may be nil.
 func (s *Session) noteHandle(r *meta.Request, in *cellSession, reply *meta.Reply, err error) {
-	opens := r.Op == meta.OpOpen || r.Op == meta.OpCreate && r.Flags&meta.AndOpen != 0
+	opens := opensHandle(r)
 	if s == nil || !opens && r.Op != meta.OpClose {
 		return
 	}

@@ -124,6 +124,7 @@ func (c *cell) liveSession(slot *sessionSlot, ttl time.Duration) (*client.Sessio
 	if err != nil {
 		return nil, err
 	}
+	fresh.OnLateOpen(func(op meta.Op, opened *meta.Reply) { closeLateOpen(fresh, op, opened) })
 	session := slot.adopt(fresh)
 	if session != fresh {
 		fresh.Abandon()

@@ -113,6 +113,5 @@ func (fs *filesystem) closeThroughLastSession(h *handle) bool {
 	if err != nil && !errors.Is(err, meta.Retained) && !errors.Is(err, meta.NotFound) {
 		return false
 	}
-	closeHandle(h.session, h.node.inode, h.id)
-	return true
+	return !isUnanswered(tryToClose(h.session, h.node.inode, h.id)) // a later try needs a last writer again
 }

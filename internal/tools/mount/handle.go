@@ -369,7 +369,7 @@ func (fs *filesystem) sendOpen(h *handle, session *client.Session, request meta.
 	request.Op = meta.OpOpen
 	reply, err := fs.reach(h.node, h.place, request, fs.cell.senderIn(session))
 	if errors.Is(err, meta.OutcomeUnknown) {
-		return nil, meta.NoMajority // at worst the session holds a handle that nobody uses
+		return nil, meta.NoMajority // closeLateOpen closes a writer's handle, and a reader's ends with the session
 	} else if err == nil {
 		fs.observe(h.node, &reply.Attr)
 	}
@@ -568,8 +568,13 @@ func (fs *filesystem) detach(h *handle) (err error) {
 	return err
 }
 
-// closeHandle cannot report a failure, after which the handle ends with its session.
-func closeHandle(session *client.Session, inode, id uint64) { _ = tryToClose(session, inode, id) }
+// closeHandle goes on in the background until the cell answers, since a session may outlast an outage.
+func closeHandle(session *client.Session, inode, id uint64) {
+	err := tryToClose(session, inode, id)
+	if isUnanswered(err) && !isClosed(session.Lost()) {
+		time.AfterFunc(depositRest, func() { closeHandle(session, inode, id) })
+	}
+}
 
 func tryToClose(session *client.Session, inode, id uint64) error {
 	if id == 0 {
