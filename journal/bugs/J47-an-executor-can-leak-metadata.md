@@ -10,7 +10,7 @@ Every executor holds all metadata, locators included, and must talk to its peers
 
 ## Fix
 
-None: it is no bug. The brief asks for right answers beside a compromised replica, and not for secrecy from it. Even with no network, an executor could signal to a client by the timing of its votes.
+None: it is no bug. The design asks for right answers beside a compromised replica, and not for secrecy from it. Even with no network, an executor could signal to a client by the timing of its votes.
 [SECURITY.md](../../docs/concepts/SECURITY.md#containments-gaps) says so, and names the keys.
 
 ## Test
