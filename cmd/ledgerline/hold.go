@@ -10,7 +10,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "hold NAME PATH...",
 		Short: "Lock files under a named legal hold",
-		Long: `Lock files under a named legal hold, which has no end until an administrator lifts it.
+		Long: `Lock files under a named legal hold, which has no end until it is lifted. Both need an administrator with uid 0.
 "ledgerline stat" lists a file's holds.
 
 A hold on a directory locks only the directory itself. With -r it is put on all that

@@ -24,8 +24,8 @@ func init() {
 		Short: "Lock files against change until a date",
 		Long: `Lock files against change, renaming and removal until a date.
 
-An administrator can --override governance mode. Compliance mode can only be
-extended, by anyone, ever. --mode none clears a retention. To have a directory's
+An administrator with uid 0 can --override governance mode. Nobody can ever
+shorten compliance mode. --mode none clears a retention. To have a directory's
 new files locked as they arrive, see "ledgerline vault".
 
 A retention on a directory locks only the directory itself. With -r it is put on all

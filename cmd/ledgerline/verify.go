@@ -36,7 +36,7 @@ func init() {
 		Long: `Read the contents beneath a path back from the store, and compare them with their voted digests.
 Each file that is damaged or missing is named, and the command then fails.
 
-An administrator's results are kept in the cluster, and show in "ledgerline status" and the console.`,
+The results of uid 0 are kept in the cluster, and show in "ledgerline status" and the console.`,
 		Example: `  ledgerline verify / --every 30d --rate 50MiB --repair-from /mnt/second/contents
   ledgerline verify /deeds/1871 --manifest sha256sum > SHA256SUMS`,
 		GroupID: archiveGroup,
