@@ -47,9 +47,8 @@ func TestBrokenLinksAreFound(t *testing.T) {
 
 // brokenLinks gives each relative link whose file or heading is missing, as "PAGE: TARGET".
 func brokenLinks(t *testing.T, tree fs.FS) (broken []string) {
-	for _, page := range pages(t, tree) {
-		prose := codeSpan.ReplaceAllString(withoutCodeBlocks(t, tree, page), "")
-		for _, match := range link.FindAllStringSubmatch(prose, -1) {
+	for _, page := range files(t, tree, ".md") {
+		for _, match := range link.FindAllStringSubmatch(prose(t, tree, page), -1) {
 			target := match[1]
 			if !strings.Contains(target, ":") && !exists(t, tree, page, target) {
 				broken = append(broken, page+": "+target)
@@ -59,7 +58,7 @@ func brokenLinks(t *testing.T, tree fs.FS) (broken []string) {
 	return broken
 }
 
-func pages(t *testing.T, tree fs.FS) (names []string) {
+func files(t *testing.T, tree fs.FS, suffix string) (names []string) {
 	err := fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || name == "." {
 			return err
@@ -68,13 +67,13 @@ func pages(t *testing.T, tree fs.FS) (names []string) {
 		if entry.IsDir() && (!slices.Contains(folders, top) || entry.Name() == "node_modules" || strings.HasPrefix(entry.Name(), ".")) {
 			return fs.SkipDir
 		}
-		if path.Ext(name) == ".md" {
+		if strings.HasSuffix(name, suffix) {
 			names = append(names, name)
 		}
 		return nil
 	})
 	if err != nil || len(names) == 0 {
-		t.Fatalf("found %d pages: %v", len(names), err)
+		t.Fatalf("found %d files that end in %s: %v", len(names), suffix, err)
 	}
 	return names
 }
@@ -102,10 +101,18 @@ func anchors(text string) (names []string) {
 	return names
 }
 
+func prose(t *testing.T, tree fs.FS, page string) string {
+	return codeSpan.ReplaceAllString(withoutCodeBlocks(t, tree, page), "")
+}
+
 func withoutCodeBlocks(t *testing.T, tree fs.FS, page string) string {
-	text, err := fs.ReadFile(tree, page)
+	return codeBlock.ReplaceAllString(read(t, tree, page), "")
+}
+
+func read(t *testing.T, tree fs.FS, name string) string {
+	text, err := fs.ReadFile(tree, name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return codeBlock.ReplaceAllString(string(text), "")
+	return string(text)
 }
