@@ -28,7 +28,7 @@ func (fs *filesystem) save(h, closing *handle) error {
 	if err == nil {
 		err = fs.commitFor(h, closing)
 	}
-	if closing == nil {
+	if closing == nil || err != nil {
 		fs.noteSync(h, err)
 	}
 	return err
@@ -123,7 +123,7 @@ func (fs *filesystem) commitOnce(n *node, closing *handle) error {
 	d := n.draft
 	content := client.Content{Size: uint64(d.size)}
 	if !d.blank {
-		content, err = n.scratch.Put(fs.store, &attr, n.edits.HistoryAfter(fs.store, &attr, d.size, fs.mtimeOfSave(n, &attr)))
+		content, err = n.scratch.Put(fs.store, &attr, n.edits.HistoryAfter(fs.store, &attr, d.size, fs.datesOfSave(n)))
 		if err != nil {
 			return err
 		}
