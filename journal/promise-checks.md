@@ -51,7 +51,7 @@ The same tester found TG1 to TG5. Two others made 12 finds in the clients (TH) a
 
 Five recorded runs had **818,739 successful answers** (436,932 reads, 216,289 writes of a model, 5,686 grants of leases, 17,647 requests sent through two gateways at once), 105,273 `CONFLICT` or `NOT_FOUND`, 52,499 `NO_MAJORITY` and 9,352 unknown outcomes.
 Last listings matched all 85,490 names that had been confirmed or refused, and every file of the model. There were **128 random faults and 22 pairs of lost machines, and no violation**.
-Answers were checked as they came, by the checker and the model in `test/known/scripts/lib/E_rig`. Neither was tried on a faulty build. 9,879 of the answers, on sessions, orphans and watches, had only the cell's vote as their judge, as had that load's 1,383 errors.
+Answers were checked as they came, by the checker and the model in `test/known/scripts/lib/E_rig`, as commit a9c50f9f has it. Neither was tried on a faulty build. 9,879 of the answers, on sessions, orphans and watches, had only the cell's vote as their judge, as had that load's 1,383 errors.
 The four cores were often saturated, so no promise about speed is judged. "Held" means only that these runs found nothing. No known bug's script was run, and those bugs stand.
 
 | Run | Machines | Successful answers | Faults |
