@@ -1,8 +1,8 @@
 //go:build known
 
-// RN_kind is X_load, with $KIND choosing the call that follows each removal of a link.
+// RN_kind is the client of the script RN2. $KIND chooses the call that follows each removal of a link.
 //
-//	X_load CLIENT.TOML SCENE [NUMBER...]
+//	RN_kind CLIENT.TOML SCENE [NUMBER...]
 package main
 
 import (
@@ -48,8 +48,7 @@ func must(r *request) *meta.Reply {
 		if err == nil {
 			return reply
 		}
-		awaitsPurge := r.Op == meta.OpOpenSession && errors.Is(err, meta.NoSpace)
-		if !awaitsPurge && !errors.Is(err, meta.Overloaded) && !errors.Is(err, meta.NoMajority) {
+		if !errors.Is(err, meta.Overloaded) && !errors.Is(err, meta.NoMajority) {
 			fmt.Println("failed:", r.Op, err)
 			os.Exit(2)
 		}
@@ -93,15 +92,6 @@ func links(count, nameBytes, atOnce, seconds int, byNumber bool) {
 		if time.Now().Before(end) {
 			_, _ = once(&request{Op: meta.OpUnlink, At: dir, Path: name(i)})
 			switch os.Getenv("KIND") {
-			case "mix":
-				_, _ = once([]*request{{Op: meta.OpRmdir, Path: fmt.Sprint("links", os.Getpid())}, {Op: meta.OpList, At: dir, Limit: 1}, {Op: meta.OpStat, At: file}, {Op: meta.OpList, At: dir, Limit: 1, Name: name(rand.N(i + 1))}}[i%4])
-			case "flicker":
-				j := rand.N(i + 1)
-				if i%4 == 0 {
-					_, _ = once(&request{Op: meta.OpLink, At: dir, Path: "original", ToAt: dir, ToPath: name(j)})
-					_, _ = once(&request{Op: meta.OpUnlink, At: dir, Path: name(j)})
-				}
-				_, _ = once(new(touch))
 			case "queue":
 				_, _ = once(&request{Op: meta.OpLink, At: file, ToAt: dir, ToPath: name(count + i)})
 			default:
@@ -109,48 +99,6 @@ func links(count, nameBytes, atOnce, seconds int, byNumber bool) {
 			}
 		}
 	})
-}
-
-// litter makes files with long names and locators, and removes them into the trash.
-func litter(count, nameBytes, locatorBytes int) {
-	dir := must(&request{Op: meta.OpMkdir, Path: fmt.Sprint("litter", os.Getpid()), Mode: 0o755}).Attr.Inode
-	name := func(i int) string { return fmt.Sprintf("%07d", i) + strings.Repeat("x", nameBytes-7) }
-	each("creates", count, 500, func(_, i int) {
-		must(&request{Op: meta.OpCreate, At: dir, Path: name(i), Mode: 0o644, Size: 1, Digest: meta.Digest{1}, Value: strings.Repeat("l", locatorBytes)})
-	})
-	each("removals", count, 500, func(_, i int) { must(&request{Op: meta.OpUnlink, At: dir, Path: name(i)}) })
-}
-
-// orphan has many sessions open one file, removes it, and closes the sessions, the newest first. After every so many it reads the file's attributes.
-func orphan(count, statEvery int) {
-	name := fmt.Sprint("orphan", os.Getpid())
-	file := must(&request{Op: meta.OpCreate, Path: name, Mode: 0o644}).Attr.Inode
-	sessions := make([]uint64, count)
-	each("sessions", count, 1000, func(_, i int) { sessions[i] = must(&request{Op: meta.OpOpenSession, TTL: 300_000}).Session })
-	each("opens", count, 1000, func(_, i int) {
-		must(&request{Op: meta.OpOpen, Session: sessions[i], ID: 1, At: file, Access: meta.Read, LeaseMode: meta.Shared, TTL: 300_000})
-	})
-	must(&request{Op: meta.OpUnlink, Path: name})
-	fmt.Println("trigger")
-	time.Sleep(2 * time.Second)
-	each("closes", count, 1000, func(_, i int) {
-		_, _ = once(&request{Op: meta.OpCloseSession, Session: sessions[count-1-i]})
-		if statEvery > 0 && i%statEvery == 0 {
-			_, _ = once(&request{Op: meta.OpStat, At: file})
-		}
-	})
-}
-
-// visitors opens and closes up to a hundred sessions a second, as short commands do. Each end calls for a purge.
-func visitors() {
-	for range time.Tick(10 * time.Millisecond) {
-		go func() {
-			session, err := cell.OpenSession(ctx, 10*time.Second)
-			if err == nil {
-				_ = session.Close(ctx)
-			}
-		}()
-	}
 }
 
 func main() {
@@ -169,11 +117,5 @@ func main() {
 	switch os.Args[2] {
 	case "links":
 		links(n(0), n(1), n(2), n(3), n(4) != 0)
-	case "litter":
-		litter(n(0), n(1), n(2))
-	case "orphan":
-		orphan(n(0), n(1))
-	case "visitors":
-		visitors()
 	}
 }

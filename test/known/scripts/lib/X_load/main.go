@@ -1,6 +1,6 @@
 //go:build known
 
-// X_load is the client of the scripts X*. It uses only the Go client's public calls.
+// X_load is the client of the script RN1. It uses only the Go client's public calls.
 //
 //	X_load CLIENT.TOML SCENE [NUMBER...]
 package main
@@ -48,8 +48,7 @@ func must(r *request) *meta.Reply {
 		if err == nil {
 			return reply
 		}
-		awaitsPurge := r.Op == meta.OpOpenSession && errors.Is(err, meta.NoSpace)
-		if !awaitsPurge && !errors.Is(err, meta.Overloaded) && !errors.Is(err, meta.NoMajority) {
+		if !errors.Is(err, meta.Overloaded) && !errors.Is(err, meta.NoMajority) {
 			fmt.Println("failed:", r.Op, err)
 			os.Exit(2)
 		}
@@ -74,29 +73,6 @@ func each(what string, n, atOnce int, do func(worker, i int)) {
 	clear(codes)
 }
 
-// links gives a file many names, and then removes them in order for so many seconds. After each removal it touches the file.
-func links(count, nameBytes, atOnce, seconds int, byNumber bool) {
-	dir := must(&request{Op: meta.OpMkdir, Path: fmt.Sprint("links", os.Getpid()), Mode: 0o755}).Attr.Inode
-	file := must(&request{Op: meta.OpCreate, At: dir, Path: "original", Mode: 0o644}).Attr.Inode
-	name := func(i int) string { return fmt.Sprintf("%06d", i) + strings.Repeat("x", nameBytes-6) }
-	each("links", count, 200, func(_, i int) {
-		must(&request{Op: meta.OpLink, At: dir, Path: "original", ToAt: dir, ToPath: name(i)})
-	})
-	time.Sleep(3 * time.Second)
-	fmt.Println("trigger")
-	touch := request{Op: meta.OpSetAttr, At: dir, Path: "original", Set: meta.SetMtimeNow}
-	if byNumber {
-		touch.At, touch.Path = file, ""
-	}
-	end := time.Now().Add(time.Duration(seconds) * time.Second)
-	each("removals", count, atOnce, func(_, i int) {
-		if time.Now().Before(end) {
-			_, _ = once(&request{Op: meta.OpUnlink, At: dir, Path: name(i)})
-			_, _ = once(new(touch))
-		}
-	})
-}
-
 // litter makes files with long names and locators, and removes them into the trash.
 func litter(count, nameBytes, locatorBytes int) {
 	dir := must(&request{Op: meta.OpMkdir, Path: fmt.Sprint("litter", os.Getpid()), Mode: 0o755}).Attr.Inode
@@ -105,38 +81,6 @@ func litter(count, nameBytes, locatorBytes int) {
 		must(&request{Op: meta.OpCreate, At: dir, Path: name(i), Mode: 0o644, Size: 1, Digest: meta.Digest{1}, Value: strings.Repeat("l", locatorBytes)})
 	})
 	each("removals", count, 500, func(_, i int) { must(&request{Op: meta.OpUnlink, At: dir, Path: name(i)}) })
-}
-
-// orphan has many sessions open one file, removes it, and closes the sessions, the newest first. After every so many it reads the file's attributes.
-func orphan(count, statEvery int) {
-	name := fmt.Sprint("orphan", os.Getpid())
-	file := must(&request{Op: meta.OpCreate, Path: name, Mode: 0o644}).Attr.Inode
-	sessions := make([]uint64, count)
-	each("sessions", count, 1000, func(_, i int) { sessions[i] = must(&request{Op: meta.OpOpenSession, TTL: 300_000}).Session })
-	each("opens", count, 1000, func(_, i int) {
-		must(&request{Op: meta.OpOpen, Session: sessions[i], ID: 1, At: file, Access: meta.Read, LeaseMode: meta.Shared, TTL: 300_000})
-	})
-	must(&request{Op: meta.OpUnlink, Path: name})
-	fmt.Println("trigger")
-	time.Sleep(2 * time.Second)
-	each("closes", count, 1000, func(_, i int) {
-		_, _ = once(&request{Op: meta.OpCloseSession, Session: sessions[count-1-i]})
-		if statEvery > 0 && i%statEvery == 0 {
-			_, _ = once(&request{Op: meta.OpStat, At: file})
-		}
-	})
-}
-
-// visitors opens and closes up to a hundred sessions a second, as short commands do. Each end calls for a purge.
-func visitors() {
-	for range time.Tick(10 * time.Millisecond) {
-		go func() {
-			session, err := cell.OpenSession(ctx, 10*time.Second)
-			if err == nil {
-				_ = session.Close(ctx)
-			}
-		}()
-	}
 }
 
 func main() {
@@ -153,13 +97,7 @@ func main() {
 		return number
 	}
 	switch os.Args[2] {
-	case "links":
-		links(n(0), n(1), n(2), n(3), n(4) != 0)
 	case "litter":
 		litter(n(0), n(1), n(2))
-	case "orphan":
-		orphan(n(0), n(1))
-	case "visitors":
-		visitors()
 	}
 }
