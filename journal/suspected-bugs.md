@@ -11,12 +11,6 @@ In the last column, **read** means that the mechanism was seen in the named file
 |---|---|---|
 | J95 | `tail -f` is not told that another machine has rewritten its file, if the mount cannot see it or its process has two such descriptors. The other cases are [fixed](bugs/J95-tail-beside-an-idle-reader.md). | **read** (`mount/rewind.go`) |
 
-## Unexplained failures, and tests that fail now and then
-
-| ID | What may happen | Source |
-|---|---|---|
-| J114 | In `btree`, a lane read a value after giving up its lock, while another might replace it. It was found by reading, no test has shown it, and the journal does not say that it was mended. That code has been reworked since. | variant-btree.md, What went wrong. **unconfirmed** |
-
 ## Left by the fixes after 0.5.0
 
 Those who made or tested the fixes saw these by reading, unless a line says otherwise. Each bug's file in [bugs/](bugs/) also says what remains of it.

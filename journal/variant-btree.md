@@ -355,7 +355,7 @@ On one drawn workload the gate reported leases granted in spite of others. It wa
 The first report came half a second after the first expiry, and a build of the gate with sessions of an hour gave none.
 
 A lane read a value from the desk after it had given up the lock, while another lane might replace it. That takes a directory which one lane writes in and another passes through without a route.
-It was found by reading, and no test has shown it.
+It was found by reading, and no test has shown it. It is [mended](bugs/J114-a-value-read-after-its-lock.md).
 
 ## What still misses, or is not known
 
