@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/orders"
@@ -87,6 +88,38 @@ func TestAPlainDeployPutsNoNewCellOnALostMachine(t *testing.T) {
 	printed, err := f.tryDeploy()
 	if err == nil || !strings.Contains(printed, "no machine may run") || len(f.layout().Cells) != 1 {
 		t.Errorf("deploy ended with %v:\n%s", err, printed)
+	}
+}
+
+// A warden that is stopped may start again as 0.5.0, which would not tell the new cell of the import.
+func TestAPlainDeployAddsNoCellToAnImportedClusterUntilItsWardensAnswer(t *testing.T) {
+	f := startFleetOnCopies(t)
+	f.stopWardens()
+	imported := f.layout()
+	imported.ImportedAt = time.Now().Unix()
+	f.must(deploy.Folder(f.path("deployment")).Write(imported))
+	f.settings = ofFewNodes + "cells = 2"
+	printed, err := f.tryDeploy()
+	if err == nil || !strings.Contains(printed, "no cell was added") || len(f.layout().Cells) != 1 {
+		t.Fatalf("deploy ended with %v:\n%s", err, printed)
+	}
+
+	for name := range f.machines {
+		f.copyOver("deployment", name)
+		f.boot(name)
+	}
+	f.awaitSeatsApart()
+	f.must(f.deployCommand("deployment", "--apply").Run())
+	session, err := f.client.OpenSession(f.patiently(), patience)
+	f.must(err)
+	f.await("a volume in the new cell", func(cell.Status) bool {
+		_, err := session.MakeVolume(f.patiently(), "/new", 0o755, "cell-1")
+		return err == nil
+	})
+	const numbersOfACell = 1 << 48
+	drawn := f.do(meta.Request{Op: meta.OpStat, Path: "/new"}).Attr.Inode % numbersOfACell
+	if drawn < 1000 {
+		t.Errorf("the added cell drew %d, as any earlier cell of its name did", drawn)
 	}
 }
 

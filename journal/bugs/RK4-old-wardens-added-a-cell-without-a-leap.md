@@ -10,7 +10,7 @@
 
 **Cost.** One field in a warden's answer. A plain `deploy` that adds a cell now asks the wardens.
 
-**Test.** `deploy.TestNoCellIsAddedToAnImportedClusterUnderAnOldWarden`.
+**Test.** `deploy.TestNoCellIsAddedToAnImportedClusterUnderAnOldWarden`. `test.TestAPlainDeployAddsNoCellToAnImportedClusterUntilItsWardensAnswer` has the command itself refuse, and then sees the added cell leap.
 
 **The rest.** A plain `deploy` cannot tell a warden of 0.4.0, or one that it cannot reach, from one that is stopped. So it also refuses while a machine of the cluster that would get one of the new monitors is silent (`deploy.TestNoCellIsAddedToAnImportedClusterUnderAWardenThatIsNotHeard`).
 We first had an added cell leap unless its warden denied an import. That failed, since stopped wardens of 0.5.0 may start again with monitors of 0.5.0.
