@@ -434,8 +434,23 @@ func (a *Account) explain(o outage, now time.Time) string {
 	return text
 }
 
+// isDeferredRebuild reports whether e completes an earlier ejection, which was judged in its time.
+// An outvoted executor may keep its data until its witnesses have been borne out.
+func (a *Account) isDeferredRebuild(e *Ejection) bool {
+	deferred := false
+	for _, earlier := range a.Ejections {
+		if earlier.Serial < e.Serial && earlier.Node == e.Node {
+			deferred = !earlier.Rebuilt && (deferred || earlier.Reason == e.Reason && earlier.Detail == e.Detail)
+		}
+	}
+	return deferred && e.Reason == "wrong" && e.Rebuilt
+}
+
 // judge decides whether an ejection was deserved.
 func (a *Account) judge(e *Ejection) {
+	if a.isDeferredRebuild(e) {
+		return
+	}
 	explained := slices.ContainsFunc(a.Incidents, func(in Incident) bool { return in.explains(e) })
 	lied := slices.ContainsFunc(a.Incidents, func(in Incident) bool { return in.explains(e) && in.dishonest() })
 	what := fmt.Sprintf("%s was ejected as %s at %s (%s)", e.Node, e.Reason, e.Seen.Format("15:04:05.000"), e.Detail)

@@ -273,3 +273,23 @@ func TestALyingVariantMustLoseItsSeat(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheRebuildThatALieHasEarnedMayComeLater(t *testing.T) {
+	for _, c := range []struct {
+		name, later string
+		wasRebuilt  bool
+		want        int
+	}{{"the same lie", "round 5", false, 0}, {"another lie", "round 9", false, 1}, {"a second rebuild", "round 5", true, 1}} {
+		s := newScript()
+		eject := func(millis int, detail string, rebuilt bool) {
+			s.status.Ejections = append(s.status.Ejections, client.Ejection{Serial: uint64(millis), Node: "e1", Reason: "wrong", Detail: detail, Rebuilt: rebuilt})
+			s.voting(millis, 3)
+		}
+		s.fault(100, On(Lie, "e1").Lasting(time.Second))
+		eject(200, "round 5", c.wasRebuilt)
+		eject(20_000, c.later, true)
+		if got := s.account(at(21_000)).FalseEjections; got != c.want {
+			t.Errorf("%s: %d false ejections", c.name, got)
+		}
+	}
+}

@@ -2,16 +2,12 @@
 
 package sim
 
-import (
-	"errors"
-	"testing"
-)
+import "testing"
 
 func TestACellWithMuchTrashIsWholeAgainInTime(t *testing.T) {
-	_, untrimmed := RunMoreMonitors(slowSeeds["TestMoreMonitors"], nil)
-	_, rebuilding := Run(slowSeeds["TestSeeds"], nil)
-	_, rebuildingAgain := RunEvasions(slowSeeds["TestEvasionSeeds"], nil)
-	if err := errors.Join(untrimmed, rebuilding, rebuildingAgain); err != nil {
-		t.Error(err)
+	for _, seed := range slowSeeds {
+		if _, err := Run(seed, nil); err != nil {
+			t.Error(err)
+		}
 	}
 }

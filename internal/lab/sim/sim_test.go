@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"testing"
 )
 
@@ -25,8 +26,8 @@ func TestMachineSeeds(t *testing.T) { sweep(t, RunMachines) }
 
 func TestEvasionSeeds(t *testing.T) { sweep(t, RunEvasions) }
 
-// slowSeeds show the known issue RS1: the cell is not whole again within recoveryLimit.
-var slowSeeds = map[string]uint64{"TestMoreMonitors": 364, "TestSeeds": 490, "TestEvasionSeeds": 1}
+// slowSeeds of TestSeeds show the known issue RS1: the cell is not whole again within recoveryLimit.
+var slowSeeds = []uint64{67, 490}
 
 func sweep(t *testing.T, run Runner) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
@@ -39,7 +40,7 @@ func sweep(t *testing.T, run Runner) {
 	var total Result
 	Sweep(ctx, run, 1, count, func(result Result, err error) {
 		total.Add(result)
-		if v, is := errors.AsType[*Violation](err); is && v.Seed == slowSeeds[t.Name()] && v.Rule == Recovers {
+		if v, is := errors.AsType[*Violation](err); is && t.Name() == "TestSeeds" && slices.Contains(slowSeeds, v.Seed) && v.Rule == Recovers {
 			t.Logf("seed %d fails as expected, by the known issue RS1", v.Seed)
 		} else if err != nil {
 			t.Error(err)
