@@ -39,13 +39,20 @@ type fakeBucket struct {
 	allowedUnsigned atomic.Value
 }
 
+// ofAVersion follows a method in allowedUnsigned, for the requests that name a version.
+const ofAVersion = " of a version"
+
 func newFakeBucket(t *testing.T) *fakeBucket {
 	b := &fakeBucket{objects: s3mem.New()}
 	must(0, b.objects.CreateBucket("archive"))
 	b.s3 = copyingParts(gofakes3.New(b.objects).Server())
 	b.serveWith(b.s3.ServeHTTP)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Authorization") == "" && b.allowedUnsigned.Load() != r.Method {
+		right := r.Method
+		if r.URL.Query().Has("versionId") {
+			right += ofAVersion
+		}
+		if r.Header.Get("Authorization") == "" && b.allowedUnsigned.Load() != right {
 			refuse(w, r, http.StatusForbidden, "AccessDenied")
 			return
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -57,7 +58,13 @@ func (b *bucket) strangersRight(ctx context.Context, probe string) (string, erro
 	if err == nil {
 		return "replace", nil
 	}
-	_ = stranger.remove(ctx, probe) // only its effect counts
+	stored, err := b.stat(ctx, probe)
+	if err != nil {
+		return "", err
+	}
+	for _, version := range slices.Compact([]string{stored.VersionID, ""}) { // to remove a version is a right of its own
+		_ = stranger.removeVersion(ctx, probe, version) // only its effect counts
+	}
 	err = b.find(ctx, probe)
 	if errors.Is(err, fs.ErrNotExist) {
 		return "remove", nil

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/johannesboyne/gofakes3"
+
 	"ledgerline/blob"
 )
 
@@ -16,4 +18,13 @@ func TestABucketInWhichAnybodyCanDestroyIsRefused(t *testing.T) {
 			t.Error("the probe is left")
 		}
 	}
+}
+
+func TestABucketInWhichAnybodyCanDeleteVersionsIsRefused(t *testing.T) {
+	a, bucket := newArchive(t, t.TempDir()), newFakeBucket(t)
+	must(0, bucket.objects.SetVersioningConfiguration("archive", gofakes3.VersioningConfiguration{Status: gofakes3.VersioningEnabled}))
+	bucket.allowedUnsigned.Store(http.MethodDelete + ofAVersion)
+	a.fails(a.assign(bucket.where), blob.ErrOpenBucket, "a bucket whose versions need no keys")
+	bucket.allowedUnsigned.Store("")
+	a.fails(a.assign(bucket.where), nil, "a closed bucket with versions")
 }

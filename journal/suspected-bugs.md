@@ -1,35 +1,46 @@
 # Suspected bugs
 
-An independent reading of the manual, the journal and the code of 5b613b91 gave these. Nobody has yet tried to show them on the real programs.
-Each is to end as fixed, as a [known issue](../README.md#known-issues) with its test, or with a file in [bugs/](bugs/) that says why it is no bug. Its row here then goes.
+Those who made or tested the fixes after 0.5.0 saw these by reading, unless a line says otherwise. None has a test.
+Each is to end as fixed, as a [known issue](../README.md#known-issues) with its test, or as [no bug](#tried-and-no-bug). Each bug's file in [bugs/](bugs/) also says what remains of it.
 
-In the last column, **read** means that the mechanism was seen in the named file, and **unconfirmed** that only the source says so. *Inferred* marks a consequence that no source states.
+## Remainders of fixed bugs
 
-## Other broken promises
+- **Mount.** `ESTALE` remains in narrow cases of [RW7](bugs/RW7-thousands-of-moves.md) and [RZ3](bugs/RZ3-a-rename-of-hidden-contents.md). A reader's handle whose `Open` had an unknown outcome lasts as long as the session.
+- **Rules 7.** Of two counts of one volume at once, the first can end the other's feed. An `Unhold` during which another hold is placed gives `OUTCOME_UNKNOWN`. `put` cannot see that a file with no digest is abandoned until its dead writer's session has ended. A large setting of the root can still be refused for a full trash.
+- **Several cells.** For a numbered `Rename` or `Link` with two bad paths, the Go client was seen to give the target's error, where one cell gives the source's. A `NoReplace` rename of `x/.` to a taken top-level name was seen to give `EXISTS`, and not `INVALID`.
+- **Monitors.** The only one that reaches a majority may still not be elected in [three cases](bugs/RT2-the-only-electable-monitor-lagged.md). The first log after `recover`, and a refill's first batch, are not masked.
+- **Certificates.** After `admit --accept-loss` the cell serves for a moment before the noted revocations are repeated, and they are repeated only with the deployment's own configuration. A revoked administrator's `admit` is taken if every monitor that holds the revocation is away.
+- **Deployments.** A warden of 0.5.0 can still offer a layout from before a recovery (R19c). A stale copy of the folder that reaches no warden can undo a setting.
 
-| ID | What may happen | Source |
-|---|---|---|
-| J95 | `tail -f` is not told that another machine has rewritten its file, if the mount cannot see it or its process has two such descriptors. The other cases are [fixed](bugs/J95-tail-beside-an-idle-reader.md). | **read** (`mount/rewind.go`) |
+## What the manual admits
 
-## Left by the fixes after 0.5.0
+- One user's file that is saved often can fill its volume's trash, and stop everybody's new names and overwrites there.
+- A depositor who keeps a file open, or touches it, keeps it out of a vault's lock.
+- Many users together can fill the tables of sessions, handles, leases and retry records.
+- The original's `collect` can remove what a clone needs, if that has never opened the store.
 
-Those who made or tested the fixes saw these by reading, unless a line says otherwise. Each bug's file in [bugs/](bugs/) also says what remains of it.
+## Not tried, or not traced
 
-- **Mount.** Linux's zeroing of a page beyond a stale size may be another case of RE1. A link, rename and unlink in the root once stalled for over 5 s on a busy machine. On an emulated Linux 6.1, at a load of 500, `TestMappingsOnTwoMountsShareAPageUnderLocksOnRanges` once hung for nine minutes, and no stack was taken.
-- **Copies.** A file whose stored contents are lost gets a new inode while a writer may have the old one open. A directory whose attribute is refused stays at mode 1700. Keys that cannot list a bucket may see a missing blob as denied. The `syncfs` that ends a `get` onto root's mount saves other programs' half-written files.
-- **Store.** `Confirm` does not check the store's edition for write-only files. An external locator in a mark may make `store set` refuse. The `store set` of 0.5.0 drops the cell's list of marks. A bucket that throttles only reads would have `verify` blame files.
-- **Trash.** A plain `undelete FILE` after one writing in several saves gives the save before the last. An empty file that was overwritten before the switch to rules 7 may be passed over in silence afterwards. A user who makes `/ledgerline-lost+found` may have `undelete /` pass over the lost records. `status` leaves out the trash of a cell that is slow, and with it the alarm about periods.
-- **`verify`.** A root with no room for attributes raises no alarm. No alert fires when `ledgerline_verify_bad_files` is absent. The `verify` of 0.5.0 may evict the set of bad files.
-- **Recovery.** A gateway that moves away and back may resume an old, low mark. A rolling upgrade under load with no standby left three spans of unchecked rounds. A rollback that also sets the clocks back may pass a client's receipt. One run of the outside check with power cuts, on an overloaded machine, had six violations of feeds; they fit K30e, but no control was run.
-- **Membership.** A machine's folder that is read-only cannot give up its permit, so a new cell would wait.
+- **Mount.** A link, rename and unlink in the root once stalled for over 5 s on a busy machine. On an emulated Linux 6.1, at a load of 500, `TestMappingsOnTwoMountsShareAPageUnderLocksOnRanges` once hung for nine minutes. Its locks were not tried across an `admit` that loses writes.
+- **Vaults.** A client whose clock is fast by the settling time may delay settling at each `put`. `undelete` of a directory may bring back a broken part, and lock it. `put` may not seal a broken deposit that a directory's hold has frozen. `tar x` into a vault failed once at a load of 490, and never in 160 repeats.
+- **Commands.** `status` leaves out the trash of a cell that is slow, and was seen to say healthy while a killed `store set` had left the store closed. A data disk that was out of inodes raised no alarm. `get` was seen to exit 1 beside jobs that remove files. `cert revoke` was seen to fail during a rolling upgrade.
+- **Clients.** Two renames may make `Client.Way` give a path that never existed. A `Cache` may keep its first certificate's groups. A second `Session.Close` may succeed after a failed one.
+- **Recovery.** A gateway that moves away and back may resume an old, low mark. A moved executor's old folder was seen under its plain name, beside the present one. A rolling upgrade under load with no standby left three spans of unchecked rounds. A rollback that also sets the clocks back may pass a client's receipt. One run of the outside check with power cuts, on an overloaded machine, had six violations of feeds; they fit K30e, but no control was run.
 - **Executors.** One that was cut off for over 10 s may call itself stranded if the first peers that it reaches were rebuilt meanwhile. Several on one machine may count on the same free room for a second store. A follower whose disk hangs may gather snapshots without bound.
-- **Commands.** `SIGHUP` ends `export` as a kill does. A `store set` that fails at its last write may leave the store closed. The locks of a mount were not tried across an `admit` that loses writes.
-- **Leases.** A session that is older than the rounds which an `admit` loses is not told of a lease that was granted in them, until it renews. A lease can be lost by a client that needs over 1 s beyond its term to reconnect, or by a gRPC program that floods the connection by which it renews.
-- **Descriptors.** A process that reads a file while it has a write-only descriptor of it was once seen to let another mount's save be overwritten.
-- **Mappings.** One may write over another mount's write that it has not been shown, if that changed no byte of its page.
-- **Certificates and clocks.** An `admit` that loses rounds does not read the deployment's note of revocations. `cert revoke` was seen to fail, and not to try again, during a rolling upgrade. A cell that has followed fast clocks by under a minute stays ahead for up to 33 hours, with no alarm.
-- **Vaults.** Two mounts that have each synced one deposit may have its part locked. A client whose clock is fast by the settling time may delay settling at each `put`. `tar x` into a vault failed once at a load of 490, and never in 160 repeats.
-- **Monitors.** The first log after `recover`, and a refill's first batch, are not masked. With every disk taking 0.45 s to flush, a session of 3 s that was kept alive ended in one run of two.
-- **Several cells.** If both paths of a numbered `Rename` or `Link` are bad, the Go client was seen to give the target's error, where one cell gives the source's.
-- **Deployments.** After `recover` and a warden's restart, a cell of rules 6 with no standbys was four times seen to stay degraded, with a seat that owed an audit; so was one of 0.5.0. A cell that is added during an upgrade begins under rules 7, so its nodes of 0.5.0 stay down. A stale copy of the folder that reaches no warden can undo a setting.
+- **Leases.** A session that is older than the rounds which an `admit` loses is not told of a lease that was granted in them, until it renews. A lease can be lost by a client that needs over 1 s beyond its term to reconnect, or by a gRPC program that floods the connection by which it renews. With every disk taking 0.45 s to flush, a session of 3 s that was kept alive ended in one run of two.
+- **Clocks.** A cell that has followed fast clocks by under a minute stays ahead for up to 33 hours, with no alarm.
 - **Moves and dissents.** With three monitors, if one's machine dies in the round before another's move is committed, no `deploy` may change the cell until it is back. A log that is held for a dissent may make a small disk refuse writes. A layout may remove a replayer whose kept store `recover --restore` needs.
+
+## Tried, and no bug
+
+| Suspicion | What the real programs did |
+|---|---|
+| Linux zeroes a page beyond a stale size, and loses a write. | Of 384 mixes on two mounts, five were wrong by SM2, and none after its fix. No races were tried. |
+| `put` gives a file with lost contents a new inode beside a writer. | Under rules 7 it refuses, and the write survives. |
+| A directory whose attribute is refused stays at mode 1700. | It does, and `put` exits 1 and names the attribute. |
+| Keys that cannot list see a missing blob as denied. | `verify` calls it unreadable, exits 1 and raises the alarm. |
+| The `syncfs` of `get` saves other programs' half-written files. | It does, as `sync` would. Their later bytes arrive. |
+| The `store set` of 0.5.0 drops the list of marks. | The mark still spares its blobs, and the next `collect` lists it again. |
+| A bucket that throttles reads has `verify` blame files. | It says that the store is away. |
+| A user's `/ledgerline-lost+found` hides lost records. | `undelete /` names them and exits 1. |
+| The `verify` of 0.5.0 evicts the set of bad files. | The alarm outlasted its runs. |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -31,4 +32,22 @@ func TestAHangupInterruptsACommandAndDoesNotKillIt(t *testing.T) {
 	if cmd.ProcessState.ExitCode() != 1 {
 		t.Errorf("it ended with %v, and printed %q", err, printed.String())
 	}
+}
+
+func TestRepeatedHangupsEndABlockedCommand(t *testing.T) {
+	fifo := filepath.Join(t.TempDir(), "backup")
+	must(0, syscall.Mkfifo(fifo, 0o600))
+	cmd := exec.CommandContext(t.Context(), "env", "--default-signal=HUP", filepath.Join(celltest.Released(t), "ledgerline"), "fsck", fifo)
+	must(0, cmd.Start())
+	silent := must(os.OpenFile(fifo, os.O_WRONLY, 0)) // which returns once the command has opened it
+	defer silent.Close()
+	var hasEnded atomic.Bool
+	go func() {
+		_ = cmd.Wait() // it is to fail
+		hasEnded.Store(true)
+	}()
+	gatewaytest.Eventually(t, "a hangup has ended the command", func() bool {
+		_ = cmd.Process.Signal(syscall.SIGHUP) // it may be gone
+		return hasEnded.Load()
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -37,12 +38,13 @@ func main() {
 	}
 }
 
-// untilHangup lets a command tidy up when its terminal goes. That often brings two signals, so the second is caught too.
+// untilHangup lets a command tidy up when its terminal goes. That often brings two signals, so only one that comes a second later ends it at once.
 func untilHangup() context.Context {
 	if signal.Ignored(syscall.SIGHUP) { // as by nohup
 		return context.Background()
 	}
-	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGHUP)
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGHUP)
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 	return ctx
 }
 

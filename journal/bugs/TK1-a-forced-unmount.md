@@ -18,7 +18,7 @@ A file is left as by a mount that dies if a writer has not closed it since its l
 
 ## Cost
 
-None.
+[SD1](SD1-a-forced-unmount-after-munmap.md).
 
 ## What remains
 

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -38,4 +39,14 @@ func TestAnotherProcessesLockTearsNoMappingAndNoReadByOffset(t *testing.T) {
 	rewriteAndLock("mapped", file)
 	must(copied.Write(pages[:1]))
 	r.holds(copied.Name(), "112")
+}
+
+func TestALockedFileThatAWriterHasMappedOpensOnlyByName(t *testing.T) {
+	eachLock(t, func(r *rig, writer *os.File, lock func()) {
+		defer unix.Munmap(must(unix.Mmap(int(writer.Fd()), 0, page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)))
+		lock()
+		_, err := os.ReadFile(fmt.Sprint("/proc/self/fd/", writer.Fd()))
+		r.want(err, syscall.ESTALE)
+		must(os.ReadFile(writer.Name()))
+	})
 }
