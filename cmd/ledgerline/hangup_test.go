@@ -1,13 +1,13 @@
 package main
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/internal/lab/celltest"
@@ -39,8 +39,7 @@ func TestRepeatedHangupsEndABlockedCommand(t *testing.T) {
 	must(0, syscall.Mkfifo(fifo, 0o600))
 	cmd := exec.CommandContext(t.Context(), "env", "--default-signal=HUP", filepath.Join(celltest.Released(t), "ledgerline"), "fsck", fifo)
 	must(0, cmd.Start())
-	silent := must(os.OpenFile(fifo, os.O_WRONLY, 0)) // which returns once the command has opened it
-	defer silent.Close()
+	time.Sleep(2 * time.Second) // for it to be waiting in its open
 	var hasEnded atomic.Bool
 	go func() {
 		_ = cmd.Wait() // it is to fail
