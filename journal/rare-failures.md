@@ -168,3 +168,5 @@ In that run the cell of `TestRecoverOutlastsRoundsThatALiarShowsLater` did not s
 ## Later repeats
 
 Some of these tests were [repeated on a9c50f9f](old-failures.md).
+
+Two of the 19, `TestALostMachineIsReplacedInACellWithNoLeader` and `TestAMachineIsAddedAndAnotherDrained`, then passed 139 runs each on a9c50f9f, on busy cores but with no stall of the disk. In the first, three standbys had stayed rebuilding. Neither failure is explained.

@@ -23,3 +23,5 @@ The test was wrong. It now counts from before the node's start, and demands the 
 ## Test
 
 `TestANodeIsHungOnlyAfterTenSecondsOfChecksInARow` counts the checks themselves. It fails if a good answer does not clear the earlier failures, or if 19 are enough. It uses a simulated clock: on the real one it had to allow 19, and two stalls could still fail it.
+
+A second reader judged the pair as strict as the old test, and put the new one on a simulated clock.
