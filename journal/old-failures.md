@@ -21,7 +21,6 @@ That was on three cores, beside other tests, without the race detector, and at a
 | J113 | `NO_MAJORITY` at a load of 137. | `TestCollectorNeverTakesMovedForGone` | 3 of 3 |
 
 **J103 recurred**, and is now part of the known issue RS1. Later changes of the core moved it to seed 67 of `TestSeeds`, which is whole within 60 s, so it is slow and not stuck. On a9c50f9f with `--machines`, seed 103011 ended with `e6` still `REBUILDING`. Four other rebuilds in that run took 24 to 40 s each, for about 500 records.
-That is the symptom of RS1, but the cause was not traced. `sim.TestRebuildsAfterFaultsOfWholeMachinesEndInTime` is expected to fail.
 
 ## Not repeated
 
