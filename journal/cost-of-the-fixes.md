@@ -95,7 +95,7 @@ The host withheld processor time from the first run of 5b613b91, and from the th
 | Cores of the gateways | 1.53, 1.50, 1.41 | 1.79, 1.62, 1.58 |
 | Cores of the monitors | 2.29, 2.24, 2.11 | 2.38, 2.36, 2.29 |
 
-Gateways and monitors each take about 0.1 core more, presumably for receipts and high-water marks. `browse` and `ingest` were not timed, and no workload has been under rules 7.
+Gateways and monitors each take about 0.1 core more, presumably for receipts and high-water marks.
 
 Root's mount of a default cell ran on 5b613b91 and b9e7984a in turn, on such a machine with Linux 6.18. The host withheld processor time from the first run of both.
 
@@ -107,3 +107,63 @@ Root's mount of a default cell ran on 5b613b91 and b9e7984a in turn, on such a m
 
 That shows no cost. A mount that [hears no `syncfs`](a-mount-that-hears-no-syncfs.md) was not timed: by default it cannot take that `cp` at all.
 On 51770dd9 and Linux 7.3, root's mount passed all 8,798 tests of pjdfstest (85a8aea), and three runs of fsx with 5,000 operations each.
+On a8e14ffe pjdfstest passed again, and the same runs of fsx reported no fault.
+
+## The fixes up to d2ce3337
+
+Each workload ran on 5b613b91 and d2ce3337 in turn, three times each, on a virtual machine of 32 AMD EPYC cores.
+
+`bin/faults/ledgerline-lab run workloads/leases.json` ran in full.
+The host withheld processor time from the first and second runs of 5b613b91, and from the second of d2ce3337. Only in the second of 5b613b91 did much of it fall in the measured load.
+
+| `leases` | 5b613b91 | d2ce3337 |
+|---|---|---|
+| Operations a second | 119,961, 119,965, 119,961 | 119,964, 119,971, 119,966 |
+| Worst window's p99, in ms | 23.3, 28.5, 55.0 | 22.7, 24.2, 23.9 |
+| Cores in all | 17.3, 17.8, 16.1 | 17.1, 17.3, 16.8 |
+| Cores of the gateways | 1.51, 1.56, 1.47 | 1.78, 1.78, 1.78 |
+| Cores of the monitors | 2.26, 2.31, 2.13 | 2.25, 2.25, 2.22 |
+| Three votes again, in ms | 274, 249, 256 | 282, 289, 280 |
+| Refusals | 0, 0, 0 | 0, 0, 0 |
+| Violations | 0, 0, 0 | 0, 0, 0 |
+| False ejections | 0, 0, 0 | 0, 0, 0 |
+| Withheld in the whole run, in s | 175.0, 26.0, 1.1 | 1.7, 38.2, 1.7 |
+| Withheld in the measured load, in % | 0.12, 0.90, 0.03 | 0.05, 0.03, 0.04 |
+
+For lack of time, `browse` and `ingest` ran with `--duration 35 --no-verify`, which leaves out the last pause and the reading back.
+
+In `browse` the host withheld processor time from the first run of 5b613b91, mostly outside the measured load.
+In the first and third runs of d2ce3337 the lab warned that the generator or its machine was a bottleneck, with a p99 send lag of 5.7 and 6.3 ms.
+
+| `browse` | 5b613b91 | d2ce3337 |
+|---|---|---|
+| Operations a second | 120,053, 120,046, 120,049 | 120,048, 120,048, 120,045 |
+| Worst window's p99, in ms | 17.9, 17.7, 16.8 | 22.0, 15.5, 24.1 |
+| Cores in all | 17.1, 15.9, 16.8 | 17.5, 16.9, 16.7 |
+| Cores of the gateways | 2.12, 1.80, 1.94 | 2.25, 2.20, 2.17 |
+| Cores of the monitors | 2.13, 1.99, 2.06 | 2.17, 2.11, 2.09 |
+| Three votes again, in ms | 319, 294, 293 | 354, 256, 256 |
+| Refusals | 0, 0, 0 | 0, 0, 0 |
+| Violations | 0, 0, 0 | 0, 0, 0 |
+| False ejections | 0, 0, 0 | 0, 0, 0 |
+| Withheld in the whole run, in s | 125.3, 1.0, 0.9 | 3.3, 1.2, 1.5 |
+| Withheld in the measured load, in % | 0.18, 0.04, 0.03 | 0.05, 0.05, 0.07 |
+
+In `ingest` the host withheld about 2 s at most from any run. The worst windows of both commits are well above the 37 to 64 ms of ff5dcb6, which ran on another occasion with random seeds. The cause was not looked for.
+
+| `ingest` | 5b613b91 | d2ce3337 |
+|---|---|---|
+| Operations a second | 120,089, 120,163, 120,013 | 120,056, 120,088, 120,235 |
+| Worst window's p99, in ms | 321.5, 356.4, 206.8 | 173.1, 112.1, 133.1 |
+| Cores in all | 19.2, 18.6, 17.9 | 18.2, 18.6, 19.0 |
+| Cores of the gateways | 1.42, 1.43, 1.40 | 1.61, 1.67, 1.71 |
+| Cores of the monitors | 1.90, 1.91, 1.94 | 1.94, 2.01, 2.05 |
+| Three votes again, in ms | 505, 472, 325 | 373, 296, 233 |
+| Refusals | 0, 0, 0 | 0, 0, 0 |
+| Violations | 0, 0, 0 | 0, 0, 0 |
+| False ejections | 0, 0, 0 | 0, 0, 0 |
+| Withheld in the whole run, in s | 2.1, 1.4, 1.9 | 0.9, 0.6, 1.2 |
+| Withheld in the measured load, in % | 0.05, 0.07, 0.11 | 0.04, 0.03, 0.03 |
+
+Gateways take about a quarter of a core more in each workload. The median of the cores in all stays within the range of 5b613b91.
+Each commit ran its own lab, and the faults did not strike the same variants in every run.

@@ -2,6 +2,33 @@
 
 Somebody who wrote none of the product checks it against [the frozen list](../test/blackbox/PROMISES.md). Every run is counted, and none was repeated to get a pass.
 
+## 9 January 2027, commit cdc70955
+
+`make check-promises` ran once on 32 nearly idle cores. It checked 43,471,877 answers in 677 scenarios and faults, and none of its 304 ejections was false.
+Of the 148 promises, 88 held, 29 held in part, 4 were broken, and 27 have no check. `many-leases` again gave no verdict.
+
+| Verdict | Promises |
+|---|---|
+| Broken by the limit P12, in `clock-stops` and `clock-in-doubt` | TIME5, TIME7, KEEP1 |
+| Broken: one blob outlasted an emptied archive by 40 s (`test/blackbox/contents --seed 359071`). A killed mount's open files now stay for an hour, which is the likely cause. It was not traced. | TRASH4 |
+| Held in part | API17, USER10, SAVE2, SAVE6, CELL2, CELL7, TIME11, TIME12, FEED3, FEED5, KEEP5, BACK12, BACK13, MOUNT9, MOUNT10, LEAD1, HEDGE1, FLOW1, ARCH1 to 5, CACHE1 to 3, TRASH1, LARGE1, LARGE2 |
+| No check | B12, TIME9, KEEP3, USER6, USER8, USER9, JUDGE8 to 11, BACK10, BACK11, SAVE5, CELL3, CELL5, CELL8, MOUNT8, OPS3, FEED4, FLOW2, ARCH6, DISK1, DISK2, TRASH2, TRASH3, LARGE3, HEDGE2 |
+| Held | All others |
+
+Its two runs at 120,000 operations a second had no violation or refusal. Three votes were back within 0.23 s, and within 2.02 s where nodes of every kind failed.
+On a9c50f9f, another tester's own load and checkers found TJ1 to TJ3, and no stale answer from a cache across two cells, liars, `admit`, `recover` and an upgrade.
+
+### The soak
+
+Only 49 of the 265 tests in `./test` ran in their long forms, each on eight cores of a busy machine, and most on a9c50f9f. Four failed.
+
+| Test | What it saw | Since |
+|---|---|---|
+| `TestActiveIsReplaced/lie` | The lab took a liar's deferred rebuild for a second, false ejection. | The lab is mended, and a second reader agreed. It passed. |
+| `TestSecondFaultDuringARebuild` | The same. | It failed again on a8e14ffe, and that was not traced. |
+| `TestStatusIsNotHealthyWhileNothingIsAnswered` | With every log hung, `status` said `DEGRADED` for 15 s, and not `NOT ANSWERING`. | Not explained. In five trials it said the latter within 7 s. |
+| `TestAHundredHostileUsersEjectNobody` | Executors held up to 5,415 MiB where 2,048 are allowed, and leases ended over 5 s late. | Not fixed. It is akin to J65 and J42. |
+
 ## 9 January 2027, commit a8b21141
 
 Five recorded runs on four cores had about 1.1 million answers, and no violation. They were a storm on five machines (seed 71), 14 rebuilds of 160 MB with three kills or power cuts each, an absence of 73 s with power cuts,

@@ -203,7 +203,7 @@ func (r *rig) awaitServiceWithout(machine string) {
 	r.serve()
 }
 
-// verdict returns the first line that `ledgerline status` prints, and its alarm if that says that no write can pass.
+// verdict returns the first line that `ledgerline status` prints.
 func (r *rig) verdict() string {
 	r.Helper()
 	printed, err := exec.Command(filepath.Join(programs, "ledgerline"), "--config", r.Config(), "status").CombinedOutput()
@@ -211,17 +211,7 @@ func (r *rig) verdict() string {
 		r.Fatalf("status: %v: %s", err, printed)
 	}
 	line, _, _ := strings.Cut(string(printed), "\n")
-	if strings.Contains(string(printed), noWritePasses) {
-		line += "; " + noWritePasses
-	}
 	return line
-}
-
-const noWritePasses = "no write can pass"
-
-// Reads need no log, so some are still answered while the logs hang.
-func admitsHungLogs(verdict string) bool {
-	return !strings.Contains(verdict, "healthy") && strings.Contains(verdict, noWritePasses) || admitsSilence(verdict)
 }
 
 func admitsSilence(verdict string) bool {
@@ -249,14 +239,10 @@ func TestStatusIsNotHealthyWhileNothingIsAnswered(t *testing.T) {
 			for _, incident := range incidents {
 				r.awaitEffect(incident)
 			}
-			admitsIt := admitsSilence
-			if name == "every log hangs" {
-				admitsIt = admitsHungLogs
-			}
 			began := time.Now()
 			verdict := r.verdict()
 			var healthyFor time.Duration
-			for !admitsIt(verdict) {
+			for !admitsSilence(verdict) {
 				if strings.Contains(verdict, "healthy") {
 					healthyFor = time.Since(began)
 				}
@@ -268,7 +254,7 @@ func TestStatusIsNotHealthyWhileNothingIsAnswered(t *testing.T) {
 			r.within(handOverLimit, healthyFor, "status went on saying healthy")
 			time.Sleep(time.Second)
 			verdict = r.verdict()
-			if !admitsIt(verdict) {
+			if !admitsSilence(verdict) {
 				t.Errorf("a second later, status says %q", verdict)
 			}
 			r.heal(incidents...)
