@@ -25,7 +25,7 @@ Only 49 of the 265 tests in `./test` ran in their long forms, each on eight core
 | Test | What it saw | Since |
 |---|---|---|
 | `TestActiveIsReplaced/lie` | The lab took a liar's deferred rebuild for a second, false ejection. | The lab is mended, and a second reader agreed. It passed. |
-| `TestSecondFaultDuringARebuild` | The same. | It failed again on a8e14ffe, and that was not traced. |
+| `TestSecondFaultDuringARebuild` | The same. | On a8e14ffe it then waited in vain for an ejection, while three seats voted. That was not traced. |
 | `TestStatusIsNotHealthyWhileNothingIsAnswered` | With every log hung, `status` said `DEGRADED` for 15 s, and not `NOT ANSWERING`. | Not explained. In five trials it said the latter within 7 s. |
 | `TestAHundredHostileUsersEjectNobody` | Executors held up to 5,415 MiB where 2,048 are allowed, and leases ended over 5 s late. | Not fixed. It is akin to J65 and J42. |
 
