@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"ledgerline/blob"
+	"ledgerline/internal/front/mount/mounttest"
 	"ledgerline/internal/lab/cell"
-	"ledgerline/internal/tools/mount/mounttest"
 	"ledgerline/meta"
 )
 

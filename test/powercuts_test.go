@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/lab/cell"
-	"ledgerline/internal/variant"
 )
 
 var powerCuts = flag.Int("power-cuts", 3, "how often TestPowerCutsAloneDamageNoNodesData cuts the power")

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"ledgerline/client"
+	"ledgerline/internal/front/mount/mounttest"
 	"ledgerline/internal/lab/cell"
-	"ledgerline/internal/tools/mount/mounttest"
 	"ledgerline/meta"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"ledgerline/internal/daemon/gateway/gatewaytest"
-	"ledgerline/internal/tools/mount/mounttest"
+	"ledgerline/internal/front/mount/mounttest"
 )
 
 // signalledServer cannot answer without its tracer, like any server that starts a thread or gets a signal meanwhile.

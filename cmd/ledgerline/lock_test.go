@@ -17,7 +17,7 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
-	"ledgerline/internal/tools/mount/mounttest"
+	"ledgerline/internal/front/mount/mounttest"
 )
 
 // documentedLockTTL is how long docs/using/MOUNT.md says that a silent mount's locks last.

@@ -13,7 +13,7 @@ import (
 
 	"ledgerline/blob"
 	"ledgerline/client"
-	"ledgerline/internal/tools/mount"
+	"ledgerline/internal/front/mount"
 )
 
 func init() {

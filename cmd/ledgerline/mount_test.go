@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	"ledgerline/internal/front/mount/mounttest"
 	"ledgerline/internal/lab/celltest"
-	"ledgerline/internal/tools/mount/mounttest"
 )
 
 // TestAnArchiveOnARealCell runs each script in testdata/archive against the real

@@ -14,10 +14,10 @@ import (
 
 	"ledgerline/blob"
 	"ledgerline/client"
+	"ledgerline/internal/front/mount"
 	"ledgerline/internal/tools/backup"
 	"ledgerline/internal/tools/backup/spill"
 	"ledgerline/internal/tools/deploy"
-	"ledgerline/internal/tools/mount"
 	"ledgerline/meta"
 )
 

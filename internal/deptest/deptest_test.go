@@ -28,7 +28,7 @@ const (
 
 // shared is all that a variant may import from this repository. None of it
 // holds namespace, session, lease or timer logic.
-var shared = []string{"ledgerline/meta", "ledgerline/internal/core/record", "ledgerline/internal/variant"}
+var shared = []string{"ledgerline/meta", "ledgerline/internal/core/record", "ledgerline/internal/core/variant"}
 
 // pkg is a package of this repository, without its tests.
 type pkg struct {

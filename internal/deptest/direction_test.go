@@ -6,6 +6,7 @@ const (
 	core    = "ledgerline/internal/core"
 	daemons = "ledgerline/internal/daemon"
 	tools   = "ledgerline/internal/tools"
+	fronts  = "ledgerline/internal/front"
 	labs    = "ledgerline/internal/lab"
 
 	// daemon is the program of the trusted nodes, and host what every executor's program wraps around its variant.
@@ -17,10 +18,15 @@ const (
 var forbidden = []struct{ from, to, reason string }{
 	{core, daemons, "the simulator could not stand in for that I/O"},
 	{core, tools, "a tool would become trusted code"},
+	{core, fronts, "a front end would become trusted code"},
 	{core, labs, "the lab's code would be in a release"},
 	{daemons, tools, "a tool would become trusted code"},
+	{daemons, fronts, "a front end would become trusted code"},
 	{daemons, labs, "the lab's code would be in a release"},
 	{tools, labs, "the lab's code would be in a release"},
+	{fronts, labs, "the lab's code would be in a release"},
+	{fronts, tools, "a front end is a thin layer over the client"},
+	{daemon, fronts, "its init functions would run in the voter"},
 	{daemon, tools, "its init functions would run in the voter"},
 	{daemon, labs, "the lab's code would be in a release"},
 	{daemon, "ledgerline/client", "no node is a client, so it would be trusted for nothing"},

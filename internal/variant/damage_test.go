@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/pagecache"
-	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/btree"
 	"ledgerline/internal/variant/isam"
 	"ledgerline/internal/variant/lsm"

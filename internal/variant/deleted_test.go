@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/btree"
 	"ledgerline/internal/variant/isam"
 	"ledgerline/internal/variant/lsm"

@@ -100,7 +100,7 @@ var (
 		// Debian has no package of bagit.py. The rest of the test runs without it.
 		`client/archive:TestOtherToolsAcceptTheManifests/bagit.py`,
 		// The mount has no O_TMPFILE, and the other case demands what POSIX forbids.
-		`internal/tools/mount:TestPosixSuite/.*/(Tmpfile|FcntlFlockLocksFile)`,
+		`internal/front/mount:TestPosixSuite/.*/(Tmpfile|FcntlFlockLocksFile)`,
 	)
 )
 

@@ -16,8 +16,8 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/variant"
 )
 
 const (

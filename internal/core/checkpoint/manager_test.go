@@ -10,9 +10,9 @@ import (
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/nodetest"
-	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
 

@@ -9,8 +9,8 @@ import (
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/variant"
 )
 
 // archive is a state whose directories were made first, so that all its entries lie in the lowest numbers.

@@ -6,9 +6,9 @@ import (
 
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/osdisk"
-	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
 

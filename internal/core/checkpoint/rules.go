@@ -3,8 +3,8 @@ package checkpoint
 import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/variant"
 )
 
 // checkRules keeps a program from opening a store that may hold records of rules that it lacks.

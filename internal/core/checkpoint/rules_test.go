@@ -11,10 +11,10 @@ import (
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/simdisk"
 	"ledgerline/internal/lab/waltest"
-	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
 	"ledgerline/meta"
 )

@@ -6,8 +6,8 @@ import (
 
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/variant"
 )
 
 // Start begins a machine on the store, if that is at the base checkpoint or a

@@ -10,7 +10,7 @@ import (
 	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // SeedFile is the backup of one cell that an import leaves in an executor's folder.

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/meta"
 )
 

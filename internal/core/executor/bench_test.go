@@ -14,10 +14,10 @@ import (
 
 	"ledgerline/internal/core/disk"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/nodetest"
 	"ledgerline/internal/lab/simdisk"
-	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
 	"ledgerline/meta"
 )

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/nodetest"
-	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
 	"ledgerline/meta"
 )

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/variant"
 )
 
 const (

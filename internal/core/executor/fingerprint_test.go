@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
 	"ledgerline/meta"
 )

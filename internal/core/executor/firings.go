@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/node"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 func TestTheMarkStopsOnlyForATimerThatFailedToFire(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 
 	"ledgerline/internal/core/checkpoint"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wal"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/variant"
 )
 
 const (

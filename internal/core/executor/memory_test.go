@@ -8,8 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
 

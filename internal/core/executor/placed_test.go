@@ -7,9 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/lab/nodetest"
-	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
 

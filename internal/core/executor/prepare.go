@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"ledgerline/internal/core/checkpoint"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 const (

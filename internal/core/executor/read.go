@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"ledgerline/internal/core/checkpoint"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
 

@@ -7,8 +7,8 @@ import (
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/notice"
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
 

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
 

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 var (

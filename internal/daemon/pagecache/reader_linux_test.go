@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/daemon/release"
-	"ledgerline/internal/variant"
 )
 
 // MainExecutor runs an executor around a variant, and never returns.

@@ -20,11 +20,11 @@ import (
 	"time"
 
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/link"
 	"ledgerline/internal/daemon/osdisk"
 	"ledgerline/internal/daemon/pki"
 	"ledgerline/internal/daemon/release"
-	"ledgerline/internal/variant"
 )
 
 // Config is what a warden writes, as JSON, to a node's standard input. With

@@ -20,10 +20,10 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/lab/load"
 	"ledgerline/internal/lab/report"
 	"ledgerline/internal/lab/workload"
-	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
 

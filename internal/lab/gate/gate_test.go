@@ -3,7 +3,7 @@ package gate
 import (
 	"testing"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/model"
 )
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/model"
 	"ledgerline/meta"
 )

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/core/numbering"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
-	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
 	"ledgerline/meta"
 )

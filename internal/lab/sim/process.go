@@ -9,9 +9,9 @@ import (
 	"ledgerline/internal/core/executor"
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/fault"
-	"ledgerline/internal/variant"
 )
 
 // process is one instance of a node, and its node.Env.

@@ -8,8 +8,8 @@ import (
 
 	"ledgerline/internal/core/backup/format"
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/tools/backup/spill"
-	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
 	"ledgerline/internal/variant/varianttest"
 )

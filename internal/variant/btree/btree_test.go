@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/pagecache"
 	"ledgerline/internal/lab/gate"
-	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/btree/rules"
 	"ledgerline/internal/variant/varianttest"
 	"ledgerline/meta"

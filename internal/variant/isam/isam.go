@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/live"
 	"ledgerline/internal/variant/isam/rules"

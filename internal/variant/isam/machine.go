@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/isam/rules"
 )
 

@@ -3,7 +3,7 @@ package isam
 import (
 	"time"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/isam/live"
 )
 

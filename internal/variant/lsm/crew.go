@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/lsm/lsm"
 )
 

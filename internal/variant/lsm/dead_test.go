@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/meta"
 )
 

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"sync"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/lsm/txn"
 )
 

@@ -17,7 +17,7 @@ package lsm
 import (
 	"time"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/lsm/store"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/lsm/live"
 	"ledgerline/internal/variant/lsm/rules"
 	"ledgerline/internal/variant/lsm/store"

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/lsm/lsm"
 	"ledgerline/internal/variant/lsm/rules"
 	"ledgerline/internal/variant/lsm/txn"

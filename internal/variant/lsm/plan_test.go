@@ -3,8 +3,8 @@ package lsm
 import (
 	"testing"
 
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/pagecache"
-	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
 

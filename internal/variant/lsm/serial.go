@@ -3,7 +3,7 @@ package lsm
 import (
 	"slices"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/lsm/live"
 	"ledgerline/internal/variant/lsm/rules"
 	"ledgerline/internal/variant/lsm/txn"

@@ -1,7 +1,7 @@
 package lsm
 
 import (
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/lsm/rules"
 	"ledgerline/internal/variant/lsm/txn"
 	"ledgerline/meta"

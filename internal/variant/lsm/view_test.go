@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/meta"
 )
 

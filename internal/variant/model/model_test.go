@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/model"
 	"ledgerline/internal/variant/varianttest"
 )

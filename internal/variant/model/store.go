@@ -10,7 +10,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // Open returns an empty store. It ignores the options, and touches no file.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 const (

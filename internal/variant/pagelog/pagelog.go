@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/pagelog/rules"
 	"ledgerline/internal/variant/pagelog/shelf"
 	"ledgerline/internal/variant/pagelog/store"

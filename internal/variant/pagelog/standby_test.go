@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/pagecache"
-	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/pagecache"
-	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
 

@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/meta"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // deadlines has the deadline of every session, lease and cache record that has a timer, by number.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // host drives one variant in every way that its contract allows, and checks all that it returns.

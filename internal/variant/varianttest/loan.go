@@ -4,7 +4,7 @@ import (
 	"slices"
 	"unsafe"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/meta"
 )
 

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/pagecache"
-	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
 )
 

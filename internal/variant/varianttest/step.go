@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/meta"
 )
 

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/meta"
 )
 

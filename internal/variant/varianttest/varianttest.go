@@ -10,7 +10,7 @@ package varianttest
 import (
 	"testing"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // testMemoryBytes is small, so that caches and buffers meet their bounds.

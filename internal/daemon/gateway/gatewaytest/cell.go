@@ -21,9 +21,9 @@ import (
 
 	"ledgerline/internal/core/notice"
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/pki"
-	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/model"
 	"ledgerline/meta"
 )

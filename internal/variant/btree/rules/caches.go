@@ -3,7 +3,7 @@ package rules
 import (
 	"slices"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/meta"
 )
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/btree/varint"
 )
 

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // binMillis is the span of the deadlines in one bin.

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 func TestAnAgendaGivesEachTimerOnceAndInOrder(t *testing.T) {

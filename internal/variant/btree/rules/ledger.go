@@ -8,7 +8,7 @@ import (
 
 	"github.com/dchest/siphash"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/btree/sorted"
 	"ledgerline/meta"
 )

@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/btree/store"
 	"ledgerline/meta"
 )

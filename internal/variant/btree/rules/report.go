@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // A report gathers a round's results, in memory that is used again and so is warm and never has to grow.

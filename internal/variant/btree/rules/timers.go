@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 const (

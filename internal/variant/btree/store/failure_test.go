@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 var errLostWrite = errors.New("a write was lost")

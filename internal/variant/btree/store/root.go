@@ -13,7 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // format names the layout of both files. It is the first frame of the root file in every version.

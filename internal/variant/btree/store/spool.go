@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // The spool is where commits keep the buffers. A change may wait in one for hours, so a commit writes only

@@ -19,7 +19,7 @@ import (
 	"github.com/dchest/siphash"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // Tree is an open store. Peek, Fetch and Scan may be called at any time from any goroutine.

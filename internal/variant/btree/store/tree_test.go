@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/pagecache"
-	"ledgerline/internal/variant"
 )
 
 // smallMemory makes the buffers overflow, and the caches evict, with a few megabytes of records.

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // A window is some adjacent leaves of a branch, seen through its buffer.

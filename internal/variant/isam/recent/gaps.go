@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/live"
 )

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/isam/live"
 	"ledgerline/internal/variant/isam/recent"
 	"ledgerline/internal/variant/isam/store"

@@ -3,7 +3,7 @@ package rules
 import (
 	"cmp"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/isam/live"
 	"ledgerline/internal/variant/isam/recent"
 	"ledgerline/internal/variant/isam/warm"

@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/isam/field"
 	"ledgerline/internal/variant/isam/live"
 	"ledgerline/internal/variant/isam/recent"

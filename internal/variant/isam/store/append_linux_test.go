@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/pagecache"
-	"ledgerline/internal/variant"
 )
 
 // BenchmarkAppend gives the whole process's processor time for a small batch, since much of it may be another thread's.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // forgetfulFolder passes every change on to a real folder, and keeps track of what has been synced.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // slabBlocks is the size of the buffers that queries share, and the most that one reads ahead.

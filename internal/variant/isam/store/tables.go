@@ -19,7 +19,7 @@ import (
 	"sync/atomic"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // Schema says how tables are used. Its strings list the letters of tables.

@@ -14,8 +14,8 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/pagecache"
-	"ledgerline/internal/variant"
 )
 
 // testMemoryBytes makes sections of four pages, so that a few thousand rows split, spill and reorganise them.

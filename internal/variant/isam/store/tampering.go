@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // Reads and writes through open descriptors never show that somebody else has deleted, replaced or shortened a file.

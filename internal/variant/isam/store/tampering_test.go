@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 func appendRowOf(tables *Tables, checkpoint uint64) error {

@@ -3,7 +3,7 @@ package live
 import (
 	"time"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/lsm/warm"
 )
 

@@ -1,6 +1,6 @@
 package lsm
 
-import "ledgerline/internal/variant"
+import "ledgerline/internal/core/variant"
 
 // comingWindow is the window after a cursor's present one, which another goroutine is reading.
 type comingWindow struct {

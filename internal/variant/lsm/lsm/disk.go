@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 const pageBytes = variant.BlockBytes

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 func TestAReplacedFileIsDamageOnlyIfItDiffers(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/internal/variant/lsm/live"
 	"ledgerline/internal/variant/lsm/txn"

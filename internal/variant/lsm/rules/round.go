@@ -1,7 +1,7 @@
 package rules
 
 import (
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/internal/variant/lsm/txn"
 	"ledgerline/meta"

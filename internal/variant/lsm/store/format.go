@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/lsm/lsm"
 )
 

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // releasedName is spelled out, since the last release writes it and opens a store with no other.

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/internal/variant/lsm/live"
 	"ledgerline/internal/variant/lsm/lsm"

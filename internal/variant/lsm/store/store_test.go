@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"ledgerline/internal/core/record"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/pagecache"
-	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/meta"
 )

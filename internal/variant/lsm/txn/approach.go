@@ -1,7 +1,7 @@
 package txn
 
 import (
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/lsm/layout"
 	"ledgerline/internal/variant/lsm/live"
 	"ledgerline/internal/variant/lsm/warm"

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/pagelog/keyed"
 	"ledgerline/internal/variant/pagelog/text"
 	"ledgerline/meta"

@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/pagelog/shelf"
 	"ledgerline/internal/variant/pagelog/text"
 	"ledgerline/meta"

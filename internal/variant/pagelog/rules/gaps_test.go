@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/pagecache"
-	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/pagelog/store"
 	"ledgerline/meta"
 )

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/pagelog/keyed"
 	"ledgerline/internal/variant/pagelog/recent"
 	"ledgerline/internal/variant/pagelog/store"

@@ -3,8 +3,8 @@ package rules
 import (
 	"testing"
 
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/pagecache"
-	"ledgerline/internal/variant"
 	"ledgerline/internal/variant/pagelog/store"
 	"ledgerline/meta"
 )

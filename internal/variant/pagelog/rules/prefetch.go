@@ -1,7 +1,7 @@
 package rules
 
 import (
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/pagelog/roster"
 	"ledgerline/internal/variant/pagelog/text"
 	"ledgerline/meta"

@@ -1,7 +1,7 @@
 package rules
 
 import (
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/meta"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/core/record"
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 func TestMostPagesLieWithinOneBlock(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"io"
 	"os"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // Disk is the folder that a store writes. A test puts one in its place that forgets what was not synced.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // memoryDisk is a Disk and a variant.Reader that knows what has been synced.

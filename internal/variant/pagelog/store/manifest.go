@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/pagelog/keyed"
 	"ledgerline/internal/variant/pagelog/text"
 )

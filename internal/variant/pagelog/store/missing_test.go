@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 // checkingDisk has a test's function in the place of Check.

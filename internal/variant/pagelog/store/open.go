@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/pagelog/keyed"
 )
 

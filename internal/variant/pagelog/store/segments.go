@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/variant/pagelog/text"
 )
 

@@ -4,8 +4,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"ledgerline/internal/core/variant"
 	"ledgerline/internal/daemon/pagecache"
-	"ledgerline/internal/variant"
 	"ledgerline/meta"
 )
 

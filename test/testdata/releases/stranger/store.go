@@ -3,7 +3,7 @@ package process
 import (
 	"os"
 
-	"ledgerline/internal/variant"
+	"ledgerline/internal/core/variant"
 )
 
 func openOnlyEmpty(open variant.Open, options variant.Options) (variant.Store, error) {

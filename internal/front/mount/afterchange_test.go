@@ -1,0 +1,143 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/internal/front/mount/mounttest"
+)
+
+func (r *rig) awaitAsking(m *Mount, file *os.File) {
+	n := m.fs.nodes.get(m.fs.inodeAt(fmt.Sprint("/proc/self/fd/", file.Fd()))) // a stat would ask too
+	gatewaytest.Eventually(r.T, "the mount has asked the cell", func() bool {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return !n.asking
+	})
+}
+
+func TestTheLaterOfAWriteAndAnotherMountsMtimeStands(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for _, uid := range []int{0, 1000} {
+		for _, writesLast := range []bool{false, true} {
+			r.ok(errors.Join(here.write("f", "old"), os.Chmod(here.path("f"), 0o666)))
+			file := r.openAs(uid, here.path("f"), os.O_WRONLY)
+			must(file.WriteString("new"))
+			r.awaitAsking(here, file)
+			r.ok(os.Chtimes(there.path("f"), firstTime, firstTime))
+			if writesLast {
+				must(file.WriteString("er"))
+			}
+			r.ok(os.Chmod(there.path("f"), 0o667))
+			before := must(file.Stat()).ModTime()
+			r.ok(file.Close())
+			after := must(os.Stat(there.path("f"))).ModTime()
+			if before.Equal(firstTime) == writesLast || after.Equal(firstTime) == writesLast {
+				t.Errorf("as %d, with a write last (%v), it is dated %v and then %v", uid, writesLast, before, after)
+			}
+		}
+	}
+}
+
+func TestAnEarlierMappingLosesWhatIsWrittenToALockedFile(t *testing.T) {
+	eachLock(t, func(r *rig, writer *os.File, lock func()) {
+		reader := r.openWith(writer.Name(), os.O_RDONLY)
+		readAt(reader, 12, 3)
+		lock()
+		must(writer.WriteAt([]byte("Bob"), 12))
+		// Like a mapping, a read within the file asks nothing while the kernel has its page.
+		gatewaytest.Eventually(r.T, "the page is dropped", func() bool { return readAt(reader, 12, 3) == "Ada" })
+		r.want(writer.Close(), syscall.EPERM)
+	})
+}
+
+func TestALockedFileThatHasAWriterOpensOnlyByName(t *testing.T) {
+	eachLock(t, func(r *rig, writer *os.File, lock func()) {
+		lock()
+		_, err := os.ReadFile(fmt.Sprint("/proc/self/fd/", writer.Fd()))
+		r.want(err, syscall.ESTALE)
+		must(os.ReadFile(writer.Name()))
+	})
+}
+
+func TestAChangeOfOwnerDropsNoTimeThatTheWriterHadSet(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	mounttest.NeedRoot(t, "to act as another user")
+	r.ok(errors.Join(here.write("f", ""), os.Chown(here.path("f"), 1000, 1000)))
+	file := r.openAs(1000, here.path("f"), os.O_WRONLY)
+	must(file.WriteString("text"))
+	r.underFsuid(1000, func() { r.ok(unix.Futimes(int(file.Fd()), []unix.Timeval{{Sec: 1}, {Sec: 2}})) })
+	r.ok(os.Chown(there.path("f"), 2000, 2000))
+	r.ok(file.Close())
+	if attr := must(r.client.Stat(t.Context(), "f")); attr.Atime != 1e9 || attr.Mtime != 2e9 {
+		t.Errorf("it has the atime %d and the mtime %d", attr.Atime, attr.Mtime)
+	}
+}
+
+func TestAMergeKeepsAnMtimeThatWasSetAfterEveryWrite(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	for _, c := range []struct{ sets, writesLast bool }{{true, false}, {true, true}, {false, false}} {
+		r.ok(here.write("f", "...."))
+		file := r.openWith(here.path("f"), os.O_WRONLY)
+		must(file.WriteString("A"))
+		r.awaitAsking(here, file)
+		r.ok(useFile(there.path("f"), os.O_WRONLY, writingAt("B", 2)))
+		if c.sets {
+			r.ok(os.Chtimes(there.path("f"), firstTime, firstTime))
+		}
+		theirs := must(os.Stat(there.path("f"))).ModTime()
+		if c.writesLast {
+			must(file.WriteString("A"))
+		}
+		r.ok(file.Close())
+		if after := must(os.Stat(there.path("f"))).ModTime(); after.Equal(theirs) != (c.sets && !c.writesLast) {
+			t.Errorf("%+v: it was dated %v, and is now %v", c, theirs, after)
+		}
+	}
+}
+
+func TestAMergeKeepsALaterMtimeWhateverSaveCameWithIt(t *testing.T) {
+	r := newRig(t)
+	here, there := r.mount(), r.mount()
+	// This mount appends (a). The other writes (w), sets the mtime (t) and closes (c).
+	for _, c := range []struct {
+		uid, flags int
+		steps      string
+		stands     bool
+	}{
+		{0, os.O_TRUNC, "awct", true}, {0, os.O_TRUNC, "awtc", true}, {0, os.O_TRUNC, "awc", false}, {0, os.O_TRUNC, "wac", false}, {0, os.O_TRUNC, "awcta", false},
+		{0, 0, "awtc", true}, {0, 0, "watc", true}, {0, 0, "wtac", false},
+		{1000, 0, "awct", true}, {1000, 0, "awtc", true}, {1000, 0, "wtac", false}, {1000, 0, "wac", false},
+	} {
+		name := fmt.Sprint(c)
+		r.ok(errors.Join(here.write(name, "...."), os.Chmod(here.path(name), 0o666)))
+		mine, other := r.openWith(here.path(name), os.O_WRONLY|os.O_APPEND), r.openAs(c.uid, there.path(name), os.O_WRONLY|c.flags)
+		for _, step := range c.steps {
+			switch step {
+			case 'a':
+				must(mine.WriteString("A"))
+				r.awaitAsking(here, mine)
+			case 'w':
+				must(other.WriteString("BB"))
+			case 't':
+				r.ok(os.Chtimes(other.Name(), firstTime, firstTime))
+			case 'c':
+				r.ok(other.Close())
+			}
+		}
+		theirs := must(os.Stat(other.Name())).ModTime()
+		r.ok(mine.Close())
+		if after := must(os.Stat(other.Name())).ModTime(); after.Equal(theirs) != c.stands {
+			t.Errorf("%+v: it was dated %v, and is now %v", c, theirs, after)
+		}
+	}
+}

@@ -1,0 +1,283 @@
+package mount
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"ledgerline/internal/front/mount/contents"
+	"ledgerline/meta"
+)
+
+// This file is about a file's times. On a local disk a write sets them, and a close changes neither. Here a draft
+// has the mtime, which reaches the cell only with its save. The cell's ctime is that of the save, and rightly so for
+// other machines, which see the change only then. This machine goes on showing the ctime of the write.
+
+const (
+	setsAtime = meta.SetAtime | meta.SetAtimeNow
+	setsMtime = meta.SetMtime | meta.SetMtimeNow
+)
+
+// ownTimes are a file's times as this machine shows them.
+type ownTimes struct {
+	// version is the file's in the cell, as of which they hold.
+	version uint64
+	ctime   int64
+	// mtime is shown in place of savedMtime. They differ if the cell dated a save itself, as it may for a writer who is not the owner.
+	mtime, savedMtime int64
+}
+
+func (t *ownTimes) mtimeOf(attr *meta.Attr) int64 {
+	if attr.Mtime == t.savedMtime {
+		return t.mtime
+	}
+	return attr.Mtime
+}
+
+// laterTimes are those that another client has set since the draft's last change. They stand, as they would on a local disk.
+type laterTimes struct {
+	// changes counts those of the node's drafts, and checked is that count as of when the cell was last asked, by keepAsking.
+	changes, checked uint64
+	// set says which there are.
+	set   meta.Set
+	mtime int64
+	// withSave says that the mtime has changed since then too, but so have the contents. Only their history can say why.
+	withSave bool
+	// replaced is no later than the save of the contents which that one replaced.
+	replaced int64
+}
+
+// note follows a change of the attributes that the cell shows. In doubt the draft's own change
+// counts as the later, since an earlier mtime over new contents would hide them from rsync and make.
+func (t *laterTimes) note(before, after *meta.Attr) {
+	if before.Size != after.Size || before.Digest != after.Digest || before.Locator != after.Locator {
+		t.set &^= meta.SetMtime // the merge will date the draft
+		t.withSave = t.checked == t.changes
+		t.replaced = min(before.Mtime, before.Ctime)
+	} else if t.checked == t.changes && before.Mtime != after.Mtime {
+		t.set |= meta.SetMtime
+		t.mtime = after.Mtime
+	}
+	if t.checked == t.changes && before.Atime != after.Atime {
+		t.set |= meta.SetAtime
+	}
+}
+
+// supersede is for a change of the draft that gives it some times anew.
+func (t *laterTimes) supersede(times meta.Set) {
+	t.changes++
+	t.set &^= times
+	t.withSave = t.withSave && times&meta.SetMtime == 0
+}
+
+// over returns a draft with these times.
+func (t *laterTimes) over(d draft) *draft {
+	if t.set&meta.SetMtime != 0 {
+		d.mtime = t.mtime
+		d.keep |= meta.SetMtime
+	}
+	d.keep &^= t.set & meta.SetAtime // the cell has it already
+	return &d
+}
+
+func (n *node) draftToSave() *draft {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.later.over(*n.draft)
+}
+
+// datesOfSave leaves out the mtime if the cell may date the draft's save itself, and that will stand.
+func (fs *filesystem) datesOfSave(n *node) contents.Dates {
+	d := n.draftToSave()
+	if fs.maySetTimes(d.author, n) || fs.shared && d.keep&meta.SetMtime != 0 {
+		return contents.Dates{Mtime: d.mtime, Decided: d.decided}
+	}
+	return contents.Dates{Decided: d.decided}
+}
+
+// wasSetAfter reports whether a file's mtime was set after some moment, which came before its last save. That has some dates.
+// If they lack the mtime, only one that no write can have given is known to have been set, and it counts as set with the save.
+func (t *laterTimes) wasSetAfter(moment int64, file *meta.Attr, saved contents.Dates) bool {
+	switch saved.Mtime {
+	case 0:
+		return file.Mtime < cmp.Or(saved.Decided, t.replaced)-int64(maxSkew) || file.Mtime > file.Ctime+int64(maxSkew)
+	case file.Mtime:
+		return saved.Mtime != saved.Decided && saved.Decided > moment
+	default:
+		return true
+	}
+}
+
+// maySetTimes takes nil for the certificate's user.
+func (fs *filesystem) maySetTimes(user *meta.User, n *node) bool {
+	if user == nil {
+		user = new(fs.cell.client.User())
+	}
+	return user.UID == 0 || user.UID == n.stored().UID
+}
+
+// cellTime clamps a time to the range that the cell can hold, as Linux does for its own file systems.
+func cellTime(seconds uint64, nanos uint32) int64 {
+	const limitSeconds = math.MaxInt64/int64(time.Second) - 1
+	clamped := min(max(int64(seconds), -limitSeconds), limitSeconds)
+	if clamped == -limitSeconds || clamped == limitSeconds {
+		nanos = 0
+	}
+	return clamped*int64(time.Second) + int64(nanos)
+}
+
+// advanceTimes follows a change of the attributes that the cell shows. It needs mu.
+func (n *node) advanceTimes(before *meta.Attr) {
+	t := &n.times
+	switch {
+	case t.version == n.attr.Version, n.saving, n.closing > 0 && isOnlyStamped(before, &n.attr):
+	case t.ctime == before.Ctime:
+		t.ctime = n.attr.Ctime
+	default:
+		t.ctime = max(n.attr.Ctime, t.ctime+1) // the clock may be a little ahead of the cell's
+	}
+	t.version = n.attr.Version
+}
+
+func isOnlyStamped(before, after *meta.Attr) bool {
+	unstamped := *after
+	unstamped.Ctime = before.Ctime
+	return kernelAttr(unstamped) == kernelAttr(*before) && after.Digest == before.Digest && after.Xattrs == before.Xattrs
+}
+
+// stamp dates a change that this machine makes to a draft. It needs mu.
+func (n *node) stamp() int64 {
+	n.times.ctime = max(n.clock.now(), n.times.ctime+1) // the clock may be a little behind the cell's
+	return n.times.ctime
+}
+
+// date is stamp for a change of a draft's contents, or of its mtime to the present. It needs mu.
+func (n *node) date(d *draft) {
+	d.mtime = n.stamp()
+	d.decided = d.mtime
+	d.keep &^= meta.SetMtime
+	n.later.supersede(meta.SetMtime)
+}
+
+// setMergedDraft is setDraft for one that has taken in another client's changes, which have some history.
+func (n *node) setMergedDraft(d *draft, history contents.History) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.later.withSave && d.base == contentOf(&n.attr) && n.later.wasSetAfter(d.decided, &n.attr, history.Dates) {
+		n.later.set |= meta.SetMtime
+		n.later.mtime = n.attr.Mtime
+	}
+	now := n.stamp()
+	if n.later.over(*d).keep&meta.SetMtime == 0 {
+		d.mtime, d.decided = now, now
+	}
+	n.draft = d
+}
+
+// whileSaving runs a save. What the cell shows meanwhile leaves the ctime as it is.
+func (n *node) whileSaving(save func()) {
+	n.mu.Lock()
+	n.saving = true
+	n.mu.Unlock()
+	save()
+	n.mu.Lock()
+	n.saving = false
+	n.mu.Unlock()
+}
+
+// whileClosing runs the close of a writer's handle in a vault, for which the cell stamps the file. That too leaves the ctime as it is.
+func (n *node) whileClosing(closeAndRefresh func()) {
+	n.mu.Lock()
+	n.closing++
+	n.mu.Unlock()
+	closeAndRefresh()
+	n.mu.Lock()
+	n.closing--
+	n.mu.Unlock()
+}
+
+// redate has the cell date a save that a wrong clock has dated. It needs the work lock.
+func (fs *filesystem) redate(n *node, saved *draft, version uint64) {
+	fs.Log.Warn("this machine's clock differs from the cell's, by which writes are dated from now on")
+	if saved.keep&meta.SetMtime == 0 {
+		fs.correctMtime(n, saved, meta.Request{Set: meta.SetMtimeNow, IfVersion: version, As: saved.author})
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.times = ownTimes{version: n.attr.Version, ctime: n.attr.Ctime}
+}
+
+// timesMissingFrom returns those that were set for a draft, and that its save has not given the file.
+func (d *draft) timesMissingFrom(saved *meta.Attr) (missing meta.Set) {
+	if d.mtime != saved.Mtime {
+		missing |= meta.SetMtime
+	}
+	if d.atime != saved.Atime {
+		missing |= meta.SetAtime
+	}
+	return missing & d.keep
+}
+
+// correctMtime reports no failure, since the contents are saved either way.
+func (fs *filesystem) correctMtime(n *node, saved *draft, request meta.Request) {
+	request.Op = meta.OpSetAttr
+	reply, err := fs.reach(n, saved.handle.place, request, fs.cell.do)
+	if err == nil {
+		n.observe(&reply.Attr)
+	}
+}
+
+// timesOfDraft returns those of a request's times that describe unsaved contents, and so must wait for their save.
+// It fails if those contents have been dropped, since the old ones would then pass for them. It needs the work lock.
+func (fs *filesystem) timesOfDraft(n *node, request *meta.Request) (meta.Set, error) {
+	writers := slices.DeleteFunc(n.openHandles(), func(h *handle) bool { return !h.writes() || h.released.Load() })
+	if request.Set&setsMtime == 0 || len(writers) == 0 {
+		return 0, nil
+	}
+	if n.draft == nil {
+		failed := slices.IndexFunc(writers, func(h *handle) bool { return h.failure != nil })
+		if failed >= 0 && request.Set&meta.SetMtime != 0 {
+			return 0, writers[failed].failure
+		}
+		return 0, nil
+	}
+	err := fs.mayChange(n, request.As)
+	if fs.maySetTimes(request.As, n) {
+		return request.Set & (setsAtime | setsMtime), err
+	}
+	return request.Set & meta.SetMtimeNow, err // the cell judges the caller by the rest
+}
+
+// applyToDraft has the draft's save keep what a request has set. Deferred are the times that the cell has not been told.
+func (n *node) applyToDraft(request *meta.Request, deferred meta.Set) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.draft == nil {
+		return
+	}
+	d := *n.draft
+	if request.Set&meta.SetMtime != 0 {
+		d.mtime = request.Mtime
+		d.decided = n.stamp()
+		n.later.supersede(meta.SetMtime)
+	} else if request.Set&meta.SetMtimeNow != 0 {
+		n.date(&d)
+	}
+	if request.Set&setsAtime != 0 {
+		d.keep &^= meta.SetAtime
+		n.later.supersede(meta.SetAtime)
+	}
+	if deferred&setsAtime != 0 {
+		d.keep |= meta.SetAtime
+		d.atime = request.Atime
+	}
+	if deferred&meta.SetAtimeNow != 0 {
+		d.atime = n.times.ctime
+	}
+	if request.Set&ownersOnly != 0 || deferred&setsAtime != 0 {
+		d.author = request.As
+		d.keep |= request.Set & (meta.SetMode | meta.SetMtime)
+	}
+	n.draft = &d
+}
