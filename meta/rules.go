@@ -10,7 +10,7 @@ const (
 	// Rules4 is the first version whose records are those of spec/SPEC.md. They stay valid,
 	// and its backups can be imported, but this release does not execute it.
 	Rules4 Rules = 4
-	// Rules5 and Rules6 are what an upgraded cell follows until it is switched (spec/SPEC.md §19).
+	// Rules5 and Rules6 are not executed either. Release 0.6.0 switches their cells to Rules7.
 	Rules5 Rules = 5
 	Rules6 Rules = 6
 	// Rules7 is spec/SPEC.md.
@@ -19,7 +19,7 @@ const (
 
 // This release executes every version from OldestRules through NewestRules.
 const (
-	OldestRules Rules = 5
+	OldestRules Rules = 7
 	NewestRules Rules = 7
 )
 
