@@ -94,6 +94,9 @@ func (a assignment) open(ctx context.Context, c *client.Client, where string) (*
 	s, err := reach(ctx, c, a.ID, cmp.Or(where, a.Where))
 	if err == nil {
 		s.firstEdition = a.Edition
+		if where != "" {
+			s.assigned = a.Where
+		}
 		err = s.checkMarker(ctx, cmp.Or(a.Edition, a.ID))
 	}
 	if err != nil {

@@ -75,6 +75,9 @@ type backend interface {
 // Store is one cluster's share of a folder or a bucket. Any number of
 // goroutines and machines may use it.
 type Store struct {
+	// assigned is the address that the cluster named, if the store was opened at one that the caller gave.
+	assigned string
+
 	backend
 	client *client.Client
 	// cluster begins the locators that this store makes and may collect.

@@ -97,17 +97,29 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Leases in {{ $labels.cell }} end over a second late"}
 
-      # These three come from the console, and are about the whole cluster.
+      - alert: UpgradeUnfinished
+        expr: max by (cell) (ledgerline_cell_awaits_switch) == 1
+        for: 1d
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.cell }} has had newer rules for a day, and still follows the old"}
+
+      # These four come from the console, and are about the whole cluster.
       - alert: ContentsDamaged
         expr: max(ledgerline_verify_bad_files) > 0
         labels: {severity: page}
         annotations: {summary: "The contents of {{ $value }} files are damaged or missing"}
 
       - alert: ContentsUnwatched
-        expr: count(up{job="ledgerline-console"}) unless count(ledgerline_verify_bad_files)
+        expr: count(up{job="ledgerline-console"}) unless count(ledgerline_verify_bad_files or ledgerline_verify_incomplete_runs)
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "No console tells the results of verify, so damaged contents would raise no alert"}
+
+      - alert: VerifyIncomplete
+        expr: max(ledgerline_verify_incomplete_runs) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "A run of verify has failed, or left paths unchecked"}
 
       - alert: VerifyOverdue
         expr: max(ledgerline_verify_due_timestamp_seconds) > 0 and time() - max(ledgerline_verify_due_timestamp_seconds) > 7 * 86400

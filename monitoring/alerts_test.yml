@@ -82,3 +82,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{alertname="ContentsUnwatched"}', value: 1}]
+
+  - name: a run that failed raises its own alert, and a switch that is put off does after a day
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerline-console"}', values: "1x40"}
+      - {series: ledgerline_verify_incomplete_runs, values: "1x40"}
+      - {series: 'ledgerline_cell_awaits_switch{cell="c"}', values: "1x1450"}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="VerifyIncomplete"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1445m
+        exp_samples: [{labels: '{alertname="UpgradeUnfinished"}', value: 1}]

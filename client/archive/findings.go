@@ -18,14 +18,13 @@ import (
 )
 
 const (
-	// Each generation of the set of bad files is an attribute of the root, and the highest counts. It looks like a
-	// record to release 0.5.0, whose status therefore shows the alarm during an upgrade.
+	// Each generation of the set of bad files is an attribute of the root, and the highest counts.
 	setPrefix = recordPrefix + "set."
 	// namedBytes is the set's room for files with their paths, and numberedBytes that for the inodes of further ones.
 	namedBytes    = 36 << 10
 	numberedBytes = 20 << 10
 	// overflowPathBytes fits in what those leave of an attribute.
-	overflowPathBytes = 512
+	overflowPathBytes = 448
 )
 
 // findings are bad files as they are stored.
@@ -45,12 +44,17 @@ type storedFinding struct {
 	HasMoved bool `json:"m,omitempty"`
 	// Noted is no lower than the generation in which it was last found bad. Only a check begun after that can clear it.
 	Noted uint64 `json:"n,omitempty"`
+	// Via is where it was found bad.
+	Via vantage `json:"v,omitempty"`
 }
 
 func (f storedFinding) isNamed() bool { return f.Condition != "" }
 
 func (f storedFinding) finding() Finding {
 	found := Finding{Path: string(f.Path), Condition: f.Condition}
+	if f.Via != atHome {
+		found.Detail = "found at another address than the cluster's"
+	}
 	if f.HasMoved {
 		found.Detail = "it has moved since; a run of / names it"
 	}
@@ -65,6 +69,7 @@ type badSet struct {
 	// They were beneath overflowUnder, but may be anywhere by now.
 	overflow, overflowNoted uint64
 	overflowUnder           string
+	overflowVia             vantage
 }
 
 type storedSet struct {
@@ -74,13 +79,15 @@ type storedSet struct {
 	NumberedNoted uint64          `json:"numbered_noted,omitempty"`
 	UnnamedNoted  uint64          `json:"unnamed_noted,omitempty"`
 	UnnamedUnder  []byte          `json:"unnamed_under,omitempty"`
+	UnnamedVia    vantage         `json:"unnamed_via,omitempty"`
 }
 
 // numberedFiles were found beneath one directory.
 type numberedFiles struct {
 	Under []byte `json:"p"`
 	// Inodes ascend, each as a varint of its distance from the last.
-	Inodes []byte `json:"i"`
+	Inodes []byte  `json:"i"`
+	Via    vantage `json:"v,omitempty"`
 }
 
 func (s *badSet) has(inode uint64) bool {
@@ -94,6 +101,7 @@ func (s *badSet) add(found []storedFinding) (left uint64) {
 	for _, f := range found {
 		f.Noted = s.generation
 		if s.has(f.Inode) {
+			f.Via = f.Via.and(s.files[f.Inode].Via)
 			s.files[f.Inode] = f
 		} else {
 			further = append(further, f)
@@ -113,13 +121,15 @@ func (s *badSet) add(found []storedFinding) (left uint64) {
 	return uint64(len(further) - fitting)
 }
 
-func (s *badSet) noteOverflow(files uint64, under string) {
+func (s *badSet) noteOverflow(files uint64, under string, via vantage) {
 	if files == 0 {
 		return
 	}
 	if s.overflow > 0 {
 		under = aboveBoth(s.overflowUnder, under)
+		via = via.and(s.overflowVia)
 	}
+	s.overflowVia = via
 	for len(under) > overflowPathBytes {
 		under = path.Dir(under)
 	}
@@ -152,7 +162,7 @@ func (s *badSet) adopt(records []*record) {
 	if left > 0 {
 		under = "/"
 	}
-	s.noteOverflow(unnamed+left, under)
+	s.noteOverflow(unnamed+left, under, atHome)
 }
 
 func packInodes(ascending []uint64) (packed []byte) {
@@ -168,6 +178,7 @@ func (s *badSet) encode() string {
 	stored := storedSet{Generation: s.generation, Open: findings{Unnamed: s.overflow}, UnnamedNoted: s.overflowNoted}
 	if s.overflow > 0 {
 		stored.UnnamedUnder = []byte(s.overflowUnder)
+		stored.UnnamedVia = s.overflowVia
 	}
 	var numbered []storedFinding
 	room := namedBytes
@@ -194,6 +205,7 @@ func (s *badSet) encode() string {
 // groupByDirectory takes files by ascending inode, and keeps at most so many names of each directory's path.
 func groupByDirectory(files []storedFinding, depth int) (groups []numberedFiles) {
 	inodes := map[string][]uint64{}
+	via := map[string]vantage{}
 	for _, f := range files {
 		dir := string(f.Path)
 		if f.isNamed() {
@@ -204,10 +216,14 @@ func groupByDirectory(files []storedFinding, depth int) (groups []numberedFiles)
 		}
 		names := strings.Split(dir, "/")
 		dir = cmp.Or(strings.Join(names[:min(len(names), depth+1)], "/"), "/")
+		if len(inodes[dir]) == 0 {
+			via[dir] = f.Via
+		}
+		via[dir] = via[dir].and(f.Via)
 		inodes[dir] = append(inodes[dir], f.Inode)
 	}
 	for _, dir := range slices.Sorted(maps.Keys(inodes)) {
-		groups = append(groups, numberedFiles{[]byte(dir), packInodes(inodes[dir])})
+		groups = append(groups, numberedFiles{[]byte(dir), packInodes(inodes[dir]), via[dir]})
 	}
 	return groups
 }
@@ -218,7 +234,7 @@ func decodeSet(value string) (*badSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &badSet{stored.Generation, map[uint64]storedFinding{}, stored.Open.Unnamed, stored.UnnamedNoted, string(stored.UnnamedUnder)}
+	s := &badSet{stored.Generation, map[uint64]storedFinding{}, stored.Open.Unnamed, stored.UnnamedNoted, string(stored.UnnamedUnder), stored.UnnamedVia}
 	for _, f := range stored.Open.Named {
 		s.files[f.Inode] = f
 	}
@@ -230,7 +246,7 @@ func decodeSet(value string) (*badSet, error) {
 				return nil, meta.ErrMalformed
 			}
 			inode, rest = inode+distance, rest[length:]
-			s.files[inode] = storedFinding{Path: group.Under, Inode: inode, Noted: stored.NumberedNoted}
+			s.files[inode] = storedFinding{Path: group.Under, Inode: inode, Noted: stored.NumberedNoted, Via: group.Via}
 		}
 	}
 	return s, nil

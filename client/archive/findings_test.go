@@ -30,8 +30,8 @@ func TestAFullSetFitsAndCountsWhatItCannotHold(t *testing.T) {
 		found = append(found, storedFinding{Path: fmt.Append(nil, "/", i), Condition: Missing, Inode: 1<<59 + i})
 	}
 	s := &badSet{generation: 1 << 60, files: map[uint64]storedFinding{}}
-	s.noteOverflow(s.add(found), strings.Repeat("/n", 2000))
-	s.noteOverflow(s.add(found), strings.Repeat("/n", 2000))
+	s.noteOverflow(s.add(found), strings.Repeat("/n", 2000), vantageAt("elsewhere"))
+	s.noteOverflow(s.add(found), strings.Repeat("/n", 2000), vantageAt("elsewhere"))
 	value := s.encode()
 	s = must(decodeSet(value))
 	if len(value) > meta.MaxXattrValue || s.overflow == 0 || len(s.files)+int(s.overflow) != len(found) {

@@ -3,8 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -12,23 +10,51 @@ import (
 	"ledgerline/meta"
 )
 
-// surveyTime is far more than a sound cell needs, even a busy and distant one, since running out of it is an alarm.
-const surveyTime = 15 * time.Second
-
-// ErrRootLocked says that what is kept may be out of date, if the first cell's rules are older than meta.Rules7.
-var ErrRootLocked = errors.New("verify cannot keep its findings while / has a hold or a retention, so only its own output tells of bad files")
-
 // Fixity is what is known of the contents beneath one path that has been verified.
 type Fixity struct {
 	Path string `json:"path"`
+	// Store is empty unless the runs read another address than the cluster's, which may be a copy. Bad is then 0.
+	Store string `json:"store,omitempty"`
 	// Bad counts the files that were damaged, missing or unreadable when they were last read. Findings names the first of them.
 	Bad      uint64    `json:"bad"`
 	Findings []Finding `json:"findings,omitempty"`
+	// BadByCell has those of them whose cell is known, by its number.
+	BadByCell map[int]uint64 `json:"-"`
 	// Results are the finished runs, latest first.
 	Results    []Result `json:"results"`
 	Unfinished *Result  `json:"unfinished,omitempty"`
+	// Failed is a run that has failed since the last one finished.
+	Failed *Failure `json:"failed,omitempty"`
+	// Superseded says that a run of a path above has begun and finished since all of these, and so speaks for this one.
+	Superseded bool `json:"superseded,omitempty"`
 	// Due is when the next run of a schedule should begin.
 	Due time.Time `json:"due,omitzero"`
+}
+
+// FellShort reports whether the last run failed, or missed something that it should have checked.
+func (f Fixity) FellShort() bool {
+	return f.Failed != nil || len(f.Results) > 0 && f.Results[0].Missed > 0
+}
+
+// LastHeard is the latest time that is known of any of its runs.
+func (f Fixity) LastHeard() time.Time {
+	times := []time.Time{{}}
+	if len(f.Results) > 0 {
+		times = append(times, f.Results[0].Ended)
+	}
+	if f.Unfinished != nil {
+		times = append(times, f.Unfinished.Began)
+	}
+	if f.Failed != nil {
+		times = append(times, f.Failed.At)
+	}
+	return slices.MaxFunc(times, time.Time.Compare)
+}
+
+// supersedes lets a run at the cluster's own address speak for any other.
+func (r *record) supersedes(f Fixity) bool {
+	covers := isWithin(f.Path, string(r.Path)) && (len(r.Store) == 0 || string(r.Store) == f.Store)
+	return covers && len(r.Results) > 0 && r.Results[0].Began.After(f.LastHeard())
 }
 
 func (r *record) due() time.Time {
@@ -39,7 +65,7 @@ func (r *record) due() time.Time {
 }
 
 func (r *record) fixity() Fixity {
-	f := Fixity{Path: string(r.Path), Results: append([]Result{}, r.Results...), Due: r.due()}
+	f := Fixity{Path: string(r.Path), Store: string(r.Store), Failed: r.Failed, Results: append([]Result{}, r.Results...), Due: r.due()}
 	if r.Unfinished != nil {
 		f.Unfinished = &r.Unfinished.Result
 	}
@@ -67,14 +93,16 @@ func HistoryOf(ctx context.Context, c *client.Client, only string) ([]Fixity, er
 	var all []Fixity
 	for _, r := range append(records, &record{Path: []byte("/")}, &record{Path: []byte(only)}) {
 		if path := string(r.Path); path != "" && (only == "" || path == only || path == "/") {
-			all = append(all, r.fixity())
+			f := r.fixity()
+			f.Superseded = slices.ContainsFunc(records, func(above *record) bool { return above != r && above.supersedes(f) })
+			all = append(all, f)
 		}
 	}
-	slices.SortStableFunc(all, func(a, b Fixity) int { return cmp.Compare(a.Path, b.Path) })
-	all = slices.CompactFunc(all, func(a, b Fixity) bool { return a.Path == b.Path })
+	slices.SortStableFunc(all, func(a, b Fixity) int { return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.Store, b.Store)) })
+	all = slices.CompactFunc(all, func(a, b Fixity) bool { return a.Path == b.Path && a.Store == b.Store })
 	set.shareAmong(all)
 	return slices.DeleteFunc(all, func(f Fixity) bool {
-		return only != "" && f.Path != only || f.Bad == 0 && len(f.Results) == 0 && f.Unfinished == nil
+		return only != "" && f.Path != only || f.Bad == 0 && len(f.Results) == 0 && f.Unfinished == nil && f.Failed == nil
 	}), nil
 }
 
@@ -83,7 +111,7 @@ func (s *badSet) shareAmong(all []Fixity) {
 	nearestTo := func(path string) *Fixity {
 		nearest := &all[0]
 		for i := range all {
-			if isWithin(path, all[i].Path) {
+			if all[i].Store == "" && isWithin(path, all[i].Path) {
 				nearest = &all[i]
 			}
 		}
@@ -93,50 +121,15 @@ func (s *badSet) shareAmong(all []Fixity) {
 	for _, f := range s.files {
 		nearest := nearestTo(string(f.Path))
 		nearest.Bad++
+		if nearest.BadByCell == nil {
+			nearest.BadByCell = map[int]uint64{}
+		}
+		nearest.BadByCell[meta.CellOf(f.Inode)]++
 		if f.isNamed() {
 			nearest.Findings = append(nearest.Findings, f.finding())
 		}
 	}
 	for _, f := range all {
 		slices.SortFunc(f.Findings, func(a, b Finding) int { return cmp.Compare(a.Path, b.Path) })
-	}
-}
-
-// Survey is History for a status. Its error says why there may be more bad files than it returns, and is for AddDoubt.
-func Survey(ctx context.Context, c *client.Client) ([]Fixity, error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTime)
-	defer cancel()
-	all, err := History(ctx, c)
-	if err != nil {
-		return nil, err
-	}
-	reply, err := c.Bulk().Do(ctx, onRoot(meta.OpStat, ""))
-	if err == nil && (len(reply.Attr.Holds) > 0 || reply.Attr.RetainMode != 0 && reply.Attr.RetainUntil > time.Now().UnixNano()) {
-		err = ErrRootLocked
-	}
-	return all, err
-}
-
-// AddDoubt gives the first cell an alarm for an error of Survey, unless that is nil.
-func AddDoubt(status *client.Status, doubt error) {
-	if doubt == nil || len(status.Cells) == 0 || errors.Is(doubt, ErrRootLocked) && status.Cells[0].Rules >= meta.Rules7 {
-		return
-	}
-	alarm := doubt.Error()
-	if !errors.Is(doubt, ErrRootLocked) {
-		alarm = "the findings of verify could not be read: " + alarm
-	}
-	status.Cells[0].Alarms = append(status.Cells[0].Alarms, alarm)
-}
-
-// AddAlarm gives the first cell, which keeps the results, an alarm if any file is known to be bad. It names no path.
-func AddAlarm(status *client.Status, all []Fixity) {
-	var bad uint64
-	for _, f := range all {
-		bad += f.Bad
-	}
-	if bad > 0 && len(status.Cells) > 0 {
-		alarm := fmt.Sprintf("files whose contents are damaged or missing: %d; `ledgerline verify --history` names them", bad)
-		status.Cells[0].Alarms = append(status.Cells[0].Alarms, alarm)
 	}
 }

@@ -20,6 +20,11 @@ import (
 type keeper struct {
 	// books is nil unless the caller may keep results. It is not the walk's Bulk, so that a first cell that is down is not waited for.
 	books *client.Bulk
+	// subject names the run's record.
+	subject subject
+	// judge is the store in which a file must be intact to leave the set, and via its vantage.
+	judge *blob.Store
+	via   vantage
 	// known is the set as it was when the run began or was resumed.
 	known badSet
 	// unkept are the findings that are not yet in the set. After a failure they wait until restUntil.
@@ -48,11 +53,7 @@ func (v *verifier) begin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(records, func(r *record) bool { return string(r.Path) == v.top.Name })
-	slices.SortStableFunc(others, byWorth)
-	for _, r := range others[:max(len(others)+1-maxRecords, 0)] {
-		_, _ = v.books.Do(ctx, onRoot(meta.OpRemoveXattr, recordName(string(r.Path)))) // there is room for more than that
-	}
+	makeRoom(ctx, v.books, records, v.subject)
 	var stopped *checkpoint
 	root, err := v.changeRecord(ctx, func(r *record) { stopped = r.Unfinished })
 	if err != nil {
@@ -72,7 +73,7 @@ func (v *verifier) begin(ctx context.Context) error {
 }
 
 func (v *verifier) changeRecord(ctx context.Context, change func(*record)) (*meta.Attr, error) {
-	return changeRecord(ctx, v.books, v.top.Name, func(r *record) {
+	return changeRecord(ctx, v.books, v.subject, func(r *record) {
 		if v.Every > 0 {
 			r.EverySeconds = uint64(max(v.Every/time.Second, 1))
 		}
@@ -96,8 +97,10 @@ func (v *verifier) note(k *check) {
 	inode := k.entry.Attr.Inode
 	switch {
 	case v.books == nil || k.failure != nil || k.gone:
+	case k.isIntactAtHome:
+		v.hasGap = true // it is not in the set, so a run that was resumed after it would take it for intact
 	case k.finding.isLoss():
-		v.unkept[inode] = storedFinding{Path: []byte(k.entry.Path()), Condition: k.finding.Condition, Inode: inode}
+		v.unkept[inode] = storedFinding{Path: []byte(k.entry.Path()), Condition: k.finding.Condition, Inode: inode, Via: v.via}
 	case k.finding.Condition == Repaired || v.known.has(inode):
 		v.mended[inode] = k.entry.Request(meta.OpStat)
 		v.owesReview = true
@@ -120,7 +123,7 @@ func (v *verifier) saveFindings(ctx context.Context) error {
 	err := changeSet(ctx, v.books, func(s *badSet) {
 		left, after = s.add(found), s
 		if left > 0 {
-			s.noteOverflow(v.overflow+left, v.top.Name)
+			s.noteOverflow(v.overflow+left, v.top.Name, v.via)
 		}
 	})
 	if err != nil {
@@ -144,7 +147,9 @@ func (v *verifier) confirm(ctx context.Context, found []storedFinding) {
 	if err != nil {
 		return
 	}
-	mistaken := slices.DeleteFunc(found, func(f storedFinding) bool { return !v.isIntactOrGone(ctx, statOf(f.Inode)) })
+	mistaken := slices.DeleteFunc(found, func(f storedFinding) bool {
+		return !v.isIntactOrGone(ctx, statOf(f.Inode), before.files[f.Inode].Via)
+	})
 	if len(mistaken) == 0 {
 		return
 	}
@@ -185,6 +190,7 @@ func (v *verifier) finish(ctx context.Context) error {
 		r.Results = slices.DeleteFunc(r.Results, func(kept Result) bool { return kept.Ended.Equal(v.now.Ended) })
 		r.Results = slices.Insert(r.Results[:min(len(r.Results), maxResults-1)], 0, v.now.Result)
 		r.Unfinished = nil
+		r.Failed = nil
 	})
 	return err
 }
@@ -201,7 +207,7 @@ func (v *verifier) review(ctx context.Context) error {
 	group.SetLimit(atOnce(checksAtOnce))
 	for _, f := range v.toReview(before) {
 		group.Go(func() error {
-			isCleared := v.isIntactOrGone(ctx, cmp.Or(v.mended[f.Inode], statOf(f.Inode)))
+			isCleared := v.isIntactOrGone(ctx, cmp.Or(v.mended[f.Inode], statOf(f.Inode)), f.Via)
 			hasMoved := !isCleared && !f.HasMoved && v.hasLeftItsPath(ctx, f)
 			mu.Lock()
 			defer mu.Unlock()
@@ -215,6 +221,7 @@ func (v *verifier) review(ctx context.Context) error {
 	// Files that are only counted may have been moved away, so a run of less than the whole tree has to account for them.
 	hasRepairedAll := isWithin(before.overflowUnder, v.top.Name) && v.repairedUnknown >= before.overflow
 	hasSeenAll := (v.top.Name == "/" || hasRepairedAll) && !v.hasGap && v.overflow == 0
+	hasSeenAll = hasSeenAll && vantageAt(v.subject.store).overrules(before.overflowVia)
 	if len(cleared) == 0 && (before.overflow == 0 || !hasSeenAll) {
 		return nil
 	}
@@ -251,13 +258,17 @@ func (v *verifier) toReview(s *badSet) []storedFinding {
 
 func statOf(inode uint64) *meta.Request { return &meta.Request{Op: meta.OpStat, At: inode} }
 
-func (v *verifier) isIntactOrGone(ctx context.Context, stat *meta.Request) bool {
+// isIntactOrGone reports whether a finding that was made from a vantage is at an end.
+func (v *verifier) isIntactOrGone(ctx context.Context, stat *meta.Request, foundVia vantage) bool {
 	reply, err := v.bulk.Do(ctx, stat)
 	if err != nil || reply.Attr.Nlink == 0 {
 		return unlessGone(err) == nil
 	}
+	if !v.via.overrules(foundVia) {
+		return false
+	}
 	defer v.takeTurn(&reply.Attr)()
-	err = v.Store.Check(ctx, &reply.Attr, func(bytes int) error { return v.wait(ctx, bytes) })
+	err = v.judge.Check(ctx, &reply.Attr, func(bytes int) error { return v.wait(ctx, bytes) })
 	return err == nil || errors.Is(err, blob.ErrForeign)
 }
 

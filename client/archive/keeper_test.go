@@ -79,23 +79,9 @@ func TestAResumedVerifyDoesNotReadAgainWhatWasIntact(t *testing.T) {
 	r.equal("resumed", []any{found, result.Files, err}, []any{[]string{"damaged /t/a/new"}, uint64(7), nil})
 }
 
-func TestVerifyResumesNoCheckpointThatAHoldHasFrozen(t *testing.T) {
-	r := newRigWithTree(t)
-	r.cell.Follow(meta.Rules6) // later ones freeze none
-	r.stopVerify("/t", 4)
-	must(r.session.Hold(t.Context(), "/", "case"))
-	r.damage("/t/a/1")
-	found, _, err := r.verify(Verification{Resume: true}, "/t")
-	r.equal("under a hold", []any{found, errors.Is(err, ErrNotKept)}, []any{[]string{"damaged /t/a/1"}, true})
-}
-
 func TestVerifyKeepsItsFindingsUnderAHoldOnTheRoot(t *testing.T) {
 	r := newRigWithTree(t)
 	must(r.session.Hold(t.Context(), "/", "case"))
-	status := must(r.client.Status(t.Context()))
-	_, doubt := Survey(t.Context(), r.client)
-	AddDoubt(status, doubt)
-	r.equal("the alarms of a sound cell", status.Cells[0].Alarms, []string{})
 	r.damage("/t/a/1")
 	r.expectBadAfter(Verification{}, "/t", 1)
 	r.expectBadAfter(r.repairing(), "/t", 0)

@@ -59,18 +59,41 @@ type Result struct {
 	Bad       uint64 `json:"bad"`
 	Repaired  uint64 `json:"repaired"`
 	Unchecked uint64 `json:"unchecked"`
+	// Missed counts those of the unchecked that another run could check, which are all but external files.
+	Missed uint64 `json:"missed,omitempty"`
 }
 
-// record is what is kept of one path.
+// Failure is a run that could not go on, or not begin.
+type Failure struct {
+	At     time.Time `json:"at"`
+	Reason string    `json:"reason"`
+}
+
+// subject is what runs are about: a whole path, and the store's address unless that is the cluster's own.
+type subject struct{ path, store string }
+
+func (s subject) recordName() string {
+	if s.store == "" {
+		return recordName(s.path)
+	}
+	return recordName(s.path + "\x00" + s.store)
+}
+
+// record is what is kept of one subject.
 type record struct {
-	Path []byte `json:"path"`
+	Path  []byte `json:"path"`
+	Store []byte `json:"store,omitempty"`
 	// Results are the finished ones, latest first. Only release 0.5.0 writes Open, and a checkpoint's Found.
 	Results []Result `json:"results,omitempty"`
 	Open    findings `json:"open,omitzero"`
 	// Unfinished is a run that is under way or was stopped.
 	Unfinished   *checkpoint `json:"unfinished,omitempty"`
 	EverySeconds uint64      `json:"every_s,omitempty"`
+	// Failed is the last run that failed, until one finishes.
+	Failed *Failure `json:"failed,omitempty"`
 }
+
+func (r *record) subject() subject { return subject{string(r.Path), string(r.Store)} }
 
 // checkpoint is how far a run has come.
 type checkpoint struct {
@@ -109,7 +132,7 @@ func moveOldFindings(ctx context.Context, bulk *client.Bulk, records []*record) 
 		if err != nil {
 			break
 		}
-		_, err = changeRecord(ctx, bulk, string(adopted.Path), func(r *record) {
+		_, err = changeRecord(ctx, bulk, adopted.subject(), func(r *record) {
 			if reflect.DeepEqual(r.oldFindings(), adopted.oldFindings()) {
 				r.Open, r.Unfinished = findings{}, nil
 			}
@@ -171,9 +194,9 @@ func readRecords(ctx context.Context, bulk *client.Bulk) ([]*record, error) {
 
 // changeRecord returns the root as it leaves it. Its last try has no guard, since a busy root would refuse every one.
 // That risks only the dated result of a run of the same path that ends in that very moment, and no finding.
-func changeRecord(ctx context.Context, bulk *client.Bulk, path string, change func(*record)) (*meta.Attr, error) {
+func changeRecord(ctx context.Context, bulk *client.Bulk, s subject, change func(*record)) (*meta.Attr, error) {
 	for tries := 0; ; tries++ {
-		write := onRoot(meta.OpSetXattr, recordName(path))
+		write := onRoot(meta.OpSetXattr, s.recordName())
 		if tries < guardedTries {
 			root, err := bulk.Do(ctx, onRoot(meta.OpStat, ""))
 			if err != nil {
@@ -185,7 +208,7 @@ func changeRecord(ctx context.Context, bulk *client.Bulk, path string, change fu
 		if err != nil {
 			return nil, err
 		}
-		r = cmp.Or(r, &record{Path: []byte(path)})
+		r = cmp.Or(r, &record{Path: []byte(s.path), Store: []byte(s.store)})
 		change(r)
 		value, _ := json.Marshal(r) // it holds nothing that could fail
 		write.Value = string(value)
@@ -203,7 +226,16 @@ func isWithin(path, dir string) bool {
 	return path == dir || strings.HasPrefix(path, strings.TrimSuffix(dir, "/")+"/")
 }
 
-// byWorth puts first the records with no schedule, and of those that of the smallest tree.
+// makeRoom removes the records of least worth, so that a subject's fits.
+func makeRoom(ctx context.Context, bulk *client.Bulk, records []*record, s subject) {
+	others := slices.DeleteFunc(records, func(r *record) bool { return r.subject() == s })
+	slices.SortStableFunc(others, byWorth)
+	for _, r := range others[:max(len(others)+1-maxRecords, 0)] {
+		_, _ = bulk.Do(ctx, onRoot(meta.OpRemoveXattr, r.subject().recordName())) // there is room for more than that
+	}
+}
+
+// byWorth puts first the records with no schedule, of those the ones that raise no alarm, and then that of the smallest tree.
 func byWorth(a, b *record) int {
 	files := func(r *record) (count uint64) {
 		if r.Unfinished != nil {
@@ -214,5 +246,11 @@ func byWorth(a, b *record) int {
 		}
 		return count
 	}
-	return cmp.Or(cmp.Compare(min(a.EverySeconds, 1), min(b.EverySeconds, 1)), cmp.Compare(files(a), files(b)))
+	alarms := func(r *record) int {
+		if len(r.Store) == 0 && r.fixity().FellShort() {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(min(a.EverySeconds, 1), min(b.EverySeconds, 1)), alarms(a)-alarms(b), cmp.Compare(files(a), files(b)))
 }

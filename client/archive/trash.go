@@ -71,7 +71,7 @@ func SumTrash(ctx context.Context, c *client.Client, status *client.Status) []Tr
 	sums := make([]TrashSum, len(status.Cells))
 	var asking sync.WaitGroup
 	for i, cell := range status.Cells {
-		if cell.Voting < 2 || cell.NotAnswering || cell.Rules < meta.Rules6 {
+		if cell.Voting < 2 || cell.NotAnswering {
 			continue
 		}
 		asking.Go(func() {

@@ -80,6 +80,8 @@ type verifier struct {
 	now    checkpoint
 	last   *walk.Entry
 	hasGap bool
+	// wasStopped says that the caller's Found or Listed ended the run.
+	wasStopped bool
 }
 
 // check is one file, or a directory that could not be listed.
@@ -91,6 +93,8 @@ type check struct {
 	// finding has no condition if the file is intact. gone says that it has been removed meanwhile.
 	finding Finding
 	gone    bool
+	// isIntactAtHome says that it is bad only at the other address which the run reads.
+	isIntactAtHome bool
 	// sum is nil unless the file is to be listed.
 	sum []byte
 	// failure ends the run.
@@ -101,7 +105,7 @@ type check struct {
 // If the caller is uid 0, it keeps its progress and its result in the cluster.
 func Verify(ctx context.Context, how *Verification, name string, o Observer) (Result, error) {
 	v := newVerifier(how, o)
-	err := v.verify(ctx, name)
+	err := v.verifyOrKeepFailure(ctx, name)
 	return v.now.Result, err
 }
 
@@ -118,6 +122,14 @@ func (v *verifier) useSession() {
 	}
 }
 
+func (v *verifier) verifyOrKeepFailure(ctx context.Context, name string) error {
+	err := v.verify(ctx, name)
+	if !v.wasStopped {
+		KeepFailure(ctx, v.Session, name, v.Store.OtherAddress(), err)
+	}
+	return err
+}
+
 func (v *verifier) verify(ctx context.Context, name string) error {
 	v.useSession()
 	c := v.bulk.Client()
@@ -132,6 +144,8 @@ func (v *verifier) verify(ctx context.Context, name string) error {
 	v.top = &walk.Entry{Name: whole, Attr: *attr}
 	v.now.Began, v.now.Top = time.Now().UTC(), attr.Inode
 	v.now.Store = v.Store.Identity()
+	v.subject = subject{whole, v.Store.OtherAddress()}
+	v.chooseJudge(ctx)
 	v.try(ctx, v.begin)
 	err = v.run(ctx, v.top)
 	if err == nil {
@@ -185,6 +199,7 @@ func (v *verifier) run(ctx context.Context, top *walk.Entry) error {
 		group.Go(func() error {
 			for k := range toRead {
 				v.read(ctx, k)
+				v.compareWithHome(ctx, k)
 				v.sumUp(ctx, k)
 				close(k.done)
 			}
@@ -405,6 +420,7 @@ func (v *verifier) gather(ctx context.Context, inOrder <-chan *check) error {
 			err := k.failure
 			if err == nil && !k.gone {
 				err = v.count(k)
+				v.wasStopped = err != nil
 			}
 			if err != nil {
 				return err
@@ -429,7 +445,10 @@ func (v *verifier) count(k *check) error {
 		v.now.Repaired++
 	case found.Condition == Unchecked:
 		v.now.Unchecked++
-		v.hasGap = v.hasGap || !blob.IsForeign(&e.Attr)
+		if !blob.IsForeign(&e.Attr) {
+			v.now.Missed++
+			v.hasGap = true
+		}
 	}
 	if !k.isBehind && !v.hasGap && e.Return == 0 {
 		v.last = e
@@ -467,8 +486,8 @@ func Watch(ctx context.Context, c *client.Client, how Verification, name string,
 		return err
 	}
 	var due time.Time
-	r, _ := readRecord(ctx, c.Bulk(), recordName(whole)) // without it a run is due, which says what is wrong
-	if r != nil && r.Unfinished == nil && len(r.Results) > 0 {
+	r, _ := readRecord(ctx, c.Bulk(), subject{whole, how.Store.OtherAddress()}.recordName()) // without it a run is due, which says what is wrong
+	if r != nil && r.Unfinished == nil && r.Failed == nil && len(r.Results) > 0 {
 		due = r.Results[0].Began.Add(how.Every)
 	}
 	inSession := func(do func() error) (err error) {
@@ -482,10 +501,14 @@ func Watch(ctx context.Context, c *client.Client, how Verification, name string,
 	for {
 		sleep(ctx, time.Until(due))
 		v := newVerifier(&how, o)
-		failure := how.followStore(ctx)
-		if failure == nil {
-			failure = inSession(func() error { return v.verify(ctx, name) })
-		}
+		failure := inSession(func() error {
+			err := how.followStore(ctx)
+			if err != nil {
+				KeepFailure(ctx, how.Session, name, how.Store.OtherAddress(), err)
+				return err
+			}
+			return v.verifyOrKeepFailure(ctx, name)
+		})
 		if ctx.Err() != nil {
 			return nil
 		}

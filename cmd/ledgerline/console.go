@@ -20,8 +20,8 @@ func init() {
 		Short: "Serve a read-only web page of the seats, pool, load and ejections",
 		Long: `Serve a read-only web page of the seats, the pool, the load and the ejections.
 
-It shows what the configured client may see. On loopback it is open to every user of
-the machine. Any other address needs TLS and a password, which goes with any user name.`,
+It shows what the configured client may see. On loopback the page is only for root and the
+user who started it. Any other address needs TLS and a password, which goes with any user name.`,
 		Example:           "  ledgerline console --listen :8443 --tls-certificate site.pem --tls-key site.key --password-file secret",
 		GroupID:           operatorGroup,
 		Args:              cobra.NoArgs,

@@ -14,14 +14,13 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/client/archive"
-	"ledgerline/internal/daemon/confine"
+	"ledgerline/internal/tools/health"
 )
 
 const (
 	// shownEjections is how many of the latest fit in a glance, and shownFindings how many bad files. --json has more.
 	shownEjections = 5
 	shownFindings  = 5
-	contentsTime   = 2 * time.Second
 )
 
 func init() {
@@ -33,52 +32,38 @@ func init() {
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}, func(in *invocation) error {
-		status, err := in.Status(in.ctx)
+		status, extras, err := health.Read(in.ctx, in.Client)
 		if err != nil {
 			return err
 		}
-		summed := make(chan []archive.TrashSum, 1)
-		go func() { summed <- trashOf(in, status) }()
-		contents, doubt := contentsOf(in, status)
-		trash := <-summed
-		archive.AddAlarm(status, contents)
-		archive.AddDoubt(status, doubt)
-		archive.AddPeriodAlarms(status, trash)
-		trash = slices.DeleteFunc(trash, func(sum archive.TrashSum) bool { return sum.Records == 0 })
-		var cells []string
-		for _, cell := range status.Cells {
-			cells = append(cells, describeCell(cell))
+		cells := health.Judge(status, extras)
+		trash := slices.DeleteFunc(extras.Trash, func(sum archive.TrashSum) bool { return sum.Records == 0 })
+		var parts []string
+		for _, cell := range cells {
+			parts = append(parts, describeCell(cell))
 		}
-		for _, f := range contents {
-			cells = append(cells, "contents of "+describeFixity(f, 1, shownFindings))
+		for _, f := range extras.Contents {
+			parts = append(parts, "contents of "+describeFixity(f, 1, shownFindings))
 		}
 		for _, sum := range trash {
-			cells = append(cells, describeTrash(sum))
+			parts = append(parts, describeTrash(sum))
 		}
 		return in.out.record(struct {
-			*client.Status
+			Cells    []health.Cell      `json:"cells"`
 			Contents []archive.Fixity   `json:"contents,omitempty"`
+			Verified *health.Verified   `json:"verified,omitempty"`
 			Trash    []archive.TrashSum `json:"trash,omitempty"`
-		}{status, contents, trash}, strings.Join(cells, "\n\n"))
+		}{cells, extras.Contents, extras.Verified(), trash}, strings.Join(parts, "\n\n"))
 	}))
 }
 
-// contentsOf returns the results of verify. They take a voted read, which must not hold up the status of a cell in trouble.
-func contentsOf(in *invocation, status *client.Status) (contents []archive.Fixity, doubt error) {
-	first := status.Cells[0]
-	if in.User().UID != 0 || first.Voting < 2 || first.NotAnswering {
-		return nil, nil
-	}
-	return archive.Survey(in.ctx, in.Client)
-}
-
-func describeCell(cell client.CellStatus) string {
+func describeCell(cell health.Cell) string {
 	if cell.Error != "" {
 		return cell.Name + ": UNREACHABLE: " + cell.Error
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s: %s\n", cell.Name, verdictOn(cell))
-	for _, alarm := range alarmsOf(cell) {
+	fmt.Fprintf(&text, "%s: %s\n", cell.Name, headlineOf(cell))
+	for _, alarm := range slices.Concat(cell.Alarms, cell.Notices) {
 		fmt.Fprintf(&text, "  ! %s\n", alarm)
 	}
 	for _, u := range cell.Unchecked {
@@ -89,13 +74,13 @@ func describeCell(cell client.CellStatus) string {
 		cell.Epoch, commas(cell.Round), commas(cell.Checkpoint),
 		commas(counters.Reads), commas(counters.Writes), commas(counters.Decisions-counters.Voided), cell.LoadPercent)
 	if cell.Rules != 0 {
-		fmt.Fprintf(&text, "  %s\n", describeVersions(cell))
+		fmt.Fprintf(&text, "  %s\n", describeVersions(cell.CellStatus))
 	}
-	if _, further := missingConfinement(cell); len(further) > 0 {
-		fmt.Fprintf(&text, "  further hardening not in use: %s\n", strings.Join(further, ", "))
+	if len(cell.Unhardened) > 0 {
+		fmt.Fprintf(&text, "  further hardening not in use: %s\n", strings.Join(cell.Unhardened, ", "))
 	}
 	text.WriteString("\n")
-	describeNodes(&text, cell)
+	describeNodes(&text, cell.CellStatus)
 	describeEjections(&text, cell.Ejections[max(len(cell.Ejections)-shownEjections, 0):])
 	var lines []string
 	for line := range strings.Lines(text.String()) {
@@ -106,49 +91,18 @@ func describeCell(cell client.CellStatus) string {
 
 func commas(n uint64) string { return humanize.Comma(int64(n)) }
 
-func verdictOn(cell client.CellStatus) string {
-	flushing := slices.ContainsFunc(cell.Nodes, func(n client.Node) bool { return n.Flushing })
-	roles := map[string]int{}
+func headlineOf(cell health.Cell) string {
+	verdict := string(cell.Verdict)
+	if cell.Verdict != health.Healthy {
+		verdict = strings.ToUpper(verdict)
+	}
+	standbys := 0
 	for _, n := range cell.Nodes {
-		roles[n.Role]++
-	}
-	verdict := "healthy"
-	switch {
-	case cell.Voting < 2:
-		verdict = "NO MAJORITY"
-	case cell.NotAnswering:
-		verdict = "NOT ANSWERING"
-	case cell.Voting < 3 || len(cell.Alarms) > 0 || flushing || roles["down"]+roles["rebuilding"] > 0:
-		verdict = "DEGRADED"
-	}
-	return fmt.Sprintf("%s, %d of 3 seats voting, %d standing by", verdict, cell.Voting, roles["standby"])
-}
-
-func alarmsOf(cell client.CellStatus) []string {
-	alarms := slices.Clone(cell.Alarms)
-	if cell.Quarantined != "" {
-		alarms = append(alarms, cell.Quarantined+" is in quarantine; `ledgerline pardon` clears it")
-	}
-	if cell.Trusted != "" {
-		alarms = append(alarms, "the copy of "+cell.Trusted+" is trusted on its own")
-	}
-	for _, n := range cell.Nodes {
-		if n.SetAside != "" {
-			alarms = append(alarms, "the old store of "+n.ID+" is kept in "+n.SetAside+" until enough other copies are durable")
+		if n.Role == "standby" {
+			standbys++
 		}
 	}
-	if needed, _ := missingConfinement(cell); len(needed) > 0 {
-		alarms = append(alarms, "confinement that could not be applied: "+strings.Join(needed, ", "))
-	}
-	return alarms
-}
-
-func missingConfinement(cell client.CellStatus) (needed, further []string) {
-	var missing []string
-	for _, n := range cell.Nodes {
-		missing = append(missing, n.Unconfined...)
-	}
-	return confine.Classify(missing)
+	return fmt.Sprintf("%s, %d of 3 seats voting, %d standing by", verdict, cell.Voting, standbys)
 }
 
 func describeNodes(w io.Writer, cell client.CellStatus) {

@@ -69,13 +69,5 @@ func describeVersions(cell client.CellStatus) string {
 		}
 	}
 	slices.Sort(releases)
-	text := fmt.Sprintf("rules %d, release %s", cell.Rules, strings.Join(slices.Compact(releases), " and "))
-	if cell.AttestedRules > cell.Rules {
-		effect := "finishes the upgrade"
-		if cell.AttestedRules < meta.NewestRules {
-			effect = "is the next step of the upgrade"
-		}
-		text += fmt.Sprintf("; `ledgerline switch-rules %d` %s, and cannot be undone", cell.AttestedRules, effect)
-	}
-	return text
+	return fmt.Sprintf("rules %d, release %s", cell.Rules, strings.Join(slices.Compact(releases), " and "))
 }

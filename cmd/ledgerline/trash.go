@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -291,16 +290,6 @@ func (d *droppedBlobs) flush() {
 func describeTrash(t archive.TrashSum) string {
 	return fmt.Sprintf("the trash of %s: %s records, with %s of contents; the period is %s",
 		printable(t.Cell), commas(t.Records), humanize.IBytes(t.Bytes), periodText(t.PeriodSeconds))
-}
-
-// trashOf is contentsOf for the trash.
-func trashOf(in *invocation, status *client.Status) []archive.TrashSum {
-	if in.User().UID != 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(in.ctx, contentsTime)
-	defer cancel()
-	return archive.SumTrash(ctx, in.Client, status)
 }
 
 // Warn implements archive.Warner.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"strings"
 	"time"
@@ -19,6 +20,9 @@ import (
 )
 
 const readingThreads = 16
+
+// unopenedAddress is kept in place of one that was refused, since that may hold a secret.
+const unopenedAddress = "an address that could not be opened"
 
 // verifyRun is one run of verify.
 type verifyRun struct {
@@ -36,7 +40,8 @@ func init() {
 		Long: `Read the contents beneath a path back from the store, and compare them with their voted digests.
 Each file that is damaged or missing is named, and the command then fails.
 
-The results of uid 0 are kept in the cluster, and show in "ledgerline status" and the console.`,
+The results of uid 0 are kept in the cluster, and show in "ledgerline status" and the console.
+A run with --store may be reading a copy, so it is kept apart, and ends no alarm of the cluster's own store.`,
 		Example: `  ledgerline verify / --every 30d --rate 50MiB --repair-from /mnt/second/contents
   ledgerline verify /deeds/1871 --manifest sha256sum > SHA256SUMS`,
 		GroupID: archiveGroup,
@@ -72,6 +77,7 @@ The results of uid 0 are kept in the cluster, and show in "ledgerline status" an
 			v.Replica, err = v.Store.OpenReplica(in.ctx, *second)
 		}
 		if err != nil {
+			v.keepFailure(in, cmp.Or(flags.Lookup("store").Value.String(), os.Getenv(storeVariable)), err)
 			return err
 		}
 		v.report = newReport(in, cmd, "verified")
@@ -80,6 +86,26 @@ The results of uid 0 are kept in the cluster, and show in "ledgerline status" an
 	for _, other := range []string{"json", "resume", "every", "history"} {
 		cmd.MarkFlagsMutuallyExclusive("manifest", other)
 	}
+}
+
+// keepFailure is for a run that could not open its stores. given is the address that it was told to read, if any.
+func (v *verifyRun) keepFailure(in *invocation, given string, failure error) {
+	if in.User().UID != 0 || isOutage(failure) || errors.Is(failure, blob.ErrNoStore) {
+		return
+	}
+	address := ""
+	if v.Store != nil {
+		address = v.Store.OtherAddress()
+	} else if given != "" {
+		own, _ := blob.Where(in.ctx, in.Client) // if that fails, so does the keeping
+		if given != own {
+			address = unopenedAddress
+		}
+	}
+	_ = in.inSession(commandTTL, func(in *invocation) error { // the run's own error is the one to report
+		archive.KeepFailure(in.ctx, in.session, v.path, address, failure)
+		return nil
+	})
 }
 
 func (v *verifyRun) run(in *invocation) error {
@@ -94,6 +120,9 @@ func (v *verifyRun) run(in *invocation) error {
 	}
 	if in.User().UID != 0 && (v.Resume || v.Every > 0) {
 		v.warn("only uid 0 can keep results, so each run begins afresh and shows in no status")
+	}
+	if v.Store.OtherAddress() != "" && in.User().UID == 0 {
+		v.note("note: " + printable(v.Store.OtherAddress()) + " may be a copy, so this run is kept apart from those of the cluster's own address")
 	}
 	if v.Every == 0 {
 		return in.inSession(commandTTL, func(in *invocation) error {
@@ -168,11 +197,20 @@ func describeResult(r archive.Result) string {
 // describeFixity gives a path's latest results, and the findings that are still open.
 func describeFixity(f archive.Fixity, results, findings int) string {
 	lines := []string{printable(f.Path)}
+	if f.Store != "" {
+		lines[0] += " at " + printable(f.Store) + " (not the cluster's own address)"
+	}
+	if f.Failed != nil {
+		lines = append(lines, f.Failed.At.Format(time.RFC3339)+": FAILED: "+printable(f.Failed.Reason))
+	}
 	if f.Unfinished != nil {
 		lines = append(lines, "unfinished since "+describeResult(*f.Unfinished))
 	}
 	for _, result := range f.Results[:min(results, len(f.Results))] {
 		lines = append(lines, describeResult(result))
+	}
+	if f.Superseded {
+		lines = append(lines, "a later run has covered this path")
 	}
 	if !f.Due.IsZero() {
 		lines = append(lines, "next due "+f.Due.Format(time.RFC3339))

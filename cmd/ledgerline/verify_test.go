@@ -1,17 +1,15 @@
 package main
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"ledgerline/blob"
-	"ledgerline/client/archive"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -54,27 +52,6 @@ func TestADamagedDepositShowsInTheStatusUntilItIsRepaired(t *testing.T) {
 	mustHold(t, read(t, "back/deed"), "abc")
 }
 
-func TestFindingsThatCannotBeKeptFailTheRunAndRaiseAnAlarm(t *testing.T) {
-	cell, c, s := startWithSession(t)
-	cell.Follow(meta.Rules6) // later ones keep them
-	t.Chdir(t.TempDir())
-	must(0, os.Mkdir("store", 0o700))
-	must(0, blob.Assign(t.Context(), c, "store", blob.RequireContents))
-	must(0, os.WriteFile("deed", []byte("abc"), 0o644))
-	must(0, runLine(t, io.Discard, "put deed /deed"))
-	must(0, os.CopyFS("second", os.DirFS("store")))
-	must(0, os.Remove(filepath.Join("store", must(c.Stat(t.Context(), "/deed")).Locator)))
-	mustHold(t, fmt.Sprint(runLine(t, io.Discard, "verify")), "damaged or missing: 1")
-	must(s.Hold(t.Context(), "/", "case"))
-	err := runLine(t, io.Discard, "verify --repair-from second")
-	if !errors.Is(err, archive.ErrNotKept) {
-		t.Errorf("verify gave %v", err)
-	}
-	var out strings.Builder
-	must(0, runLine(t, &out, "status"))
-	mustHold(t, out.String(), "DEGRADED", "! verify cannot keep its findings")
-}
-
 func TestAStatusThatCannotReadTheFindingsRaisesAnAlarm(t *testing.T) {
 	cell, _, _ := startWithSession(t)
 	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
@@ -86,4 +63,43 @@ func TestAStatusThatCannotReadTheFindingsRaisesAnAlarm(t *testing.T) {
 	var out strings.Builder
 	must(0, runLine(t, &out, "status"))
 	mustHold(t, out.String(), "! the findings of verify could not be read")
+}
+
+func TestAStatusTellsOfACellThatStopsWhileItRuns(t *testing.T) {
+	cell, _, _ := startWithSession(t)
+	var hasStopped atomic.Bool
+	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpListXattr }) {
+			hasStopped.Store(true)
+		}
+		if hasStopped.Load() {
+			return gatewaytest.NoMajority
+		}
+		return gatewaytest.Answered
+	})
+	defer cell.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.Answered })
+	var out strings.Builder
+	must(0, runLine(t, &out, "status"))
+	mustHold(t, out.String(), "cell-0: NOT ANSWERING")
+}
+
+func TestARunWithoutItsStoreShowsInTheStatus(t *testing.T) {
+	_, c, _ := startWithSession(t)
+	t.Chdir(t.TempDir())
+	must(0, os.Mkdir("store", 0o700))
+	must(0, blob.Assign(t.Context(), c, "store", blob.RequireContents))
+	status := func() string {
+		var out strings.Builder
+		must(0, runLine(t, &out, "status"))
+		must(0, runLine(t, &out, "status --json"))
+		return out.String()
+	}
+	must(0, os.Rename("store", "away"))
+	if runLine(t, io.Discard, "verify") == nil {
+		t.Error("verify did without its store")
+	}
+	mustHold(t, status(), "! runs of verify that failed", "FAILED: ", `"condition":"failed"`)
+	must(0, os.Rename("away", "store"))
+	must(0, runLine(t, io.Discard, "verify"))
+	mustHold(t, status(), `"condition":"clean"`)
 }

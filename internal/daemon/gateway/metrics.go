@@ -56,6 +56,7 @@ func writeCell(page metric.Page, v *wire.View) {
 	page.Gauge("ledgerline_cell_alarms", "Alarms that the monitor has raised.", float64(len(v.Alarms)))
 	page.Flag("ledgerline_cell_quarantine", "Whether a variant is quarantined.", v.Quarantined != "")
 	page.Flag("ledgerline_cell_trusting_one_copy", "Whether an operator has named a copy to trust alone.", v.Trusted != "")
+	page.Flag("ledgerline_cell_awaits_switch", "Whether every node has newer rules than the cell follows.", v.Rules != 0 && v.AttestedRules > v.Rules)
 	unchecked := func(first, count uint64) {
 		page.Gauge("ledgerline_cell_unchecked_rounds", "How many rounds in a row rest on two seats alone.", float64(count), "first_round", strconv.FormatUint(first, 10))
 	}

@@ -5,12 +5,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"ledgerline/internal/daemon/localuser"
 	"ledgerline/internal/daemon/trace"
 )
 
@@ -35,6 +37,18 @@ func newMux(l *loop) *http.ServeMux {
 	mux.Handle("/debug/pprof/profile", forOwner(http.HandlerFunc(pprof.Profile)))
 	mux.Handle("/debug/pprof/trace", forOwner(http.HandlerFunc(pprof.Trace)))
 	return mux
+}
+
+// forOwner serves only root and this process's user. A profile or a trace slows the node, which no other user may do at will.
+func forOwner(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		uid, known := localuser.Of(r)
+		if !known || uid != 0 && uid != os.Geteuid() {
+			http.Error(w, "this is only for root and the node's own user, on its machine", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func serveHTTP(listener net.Listener, mux *http.ServeMux) error {

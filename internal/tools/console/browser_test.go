@@ -13,18 +13,20 @@ import (
 	"time"
 
 	"ledgerline/client"
+	"ledgerline/client/archive"
 )
 
 var screenshots = flag.String("screenshots", "", "keep a picture of each page in this folder")
 
+func digests(fills ...byte) (all []byte) {
+	for _, fill := range fills {
+		all = append(all, bytes.Repeat([]byte{fill}, 32)...)
+	}
+	return all
+}
+
 // troubled is a cell whose btree seat has just been emptied.
 func troubled(now time.Time, second uint64) client.CellStatus {
-	digests := func(fills ...byte) (all []byte) {
-		for _, fill := range fills {
-			all = append(all, bytes.Repeat([]byte{fill}, 32)...)
-		}
-		return all
-	}
 	return client.CellStatus{
 		Name: "cell-1", Voting: 2, Checkpoint: 90, Alarms: []string{"2 of 3 seats are filled: no standby is ready"},
 		Counters: client.Counters{Reads: 7000 * second, Writes: 5000 * second, Decisions: 2500 * second},
@@ -46,8 +48,71 @@ func troubled(now time.Time, second uint64) client.CellStatus {
 	}
 }
 
+func healthy(name string) client.CellStatus {
+	return client.CellStatus{Name: name, Voting: 3, Round: 77, Alarms: []string{}, Ejections: []client.Ejection{}, Nodes: []client.Node{
+		{ID: "e1", Kind: "executor", Role: "active", Variant: "lsm"}, {ID: "e2", Kind: "executor", Role: "active", Variant: "btree"},
+		{ID: "e3", Kind: "executor", Role: "active", Variant: "isam"}, {ID: "e4", Kind: "executor", Role: "standby", Variant: "pagelog"},
+	}}
+}
+
+// ahead is a time at which a state is still fresh when a slow browser asks for it.
+func ahead() time.Time { return time.Now().Add(time.Hour) }
+
+// watching returns a console that has seen a clean run of verify, and some cells under load.
+func watching(now time.Time, cells ...client.CellStatus) *console {
+	c := newConsole()
+	c.extras.Contents = []archive.Fixity{{Path: "/", Results: []archive.Result{{Files: 9, Ended: now}}}}
+	for second := range 3 {
+		cells[0].Counters.Reads += 7000
+		c.observe(now.Add(time.Duration(second-2)*time.Second), &client.Status{Cells: cells}, nil)
+	}
+	return c
+}
+
+func TestThePageShowsNothingOldAsThePresent(t *testing.T) {
+	t.Parallel()
+	now := ahead()
+	c := watching(now, healthy("cell-0"), healthy("cell-1"))
+	url := open(t, c, nil)
+	expect(t, "fresh", url, "Healthy", "reads 7K", "none found damaged")
+	old := []string{"!Healthy", "!seats voting", "!reads 7K", "last heard at", "lsm e1 last known"}
+	gone := append(old, "Unreachable", "!none found damaged")
+
+	fresh := c.state.Load()
+	c.state.Store(fresh.unheard("no gateway can be reached"))
+	expect(t, "cluster-down", url, gone...)
+	expect(t, "console-was-paused", open(t, watching(time.Now().Add(-time.Minute), healthy("cell-0")), nil), gone...)
+
+	c.state.Store(fresh)
+	leaderless := healthy("cell-0")
+	leaderless.Stale, leaderless.Voting = true, 0
+	c.observe(now.Add(time.Second), &client.Status{Cells: []client.CellStatus{leaderless, {Name: "cell-1", Error: "no gateway"}}}, nil)
+	expect(t, "leaderless", url, append(old, "No majority", "cell-1 : Unreachable")...)
+	expect(t, "cell-down", url+"#cell-1", append(old, "cell-0 : No majority", "!No executor has been ejected")...)
+}
+
+func TestThePageTellsWhatIsLeftUndone(t *testing.T) {
+	t.Parallel()
+	now, upgraded := ahead(), healthy("cell-0")
+	upgraded.Rules, upgraded.AttestedRules = 7, 8
+	c := watching(now, upgraded)
+	url := open(t, c, nil)
+	c.extras.Contents = append(c.extras.Contents, archive.Fixity{Path: "/deeds", Failed: &archive.Failure{At: now, Reason: "/deeds/informant"}})
+	c.observe(now.Add(time.Second), &client.Status{Cells: []client.CellStatus{upgraded}}, nil)
+	expect(t, "failed", url, "Degraded", "a run failed", "!none found damaged", "!informant", "The upgrade is unfinished", "switch-rules 8")
+
+	c.extras.Contents = []archive.Fixity{{Path: "/", Results: []archive.Result{{Files: 9, Unchecked: 2, Ended: now}}}}
+	reply := func(executor string, answer byte) client.Evidence {
+		return client.Evidence{Kind: "reply", Executor: executor, Number: 5, Digests: digests(0x01, 0x02, 0x03, answer)}
+	}
+	upgraded.Ejections = []client.Ejection{{Node: "e2", Reason: "wrong", At: now, Evidence: []client.Evidence{reply("e2", 0xba), reply("e1", 0x44), reply("e3", 0x44)}}}
+	c.observe(now.Add(2*time.Second), &client.Status{Cells: []client.CellStatus{upgraded}}, nil)
+	expect(t, "unchecked", url, "not all was checked 2 unchecked", "!none found damaged", "e2 (accused) reply on round 5 babababa", "e1 reply on round 5 44444444")
+}
+
 func TestThePageInABrowser(t *testing.T) {
-	c, began := newConsole(), time.Now()
+	t.Parallel()
+	c, began := newConsole(), ahead()
 	for second := range uint64(20) {
 		unreachable := client.CellStatus{Name: "cell-0", Error: "no gateway can be reached", Alarms: []string{}, Nodes: []client.Node{}, Ejections: []client.Ejection{}}
 		c.observe(began.Add(time.Duration(second)*time.Second), &client.Status{Cells: []client.CellStatus{unreachable, troubled(began.Add(10*time.Second), second)}},
@@ -56,26 +121,23 @@ func TestThePageInABrowser(t *testing.T) {
 	url := open(t, c, nil)
 
 	expect(t, "troubled", url+"#cell-1",
-		"cell-0 cell-1", "no standby is ready", "Two-way voting 2 of 3 seats voting, 1 standing by",
-		"Confinement that could not be applied: seccomp Two-way", "Further hardening not in use: separate user (needs root) Contents",
+		"cell-0 cell-1", "no standby is ready", "Two-way voting 2 of 3 seats voting, 1 standing by a seat does not vote", "cell-0 : Unreachable",
+		"Confinement that could not be applied: seccomp Seats", "Further hardening not in use: separate user (needs root) Contents",
 		"lsm e1 lag 3 ms", "isam e3 lag 700 ms", "Empty",
 		"reads 7K writes 5K", "reads p99 3.2 writes p99 6.4", "leases and sessions 2.5K",
 		"e2 rebuilding 25%, 5M records, 90 s left", "e4 standby 5 checkpoints behind", "m1 leader", "g1 down",
 		"e2 (btree) wrong three-way voting not yet restored", "&lt;b&gt;markup&lt;/b&gt;",
 		"e2 (accused) vote on round 42 babababa", "e1 vote on round 42 33333333", "e3 vote on round 42 33333333")
-	expect(t, "unreachable", url, "no gateway can be reached", "Unreachable", "No executor has been ejected")
-	healthy := client.CellStatus{Name: "cell-0", Voting: 3, Alarms: []string{}, Ejections: []client.Ejection{}, Nodes: []client.Node{
-		{ID: "e1", Kind: "executor", Role: "active", Variant: "lsm"}, {ID: "e2", Kind: "executor", Role: "active", Variant: "btree"},
-		{ID: "e3", Kind: "executor", Role: "active", Variant: "isam"}, {ID: "e4", Kind: "executor", Role: "standby", Variant: "pagelog"},
-	}}
-	c.observe(began.Add(20*time.Second), &client.Status{Cells: []client.CellStatus{healthy}}, nil)
+	expect(t, "unreachable", url, "no gateway can be reached", "Unreachable", "Unknown Unknown Unknown", "!No executor has been ejected", "!Empty", "!round 0")
+	expect(t, "no-such-cell", url+"#cell-9", "There is no cell cell-9", "!seats voting")
+	c.observe(began.Add(20*time.Second), &client.Status{Cells: []client.CellStatus{healthy("cell-0")}}, nil)
 	expect(t, "healthy", url, "Healthy 3 of 3 seats voting", "btree no standby", "lsm no standby pagelog in reserve e4 standby current")
 	expect(t, "connecting", open(t, newConsole(), nil), "The cluster cannot be heard: connecting")
 }
 
 var tags = regexp.MustCompile(`<[^>]*>`)
 
-// expect loads a page in Chromium, and looks for phrases in its text once its scripts have run.
+// expect loads a page in Chromium, and looks for phrases in its text once its scripts have run. One that begins with ! must be absent.
 func expect(t *testing.T, name, url string, phrases ...string) {
 	browser, err := exec.LookPath("chromium")
 	if err != nil {
@@ -99,8 +161,9 @@ func expect(t *testing.T, name, url string, phrases ...string) {
 	}
 	text := strings.Join(strings.Fields(tags.ReplaceAllString(string(dom), " ")), " ")
 	for _, phrase := range phrases {
-		if !strings.Contains(text, phrase) {
-			t.Errorf("%s: %q is not in: %s", name, phrase, text)
+		bare, isUnwanted := strings.CutPrefix(phrase, "!")
+		if strings.Contains(text, bare) == isUnwanted {
+			t.Errorf("%s: %q does not hold of: %s", name, phrase, text)
 		}
 	}
 }

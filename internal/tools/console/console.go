@@ -15,10 +15,14 @@ import (
 
 	"ledgerline/client"
 	"ledgerline/client/archive"
-	"ledgerline/internal/daemon/confine"
+	"ledgerline/internal/tools/health"
 )
 
-const pollEvery = time.Second
+const (
+	pollEvery = time.Second
+	// freshFor is how long a state is shown as the present. It allows for a poll that waits for several silent gateways in turn.
+	freshFor = 5 * time.Second
+)
 
 //go:embed page
 var embedded embed.FS
@@ -30,42 +34,48 @@ type state struct {
 	Error string `json:"error,omitempty"`
 	Cells []cell `json:"cells"`
 	// Contents is nil until something has been verified.
-	Contents *contents          `json:"contents,omitempty"`
+	Contents *health.Verified   `json:"contents,omitempty"`
 	Trash    []archive.TrashSum `json:"trash,omitempty"`
-	// isSure says that Contents counts every file that has been found bad.
+	// isSure says that the results of verify have been read, and are fresh.
 	isSure bool
 }
 
 type cell struct {
-	client.CellStatus
+	health.Cell
 	Samples []sample `json:"samples"`
-	// Unconfined are the measures whose lack is an alarm, and Unhardened the others that some executor lacks.
-	Unconfined []string `json:"unconfined,omitempty"`
-	Unhardened []string `json:"unhardened,omitempty"`
+	// HeardAt is when its seats, nodes and ejections were last known to be so. It is zero if this console has never heard its leader.
+	HeardAt time.Time `json:"heard_at,omitzero"`
 }
 
-func newCell(status client.CellStatus, samples []sample) cell {
-	var missing []string
-	for _, n := range status.Nodes {
-		missing = append(missing, n.Unconfined...)
+// unheard returns a state in which nothing passes for the present.
+func (s state) unheard(why string) *state {
+	s.Error = why
+	s.isSure = false
+	s.Trash = nil
+	s.Cells = slices.Clone(s.Cells)
+	for i := range s.Cells {
+		s.Cells[i].Verdict = health.Unreachable
+		s.Cells[i].Reasons = nil
+		s.Cells[i].Voting = 0
 	}
-	c := cell{CellStatus: status, Samples: samples}
-	c.Unconfined, c.Unhardened = confine.Classify(missing)
-	return c
+	if s.Contents != nil && s.Contents.Condition != health.Damaged {
+		s.Contents = new(*s.Contents)
+		s.Contents.Condition = health.Unknown
+	}
+	return &s
 }
 
 // console publishes the states that one goroutine observes.
 type console struct {
 	state     atomic.Pointer[state]
 	histories map[string]*history
-	// verified is what was last read of the results of verify. The last reading ended at verifiedAt, with doubt as its error.
-	verified   []archive.Fixity
-	verifiedAt time.Time
-	doubt      error
+	// askedAt is when a page or a scraper last asked, in Unix nanoseconds.
+	askedAt atomic.Int64
+	// extras are what was last read. That reading ended at extrasAt, which is zero if the next must be waited for.
+	extras   health.Extras
+	extrasAt time.Time
 	// reading is nil unless one is under way.
-	reading chan survey
-	// trash was read with them.
-	trash []archive.TrashSum
+	reading chan health.Extras
 }
 
 func newConsole() *console {
@@ -96,7 +106,8 @@ func (c *console) follow(ctx context.Context, config *client.Config) {
 			err = c.poll(ctx, cluster)
 		}
 		if err != nil {
-			c.state.Store(&state{At: time.Now(), Error: err.Error(), Cells: c.state.Load().Cells, Contents: c.state.Load().Contents})
+			c.extrasAt = time.Time{}
+			c.state.Store(c.state.Load().unheard(err.Error()))
 		}
 		select {
 		case <-ticker.C:
@@ -110,32 +121,63 @@ func (c *console) follow(ctx context.Context, config *client.Config) {
 }
 
 func (c *console) poll(ctx context.Context, cluster *client.Client) error {
+	traffic := make(chan []client.Traffic, 1)
+	go func() { traffic <- cluster.Traffic(ctx) }()
 	status, err := cluster.Status(ctx)
+	if err != nil {
+		return err
+	}
+	hasWaited := c.readExtras(ctx, cluster, status)
+	if hasWaited {
+		status, err = cluster.Status(ctx)
+	}
 	if err == nil {
-		c.readVerified(ctx, cluster, status)
-		now := time.Now()
-		c.observe(now, status, cluster.Traffic(ctx))
+		c.observe(time.Now(), status, <-traffic)
 	}
 	return err
 }
 
 func (c *console) observe(now time.Time, status *client.Status, traffic []client.Traffic) {
-	next := &state{At: now, Contents: contentsOf(c.verified), Trash: c.trash, isSure: c.doubt == nil && !c.verifiedAt.IsZero()}
-	archive.AddAlarm(status, c.verified)
-	archive.AddDoubt(status, c.doubt)
-	archive.AddPeriodAlarms(status, c.trash)
-	for _, s := range status.Cells {
-		if c.histories[s.Name] == nil {
-			c.histories[s.Name] = newHistory()
+	before := c.state.Load().Cells
+	next := &state{At: now, Contents: c.extras.Verified(), Trash: c.extras.Trash, isSure: c.extras.Doubt == nil && !c.extrasAt.IsZero()}
+	for i, judged := range health.Judge(status, c.extras) {
+		if c.histories[judged.Name] == nil {
+			c.histories[judged.Name] = newHistory()
 		}
-		s.Ejections = withoutSubjects(s.Ejections)
-		next.Cells = append(next.Cells, newCell(s, c.histories[s.Name].add(now, s, traffic)))
+		judged.Ejections = withoutSubjects(judged.Ejections)
+		shown := cell{Cell: judged, Samples: c.histories[judged.Name].add(now, judged.CellStatus, traffic), HeardAt: now}
+		if judged.Error != "" || judged.Stale {
+			shown.HeardAt = time.Time{}
+			if i < len(before) {
+				shown.recall(before[i])
+			}
+		}
+		next.Cells = append(next.Cells, shown)
 	}
 	c.state.Store(next)
 }
 
+// recall fills a cell that is not heard with what was last known, where a gateway has nothing later.
+func (c *cell) recall(last cell) {
+	c.HeardAt = last.HeardAt
+	if len(c.Nodes) == 0 {
+		c.Nodes, c.Ejections = last.Nodes, last.Ejections
+		c.Epoch, c.Round, c.Checkpoint = last.Epoch, last.Round, last.Checkpoint
+	}
+}
+
+// present returns the state to serve. One that is old, as after a pause of this process, says so.
+func (c *console) present() *state {
+	c.askedAt.Store(time.Now().UnixNano())
+	s := c.state.Load()
+	if s.Error == "" && time.Since(s.At) > freshFor {
+		return s.unheard("no fresh word has come")
+	}
+	return s
+}
+
 // withoutSubjects leaves out what a statement was about. An audit's is a key of the
-// store, and so can be a file's name, while the console of `up` is open to every user of the machine.
+// store, and so can be a file's name, and the console shows none.
 func withoutSubjects(ejections []client.Ejection) []client.Ejection {
 	ejections = slices.Clone(ejections)
 	for i := range ejections {
@@ -152,10 +194,10 @@ func (c *console) handler() http.Handler {
 	page, _ := fs.Sub(embedded, "page")
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
-	mux.HandleFunc("GET /metrics", c.serveMetrics)
+	mux.HandleFunc("GET "+metricsPath, c.serveMetrics)
 	mux.HandleFunc("GET /state.json", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(c.state.Load()) // fails only if the browser has gone
+		_ = json.NewEncoder(w).Encode(c.present()) // fails only if the browser has gone
 	})
 	return mux
 }

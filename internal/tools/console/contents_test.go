@@ -18,7 +18,7 @@ func TestAConsoleThatCannotReadTheFindingsDoesNotSayThatThereAreNone(t *testing.
 	c := newConsole()
 	look := func(ctx context.Context) (hasAlarm, exportsZero bool) {
 		status := &client.Status{Cells: []client.CellStatus{{Voting: 3}}}
-		c.readVerified(ctx, cluster, status)
+		c.readExtras(ctx, cluster, status)
 		c.observe(time.Now(), status, nil)
 		answer := httptest.NewRecorder()
 		c.handler().ServeHTTP(answer, httptest.NewRequest("GET", "/metrics", nil))

@@ -10,7 +10,12 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
+	"strconv"
+	"sync/atomic"
 	"time"
+
+	"ledgerline/internal/daemon/localuser"
 )
 
 // minPasswordBytes makes guessing hopeless, so that no lock-out is needed.
@@ -59,6 +64,9 @@ func (d *Endpoint) URL() string {
 
 func (d *Endpoint) serve(ctx context.Context, page http.Handler) error {
 	server := http.Server{Handler: d.guard(page), ReadTimeout: 10 * time.Second, WriteTimeout: time.Minute, IdleTimeout: time.Minute}
+	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, admittedKey{}, new(atomic.Bool))
+	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(d.listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -75,6 +83,9 @@ func (d *Endpoint) guard(page http.Handler) http.Handler {
 		case d.lock == nil && !namesLoopback(r.Host):
 			// Another site could otherwise point its own name here, and read the page.
 			http.Error(w, "the console answers only to a loopback address", http.StatusForbidden)
+		case d.lock == nil && r.URL.Path != metricsPath && !isFromOwner(r):
+			// The metrics are only counts, and a scraper runs as a user of its own.
+			http.Error(w, "this console is only for root and the user who started it; `ledgerline console` serves one with your own certificate", http.StatusForbidden)
 		case d.lock != nil && !d.lock.opens(r):
 			w.Header().Set("WWW-Authenticate", `Basic realm="Ledgerline"`)
 			http.Error(w, "the console needs its password, with any user name", http.StatusUnauthorized)
@@ -82,6 +93,19 @@ func (d *Endpoint) guard(page http.Handler) http.Handler {
 			page.ServeHTTP(w, r)
 		}
 	})
+}
+
+// admittedKey finds whether a connection is known to be the owner's. Looking that up is slow on a machine with many sockets.
+type admittedKey struct{}
+
+// isFromOwner admits root, this process's user, and whoever started it with sudo.
+func isFromOwner(r *http.Request) bool {
+	admitted := r.Context().Value(admittedKey{}).(*atomic.Bool)
+	if !admitted.Load() {
+		uid, known := localuser.Of(r)
+		admitted.Store(known && (uid == 0 || uid == os.Geteuid() || strconv.Itoa(uid) == os.Getenv("SUDO_UID")))
+	}
+	return admitted.Load()
 }
 
 func namesLoopback(host string) bool {

@@ -8,7 +8,7 @@ const digestBytes = 32;
 const toggled = new Map();
 
 export function ejections(cell) {
-  if (cell.ejections.length === 0) return html("div.card.quiet", "No executor has been ejected.");
+  if (cell.ejections.length === 0) return html("div.card.quiet", cell.isFresh ? "No executor has been ejected." : "Unknown.");
   return [...cell.ejections].reverse().map((e, i) => {
     const key = `${cell.name}/${e.serial}`;
     const heading = html("summary", summary(e));
@@ -31,26 +31,28 @@ const fate = (e) => (e.rebuilt ? "Its key and data were destroyed." : "It keeps 
 
 function evidence(e) {
   if (!e.evidence?.length) return null;
-  const number = contested(e.evidence);
+  const question = contested(e.evidence);
   const rows = e.evidence.map((s) => html(s.executor === e.node ? "tr.bad" : "tr",
     html("td", s.executor, s.executor === e.node && " (accused)"),
-    html("td", `${s.kind} on ${subjects[s.kind] ?? "checkpoint"} ${whole(s.kind === "vote" ? number : s.number)}`),
-    html("td", html("code", digestOf(s, number) || "–")),
+    html("td", `${s.kind} on ${subjects[s.kind] ?? "checkpoint"} ${whole(s.kind === "vote" ? question : s.number)}`),
+    html("td", html("code", answers(s).get(question) || "–")),
     html("td", s.signature ? html("code", `${hex(s.signature).slice(0, 16)}…`) : "none")));
   return html("div.scroll", html("table", html("tr", ["Executor", "Statement", "Digest", "Signature"].map((name) => html("th", name))), rows));
 }
 
-// A vote covers several rounds. contested finds the first on which the accused's differs from a witness's.
-function contested([accused, ...witnesses]) {
-  for (let round = accused.number; accused.kind === "vote" && digestOf(accused, round); round++) {
-    if (witnesses.some((w) => digestOf(w, round) && digestOf(w, round) !== digestOf(accused, round))) return round;
-  }
-  return accused.number;
+// A statement answers several questions. contested finds the first on which the accused differs from a witness.
+function contested(statements) {
+  const [accused, ...witnesses] = statements.map(answers);
+  const differs = (question) => witnesses.some((w) => w.has(question) && w.get(question) !== accused.get(question));
+  const questions = [...accused.keys()];
+  return questions.find(differs) ?? questions[0] ?? statements[0].number;
 }
 
-function digestOf(statement, round) {
-  const index = statement.kind === "vote" ? round - statement.number : 0;
-  return index < 0 ? "" : hex(statement.digests).slice(2 * digestBytes * index, 2 * digestBytes * (index + 1));
+// answers has a statement's digests by their questions: a vote's by round, a reply's by the digest before it, and others by place.
+function answers({ kind, number, digests }) {
+  const all = hex(digests).match(new RegExp(`.{${2 * digestBytes}}`, "g")) ?? [];
+  if (kind === "reply") return new Map(all.flatMap((digest, i) => (i % 2 === 1 ? [[all[i - 1], digest]] : [])));
+  return new Map(all.map((digest, i) => [kind === "vote" ? number + i : i, digest]));
 }
 
 const hex = (base64) => Array.from(atob(base64 ?? ""), (c) => c.charCodeAt(0).toString(16).padStart(2, "0")).join("");

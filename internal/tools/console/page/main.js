@@ -3,17 +3,22 @@ import { brief, clock, html, show, whole } from "./dom.js";
 import { ejections } from "./ejection.js";
 import { plot } from "./plot.js";
 
-const seatCount = 3, slowLagMs = 500, pollMs = 1000;
+const seatCount = 3, slowLagMs = 500, pollMs = 1000, patienceMs = 2000;
 const tones = { down: "bad", rebuilding: "warn" };
 const withRole = (cell, role) => cell.nodes.filter((n) => n.role === role);
 
+const capitalized = (text) => text[0].toUpperCase() + text.slice(1);
+const date = (time) => `${time.slice(0, 10)} ${clock(time)} UTC`;
+
+// The server judges, as `ledgerline status` does. The page only adds that it cannot hear the server.
+function withFreshness(cell, state) {
+  return { ...cell, verdict: state.error ? "unreachable" : cell.verdict, isFresh: !(state.error || cell.error || cell.stale) };
+}
+
 function verdictOn(cell) {
-  if (cell.error) return { tone: "bad", word: "Unreachable" };
-  if (cell.voting < 2) return { tone: "bad", word: "No majority" };
-  if (cell.not_answering) return { tone: "bad", word: "Not answering" };
-  if (cell.voting < seatCount) return { tone: "warn", word: "Two-way voting" };
-  if (cell.alarms.length > 0 || cell.nodes.some((n) => tones[n.role])) return { tone: "warn", word: "Degraded" };
-  return { tone: "good", word: "Healthy" };
+  const tone = { healthy: "good", degraded: "warn" }[cell.verdict] ?? "bad";
+  const isTwoWay = cell.verdict === "degraded" && cell.voting < seatCount;
+  return { tone, word: isTwoWay ? "Two-way voting" : capitalized(cell.verdict) };
 }
 
 function tab(cell, chosen) {
@@ -26,28 +31,45 @@ function tab(cell, chosen) {
 
 function verdict(cell) {
   const { tone, word } = verdictOn(cell);
+  const heard = cell.heard_at ? `last heard at ${date(cell.heard_at)}; what is grey is old` : "nothing fresh is known of this cell";
   return html(`div.row.${tone}`, html("span.large", word),
-    html("span", `${cell.voting} of ${seatCount} seats voting, ${withRole(cell, "standby").length} standing by`),
-    html("span.quiet.push", `epoch ${whole(cell.epoch)} · round ${whole(cell.round)} · checkpoint ${whole(cell.checkpoint)}`));
+    html("span", cell.isFresh ? `${cell.voting} of ${seatCount} seats voting, ${withRole(cell, "standby").length} standing by` : heard),
+    cell.isFresh && cell.reasons && html("span.quiet", cell.reasons.join(", ")));
 }
 
-function alarms(state, cell) {
-  return [
-    state.error && `The cluster cannot be heard: ${state.error}`, cell?.error, ...(cell?.alarms ?? []),
-    cell?.trusted && `The copy of ${cell.trusted} is trusted on its own`,
+const progress = (cell) => cell.isFresh && `epoch ${whole(cell.epoch)} · round ${whole(cell.round)} · checkpoint ${whole(cell.checkpoint)}`;
+
+function alarms(state, cells, cell) {
+  if (state.error) return html("p.alarm", `The cluster cannot be heard: ${state.error}`);
+  const notices = [
+    ...(cell?.notices ?? []).map(capitalized),
     ...(cell?.unchecked ?? []).map((u) => `Rounds ${u.first_round} to ${u.last_round} rest on two seats alone`),
-    cell?.unconfined && `Confinement that could not be applied: ${cell.unconfined.join(", ")}`,
-  ].filter(Boolean).map((text) => html("p.alarm", text));
+  ];
+  return [
+    !cell && html("p.alarm", `There is no cell ${location.hash.slice(1)}. Choose one above.`),
+    ...[cell?.error, ...(cell?.alarms ?? [])].filter(Boolean).map((text) => html("p.alarm", text)),
+    ...cells.filter((other) => other !== cell).map(neighbour),
+    ...notices.map((text) => html("p.alarm.warn", text)),
+  ];
+}
+
+// neighbour is the banner for another cell, if that needs a look.
+function neighbour(cell) {
+  const { tone, word } = verdictOn(cell);
+  const trouble = tone === "good" ? cell.attested_rules > cell.rules && "the upgrade is unfinished" : word;
+  const link = Object.assign(html("a", cell.name), { href: `#${cell.name}` });
+  return trouble && html(tone === "bad" ? "p.alarm" : "p.alarm.warn", link, `: ${trouble}`);
 }
 
 function seats(cell) {
   const actives = withRole(cell, "active").sort((a, b) => a.variant.localeCompare(b.variant));
   return Array.from({ length: seatCount }, (_, i) => {
     const n = actives[i];
+    if (!n && !cell.isFresh) return html("div.card.seat.third", html("div.large", "Unknown"));
     if (!n) return html("div.card.seat.bad", html("div.large", "Empty"), html("div.quiet", "waiting for a standby"));
     const lag = n.lag_ms ?? 0;
     return html(`div.card.seat.${lag < slowLagMs ? "good" : "warn"}`,
-      html("div.row", html("span.large", n.variant), html("span", n.id), html("span.tag.push", `lag ${whole(lag)} ms`)),
+      html("div.row", html("span.large", n.variant), html("span", n.id), html("span.tag.push", cell.isFresh ? `lag ${whole(lag)} ms` : "last known")),
       html("div.quiet", [n.machine, n.pid && `process ${n.pid}`, `incarnation ${n.incarnation}`].filter(Boolean).join(" · ")));
   });
 }
@@ -99,42 +121,65 @@ function trusted(cell) {
 
 const hardening = (cell) => cell.unhardened && html("p.quiet", `Further hardening not in use: ${cell.unhardened.join(", ")}`);
 
-function contents(c) {
+function condition(c, isHeard) {
+  if (c.condition === "damaged") return html("span.tag.bad", `${whole(c.bad)} damaged or missing`);
+  if (c.condition === "unknown" || !isHeard) return html("span.tag.third", "unknown: the results cannot be read");
+  if (c.condition === "failed") return html("span.tag.bad", "a run failed");
+  if (c.condition === "unchecked") return html("span.tag.warn", "not all was checked");
+  if (c.condition === "damaged elsewhere") return html("span.tag.warn", "damage at another address");
+  if (c.condition === "clean") return html("span.tag.good", "none found damaged");
+  return html("span.tag.third", c.condition === "unfinished" ? "no result yet" : "not verified at the cluster's own address");
+}
+
+function contents(c, isHeard) {
   if (!c) return html("div.card.quiet", "No result of ledgerline verify is known. Only an administrator's console is shown them.");
-  const date = (time) => `${time.slice(0, 10)} ${clock(time)} UTC`;
-  return html("div.card.row",
-    html(`span.tag.${c.bad > 0 ? "bad" : "good"}`, c.bad > 0 ? `${whole(c.bad)} damaged or missing` : "none found damaged"),
-    c.ended && html("span", `${whole(c.files)} files and ${whole(c.bytes)} bytes were read by ${date(c.ended)}`),
-    c.unfinished && html("span.quiet", "a run is unfinished"),
+  const read = (run) => `read ${whole(run.files)} files and ${whole(run.bytes)} bytes by ${date(run.ended)}, and found ${whole(run.bad)} bad`;
+  return html("div.card.row", condition(c, isHeard),
+    c.failed_at && html("span", `A run failed at ${date(c.failed_at)}.`),
+    c.unchecked > 0 && html("span", `${whole(c.unchecked)} unchecked.`),
+    c.last && html("span", `The last finished run ${read(c.last)}.`),
+    c.elsewhere && html("span.quiet", `A run at another address, which may be a copy, ${read(c.elsewhere)}.`),
+    c.unfinished && html("span.quiet", "A run is unfinished."),
     c.due && html("span.quiet.push", `next due ${date(c.due)}`));
 }
 
 function draw(state) {
-  const cell = state.cells.find((c) => `#${c.name}` === location.hash) ?? state.cells[0];
-  document.body.classList.toggle("stale", Boolean(state.error || cell?.error || cell?.stale));
-  show("alarms", alarms(state, cell));
+  const cells = state.cells.map((c) => withFreshness(c, state));
+  const cell = location.hash ? cells.find((c) => `#${c.name}` === location.hash) : cells[0];
+  document.body.classList.toggle("stale", !cell?.isFresh);
+  document.title = [cell && verdictOn(cell).word, cell?.name, "Ledgerline"].filter(Boolean).join(" · ");
+  for (const section of document.querySelectorAll("section")) section.hidden = !cell;
+  show("alarms", alarms(state, cells, cell));
+  show("cells", cells.map((c) => tab(c, cell)));
+  show("verdict", cell && verdict(cell));
+  show("progress", cell && progress(cell));
   if (!cell) return;
-  document.title = `${state.error ? "Unreachable" : verdictOn(cell).word} · ${cell.name} · Ledgerline`;
   show("clock", `${clock(state.at)} UTC`);
-  show("cells", state.cells.map((c) => tab(c, cell)));
-  show("verdict", verdict(cell));
   show("seats", seats(cell));
   show("plots", plots(cell, Date.parse(state.at)));
   show("pool", pool(cell));
   show("trusted", trusted(cell), hardening(cell));
-  show("contents", contents(state.contents));
+  show("contents", contents(state.contents, !state.error));
   show("ejections", ejections(cell));
 }
 
 let state = { cells: [] };
 
+function loseConsole() {
+  state = { ...state, error: "the console does not answer" };
+  draw(state);
+}
+
+// An answer that is slow is still waited for, but the page does not go on showing the last one as the present.
 async function poll() {
+  const impatience = setTimeout(loseConsole, patienceMs);
   try {
     const response = await fetch(`${location.origin}/state.json`, { signal: AbortSignal.timeout(10 * pollMs) });
     state = await response.json();
   } catch {
-    state = { ...state, error: "the console does not answer" };
+    loseConsole();
   }
+  clearTimeout(impatience);
   setTimeout(poll, pollMs);
   draw(state);
 }

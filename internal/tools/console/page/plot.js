@@ -24,7 +24,7 @@ export function plot(title, unit, series, cell, now) {
     svg("line", { class: "mark", x1: x(at), x2: x(at), y1: top, y2: bottom }));
   const lines = series.map(({ field, tone }) => svg("path", { class: `series ${tone}`, d: path(samples, field, x, y) }));
   const legend = series.map(({ field, label, tone }) => {
-    const latest = samples.at(-1)?.[field];
+    const latest = cell.isFresh && now - samples.at(-1)?.at_ms < gapMs ? samples.at(-1)[field] : undefined;
     return html(`span.dot.${tone}`, `${label} `, html("b", latest === undefined ? "–" : brief(latest)));
   });
   return html("div.card.plot",

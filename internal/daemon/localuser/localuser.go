@@ -1,10 +1,10 @@
-package process
+// Package localuser tells which user of this machine has made an HTTP request over loopback.
+package localuser
 
 import (
 	"net"
 	"net/http"
 	"net/netip"
-	"os"
 	"slices"
 
 	"github.com/prometheus/procfs"
@@ -16,23 +16,16 @@ const tcpEstablished = 1
 // socketLooks allows for a list that skips a socket while others come and go.
 const socketLooks = 3
 
-// forOwner serves only root and this process's user. A profile or a trace slows the node, which no other user may do at will.
-func forOwner(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		uid, known := userOf(r)
-		for looks := 1; !known && looks < socketLooks; looks++ {
-			uid, known = userOf(r)
-		}
-		if !known || uid != 0 && uid != os.Geteuid() {
-			http.Error(w, "this is only for root and the node's own user, on its machine", http.StatusForbidden)
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
+// Of returns the owner of the other end of a request's connection.
+func Of(r *http.Request) (uid int, known bool) {
+	for looks := 0; !known && looks < socketLooks; looks++ {
+		uid, known = look(r)
+	}
+	return uid, known
 }
 
-// userOf finds the other end of a request's connection among this machine's sockets.
-func userOf(r *http.Request) (uid int, known bool) {
+// look goes once through this machine's sockets.
+func look(r *http.Request) (uid int, known bool) {
 	from, err := netip.ParseAddrPort(r.RemoteAddr)
 	to, isTCP := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
 	if err != nil || !isTCP {
