@@ -14,4 +14,18 @@ At first every run that could not keep its result failed. That broke scripts whi
 
 ## A locked root
 
-[Rules 7](rules-7.md) let an operator change these attributes on a locked root, so only a cell of older rules has the alarm for that.
+[Rules 7](rules-7.md) let an operator change these attributes on a locked root, so the alarm for that went with the older rules.
+
+## Runs at another address
+
+`--store` was meant for the same store at another address, but it opens a copy too, since a copy has every marker (UU1). Again none of the options was measured.
+
+| Option | Verdict |
+|---|---|
+| Keep nothing of such a run | A schedule on a machine that mounts the store elsewhere would stop raising alarms. |
+| Write a probe at one address and look for it at the other | It needs both in reach, and a copy may be read-only. A fast replica passes it. |
+| A set of bad files for each address | The alarm of a copy that has been thrown away could never end. |
+| One set, about the cluster's store | **Chosen.** If the cluster's own address is in reach, a file enters and leaves the set by what is there, so it does not matter what the other address is. If not, a finding carries a hash of its address, and only a run there or at the cluster's own ends it. |
+
+The dated results are kept apart for each address. A finding of 0.6.0 has no address, and counts as the cluster's own.
+One case remains: a machine that has a copy at the very path which the cluster names cannot tell.
