@@ -6,6 +6,7 @@ const (
 	OwnerEvents     = 1 << 14
 	SuperuserEvents = 1 << 20
 	KeptMoves       = 1 << 14
+	KeptArrivals    = 1 << 17
 
 	MaxSteps        = 256
 	LightSteps      = 40
@@ -20,10 +21,14 @@ const (
 	MaxPlaces       = 64
 	MaxDeadLeases   = 64
 	RevokeBatch     = 16
+	FreeRetries     = 16
 
 	LongestTermSeconds = 366 * 24 * 3600
+	// EndSlackMillis is how much of a vault's period an outage must be able to have taken before the period is prolonged.
+	EndSlackMillis = 1000
 
 	PurgeWork        = 512
+	PurgeFollows     = 2048
 	PurgeRetryMillis = 20
 	PurgeRetries     = 2048
 	PurgeEvents      = 256
@@ -65,6 +70,8 @@ const (
 	ShareRetries   = 8192
 	UserRetries    = 750_000
 	RetryUnitBytes = 256
+	// SpareRetries is the total below which a name may use more than its shares.
+	SpareRetries = 250_000
 
 	ShareWatches = 16
 	UserWatches  = 3072

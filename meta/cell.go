@@ -45,6 +45,9 @@ func (p *Reply) Globalize(cell int) {
 		for i, directory := range p.Moves.Directories {
 			p.Moves.Directories[i] = InCell(cell, directory)
 		}
+		for i, arrival := range p.Moves.Arrivals {
+			p.Moves.Arrivals[i] = Arrival{InCell(cell, arrival.Inode), InCell(cell, arrival.Directory)}
+		}
 	}
 	for i := range p.Trash {
 		p.Trash[i].globalize(cell)

@@ -67,12 +67,6 @@ func (n *renumbering) record(edit func(*renumbering)) {
 	})
 }
 
-func (n *renumbering) skipNumbers(count int) {
-	for range count {
-		n.u64()
-	}
-}
-
 func (n *renumbering) attr() {
 	inode := n.number()
 	n.record(func(a *renumbering) {
@@ -154,6 +148,13 @@ func (n *renumbering) section() {
 		for range n.uint(MaxList) {
 			n.number()
 		}
+	case tagArrivals:
+		n.skipNumbers(2)
+		for range 2 * n.uint(MaxList) {
+			n.number()
+		}
+	case tagHistory:
+		n.skipNumbers(3)
 	case tagTrash:
 		n.trashed()
 	case tagGauges:

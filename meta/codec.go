@@ -11,7 +11,7 @@ import (
 var ErrMalformed = fmt.Errorf("%w: malformed encoding", Invalid)
 
 // requestFields is the number of fields in the wire form of a request.
-const requestFields = 42
+const requestFields = 43
 
 // Append appends the wire form of r: the operation, a uint with a bit for each
 // field that is not zero, and those fields. Numbers are uints (times as their
@@ -60,6 +60,7 @@ func (r *Request) Append(dst []byte) []byte {
 	w.uint(r.Cached)
 	w.uint(r.IfTarget)
 	w.uint(r.IfTargetVersion)
+	w.uint(r.Unanswered)
 	var bits [binary.MaxVarintLen64]byte
 	return slices.Insert(w.body, len(dst)+1, binary.AppendUvarint(bits[:0], w.present)...)
 }
@@ -121,6 +122,7 @@ func (r *Request) Decode(src string) error {
 	r.Cached = f.nonzero(math.MaxUint64)
 	r.IfTarget = f.nonzero(math.MaxUint64)
 	r.IfTargetVersion = f.nonzero(math.MaxUint64)
+	r.Unanswered = f.nonzero(math.MaxUint64)
 	if f.failed || f.rest != "" {
 		return ErrMalformed
 	}
@@ -315,6 +317,12 @@ func (r *reader) uint(most uint64) uint64 {
 }
 
 func (r *reader) u64() uint64 { return r.uint(math.MaxUint64) }
+
+func (r *reader) skipNumbers(count int) {
+	for range count {
+		r.u64()
+	}
+}
 
 func (r *reader) u32() uint32 { return uint32(r.uint(math.MaxUint32)) }
 

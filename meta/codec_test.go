@@ -11,13 +11,13 @@ import (
 // fullRequest sets every field, each to a value of its own.
 func fullRequest() Request {
 	return Request{
-		Op: OpSetAttr, Flags: allFlags, Session: math.MaxUint64, ID: 4, At: 5, Path: "a/b", Handle: 6, ToAt: 7, ToPath: "c",
+		Op: OpSetAttr, Flags: allFlags &^ Abandon, Session: math.MaxUint64, ID: 4, At: 5, Path: "a/b", Handle: 6, ToAt: 7, ToPath: "c",
 		IfInode: 8, IfVersion: 9, Name: "\xff", Value: "\x00", Set: allSet, Type: TypeBlockDevice, Mode: 0o7777,
 		UID: math.MaxUint32, GID: 10, Size: math.MaxInt64, Device: 11, Atime: math.MinInt64, Mtime: -1, Digest: Digest{31: 1},
 		Access: Read | Write, LeaseMode: Exclusive, TTL: 12, Lease: 13, Limit: MaxList, Cursor: 14,
 		RetainMode: Governance, Until: 15, Period: 16, As: &User{UID: 17, GID: 18, Groups: []uint32{19, 20}},
 		Space: Fcntl, Start: 21, Length: 22, HintAt: 23, HintName: "h", Prefix: 255, Files: math.MaxInt64,
-		IfTarget: 25, IfTargetVersion: 26,
+		IfTarget: 25, IfTargetVersion: 26, Unanswered: 1,
 	}
 }
 

@@ -54,10 +54,9 @@ const (
 	OpSetShares
 	OpSetLongestTerm
 	OpRevoke
-	OpPin   // needs Rules6
-	OpMoves // needs Rules6
+	OpPin
+	OpMoves
 
-	// These need Rules6.
 	OpTrash
 	OpTrashXattr
 	OpDropTrash
@@ -67,7 +66,7 @@ const (
 	OpRenewCache
 	OpReleaseCache
 
-	// LastOp is the highest operation of any rules. Rules.LastOp gives that of one version.
+	// LastOp is the highest operation.
 	LastOp = OpReleaseCache
 )
 
@@ -143,8 +142,8 @@ const (
 	NoReplace                   // Rename, SetXattr: fail if the target exists
 	Exchange                    // Rename: swap the two entries
 	MustExist                   // SetXattr: fail unless the attribute exists
-	Override                    // an administrator overrides governance retention
-	Default                     // Retain: clear a default retention, or under Rules5 set one
+	Override                    // an administrator overrides governance retention, or changes a locked file's mode and group
+	Default                     // Retain: clear a default retention
 	Created                     // the owner has just made the subject: Open ignores its mode, and SetAttr leaves no trash of its being empty
 	Relist                      // Link: make no link, but give the subject its whole list of parents
 
@@ -153,10 +152,23 @@ const (
 	AndSet      // Close: first set attributes through the handle
 	WithXattrs  // List: add each entry's small xattrs
 	WithDetails // Changes: add what each event's write did
-	Abandon     // SetAttr of nothing, or under Rules7 of contents: they are only a part, so a vault must not lock them; needs Rules6
-	IfClosed    // Unlink, Rename: fail if what would lose its name is open for writing; needs Rules7
+	Abandon     // SetAttr, or under Rules8 a write that makes a file: it is only a part, so a vault must not lock it
+	IfClosed    // Unlink, Rename, or under Rules8 Open in a vault: fail if what would lose its name, or be written, is open for writing
+)
 
-	allFlags = IfClosed<<1 - 1
+// These flags need Rules8. The bit before them is Missed.
+const (
+	Whole       Flags = Missed << (iota + 1) // SetAttr, Rename: the deposit is finished, so a vault may lock it; a Rename gives its Size and Digest
+	Resume                                   // SetAttr of nothing, with Abandon: the writer goes on after it said Whole
+	AndRetain                                // Rename: retain the file too, by RetainMode and Until
+	AndHold                                  // Rename: give the file the hold Name too
+	NoSymlinks                               // fail with Loop rather than follow a symlink
+	NoLocator                                // Stat, List: leave out locators, which hold the keys of blobs
+	Stepwise                                 // Hold, Retain: an operator accepts that very many paths are protected only after the lock shows
+	WithHistory                              // Usage: add the subject's History
+	Arrivals                                 // Moves: list every inode that was renamed or linked
+
+	allFlags = (Arrivals<<1 - 1) &^ Missed
 )
 
 // Set says which attributes a SetAttr gives.

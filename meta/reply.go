@@ -77,7 +77,7 @@ const Missed Flags = 1 << 15
 type EventDetail struct {
 	Op    Op
 	Flags Flags // only Override, Default and Missed
-	// Detail is the Set of a SetAttr, or the RetainMode of a Retain or MakeVault.
+	// Detail is the Set of a SetAttr, or the RetainMode of a Retain, a MakeVault or a Rename with AndRetain.
 	Detail uint64
 	// Term is the Until of a Retain, or the Period of a default or a vault.
 	Term int64
@@ -116,6 +116,21 @@ type Moves struct {
 	Count uint64
 	// Directories are those of the moves that follow the request's Cursor. There are none if the first of those is no longer kept.
 	Directories []uint64
+	// Arrivals takes the place of Directories with the flag Arrivals. Count is then that of arrivals.
+	Arrivals []Arrival
+}
+
+// Arrival says that a Rename or a Link gave an inode a place in a directory.
+type Arrival struct{ Inode, Directory uint64 }
+
+// History is what a cell remembers of an inode's past (spec/SPEC.md §10).
+type History struct {
+	// Opened is the wall time at which a directory's mode last widened, or its owner, group or parent changed, or else 0.
+	Opened int64
+	// Overwritten is the deadline of the trash record of a file's last overwrite, or 0 if none was recorded.
+	Overwritten uint64
+	// Switched is the wall time since which the cell has followed Rules8. Opened knows nothing from before it.
+	Switched int64
 }
 
 // Reply is the answer to any request. Sections that it lacks are left zero.
@@ -139,6 +154,7 @@ type Reply struct {
 	Trash   []Trashed
 	Gauges  *Gauges
 	Cache   *CacheLease
+	History *History
 }
 
 // Page is the entries of one List reply. They are decoded only when visited,
@@ -199,6 +215,8 @@ const (
 	tagTrash
 	tagGauges
 	tagCache
+	tagHistory
+	tagArrivals
 )
 
 // skipTag consumes the next section's tag, if it is the given one.
@@ -210,7 +228,6 @@ func (r *reader) skipTag(tag byte) bool {
 	return true
 }
 
-// xattrs reads the xattr sections that follow an entry.
 // AttrAlone cuts off what follows the attributes with which a successful reply begins.
 func AttrAlone(reply []byte) []byte {
 	r := reader{rest: string(reply)}
@@ -219,6 +236,7 @@ func AttrAlone(reply []byte) []byte {
 	return reply[:len(reply)-len(r.rest)]
 }
 
+// xattrs reads the xattr sections that follow an entry.
 func (r *reader) xattrs() []Xattr {
 	var xattrs []Xattr
 	for r.skipTag(tagXattr) {
@@ -227,7 +245,6 @@ func (r *reader) xattrs() []Xattr {
 	return xattrs
 }
 
-// detail reads the detail section that may follow an event.
 func (r *reader) skipAttr() {
 	if r.skipTag(tagAttr) {
 		r.u64()
@@ -243,6 +260,7 @@ func (r *reader) event(cursor uint64) Event {
 	}
 }
 
+// detail reads the detail section that may follow an event.
 func (r *reader) detail() EventDetail {
 	present := r.skipTag(tagDetail)
 	if !present {
@@ -255,6 +273,14 @@ func (r *reader) moves() *Moves {
 	moves := &Moves{Leap: r.u64(), Count: r.u64()}
 	for range r.uint(MaxList) {
 		moves.Directories = append(moves.Directories, r.u64())
+	}
+	return moves
+}
+
+func (r *reader) arrivals() *Moves {
+	moves := &Moves{Leap: r.u64(), Count: r.u64()}
+	for range r.uint(MaxList) {
+		moves.Arrivals = append(moves.Arrivals, Arrival{Inode: r.u64(), Directory: r.u64()})
 	}
 	return moves
 }
@@ -316,6 +342,10 @@ func (p *Reply) Decode(src string) error {
 			p.Gauges = r.gauges()
 		case tagCache:
 			p.Cache = r.cacheLease()
+		case tagHistory:
+			p.History = &History{Opened: r.int(), Overwritten: r.u64(), Switched: r.int()}
+		case tagArrivals:
+			p.Moves = r.arrivals()
 		default:
 			r.fail()
 		}

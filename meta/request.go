@@ -15,6 +15,9 @@ type Request struct {
 	// and two that are unanswered must differ modulo RetrySlots.
 	Session uint64
 	ID      uint64
+	// Unanswered, unless 0, is the lowest ID of the session that the client may yet send or send again.
+	// The cell frees the replies below it, and never runs those IDs. It needs Rules8.
+	Unanswered uint64
 
 	// At and Path name the subject, unless Handle does. At 0 is the root.
 	At     uint64
@@ -33,7 +36,7 @@ type Request struct {
 	// IfInode and IfVersion, unless 0, make a write conditional.
 	IfInode   uint64
 	IfVersion uint64
-	// IfTarget and IfTargetVersion do the same for what a Rename finds at its new place. They need Rules7.
+	// IfTarget and IfTargetVersion do the same for what a Rename finds at its new place.
 	IfTarget, IfTargetVersion uint64
 
 	// Name is an extended attribute, a hold, the name that a List resumes after,
@@ -93,7 +96,7 @@ type User struct {
 	Groups   []uint32
 }
 
-// NoGroup is the gid that POSIX gives to no group. Under Rules7, a superuser who acts
+// NoGroup is the gid that POSIX gives to no group. A superuser who acts
 // with it ends only a feed that nobody with another has asked for (spec/SPEC.md §12).
 const NoGroup = 1<<32 - 1
 
@@ -163,6 +166,10 @@ func (r *Request) checkFields() string {
 		return "a session is needed"
 	case r.Session != 0 && r.Op.NeedsID() && r.ID == 0:
 		return "a write in a session needs a request ID"
+	case r.Unanswered != 0 && (r.Session == 0 || !r.Op.NeedsID() || r.Unanswered > r.ID):
+		return "the lowest unanswered ID goes with a request ID, and is not above it"
+	case r.Flags&(Abandon|Whole) == Abandon|Whole:
+		return "Abandon and Whole exclude each other"
 	}
 	return ""
 }
@@ -192,17 +199,13 @@ func (r *Request) checkOperation() string {
 			return "the target is empty or contains NUL"
 		}
 	case OpRename:
-		if r.Flags&NoReplace != 0 && r.Flags&Exchange != 0 {
-			return "NoReplace and Exchange exclude each other"
-		}
+		return r.checkRename()
 	case OpGetXattr, OpSetXattr, OpRemoveXattr:
 		if r.Name == "" {
 			return "the attribute has no name"
 		}
 	case OpHold, OpUnhold:
-		if r.Name == "" || len(r.Name) > MaxHoldName {
-			return "the hold's name is empty or too long"
-		}
+		return r.checkHold()
 	case OpRetain:
 		return r.checkRetention()
 	case OpOpenSession, OpRenew, OpAcquire, OpOpen:
@@ -219,6 +222,25 @@ func (r *Request) checkOperation() string {
 		if r.Name == "" {
 			return "no caller is named"
 		}
+	}
+	return ""
+}
+
+func (r *Request) checkRename() string {
+	switch {
+	case r.Flags&Exchange != 0 && r.Flags&(NoReplace|Whole|AndRetain|AndHold) != 0:
+		return "Exchange excludes NoReplace, Whole, AndRetain and AndHold"
+	case r.Flags&AndRetain != 0 && (r.Flags&Default != 0 || r.RetainMode == 0 || r.Until <= 0):
+		return "AndRetain needs both a mode and a time"
+	case r.Flags&AndHold != 0:
+		return r.checkHold()
+	}
+	return ""
+}
+
+func (r *Request) checkHold() string {
+	if r.Name == "" || len(r.Name) > MaxHoldName {
+		return "the hold's name is empty or too long"
 	}
 	return ""
 }

@@ -24,6 +24,8 @@ func TestCheck(t *testing.T) {
 			{Op: OpRenew, Session: 1, ID: 1, TTL: MaxTTLMillis},
 			{Op: OpUsage, Session: 1, HintName: long(MaxName)},
 			{Op: OpPlaces},
+			{Op: OpUnlink, Session: 1, ID: 2, Unanswered: 2},
+			{Op: OpRename, Flags: Whole | AndRetain | AndHold, RetainMode: Compliance, Until: 1, Name: "h"},
 			{Op: OpCreate, Flags: AndOpen, Session: 1, ID: 1},
 			{Op: OpCreate, LeaseMode: Shared},
 			{Op: OpClose, Session: 1, ID: 1, Value: long(MaxLocator + 1)},
@@ -56,6 +58,15 @@ func TestCheck(t *testing.T) {
 			{Op: OpCreate, Cached: 1, TTL: MaxCacheMillis, LeaseMode: Shared},
 			{Op: OpRetain, Cached: 1, TTL: MaxCacheMillis},
 			{Op: OpStat, Flags: allFlags + 1},
+			{Op: OpStat, Flags: Missed},
+			{Op: OpSetAttr, Flags: Abandon | Whole},
+			{Op: OpRename, Flags: Exchange | Whole},
+			{Op: OpRename, Flags: AndRetain, RetainMode: Compliance},
+			{Op: OpRename, Flags: AndRetain, Until: 1},
+			{Op: OpRename, Flags: AndHold},
+			{Op: OpUnlink, Session: 1, ID: 2, Unanswered: 3},
+			{Op: OpUnlink, ID: 2, Unanswered: 1},
+			{Op: OpKeepAlive, Session: 1, ID: 2, Unanswered: 1},
 			{Op: OpLink, Flags: Relist},
 			{Op: OpLink, Flags: Relist, Value: "\x02"},
 			{Op: OpLink, Flags: Relist, Value: EncodeParents([]Parent{{2, 0}})},
@@ -126,8 +137,8 @@ func TestNamesKeepUpWithConstants(t *testing.T) {
 }
 
 func TestWhatAnEarlierReleaseCannotCheckNeedsLaterRules(t *testing.T) {
-	for request, want := range map[Request]Rules{{Op: OpRevoke, Flags: WithDetails}: Rules5, {Op: OpPin}: Rules6, {Op: OpStat, Flags: Abandon}: Rules6,
-		{Op: OpStat, Flags: IfClosed | Abandon}: Rules7, {Op: OpPin, IfTarget: 1}: Rules7, {Op: OpRename, IfTargetVersion: 1}: Rules7} {
+	for request, want := range map[Request]Rules{{Op: OpReleaseCache, Flags: IfClosed | Abandon, IfTarget: 1}: Rules7,
+		{Op: OpStat, Flags: Whole}: Rules8, {Op: OpMoves, Flags: Arrivals | Heavy}: Rules8, {Op: OpCreate, Unanswered: 1}: Rules8} {
 		if got := request.Needs(); got != want {
 			t.Errorf("%v with the flags %#x needs rules %d, want %d", request.Op, request.Flags, got, want)
 		}

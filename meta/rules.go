@@ -13,33 +13,24 @@ const (
 	// Rules5 and Rules6 are not executed either. Release 0.6.0 switches their cells to Rules7.
 	Rules5 Rules = 5
 	Rules6 Rules = 6
-	// Rules7 is spec/SPEC.md.
+	// Rules7 is what an upgraded cell follows until it is switched (spec/SPEC.md §19).
 	Rules7 Rules = 7
+	// Rules8 is spec/SPEC.md.
+	Rules8 Rules = 8
 )
 
 // This release executes every version from OldestRules through NewestRules.
 const (
 	OldestRules Rules = 7
-	NewestRules Rules = 7
+	NewestRules Rules = 8
 )
 
 // Needs returns the oldest rules that know every operation, field and flag that
 // r uses. Under older ones it is answered Invalid and leaves no retry record,
 // just as a program that cannot decode it would answer.
 func (r *Request) Needs() Rules {
-	if r.Flags&IfClosed != 0 || r.IfTarget != 0 || r.IfTargetVersion != 0 {
-		return Rules7
-	}
-	if r.Op > Rules5.LastOp() || r.Flags&Abandon != 0 || r.Cached != 0 {
-		return Rules6
+	if r.Flags >= Whole || r.Unanswered != 0 {
+		return Rules8
 	}
 	return OldestRules
-}
-
-// LastOp returns the highest operation that these rules know.
-func (r Rules) LastOp() Op {
-	if r < Rules6 {
-		return OpRevoke
-	}
-	return LastOp
 }

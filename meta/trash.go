@@ -21,7 +21,7 @@ const (
 	maxSpanMillis = MaxPeriodSeconds * 1000 / PeriodSpans
 )
 
-// The kinds of gauge. SetGauge takes one of the last three as its Mode.
+// The kinds of gauge. SetGauge takes GaugeSpan, GaugeRoom or GaugeTrashLimit as its Mode.
 const (
 	GaugeUsed = iota + 1
 	GaugeTrashBytes
@@ -30,6 +30,8 @@ const (
 	GaugeSpan
 	GaugeRoom
 	GaugeTrashLimit
+	GaugeSwept
+	GaugeSwitched
 )
 
 // Gauges is what a Usage with the flag WithDetails tells of a cell's trash and room.
@@ -59,7 +61,7 @@ const (
 	Unlinked         TrashKind = iota + 1 // a name was removed, and its inode lived on
 	Destroyed                             // the inode is gone
 	Overwritten                           // the contents were replaced
-	OverwrittenAgain                      // and that within one span, so Rules6 keep the record only for another
+	OverwrittenAgain                      // and that within one span, so Rules6 kept the record only for another
 )
 
 // TrashKey names a trash record. An orphan's has no place.
@@ -99,6 +101,11 @@ type Trashed struct {
 	Attr Attr
 	// Shared says that it has had several names at once, so that other records may be of the same inode.
 	Shared bool
+	// IsPart says that it was a deposit in a vault which its writer had not finished.
+	IsPart bool
+	// Opened and Overwritten are those of History, as they were then.
+	Opened      int64
+	Overwritten uint64
 }
 
 // TrashReply encodes a page for a gateway that has taken something out of it. Its nodes have only the parts that Trashed shows.
@@ -122,7 +129,10 @@ func TrashReply(records []Trashed, more bool, cursor uint64) []byte {
 
 func (t *Trashed) appendNode(to []byte) []byte {
 	a := &t.Attr
-	parts := uint64(digestPart | locatorPart | smallPart | targetPart | devicePart | largePart)
+	parts := uint64(digestPart | locatorPart | smallPart | targetPart | devicePart | largePart | overwrittenPart | openedPart)
+	if t.IsPart {
+		parts |= memberPart
+	}
 	if t.Shared {
 		parts |= linksPart
 	}
@@ -133,10 +143,14 @@ func (t *Trashed) appendNode(to []byte) []byte {
 	for _, x := range a.SmallXattrs {
 		to = appendTexts(to, x.Name, x.Value)
 	}
+	if t.IsPart {
+		to = appendNumbers(to, 0, stateAbandoned)
+	}
 	if t.Shared {
 		to = appendNumbers(to, a.Nlink)
 	}
-	return appendNumbers(appendTexts(to, a.Text), a.Device, uint64(a.Xattrs)-uint64(len(a.SmallXattrs)), 0)
+	to = appendNumbers(appendTexts(to, a.Text), a.Device, uint64(a.Xattrs)-uint64(len(a.SmallXattrs)), 0)
+	return binary.AppendVarint(appendNumbers(to, t.Overwritten), t.Opened)
 }
 
 func appendNumbers(to []byte, numbers ...uint64) []byte {
@@ -201,7 +215,7 @@ func (r *reader) trashed() Trashed {
 	t.UID = value.u32()
 	t.Time = value.int()
 	t.Caller = value.str()
-	t.Attr = value.node()
+	value.node(&t)
 	t.Attr.Parent = t.Directory
 	t.Shared = t.Attr.Nlink != 0
 	t.Attr.Nlink = max(t.Attr.Nlink, 1)
@@ -211,7 +225,7 @@ func (r *reader) trashed() Trashed {
 	return t
 }
 
-// The parts of a node (spec/SPEC.md §2), as far as a new file can be given them.
+// The parts of a node (spec/SPEC.md §2).
 const (
 	digestPart = 1 << iota
 	locatorPart
@@ -223,10 +237,24 @@ const (
 	targetPart
 	devicePart
 	largePart
+	retentionPart
+	holdsPart
+	pinsPart
+	vaultPart
+	accountPart
+	anchorPart
+	lastPinnedPart
+	overwrittenPart
+	filledPart
+	openedPart
 )
 
-func (r *reader) node() Attr {
-	a := Attr{Type: Type(r.byte())}
+// stateAbandoned is the state of a vault's member that is only a part.
+const stateAbandoned = 2
+
+func (r *reader) node(t *Trashed) {
+	a := &t.Attr
+	a.Type = Type(r.byte())
 	parts := r.u64()
 	a.Inode = r.u64()
 	a.Version = a.Inode + r.u64()
@@ -235,13 +263,13 @@ func (r *reader) node() Attr {
 	a.Ctime = r.int()
 	a.Mtime = a.Ctime + r.int()
 	a.Atime = a.Ctime + r.int()
-	for part := uint64(digestPart); part <= largePart; part <<= 1 {
-		r.part(parts&part, &a)
+	for part := uint64(digestPart); part <= openedPart; part <<= 1 {
+		r.part(parts&part, t)
 	}
-	return a
 }
 
-func (r *reader) part(part uint64, a *Attr) {
+func (r *reader) part(part uint64, t *Trashed) {
+	a := &t.Attr
 	switch part {
 	case digestPart:
 		copy(a.Digest[:], r.take(uint64(len(a.Digest))))
@@ -252,11 +280,11 @@ func (r *reader) part(part uint64, a *Attr) {
 		for range a.Xattrs {
 			a.SmallXattrs = append(a.SmallXattrs, Xattr{Name: r.str(), Value: r.str()})
 		}
-	case prefixPart, subdirectoriesPart:
+	case prefixPart, subdirectoriesPart, pinsPart, accountPart, lastPinnedPart, filledPart:
 		r.u64()
 	case memberPart:
 		r.u64()
-		r.byte()
+		t.IsPart = r.byte() == stateAbandoned
 	case linksPart:
 		a.Nlink = r.u64()
 	case targetPart:
@@ -265,6 +293,20 @@ func (r *reader) part(part uint64, a *Attr) {
 		a.Device = r.u64()
 	case largePart:
 		a.Xattrs += r.u32()
+		r.u64()
+	case retentionPart, anchorPart: // their bytes are below 128, and so read as numbers
+		r.skipNumbers(4)
+	case holdsPart:
+		r.u64()
+		for range r.uint(MaxHolds) {
+			r.str()
+		}
+	case vaultPart:
+		r.skipNumbers(3)
+	case overwrittenPart:
+		t.Overwritten = r.u64()
+	case openedPart:
+		t.Opened = r.int()
 	}
 }
 

@@ -66,7 +66,7 @@ func TestEveryOperationIsReachable(t *testing.T) {
 		}
 		interrupt()
 	}
-	for op := meta.Op(1); op <= meta.NewestRules.LastOp(); op++ {
+	for op := meta.Op(1); op <= meta.LastOp; op++ {
 		if _, ok := seen.Load(op); !ok && op != meta.OpPlaces && op != meta.OpMoves && !op.IsCaching() { // those are for gateways and mounts
 			t.Errorf("no command sent %v", op)
 		}

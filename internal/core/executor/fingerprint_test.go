@@ -80,7 +80,7 @@ func fingerprint(t *testing.T, rules meta.Rules) string {
 			changes = nil
 		}
 	}
-	for op := meta.OpStat; op <= rules.LastOp(); op++ {
+	for op := meta.OpStat; op <= meta.LastOp; op++ {
 		fmt.Fprint(s.sum, op.IsBulky())
 		if !s.succeeded[op] {
 			t.Errorf("%v never succeeded under rules %d, so the fingerprint says little of it", op, rules)
@@ -200,7 +200,7 @@ func rarely[T any](s *script, n int, value T) (none T) {
 
 func (s *script) bundle(reads bool) (calls []byte, ops []meta.Op) {
 	for len(ops) < 12 {
-		op := meta.OpStat + meta.Op(s.IntN(int(s.rules.LastOp())))
+		op := meta.OpStat + meta.Op(s.IntN(int(meta.LastOp)))
 		if op.IsRead() != reads {
 			continue
 		}
