@@ -38,6 +38,9 @@ func TestEveryFieldRoundTrips(t *testing.T) {
 		if alone.Start != 0 || alone.Length != 0 {
 			alone.Space = Fcntl
 		}
+		if alone.Unanswered != 0 {
+			alone.Op = OpUnlink
+		}
 		requests = append(requests, alone)
 	}
 	for _, want := range requests {
