@@ -104,7 +104,7 @@ func (s *state) parentAfter(file, directory uint64) uint64 {
 
 // replyMoreLinks tells the gateway that a lock has further paths to protect.
 func (r *request) replyMoreLinks(i *inode) {
-	if !r.isVersion5() && i.links > 1 {
+	if i.links > 1 {
 		r.replyMoreFrom(1)
 	}
 }

@@ -36,15 +36,12 @@ func (r *request) setAttr() meta.Code {
 	if n.state == closed && r.given(setsContents) {
 		n.state = plain
 	}
-	savesPart := r.Op == meta.OpSetAttr && r.given(meta.SetContent) && r.flag(meta.Abandon) && !r.isBeforeVersion7()
+	savesPart := r.Op == meta.OpSetAttr && r.given(meta.SetContent) && r.flag(meta.Abandon)
 	if savesPart && r.mayAbandon(&inode{n, subject.place}) {
 		n.state = abandoned
 	}
-	if !r.isBeforeVersion7() && subject.member && subject.isUnderHold() && subject.size == 0 && n.size != 0 {
+	if subject.member && subject.isUnderHold() && subject.size == 0 && n.size != 0 {
 		n.filled = r.number
-	}
-	if r.given(setsContents) {
-		r.seal(&n, subject.place, r.Op == meta.OpSetAttr && r.accessByHandle(subject)&meta.Write != 0)
 	}
 	r.change(subject, n)
 	return meta.OK
@@ -86,11 +83,11 @@ func (r *request) checkSetAttr(i *inode) meta.Code {
 		return meta.Invalid
 	case r.given(meta.SetAtime) && !r.owns(i):
 		return meta.NotPermitted
-	case r.given(meta.SetMtime) && !r.owns(i) && (r.isVersion5() || !r.given(meta.SetContent)):
+	case r.given(meta.SetMtime) && !r.owns(i) && !r.given(meta.SetContent):
 		return meta.NotPermitted
 	case r.given(meta.SetAtimeNow|meta.SetMtimeNow) && !r.owns(i) && !writable:
 		return meta.AccessDenied
-	case r.given(setsContents) && r.hasLeftoverDefault(i):
+	case r.given(setsContents) && i.hasDefault():
 		return meta.Retained
 	}
 	return meta.OK
@@ -160,10 +157,9 @@ func (r *request) setXattr() meta.Code {
 	}
 	sets := r.Op == meta.OpSetXattr
 	_, has := r.xattr(&subject.node, r.Name)
-	isSetting := r.Name == meta.StoreXattr || r.Name == meta.HomesXattr && !r.isVersion5() ||
-		strings.HasPrefix(r.Name, "trusted.ledgerline.") && !r.isBeforeVersion7()
+	isSetting := r.Name == meta.StoreXattr || r.Name == meta.HomesXattr || strings.HasPrefix(r.Name, "trusted.ledgerline.")
 	isExempt := r.isOperator() && subject.number == meta.Root && isSetting
-	r.ignoresLimits = isExempt && !r.isBeforeVersion7()
+	r.ignoresLimits = isExempt
 	switch {
 	case r.protectedFromChange(subject) && !isExempt:
 		return meta.Retained

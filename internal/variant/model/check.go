@@ -307,17 +307,15 @@ func (a *audit) checkMoves() {
 
 func (a *audit) checkCursors(f feed) {
 	a.require(f.cursorOf(f.next)-f.slot*meta.SlotCursors <= 4*a.base, "feed %d has cursors that a later feed could have too", f.number)
-	if f.slot == 0 {
-		a.require(a.rules < meta.Rules6, "feed %d has no slot", f.number)
-		return
-	}
-	a.require(f.slot <= meta.MaxWatches && a.indexed(key(slotIndex, f.slot)) == 1, "feed %d has the slot %d, which is not its own", f.number, f.slot)
+	a.require(f.slot != 0 && f.slot <= meta.MaxWatches && a.indexed(key(slotIndex, f.slot)) == 1, "feed %d has the slot %d, which is not its own", f.number, f.slot)
 	for i, s := range f.stretches {
 		a.require(s.gap <= f.endOf(i) && s.shift <= f.stretches[max(i-1, 0)].shift, "the cursors of feed %d fall: %+v", f.number, f.cursors)
 	}
 }
 
 func (a *audit) checkAccounts(exact bool) {
+	// Only a loaded state has a figure below 0, and that one counts nothing.
+	counts := func(figure, sum int64) bool { return figure == sum || figure < 0 }
 	a.expect(key(accountTable, meta.Root))
 	for k, value := range a.scan(key(accountTable)) {
 		a.expect(k)
@@ -325,6 +323,6 @@ func (a *audit) checkAccounts(exact bool) {
 		a.require(i != nil && i.isDirectory() && i.parent() == meta.Root, "account %q is for no directory in the root", k)
 		got := decodeAccount(decoder(value))
 		want := a.figures[numberIn(k, 0)]
-		a.require(!exact || got.files == want.files && got.bytes == want.bytes, "account %q has %+v, and should count %+v", k, got, want)
+		a.require(!exact || counts(got.files, want.files) && counts(got.bytes, want.bytes), "account %q has %+v, and should count %+v", k, got, want)
 	}
 }

@@ -21,7 +21,7 @@ func (r *request) create() meta.Code {
 		return meta.NoSpace
 	case opens && r.LeaseMode != 0 && r.isOutOf(leases):
 		return meta.NoSpace
-	case r.hasLeftoverDefault(p.directory):
+	case p.directory.hasDefault():
 		return meta.Retained
 	}
 	r.needRoom(r.Caller.UID, r.accountOf(p))
@@ -58,10 +58,8 @@ func (r *request) newNode(p place) node {
 		n.size = r.Size
 		n.digest = r.Digest
 		n.locator = r.Value
-		n.inherited = p.directory.inherited
-		r.seal(&n, p, r.flag(meta.AndOpen) && r.Access&meta.Write != 0)
 		// GNU tar makes such a file to stand in for a symlink, until all else is unpacked.
-		if !r.isVersion5() && n.member && r.Mode == 0 && r.Size == 0 && r.Digest == (meta.Digest{}) {
+		if n.member && r.Mode == 0 && r.Size == 0 && r.Digest == (meta.Digest{}) {
 			n.state = abandoned
 		}
 		if int(r.Prefix) < len(p.name) {
@@ -70,7 +68,6 @@ func (r *request) newNode(p place) node {
 	case meta.OpMkdir:
 		n.kind = meta.TypeDirectory
 		n.mode = r.Mode | inherited
-		n.inherited = p.directory.inherited
 	case meta.OpMknod:
 		n.kind = r.Type
 		if r.makesDevice() {
@@ -108,19 +105,16 @@ func (r *request) link() meta.Code {
 		return meta.CrossVolume
 	case subject.nlink() >= meta.MaxLinks:
 		return meta.TooManyLinks
-	case r.protectedFromChange(subject) || !r.isVersion5() && r.lasts(subject.retention):
+	case r.protectedFromChange(subject) || r.lasts(subject.retention):
 		return meta.Retained
 	case !r.owns(subject):
 		return meta.NotPermitted
-	case r.hasLeftoverDefault(p.directory):
+	case p.directory.hasDefault():
 		return meta.Retained
-	case subject.kind == meta.TypeFile && r.entersDefault(subject, p) && subject.inherited.isWeakerThan(p.directory.inherited):
-		return meta.CrossVolume
 	}
 	r.needRoom(r.Caller.UID, r.accountOf(p))
 	r.raiseGauge(meta.GaugeUsed, uint64(subject.uid), meta.RoomUnit)
 	r.disturb(subject)
-	r.sealLinked(subject, p)
 	r.delete(subject.backKey())
 	subject.prefix = 0
 	subject.links = subject.nlink() + 1

@@ -15,9 +15,6 @@ type cursors struct {
 // stretch adds its shift to the sequences from its gap on.
 type stretch struct{ gap, shift uint64 }
 
-// plainCursors are those of version 5, under which a cursor is a sequence.
-var plainCursors = cursors{stretches: []stretch{{}}}
-
 func (f *feed) cursorOf(sequence uint64) uint64 {
 	var s stretch
 	for _, s = range f.stretches {
@@ -48,12 +45,12 @@ func (f *feed) sequenceOf(cursor uint64) (sequence uint64, found bool) {
 // jump leaves a gap for the cursors that rounds which were lost before the leap may have given out.
 func (s *state) jump(f *feed) {
 	lowest := f.slot*meta.SlotCursors + 4*s.globals().leap
-	if f.slot == 0 || f.cursorOf(f.next) >= lowest {
+	if f.cursorOf(f.next) >= lowest {
 		return
 	}
 	f.stretches = slices.Insert(f.stretches, 0, stretch{f.next, lowest - f.next})
 	kept := 2
-	for !s.isBeforeVersion7() && kept < min(len(f.stretches), 2+meta.OlderStretches) && f.endOf(kept) >= f.first {
+	for kept < min(len(f.stretches), 2+meta.OlderStretches) && f.endOf(kept) >= f.first {
 		kept++
 	}
 	f.stretches = f.stretches[:kept]
@@ -61,9 +58,6 @@ func (s *state) jump(f *feed) {
 
 // newCursors gives a new feed the lowest slot that is free.
 func (s *state) newCursors(first uint64) cursors {
-	if s.isVersion5() {
-		return plainCursors
-	}
 	slot := uint64(1)
 	for taken := range s.members(key(slotIndex)) {
 		if taken != slot {
@@ -73,24 +67,6 @@ func (s *state) newCursors(first uint64) cursors {
 	}
 	whole := stretch{first, slot * meta.SlotCursors}
 	return cursors{slot, []stretch{whole, whole}}
-}
-
-// giveSlots converts the feeds of version 5 (§3). Either all watch records have a slot, or none has.
-func (s *state) giveSlots() {
-	if s.isVersion5() || s.firstMember(key(slotIndex)) != 0 {
-		return
-	}
-	var slot uint64
-	for _, k := range s.keys(key(watchTable), all) {
-		f, _ := read(s, k, decodeFeed)
-		if s.isStale(f) {
-			s.endFeed(k)
-			continue
-		}
-		slot++
-		f.cursors = cursors{slot, []stretch{{f.next, slot * meta.SlotCursors}, {}}}
-		s.put(k, f.encode())
-	}
 }
 
 // CursorBounds returns the cursors at which the answers of a caller's feed change, of which the last is its end.

@@ -62,7 +62,7 @@ func (r *request) body(kind meta.EventKind, i *inode) body {
 	b := body{kind: kind, time: r.now, caller: r.Caller.Name, uid: r.Caller.UID, inode: i.number, op: r.Op}
 	b.flags = uint64(r.Flags & (meta.Override | meta.Default))
 	// Nothing bounded can tell whether a directory holds a link that a job has yet to visit.
-	mayCarryLinks := !r.isVersion5() && kind == meta.EventMovedFrom && i.isDirectory()
+	mayCarryLinks := kind == meta.EventMovedFrom && i.isDirectory()
 	if r.has(key(jobTable, i.number)) || mayCarryLinks && r.hasAny(jobTable) {
 		b.flags |= uint64(meta.Missed)
 	}
@@ -100,7 +100,7 @@ func (r *request) publish(b body, i *inode) {
 			switch {
 			case nearer >= meta.MaxFeeds:
 				r.endFeed(watchKey(d.number, class))
-			case !slices.ContainsFunc(way[at:], closed) && !r.isStale(f) && !r.told[f.number]:
+			case !slices.ContainsFunc(way[at:], closed) && !r.told[f.number]:
 				r.appendEvent(d, class, f, event{b, i.parent(), pathFrom(way[at:], i.name)})
 			}
 			nearer++

@@ -33,9 +33,6 @@ func (r *request) callersFeed(i *inode) (f feed, found bool) {
 	return f, found && f.user.UID == r.Caller.UID
 }
 
-// isStale reports whether a feed of version 5 began before the last leap (§19).
-func (s *state) isStale(f feed) bool { return f.slot == 0 && f.number < s.globals().leap }
-
 // isForeign reports whether the caller's feed was made for other groups than the caller's.
 func (r *request) isForeign(f feed) bool {
 	covers := func(a, b meta.User) bool {
@@ -43,9 +40,6 @@ func (r *request) isForeign(f feed) bool {
 	}
 	return !r.isSuperuser() && !(covers(r.Caller.User, f.user) && covers(f.user, r.Caller.User))
 }
-
-// isNoGroup reports whether a gid is the one that makes a superuser's feed provisional.
-func (s *state) isNoGroup(gid uint32) bool { return gid == meta.NoGroup && !s.isBeforeVersion7() }
 
 // endFeed ends the feed whose watch record has this key, if there is one.
 func (s *state) endFeed(k string) {
@@ -68,7 +62,7 @@ func (r *request) watch() meta.Code {
 		return code
 	}
 	f, has := r.callersFeed(subject)
-	has = has && !r.isStale(f) && !r.isForeign(f)
+	has = has && !r.isForeign(f)
 	above := 0
 	for _, d := range subject.way() {
 		if r.has(watchKey(d.number, r.class())) {
@@ -92,7 +86,7 @@ func (r *request) watch() meta.Code {
 		r.endFeed(watchKey(subject.number, r.class()))
 		r.put(watchKey(subject.number, r.class()), f.encode())
 	}
-	if r.isSuperuser() && r.isNoGroup(f.user.GID) {
+	if r.isSuperuser() && f.user.GID == meta.NoGroup {
 		f.user.GID = r.Caller.GID
 		r.put(watchKey(subject.number, superuserClass), f.encode())
 	}
@@ -113,7 +107,7 @@ func (r *request) unwatch() meta.Code {
 	case r.isSuperuser() && !r.isOperator() && isAudited && f.name != r.Caller.Name:
 		return meta.NotPermitted
 	}
-	if r.isSuperuser() && (!r.isNoGroup(r.Caller.GID) || r.isNoGroup(f.user.GID)) {
+	if r.isSuperuser() && (r.Caller.GID != meta.NoGroup || f.user.GID == meta.NoGroup) {
 		r.endFeed(watchKey(subject.number, superuserClass))
 	}
 	if !r.isSuperuser() || r.overrides() {
@@ -137,25 +131,21 @@ func (r *request) readChanges() meta.Code {
 		return meta.Invalid
 	case !r.may(readBit|searchBit, subject):
 		return meta.AccessDenied
-	case r.isForeign(f) || r.isStale(f) && r.Cursor >= f.next:
-		return meta.CursorExpired
-	case r.isVersion5() && r.Cursor > f.next:
-		return meta.Invalid
-	case !isKnown:
+	case r.isForeign(f) || !isKnown:
 		return meta.CursorExpired
 	}
 	sequence := start
 	for ; sequence < f.next && !r.isFull(int(sequence-start)); sequence++ {
 		e := decodeEvent(decoder(r.need(key(eventTable, f.number, sequence))))
 		r.reply = r.section(eventTag).uint(f.cursorOf(sequence)).summary(e.body).bytes(e.path)
-		if (e.op == meta.OpSetXattr || e.op == meta.OpRemoveXattr) && !r.seesXattr(e.text) && !r.isBeforeVersion7() {
+		if (e.op == meta.OpSetXattr || e.op == meta.OpRemoveXattr) && !r.seesXattr(e.text) {
 			e.text = ""
 		}
 		if r.flag(meta.WithDetails) {
 			r.reply = r.section(detailTag).details(e.body).uint(e.directory)
 		}
 	}
-	if sequence < f.next || !r.isVersion5() && r.hasAny(jobTable) {
+	if sequence < f.next || r.hasAny(jobTable) {
 		r.reply = r.section(moreTag)
 	}
 	r.reply = r.section(cursorTag).uint(f.cursorOf(sequence))

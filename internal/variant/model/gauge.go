@@ -18,9 +18,7 @@ func (s *state) putGauge(kind, number uint64, value int64) {
 }
 
 func (s *state) raiseGauge(kind, number uint64, rise int64) {
-	if !s.isVersion5() {
-		s.putGauge(kind, number, s.gauge(kind, number)+rise)
-	}
+	s.putGauge(kind, number, s.gauge(kind, number)+rise)
 }
 
 func (r *request) setGauge() meta.Code {
@@ -59,7 +57,7 @@ func (s *state) trashIsFull(account uint64) bool {
 }
 
 func (r *request) replyGauges(account uint64) {
-	if r.isVersion5() || !r.flag(meta.WithDetails) {
+	if !r.flag(meta.WithDetails) {
 		return
 	}
 	e := r.section(gaugesTag).uint(r.leaseTime)

@@ -37,7 +37,7 @@ func (r *request) giveHandle(i *inode) {
 	if i.member && r.Access&meta.Write != 0 {
 		h.access |= deposit
 	}
-	if r.Op == meta.OpCreate && !r.isBeforeVersion7() {
+	if r.Op == meta.OpCreate {
 		h.access |= maker
 	}
 	if !i.isDirectory() && !i.isOrphan() {
@@ -85,7 +85,7 @@ func (r *request) close() meta.Code {
 	}
 	unsettled := r.closeHandle(k)
 	if unsettled != nil {
-		if unsettled.state == plain && !r.hasWriter(unsettled.number) && !r.isBeforeVersion7() {
+		if unsettled.state == plain && !r.hasWriter(unsettled.number) {
 			unsettled.state = closed
 		}
 		r.stamp(unsettled, r.number)
@@ -115,9 +115,6 @@ func (r *request) closeHandle(k string) *inode {
 // abandon keeps a file from settling if its deposit broke off before it had contents.
 func (s *state) abandon(file *inode) {
 	isEmpty := file.digest == meta.Digest{} && file.locator == ""
-	if s.isVersion5() {
-		isEmpty = file.size == 0
-	}
 	if file.kind == meta.TypeFile && isEmpty && file.state != closed {
 		file.state = abandoned
 		s.save(file)
@@ -145,7 +142,7 @@ func (r *request) checkHolders(i *inode) meta.Code {
 	switch {
 	case r.isLight() && len(holders) > meta.LightHolders:
 		return meta.NeedsHeavy
-	case len(holders) > meta.HeavyHolders && !r.isBeforeVersion7():
+	case len(holders) > meta.HeavyHolders:
 	case !slices.ContainsFunc(holders, func(number uint64) bool { return !r.session(number).isEnded() }):
 		return meta.NotFound
 	}

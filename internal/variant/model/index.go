@@ -70,9 +70,7 @@ func (s *state) indexEntries(k string, value decoder) map[string]int {
 		f := decodeFeed(value)
 		uses(watches, f.name, 1)
 		entries[named(watchIndex, f.name)+k] = 1
-		if f.slot != 0 {
-			entries[key(slotIndex, f.slot)] = 1
-		}
+		entries[key(slotIndex, f.slot)] = 1
 	case endedFeedTable:
 		uses(watches, decodeEndedFeed(value).name, 1)
 	}

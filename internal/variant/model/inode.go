@@ -49,9 +49,6 @@ func (s *state) stamp(i *inode, number uint64) {
 	i.ctime = s.now
 	if i.member && !i.isDirectory() {
 		i.since = s.leaseTime
-		if s.isVersion5() && i.state == abandoned {
-			i.state = plain
-		}
 	}
 	s.save(i)
 }
@@ -130,9 +127,6 @@ func (r *request) loseLastPlace(i *inode) {
 
 func (r *request) destroy(orphan *inode) {
 	r.delete(orphan.nodeKey())
-	if r.isVersion5() {
-		r.deleteLargeXattrs(orphan.number)
-	}
 	r.countFootprint(&orphan.node, -1)
 	r.addBytes(orphan.account, 0, orphan.charge())
 	r.destroyedXattrs += orphan.largeCount

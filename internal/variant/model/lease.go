@@ -52,7 +52,7 @@ func (r *request) grant(l lease) {
 func (r *request) saveLease(number uint64, l lease) {
 	r.put(key(leaseTable, number), l.encode())
 	endsWithSession := l.space != 0 && r.TTL == meta.MaxTTLMillis
-	if !r.isVersion5() && !endsWithSession {
+	if !endsWithSession {
 		r.prolongSession(l.deadline)
 	}
 	r.replyLease(number, l)
@@ -98,7 +98,7 @@ func (r *request) lock(subject *inode) meta.Code {
 }
 
 // isOpenToLocks reports whether a shared fcntl lock on an inode, and a test for any lock, need no access.
-func (r *request) isOpenToLocks(i *inode) bool { return i.number == meta.Root && !r.isVersion5() }
+func (r *request) isOpenToLocks(i *inode) bool { return i.number == meta.Root }
 
 // leavesNoRoomForReader reports whether the locks that an inode may still get are kept for others (§9).
 func (r *request) leavesNoRoomForReader(locks []uint64) bool {
@@ -109,7 +109,7 @@ func (r *request) leavesNoRoomForReader(locks []uint64) bool {
 			own++
 		}
 	}
-	isCrowding := len(locks) >= meta.CrowdLocks && own >= meta.FewLocks && !r.isBeforeVersion7()
+	isCrowding := len(locks) >= meta.CrowdLocks && own >= meta.FewLocks
 	return len(locks) >= meta.ReaderLocks || (own >= meta.NameLocks || isCrowding) && !r.Caller.Admin
 }
 

@@ -54,7 +54,6 @@ func (m *Machine) Begin(round *variant.Round, now time.Duration, out *variant.Re
 	if !m.has(globalsKey) {
 		m.genesis(2)
 	}
-	m.giveSlots()
 	for i, decision := range round.Decisions {
 		if m.timers.live[decision] {
 			m.decide(decision)

@@ -278,7 +278,7 @@ func (r *request) subject() (*inode, meta.Code) {
 	if r.Handle == 0 {
 		s := r.newSearch(r.Path)
 		code := s.walk(r.At, 0)
-		if code == meta.OK && s.isLedToRoot() && !s.isBeforeVersion7() {
+		if code == meta.OK && s.isLedToRoot() {
 			code = meta.Loop
 		}
 		return s.current, code

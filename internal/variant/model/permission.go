@@ -58,7 +58,7 @@ func (r *request) checkTake(i *inode) meta.Code {
 		return meta.NotPermitted
 	case i.isForward() && !r.isOperator():
 		return meta.NotPermitted
-	case i.isForward() && r.Cursor != 0 && i.version >= r.Cursor && !r.isBeforeVersion7():
+	case i.isForward() && r.Cursor != 0 && i.version >= r.Cursor:
 		return meta.VersionMismatch
 	}
 	return meta.OK
@@ -67,7 +67,7 @@ func (r *request) checkTake(i *inode) meta.Code {
 // isPlanted reports whether a symlink is one that any stranger can have left in the caller's way (§5).
 func (r *request) isPlanted(link *inode) bool {
 	isPublic := link.directory.mode&(stickyBit|writeBit) == stickyBit|writeBit
-	return !r.isBeforeVersion7() && isPublic && link.uid != r.Caller.UID && link.uid != link.directory.uid
+	return isPublic && link.uid != r.Caller.UID && link.uid != link.directory.uid
 }
 
 func (i *inode) isForward() bool {

@@ -174,7 +174,7 @@ func (p *purge) announce(b body, i *inode) (steps int) {
 	p.draw()
 	(&request{state: p.state}).publish(b, i)
 	top := i.nearWay()[0].number
-	if i.depth() > meta.MaxSteps && !p.has(key(jobTable, top)) && !p.isBeforeVersion7() {
+	if i.depth() > meta.MaxSteps && !p.has(key(jobTable, top)) {
 		warning := body{kind: meta.EventChanged, time: p.now, inode: top, op: meta.OpSetAttr, flags: uint64(meta.Missed)}
 		p.put(key(jobTable, top), job{body: warning}.encode())
 	}

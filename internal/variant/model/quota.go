@@ -94,7 +94,7 @@ func (r *request) passesLimit() bool {
 
 // bindingFileLimit leaves out the mark of an account that awaits its first count.
 func (s *state) bindingFileLimit(a account) uint64 {
-	if a.fileLimit>>56 == meta.AwaitingMark && !s.isBeforeVersion7() {
+	if a.fileLimit>>56 == meta.AwaitingMark {
 		return a.fileLimit % (1 << 56)
 	}
 	return a.fileLimit
@@ -143,7 +143,7 @@ func (r *request) usage() meta.Code {
 	a, _ := r.account(number)
 	r.reply = append(r.section(usageTag).uint(number), a.encode()...)
 	r.replyVault(p)
-	if subject.member && subject.state == abandoned && !r.isBeforeVersion7() {
+	if subject.member && subject.state == abandoned {
 		r.reply = r.section(moreTag)
 	}
 	r.replyGauges(number)

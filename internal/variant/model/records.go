@@ -186,15 +186,13 @@ func watchKey(directory uint64, class byte) string {
 }
 
 func decodeFeed(d decoder) feed {
-	f := feed{d.uint(), d.uint(), d.uint(), d.bytes(), meta.User{UID: d.id(), GID: d.id()}, plainCursors}
+	f := feed{d.uint(), d.uint(), d.uint(), d.bytes(), meta.User{UID: d.id(), GID: d.id()}, cursors{}}
 	for range d.uint() {
 		f.user.Groups = append(f.user.Groups, d.id())
 	}
-	if d != "" {
-		f.slot = d.uint()
-		former := stretch{d.uint(), d.uint()}
-		f.stretches = []stretch{{d.uint(), d.uint()}, former}
-	}
+	f.slot = d.uint()
+	former := stretch{d.uint(), d.uint()}
+	f.stretches = []stretch{{d.uint(), d.uint()}, former}
 	for d != "" {
 		f.stretches = append(f.stretches, stretch{d.uint(), d.uint()})
 	}
@@ -206,9 +204,6 @@ func (f feed) encode() encoder {
 	e = e.id(f.user.UID).id(f.user.GID).count(len(f.user.Groups))
 	for _, group := range f.user.Groups {
 		e = e.id(group)
-	}
-	if f.slot == 0 {
-		return e
 	}
 	e = e.uint(f.slot)
 	for _, s := range append([]stretch{f.stretches[1], f.stretches[0]}, f.stretches[2:]...) {

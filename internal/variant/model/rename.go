@@ -56,9 +56,6 @@ func (r *request) rename() meta.Code {
 
 // followMove takes an inode with the place that it has left.
 func (r *request) followMove(i *inode, to place) {
-	if r.isVersion5() {
-		return
-	}
 	r.anchorAll(&i.node, to)
 	if i.isDirectory() && i.directory.number != to.directory.number {
 		r.recordMove(i.number)
@@ -112,7 +109,7 @@ func (r *request) checkRename(s, t *inode, target place) meta.Code {
 		return meta.AccessDenied
 	case s.member && carries((*inode).isDirectory):
 		return meta.CrossVolume
-	case r.entersDefault(s, target) || exchanges && r.entersDefault(t, s.place):
+	case s.entersDefault(target) || exchanges && t.entersDefault(s.place):
 		return meta.CrossVolume
 	case t != nil && r.flag(meta.IfClosed) && r.hasWriter(t.number):
 		return meta.Conflict

@@ -56,7 +56,7 @@ func (r *request) attributes(i *inode) string {
 	extras.addBytes(textExtra, text)
 	extras.addNumber(deviceExtra, i.device)
 	extras.addNumber(xattrsExtra, i.xattrCount())
-	extras.addRetention(retentionExtra, r.effectiveRetention(i), r.defaultOf(i))
+	extras.addRetention(retentionExtra, r.effectiveRetention(i), i.leftoverDefault())
 	extras.add(holdsExtra, len(i.holds) > 0, func(e encoder) encoder { return e.names(i.holds) })
 	if r.has(watchKey(i.number, superuserClass)) || r.has(watchKey(i.number, ownerClass)) {
 		extras.bits |= watchedExtra

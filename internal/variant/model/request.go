@@ -128,7 +128,7 @@ func (r *request) write() []byte {
 	}
 	isOver := !isTaken && r.isOutOf(retryUnits) || !r.isOperator() && r.hasUsed(retryUnits, 2)
 	tendsWhatIsHeld := r.Op == meta.OpRenew || r.Op == meta.OpRelease || r.Op == meta.OpClose && !r.flag(meta.AndSet)
-	if isOver && (!tendsWhatIsHeld || r.isBeforeVersion7()) {
+	if isOver && !tendsWhatIsHeld {
 		return meta.Overloaded.Reply()
 	}
 	reply := r.attempt()
@@ -149,7 +149,7 @@ func (r *request) keep(reply []byte) {
 // continues reports whether the write is the next step of the Unhold whose reply is kept.
 func (r *request) continues(kept retry) bool {
 	ending := encoder{}.byte(moreTag).byte(cursorTag).uint(r.Cursor)
-	return !r.isBeforeVersion7() && r.Op == meta.OpUnhold && r.Cursor != 0 && bytes.HasSuffix([]byte(kept.reply), ending)
+	return r.Op == meta.OpUnhold && r.Cursor != 0 && bytes.HasSuffix([]byte(kept.reply), ending)
 }
 
 func (r *request) attemptNextStep() []byte {

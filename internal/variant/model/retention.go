@@ -25,30 +25,27 @@ func (r *request) retain() meta.Code {
 	if code != meta.OK {
 		return code
 	}
-	setsDefault := r.flag(meta.Default)
-	wanted := defaultRetention{r.RetainMode, r.Period}
+	clearsDefault := r.flag(meta.Default)
 	old := r.dueRetention(subject)
 	switch {
 	case !r.owns(subject):
 		return meta.NotPermitted
-	case setsDefault && r.isVersion5() && !subject.isDirectory():
-		return meta.NotDirectory
-	case setsDefault && !r.isVersion5() && (r.RetainMode != 0 || subject.member):
+	case clearsDefault && (r.RetainMode != 0 || subject.member):
 		return meta.Invalid
 	case subject.isVault || subject.member && subject.isDirectory():
 		return meta.Invalid
-	case !setsDefault && r.inForce(old) && (r.RetainMode < old.mode || r.Until < old.until):
+	case !clearsDefault && r.inForce(old) && (r.RetainMode < old.mode || r.Until < old.until):
 		return meta.Retained
-	case !r.isVersion5() && r.RetainMode != 0 && r.Until <= r.now:
+	case r.RetainMode != 0 && r.Until <= r.now:
 		return meta.Invalid
-	case !r.isOperator() && r.termIsTooLong(subject):
+	case !r.isOperator() && !clearsDefault && r.termIsTooLong(subject):
 		return meta.NotPermitted
-	case !r.isOperator() && setsDefault && wanted.isWeakerThan(subject.inherited):
+	case !r.isOperator() && clearsDefault && subject.inherited.mode != 0:
 		return meta.NotPermitted
 	}
 	n := r.fix(subject)
-	if setsDefault {
-		n.inherited = wanted
+	if clearsDefault {
+		n.inherited = defaultRetention{}
 	} else {
 		n.retention = retention{r.RetainMode, r.Until}
 		r.anchorWay(subject.place, n.retention)
@@ -66,9 +63,6 @@ func (r *request) retain() meta.Code {
 
 func (r *request) termIsTooLong(subject *inode) bool {
 	longest := r.globals().longestTermSeconds
-	if r.flag(meta.Default) {
-		return r.Period > longest
-	}
 	if subject.member {
 		longest += subject.enclosingVault().periodSeconds
 	}
@@ -111,12 +105,12 @@ func (r *request) unhold() meta.Code {
 		return code
 	case !r.isOperator():
 		return meta.NotPermitted
-	case !slices.Contains(subject.holds, r.Name) && r.Cursor != 0 && !r.isBeforeVersion7():
+	case !slices.Contains(subject.holds, r.Name) && r.Cursor != 0:
 		r.replyAttr(subject)
 		return meta.OK
 	case !slices.Contains(subject.holds, r.Name):
 		return meta.NotFound
-	case !r.isVersion5() && r.Cursor != 0 && r.Cursor != subject.holdNumber+1:
+	case r.Cursor != 0 && r.Cursor != subject.holdNumber+1:
 		return meta.VersionMismatch
 	}
 	n := subject.node

@@ -45,12 +45,6 @@ func (s *state) snapshot() *state {
 	return &state{records: s.records.Copy(), index: s.index.Copy(), rules: s.rules, now: s.now, leaseTime: s.leaseTime}
 }
 
-// isVersion5 reports whether the differences of version 5 (§19) apply.
-func (s *state) isVersion5() bool { return s.rules == meta.Rules5 }
-
-// isBeforeVersion7 reports whether those of version 6 do.
-func (s *state) isBeforeVersion7() bool { return s.rules < meta.Rules7 }
-
 func (s *state) has(key string) bool {
 	_, found := s.records.Get(key)
 	return found

@@ -29,11 +29,11 @@ func (t trashed) encode() encoder {
 	return append(e, t.node.encode()...)
 }
 
-func (s *state) footprintOf(t trashed) int64 {
+func (t trashed) footprint() int64 {
 	if t.kind == meta.Destroyed {
 		return t.node.footprint()
 	}
-	if t.node.kind == meta.TypeSymlink && !s.isBeforeVersion7() {
+	if t.node.kind == meta.TypeSymlink {
 		return meta.RoomUnit + int64(t.node.size)
 	}
 	return meta.RoomUnit
@@ -48,31 +48,23 @@ func (t trashed) contents() int64 {
 
 func (s *state) span() uint64 { return cmp.Or(uint64(s.gauge(meta.GaugeSpan, 0)), meta.SpanMillis) }
 
-// deadlineAfter returns the first deadline that is more than so many spans away.
-func (s *state) deadlineAfter(spans uint64) uint64 {
-	return (s.leaseTime/s.span() + 1 + spans) * s.span()
+func (s *state) longDeadline() uint64 {
+	return (s.leaseTime/s.span() + 1 + meta.PeriodSpans) * s.span()
 }
 
 // discard puts the record of an inode as it is, at its place or as an orphan.
 func (r *request) discard(kind meta.TrashKind, i *inode) {
-	if r.isVersion5() {
-		return
-	}
 	t := trashed{kind, r.accountOfInode(i), r.Caller.UID, r.now, r.Caller.Name, i.node}
 	if i.isOrphan() && kind == meta.Destroyed {
 		t.uid = i.uid
 		t.caller = ""
 	}
-	deadline := r.deadlineAfter(meta.PeriodSpans)
-	if kind == meta.OverwrittenAgain {
-		deadline = r.deadlineAfter(1)
-	}
-	r.put(trashKey(deadline, i.parent(), i.name, i.version), t.encode())
+	r.put(trashKey(r.longDeadline(), i.parent(), i.name, i.version), t.encode())
 	r.countTrashed(t, +1)
 }
 
 func (s *state) countTrashed(t trashed, sign int64) {
-	s.raiseGauge(meta.GaugeUsed, uint64(t.uid), sign*s.footprintOf(t))
+	s.raiseGauge(meta.GaugeUsed, uint64(t.uid), sign*t.footprint())
 	s.raiseGauge(meta.GaugeTrashBytes, t.account, sign*t.contents())
 	s.raiseGauge(meta.GaugeTrashBytes, 0, sign*t.contents())
 	s.raiseGauge(meta.GaugeRecords, 0, sign)
@@ -93,16 +85,12 @@ func (r *request) discardContents(subject *inode, n *node) {
 	areSame := n.size == subject.size && n.digest == subject.digest && n.locator == subject.locator
 	isMaker := r.accessByHandle(subject)&maker != 0 || r.owns(subject) && r.flag(meta.Created)
 	isNew := subject.overwritten == 0 && isMaker
-	if r.isVersion5() || hadNone && (isNew || r.isBeforeVersion7()) || areSame {
+	if hadNone && isNew || areSame {
 		return
 	}
 	r.needRoom(r.Caller.UID, r.accountOfInode(subject))
-	n.overwritten = r.deadlineAfter(meta.PeriodSpans)
-	if n.overwritten == subject.overwritten && r.isBeforeVersion7() {
-		r.discard(meta.OverwrittenAgain, subject)
-	} else {
-		r.discard(meta.Overwritten, subject)
-	}
+	n.overwritten = r.longDeadline()
+	r.discard(meta.Overwritten, subject)
 }
 
 // drop returns how many large xattrs went with the record.

@@ -81,9 +81,6 @@ func (v vault) retentionFrom(start int64) retention {
 }
 
 func (s *state) effectiveRetention(i *inode) retention {
-	if s.isOpenDraft(i) {
-		return retention{}
-	}
 	if !i.isMemberFile() || i.state == fixed || !s.isSettled(i) {
 		return i.retention
 	}

@@ -2,6 +2,7 @@ package varianttest
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -33,7 +34,6 @@ func testCases(t *testing.T, v Variant) {
 		for _, mode := range modes {
 			t.Run(filepath.Base(path)+"/"+mode, func(t *testing.T) {
 				s := &script{rig: newRig(t, v), known: map[string]uint64{}, counts: map[string]int{}}
-				s.suitsAllRules = slices.Contains(modes, "oldest")
 				if mode == "oldest" {
 					s.next.Rules = meta.OldestRules
 				}
@@ -80,8 +80,6 @@ type script struct {
 	known  map[string]uint64
 	counts map[string]int
 	lastID uint64
-	// suitsAllRules leaves the tables that the oldest rules lack out of the transcript. The rig compares them all the same.
-	suitsAllRules bool
 }
 
 func (s *script) command(d *datadriven.TestData) string {
@@ -92,8 +90,8 @@ func (s *script) command(d *datadriven.TestData) string {
 		return ""
 	case "rules":
 		rules := meta.Rules(parsed(s, strconv.Atoi, d.CmdArgs[0].Key))
-		if rules < s.next.Rules && s.next.Number > 1 {
-			s.t.Fatal("the rules never fall")
+		if rules < meta.OldestRules || rules > meta.NewestRules || rules < s.next.Rules && s.next.Number > 1 {
+			s.t.Fatalf("rules %d cannot follow rules %d", rules, s.next.Rules)
 		}
 		s.next.Rules = rules
 		return ""
@@ -104,7 +102,7 @@ func (s *script) command(d *datadriven.TestData) string {
 		s.unanchor()
 		return ""
 	case "load":
-		s.reload(record.Merge(s.model.Export(), s.parseRecords(d.Input)))
+		s.reload(record.Merge(s.model.Export(), parseRecords(s.t, d.Input)))
 		return ""
 	case "setup":
 		return s.setup(s.parseCalls(d.Input))
@@ -128,9 +126,7 @@ func (s *script) command(d *datadriven.TestData) string {
 	}
 	if d.HasArg("+changes") {
 		for change := range step.results.Changes.All() {
-			if !s.suitsAllRules || change.Key[0] != 'b' && change.Key[0] != 't' {
-				fmt.Fprintln(&out, describeChange(change))
-			}
+			fmt.Fprintln(&out, describeChange(change))
 		}
 	}
 	return out.String()
@@ -309,11 +305,14 @@ func (s *script) parseNumber(text string, bits int) uint64 {
 }
 
 // parseRecords reads a key and a value a line, in hexadecimal. What follows a # only says what they are.
-func (s *script) parseRecords(lines string) (records record.Batch) {
+func parseRecords(t testing.TB, lines string) (records record.Batch) {
 	for line := range strings.Lines(lines) {
 		line, _, _ = strings.Cut(line, "#")
-		key, value, _ := strings.Cut(strings.TrimSpace(line), " ")
-		records.Put(parsed(s, hex.DecodeString, key), parsed(s, hex.DecodeString, value))
+		keyText, valueText, _ := strings.Cut(strings.TrimSpace(line), " ")
+		key, keyErr := hex.DecodeString(keyText)
+		value, valueErr := hex.DecodeString(valueText)
+		must(t, line, errors.Join(keyErr, valueErr))
+		records.Put(key, value)
 	}
 	return records
 }

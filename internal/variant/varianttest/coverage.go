@@ -41,7 +41,7 @@ var refusals = map[meta.Op]string{
 	meta.OpSetAttr:        "VERSION_MISMATCH RETAINED IS_DIRECTORY INVALID ACCESS_DENIED NOT_PERMITTED NO_SPACE PLACE_NEEDED NEEDS_HEAVY",
 	meta.OpSetXattr:       "VERSION_MISMATCH RETAINED NOT_PERMITTED ACCESS_DENIED EXISTS NO_ATTRIBUTE NO_SPACE",
 	meta.OpRemoveXattr:    "VERSION_MISMATCH RETAINED NOT_PERMITTED ACCESS_DENIED NO_ATTRIBUTE",
-	meta.OpRetain:         "VERSION_MISMATCH NOT_PERMITTED NOT_DIRECTORY INVALID RETAINED NEEDS_HEAVY",
+	meta.OpRetain:         "VERSION_MISMATCH NOT_PERMITTED INVALID RETAINED NEEDS_HEAVY",
 	meta.OpHold:           "VERSION_MISMATCH NOT_PERMITTED EXISTS NO_SPACE",
 	meta.OpUnhold:         "VERSION_MISMATCH NOT_PERMITTED NOT_FOUND",
 	meta.OpWatch:          "NOT_DIRECTORY NOT_FOUND NOT_PERMITTED ACCESS_DENIED NO_SPACE",
@@ -66,6 +66,17 @@ var refusals = map[meta.Op]string{
 	meta.OpTrashXattr:     "NOT_PERMITTED NO_ATTRIBUTE",
 	meta.OpDropTrash:      "NOT_PERMITTED NOT_FOUND NEEDS_HEAVY",
 	meta.OpSetGauge:       "NOT_PERMITTED",
+}
+
+// encounters lists, for each trait that the model names, the writes and answers that must be seen to meet it.
+var encounters = map[string][]string{
+	"a draft":                          {"Retain OK", "Retain RETAINED", "SetAttr OK", "SetAttr RETAINED", "Link RETAINED", "Rename OK"},
+	"an open draft":                    {"SetAttr RETAINED", "Close OK"},
+	"a default":                        {"Retain OK", "Retain NOT_PERMITTED", "SetAttr OK", "SetAttr RETAINED", "Link OK"},
+	"a hold that pins nothing":         {"Pin OK", "Hold OK", "Unhold OK"},
+	"a retention that anchors nothing": {"Pin OK"},
+	"a figure below 0":                 {"SetAttr OK", "SetAttr NO_SPACE"},
+	"a job, though it is not wide":     {"SetAttr OK"},
 }
 
 // tables must each be seen to gain a record and, but for the globals, to lose one. The loss of a move record is left to testLimits.
@@ -130,7 +141,7 @@ var situations = map[string]situation{
 		return slices.ContainsFunc(r.Events, func(e meta.Event) bool { return e.Detail.Flags&meta.Missed != 0 && e.Path == "d" })
 	},
 	"pending events": func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpChanges && r.More && len(r.Events) == 0 },
-	"a page across the switch": func(c *meta.Call, r *meta.Reply) bool {
+	"a page from an old cursor": func(c *meta.Call, r *meta.Reply) bool {
 		return c.Op == meta.OpChanges && c.Cursor < meta.SlotCursors && r.Cursor > meta.SlotCursors
 	},
 	"a page across a leap": func(c *meta.Call, r *meta.Reply) bool {
@@ -145,13 +156,10 @@ var situations = map[string]situation{
 	},
 	"an unlinked file":    func(_ *meta.Call, r *meta.Reply) bool { return r.Attr.Type == meta.TypeFile && r.Attr.Nlink == 0 },
 	"a removed directory": func(_ *meta.Call, r *meta.Reply) bool { return r.Attr.Type == meta.TypeDirectory && r.Attr.Nlink == 0 },
-	"a sealed file":       func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpCreate && r.Attr.RetainMode != 0 },
 	"a hidden digest":     func(_ *meta.Call, r *meta.Reply) bool { return r.Attr.Digest == meta.HiddenDigest },
-	"an open draft": func(c *meta.Call, r *meta.Reply) bool {
-		return c.Op == meta.OpSetAttr && r.Attr.Digest != meta.Digest{} && r.Attr.DefaultMode != 0
-	},
-	"a locked draft": func(_ *meta.Call, r *meta.Reply) bool {
-		return r.Attr.Digest != meta.Digest{} && r.Attr.DefaultMode != 0 && r.Attr.RetainMode != 0
+	"a used below 0":      func(_ *meta.Call, r *meta.Reply) bool { return r.Gauges != nil && r.Gauges.Used < 0 },
+	"trash of kind 4": func(_ *meta.Call, r *meta.Reply) bool {
+		return slices.ContainsFunc(r.Trash, func(t meta.Trashed) bool { return t.Kind == meta.OverwrittenAgain })
 	},
 	"the store of a held root": func(c *meta.Call, r *meta.Reply) bool {
 		return c.Op == meta.OpSetXattr && len(r.Attr.Holds) > 0 && r.Attr.Inode == meta.Root
@@ -176,6 +184,12 @@ func (seen *coverage) note(r *rig, s *step) {
 	}
 	seen.counts["a void decision"] += len(s.results.Void)
 	seen.counts["a decision"] += len(s.round.Decisions) - len(s.results.Void)
+}
+
+func (seen *coverage) noteTraits(call *meta.Call, traits []string, code meta.Code) {
+	for _, trait := range traits {
+		seen.counts[call.Op.String()+" "+code.String()+" of "+trait]++
+	}
 }
 
 func tableChange(table byte, deleted bool) string {
@@ -208,6 +222,11 @@ func (seen *coverage) check(t *testing.T) {
 	wanted = append(wanted, "Close CACHED", "MakeVault CACHED")
 	for _, table := range []byte(tables) {
 		wanted = append(wanted, tableChange(table, false), tableChange(table, table != 'g'))
+	}
+	for trait, answers := range encounters {
+		for _, answer := range answers {
+			wanted = append(wanted, answer+" of "+trait)
+		}
 	}
 	for _, name := range wanted {
 		if seen.counts[name] == 0 {

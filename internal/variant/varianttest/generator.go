@@ -19,12 +19,13 @@ type generator struct {
 	rig       *rig
 	ops       []meta.Op // each as often as its weight
 	deadlines deadlines
-	rules     meta.Rules // of the latest round
+	seen      *coverage
+	old       oldState // empty unless the run began with it
 
 	// These were seen lately, and may be gone.
 	clients                    []*client
 	inodes, directories, links []uint64
-	watched, defaulted         []uint64
+	watched                    []uint64
 	paths                      []string    // from the root
 	sent                       []meta.Call // in sessions
 	holders                    []cacheHolder
@@ -40,7 +41,7 @@ type client struct {
 }
 
 func newGenerator(r *rig, random *rand.Rand, p *profile) *generator {
-	g := &generator{Rand: random, profile: p, rig: r, deadlines: deadlines{}, anchors: []uint64{meta.Root}}
+	g := &generator{Rand: random, profile: p, rig: r, deadlines: deadlines{}, seen: newCoverage(), anchors: []uint64{meta.Root}}
 	for op, weight := range usualWeights {
 		own, isOwn := p.weights[meta.Op(op)]
 		if isOwn {
@@ -83,13 +84,7 @@ func (g *generator) step() *step {
 	g.rig.next.Purge = g.oneIn(4)
 	g.rig.next.Number += pick[uint64](g, 0, 0, 0, 0, 1, 1000)
 	g.rig.begin()
-	if g.rules != g.rig.next.Rules {
-		g.rules = g.rig.next.Rules
-		// Chance alone clears or removes most defaults before it tries them.
-		for range g.defaulted {
-			leftoverDefault(g)
-		}
-	}
+	g.visitOldState()
 	for range pick(g, 0, 1, 3, 8, 15, 30, 60, g.longestRound) {
 		g.send(g.call())
 		if g.oneIn(g.storyEvery) {
@@ -109,11 +104,13 @@ func (g *generator) send(call meta.Call) (reply meta.Reply) {
 	if call.Check() != nil || call.Needs() > g.rig.next.Rules {
 		return meta.Reply{Code: meta.Invalid}
 	}
+	traits := g.rig.model.Traits(&call)
 	encoded := g.rig.add(call)
 	if encoded == nil {
 		return reply
 	}
 	reply = g.rig.decode(encoded)
+	g.seen.noteTraits(&call, traits, reply.Code)
 	g.learn(&call, &reply)
 	// A gateway would send it again.
 	if reply.Code == meta.NeedsHeavy && g.oneIn(2) {
@@ -163,9 +160,6 @@ func (g *generator) learn(call *meta.Call, reply *meta.Reply) {
 	}
 	if attr.Type != meta.TypeDirectory && attr.Nlink > 1 {
 		remember(&g.links, attr.Inode, 10)
-	}
-	if attr.DefaultMode != 0 {
-		remember(&g.defaulted, attr.Inode, 30)
 	}
 	if reply.Cache != nil {
 		remember(&g.holders, cacheHolder{call.Caller.Name, reply.Cache.ID}, 30)

@@ -22,6 +22,8 @@ func testLoaded(t *testing.T, v Variant) {
 			// Numbers pass a power of two soon after the start.
 			base := uint64(1)<<[]int{32, 42, 56, 60}[i%4] - 1000
 			r := newLoadedRig(t, model.Genesis(base), 1<<40)
+			// Half of the states are left by the oldest rules.
+			r.next.Rules = []meta.Rules{meta.NewestRules, meta.OldestRules}[i%2]
 			g := newGenerator(r, rand.New(rand.NewPCG(uint64(i), 9)), p)
 			for range aloneRounds {
 				g.step()
@@ -29,6 +31,7 @@ func testLoaded(t *testing.T, v Variant) {
 			if i%3 != 1 {
 				r.unanchor()
 			}
+			r.next.Rules = meta.NewestRules
 			r.join(v)
 			for done := 0; done < operations; {
 				done += len(g.step().calls())

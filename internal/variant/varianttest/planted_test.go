@@ -42,13 +42,13 @@ var bugs = []bug{
 	{"a job does not hasten the purge", "schedule", "machine.go", " || m.hasAny(jobTable)", ""},
 	{"numbers keep 56 bits", "loaded", "machine.go", "uint64(m.written)\n	m.written++", "uint64(m.written); r.number &= 1<<56 - 1\n	m.written++"},
 
-	// What version 6 changed.
-	{"a default that is left takes new entries", "random", "create.go", "meta.NoSpace\n	case r.hasLeftoverDefault(p.directory)", "meta.NoSpace\n	case false"},
-	{"a default that is left takes links", "random", "create.go", "meta.NotPermitted\n	case r.hasLeftoverDefault(p.directory)", "meta.NotPermitted\n	case false"},
-	{"a default that is left takes contents", "random", "attribute.go", "r.hasLeftoverDefault(i)", "false"},
-	{"a draft keeps its default", "random", "default.go", "i.isDraft && !s.isVersion5()", "false"},
+	// Defaults that are left, pins, cursors and deposits.
+	{"a default that is left takes new entries", "random", "create.go", "meta.NoSpace\n	case p.directory.hasDefault()", "meta.NoSpace\n	case false"},
+	{"a default that is left takes links", "random", "create.go", "meta.NotPermitted\n	case p.directory.hasDefault()", "meta.NotPermitted\n	case false"},
+	{"a default that is left takes contents", "random", "attribute.go", "i.hasDefault()", "false"},
+	{"a draft keeps its default", "random", "default.go", "if n.isDraft {", "if false {"},
 	{"a retention may end now", "random", "retention.go", "r.Until <= r.now", "r.Until < r.now"},
-	{"Override links a retained file", "random", "create.go", " || !r.isVersion5() && r.lasts(subject.retention)", ""},
+	{"Override links a retained file", "random", "create.go", " || r.lasts(subject.retention)", ""},
 	{"Pin anchors no other link", "random", "anchor.go", "r.anchorWay(r.inode(parent).inside(), file.retention)", ""},
 	{"pins do not go round the ring", "random", "anchor.go", "next != file.firstPinned", "next > file.lastPinned && next != file.firstPinned"},
 	{"a deep link pins its whole way", "limits", "vault.go", "range p.nearWay()", "range p.way()"},
@@ -56,7 +56,6 @@ var bugs = []bug{
 	{"a slot is not used again", "random", "cursor.go", "slot {\n			break\n", "slot {\nslot = taken\n"},
 	{"the start of a gap has expired", "random", "cursor.go", "cursor <= f.endOf(i)+s.shift", "cursor+uint64(min(i, 1)) <= f.endOf(i)+s.shift"},
 	{"a cursor before the former gap is taken", "random", "cursor.go", "max(f.first, s.gap)", "max(f.first, s.gap*uint64(1-min(i, 1)))"},
-	{"a stale feed outlives the switch", "random", "cursor.go", "if s.isStale(f)", "if false"},
 	{"a reader abandons a deposit", "random", "handle.go", " && r.accessByHandle(file)&meta.Write != 0", ""},
 	{"a fixed file is abandoned", "random", "handle.go", "file.member && file.state == plain", "file.member"},
 	{"Unhold ignores its cursor", "random", "retention.go", "r.Cursor != subject.holdNumber+1", "false"},
@@ -67,11 +66,11 @@ var bugs = []bug{
 	{"any lock on the root needs no access", "random", "lease.go", "needed == meta.Read && ", ""},
 	{"a stand-in settles", "random", "create.go", "n.state = abandoned", "n.state = plain"},
 	{"any chmod revives an abandoned file", "random", "attribute.go", " && subject.mode == 0", ""},
-	{"a file with a size is not abandoned", "random", "handle.go", "if s.isVersion5() {", "if true {"},
+	{"a file with a size is not abandoned", "random", "handle.go", `file.digest == meta.Digest{} && file.locator == ""`, "file.size == 0"},
 	{"a stranger keeps an mtime", "random", "attribute.go", "i.mtime < r.Mtime", "i.mtime <= r.Mtime"},
 	{"every lock prolongs its session", "random", "lease.go", "l.space != 0 && r.TTL == meta.MaxTTLMillis", "false"},
 
-	// What version 7 changed.
+	// Retries, settings and crowds.
 	{"a refused step of an Unhold is kept", "random", "request.go", "if meta.Code(reply[0]) == meta.OK {", "if true {"},
 	{"any cursor continues an Unhold", "random", "request.go", "bytes.HasSuffix([]byte(kept.reply), ending)", "bytes.Contains([]byte(kept.reply), ending[:2])"},
 	{"a forward of the cursor's version is taken", "random", "permission.go", "i.version >= r.Cursor", "i.version > r.Cursor"},
@@ -91,11 +90,9 @@ var bugs = []bug{
 	{"a contended lease has a successor", "random/caches", "cache.go", "if r.isRenewable(r.Cached)", "if true"},
 
 	// Paths, attributes and default retention.
-	{"a reader keeps a draft open", "random", "default.go", "s.hasWriter(", "s.isOpen("},
-	{"a link anchors only its new way", "random", "default.go", "r.anchorWay(i.place, i.retention)", ""},
 	{"a light write raises one anchor too few", "random", "request.go", "> meta.LightAnchors", ">= meta.LightAnchors"},
 	{"an anchor lasts a second longer", "random", "anchor.go", "i.complianceSecond > now", "i.complianceSecond >= now"},
-	{"an exchange brings a file beneath a default", "random", "rename.go", " || exchanges && r.entersDefault(t, s.place)", ""},
+	{"an exchange brings a file beneath a default", "random", "rename.go", " || exchanges && t.entersDefault(s.place)", ""},
 	{"a handle that reads shows no digest", "random", "permission.go", " || r.accessByHandle(i)&meta.Read != 0", ""},
 
 	// Rules.
@@ -111,8 +108,6 @@ var bugs = []bug{
 	{"a crowded feed is served", "random", "event.go", "nearer >= meta.MaxFeeds", "nearer > meta.MaxFeeds"},
 	{"a feed gets a change at each link", "random", "event.go", " && !r.told[f.number]", ""},
 	{"a file is wide one step early", "random", "event.go", "spread > meta.MaxSpread", "spread >= meta.MaxSpread"},
-	{"a stale feed sees events", "random", "event.go", " && !r.isStale(f)", ""},
-	{"a stale feed's end has not expired", "random", "feed.go", "r.Cursor >= f.next", "r.Cursor > f.next"},
 	{"a group more is not foreign", "random", "feed.go", " && covers(f.user, r.Caller.User))", ")"},
 	{"a lost figure goes on counting", "random", "quota.go", "case s.isLost(figure):", "case false:"},
 	{"a name takes a lock too many", "random", "lease.go", "own >= meta.NameLocks", "own > meta.NameLocks"},

@@ -7,10 +7,10 @@ import (
 	"ledgerline/meta"
 )
 
-// These stories reach the rules that protect paths and attributes, and default retention (§19).
+// These stories reach the rules that protect paths and attributes.
 
 // protectionStories are told in every profile, after one call in protectionEvery.
-var protectionStories = []func(*generator){draftTale, draftTale, heldByTwoLinks, lockedLinks, lockedLinks, overriddenMove, leftoverDefault, strangersSave, deepAnchors, forwardTale, lockedRoot, closedReader, plantedSymlink, secondWriter, continuedUnhold, provisionalFeed}
+var protectionStories = []func(*generator){heldByTwoLinks, lockedLinks, lockedLinks, overriddenMove, strangersSave, deepAnchors, forwardTale, lockedRoot, closedReader, plantedSymlink, secondWriter, continuedUnhold, provisionalFeed}
 
 const protectionEvery = 150
 
@@ -39,31 +39,6 @@ func (g *generator) about(c *client, directory uint64, name string, calls int) {
 		}
 		g.in(c, call.Request)
 	}
-}
-
-// draftTale writes a file beneath a default retention, and leaves its handles to later rounds.
-func draftTale(g *generator) {
-	c := g.newClient(pick(g, alice, alice, root))
-	above := g.anyDirectory()
-	name := g.freshName()
-	directory := g.as(c.caller, meta.Request{Op: meta.OpMkdir, At: above, Path: name, Mode: 0o777}).Attr.Inode
-	if directory == 0 {
-		return
-	}
-	g.as(c.caller, meta.Request{Op: meta.OpRetain, At: directory, Flags: meta.Default, RetainMode: pick(g, meta.Governance, meta.Compliance), Period: pick[uint64](g, 1, 2)})
-	g.as(c.caller, meta.Request{Op: meta.OpMkdir, At: directory, Path: "sub", Mode: 0o777})
-	g.as(c.caller, meta.Request{Op: meta.OpCreate, At: directory, Path: "empty", Mode: 0o666})
-	g.in(c, meta.Request{Op: meta.OpCreate, At: directory, Path: "a", Mode: 0o666, Size: pick[uint64](g, 0, 1), Flags: meta.AndOpen, Access: meta.Write})
-	g.about(c, directory, "a", g.IntN(3))
-	if g.oneIn(2) {
-		g.as(c.caller, meta.Request{Op: meta.OpLink, At: directory, Path: "a", ToAt: pick(g, directory, directory, above), ToPath: pick(g, "b", "sub/b")})
-	}
-	g.about(c, directory, "a", g.IntN(5))
-	if g.oneIn(2) {
-		g.in(c, meta.Request{Op: pick(g, meta.OpClose, meta.OpClose, meta.OpCloseSession), Handle: pickRecent(g, c.handles)})
-	}
-	g.in(c, meta.Request{Op: meta.OpOpen, Access: meta.Write, At: directory, Path: "a"})
-	g.as(root, meta.Request{Op: meta.OpRename, At: above, Path: name, ToAt: above, ToPath: g.freshName(), Flags: pick(g, 0, meta.Override)})
 }
 
 // heldByTwoLinks holds a file by one place, and lifts that by another.
@@ -135,22 +110,6 @@ func overriddenMove(g *generator) {
 		g.send(g.call())
 	}
 	g.as(root, meta.Request{Op: meta.OpPin, At: box})
-}
-
-// leftoverDefault comes back to an inode that was seen to have a default, which after a switch is no longer applied.
-func leftoverDefault(g *generator) {
-	inode := pick(g, g.defaulted...)
-	for range 3 {
-		g.as(pick(g, root, root, super), pick(g,
-			meta.Request{Op: pick(g, meta.OpCreate, meta.OpMkdir, meta.OpMknod, meta.OpSymlink), At: inode, Path: g.name(), Type: meta.TypeFIFO, Value: "v"},
-			meta.Request{Op: meta.OpLink, At: pickRecent(g, g.links), ToAt: inode, ToPath: g.freshName()},
-			meta.Request{Op: meta.OpLink, At: inode, ToAt: g.anyDirectory(), ToPath: g.freshName()},
-			meta.Request{Op: meta.OpSetAttr, At: inode, Set: pick(g, meta.SetContent, meta.SetSize, meta.SetAtimeNow), Size: g.Uint64N(2)},
-		))
-	}
-	if g.oneIn(3) {
-		g.as(pick(g, root, super), meta.Request{Op: meta.OpRetain, At: inode, Flags: meta.Default})
-	}
 }
 
 // strangersSave saves a file with an mtime, for a caller who may write it but does not own it.

@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	operationsFlag = flag.Int("operations", 0, "about how many random operations to compare (0: a seed of each profile for each version of the rules)")
+	operationsFlag = flag.Int("operations", 0, "about how many random operations to compare (0: a seed of each profile for each course of the rules)")
 	auditFlag      = flag.Bool("audit", false, "with -operations, still check the model's invariants after every round")
 	firstSeedFlag  = flag.Int("first-seed", 0, "the first seed of the random operations")
 	shardsFlag     = flag.Int("shards", 1, "how many runs share the seeds of -operations")
@@ -21,7 +21,18 @@ var (
 // its invariants can be checked after every round, and a failure is quick to repeat.
 const operationsPerSeed = 20_000
 
-const versions = int(meta.NewestRules-meta.OldestRules) + 1
+// course says what a run begins with, and which rules its halves follow.
+type course struct {
+	old           bool // oldRecords, and not an empty state
+	first, second meta.Rules
+}
+
+// The seeds of a profile take each course in turn.
+var courses = []course{
+	{true, meta.NewestRules, meta.NewestRules},
+	{false, meta.OldestRules, meta.NewestRules},
+	{true, meta.OldestRules, meta.OldestRules},
+}
 
 // Compare gives random rounds to the model and to every variant, and fails at the first
 // difference. Each seed has a profile, and decides the rounds and also when each variant makes
@@ -33,7 +44,7 @@ const versions = int(meta.NewestRules-meta.OldestRules) + 1
 func Compare(t *testing.T, variants ...Variant) {
 	seeds := *operationsFlag / operationsPerSeed
 	if seeds == 0 {
-		seeds = versions * len(profiles)
+		seeds = len(courses) * len(profiles)
 	}
 	if *shardFlag < 0 || *shardFlag >= *shardsFlag {
 		t.Fatalf("there is no shard %d of %d", *shardFlag, *shardsFlag)
@@ -50,29 +61,36 @@ func Compare(t *testing.T, variants ...Variant) {
 	}
 	t.Cleanup(func() {
 		t.Logf("%d seeds passed, with %d operations", seen.runs, seen.operations)
-		if first == 0 && seen.runs >= max(end, versions*len(profiles)) {
+		if first == 0 && seen.runs >= max(end, len(courses)*len(profiles)) {
 			seen.check(t)
 		}
 	})
 }
 
 func compare(t testing.TB, seed uint64, p *profile, variants []Variant) *coverage {
-	r := newRig(t, variants...)
+	c := courses[seed/uint64(len(profiles))%uint64(len(courses))]
+	start := newRig
+	if c.old {
+		start = newOldRig
+	}
+	r := start(t, variants...)
 	if *operationsFlag > 0 && !*auditFlag {
 		r.auditedRecords /= 100
 	}
 	for i, h := range r.hosts {
 		h.random = rand.New(rand.NewPCG(seed, uint64(1+i)))
 	}
-	// The seeds of a profile begin under each version of the rules in turn, and leave its state to the newest.
-	r.next.Rules = meta.NewestRules - meta.Rules(seed/uint64(len(profiles))%uint64(versions))
+	r.next.Rules = c.first
 	g := newGenerator(r, rand.New(rand.NewPCG(seed, 0)), p)
-	seen := newCoverage()
+	if c.old {
+		g.learnOldState()
+	}
+	seen := g.seen
 	// One leap comes before the switch, and two after it, so that a feed can outlive its former gap.
 	leapsAt := []int{operationsPerSeed * 3 / 8, operationsPerSeed * 6 / 8, operationsPerSeed * 7 / 8}
 	for seen.operations < operationsPerSeed {
-		if seen.operations >= operationsPerSeed/2 {
-			r.next.Rules = meta.NewestRules
+		if seen.operations >= operationsPerSeed/2 && r.next.Rules != c.second {
+			switchRules(g, c.second)
 		}
 		if len(leapsAt) > 0 && seen.operations >= leapsAt[0] {
 			r.leap(1 << 20)
@@ -85,4 +103,20 @@ func compare(t testing.TB, seed uint64, p *profile, variants []Variant) *coverag
 	}
 	r.finish()
 	return seen
+}
+
+// switchRules has every variant start again with rounds of both versions to replay, or with a store of the former's last round.
+func switchRules(g *generator, rules meta.Rules) {
+	r := g.rig
+	g.seen.note(r, g.step())
+	if g.oneIn(3) {
+		r.restart()
+	}
+	r.next.Rules = rules
+	g.seen.note(r, g.step())
+	for _, h := range r.hosts {
+		h.applyQueued(0)
+		h.stop()
+		h.start()
+	}
 }

@@ -35,7 +35,7 @@ func (g *generator) call() meta.Call {
 		call.IfInode = pick(g, 0, subject.Inode, subject.Inode, subject.Parent, pick(g, g.inodes...))
 		call.IfVersion = pick(g, 0, subject.Version, subject.Version, subject.Inode)
 	}
-	if g.rig.next.Rules >= meta.Rules7 && g.oneIn(8) {
+	if g.oneIn(8) {
 		target := g.rig.ask(meta.Request{Op: meta.OpStat, At: call.ToAt, Path: call.ToPath}).Attr
 		call.IfTarget = pick(g, 0, target.Inode, target.Inode, subject.Inode)
 		call.IfTargetVersion = pick(g, 0, target.Version, target.Version, target.Inode)
@@ -103,16 +103,10 @@ func (g *generator) chooseSession(call *meta.Call) {
 }
 
 func (g *generator) chooseFlags(r *meta.Request) {
-	for bit := meta.Follow; bit <= meta.WithDetails; bit <<= 1 {
+	for bit := meta.Follow; bit <= meta.IfClosed; bit <<= 1 {
 		if g.oneIn(4) {
 			r.Flags |= bit
 		}
-	}
-	if g.rig.next.Rules >= meta.Rules6 && g.oneIn(4) {
-		r.Flags |= meta.Abandon
-	}
-	if g.rig.next.Rules >= meta.Rules7 && g.oneIn(4) {
-		r.Flags |= meta.IfClosed
 	}
 	if r.Op == meta.OpRename && r.Flags&meta.Exchange != 0 {
 		r.Flags &^= meta.NoReplace

@@ -155,6 +155,9 @@ func (r *rig) end() *step {
 
 func (r *rig) checkInvariants() {
 	r.unchecked = 0
+	if r.model.Records() == 0 {
+		return // No round has come yet.
+	}
 	if raceDetector {
 		return // The same rounds are checked without it, in a fraction of the time.
 	}
