@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -102,11 +103,62 @@ func (s *state) parentAfter(file, directory uint64) uint64 {
 	return cmp.Or(s.parentFrom(file, directory+1), s.parentFrom(file, 0))
 }
 
-// replyMoreLinks tells the gateway that a lock has further paths to protect.
-func (r *request) replyMoreLinks(i *inode) {
-	if i.links > 1 {
-		r.replyMoreFrom(1)
+// lacksPin reports whether a file has begun its pins, and has a parent that it has yet to pin.
+func (s *state) lacksPin(n *node) bool {
+	return n.firstPinned != 0 && s.parentAfter(n.number, n.lastPinned) != n.firstPinned
+}
+
+func (s *state) pinNext(n *node) {
+	n.lastPinned = s.parentAfter(n.number, n.lastPinned)
+	s.pin(s.inode(n.lastPinned).inside(), +1)
+}
+
+// parentsOfLinked yields a place in each parent of a file whose nlink is above 1, and nothing for any other inode.
+func (s *state) parentsOfLinked(i *inode) iter.Seq[place] {
+	return func(yield func(place) bool) {
+		if i.links <= 1 {
+			return
+		}
+		for parent := s.parentFrom(i.number, 0); parent != 0; parent = s.parentFrom(i.number, parent+1) {
+			if !yield(s.inode(parent).inside()) {
+				return
+			}
+		}
 	}
+}
+
+// reach stops counting once it is too wide.
+func (s *state) reach(i *inode) (reach int) {
+	for parent := range s.parentsOfLinked(i) {
+		reach += len(parent.nearWay())
+		if reach > meta.MaxSpread {
+			break
+		}
+	}
+	return reach
+}
+
+// isTooWide reports whether an inode's paths are protected and freed in steps.
+func (s *state) isTooWide(i *inode) bool {
+	if s.isVersion7() {
+		return i.links > 1
+	}
+	return s.reach(i) > meta.MaxSpread
+}
+
+func (r *request) reachIsHeavy(i *inode) bool {
+	return !r.isVersion7() && r.isLight() && r.reach(i) > meta.LightSteps
+}
+
+// checkReach has the last two refusals of a lock.
+func (r *request) checkReach(i *inode) meta.Code {
+	switch {
+	case r.reachIsHeavy(i):
+		return meta.NeedsHeavy
+	case !r.isVersion7() && r.isTooWide(i) && !(r.isOperator() && r.flag(meta.Stepwise)):
+		return meta.TooManyLinks
+	}
+	return meta.OK
 }
 
 func (r *request) replyMoreFrom(cursor uint64) {
@@ -126,7 +178,9 @@ func (r *request) pinPath() meta.Code {
 	r.anchorAll(&subject.node, subject.place)
 	r.pinForHold(&subject.node, subject.place)
 	r.save(subject)
-	r.replyMoreLinks(subject)
+	if subject.links > 1 {
+		r.replyMoreFrom(1)
+	}
 	return meta.OK
 }
 
@@ -137,10 +191,8 @@ func (r *request) pinNextParent() meta.Code {
 	}
 	file := r.inode(r.At)
 	r.anchorWay(r.inode(parent).inside(), file.retention)
-	next := r.parentAfter(file.number, file.lastPinned)
-	if r.RetainMode == 0 && file.firstPinned != 0 && next != file.firstPinned {
-		r.pin(r.inode(next).inside(), +1)
-		file.lastPinned = next
+	if r.RetainMode == 0 && r.lacksPin(&file.node) {
+		r.pinNext(&file.node)
 		r.save(file)
 	}
 	r.replyMoreFrom(parent + 1)

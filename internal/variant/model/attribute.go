@@ -18,9 +18,8 @@ func (r *request) setAttr() meta.Code {
 		return code
 	}
 	if r.Set == 0 {
-		if r.flag(meta.Abandon) {
-			r.abandonPart(subject)
-		}
+		subject.state = r.stateByWriter(subject)
+		r.save(subject)
 		r.replyAttr(subject)
 		return meta.OK
 	}
@@ -28,23 +27,54 @@ func (r *request) setAttr() meta.Code {
 	if code != meta.OK {
 		return code
 	}
+	if r.reclassifies(subject) {
+		r.change(subject, r.reclassified(subject))
+		return meta.OK
+	}
 	n := r.withAttributes(subject)
 	r.discardContents(subject, &n)
-	if n.state == abandoned && (r.given(setsContents) || r.given(meta.SetMode) && subject.mode == 0) {
+	isStandIn := subject.mode == 0 && (subject.size == 0 && subject.digest == meta.Digest{} || r.isVersion7())
+	if n.state == abandoned && (r.given(setsContents) || r.given(meta.SetMode) && isStandIn) {
 		n.state = plain
 	}
 	if n.state == closed && r.given(setsContents) {
 		n.state = plain
 	}
-	savesPart := r.Op == meta.OpSetAttr && r.given(meta.SetContent) && r.flag(meta.Abandon)
-	if savesPart && r.mayAbandon(&inode{n, subject.place}) {
-		n.state = abandoned
+	n.state = r.stateByWriter(&inode{n, subject.place})
+	letsMoreIn := n.uid != subject.uid || n.gid != subject.gid || n.mode&^subject.mode&0o077 != 0
+	if n.isDirectory() && letsMoreIn {
+		r.noteOpened(&n)
 	}
 	if subject.member && subject.isUnderHold() && subject.size == 0 && n.size != 0 {
 		n.filled = r.number
 	}
 	r.change(subject, n)
 	return meta.OK
+}
+
+func (s *state) noteOpened(directory *node) {
+	if !s.isVersion7() {
+		directory.opened = s.now
+	}
+}
+
+// reclassifies reports whether an operator changes only who may read a file that is protected from change.
+func (r *request) reclassifies(i *inode) bool {
+	isLockedFile := !i.isDirectory() && r.protectedFromChange(i) && i.state != abandoned
+	return isLockedFile && r.overrides() && r.Set&^(meta.SetMode|meta.SetGID) == 0 && !r.isVersion7()
+}
+
+// reclassified fixes a member first, since the stamp would otherwise unsettle it.
+func (r *request) reclassified(i *inode) node {
+	n := r.fix(i)
+	if r.given(meta.SetMode) {
+		n.mode = r.Mode
+	}
+	if r.given(meta.SetGID) && r.GID != n.gid {
+		n.gid = r.GID
+		n.mode &^= setuidBit | setgidBit
+	}
+	return n
 }
 
 // change saves the subject's new node, stamped, announces that, and replies with attr.
@@ -63,8 +93,10 @@ func (r *request) checkSetAttr(i *inode) meta.Code {
 	writable := r.may(writeBit, i) || r.accessByHandle(i)&meta.Write != 0
 	resizes := r.Set&setsContents == meta.SetSize && r.Size != 0 && r.Size != i.size
 	switch {
-	case r.protectedFromChange(i):
+	case r.protectedFromChange(i) && !r.reclassifies(i):
 		return meta.Retained
+	case r.reclassifies(i) && r.given(meta.SetMode) && r.Mode&^i.mode&(setuidBit|setgidBit) != 0:
+		return meta.NotPermitted
 	case r.given(setsContents) && i.isDirectory():
 		return meta.IsDirectory
 	case r.given(setsContents) && i.kind != meta.TypeFile:

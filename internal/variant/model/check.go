@@ -50,6 +50,8 @@ func (c *Checker) Check(m *Machine) error {
 	a.checkSessions()
 	a.checkFeeds()
 	a.checkMoves()
+	a.checkArrivals()
+	a.checkVersion()
 	a.checkTrash()
 	a.checkCacheRecords()
 	a.checkAccounts(c.TrueAccounts)
@@ -195,6 +197,7 @@ func (a *audit) checkNode(i *inode) {
 	a.require(i.isOrphan() == (i.account != 0), "inode %d has the account %d", i.number, i.account)
 	a.require(i.holdNumber < a.base && len(i.holds) <= meta.MaxHolds && slices.IsSorted(i.holds), "inode %d has wrong holds", i.number)
 	a.require(i.smallBytes() <= meta.SmallXattrBytes && i.xattrCount() <= meta.MaxXattrs, "inode %d has too many xattrs", i.number)
+	a.require(i.opened == 0 || i.isDirectory() && !a.isVersion7(), "inode %d has the part opened", i.number)
 	a.checkLargeXattrs(&i.node)
 	figures := a.figures[a.accountOfInode(i)]
 	figures.bytes += int64(i.charge())
@@ -224,7 +227,11 @@ func (a *audit) checkMember(i *inode, path string) {
 	a.require(i.state == fixed || i.retention == retention{} && !i.hasHold(), "the member %q is locked but not fixed", path)
 	a.require(i.state != fixed || i.directory.isVault || i.directory.state == fixed, "%q is fixed, and its directory is not", path)
 	a.require(i.since <= a.leaseTime, "%q has a since of %d", path, i.since)
+	a.require(i.state != abandoned || i.kind == meta.TypeFile || !i.isDirectory() && !a.isVersion7(), "%q cannot be a part", path)
 	t := a.effectiveRetention(i)
+	if i.state != fixed && t.until > a.now {
+		t.until = i.firstEnd() // the last end follows both clocks, and may fall
+	}
 	if t.mode == meta.Compliance && t.until > a.now {
 		a.locked[path] = lockedFile{i.number, i.size, i.digest, i.locator, i.target, t.until}
 	}
@@ -293,6 +300,13 @@ func (a *audit) checkFeeds() {
 		a.require(f.first < f.next, "the ended feed %q has no event", k)
 		expectEvents(numberIn(k, 0), f.first, f.next)
 	}
+}
+
+// checkVersion looks for the records that only version 8 has.
+func (a *audit) checkVersion() {
+	hasAny := a.switched() != 0 || a.gauge(meta.GaugeSwept, 0) != 0 || a.arrivalCount() != 0
+	a.require(!a.isVersion7() || !hasAny, "a state of version 7 has records of version 8")
+	a.require(a.rules != meta.Rules8 || a.switched() > 0, "no round has noted the switch")
 }
 
 func (a *audit) checkMoves() {

@@ -51,6 +51,9 @@ func (r *request) newNode(p place) node {
 	if p.enclosingVault() != nil {
 		n.membership = membership{member: true, since: r.leaseTime}
 	}
+	if n.member && r.Op != meta.OpMkdir && r.flag(meta.Abandon) && !r.isVersion7() {
+		n.state = abandoned
+	}
 	n.mode = r.permittedMode(r.Mode, n.gid)
 	switch r.Op {
 	case meta.OpCreate:
@@ -121,6 +124,7 @@ func (r *request) link() meta.Code {
 	r.put(subject.backKey(), nil)
 	r.put(subject.entryKey(), encodeStub(subject.number))
 	linked := r.enter(subject.node, p)
+	r.arrive(linked.number, p)
 	r.announce(meta.EventCreated, linked)
 	r.replyAttr(r.current(subject))
 	return meta.OK

@@ -49,6 +49,8 @@ func decodeAny(table byte, d decoder) any {
 		return decodeTrashed(d)
 	case gaugeTable:
 		return d.int()
+	case arrivalTable:
+		return decodeArrival(d)
 	case watchTable:
 		return decodeFeed(d)
 	case endedFeedTable:

@@ -72,6 +72,14 @@ func (r *request) body(kind meta.EventKind, i *inode) body {
 		b.detail = uint64(r.Set)
 	case meta.OpSetXattr, meta.OpRemoveXattr, meta.OpHold, meta.OpUnhold:
 		b.text = r.Name
+	case meta.OpRename:
+		if r.flag(meta.AndRetain) {
+			b.detail = uint64(r.RetainMode)
+			b.term = r.Until
+		}
+		if r.flag(meta.AndHold) {
+			b.text = r.Name
+		}
 	case meta.OpRetain, meta.OpMakeVault:
 		b.detail = uint64(r.RetainMode)
 		b.term = int64(r.Period)

@@ -22,6 +22,8 @@ func (r *request) open() meta.Code {
 		return meta.IsDirectory
 	case writes && r.protectedFromChange(subject):
 		return meta.Retained
+	case writes && r.flag(meta.IfClosed) && subject.member && r.hasWriter(subject.number) && !r.isVersion7():
+		return meta.Conflict
 	case r.isOutOf(handles):
 		return meta.NoSpace
 	case r.LeaseMode != 0 && r.checkGrantable(subject) != meta.OK:
@@ -121,16 +123,21 @@ func (s *state) abandon(file *inode) {
 	}
 }
 
-// abandonPart keeps a file from settling on the word of its writer, who has more to save.
-func (r *request) abandonPart(file *inode) {
-	if r.mayAbandon(file) {
-		file.state = abandoned
-		r.save(file)
+// stateByWriter returns the state that a SetAttr leaves, in which a writer may say whether its deposit is whole (§8).
+// It is given the subject after the write's other effects.
+func (r *request) stateByWriter(file *inode) byte {
+	saves := r.given(meta.SetContent) || r.given(meta.SetSize) && !r.isVersion7()
+	switch {
+	case file.kind != meta.TypeFile || !file.member || file.state == fixed || r.accessByHandle(file)&meta.Write == 0:
+	case r.flag(meta.Whole):
+		return closed
+	case !r.flag(meta.Abandon):
+	case saves && r.Op != meta.OpClose:
+		return abandoned
+	case r.Set == 0 && (file.state == plain || r.flag(meta.Resume)):
+		return abandoned
 	}
-}
-
-func (r *request) mayAbandon(file *inode) bool {
-	return file.kind == meta.TypeFile && file.member && file.state == plain && r.accessByHandle(file)&meta.Write != 0
+	return file.state
 }
 
 // checkHolders refuses to start at an orphan that only ended sessions hold (§5).

@@ -54,6 +54,7 @@ func (m *Machine) Begin(round *variant.Round, now time.Duration, out *variant.Re
 	if !m.has(globalsKey) {
 		m.genesis(2)
 	}
+	m.noteSwitch()
 	for i, decision := range round.Decisions {
 		if m.timers.live[decision] {
 			m.decide(decision)
@@ -75,6 +76,14 @@ func (s *state) genesis(base uint64) {
 	s.put(key(accountTable, meta.Root), account{}.encode())
 	s.put(globalsKey, globals{base: base, longestTermSeconds: meta.LongestTermSeconds}.encode())
 }
+
+func (s *state) noteSwitch() {
+	if !s.isVersion7() && s.switched() == 0 {
+		s.putGauge(meta.GaugeSwitched, 0, max(s.now, 1))
+	}
+}
+
+func (s *state) switched() int64 { return s.gauge(meta.GaugeSwitched, 0) }
 
 // Write carries out the round's next write, and returns its reply.
 func (m *Machine) Write(call *meta.Call) []byte {

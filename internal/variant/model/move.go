@@ -23,6 +23,9 @@ func (s *state) recordMove(directory uint64) {
 }
 
 func (r *request) moves() meta.Code {
+	if r.flag(meta.Arrivals) {
+		return r.arrivals()
+	}
 	count := r.moveCount()
 	var directories []uint64
 	for last := r.Cursor; last < count && len(directories) < r.limit(); last++ {

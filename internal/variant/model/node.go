@@ -26,6 +26,7 @@ type node struct {
 	account               uint64
 	lastPinned            uint64 // equals firstPinned if its part is absent
 	overwritten, filled   uint64
+	opened                int64
 	membership
 	vault
 	anchor
@@ -87,6 +88,7 @@ const (
 	lastPinnedPart
 	overwrittenPart
 	filledPart
+	openedPart
 )
 
 func (n *node) isDirectory() bool  { return n.kind == meta.TypeDirectory }
@@ -193,6 +195,7 @@ func (n *node) encode() encoder {
 	parts.add(lastPinnedPart, n.lastPinned != n.firstPinned, func(e encoder) encoder { return e.uint(n.lastPinned) })
 	parts.addNumber(overwrittenPart, n.overwritten)
 	parts.addNumber(filledPart, n.filled)
+	parts.add(openedPart, n.opened != 0, func(e encoder) encoder { return e.int(n.opened) })
 
 	e := make(encoder, 0, 64).byte(byte(n.kind)).uint(parts.bits).uint(n.number).uint(n.version - n.number)
 	e = e.id(n.mode).id(n.uid).id(n.gid).uint(n.size).times(n)
@@ -266,6 +269,8 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.overwritten = d.uint()
 	case filledPart:
 		n.filled = d.uint()
+	case openedPart:
+		n.opened = d.int()
 	}
 }
 

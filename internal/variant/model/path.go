@@ -227,6 +227,8 @@ func (s *search) step() meta.Code {
 
 func (s *search) follow(link *inode) meta.Code {
 	switch {
+	case s.flag(meta.NoSymlinks):
+		return meta.Loop
 	case s.isLight() && s.symlinks == meta.LightSymlinks:
 		return meta.NeedsHeavy
 	case s.symlinks == meta.HeavySymlinks:

@@ -147,6 +147,9 @@ func (r *request) usage() meta.Code {
 		r.reply = r.section(moreTag)
 	}
 	r.replyGauges(number)
+	if r.flag(meta.WithHistory) {
+		r.reply = r.section(historyTag).int(subject.opened).uint(subject.overwritten).int(r.switched())
+	}
 	return meta.OK
 }
 

@@ -26,6 +26,8 @@ func (r *request) rename() meta.Code {
 		return meta.Exists
 	case t == nil && r.flag(meta.Exchange):
 		return meta.NotFound
+	case r.checkFinish(s, t) != meta.OK:
+		return r.checkFinish(s, t)
 	case t != nil && s.number == t.number:
 		return meta.OK
 	}
@@ -42,21 +44,59 @@ func (r *request) rename() meta.Code {
 	if r.flag(meta.Exchange) {
 		r.leave(t)
 		r.announceMove(t, source)
-		t.prefix = 0
-		r.enter(t.node, source)
+		r.enter(r.carried(t, source), source)
 	}
-	s.prefix = 0
-	r.enter(s.node, target)
-	r.followMove(s, target)
+	moved := r.enter(r.carried(s, target), target)
+	r.finish(moved)
+	r.followMove(&inode{moved.node, s.place}, target)
 	if r.flag(meta.Exchange) {
 		r.followMove(t, source)
 	}
 	return meta.OK
 }
 
+// carried returns the node that an inode takes to another place.
+func (r *request) carried(i *inode, to place) node {
+	n := i.node
+	n.prefix = 0
+	if i.isDirectory() && i.directory.number != to.directory.number {
+		r.noteOpened(&n)
+	}
+	return n
+}
+
+// checkFinish has the refusals of the flags with which a writer names a whole file. There may be no T.
+func (r *request) checkFinish(s, t *inode) meta.Code {
+	switch {
+	case !r.flag(meta.Whole | meta.AndRetain | meta.AndHold):
+	case t != nil && s.number == t.number || s.isDirectory() || s.nlink() > 1:
+		return meta.Invalid
+	case r.flag(meta.Whole|meta.AndRetain) && !r.owns(s) || r.flag(meta.AndHold) && !r.isOperator():
+		return meta.NotPermitted
+	case r.flag(meta.Whole) && s.kind == meta.TypeFile && (r.Size != s.size || r.Digest != s.digest):
+		return meta.VersionMismatch
+	}
+	return meta.OK
+}
+
+// finish has their effects, on S at its new place. It has just been stamped, and so is not settled.
+func (r *request) finish(s *inode) {
+	if r.flag(meta.Whole) && s.member {
+		s.state = closed
+	}
+	if r.flag(meta.AndRetain) {
+		s.node = r.retained(s)
+	}
+	if r.flag(meta.AndHold) {
+		s.node = r.held(s)
+	}
+	r.save(s)
+}
+
 // followMove takes an inode with the place that it has left.
 func (r *request) followMove(i *inode, to place) {
 	r.anchorAll(&i.node, to)
+	r.arrive(i.number, to)
 	if i.isDirectory() && i.directory.number != to.directory.number {
 		r.recordMove(i.number)
 	}
@@ -113,6 +153,8 @@ func (r *request) checkRename(s, t *inode, target place) meta.Code {
 		return meta.CrossVolume
 	case t != nil && r.flag(meta.IfClosed) && r.hasWriter(t.number):
 		return meta.Conflict
+	case r.flag(meta.AndRetain):
+		return r.checkTerm(s)
 	}
 	return meta.OK
 }

@@ -27,6 +27,8 @@ const (
 	trashTag
 	gaugesTag
 	cacheTag
+	historyTag
+	arrivalsTag
 )
 
 // The extras of attributes.
@@ -49,7 +51,7 @@ func (r *request) attributes(i *inode) string {
 	var extras optional
 	if r.seesContents(i) {
 		extras.addDigest(digestExtra, i.digest)
-		extras.addBytes(locatorExtra, i.locator)
+		extras.addBytes(locatorExtra, r.shownLocator(i))
 	} else if i.digest != (meta.Digest{}) {
 		extras.addDigest(digestExtra, meta.HiddenDigest)
 	}
@@ -64,6 +66,13 @@ func (r *request) attributes(i *inode) string {
 	e := make(encoder, 0, 64).byte(byte(i.kind)).id(i.mode).id(i.uid).id(i.gid).uint(i.nlink()).uint(i.size)
 	e = e.uint(i.parent()).uint(i.version - i.number).times(&i.node).byte(byte(extras.bits))
 	return string(append(e, extras.content...))
+}
+
+func (r *request) shownLocator(i *inode) string {
+	if r.flag(meta.NoLocator) && (r.Op == meta.OpStat || r.Op == meta.OpList) {
+		return ""
+	}
+	return i.locator
 }
 
 // parent is the number of the directory of the place: 1 for the root, and 0 for an orphan.

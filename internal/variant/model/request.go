@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"math/big"
+	"slices"
 
 	"ledgerline/meta"
 )
@@ -126,7 +127,8 @@ func (r *request) write() []byte {
 	case kept.id > r.ID || r.ID <= r.session(r.Session).floor:
 		return meta.StaleRequest.Reply()
 	}
-	isOver := !isTaken && r.isOutOf(retryUnits) || !r.isOperator() && r.hasUsed(retryUnits, 2)
+	r.freeRetries()
+	isOver := r.lacksRetryUnits()
 	tendsWhatIsHeld := r.Op == meta.OpRenew || r.Op == meta.OpRelease || r.Op == meta.OpClose && !r.flag(meta.AndSet)
 	if isOver && !tendsWhatIsHeld {
 		return meta.Overloaded.Reply()
@@ -140,6 +142,44 @@ func (r *request) write() []byte {
 		r.keep(reply)
 	}
 	return reply
+}
+
+// freeRetries raises the floor with the same write, so that a late duplicate of one whose record has gone never runs.
+func (r *request) freeRetries() {
+	if r.Unanswered == 0 {
+		return
+	}
+	s := r.session(r.Session)
+	s.floor = max(s.floor, r.Unanswered-1)
+	r.saveSession(r.Session, s)
+	answered := r.answered()
+	for _, id := range answered[:min(len(answered), meta.FreeRetries)] {
+		r.delete(retryKey(r.Session, id))
+	}
+}
+
+// answered returns the IDs of the session's retry records that are below Unanswered, ascending.
+func (r *request) answered() (ids []uint64) {
+	if r.Unanswered == 0 {
+		return nil
+	}
+	for _, value := range r.scan(key(retryTable, r.Session)) {
+		id := decodeRetry(decoder(value)).id
+		if id < r.Unanswered {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// lacksRetryUnits is the last two rows of the table.
+func (r *request) lacksRetryUnits() bool {
+	if !r.isVersion7() && r.indexed(retryUnits.totalKey()) < meta.SpareRetries {
+		return false
+	}
+	needsSlot := !r.has(retryKey(r.Session, r.ID))
+	return needsSlot && r.isOutOf(retryUnits) || !r.isOperator() && r.hasUsed(retryUnits, 2)
 }
 
 func (r *request) keep(reply []byte) {

@@ -25,40 +25,79 @@ func (r *request) retain() meta.Code {
 	if code != meta.OK {
 		return code
 	}
-	clearsDefault := r.flag(meta.Default)
-	old := r.dueRetention(subject)
 	switch {
 	case !r.owns(subject):
 		return meta.NotPermitted
-	case clearsDefault && (r.RetainMode != 0 || subject.member):
+	case r.flag(meta.Default) && (r.RetainMode != 0 || subject.member):
 		return meta.Invalid
 	case subject.isVault || subject.member && subject.isDirectory():
 		return meta.Invalid
-	case !clearsDefault && r.inForce(old) && (r.RetainMode < old.mode || r.Until < old.until):
+	case r.flag(meta.Default):
+		return r.clearDefault(subject)
+	case r.checkTerm(subject) != meta.OK:
+		return r.checkTerm(subject)
+	case r.RetainMode != 0 && r.checkReach(subject) != meta.OK:
+		return r.checkReach(subject)
+	}
+	r.change(subject, r.retained(subject))
+	if r.RetainMode != 0 && r.isTooWide(subject) {
+		r.replyMoreFrom(1)
+	}
+	return meta.OK
+}
+
+func (r *request) clearDefault(subject *inode) meta.Code {
+	if !r.isOperator() && subject.inherited.mode != 0 {
+		return meta.NotPermitted
+	}
+	n := subject.node
+	n.isDraft = false
+	n.inherited = defaultRetention{}
+	r.change(subject, n)
+	return meta.OK
+}
+
+// checkTerm has the refusals of the retention that a Retain or a Rename asks for.
+func (r *request) checkTerm(i *inode) meta.Code {
+	old := r.oldRetention(i)
+	switch {
+	case r.inForce(old) && (r.RetainMode < old.mode || r.Until < old.until):
 		return meta.Retained
 	case r.RetainMode != 0 && r.Until <= r.now:
 		return meta.Invalid
-	case !r.isOperator() && !clearsDefault && r.termIsTooLong(subject):
-		return meta.NotPermitted
-	case !r.isOperator() && clearsDefault && subject.inherited.mode != 0:
+	case !r.isOperator() && r.termIsTooLong(i):
 		return meta.NotPermitted
 	}
-	n := r.fix(subject)
-	if clearsDefault {
-		n.inherited = defaultRetention{}
-	} else {
-		n.retention = retention{r.RetainMode, r.Until}
-		r.anchorWay(subject.place, n.retention)
+	return meta.OK
+}
+
+func (s *state) oldRetention(i *inode) retention {
+	if i.isMemberFile() && !s.isSettled(i) {
+		return s.dueRetention(i)
 	}
+	return s.effectiveRetention(i)
+}
+
+// retained has the effects of a Retain without Default on other nodes, and returns the inode's own.
+func (r *request) retained(i *inode) node {
+	n := r.fix(i)
+	wanted := retention{r.RetainMode, r.Until}
+	// A caller who was shown the first end must not cut off the last.
+	if r.inForce(r.oldRetention(i)) {
+		wanted.until = max(wanted.until, n.retention.until)
+	}
+	n.retention = wanted
 	if n.isDraft {
 		n.isDraft = false
 		n.inherited = defaultRetention{}
 	}
-	r.change(subject, n)
-	if r.RetainMode != 0 {
-		r.replyMoreLinks(subject)
+	r.anchorWay(i.place, n.retention)
+	if !r.isTooWide(i) {
+		for parent := range r.parentsOfLinked(i) {
+			r.anchorWay(parent, n.retention)
+		}
 	}
-	return meta.OK
+	return n
 }
 
 func (r *request) termIsTooLong(subject *inode) bool {
@@ -87,15 +126,29 @@ func (r *request) hold() meta.Code {
 		return meta.Exists
 	case len(subject.holds) >= meta.MaxHolds:
 		return meta.NoSpace
+	case r.checkReach(subject) != meta.OK:
+		return r.checkReach(subject)
 	}
-	n := r.fix(subject)
+	r.change(subject, r.held(subject))
+	if r.isTooWide(subject) {
+		r.replyMoreFrom(1)
+	}
+	return meta.OK
+}
+
+// held has the effects of a Hold on other nodes, and returns the inode's own.
+func (r *request) held(i *inode) node {
+	n := r.fix(i)
 	n.holds = append(slices.Clone(n.holds), r.Name)
 	slices.Sort(n.holds)
 	n.holdNumber = r.number
-	r.pinForHold(&n, subject.place)
-	r.change(subject, n)
-	r.replyMoreLinks(subject)
-	return meta.OK
+	r.pinForHold(&n, i.place)
+	if i.links > 1 && !r.isTooWide(i) {
+		for r.lacksPin(&n) {
+			r.pinNext(&n)
+		}
+	}
+	return n
 }
 
 func (r *request) unhold() meta.Code {
@@ -112,10 +165,16 @@ func (r *request) unhold() meta.Code {
 		return meta.NotFound
 	case r.Cursor != 0 && r.Cursor != subject.holdNumber+1:
 		return meta.VersionMismatch
+	case r.reachIsHeavy(subject):
+		return meta.NeedsHeavy
 	}
 	n := subject.node
-	if len(n.holds) == 1 && n.firstPinned != 0 {
+	inSteps := r.isTooWide(subject)
+	for len(n.holds) == 1 && n.firstPinned != 0 {
 		r.unpinFirst(&n)
+		if inSteps {
+			break
+		}
 	}
 	// The last hold stays while it has pins, since it is what keeps the file's links as they are.
 	if len(n.holds) == 1 && n.firstPinned != 0 {

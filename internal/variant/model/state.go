@@ -45,6 +45,9 @@ func (s *state) snapshot() *state {
 	return &state{records: s.records.Copy(), index: s.index.Copy(), rules: s.rules, now: s.now, leaseTime: s.leaseTime}
 }
 
+// isVersion7 reports whether the differences of version 7 (§19) apply.
+func (s *state) isVersion7() bool { return s.rules == meta.Rules7 }
+
 func (s *state) has(key string) bool {
 	_, found := s.records.Get(key)
 	return found

@@ -112,17 +112,31 @@ func (s *state) deleteLargeXattrs(inode uint64) int {
 	return len(keys)
 }
 
-// dropLapsed reports whether it spent all that it may.
+// dropLapsed reports whether it spent PurgeWork or more.
 func (s *state) dropLapsed() (isBehind bool) {
-	for spent := 0; spent < meta.PurgeWork; {
+	allowed := meta.PurgeWork + 2*s.recordsSinceSweep()
+	spent := 0
+	for spent < allowed {
 		first := s.keys(key(trashTable), 1)
 		if len(first) == 0 || numberIn(first[0], 0)+meta.PeriodSpans*s.span() > s.leaseTime {
-			return false
+			break
 		}
 		spent += 1 + s.drop(first[0])
 		s.raiseGauge(meta.GaugeLapsed, 0, +1)
 	}
-	return true
+	if !s.isVersion7() {
+		s.putGauge(meta.GaugeSwept, 0, s.gauge(meta.GaugeRecords, 0))
+	}
+	return spent >= meta.PurgeWork
+}
+
+// recordsSinceSweep is the d of §13.
+func (s *state) recordsSinceSweep() int {
+	if s.isVersion7() {
+		return 0
+	}
+	rise := s.gauge(meta.GaugeRecords, 0) - s.gauge(meta.GaugeSwept, 0)
+	return int(min(max(rise, 0), meta.PurgeFollows))
 }
 
 func (r *request) trashPosition() string { return trashKey(r.Cursor, r.HintAt, r.HintName, r.Start) }

@@ -9,6 +9,8 @@ import (
 
 func seconds(n uint64) int64 { return int64(n) * int64(time.Second) }
 
+func millis(n int64) int64 { return n * int64(time.Millisecond) }
+
 // enclosingVault returns the vault that a place is in, or nil.
 func (p place) enclosingVault() *inode {
 	for d := p.directory; d != nil; d = d.directory {
@@ -72,31 +74,56 @@ func (s *state) isSettled(file *inode) bool {
 	return file.state == fixed || file.state != abandoned && s.isOld(file) && !s.hasWriter(file.number)
 }
 
-// retentionFrom is what a vault gives a file whose period starts at this time.
-func (v vault) retentionFrom(start int64) retention {
+// retentionUntil is what a vault gives a file whose period ends at this time.
+func (v vault) retentionUntil(end int64) retention {
 	if v.vaultMode == 0 {
 		return retention{}
 	}
-	return retention{v.vaultMode, start + seconds(v.periodSeconds)}
+	return retention{v.vaultMode, end}
+}
+
+// termMillis is how long a file stays locked after its last stamp.
+func (v vault) termMillis() int64 { return int64(v.settleMillis) + 1000*int64(v.periodSeconds) }
+
+// firstEnd is when the period of a settled file ends by wall time.
+func (i *inode) firstEnd() int64 { return i.ctime + millis(i.enclosingVault().termMillis()) }
+
+// remainderMillis is what lease time leaves of it.
+func (s *state) remainderMillis(file *inode) int64 {
+	return int64(file.since) + file.enclosingVault().termMillis() - int64(s.leaseTime)
+}
+
+// lastEnd is later if an outage may have used up some of that period before the file settled.
+func (s *state) lastEnd(file *inode) int64 {
+	first := file.firstEnd()
+	remainder := s.remainderMillis(file)
+	last := s.now + millis(remainder)
+	if !s.isVersion7() && remainder > 0 && last-first >= millis(meta.EndSlackMillis) && first > s.switched() {
+		return last
+	}
+	return first
 }
 
 func (s *state) effectiveRetention(i *inode) retention {
-	if !i.isMemberFile() || i.state == fixed || !s.isSettled(i) {
+	switch {
+	case !i.isMemberFile() || i.state == fixed || !s.isSettled(i):
 		return i.retention
+	case i.firstEnd() > s.now:
+		return i.enclosingVault().retentionUntil(i.firstEnd())
 	}
-	v := i.enclosingVault()
-	return v.retentionFrom(i.ctime + int64(v.settleMillis)*int64(time.Millisecond))
+	return i.enclosingVault().retentionUntil(s.lastEnd(i))
 }
 
 // dueRetention is the retention that an inode has in its node once it is fixed.
 func (s *state) dueRetention(i *inode) retention {
-	if !i.isMemberFile() {
+	if !i.isMemberFile() || i.state == fixed {
 		return i.retention
 	}
-	if !s.isSettled(i) {
-		return i.enclosingVault().retentionFrom(s.now)
+	v := i.enclosingVault()
+	if s.isSettled(i) {
+		return v.retentionUntil(s.lastEnd(i))
 	}
-	return s.effectiveRetention(i)
+	return v.retentionUntil(s.now + seconds(v.periodSeconds))
 }
 
 // fix fixes the way of a member, and returns its node, fixed. Any other node stays as it is.

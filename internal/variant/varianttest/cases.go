@@ -34,6 +34,7 @@ func testCases(t *testing.T, v Variant) {
 		for _, mode := range modes {
 			t.Run(filepath.Base(path)+"/"+mode, func(t *testing.T) {
 				s := &script{rig: newRig(t, v), known: map[string]uint64{}, counts: map[string]int{}}
+				s.suitsAllRules = slices.Contains(modes, "oldest")
 				if mode == "oldest" {
 					s.next.Rules = meta.OldestRules
 				}
@@ -80,6 +81,8 @@ type script struct {
 	known  map[string]uint64
 	counts map[string]int
 	lastID uint64
+	// suitsAllRules leaves the records that the oldest rules lack out of the transcript. The rig compares them all the same.
+	suitsAllRules bool
 }
 
 func (s *script) command(d *datadriven.TestData) string {
@@ -87,6 +90,12 @@ func (s *script) command(d *datadriven.TestData) string {
 	switch d.Cmd {
 	case "wait":
 		s.wait(parsed(s, time.ParseDuration, d.CmdArgs[0].Key))
+		return ""
+	case "outage":
+		s.next.WallTime += parsed(s, time.ParseDuration, d.CmdArgs[0].Key).Nanoseconds()
+		return ""
+	case "stall":
+		s.next.LeaseTime += uint64(parsed(s, time.ParseDuration, d.CmdArgs[0].Key).Milliseconds())
 		return ""
 	case "rules":
 		rules := meta.Rules(parsed(s, strconv.Atoi, d.CmdArgs[0].Key))
@@ -126,10 +135,16 @@ func (s *script) command(d *datadriven.TestData) string {
 	}
 	if d.HasArg("+changes") {
 		for change := range step.results.Changes.All() {
-			fmt.Fprintln(&out, describeChange(change))
+			if !s.suitsAllRules || !isOfRules8(change.Key) {
+				fmt.Fprintln(&out, describeChange(change))
+			}
 		}
 	}
 	return out.String()
+}
+
+func isOfRules8(key []byte) bool {
+	return key[0] == 'v' || key[0] == 'b' && numberOf(key) >= meta.GaugeSwept
 }
 
 // run runs a round. Wall time moves on a second before each that has writes.

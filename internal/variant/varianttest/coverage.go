@@ -68,18 +68,7 @@ var refusals = map[meta.Op]string{
 	meta.OpSetGauge:       "NOT_PERMITTED",
 }
 
-// encounters lists, for each trait that the model names, the writes and answers that must be seen to meet it.
-var encounters = map[string][]string{
-	"a draft":                          {"Retain OK", "Retain RETAINED", "SetAttr OK", "SetAttr RETAINED", "Link RETAINED", "Rename OK"},
-	"an open draft":                    {"SetAttr RETAINED", "Close OK"},
-	"a default":                        {"Retain OK", "Retain NOT_PERMITTED", "SetAttr OK", "SetAttr RETAINED", "Link OK"},
-	"a hold that pins nothing":         {"Pin OK", "Hold OK", "Unhold OK"},
-	"a retention that anchors nothing": {"Pin OK"},
-	"a figure below 0":                 {"SetAttr OK", "SetAttr NO_SPACE"},
-	"a job, though it is not wide":     {"SetAttr OK"},
-}
-
-// tables must each be seen to gain a record and, but for the globals, to lose one. The loss of a move record is left to testLimits.
+// tables must each be seen to gain a record and, but for the globals, to lose one. The loss of a move record is left to testLimits, and no arrival record is ever lost.
 const tables = "abcdeghjklnopqrstuwxyz"
 
 // situation is a kind of success that the generator must reach.
@@ -164,6 +153,23 @@ var situations = map[string]situation{
 	"the store of a held root": func(c *meta.Call, r *meta.Reply) bool {
 		return c.Op == meta.OpSetXattr && len(r.Attr.Holds) > 0 && r.Attr.Inode == meta.Root
 	},
+	"a Stat without its locator": func(c *meta.Call, r *meta.Reply) bool {
+		return c.Op == meta.OpStat && c.Flags&meta.NoLocator != 0 && c.Caller.Admin && r.Attr.Digest != meta.Digest{}
+	},
+	"a List without locators": flagged(meta.OpList, meta.NoLocator),
+	"a write's locator":       func(c *meta.Call, r *meta.Reply) bool { return c.Flags&meta.NoLocator != 0 && r.Attr.Locator != "" },
+	"an opened directory":     func(_ *meta.Call, r *meta.Reply) bool { return r.History != nil && r.History.Opened != 0 },
+	"an overwritten file":     func(_ *meta.Call, r *meta.Reply) bool { return r.History != nil && r.History.Overwritten != 0 },
+	"gauges and history":      func(_ *meta.Call, r *meta.Reply) bool { return r.History != nil && r.Gauges != nil },
+	"some of the arrivals": func(c *meta.Call, r *meta.Reply) bool {
+		return r.Moves != nil && len(r.Moves.Arrivals) > 0 && c.Cursor+uint64(len(r.Moves.Arrivals)) < r.Moves.Count
+	},
+	"the event of a Rename that retains": func(_ *meta.Call, r *meta.Reply) bool {
+		return slices.ContainsFunc(r.Events, func(e meta.Event) bool { return e.Detail.Op == meta.OpRename && e.Detail.Term != 0 })
+	},
+	"the event of a Rename that holds": func(_ *meta.Call, r *meta.Reply) bool {
+		return slices.ContainsFunc(r.Events, func(e meta.Event) bool { return e.Detail.Op == meta.OpRename && e.Detail.Text != "" })
+	},
 	"a deposit": func(c *meta.Call, r *meta.Reply) bool { return c.Op == meta.OpCreate && r.Vault.Inode != 0 },
 }
 
@@ -186,12 +192,6 @@ func (seen *coverage) note(r *rig, s *step) {
 	seen.counts["a decision"] += len(s.round.Decisions) - len(s.results.Void)
 }
 
-func (seen *coverage) noteTraits(call *meta.Call, traits []string, code meta.Code) {
-	for _, trait := range traits {
-		seen.counts[call.Op.String()+" "+code.String()+" of "+trait]++
-	}
-}
-
 func tableChange(table byte, deleted bool) string {
 	if deleted {
 		return "a deletion from table " + string(table)
@@ -210,7 +210,7 @@ func (seen *coverage) add(run *coverage) {
 }
 
 func (seen *coverage) check(t *testing.T) {
-	wanted := append(slices.Sorted(maps.Keys(situations)), "a void decision", "a decision", tableChange('m', false))
+	wanted := append(slices.Sorted(maps.Keys(situations)), "a void decision", "a decision", tableChange('m', false), tableChange('v', false))
 	for op := meta.OpStat; op <= meta.LastOp; op++ {
 		for code := range strings.FieldsSeq("OK " + refusals[op]) {
 			wanted = append(wanted, op.String()+" "+code)
@@ -223,14 +223,13 @@ func (seen *coverage) check(t *testing.T) {
 	for _, table := range []byte(tables) {
 		wanted = append(wanted, tableChange(table, false), tableChange(table, table != 'g'))
 	}
-	for trait, answers := range encounters {
-		for _, answer := range answers {
-			wanted = append(wanted, answer+" of "+trait)
-		}
-	}
+	wanted = append(wanted, wantedEncounters()...)
 	for _, name := range wanted {
-		if seen.counts[name] == 0 {
+		switch count := seen.counts[name]; {
+		case count == 0:
 			t.Errorf("the generator never reached: %s", name)
+		case count < 5:
+			t.Logf("the generator reached only %d times: %s", count, name)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"ledgerline/meta"
@@ -68,7 +69,8 @@ func (c *coverChecker) observe(call *meta.Call, encoded []byte) {
 		}
 		for what, was := range h.covered {
 			c.compared++
-			if is := now[h.directory][what]; is != was {
+			is, isCovered := now[h.directory][what]
+			if is != was && (isCovered || !strings.HasPrefix(what, untilOf)) {
 				c.t.Fatalf("in %v, lease %d covers %q, which was\n%q\nand is\n%q\n%s", c.begun, number, what, was, is, c.begun.describe(len(c.begun.round.Writes)))
 			}
 		}
@@ -107,6 +109,9 @@ func (c *coverChecker) followWrite(call *meta.Call, reply meta.Reply) {
 	}
 }
 
+// untilOf begins the name of the only reply that ceases to be covered as time passes.
+const untilOf = "until of "
+
 func coveredPart(attr meta.Attr) string {
 	attr.Watched = false
 	return fmt.Sprint(attr)
@@ -114,7 +119,16 @@ func coveredPart(attr meta.Attr) string {
 
 func (c *coverChecker) covered(directory uint64) map[string]string {
 	replies := map[string]string{"names": ""}
+	vault := c.ask(meta.Request{Op: meta.OpUsage, At: directory}).Vault
 	add := func(name string, attr meta.Attr) {
+		// Once the first end of a deposit has passed, its until follows the clocks.
+		firstEnd := attr.Ctime + int64(vault.SettleMillis)*1e6 + int64(vault.PeriodSeconds)*1e9
+		if vault.Inode != 0 && attr.Type != meta.TypeDirectory {
+			if firstEnd > c.begun.round.WallTime {
+				replies[untilOf+name] = fmt.Sprint(attr.RetainUntil)
+			}
+			attr.RetainUntil = 0
+		}
 		replies["attributes of "+name] = coveredPart(attr)
 		if attr.Xattrs == 0 {
 			return
@@ -133,12 +147,11 @@ func (c *coverChecker) covered(directory uint64) map[string]string {
 		return map[string]string{}
 	}
 	add("", c.ask(meta.Request{Op: meta.OpStat, At: directory}).Attr)
-	inVault := c.ask(meta.Request{Op: meta.OpUsage, At: directory}).Vault.Inode != 0
 	for page := (meta.Reply{More: true}); page.More; {
 		page = c.ask(meta.Request{Op: meta.OpList, At: directory, Name: page.Page.Last})
 		for name, attr := range page.Page.All() {
 			replies["names"] += fmt.Sprintln(name, attr.Inode, attr.Type)
-			if attr.Type != meta.TypeDirectory && attr.Nlink == 1 && (!inVault || attr.RetainMode != 0) {
+			if attr.Type != meta.TypeDirectory && attr.Nlink == 1 && (vault.Inode == 0 || attr.RetainMode != 0) {
 				add(name, *attr)
 			}
 		}

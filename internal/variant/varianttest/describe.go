@@ -14,10 +14,15 @@ import (
 	"ledgerline/meta"
 )
 
+var flagNames = []string{
+	"Follow", "NoReplace", "Exchange", "MustExist", "Override", "Default", "Created", "Direct", "Heavy", "AndOpen", "AndSet", "WithXattrs", "WithDetails", "Abandon", "IfClosed", "Missed",
+	"Whole", "Resume", "AndRetain", "AndHold", "NoSymlinks", "NoLocator", "Stepwise", "WithHistory", "Arrivals",
+}
+
 // symbols names the values of the enumerations, from 1, or their bits, from
 // the lowest.
 var symbols = map[reflect.Type][]string{
-	reflect.TypeFor[meta.Flags]():      {"Follow", "NoReplace", "Exchange", "MustExist", "Override", "Default", "Created", "Direct", "Heavy", "AndOpen", "AndSet", "WithXattrs", "WithDetails", "Abandon", "IfClosed"},
+	reflect.TypeFor[meta.Flags]():      flagNames,
 	reflect.TypeFor[meta.Set]():        {"Mode", "UID", "GID", "Size", "Content", "Atime", "Mtime", "AtimeNow", "MtimeNow"},
 	reflect.TypeFor[meta.Access]():     {"read", "write"},
 	reflect.TypeFor[meta.Type]():       {"file", "directory", "symlink", "fifo", "socket", "char", "block"},
@@ -58,9 +63,6 @@ func describeValue(field string, v reflect.Value) string {
 			if isBitSet(v) && v.Uint()>>i&1 != 0 || !isBitSet(v) && v.Uint() == uint64(i+1) {
 				set = append(set, name)
 			}
-		}
-		if v.Type() == reflect.TypeFor[meta.Flags]() && meta.Flags(v.Uint())&meta.Missed != 0 {
-			set = append(set, "Missed")
 		}
 		return strings.Join(set, "+")
 	}
@@ -107,6 +109,9 @@ func describeString(s string) string {
 	return s
 }
 
+// arrivalsTag tells an empty list of arrivals from one of moves (§6).
+const arrivalsTag = 22
+
 // describeReply prints the code, and then a line for each section.
 func describeReply(encoded []byte) string {
 	var r meta.Reply
@@ -151,7 +156,14 @@ func describeReply(encoded []byte) string {
 	if r.Gauges != nil {
 		lines = append(lines, strings.TrimSpace("gauges "+describeFields(*r.Gauges)))
 	}
-	if r.Moves != nil {
+	if r.History != nil {
+		lines = append(lines, "history "+describeFields(*r.History))
+	}
+	switch {
+	case r.Moves == nil:
+	case encoded[1] == arrivalsTag:
+		add(true, "arrivals leap=%d count=%d %v", r.Moves.Leap, r.Moves.Count, r.Moves.Arrivals)
+	default:
 		add(true, "moves leap=%d count=%d directories=%v", r.Moves.Leap, r.Moves.Count, r.Moves.Directories)
 	}
 	return strings.Join(lines, "\n")

@@ -22,12 +22,16 @@ type generator struct {
 	seen      *coverage
 	old       oldState // empty unless the run began with it
 
+	// revisits is how many more rounds come back to the deposits, after an outage.
+	revisits int
+
 	// These were seen lately, and may be gone.
 	clients                    []*client
 	inodes, directories, links []uint64
 	watched                    []uint64
 	paths                      []string    // from the root
 	sent                       []meta.Call // in sessions
+	deposits                   []uint64
 	holders                    []cacheHolder
 	// anchors are the directories that the profile made, and keeps coming back to.
 	anchors []uint64
@@ -85,6 +89,7 @@ func (g *generator) step() *step {
 	g.rig.next.Number += pick[uint64](g, 0, 0, 0, 0, 1, 1000)
 	g.rig.begin()
 	g.visitOldState()
+	g.revisitDeposits()
 	for range pick(g, 0, 1, 3, 8, 15, 30, 60, g.longestRound) {
 		g.send(g.call())
 		if g.oneIn(g.storyEvery) {
@@ -107,10 +112,12 @@ func (g *generator) send(call meta.Call) (reply meta.Reply) {
 	traits := g.rig.model.Traits(&call)
 	encoded := g.rig.add(call)
 	if encoded == nil {
+		// The read is made after the round, which seldom changes what it meets.
+		g.seen.noteTraits(&call, traits, meta.OK, g.rig.next.Rules)
 		return reply
 	}
 	reply = g.rig.decode(encoded)
-	g.seen.noteTraits(&call, traits, reply.Code)
+	g.seen.noteTraits(&call, traits, reply.Code, g.rig.next.Rules)
 	g.learn(&call, &reply)
 	// A gateway would send it again.
 	if reply.Code == meta.NeedsHeavy && g.oneIn(2) {
@@ -129,7 +136,17 @@ func (g *generator) passTime() {
 		g.rig.wait(time.Second)
 	case draw < 8:
 		g.rig.next.WallTime += g.Int64N(int64(2 * time.Second))
+	case draw < 12:
+		g.outage()
+	case draw < 14:
+		g.rig.next.LeaseTime += pick[uint64](g, 1, 300) // wall time may stand still too
 	}
+}
+
+// outage moves wall time alone, by about as much as prolongs a period (§11), or by more than most periods.
+func (g *generator) outage() {
+	g.rig.next.WallTime += pick[int64](g, meta.EndSlackMillis-1, meta.EndSlackMillis, 1500, 3000, 6000) * int64(time.Millisecond)
+	g.revisits = 12
 }
 
 // decide ends some of the timers that are due, and adds void decisions.

@@ -180,6 +180,7 @@ func testDeepPins(r *rig) {
 		r.expect(code, root, meta.Request{Op: meta.OpRename, Path: from, ToPath: to})
 	}
 	lock := func(request meta.Request) {
+		request.Flags = meta.Heavy
 		reply := r.expect(meta.OK, root, request)
 		for file := reply.Attr.Inode; reply.More; {
 			reply = r.expect(meta.OK, root, meta.Request{Op: meta.OpPin, At: file, Cursor: reply.Cursor})
@@ -192,8 +193,8 @@ func testDeepPins(r *rig) {
 	rename(meta.Retained, "far/near", "near")
 	rename(meta.OK, "far", "moved")
 	r.restart()
-	for range 2 {
-		r.expect(meta.OK, root, meta.Request{Op: meta.OpUnhold, Path: "held", Name: "h"})
+	for more := true; more; {
+		more = r.expect(meta.OK, root, meta.Request{Op: meta.OpUnhold, Path: "held", Name: "h", Flags: meta.Heavy}).More
 	}
 	rename(meta.OK, "moved/near", "moved/free")
 

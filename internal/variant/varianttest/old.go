@@ -2,6 +2,7 @@ package varianttest
 
 import (
 	_ "embed"
+	"maps"
 	"slices"
 	"testing"
 
@@ -16,7 +17,8 @@ var oldRecords string
 
 // oldState is what a generator knows of oldRecords.
 type oldState struct {
-	inodes []uint64
+	// groups has all the inodes, and then those with each trait of oldEncounters.
+	groups [][]uint64
 	// writer is the session in which the drafts are open. It has alice's uid, and leaves her shares alone.
 	writer *client
 	rounds int // that have been run since
@@ -31,10 +33,11 @@ func (g *generator) learnOldState() {
 	records := parseRecords(g.rig.t, oldRecords)
 	g.deadlines.follow(records)
 	g.old.writer = &client{caller: meta.Caller{Name: "olive", User: alice.User}, lastID: 100}
+	var inodes []uint64
 	for c := range records.All() {
 		switch c.Key[0] {
 		case 'p', 'q':
-			g.old.inodes = append(g.old.inodes, numberOf(c.Key))
+			inodes = append(inodes, numberOf(c.Key))
 		case 'w':
 			g.watched = append(g.watched, numberOf(c.Key))
 		case 'h':
@@ -42,7 +45,13 @@ func (g *generator) learnOldState() {
 			g.old.writer.handles = append(g.old.writer.handles, numberOf(c.Key[8:]))
 		}
 	}
-	g.old.inodes = slices.Compact(g.old.inodes)
+	g.old.groups = [][]uint64{inodes}
+	for _, trait := range slices.Sorted(maps.Keys(oldEncounters)) {
+		lacksIt := func(inode uint64) bool {
+			return !slices.Contains(g.rig.model.Traits(&meta.Call{Caller: root, Request: meta.Request{At: inode}}), trait)
+		}
+		g.old.groups = append(g.old.groups, slices.DeleteFunc(slices.Clone(inodes), lacksIt))
+	}
 }
 
 // visitOldState is called in every round. It does most in the first, since the purge soon takes old jobs and chance clears the rest.
@@ -51,8 +60,8 @@ func (g *generator) visitOldState() {
 		return
 	}
 	g.old.rounds++
-	for range 1 + 60/g.old.rounds {
-		g.visitOldInode(pick(g, g.old.inodes...))
+	for range 1 + 80/g.old.rounds {
+		g.visitOldInode(pick(g, pick(g, g.old.groups...)...))
 	}
 	if g.oneIn(10) {
 		g.as(carol, meta.Request{Op: meta.OpUsage, Flags: meta.WithDetails})
@@ -74,10 +83,11 @@ func (g *generator) visitOldInode(inode uint64) {
 		meta.Request{Op: meta.OpRename, At: at, Path: name, ToAt: other.At, ToPath: other.Path, Flags: meta.Exchange},
 		meta.Request{Op: meta.OpRename, At: other.At, Path: other.Path, ToAt: at, ToPath: name, Flags: meta.Exchange},
 		meta.Request{Op: meta.OpRename, At: at, Path: name, ToAt: at, ToPath: g.freshName()},
-		meta.Request{Op: meta.OpSetAttr, At: inode, Set: pick(g, meta.SetContent, meta.SetSize, meta.SetAtimeNow), Size: g.Uint64N(2)},
+		meta.Request{Op: meta.OpSetAttr, At: inode, Set: pick(g, meta.SetContent, meta.SetSize, meta.SetAtimeNow), Size: pick[uint64](g, 0, 1, 9)},
 		meta.Request{Op: meta.OpSetAttr, At: inode, Set: pick(g, meta.SetContent, meta.SetMode), Mode: 0o777},
+		meta.Request{Op: meta.OpPin, At: inode},
 		meta.Request{Op: meta.OpRetain, At: inode, Flags: pick(g, 0, 0, meta.Default)},
-		meta.Request{Op: pick(g, meta.OpPin, meta.OpPin, meta.OpHold, meta.OpUnhold), At: inode, Name: pick(g, "a", "b", "b")},
+		meta.Request{Op: pick(g, meta.OpHold, meta.OpHold, meta.OpUnhold), At: inode, Name: pick(g, "a", "b", "b")},
 		meta.Request{Op: pick(g, meta.OpStat, meta.OpUsage, meta.OpMakeVault, meta.OpUnlink), At: at, Path: name, TTL: 100},
 	)
 	request.Flags |= pick(g, 0, 0, meta.Override)

@@ -103,6 +103,7 @@ var profiles = []profile{
 		storyEvery: 300, longestRound: 150, breadth: 30, anchorEvery: 3, oddNameEvery: 50, keepsRetries: true,
 	},
 	cacheProfile,
+	depositProfile,
 }
 
 // mkdirs makes anchors that anybody may use.

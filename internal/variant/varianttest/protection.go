@@ -10,9 +10,12 @@ import (
 // These stories reach the rules that protect paths and attributes.
 
 // protectionStories are told in every profile, after one call in protectionEvery.
-var protectionStories = []func(*generator){heldByTwoLinks, lockedLinks, lockedLinks, overriddenMove, strangersSave, deepAnchors, forwardTale, lockedRoot, closedReader, plantedSymlink, secondWriter, continuedUnhold, provisionalFeed}
+var protectionStories = []func(*generator){
+	heldByTwoLinks, lockedLinks, lockedLinks, overriddenMove, strangersSave, deepAnchors, forwardTale, lockedRoot, closedReader, plantedSymlink, secondWriter, continuedUnhold, provisionalFeed,
+	wholeDeposit, wholeDeposit, namedDeposit, namedDeposit, reclassified, farLinks, farLinks, answeredBacklog, openedDirectory,
+}
 
-const protectionEvery = 150
+const protectionEvery = 100
 
 // xattrName is mostly a name that has no meaning to the rules.
 func (g *generator) xattrName(usual string) string {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"ledgerline/meta"
 )
@@ -108,6 +109,13 @@ func compare(t testing.TB, seed uint64, p *profile, variants []Variant) *coverag
 // switchRules has every variant start again with rounds of both versions to replay, or with a store of the former's last round.
 func switchRules(g *generator, rules meta.Rules) {
 	r := g.rig
+	// Some periods end in an outage just before the switch, which must not lock their files again.
+	r.begin()
+	g.settlingDeposits()
+	g.settlingDeposits()
+	g.deadlines.follow(r.end().results.Changes)
+	r.wait(200 * time.Millisecond)
+	g.outage()
 	g.seen.note(r, g.step())
 	if g.oneIn(3) {
 		r.restart()

@@ -123,6 +123,7 @@ func testMuchTrash(t *testing.T, v Variant) {
 		}
 		from = page.Trash[len(page.Trash)-1].TrashKey
 	}
+	r.purge() // so that no later one has new records to follow
 	r.wait((2*meta.PeriodSpans + 1) * 100 * time.Millisecond)
 	for range 4 {
 		r.purge()
