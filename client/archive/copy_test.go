@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -306,4 +307,12 @@ func TestATreeReplacesOtherContentsOnlyIfItsNameEndsWithASlash(t *testing.T) {
 		r.equal(dir, r.shell(fmt.Sprintf(kept, dir)), r.shell(fmt.Sprintf(kept, "two")))
 	}
 	r.failed(nil)
+}
+
+func TestPutLeavesOutTheStoreThatItFills(t *testing.T) {
+	r := newRig(t)
+	r.shell("echo deed > f")
+	must(Put(t.Context(), &Deposit{Session: r.session, Store: r.store}, r.local(".."), "/home", r))
+	r.failed(map[string]error{"../" + filepath.Base(r.where): errOwnStore})
+	r.equal("the copies", len(r.find("/home", Query{}, "type", "f", "name", "f")), 1)
 }

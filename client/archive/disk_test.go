@@ -6,12 +6,15 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"ledgerline/meta"
 )
 
 // usbDisk is a file system like exFAT through FUSE: it ignores case, and has no links and no flags for a rename.
@@ -19,6 +22,8 @@ import (
 type usbDisk struct {
 	mu    sync.Mutex
 	steps []string
+	// refused has the attributes that it will not set, as bits such as fuse.FATTR_MODE.
+	refused atomic.Uint32
 }
 
 func (d *usbDisk) note(step string) {
@@ -81,6 +86,13 @@ func (n *usbNode) OpendirHandle(ctx context.Context, flags uint32) (fs.FileHandl
 
 func (n *usbNode) Link(context.Context, fs.InodeEmbedder, string, *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	return nil, syscall.EPERM
+}
+
+func (n *usbNode) Setattr(ctx context.Context, file fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
+	if in.Valid&n.disk.refused.Load() != 0 {
+		return syscall.EPERM
+	}
+	return n.LoopbackNode.Setattr(ctx, file, in, out)
 }
 
 func (n *usbNode) Rename(ctx context.Context, name string, to fs.InodeEmbedder, newName string, flags uint32) syscall.Errno {
@@ -151,4 +163,43 @@ func TestGetLeavesAnEmptyFileThatAnotherMachineMayBeWriting(t *testing.T) {
 	defer writer.Close()
 	r.get("/t", "usb/t")
 	r.failed(map[string]error{"/t/f": ErrTaken})
+}
+
+func TestGetDeliversFilesWhoseAttributesADiskRefuses(t *testing.T) {
+	r := newRig(t)
+	r.shell("mkdir -p t/sub; echo deed > t/sub/f; chmod 4755 t/sub/f")
+	r.put("t", "/t")
+	for _, path := range []string{"/t", "/t/sub", "/t/sub/f"} {
+		r.send(meta.Request{Op: meta.OpSetAttr, Path: path, Set: meta.SetUID | meta.SetMode, UID: 1234, Mode: r.lstat(path).Mode})
+	}
+	disk := r.mountDisk()
+	for name, c := range map[string]struct {
+		refused uint32
+		mode    string
+	}{
+		"owner": {fuse.FATTR_UID, "755"},
+		"times": {fuse.FATTR_MTIME | fuse.FATTR_UID, "755"},
+		"mode":  {fuse.FATTR_MODE, "600"},
+	} {
+		if name == "owner" && os.Geteuid() != 0 {
+			continue // only root is promised that
+		}
+		disk.refused.Store(c.refused)
+		for _, copied := range []uint64{1, 0} {
+			r.equal(name, r.get("/t", "usb/"+name).Copied, copied)
+			r.failed(map[string]error{"/t": syscall.EPERM, "/t/sub": syscall.EPERM, "/t/sub/f": syscall.EPERM})
+			r.equal(name, r.shell("cd medium/"+name+"; cat sub/f; stat -c %a sub/f"), "deed\n"+c.mode+"\n")
+		}
+	}
+}
+
+func TestGetKeepsPrivateWhatItPutsInAFolderThatItCannotClose(t *testing.T) {
+	r := newRig(t)
+	r.shell("mkdir -m 700 t; echo deed > t/f")
+	r.put("t", "/t")
+	r.mountDisk().refused.Store(fuse.FATTR_MODE)
+	r.shell("mkdir -m 755 medium/t")
+	r.get("/t/", "usb/t")
+	r.failed(map[string]error{"/t/": syscall.EPERM, "/t/f": syscall.EPERM})
+	r.equal("the copy", r.shell("cat medium/t/f; stat -c %a medium/t/f"), "deed\n600\n")
 }

@@ -46,7 +46,7 @@ type getter struct {
 	tally
 	replacing replacing
 	ctx       context.Context
-	o         Observer
+	o         noting
 	bulk      *client.Bulk
 	isRoot    bool
 	// tasks start in the order of a walk, and wait only for earlier ones.
@@ -59,6 +59,9 @@ type getter struct {
 	// isTopNew says that this run has made the top, and so all that is in it.
 	isTopNew bool
 	made     madeFiles
+	// mountedTop is the top of the copy if that may be in a mount of the archive, and otherwise nil.
+	mountedTop      *os.File
+	mountedTopInode uint64
 	// open has the directories from there down to the one in hand.
 	open []*target
 }
@@ -68,6 +71,8 @@ type target struct {
 	file    *os.File
 	isNew   bool
 	entries sync.WaitGroup
+	// unclosed, unless nil, is why it is still open to some whom its original keeps out. What is copied into it then stays private.
+	unclosed error
 	// naming is held to take a free name where the file system cannot do that in one step.
 	naming    sync.Mutex
 	spellings spellings
@@ -91,7 +96,7 @@ func Get(ctx context.Context, r *Retrieval, remote, local string, o Observer) (T
 	defer g.above.file.Close()
 	g.tasks, g.ctx = errgroup.WithContext(ctx)
 	g.tasks.SetLimit(atOnce(getsAtOnce))
-	w := walk.Whole{Walker: walk.Walker{Bulk: g.bulk, Flags: meta.WithXattrs, Visit: g.visit, Leave: g.leave}, IsPassing: isPartial, Overwrites: true}
+	w := walk.Whole{Walker: walk.Walker{Bulk: g.bulk, Flags: meta.WithXattrs, Prepare: g.skipOwnCopy, Visit: g.visit, Leave: g.leave}, IsPassing: isPartial, Overwrites: true}
 	w.Begin = func(top *walk.Entry) error {
 		g.above.entries.Wait() // the pass before has then finished every directory
 		return g.visit(top)
@@ -154,6 +159,9 @@ func (g *getter) nameOf(e *walk.Entry) (string, error) {
 }
 
 func (g *getter) visit(e *walk.Entry) error {
+	if e.Skip {
+		return fail(g.ctx, g.o, e, errOwnCopy)
+	}
 	in := g.open[len(g.open)-1]
 	name, err := g.nameOf(e)
 	isWanted := in.file != nil && !isPartial(e)
@@ -188,7 +196,7 @@ func (g *getter) visit(e *walk.Entry) error {
 	return g.ctx.Err()
 }
 
-// prepareDirectory lets nothing into one that could not be closed.
+// prepareDirectory lets nothing into one that could not be closed, unless its file system has refused that.
 func (g *getter) prepareDirectory(e *walk.Entry, in *target, name string, dir *target) error {
 	err := g.makeDirectory(in, name, dir)
 	if e.Parent == nil && e.Return == 0 {
@@ -204,6 +212,9 @@ func (g *getter) prepareDirectory(e *walk.Entry, in *target, name string, dir *t
 	if err != nil && dir.file != nil {
 		dir.file.Close()
 		dir.file = nil
+	}
+	if e.Parent == nil {
+		err = cmp.Or(err, g.noteTop(dir.file))
 	}
 	return err
 }
@@ -226,7 +237,15 @@ func (g *getter) closeDirectory(e *walk.Entry, dir *target) error {
 		return err
 	}
 	mode, uid := closedFor(&e.Attr, &found, g.isRoot)
-	return setAccess(dir.file, &found, mode, uid)
+	refusal := setAccess(dir.file, &found, mode, uid)
+	if !isRefusal(refusal) {
+		return refusal
+	}
+	now, err := statOpen(dir.file)
+	if now.Mode != mode {
+		dir.unclosed = refusal
+	}
+	return err
 }
 
 // judgeTop looks for a name that the original lacks.
@@ -309,9 +328,12 @@ func (g *getter) finishDirectory(e *walk.Entry, dir, in *target) error {
 	switch {
 	case !g.decidesAccess(e, &found):
 	case e.Parent != nil || !spares:
-		err = g.setAttributes(e, dir.file, dir, ".")
+		err = g.setAttributes(e, dir.file, in, e.Name)
 	case former != nil:
 		err = setAccess(dir.file, &found, former.Mode, former.UID)
+	}
+	if err == nil && dir.unclosed != nil {
+		err = fmt.Errorf("its copy could not be closed to others, so what is copied into it is private: %w", dir.unclosed)
 	}
 	above, _ := statOpen(in.file) // a failure costs only a sync
 	if e.Parent == nil || above.Parent != found.Parent {

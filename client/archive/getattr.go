@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sys/unix"
 
 	"ledgerline/client"
@@ -12,27 +15,67 @@ import (
 	"ledgerline/meta"
 )
 
+// refusals are how a file system says that it keeps no such attribute, or lets this user set none: FAT, NFS with
+// root_squash, SMB, or a user namespace that lacks the owner. No failure to write contents is among them.
+var refusals = []error{unix.EPERM, unix.EACCES, unix.EINVAL, errors.ErrUnsupported}
+
+func isRefusal(err error) bool {
+	return slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) })
+}
+
+// omissions are the attributes that a copy's file system has refused.
+type omissions struct {
+	what  []string
+	first error
+}
+
+// note returns an error only if it is no refusal.
+func (o *omissions) note(what string, err error) error {
+	if !isRefusal(err) {
+		return err
+	}
+	o.what, o.first = append(o.what, what), cmp.Or(o.first, err)
+	return nil
+}
+
 // setAttributes is for a file that has a name in a directory. The owner comes first, since a change of it clears setuid and capabilities.
+// The contents are worth having without what the file system refuses, so that is only named as a failure.
 func (g *getter) setAttributes(e *walk.Entry, file *os.File, in *target, name string) error {
 	a := &e.Attr
+	var omitted omissions
 	made, err := statOpen(file)
 	if err == nil {
-		err = g.setOwner(a, file, &made)
+		err = omitted.note("owner", g.setOwner(a, file, &made))
 	}
 	if err == nil && a.Xattrs > 0 {
 		err = g.setXattrs(e, file, &made)
 	}
-	if err == nil {
-		err = setTimes(in.file, name, a)
+	if err == nil && e.IsDir() {
+		err = omitted.note("times", setTimes(file, ".", a))
+	} else if err == nil {
+		err = omitted.note("times", setTimes(in.file, name, a))
 	}
-	if err != nil || a.Type == meta.TypeSymlink {
+	if err == nil && a.Type != meta.TypeSymlink {
+		err = omitted.note("mode", chmod(file, in.modeFor(a, &made)))
+	}
+	if err != nil || omitted.first == nil {
 		return err
 	}
-	return chmod(file, modeFor(a, made.UID, made.GID))
+	// The copy is there, so this is no failure that casts doubt on whose the top directory is.
+	return g.o.Observer.Fail(e.About(fmt.Errorf("it is copied without its %s: %w", english.WordSeries(omitted.what, "and"), omitted.first)))
+}
+
+// modeFor returns the mode of a copy in this directory.
+func (t *target) modeFor(original, made *meta.Attr) uint32 {
+	mode := modeFor(original, made.UID, made.GID)
+	if t.unclosed != nil {
+		return mode &^ 0o77
+	}
+	return mode
 }
 
 // setOwner keeps made up to date. A user can give only the group, and only one that she is in.
-func (g *getter) setOwner(original *meta.Attr, file *os.File, made *meta.Attr) error {
+func (g *getter) setOwner(original *meta.Attr, file *os.File, made *meta.Attr) (err error) {
 	uid := made.UID
 	if g.isRoot {
 		uid = original.UID
@@ -42,20 +85,18 @@ func (g *getter) setOwner(original *meta.Attr, file *os.File, made *meta.Attr) e
 	}
 	// The new group must not have, even for a moment, what the old one had.
 	if surplus := made.Mode &^ original.Mode & 0o77; surplus != 0 {
-		made.Mode &^= surplus
-		err := chmod(file, made.Mode)
-		if err != nil {
-			return err
-		}
+		err = chmod(file, made.Mode&^surplus)
 	}
-	err := chown(file, uid, original.GID)
 	if err == nil {
-		made.UID, made.GID = uid, original.GID
+		err = chown(file, uid, original.GID)
 	}
 	if !g.isRoot {
-		return nil // the mode then makes up for the group
+		err = nil // the mode then makes up for the group
 	}
-	return err
+	// Some file systems ignore a change in silence, and setuid must not go by an owner that the copy lacks.
+	now, failure := statOpen(file)
+	*made = now
+	return cmp.Or(failure, err)
 }
 
 // setAccess changes nothing but a directory's mode and owner, and those only if they differ.
@@ -63,10 +104,10 @@ func setAccess(dir *os.File, found *meta.Attr, mode, uid uint32) (err error) {
 	if found.UID != uid {
 		err = chown(dir, uid, found.GID)
 	}
-	if err == nil && found.Mode != mode {
-		err = chmod(dir, mode)
+	if err != nil && !isRefusal(err) || found.Mode == mode {
+		return err
 	}
-	return err
+	return cmp.Or(chmod(dir, mode), err)
 }
 
 func chown(file *os.File, uid, gid uint32) error {

@@ -238,7 +238,7 @@ func (g *getter) examine(e *walk.Entry, in *target, name string, found *meta.Att
 	case !isAlike(found, &e.Attr):
 		return false, g.checkReplaceable(e, in, name, found)
 	}
-	hasAttributes := found.Mtime == e.Attr.Mtime && found.Mode == modeFor(&e.Attr, found.UID, found.GID) &&
+	hasAttributes := found.Mtime == e.Attr.Mtime && found.Mode == in.modeFor(&e.Attr, found) &&
 		(!g.isRoot || found.UID == e.Attr.UID && found.GID == e.Attr.GID)
 	flags := flagsToExamine(found)
 	if found.Type != meta.TypeFile && !hasAttributes {

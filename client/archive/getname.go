@@ -227,10 +227,8 @@ func isClosed(dir *os.File, name string) bool {
 		return false
 	}
 	defer file.Close() // which ends the lease
-	var system unix.Statfs_t
 	found, err := statOpen(file)
-	err = cmp.Or(err, unix.Fstatfs(int(file.Fd()), &system))
-	if err != nil || system.Type == unix.FUSE_SUPER_MAGIC && !isPlainFUSEDisk(found.Parent) {
+	if err != nil || isOnFUSE(file) && !isPlainFUSEDisk(found.Parent) {
 		return false
 	}
 	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)

@@ -45,14 +45,3 @@ func TestUndeleteTakesNoNameFromAWriter(t *testing.T) {
 	r.failed(map[string]error{"/t/f": errBeingWritten})
 	r.equal("the inode", r.lstat("/t/f").Inode, open.Attr.Inode)
 }
-
-func TestPutReplacesUnderRulesWithoutGuards(t *testing.T) {
-	r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules6))
-	r.shell("mkdir t; echo draft > old; echo deed > t/f")
-	r.put("old", "/t/f")
-	r.put("t/", "/t")
-	r.damage("/t/f")
-	r.put("t", "/t")
-	r.failed(nil)
-	r.equal("the file", r.text("/t/f"), "deed\n")
-}

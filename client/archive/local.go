@@ -235,9 +235,14 @@ func (onlyZeros) ReadAt(buffer []byte, _ int64) (int, error) {
 	return len(buffer), nil
 }
 
-func sumOf(ctx context.Context, h hash.Hash, data io.ReaderAt, size uint64) ([]byte, error) {
+func readInto(ctx context.Context, to io.Writer, data io.ReaderAt, size uint64) error {
 	buffer := make([]byte, min(size+1, 256<<10))
-	_, err := io.CopyBuffer(h, io.NewSectionReader(&stoppable{ctx: ctx, data: data}, 0, int64(size)), buffer)
+	_, err := io.CopyBuffer(to, io.NewSectionReader(&stoppable{ctx: ctx, data: data}, 0, int64(size)), buffer)
+	return err
+}
+
+func sumOf(ctx context.Context, h hash.Hash, data io.ReaderAt, size uint64) ([]byte, error) {
+	err := readInto(ctx, h, data, size)
 	return h.Sum(nil), err
 }
 

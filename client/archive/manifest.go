@@ -4,24 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/md5"
-	"crypto/sha1"
-	"crypto/sha256"
-	"crypto/sha512"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"maps"
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -42,125 +34,86 @@ func mismatch(algorithm string, got, want []byte) error {
 	return fmt.Errorf("%w: its %s is %x, not %x", ErrMismatch, algorithm, got, want)
 }
 
-// algorithms are told apart by the length of their sums.
-var algorithms = map[int]struct {
-	name string
-	new  func() hash.Hash
-}{
-	md5.Size: {"MD5", md5.New}, sha1.Size: {"SHA-1", sha1.New}, sha256.Size224: {"SHA-224", sha256.New224},
-	sha256.Size: {"SHA-256", sha256.New}, sha512.Size384: {"SHA-384", sha512.New384}, sha512.Size: {"SHA-512", sha512.New},
-}
-
-var (
-	// plainLine is that of sha256sum, md5sum and BagIt, and taggedLine that of `sha256sum --tag`, BSD and OpenSSL.
-	plainLine  = regexp.MustCompile(`^[ \t]*(\\?)([0-9A-Fa-f]{32,128})(?: [ *]|[ \t])(.+)$`)
-	taggedLine = regexp.MustCompile(`^[ \t]*(\\?)(?:MD5|SHA[-0-9]+) ?\((.+)\) ?= ?([0-9A-Fa-f]{32,128})[ \t]*$`)
-
-	unescapeGNU = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r")
-	escapeGNU   = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
-	unescapeBag = strings.NewReplacer("%0A", "\n", "%0a", "\n", "%0D", "\r", "%0d", "\r", "%25", "%")
-	// escapeBag leaves % alone, as version 0.97 of BagIt does. bagit.py would not decode it. Only what would read as a line break is escaped.
-	escapeBag = strings.NewReplacer("\n", "%0A", "\r", "%0D", "%0A", "%250A", "%0D", "%250D")
-)
-
-// Manifest is a list of sums, for one run of Put. All of it is in memory.
+// Manifest is a list of sums, or a bag, for one run of Put. All of it is in memory.
 type Manifest struct {
 	// top is the local tree as the user named it, and realTop without symlinks.
 	top, realTop string
 	// lines are by their paths from the top of the local tree, and loose by what other spellings of those have in common.
 	lines, loose map[string]*manifestLine
-	// own is the manifest's path from the top. In a bag, only the payload is listed.
-	own   string
-	isBag bool
+	// own is a list's path from the top.
+	own string
+	// bag, unless nil, gives the lines once it has been checked.
+	bag *bag
 }
 
 type manifestLine struct {
-	name   string
-	sum    []byte
-	number int
-	met    atomic.Bool
+	sumLine
+	met atomic.Bool
 }
 
-// ReadManifest reads a list that sha256sum or one of its kin has made, or a bag's, for a local file or tree. If name is a bag's
-// folder, it takes the strongest manifest there. The paths may start from the tree, the manifest's folder or the working directory.
-func ReadManifest(name, local string) (*Manifest, error) {
-	for _, algorithm := range []string{"sha256", "sha512", "sha1", "md5"} {
-		inBag := strings.TrimSuffix(name, "/") + "/manifest-" + algorithm + ".txt"
-		if _, err := os.Stat(inBag); err == nil {
-			name = inBag
-			break
-		}
-	}
-	text, err := input.ReadText(name)
-	if errors.Is(err, syscall.EISDIR) {
-		return nil, fmt.Errorf("%s is a folder, and has no bag's manifest-sha256.txt or the like", name)
+// ReadManifest reads a list that sha256sum or one of its kin has made, for a local file or tree. The paths may start from
+// the tree, the list's folder or the working directory. A bag's folder, or any of its manifests, stands for the whole bag.
+func ReadManifest(name, local string) (m *Manifest, err error) {
+	m = &Manifest{top: local, realTop: realPath(local), lines: map[string]*manifestLine{}, loose: map[string]*manifestLine{}}
+	dir, isBag := bagOf(name)
+	if isBag {
+		m.bag, err = openBag(dir)
+	} else {
+		err = m.readList(name)
 	}
 	if err != nil {
 		return nil, err
 	}
-	lines, err := parseManifest(string(text))
+	return m, nil
+}
+
+func (m *Manifest) readList(name string) error {
+	text, err := input.ReadText(name)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
+		return err
 	}
-	top, name := realPath(local), realPath(name)
-	_, err = os.Stat(filepath.Join(filepath.Dir(name), "bagit.txt"))
-	m := &Manifest{top: local, realTop: top, lines: map[string]*manifestLine{}, loose: map[string]*manifestLine{}, isBag: err == nil && filepath.Dir(name) == top}
-	m.own, _ = filepath.Rel(top, name)
-	tree := newLocalTree(top)
-	base := likeliestBase(lines, tree, top, filepath.Dir(name), realPath("."), filepath.Dir(top))
+	lines, err := parseSums(string(text), nil)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	name = realPath(name)
+	m.own, _ = filepath.Rel(m.realTop, name)
+	return m.add(name, lines, m.realTop, filepath.Dir(name), realPath("."), filepath.Dir(m.realTop))
+}
+
+// checkBag comes before anything is deposited, and does nothing for a plain list.
+func (m *Manifest) checkBag(ctx context.Context, o Observer) error {
+	if m.bag == nil {
+		return nil
+	}
+	lines, err := m.bag.check(ctx, o)
+	if err != nil {
+		return err
+	}
+	return m.add(m.bag.dir, lines, m.bag.realDir, m.realTop, filepath.Dir(m.realTop))
+}
+
+// add takes the lines of a list that lead into the tree, from the likeliest of some folders.
+func (m *Manifest) add(list string, lines []sumLine, bases ...string) error {
+	tree := newLocalTree(m.realTop)
+	base := likeliestBase(lines, tree, bases...)
 	for _, line := range lines {
 		within, isWithin := tree.resolve(base, line.name)
 		if !isWithin || within == m.own {
 			continue // a list that was made into the tree has a wrong sum for itself
 		}
-		// A bag's line for a name with a line break is spelt like the name of another file.
-		if decoded := unescapeBag.Replace(within); m.isBag && decoded != within && escapeBag.Replace(decoded) == within && exists(filepath.Join(top, decoded)) {
-			within = decoded
-		}
 		if earlier := m.lines[within]; earlier != nil && !bytes.Equal(earlier.sum, line.sum) {
-			return nil, fmt.Errorf("%s: lines %d and %d give %s different sums", name, earlier.number, line.number, walk.Printable(line.name))
+			return fmt.Errorf("%s: lines %d and %d give %s different sums", list, earlier.number, line.number, walk.Printable(line.name))
 		}
-		m.lines[within] = line
+		m.lines[within] = &manifestLine{sumLine: line}
 		if other := loosely(within); other != within {
-			m.loose[other] = line
+			m.loose[other] = m.lines[within]
 		}
 	}
 	if len(m.lines) == 0 {
-		return nil, fmt.Errorf("%s lists nothing in %s", name, local)
+		return fmt.Errorf("%s lists nothing in %s", list, m.top)
 	}
-	return m, nil
-}
-
-func parseManifest(text string) (lines []*manifestLine, err error) {
-	end := "\n"
-	switch {
-	case strings.Contains(text, "\x00"): // sha256sum --zero
-		end = "\x00"
-	case !strings.Contains(text, "\n"):
-		end = "\r"
-	}
-	for i, line := range strings.Split(text, end) {
-		line = strings.TrimPrefix(strings.TrimRight(line, "\r"), "\uFEFF") // files that were joined have a mark each
-		if bare := strings.TrimSpace(line); bare == "" || bare[0] == '#' || bare == "\x1a" {
-			continue
-		}
-		line = strings.ReplaceAll(line, "\n", "\x00") // which no name has, and a dot matches
-		var escaped, digits, name string
-		if parts := plainLine.FindStringSubmatch(line); parts != nil {
-			escaped, digits, name = parts[1], parts[2], parts[3]
-		} else if parts = taggedLine.FindStringSubmatch(line); parts != nil {
-			escaped, name, digits = parts[1], parts[2], parts[3]
-		}
-		sum, err := hex.DecodeString(digits)
-		if err != nil || algorithms[len(sum)].new == nil {
-			return nil, fmt.Errorf("line %d is not an MD5 or SHA sum and then a path: %.60q", i+1, line)
-		}
-		if escaped != "" {
-			name = unescapeGNU.Replace(name)
-		}
-		lines = append(lines, &manifestLine{name: strings.ReplaceAll(name, "\x00", "\n"), sum: sum, number: i + 1})
-	}
-	return lines, nil
+	return nil
 }
 
 // loosely undoes what Windows, macOS, BagIt and editors do to a path.
@@ -171,7 +124,7 @@ func respelt(name string) string {
 }
 
 // likeliestBase returns the first folder from which most of a sample of the lines lead to files of the tree.
-func likeliestBase(lines []*manifestLine, tree *localTree, bases ...string) (best string) {
+func likeliestBase(lines []sumLine, tree *localTree, bases ...string) (best string) {
 	const sample = 1000
 	most := -1
 	for _, base := range bases {
@@ -249,19 +202,17 @@ func (m *Manifest) agrees(first, further *walk.Entry) bool {
 func (m *Manifest) demand(ctx context.Context, e *walk.Entry, file io.ReaderAt, size uint64) ([]byte, error) {
 	line := m.meet(e)
 	if line == nil {
-		name := pathWithin(e)
-		if name == m.own || m.isBag && !strings.HasPrefix(name, "data/") {
+		if pathWithin(e) == m.own {
 			return nil, nil
 		}
 		return nil, ErrUnlisted
 	}
-	if len(line.sum) == sha256.Size {
+	if line.algorithm == sha256Algorithm {
 		return line.sum, nil
 	}
-	algorithm := algorithms[len(line.sum)]
-	got, err := sumOf(ctx, algorithm.new(), file, size)
+	got, err := sumOf(ctx, line.algorithm.new(), file, size)
 	if err == nil && !bytes.Equal(got, line.sum) {
-		err = mismatch(algorithm.name, got, line.sum)
+		err = mismatch(line.algorithm.name, got, line.sum)
 	}
 	return nil, err
 }

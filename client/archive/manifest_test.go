@@ -23,7 +23,7 @@ func TestManifestsAreReadAsPeopleSaveThem(t *testing.T) {
 	for i, script := range []string{
 		plain,
 		fmt.Sprintf(list, "sha256sum --tag"), fmt.Sprintf(list, "sha256sum --binary"), fmt.Sprintf(list, "sha256sum --zero"),
-		fmt.Sprintf(list, "md5sum"), fmt.Sprintf(list, "sha512sum"),
+		fmt.Sprintf(list, "md5sum"), fmt.Sprintf(list, "sha512sum"), fmt.Sprintf(list, "b2sum --tag"),
 		"find t -type f -exec sha256sum {} +", "find $(pwd -P)/t -type f -exec sha256sum {} +",
 		`printf '\xef\xbb\xbf# made by hand\r\n\r\n'; ` + plain + ` | sed 's/$/\r/; s/^[0-9a-f]*/\U&/; s|\./||; s|/|\\|'`,
 		plain + " | iconv -t UTF-16",
@@ -53,18 +53,18 @@ func TestManifestsAreReadAsPeopleSaveThem(t *testing.T) {
 func TestOnlyWhatMatchesAManifestIsDeposited(t *testing.T) {
 	for _, sum := range []string{"sha256", "md5"} {
 		r := newRig(t)
-		r.shell(`mkdir -p bag/data; cd bag; echo 'BagIt-Version: 1.0' > bagit.txt
+		r.shell(`mkdir -p t/data; cd t
 			for f in good altered lost emptied; do echo $f > data/$f; done; ` + sum + `sum data/* > list
-			echo $(echo x | ` + sum + `sum | cut -d' ' -f1) data/a%0Ab%25 >> list; echo x > $'data/a\nb%'; mv list manifest-` + sum + `.txt
+			echo $(echo x | ` + sum + `sum | cut -d' ' -f1) data/a%0Ab%25 >> list; echo x > $'data/a\nb%'
 			echo other > data/altered; : > data/emptied; rm data/lost; echo extra > data/extra; ln data/good data/link`)
 		must(r.session.Mkdir(t.Context(), "/v", 0o755))
 		must(r.session.MakeVault(t.Context(), "/v", meta.Compliance, time.Hour, time.Hour))
 		for _, top := range []string{"/b", "/v"} {
-			r.putChecked("bag", top, "bag")
+			r.putChecked("t", top, "t/list")
 			r.failed(map[string]error{
-				"bag/data/altered": ErrMismatch, "bag/data/emptied": ErrMismatch, "bag/data/lost": ErrNotThere, "bag/data/extra": ErrUnlisted, "bag/data/link": ErrUnlisted,
+				"t/data/altered": ErrMismatch, "t/data/emptied": ErrMismatch, "t/data/lost": ErrNotThere, "t/data/extra": ErrUnlisted, "t/data/link": ErrUnlisted,
 			})
-			r.equal(sum, r.find(top, Query{}, "type", "f"), []string{top + "/bagit.txt", top + "/data/a\nb%", top + "/data/good", top + "/manifest-" + sum + ".txt"})
+			r.equal(sum, r.find(top, Query{}, "type", "f"), []string{top + "/data/a\nb%", top + "/data/good", top + "/list"})
 		}
 	}
 }
@@ -94,7 +94,7 @@ func TestAManifestsPathsMayPassSymlinks(t *testing.T) {
 
 func TestABagTellsALineBreakFromItsEscape(t *testing.T) {
 	r := newRig(t)
-	r.shell("mkdir -p bag/data; : > bag/bagit.txt")
+	r.shell(bagTools + "begin 0.97")
 	for _, name := range []string{"a\nb", "a%0Ab"} {
 		sum := sha256.Sum256([]byte(name))
 		r.shell(fmt.Sprintf("printf %%s '%s' > 'bag/data/%[1]s'; printf %%s '%s' >> bag/manifest-sha256.txt", name, ManifestFormats["bagit"](sum[:], name)))

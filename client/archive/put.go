@@ -36,6 +36,7 @@ type Deposit struct {
 	Session *client.Session
 	Store   *blob.Store
 	// Manifest, unless nil, is what the files must match. One that it lacks or contradicts is not deposited.
+	// A bag is checked first, and none of it is deposited unless all is sound.
 	Manifest *Manifest
 	// TrustTimes takes a file for unchanged if its size and time are, without reading it.
 	TrustTimes bool
@@ -57,6 +58,8 @@ type putter struct {
 	// localLinks walks the whole original, when it is first needed. topInode is that of its copy.
 	localLinks func() localLinks
 	topInode   uint64
+	// storeFolder is the local one that the store fills, or nil.
+	storeFolder *meta.Attr
 	// turns are taken, by inode, to replace the names of one file. Each changes the version that guards the next.
 	turns [61]sync.Mutex
 	// isMeant reports whether a user who asks for replacing can have meant what was found.
@@ -104,6 +107,8 @@ func (p *putter) run(ctx context.Context, begin func() error) error {
 // destination is a directory of the archive that is being filled.
 type destination struct {
 	local *os.File
+	// above is nil for the directory that holds the top.
+	above *destination
 	// ready is closed once the rest is set. attr is then nil if the directory could not be made.
 	ready chan struct{}
 	attr  *meta.Attr
@@ -128,8 +133,6 @@ type placing struct {
 	partial string
 	// found is what had its name there, or nil.
 	found *meta.Attr
-	// hasTwin says that a file with the right contents has its name, and is to give way unasked only for the sake of a link, or of a vault's lock.
-	hasTwin bool
 	// seal is nil unless its copy waits for that write, to be locked by a vault.
 	seal *meta.Request
 }
@@ -142,6 +145,12 @@ func (p *placing) request(op meta.Op, name string) *meta.Request {
 // already, so a run that was killed is resumed by another. What differs is replaced if local is a file or ends with a slash,
 // and otherwise fails with ErrTaken. It removes nothing else.
 func Put(ctx context.Context, d *Deposit, local, remote string, o Observer) (Totals, error) {
+	if d.Manifest != nil {
+		err := d.Manifest.checkBag(ctx, o)
+		if err != nil {
+			return Totals{}, err
+		}
+	}
 	p := newPutter(d, o)
 	top, err := p.prepareTop(ctx, local, remote)
 	if err != nil {
@@ -150,6 +159,7 @@ func Put(ctx context.Context, d *Deposit, local, remote string, o Observer) (Tot
 	defer top.in.local.Close()
 	p.replacing.learn(local, top.Entry)
 	p.displacesWriters = p.replacing.isAsked
+	p.storeFolder = folderAt(d.Store.Address())
 	p.localLinks = sync.OnceValue(func() localLinks {
 		links := localLinks{}
 		links.add(local, "")
@@ -199,9 +209,6 @@ func (p *putter) isVault(ctx context.Context, dir *meta.Attr) (bool, error) {
 		return false, nil
 	}
 	usage, err := p.bulk.Do(ctx, &meta.Request{Op: meta.OpUsage, At: dir.Inode})
-	if errors.Is(err, meta.Invalid) {
-		return false, nil // the cell's rules are older than vaults
-	}
 	return err == nil && usage.Vault.Inode != 0, err
 }
 
@@ -254,7 +261,12 @@ func (p *putter) putTree(e *placing) error {
 	if err != nil {
 		return fail(p.ctx, p.o, e.Entry, err)
 	}
-	dir := &destination{local: local, ready: make(chan struct{})}
+	err = p.checkNotOwn(e, local)
+	if err != nil {
+		local.Close()
+		return fail(p.ctx, p.o, e.Entry, err)
+	}
+	dir := &destination{local: local, above: e.in, ready: make(chan struct{})}
 	p.start(e, func() error { return p.prepareDirectory(e, dir) }, func() { close(dir.ready) })
 	err = p.putEntries(e.Entry, dir)
 	p.start(e, func() error {
@@ -280,9 +292,11 @@ func (p *putter) putEntries(dir *walk.Entry, to *destination) error {
 			attr, err := statIn(to.local, name)
 			e := &placing{Entry: dir.Child(name, &attr), in: to, localName: name, name: name}
 			switch {
+			case isPartial(e.Entry): // even one that has gone since it was listed
+				err = nil
 			case err != nil:
 				err = fail(p.ctx, p.o, e.Entry, err)
-			case !isPartial(e.Entry):
+			default:
 				err = p.put(e)
 			}
 			if err != nil {

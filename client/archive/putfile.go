@@ -170,7 +170,6 @@ func (p *putter) linkOverTwin(e placing, first *firstName) error {
 	if err != nil {
 		return err
 	}
-	e.hasTwin = true
 	return p.linkOver(&e, first, found)
 }
 
@@ -244,9 +243,6 @@ func (p *putter) putFile(e *placing, found *meta.Attr) (*meta.Attr, error) {
 	made, err := p.depositWhole(s, found)
 	if s.onlyToSettle && errors.Is(err, meta.Retained) { // it was locked meanwhile
 		return p.keep(e, found, s.xattrs)
-	}
-	if s.onlyToSettle && errors.Is(err, errMayBeWritten) {
-		return p.keepAndSeal(s, found)
 	}
 	if err == nil {
 		p.copied.Add(1)

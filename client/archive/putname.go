@@ -34,7 +34,6 @@ var (
 	errLeftEmpty = errors.New("an empty file is left under its name")
 
 	errBeingWritten = fmt.Errorf("%w: somebody has the file at the target open for writing, so it stays; run the command again once it is closed", meta.Exists)
-	errMayBeWritten = errors.New("before rules 7, a cell cannot tell whether somebody is writing it; end the first argument with a slash to replace it")
 )
 
 // isLeftEmpty reports whether a killed run gave a file its name and not its contents.
@@ -160,28 +159,18 @@ func (p *putter) name(e *placing, inode uint64, examined *meta.Attr) error {
 
 // replace puts an entry in place of one that has just been seen. It returns errOvertaken itself only if it has changed nothing.
 func (p *putter) replace(e *placing, inode uint64, old *meta.Attr) error {
-	var guard meta.Flags
-	// A killed run's own handle lasts until its session ends.
-	if !p.displacesWriters && !isLeftEmpty(old) {
-		guard = meta.IfClosed
-	}
 	rename := renameOf(e, inode)
 	rename.Flags &^= meta.NoReplace
-	guarded := *rename
-	guarded.Flags |= guard
-	guarded.IfTarget, guarded.IfTargetVersion = old.Inode, old.Version
-	err := p.renameOver(e, &guarded, old)
-	switch {
-	case errors.Is(err, meta.Conflict):
-		return errBeingWritten
-	case !errors.Is(err, meta.Invalid): // which is how rules before 7 answer those guards
-		return err
-	case e.hasTwin:
-		return errMayBeWritten
-	case p.replacing.isAsked: // whoever asks counts on the name's never being free, which only one write ensures
-		return p.renameOver(e, rename, old)
+	rename.IfTarget, rename.IfTargetVersion = old.Inode, old.Version
+	// A killed run's own handle lasts until its session ends.
+	if !p.displacesWriters && !isLeftEmpty(old) {
+		rename.Flags |= meta.IfClosed
 	}
-	return p.removeAndRename(e, inode, old, 0)
+	err := p.renameOver(e, rename, old)
+	if errors.Is(err, meta.Conflict) {
+		return errBeingWritten
+	}
+	return err
 }
 
 // renameOver is replace by one write, wherever that can be had.

@@ -29,9 +29,6 @@ func (p *putter) saveAsPart(e *placing, saveAndClose *meta.Request) (*meta.Attr,
 	save.Op, save.Flags, save.Set = meta.OpSetAttr, meta.Abandon|e.Weight(), save.Set&^meta.SetMtime
 	save.Mode |= unix.S_IWUSR
 	file, err := p.change(&save)
-	if errors.Is(err, meta.Invalid) { // rules 5 lack the flag
-		return p.change(saveAndClose)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +69,7 @@ func (p *putter) finishSeal(e *placing, saved *meta.Attr) error {
 }
 
 // keepFile is keep for a regular file, which a deposit that broke off may have left whole, but marked. A seal starts the settling time anew, so frequent
-// runs must not seal every file that has yet to settle. They seal one that shows the mark, which none does before rules 7, or is changed anyway, or is overdue.
+// runs must not seal every file that has yet to settle. They seal one that shows the mark, or is changed anyway, or is overdue.
 func (p *putter) keepFile(s *source, found *meta.Attr) (*meta.Attr, error) {
 	e := s.placing
 	if !e.in.inVault || found.RetainMode != 0 || isLocked(found) {
@@ -93,7 +90,6 @@ func (p *putter) keepFile(s *source, found *meta.Attr) (*meta.Attr, error) {
 	// The end of a dead writer's session would mark a file without a digest again. A vault with no mode may have locked it unseen.
 	if found.Digest == (meta.Digest{}) && vault.Mode != 0 && p.owns(found) {
 		s.onlyToSettle = true
-		e.hasTwin = !p.replacing.isAsked && !isLeftEmpty(found)
 		return nil, nil
 	}
 	return p.keepAndSeal(s, found)

@@ -112,18 +112,6 @@ func TestAUsersReadOnlyFileSettlesWhenItIsPutAgain(t *testing.T) {
 	}
 }
 
-func TestATouchedEmptyFileIsPutAgainUnderRules6(t *testing.T) {
-	r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules6))
-	r.shell("mkdir t; : > t/f")
-	r.makeVault(time.Hour)
-	r.put("t", "/vault/t")
-	r.shell("touch -d @1000 t/f")
-	r.put("t", "/vault/t")
-	r.failed(nil)
-	r.equal("its mtime", r.lstat("/vault/t/f").Mtime, int64(1000*time.Second))
-	r.equal("the partial files", len(r.find("/vault", Query{}, "name", PartialPrefix+"*")), 0)
-}
-
 func TestAPutThatIsRepeatedAtOnceHasAVaultLockAnEqualPart(t *testing.T) {
 	r := newRig(t)
 	r.shell("umask 022; echo deed > f")

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
 
@@ -33,25 +32,21 @@ func TestARepeatedCopyKeepsNewHardLinks(t *testing.T) {
 }
 
 func TestPutNamesALinkThatItCannotMakeSafely(t *testing.T) {
-	for name, c := range map[string]struct {
-		rules meta.Rules
-		bar   meta.Request
-	}{
-		"a writer":     {meta.NewestRules, meta.Request{Op: meta.OpOpen, Access: meta.Write}},
-		"an attribute": {meta.NewestRules, meta.Request{Op: meta.OpSetXattr, Name: "user.shelf", Value: "7"}},
-		"a hold":       {meta.NewestRules, meta.Request{Op: meta.OpHold, Name: "case"}},
-		"older rules":  {meta.Rules6, meta.Request{Op: meta.OpOpen, Access: meta.Write}},
+	for name, bar := range map[string]meta.Request{
+		"a writer":     {Op: meta.OpOpen, Access: meta.Write},
+		"an attribute": {Op: meta.OpSetXattr, Name: "user.shelf", Value: "7"},
+		"a hold":       {Op: meta.OpHold, Name: "case"},
 	} {
-		r := newRigOn(t, gatewaytest.StartUnder(t, 1, c.rules))
+		r := newRig(t)
 		r.shell("mkdir t; cd t; echo same > a; cp -p a b")
 		r.put("t", "/t")
 		second := "t/" + strings.Fields(r.shell("ln -f t/a t/b; ls -U t"))[1]
-		c.bar.Path = "/" + second
-		r.send(c.bar)
-		before := r.lstat(c.bar.Path).Inode
+		bar.Path = "/" + second
+		r.send(bar)
+		before := r.lstat(bar.Path).Inode
 		r.put("t", "/t")
 		r.failed(map[string]error{second: errNotLinked})
-		r.equal(name, r.lstat(c.bar.Path).Inode, before)
+		r.equal(name, r.lstat(bar.Path).Inode, before)
 	}
 }
 

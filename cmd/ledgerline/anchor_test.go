@@ -23,10 +23,10 @@ func expectAnchored(t *testing.T, s *client.Session, dirs ...string) {
 	}
 }
 
-func TestRepeatingOlderLocksProtectsTheirPaths(t *testing.T) {
+func TestRepeatingLocksThatBrokeOffProtectsTheirPaths(t *testing.T) {
 	cell, c, s := startWithSession(t)
 	ctx, until := t.Context(), time.Now().Add(time.Hour)
-	cell.Follow(meta.Rules5)
+	cell.Follow(meta.Rules7)
 	for _, dir := range []string{"/held", "/retained", "/free", "/vault"} {
 		must(s.Mkdir(ctx, dir, 0o755))
 		if dir == "/vault" {
@@ -39,10 +39,12 @@ func TestRepeatingOlderLocksProtectsTheirPaths(t *testing.T) {
 	must(s.Link(ctx, "/retained/f", "/linked/g"))
 	must(s.Mkdir(ctx, "/other", 0o755))
 	must(s.Link(ctx, "/held/f", "/other/f"))
-	must(s.Hold(ctx, "/held/f", "case"))
-	must(s.Retain(ctx, "/retained/f", meta.Compliance, until))
+	cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpHold, Path: "/held/f", Name: "case"}})
+	cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRetain, Path: "/retained/f", RetainMode: meta.Compliance, Until: until.UnixNano()}})
 	vault := must(s.Hold(ctx, "/vault", "case"))
-	cell.Follow(meta.Rules6)
+	must(0, s.Rename(ctx, "/other", "/unprotected", 0))
+	must(0, s.Rename(ctx, "/unprotected", "/other", 0))
+	cell.Follow(meta.NewestRules)
 
 	must(0, runLine(t, io.Discard, "retain --repeat /"))
 	expectAnchored(t, s, "/held", "/other", "/retained", "/linked")

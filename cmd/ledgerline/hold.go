@@ -13,9 +13,9 @@ func init() {
 		Long: `Lock files under a named legal hold, which has no end until it is lifted. Both need an administrator with uid 0.
 "ledgerline stat" lists a file's holds.
 
-A hold on a directory locks only the directory itself. With -r it is put on all that
-is beneath the directory now, but not on what arrives later. In vaults no -r is needed:
-a hold on a directory covers all that is beneath it, and each later deposit once it settles.`,
+In a vault, a hold on a directory covers all that is beneath it, and each later deposit once it settles.
+Elsewhere it would lock only the directory itself, so one that has files is refused. With -r the hold is put on all that
+is beneath the directory now, but not on what arrives later. With --directory-only the files stay free.`,
 		Example: "  ledgerline hold case-1138 /letters/1962.pdf\n  ledgerline hold -r case-1138 /letters\n  ledgerline hold --lift -r case-1138 /letters",
 		GroupID: archiveGroup,
 		Args:    cobra.MinimumNArgs(2),

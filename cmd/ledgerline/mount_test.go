@@ -29,7 +29,7 @@ func TestAnArchiveOnARealCell(t *testing.T) {
 	t.Run("mounted", func(t *testing.T) {
 		t.Setenv("HERE", startMount(t))
 		t.Setenv("THERE", startMount(t))
-		for _, name := range []string{"copy", "rsync", "git", "retention", "overwrite", "store", "collect"} {
+		for _, name := range []string{"copy", "rsync", "git", "retention", "overwrite", "owncopy", "store", "collect"} {
 			t.Run(name, func(t *testing.T) { runScript(t, name) })
 		}
 	})

@@ -27,12 +27,14 @@ const (
 
 var errUnsettled = errors.New("its entries keep changing, so some may have been missed; stop whoever writes there, and run the command again")
 
-// protectFlag adds -r to hold or retain, and returns the way to send their request for some paths.
+// protectFlag adds -r and --directory-only to hold or retain, and returns the way to send their request for some paths.
 func protectFlag(cmd *cobra.Command) func(in *invocation, paths []string, request meta.Request) error {
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "also change all that is now beneath a directory, following no symlink there")
+	alone := cmd.Flags().Bool("directory-only", false, "lock a directory itself, though that leaves the files in it free")
+	cmd.MarkFlagsMutuallyExclusive("recursive", "directory-only")
 	progressFlag(cmd)
 	return func(in *invocation, paths []string, request meta.Request) error {
-		p := &protector{invocation: in, bulk: in.session.Bulk(), request: request, progress: newReport(in, cmd, "changed")}
+		p := &protector{invocation: in, bulk: in.session.Bulk(), request: request, directoryOnly: *alone, progress: newReport(in, cmd, "changed")}
 		if *recursive || p.repeats() {
 			return adviseRepeating(p.progress.end(p.changeTrees(paths)))
 		}
@@ -54,6 +56,8 @@ type protector struct {
 	bulk     *client.Bulk
 	request  meta.Request
 	progress *report
+	// directoryOnly says that the user knows a directory's lock to leave its files free.
+	directoryOnly bool
 	// changed says that some request of a recursive run has taken effect.
 	changed atomic.Bool
 	// failed counts the paths that a recursive run could not change, and first says why one could not.
@@ -96,18 +100,38 @@ func (p *protector) sendFor(name string) (*meta.Reply, error) {
 	request.Path = name
 	request.Flags |= meta.Follow
 	for pass := 0; ; pass++ {
-		if p.locks() {
-			found, err := p.statForLock(name)
-			if err != nil {
-				return nil, err
-			}
-			request.IfInode = found.Inode
+		found, err := p.examine(name)
+		if err != nil {
+			return nil, err
 		}
+		request.IfInode = found.Inode
 		reply, err := p.session.Do(p.ctx, new(request))
 		if !errors.Is(err, meta.VersionMismatch) || pass == maxPasses {
 			return reply, err
 		}
 	}
+}
+
+// examine returns what a path leads to, unless the request cannot do there what its sender means.
+func (p *protector) examine(name string) (found *meta.Attr, err error) {
+	if p.locks() {
+		found, err = p.statForLock(name)
+	} else {
+		found, err = p.Stat(p.ctx, name)
+	}
+	if err != nil || found.Type != meta.TypeDirectory {
+		return found, err
+	}
+	dir := &walk.Entry{Name: name, Attr: *found, Depth: p.depthOf(found)}
+	inVault, err := p.isInVault(p.ctx, dir)
+	switch {
+	case err != nil:
+	case inVault && p.request.Op == meta.OpRetain:
+		err = errNoOwnRetention
+	case p.locks() && !p.directoryOnly:
+		err = p.checkLeavesNoneFree(dir)
+	}
+	return found, err
 }
 
 func (p *protector) changeAlone(name string) error {
@@ -118,16 +142,22 @@ func (p *protector) changeAlone(name string) error {
 	if err != nil {
 		return err
 	}
-	if reply.Attr.Type == meta.TypeDirectory && !p.clearsDefault() && !p.isInVault(name) {
-		p.progress.warn("%s is a directory: this changed the directory itself and not what is in it; add -r for that", printable(name))
+	if reply.Attr.Type == meta.TypeDirectory && !p.clearsDefault() && !p.directoryOnly {
+		p.warnOfDirectory(&walk.Entry{Name: name, Attr: reply.Attr, Depth: p.depthOf(&reply.Attr)})
 	}
 	return p.out.record(fileOf(name, &reply.Attr), "")
 }
 
-// isInVault reports whether a directory's entries are known to be in a vault, where its holds cover them.
-func (p *protector) isInVault(dir string) bool {
-	_, vault, err := p.Usage(p.ctx, dir)
-	return err == nil && vault.Inode != 0
+// warnOfDirectory says nothing in a vault, where a directory's holds cover its entries.
+func (p *protector) warnOfDirectory(dir *walk.Entry) {
+	inVault, _ := p.isInVault(p.ctx, dir) // in doubt, it warns
+	switch {
+	case inVault:
+	case p.locks():
+		p.progress.warn("%s is a directory: what arrives in it later is not locked, unless that is in a vault", printable(dir.Name))
+	default:
+		p.progress.warn("%s is a directory: this changed the directory itself and not what is in it; add -r for that", printable(dir.Name))
+	}
 }
 
 // changeTrees changes all that it can, and prints each path that it could not.
@@ -313,7 +343,6 @@ func (p *protector) change(ctx context.Context, e *walk.Entry) error {
 		p.changed.Store(true)
 		p.progress.Add(0)
 		e.Attr = e.Child("", &reply.Attr).Attr // which keeps no part of the reply
-	case p.clearsDefault() && errors.Is(err, meta.NotDirectory): // rules 5 clear no file's
 	case request.Op == meta.OpRetain && errors.Is(err, meta.Invalid) && e.IsDir():
 		return p.unlessInVault(ctx, e, err)
 	case request.Op == meta.OpHold && errors.Is(err, meta.Exists):
@@ -326,8 +355,8 @@ func (p *protector) change(ctx context.Context, e *walk.Entry) error {
 
 // unlessInVault drops the refusal of a vault's directory, which has no retention of its own.
 func (p *protector) unlessInVault(ctx context.Context, dir *walk.Entry, refusal error) error {
-	reply, err := p.bulk.Do(ctx, dir.Request(meta.OpUsage))
-	if err == nil && reply.Vault.Inode == 0 {
+	inVault, err := p.isInVault(ctx, dir)
+	if err == nil && !inVault {
 		return refusal
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,10 +28,10 @@ func TestARecursiveLockCoversAFileThatMovesToWhereItHasBeen(t *testing.T) {
 			last := must(s.MkdirAll(ctx, "/case/z", 0o755))
 			must(s.Mkdir(ctx, "/case/z/box", 0o755))
 			must(s.Create(ctx, "/case/z/box/evidence", 0o644, client.Content{}))
-			// Only a hold of rules 5, by another link, leaves the box free to move.
-			cell.Follow(meta.Rules5)
+			// A hold of rules 7 that breaks off has protected only one link, and leaves the box free to move.
+			cell.Follow(meta.Rules7)
 			must(s.Link(ctx, "/case/z/box/evidence", "/outside"))
-			must(s.Do(ctx, &meta.Request{Op: meta.OpHold, Path: "/outside", Name: "old"}))
+			cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpHold, Path: "/outside", Name: "old"}})
 			cell.Follow(meta.NewestRules)
 			cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
 				if calls[0].Op == meta.OpList && calls[0].At == last.Inode {
@@ -135,5 +136,47 @@ func TestARecursiveLockOfTheRootNoticesAFileThatDodgesItsPages(t *testing.T) {
 	})
 	if err := runLine(t, io.Discard, "hold -r c9 /"); !errors.Is(err, errUnsettled) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestALockOnADirectoryThatLeavesFilesFreeIsRefused(t *testing.T) {
+	for _, lock := range []string{"hold c9", "retain --until 2200-01-01"} {
+		_, c, s := startWithSession(t)
+		ctx := t.Context()
+		must(s.MkdirAll(ctx, "/empty/sub", 0o755))
+		must(s.MkdirAll(ctx, "/case/sub", 0o755))
+		must(s.Create(ctx, "/case/sub/deed", 0o644, client.Content{}))
+		must(s.Symlink(ctx, "case", "/link"))
+		before := must(c.Stat(ctx, "/case"))
+		for _, path := range []string{"/case", "/link", "/"} {
+			err := runLine(t, io.Discard, lock+" "+path)
+			if !errors.Is(err, meta.IsDirectory) || !strings.Contains(err.Error(), "/sub/deed; add -r") {
+				t.Errorf("%s %s gave %v", lock, path, err)
+			}
+		}
+		if must(c.Stat(ctx, "/case")).Version != before.Version {
+			t.Errorf("%s was refused, and changed the directory", lock)
+		}
+		must(0, runLine(t, io.Discard, lock+" /empty"))
+		must(0, runLine(t, io.Discard, lock+" --directory-only /case"))
+		expectAnchored(t, s, "/empty", "/case")
+		must(s.Chmod(ctx, "/case/sub/deed", 0o600))
+		must(0, runLine(t, io.Discard, lock+" /case/sub/deed /case/sub"))
+	}
+}
+
+func TestOnlyAHoldOnADirectoryCoversVaults(t *testing.T) {
+	_, _, s := startWithSession(t)
+	ctx := t.Context()
+	must(s.MkdirAll(ctx, "/above/v", 0o755))
+	must(s.MakeVault(ctx, "/above/v", meta.Compliance, time.Hour, time.Hour))
+	must(s.Mkdir(ctx, "/above/v/box", 0o755))
+	must(s.Create(ctx, "/above/v/box/deed", 0o644, client.Content{Size: 1}))
+	for path, cause := range map[string]string{"/above": "leave its files free", "/above/v": "no retention of their own", "/above/v/box": "no retention of their own"} {
+		must(0, runLine(t, io.Discard, "hold c9 "+path))
+		err := runLine(t, io.Discard, "retain --until 2200-01-01 "+path)
+		if err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("retaining %s gave %v", path, err)
+		}
 	}
 }

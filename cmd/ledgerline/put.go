@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/client/archive"
+	"ledgerline/meta"
 )
 
 func init() {
@@ -24,13 +25,17 @@ the command again resumes it. A tree replaces files that differ only if LOCAL en
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeCopy(1),
 	}
-	manifest := cmd.Flags().String("manifest", "", "deposit only files that match a `FILE` of sha256sum or its kin, or a bag's manifest; name any that it lacks or that are missing")
+	var manifests repeated
+	cmd.Flags().Var(&manifests, "manifest", "deposit only files that match a `FILE` of sha256sum or its kin, and name the others; or check a whole bag first, by its folder")
 	trustTimes, openStore := trustTimesFlag(cmd), storeFlag(cmd)
 	progressFlag(cmd)
 	root.AddCommand(writing(cmd, func(in *invocation) (err error) {
 		deposit := &archive.Deposit{Session: in.session, TrustTimes: *trustTimes}
-		if *manifest != "" {
-			deposit.Manifest, err = archive.ReadManifest(*manifest, in.args[0])
+		if len(manifests) > 1 {
+			return advised{fmt.Errorf("%w: give --manifest once; a bag's folder stands for all of its manifests", meta.Invalid)}
+		}
+		if len(manifests) == 1 {
+			deposit.Manifest, err = archive.ReadManifest(manifests[0], in.args[0])
 		}
 		if err == nil {
 			deposit.Store, err = openStore(in.ctx, in.Client)

@@ -28,8 +28,9 @@ An administrator with uid 0 can --override governance mode. Nobody can ever
 shorten compliance mode. --mode none clears a retention. To have a directory's
 new files locked as they arrive, see "ledgerline vault".
 
-A retention on a directory locks only the directory itself. With -r it is put on all
-that is beneath the directory now. A lock also keeps the directories above each of a
+A retention on a directory would lock only the directory itself, so one that has files
+is refused. With -r it is put on all that is beneath the directory now, and with
+--directory-only the files stay free. A lock also keeps the directories above each of a
 file's links from being renamed. --repeat sees to that again, for every retention and
 hold at and beneath a path, such as a directory that was moved with --override.
 A user may ask for at most 366 days, until "ledgerline quota longest-term" changes that.

@@ -1,14 +1,16 @@
-# A hold or a retention on a directory says what it leaves out, and -r covers it all.
+# A hold or a retention on a directory is refused if it would leave files free, and -r covers it all.
 ledgerline mkdir -p /case/sub /elsewhere
 ledgerline touch /case/{doc,spare,sub/note} /elsewhere/free
 ledgerline ln -s /elsewhere /case/away
 ledgerline ln /case/doc /case/sub/same
 future=(--until 2200-01-01T00:00:00Z)
 
-ledgerline hold c9 /case 2>&1 | grep -- 'not what is in it.* -r'
+fails --directory-only ledgerline hold c9 /case
+ledgerline hold --directory-only c9 /case
 ledgerline rm /case/spare
-ledgerline retain "${future[@]}" /case/sub 2>&1 | grep -- 'not what is in it.* -r'
-ledgerline retain --mode none --override /case/sub
+fails --directory-only ledgerline retain "${future[@]}" /case/sub
+ledgerline retain --directory-only "${future[@]}" /case/sub
+ledgerline retain --mode none --override /case/sub 2>&1 | grep -- 'not what is in it.* -r'
 
 ledgerline hold -r c9 /case
 for path in doc sub/note away; do fails RETAINED ledgerline rm --override /case/$path; done
