@@ -21,10 +21,14 @@ type Query struct {
 	Hold string
 	// holds are further names, from Conditions.
 	holds []string
+	// Part asks for a deposit in a vault that its writer has not finished.
+	Part bool
 	// MaxDepth, unless nil, is how many levels beneath the top are searched.
 	MaxDepth *int
 	// WithHolds asks for Match.Inherited, which costs a request for each directory outside vaults.
 	WithHolds bool
+	// WithParts asks for Match.IsPart, which costs one for each page, and for each file that a vault has yet to lock.
+	WithParts bool
 }
 
 // XattrTest asks for an extended attribute, with any value unless it gives one.
@@ -37,6 +41,7 @@ type XattrTest struct {
 type Match struct {
 	*walk.Entry
 	Inherited []client.InheritedHold
+	IsPart    bool
 }
 
 // finder is one run of Find.
@@ -47,8 +52,8 @@ type finder struct {
 
 // searched is the note on a directory, and on any other entry that matches or has failed.
 type searched struct {
-	matches bool
-	failure error
+	matches, isPart bool
+	failure         error
 
 	// The rest is about a directory's entries, and is set before they are listed.
 	inVault bool
@@ -81,11 +86,11 @@ func Find(ctx context.Context, c *client.Client, name string, query *Query, o Ob
 		case !note.matches:
 			return fail(ctx, o, e, unlessGone(note.failure))
 		case e == top:
-			return found(Match{e, aboveTop})
+			return found(Match{e, aboveTop, note.isPart})
 		}
-		return found(Match{e, e.Parent.Note.(*searched).holds})
+		return found(Match{e, e.Parent.Note.(*searched).holds, note.isPart})
 	}
-	f.examine(ctx, top, aboveTop)
+	f.examine(ctx, top, aboveTop, f.needsParts())
 	w := walk.Whole{Walker: walk.Walker{Bulk: f.bulk, Prepare: f.examinePage, Visit: visit}, Begin: visit, IsPassing: isPartial}
 	w.Leave = func(dir *walk.Entry, failure error) error { return fail(ctx, o, dir, unlessGone(failure)) }
 	w.Changed = w.Leave
@@ -99,6 +104,8 @@ func Find(ctx context.Context, c *client.Client, name string, query *Query, o Ob
 }
 
 func (f *finder) needsHolds() bool { return f.WithHolds || f.Held || f.Hold != "" || len(f.holds) > 0 }
+
+func (f *finder) needsParts() bool { return f.WithParts || f.Part }
 
 // learnHolds finds those that bind a directory's entries. A hold binds only what is in a vault, which no listing shows.
 func (f *finder) learnHolds(ctx context.Context, dir *walk.Entry) (err error) {
@@ -126,24 +133,30 @@ func (f *finder) learnHolds(ctx context.Context, dir *walk.Entry) (err error) {
 func (f *finder) examinePage(ctx context.Context, page *walk.Page) error {
 	inherited := page.Dir.Note.(*searched).holds
 	mayAsk := len(f.Xattrs) > 0 && slices.ContainsFunc(page.Entries, func(e *walk.Entry) bool { return int(e.Attr.Xattrs) > len(e.Attr.SmallXattrs) })
-	if mayAsk {
+	asksParts := f.needsParts() && mayHaveParts(ctx, f.bulk, page)
+	if mayAsk || asksParts {
 		return page.Each(func(e *walk.Entry) error {
-			f.examine(ctx, e, inherited)
+			f.examine(ctx, e, inherited, asksParts)
 			return nil
 		})
 	}
 	for _, e := range page.Entries {
-		f.examine(ctx, e, inherited)
+		f.examine(ctx, e, inherited, false)
 	}
 	return nil
 }
 
-func (f *finder) examine(ctx context.Context, e *walk.Entry, inherited []client.InheritedHold) {
+func (f *finder) examine(ctx context.Context, e *walk.Entry, inherited []client.InheritedHold, asksPart bool) {
 	e.Skip = f.MaxDepth != nil && e.Depth >= *f.MaxDepth
 	matches, err := f.matches(ctx, e, inherited)
+	isPart := false
+	if matches && asksPart {
+		isPart, err = IsPart(ctx, f.bulk, e)
+	}
+	matches = matches && err == nil && (isPart || !f.Part)
 	e.LeavesPathFree = !matches
 	if matches || err != nil || e.IsDir() {
-		e.Note = &searched{matches: matches, failure: err}
+		e.Note = &searched{matches: matches, isPart: isPart, failure: err}
 	}
 }
 

@@ -89,6 +89,7 @@ func Get(ctx context.Context, r *Retrieval, remote, local string, o Observer) (T
 	g := &getter{Retrieval: r, bulk: r.Client.Bulk(), isRoot: os.Geteuid() == 0, large: make(chan struct{}, largeAtOnce), links: linkedFiles{}}
 	g.o = noting{o, &g.replacing.hasFailed}
 	g.replacing.learn(remote, top)
+	top.Note = mayBeInVault{}
 	err = g.openAbove(top, local)
 	if err != nil {
 		return Totals{}, walk.About(local, err)
@@ -96,7 +97,7 @@ func Get(ctx context.Context, r *Retrieval, remote, local string, o Observer) (T
 	defer g.above.file.Close()
 	g.tasks, g.ctx = errgroup.WithContext(ctx)
 	g.tasks.SetLimit(atOnce(getsAtOnce))
-	w := walk.Whole{Walker: walk.Walker{Bulk: g.bulk, Flags: meta.WithXattrs, Prepare: g.skipOwnCopy, Visit: g.visit, Leave: g.leave}, IsPassing: isPartial, Overwrites: true}
+	w := walk.Whole{Walker: walk.Walker{Bulk: g.bulk, Flags: meta.WithXattrs, Prepare: g.prepare, Visit: g.visit, Leave: g.leave}, IsPassing: isPartial, Overwrites: true}
 	w.Begin = func(top *walk.Entry) error {
 		g.above.entries.Wait() // the pass before has then finished every directory
 		return g.visit(top)
@@ -158,6 +159,18 @@ func (g *getter) nameOf(e *walk.Entry) (string, error) {
 	return e.Name, nil
 }
 
+// mayBeInVault is the note on an entry that must be shown to be no part.
+type mayBeInVault struct{}
+
+func (g *getter) prepare(ctx context.Context, page *walk.Page) error {
+	if mayHaveParts(ctx, g.bulk, page) {
+		for _, e := range page.Entries {
+			e.Note = mayBeInVault{}
+		}
+	}
+	return g.skipOwnCopy(ctx, page)
+}
+
 func (g *getter) visit(e *walk.Entry) error {
 	if e.Skip {
 		return fail(g.ctx, g.o, e, errOwnCopy)
@@ -186,7 +199,7 @@ func (g *getter) visit(e *walk.Entry) error {
 		if first != nil && !isFirst {
 			return fail(g.ctx, g.o, e, g.getLink(e, in, name, first))
 		}
-		result, err := g.getOne(e, in, name)
+		result, err := g.getWhole(e, in, name)
 		if isFirst {
 			result.original = e.Attr
 			first.settle(result)

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync"
@@ -13,7 +14,12 @@ import (
 	"ledgerline/meta"
 )
 
-var errMayBeOpen = errors.New("it may be open for writing; end the first argument with a slash to replace it")
+var (
+	errMayBeOpen = errors.New("it may be open for writing; end the first argument with a slash to replace it")
+
+	errPartLeftOut = fmt.Errorf("%w; to have what was saved of it, get it alone to a new name", ErrPart)
+	errPartCopied  = fmt.Errorf("%w; the copy has what was saved of it", ErrPart)
+)
 
 // examiner judges what has an entry's name. It fails if that must stay, and otherwise reports whether it does as the copy.
 type examiner func(found *meta.Attr) (isCopy bool, err error)
@@ -109,6 +115,39 @@ func (g *getter) kept(found *meta.Attr, failure error) (outcome, error) {
 	}
 	g.unchanged.Add(1)
 	return outcome{made: found}, nil
+}
+
+// getWhole is getOne, but for a part of a deposit. Its copy would pass for the whole file, and might replace that.
+// It is copied only if the user has named it and the target is free, and is a failure even then.
+func (g *getter) getWhole(e *walk.Entry, in *target, name string) (outcome, error) {
+	err := g.checkWhole(e)
+	switch {
+	case err == nil:
+		return g.getOne(e, in, name)
+	case e.Parent != nil && errors.Is(err, meta.NotFound): // it has been removed since it was listed
+		return outcome{}, nil
+	case !errors.Is(err, ErrPart):
+		return outcome{}, err
+	}
+	found, err := g.lookUp(in, name)
+	if err != nil || found != nil || e.Parent != nil {
+		return outcome{}, cmp.Or(err, errPartLeftOut)
+	}
+	e.Note = nil
+	result, err := g.getOne(e, in, name)
+	return result, cmp.Or(err, errPartCopied)
+}
+
+// checkWhole fails with ErrPart, or leaves the entry with contents that are whole.
+func (g *getter) checkWhole(e *walk.Entry) error {
+	if e.Note != (mayBeInVault{}) {
+		return nil
+	}
+	d, err := refreshPart(g.ctx, g.bulk, e)
+	if d.isPart {
+		return cmp.Or(err, ErrPart)
+	}
+	return err
 }
 
 // getOne copies anything but a directory.
@@ -307,7 +346,7 @@ func (g *getter) fetch(e *walk.Entry, d *draft) error {
 	tried := false
 	err = readCurrent(g.ctx, g.bulk, e, func() error {
 		if tried {
-			err := file.Truncate(0)
+			err := cmp.Or(g.checkWhole(e), file.Truncate(0))
 			if err != nil {
 				return err
 			}

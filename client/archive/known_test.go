@@ -4,7 +4,6 @@ package archive
 
 import (
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -12,26 +11,6 @@ import (
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
-
-func TestAKillAfterAFailedRenameLocksNoPartialFile(t *testing.T) {
-	r := newRig(t)
-	r.shell("echo deed > f")
-	r.makeVault(settlingTime)
-	victim, session := r.client, r.session.ID()
-	kill := sync.OnceFunc(func() {
-		r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpCreate, Path: "/vault/f"}})
-		go victim.Close()
-	})
-	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-		if renames(calls) {
-			kill()
-			return gatewaytest.Unanswered
-		}
-		return gatewaytest.Answered
-	})
-	_, _ = Put(t.Context(), &Deposit{Session: r.session, Store: r.store}, r.local("f"), "/vault/f", r) // it is killed
-	r.expectNoLockedPartial(session)
-}
 
 func TestAUsersFalseLocatorCountsAsNoLoss(t *testing.T) {
 	r := newRig(t)

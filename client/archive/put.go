@@ -60,6 +60,8 @@ type putter struct {
 	topInode   uint64
 	// storeFolder is the local one that the store fills, or nil.
 	storeFolder *meta.Attr
+	// switched has the cells that are known to follow rules 8.
+	switched sync.Map
 	// turns are taken, by inode, to replace the names of one file. Each changes the version that guards the next.
 	turns [61]sync.Mutex
 	// isMeant reports whether a user who asks for replacing can have meant what was found.
@@ -133,7 +135,10 @@ type placing struct {
 	partial string
 	// found is what had its name there, or nil.
 	found *meta.Attr
-	// seal is nil unless its copy waits for that write, to be locked by a vault.
+	// saysWhole is set if its copy is a part until it gets its name, and must then have this content.
+	saysWhole bool
+	content   client.Content
+	// seal is nil unless, under rules 7, its copy waits for that write, to be locked by a vault.
 	seal *meta.Request
 }
 
@@ -205,11 +210,8 @@ func (p *putter) locateTop(ctx context.Context, top *placing, remote string) (er
 }
 
 func (p *putter) isVault(ctx context.Context, dir *meta.Attr) (bool, error) {
-	if dir.Inode == meta.Root {
-		return false, nil
-	}
-	usage, err := p.bulk.Do(ctx, &meta.Request{Op: meta.OpUsage, At: dir.Inode})
-	return err == nil && usage.Vault.Inode != 0, err
+	d, err := depositOf(ctx, p.bulk, &walk.Entry{Attr: *dir})
+	return d.vault.Inode != 0, err
 }
 
 // start runs a task for an entry once its directory is ready, unless that has failed.

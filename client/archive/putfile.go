@@ -59,7 +59,7 @@ func (p *putter) putOther(e *placing, found *meta.Attr) (_ *meta.Attr, err error
 		return nil, err
 	}
 	if found != nil && isAlike(found, &e.Attr) {
-		kept, err := p.keep(e, found, xattrs)
+		kept, err := p.keepOther(e, found, xattrs)
 		if kept != nil || err != nil {
 			return kept, err
 		}
@@ -67,6 +67,17 @@ func (p *putter) putOther(e *placing, found *meta.Attr) (_ *meta.Attr, err error
 		return nil, p.replacing.refuse()
 	}
 	return p.makeOther(e, found, xattrs)
+}
+
+// keepOther is keep for such an entry. Only a rename can call one whole, so a part is made anew.
+func (p *putter) keepOther(e *placing, found *meta.Attr, xattrs []meta.Xattr) (*meta.Attr, error) {
+	if e.in.inVault {
+		isPart, err := IsPart(p.ctx, p.bulk, e.entryOf(found))
+		if err != nil || isPart {
+			return nil, err
+		}
+	}
+	return p.keep(e, found, xattrs)
 }
 
 // readOther returns the extended attributes of such an entry, if it is still the one that the walk met.
@@ -84,12 +95,17 @@ func (p *putter) readOther(e *placing) ([]meta.Xattr, error) {
 }
 
 func (p *putter) makeOther(e *placing, replaced *meta.Attr, xattrs []meta.Xattr) (made *meta.Attr, err error) {
+	err = p.learnRules(e)
+	if err != nil {
+		return nil, err
+	}
 	create := e.request(meta.OpMknod, "")
 	create.Type, create.Mode, create.Device = e.Attr.Type, 0o600, e.Attr.Device
 	if e.Attr.Type == meta.TypeSymlink {
 		create = e.request(meta.OpSymlink, "")
 		create.Value = e.Attr.Text
 	}
+	create.Flags |= e.asPart()
 	if e.in.inVault && replaced == nil {
 		made, err = p.makeAndName(e, create, xattrs)
 	} else {
@@ -242,7 +258,7 @@ func (p *putter) putFile(e *placing, found *meta.Attr) (*meta.Attr, error) {
 	}
 	made, err := p.depositWhole(s, found)
 	if s.onlyToSettle && errors.Is(err, meta.Retained) { // it was locked meanwhile
-		return p.keep(e, found, s.xattrs)
+		return p.keepAndSeal(s, found)
 	}
 	if err == nil {
 		p.copied.Add(1)
@@ -282,15 +298,23 @@ func (p *putter) examine(s *source, found *meta.Attr) (kept *meta.Attr, err erro
 	case p.mayFill(s.placing, found):
 		s.fillsEmpty = true
 	default:
+		isBeginning, err := p.isBeginningOf(s, found)
+		if err != nil || isBeginning {
+			return nil, err
+		}
 		return nil, p.replacing.refuse()
 	}
 	return nil, nil
 }
 
 func (p *putter) depositWhole(s *source, replaced *meta.Attr) (*meta.Attr, error) {
+	err := p.learnRules(s.placing)
+	if err != nil {
+		return nil, err
+	}
 	made, err := p.deposit(s, replaced, s.in.inVault && replaced == nil)
 	if errors.Is(err, errParted) {
-		return p.deposit(s, nil, false)
+		return p.deposit(s, replaced, false)
 	}
 	return made, err
 }
@@ -359,13 +383,13 @@ func (s *source) checkUnchanged() error {
 	return err
 }
 
-// deposit makes a file under its partial name, and gives it its own once it is whole. Until then the file is empty and open for
-// writing, so a vault does not lock it, even if the session ends. It would lock a file that had its contents and not yet its
-// name. So in a vault those two writes leave together, unless they replace a file, which must stay if the first fails.
+// deposit makes a file under its partial name, and gives it its own once it is whole. Until it has contents it is empty and open for
+// writing, so a vault does not lock it, even if the session ends. Under rules 7 it would lock a file that had its contents and not yet its
+// name. So there those two writes leave together, unless they replace a file, which must stay if the first fails.
 // Then the contents are saved as a part.
 func (p *putter) deposit(s *source, replaced *meta.Attr, together bool) (*meta.Attr, error) {
 	create := s.request(meta.OpCreate, "")
-	create.Flags |= meta.AndOpen
+	create.Flags |= meta.AndOpen | s.asPart()
 	create.Mode, create.Access = unfinishedFile, meta.Write
 	created, err := p.makePartial(s.placing, create, &create.Path)
 	if err != nil {
@@ -401,6 +425,8 @@ func (p *putter) fill(s *source, created *meta.Reply, replaced *meta.Attr, toget
 	save.Set |= meta.SetContent
 	save.Size, save.Digest, save.Value = content.Size, content.Digest, content.Locator
 	switch {
+	case s.saysWhole:
+		return p.saveWhole(s.placing, save, file.Inode, replaced)
 	case together:
 		file, err = p.saveAndName(s.placing, save, file.Inode)
 	case s.in.inVault:

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +23,8 @@ const (
 	// tidyTime is how long a run that has been stopped takes to remove its partial files.
 	tidyTime        = 2 * time.Second
 	maxPartialNames = 8
+	// stemDigits is how much of a partial name that is drawn at random still tells whose it is.
+	stemDigits = 12
 
 	// These modes keep what is unfinished private. The sticky bit means nothing in them, and so tells a later run whose it is.
 	unfinishedFile      = unix.S_ISVTX | 0o600
@@ -29,7 +32,7 @@ const (
 )
 
 var (
-	// errParted says that a file got its name without its contents, and has been removed again.
+	// errParted says that a file could not be given its contents and its name in one step, and is to be made again.
 	errParted    = errors.New("its contents and its name were not set together")
 	errLeftEmpty = errors.New("an empty file is left under its name")
 
@@ -105,6 +108,10 @@ func renameOf(e *placing, inode uint64) *meta.Request {
 	rename := e.request(meta.OpRename, e.partial)
 	rename.ToAt, rename.ToPath, rename.IfInode = rename.At, e.name, inode
 	rename.Flags |= meta.NoReplace
+	if e.saysWhole {
+		rename.Flags |= meta.Whole
+		rename.Size, rename.Digest = e.content.Size, e.content.Digest
+	}
 	return rename
 }
 
@@ -219,7 +226,7 @@ func (p *putter) removeAndRename(e *placing, inode uint64, old *meta.Attr, guard
 	return nil
 }
 
-// saveAndName gives a file its contents and a free name in one frame, since a vault would lock it between the two.
+// saveAndName is for rules 7. It gives a file its contents and a free name in one frame, since a vault would lock it between the two.
 // The rename takes effect even if the save fails.
 func (p *putter) saveAndName(e *placing, save *meta.Request, inode uint64) (*meta.Attr, error) {
 	outcomes := p.bulk.DoPair(p.ctx, save, renameOf(e, inode))
@@ -240,10 +247,15 @@ func (p *putter) saveAndName(e *placing, save *meta.Request, inode uint64) (*met
 	return nil, saved.Err
 }
 
-// makeAndName is saveAndName for an entry without contents, which no handle keeps a vault from locking. Its making is in
-// the frame too. No guard can name an inode that is yet to be made, so its partial name is one that nothing else can have.
+// makeAndName makes an entry without contents, finishes it and gives it a free name in one frame, since a hold would freeze it in between,
+// and under rules 7 the vault too. No guard can name an inode that is yet to be made, so its partial name is one that nothing else can have.
 func (p *putter) makeAndName(e *placing, create *meta.Request, xattrs []meta.Xattr) (*meta.Attr, error) {
-	e.partial = partialName(rand.Text())
+	stem := partialName(e.name)[:len(PartialPrefix)+stemDigits]
+	err := p.removeLeftovers(e, stem)
+	if err != nil {
+		return nil, err
+	}
+	e.partial = stem + partialName(rand.Text())[len(stem):]
 	create.Path = e.partial
 	user := p.bulk.Client().User()
 	expected := &meta.Attr{UID: user.UID, GID: user.GID}
@@ -260,7 +272,6 @@ func (p *putter) makeAndName(e *placing, create *meta.Request, xattrs []meta.Xat
 		return nil, made.Err
 	}
 	entry, ctx := &made.Reply.Attr, context.WithoutCancel(p.ctx)
-	var err error
 	if slices.ContainsFunc(outcomes[:len(outcomes)-1], func(o client.Outcome) bool { return o.Err != nil }) {
 		_, err = p.apply(ctx, entry, p.attributeWrites(e, entry, xattrs))
 	}
@@ -271,4 +282,27 @@ func (p *putter) makeAndName(e *placing, create *meta.Request, xattrs []meta.Xat
 	}
 	p.tidy(e, made.Reply, err)
 	return entry, err
+}
+
+// removeLeftovers removes the partial entries of killed runs whose names begin with a stem, unless they have been locked.
+func (p *putter) removeLeftovers(e *placing, stem string) error {
+	if e.in.isNew {
+		return nil
+	}
+	reply, err := p.bulk.Do(p.ctx, &meta.Request{Op: meta.OpList, At: e.in.attr.Inode, Name: stem, Limit: maxPartialNames, Flags: e.Weight()})
+	if errors.Is(err, meta.AccessDenied) { // a depositor need not be able to list the directory
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	for name, attr := range reply.Page.All() {
+		if strings.HasPrefix(name, stem) && partialPattern.MatchString(name) {
+			err = p.unlink(p.ctx, e, name, attr.Inode)
+		}
+		if client.IsOutage(err) {
+			return err
+		}
+	}
+	return nil
 }

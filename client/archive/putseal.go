@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -22,7 +21,7 @@ func sealOf(e *placing, file *meta.Attr) *meta.Request {
 	return seal
 }
 
-// saveAsPart saves and closes a partial file, and leaves its seal to the rename. The mtime
+// saveAsPart is for rules 7. It saves and closes a partial file, and leaves its seal to the rename. The mtime
 // waits for the seal too, so that a later run can tell if that has not come. So does a read-only mode, which would refuse the seal.
 func (p *putter) saveAsPart(e *placing, saveAndClose *meta.Request) (*meta.Attr, error) {
 	save := *saveAndClose
@@ -68,14 +67,14 @@ func (p *putter) finishSeal(e *placing, saved *meta.Attr) error {
 	return nil
 }
 
-// keepFile is keep for a regular file, which a deposit that broke off may have left whole, but marked. A seal starts the settling time anew, so frequent
-// runs must not seal every file that has yet to settle. They seal one that shows the mark, or is changed anyway, or is overdue.
+// keepFile is keep for a regular file, which a deposit that broke off may have left with all its contents, but as a part. A seal starts the settling
+// time anew, so frequent runs must not seal every file that has yet to settle. They seal one that is a part, or is changed anyway, or is overdue.
 func (p *putter) keepFile(s *source, found *meta.Attr) (*meta.Attr, error) {
 	e := s.placing
-	if !e.in.inVault || found.RetainMode != 0 || isLocked(found) {
+	if !e.in.inVault || !mayBePart(found) {
 		return p.keep(e, found, s.xattrs)
 	}
-	usage, err := p.bulk.Do(p.ctx, &meta.Request{Op: meta.OpUsage, At: found.Inode, HintAt: e.in.attr.Inode, HintName: e.name, Flags: e.Weight()})
+	d, err := depositOf(p.ctx, p.bulk, e.entryOf(found))
 	if err != nil {
 		return nil, err
 	}
@@ -83,12 +82,11 @@ func (p *putter) keepFile(s *source, found *meta.Attr) (*meta.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
-	vault, isMarked := usage.Vault, usage.More
-	if !isMarked && len(changes) == 0 && time.Since(time.Unix(0, found.Ctime)).Milliseconds() < int64(vault.SettleMillis) {
+	if !d.isPart && len(changes) == 0 && !d.isOverdue(found) {
 		return p.keep(e, found, s.xattrs)
 	}
 	// The end of a dead writer's session would mark a file without a digest again. A vault with no mode may have locked it unseen.
-	if found.Digest == (meta.Digest{}) && vault.Mode != 0 && p.owns(found) {
+	if found.Digest == (meta.Digest{}) && d.vault.Mode != 0 && p.owns(found) {
 		s.onlyToSettle = true
 		return nil, nil
 	}
@@ -106,9 +104,18 @@ func (p *putter) keepAndSeal(s *source, found *meta.Attr) (*meta.Attr, error) {
 		sealed, err = p.sealReadOnly(e, kept)
 	}
 	if errors.Is(err, meta.Retained) {
-		return kept, nil
+		return kept, p.checkLockedWhole(e, kept)
 	}
 	return sealed, err
+}
+
+// checkLockedWhole is for a file that refuses a change. If that is a part, only a hold above it has frozen it, and it will not settle.
+func (p *putter) checkLockedWhole(e *placing, file *meta.Attr) error {
+	isPart, err := IsPart(p.ctx, p.bulk, e.entryOf(file))
+	if isPart {
+		return fmt.Errorf("%w: its copy has all its contents, but a directory's hold keeps that from being finished; run the command again once the hold is lifted", meta.Retained)
+	}
+	return err
 }
 
 // sealReadOnly goes through a handle, which the owner can have whatever the mode.

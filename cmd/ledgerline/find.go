@@ -27,12 +27,13 @@ A condition may be given several times. Symlinks are not followed.`,
 		flags.Var(&texts[i], condition.Name, condition.Help)
 	}
 	held := flags.Bool("held", false, "it is under any legal hold, its own or one that it inherits in a vault")
+	part := flags.Bool("part", false, "it is only a part of a deposit in a vault, which is under way or broke off")
 	maxDepth := flags.Uint16("max-depth", 0, "go at most so many `LEVELS` beneath each path")
 	asCSV := flags.Bool("csv", false, "print an inventory")
 	print0 := flags.BoolP("print0", "0", false, "end each path with NUL, and not with a new line")
 	progressFlag(cmd)
 	root.AddCommand(reading(cmd, func(in *invocation) error {
-		query := &archive.Query{Held: *held, WithHolds: *asCSV || in.out.json}
+		query := &archive.Query{Held: *held, Part: *part, WithHolds: *asCSV || in.out.json, WithParts: in.out.json}
 		if flags.Changed("max-depth") {
 			query.MaxDepth = new(int(*maxDepth))
 		}
@@ -61,7 +62,7 @@ func showMatch(out *printer, m archive.Match, print0 bool) (err error) {
 	switch {
 	case out.json:
 		f := fileOf(m.Path(), &m.Attr)
-		f.InheritedHolds = m.Inherited
+		f.InheritedHolds, f.Part = m.Inherited, m.IsPart
 		return out.record(f, "")
 	case print0:
 		_, err = out.WriteString(m.Path() + "\x00")

@@ -78,6 +78,7 @@ type fileRecord struct {
 	DefaultMode    string    `json:"default_mode,omitempty"`
 	DefaultPeriodS uint64    `json:"default_period_s,omitempty"`
 	Holds          []string  `json:"holds,omitempty"`
+	Part           bool      `json:"part,omitempty"`
 	Watched        bool      `json:"watched,omitempty"`
 	// InheritedHolds come only with stat and find.
 	InheritedHolds []client.InheritedHold `json:"inherited_holds,omitempty"`

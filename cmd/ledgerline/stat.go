@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/client/archive"
+	"ledgerline/client/walk"
 	"ledgerline/meta"
 )
 
@@ -28,6 +30,9 @@ func init() {
 			}
 			f := fileOf(path, attr)
 			f.InheritedHolds, err = in.InheritedHolds(in.ctx, attr)
+			if err == nil {
+				f.Part, err = archive.IsPart(in.ctx, in.Bulk(), &walk.Entry{Attr: *attr, Depth: meta.MaxSteps})
+			}
 			if err != nil {
 				return err
 			}
@@ -68,6 +73,7 @@ func describeFile(f fileRecord, a *meta.Attr) string {
 	}
 	unsettled := a.Type != meta.TypeDirectory && f.RetainMode == ""
 	add(unsettled && len(f.InheritedHolds) > 0, "", "a directory's hold covers a later or empty deposit once that has settled")
+	add(f.Part, "part", "yes: its deposit is under way or broke off, so the vault does not lock it")
 	add(f.Watched, "watched", "yes")
 	return strings.Join(lines, "\n")
 }

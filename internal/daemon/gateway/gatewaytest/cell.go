@@ -298,6 +298,9 @@ func (c *Cell) Skip(d time.Duration) {
 // Interpose runs a write just before the bundle whose fate is being decided. Only the function given to Decide may call it.
 func (c *Cell) Interpose(write meta.Call) { c.apply([]meta.Call{write}) }
 
+// InterposeSwitch is Follow for the function given to Decide. The bundle whose fate is being decided has the new rules.
+func (c *Cell) InterposeSwitch(rules meta.Rules) { c.rules = rules }
+
 // Plant runs a write that passes no gateway. It is for any caller but the function given to Decide.
 func (c *Cell) Plant(write meta.Call) {
 	c.mu.Lock()

@@ -1,0 +1,233 @@
+package archive
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+// noWrite takes the place of a write that never reaches the cell.
+var noWrite = meta.Call{Request: meta.Request{Op: meta.OpReadlink}}
+
+// atEachWrite shows the writes of the rig's session to act, with their numbers from 0, and counts them.
+func (r *rig) atEachWrite(act func(number int, write *meta.Call)) *atomic.Int64 {
+	count, session := new(atomic.Int64), r.session.ID()
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		for i := range calls {
+			if calls[i].Session == session && calls[i].Op.NeedsID() {
+				act(int(count.Add(1))-1, &calls[i])
+			}
+		}
+		return gatewaytest.Answered
+	})
+	return count
+}
+
+// settle ends the rig's session, as the death of its process would, and lets the settling time of a minute pass.
+func (r *rig) settle() {
+	session := r.session.ID()
+	r.cell.Decide(nil)
+	r.become(gatewaytest.Admin)
+	must(r.client.Do(r.Context(), &meta.Request{Op: meta.OpCloseSession, Session: session}))
+	must(r.client.Stat(r.Context(), "/vault")) // the round of this read purges the session's handles
+	r.cell.Skip(2 * time.Minute)
+}
+
+func (r *rig) locked(top string) []string { return r.find(top, Query{}, "retention", "any") }
+
+// originals make the local entry f.
+var originals = map[string]string{
+	"a file":        "echo deed > f; chmod 440 f",
+	"an empty file": ": > f; chmod 440 f",
+	"a symlink":     "ln -s deed f",
+	"a FIFO":        "mkfifo f",
+}
+
+// expectWhole demands that a folder of the vault has only a locked and faithful copy of f.
+func (r *rig) expectWhole(dir string) {
+	r.Helper()
+	r.equal("the entries", r.find(dir, Query{}), []string{dir, dir + "/f"})
+	r.equal("the locked ones", r.locked(dir), []string{dir + "/f"})
+	r.expectFaithful(dir)
+}
+
+func (r *rig) expectFaithful(dir string) {
+	r.Helper()
+	r.get(dir+"/f", "back"+dir)
+	const describe = "find %s -printf '%%y %%m %%s %%T@ %%l\n' -type f -exec cat {} +"
+	r.equal(dir, r.shell(fmt.Sprintf(describe, "back"+dir)), r.shell(fmt.Sprintf(describe, "f")))
+	r.shell("rm -r back")
+	r.failed(nil)
+}
+
+func TestAPutThatIsKilledAtAnyWriteLocksNothingUnfinished(t *testing.T) {
+	for name, script := range originals {
+		for _, replaces := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", replacing ", replaces), func(t *testing.T) {
+				r := newRig(t)
+				r.shell(script + "; touch -h -d @1000 f")
+				r.makeVault(time.Minute)
+				for lives, isKilled := 0, true; isKilled; lives++ {
+					dir := fmt.Sprint("/vault/", lives)
+					must(r.session.Mkdir(t.Context(), dir, 0o755))
+					if replaces {
+						r.leavePart(dir+"/f", "draft\n")
+					}
+					writes := r.atEachWrite(func(number int, write *meta.Call) {
+						if number >= lives {
+							*write = noWrite
+						}
+					})
+					r.put("f", dir+"/f")
+					clear(r.failures)
+					isKilled = int(writes.Load()) > lives
+					r.settle()
+					if r.locked(dir) != nil {
+						r.expectWhole(dir)
+					}
+					r.put("f", dir+"/f")
+					r.settle()
+					r.expectWhole(dir)
+				}
+			})
+		}
+	}
+}
+
+func TestAKillAfterAFailedRenameLocksNoPartialFile(t *testing.T) {
+	for name, script := range originals {
+		r := newRig(t)
+		r.shell(script)
+		r.makeVault(time.Minute)
+		isDead := false
+		r.atEachWrite(func(_ int, write *meta.Call) {
+			if isDead {
+				*write = noWrite
+			}
+			if write.Op == meta.OpRename {
+				isDead = true
+				r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpCreate, Path: "/vault/f"}})
+			}
+		})
+		r.put("f", "/vault/f")
+		r.failed(map[string]error{"f": meta.Invalid})
+		r.settle()
+		r.equal(name, len(r.find("/vault", Query{Part: true}, "name", PartialPrefix+"*")), 1)
+		r.equal(name, r.find("/vault", Query{}, "name", PartialPrefix+"*", "retention", "any"), []string(nil))
+	}
+}
+
+func TestASaveThatFailsNamesNoFile(t *testing.T) {
+	for _, script := range []string{"echo deed > f", ": > f"} {
+		r := newRig(t)
+		r.shell(script)
+		r.makeVault(time.Minute)
+		r.atEachWrite(func(_ int, write *meta.Call) {
+			if write.Set&meta.SetContent != 0 || write.Op == meta.OpUnlink {
+				*write = noWrite
+			}
+		})
+		r.put("f", "/vault/f")
+		r.failed(map[string]error{"f": meta.Invalid})
+		r.equal(script, r.find("/vault", Query{}, "name", "f"), []string(nil))
+	}
+}
+
+func TestAPutAcrossASwitchOfRulesEndsWholeAndLocked(t *testing.T) {
+	for name, script := range originals {
+		t.Run(name, func(t *testing.T) {
+			for early, hasSwitched := 0, true; hasSwitched; early++ {
+				r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules7))
+				r.shell(script + "; touch -h -d @1000 f")
+				r.makeVault(time.Minute)
+				must(r.session.MkdirAll(t.Context(), "/vault/old", 0o755))
+				r.leavePart("/vault/old/f", "draft\n")
+				writes := r.atEachWrite(func(number int, _ *meta.Call) {
+					if number == early {
+						r.cell.InterposeSwitch(meta.Rules8)
+					}
+				})
+				r.put("f", "/vault/old/f")
+				r.put("f", "/vault/new/f")
+				hasSwitched = int(writes.Load()) > early
+				r.settle()
+				r.expectWhole("/vault/old")
+				r.expectWhole("/vault/new")
+			}
+		})
+	}
+}
+
+func TestARepeatedPutFinishesPartsThatItsOriginalsComplete(t *testing.T) {
+	r := newRig(t)
+	r.shell("mkdir t; cd t; echo deed | tee all begun gaps empty open other > whole; ln -s deed link")
+	r.makeVault(time.Minute)
+	for name, text := range map[string]string{"all": "deed\n", "begun": "de", "gaps": "d\x00\x00d", "empty": "", "open": "de", "other": "map"} {
+		r.leavePart("/vault/"+name, text)
+	}
+	r.send(meta.Request{Op: meta.OpOpen, Path: "/vault/open", Access: meta.Write})
+	r.send(meta.Request{Op: meta.OpSymlink, Flags: meta.Abandon, Path: "/vault/link", Value: "deed"})
+	r.shell("printf de > short")
+	r.put("short", "/vault/whole")
+	r.put("t", "/vault")
+	r.failed(map[string]error{"t/open": errBeingWritten, "t/other": ErrTaken, "t/whole": ErrTaken})
+	r.settle()
+	r.equal("the parts", r.find("/vault", Query{Part: true}), []string{"/vault/open", "/vault/other"})
+	r.equal("the locked ones", r.locked("/vault"), []string{"/vault/all", "/vault/begun", "/vault/empty", "/vault/gaps", "/vault/link", "/vault/whole"})
+	for _, name := range []string{"all", "begun", "empty", "gaps"} {
+		r.equal(name, r.text("/vault/"+name), "deed\n")
+	}
+}
+
+func TestPutNamesAPartThatAHoldKeepsFromBeingFinished(t *testing.T) {
+	r := newRig(t)
+	r.shell("umask 022; echo deed > f")
+	r.makeVault(time.Minute)
+	must(0, os.Chtimes(r.local("f"), time.Time{}, time.Unix(0, r.leavePart("/vault/f", "deed\n").Mtime)))
+	must(r.session.Hold(t.Context(), "/vault", "case"))
+	r.put("f", "/vault/f")
+	r.failed(map[string]error{"f": meta.Retained})
+}
+
+func TestGetPassesNoPartOffAsWhole(t *testing.T) {
+	r := newRig(t)
+	r.shell("mkdir t; echo deed | tee t/half > t/whole")
+	r.makeVault(time.Minute)
+	r.put("t/whole", "/vault/t/whole")
+	r.leavePart("/vault/t/half", "de")
+	r.get("/vault", "back")
+	r.failed(map[string]error{"/vault/t/half": ErrPart})
+	r.equal("the copy", strings.Fields(r.shell("ls back/t")), []string{"whole"})
+	for remote, local := range map[string]string{"/vault/t/": "t", "/vault/t/half": "t/half"} {
+		r.get(remote, local)
+		r.failed(map[string]error{"/vault/t/half": errPartLeftOut})
+		r.equal("the original", r.shell("cat t/half"), "deed\n")
+	}
+	r.get("/vault/t/half", "saved")
+	r.failed(map[string]error{"/vault/t/half": errPartCopied})
+	r.equal("what was saved", r.shell("cat saved"), "de")
+}
+
+func TestGetFetchesAllOfAPartThatIsFinishedAfterItsListing(t *testing.T) {
+	r := newRig(t)
+	r.makeVault(time.Minute)
+	part := r.leavePart("/vault/f", "de")
+	rest := must(r.store.Put(t.Context(), part, strings.NewReader("deed"), 4))
+	finish := meta.Request{Op: meta.OpSetAttr, Path: "/vault/f", Set: meta.SetContent, Size: rest.Size, Digest: rest.Digest, Value: rest.Locator}
+	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Op == meta.OpUsage && c.At == part.Inode }) {
+			r.cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: finish})
+		}
+		return gatewaytest.Answered
+	})
+	r.get("/vault", "back")
+	r.failed(nil)
+	r.equal("the copy", r.shell("cat back/f"), "deed")
+}
