@@ -2,7 +2,6 @@ package archive
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 

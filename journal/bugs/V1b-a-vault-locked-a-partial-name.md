@@ -27,12 +27,12 @@ Two more writes for each replacement in a vault.
 
 ## What remains
 
-For a new name, a rename that fails beside its save, and a kill before that is put right. A replaced symlink, FIFO or device, which cannot be marked. One write that saves and renames would end both.
+For a new name, a rename that fails beside its save, and a kill before that is put right. A replaced symlink, FIFO or device, which cannot be marked. Rules 8 end both: see [put says whole](../put-says-whole.md). They remain while a cell follows rules 7.
 
 ## Test
 
 `TestAKillDuringAReplacementLocksNoPartialFile`. It used to demand that no partial file has contents, as a stand-in for being locked. It now waits out the settling time, and looks at the lock.
-The known test `TestAKillAfterAFailedRenameLocksNoPartialFile` shows the rest.
+`TestAKillAfterAFailedRenameLocksNoPartialFile` and `TestAPutThatIsKilledAtAnyWriteLocksNothingUnfinished` check the rest under rules 8.
 
 ## Attacked
 
