@@ -16,7 +16,7 @@ a vault locked a partial name ([V1b](bugs/V1b-a-vault-locked-a-partial-name.md))
 **Why there is still a frame.** The plain design sends each write alone, and is safe against any kill. But a hold on a directory freezes a part like any file, so one that came before the rename would bring
 [V1a](bugs/V1a-a-hold-locked-a-partial-name.md) back. The rename's guard makes the frame safe: it fails if the save did.
 
-**Why an empty file is not in it.** Its size and digest are those of a file that was never saved. The first trial would have named it, and had it locked, with the partial file's mode. No hold freezes an empty file.
+**Why an empty file is not in it.** Its size and digest are those of a file that was never saved. A prototype would have named it, and had it locked, with the partial file's mode. No hold freezes an empty file.
 
 **Why a replacement is not.** The store must confirm the new contents before the old file loses its name.
 
