@@ -22,6 +22,8 @@ func (r *request) open() meta.Code {
 		return meta.IsDirectory
 	case writes && r.protectedFromChange(subject):
 		return meta.Retained
+	case writes && r.flag(meta.IfClosed) && subject.member && r.hasWriter(subject.number) && !r.isVersion7():
+		return meta.Conflict
 	case r.isOutOf(handles):
 		return meta.NoSpace
 	case r.LeaseMode != 0 && r.checkGrantable(subject) != meta.OK:
@@ -37,7 +39,7 @@ func (r *request) giveHandle(i *inode) {
 	if i.member && r.Access&meta.Write != 0 {
 		h.access |= deposit
 	}
-	if r.Op == meta.OpCreate && !r.isBeforeVersion7() {
+	if r.Op == meta.OpCreate {
 		h.access |= maker
 	}
 	if !i.isDirectory() && !i.isOrphan() {
@@ -85,7 +87,7 @@ func (r *request) close() meta.Code {
 	}
 	unsettled := r.closeHandle(k)
 	if unsettled != nil {
-		if unsettled.state == plain && !r.hasWriter(unsettled.number) && !r.isBeforeVersion7() {
+		if unsettled.state == plain && !r.hasWriter(unsettled.number) {
 			unsettled.state = closed
 		}
 		r.stamp(unsettled, r.number)
@@ -115,25 +117,27 @@ func (r *request) closeHandle(k string) *inode {
 // abandon keeps a file from settling if its deposit broke off before it had contents.
 func (s *state) abandon(file *inode) {
 	isEmpty := file.digest == meta.Digest{} && file.locator == ""
-	if s.isVersion5() {
-		isEmpty = file.size == 0
-	}
 	if file.kind == meta.TypeFile && isEmpty && file.state != closed {
 		file.state = abandoned
 		s.save(file)
 	}
 }
 
-// abandonPart keeps a file from settling on the word of its writer, who has more to save.
-func (r *request) abandonPart(file *inode) {
-	if r.mayAbandon(file) {
-		file.state = abandoned
-		r.save(file)
+// stateByWriter returns the state that a SetAttr leaves, in which a writer may say whether its deposit is whole (§8).
+// It is given the subject after the write's other effects.
+func (r *request) stateByWriter(file *inode) byte {
+	saves := r.given(meta.SetContent) || r.given(meta.SetSize) && !r.isVersion7()
+	switch {
+	case file.kind != meta.TypeFile || !file.member || file.state == fixed || r.accessByHandle(file)&meta.Write == 0:
+	case r.flag(meta.Whole):
+		return closed
+	case !r.flag(meta.Abandon):
+	case saves && r.Op != meta.OpClose:
+		return abandoned
+	case r.Set == 0 && (file.state == plain || r.flag(meta.Resume)):
+		return abandoned
 	}
-}
-
-func (r *request) mayAbandon(file *inode) bool {
-	return file.kind == meta.TypeFile && file.member && file.state == plain && r.accessByHandle(file)&meta.Write != 0
+	return file.state
 }
 
 // checkHolders refuses to start at an orphan that only ended sessions hold (§5).
@@ -145,7 +149,7 @@ func (r *request) checkHolders(i *inode) meta.Code {
 	switch {
 	case r.isLight() && len(holders) > meta.LightHolders:
 		return meta.NeedsHeavy
-	case len(holders) > meta.HeavyHolders && !r.isBeforeVersion7():
+	case len(holders) > meta.HeavyHolders:
 	case !slices.ContainsFunc(holders, func(number uint64) bool { return !r.session(number).isEnded() }):
 		return meta.NotFound
 	}
