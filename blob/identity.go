@@ -18,3 +18,6 @@ func (s *Store) OtherAddress() string {
 	}
 	return s.where
 }
+
+// Address is the folder or bucket at which this machine reaches the store.
+func (s *Store) Address() string { return s.where }
