@@ -53,6 +53,8 @@ type mounter struct {
 	flags     *pflag.FlagSet
 	openStore func(context.Context, *client.Client) (*blob.Store, error)
 	cache     *time.Duration
+	// source is what mount(8) was given, or empty.
+	source string
 	// options has the value of each -o.
 	options []string
 	// sloppy says to pass over the options that are unknown.
@@ -85,6 +87,7 @@ func (m *mounter) serve(ctx context.Context, dir string, log io.Writer, ready fu
 		return advise(err)
 	}
 	options := mount.Options{Cache: max(*m.cache, 0), ReadOnly: m.readOnly, NoExec: m.noExec, IgnoreSyncfs: m.ignoreSyncfs, Log: slog.New(slog.NewTextHandler(log, nil))}
+	options.Source = m.source
 	mounted, err := mount.Start(ctx, dir, c, store, options)
 	if err != nil {
 		return advise(err)

@@ -25,6 +25,8 @@ const (
 	mountHelperName = "mount.ledgerline"
 	// servingFlag is the server's first argument.
 	servingFlag = "serving"
+	// sourceFlag gives the server the configuration's path as mount(8) spelt it.
+	sourceFlag = "source"
 	// reportDescriptor is the server's pipe, to which it writes readyReport or an error.
 	reportDescriptor = 3
 	readyReport      = "ready"
@@ -52,6 +54,8 @@ func runMountHelper(ctx context.Context) (status int) {
 	fake := m.flags.BoolP("fake", "f", false, "only check the options and the configuration")
 	serving := m.flags.Bool(servingFlag, false, "")
 	m.flags.MarkHidden(servingFlag)
+	m.flags.StringVar(&m.source, sourceFlag, "", "")
+	m.flags.MarkHidden(sourceFlag)
 	status = exitMountMisused
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		cmd.SilenceUsage = true
@@ -87,7 +91,7 @@ func (m *mounter) mountInBackground(ctx context.Context, dir string) error {
 		return err
 	}
 	identity := []string{mountHelperName, "--" + servingFlag, config, dir}
-	// `mount -a` cannot tell that this is mounted, since the kernel names another source than /etc/fstab.
+	// Linux would put a second mount over the first.
 	var present unix.Statfs_t
 	if isRunning(identity) && unix.Statfs(dir, &present) == nil && present.Type == unix.FUSE_SUPER_MAGIC {
 		if m.readOnly != (present.Flags&unix.ST_RDONLY != 0) || m.noExec != (present.Flags&unix.ST_NOEXEC != 0) {
@@ -95,7 +99,7 @@ func (m *mounter) mountInBackground(ctx context.Context, dir string) error {
 		}
 		return nil
 	}
-	return m.startServer(ctx, append(identity, "--sloppy", "--options="+strings.Join(m.options, ",")))
+	return m.startServer(ctx, append(identity, "--"+sourceFlag+"="+clientConfigPath, "--sloppy", "--options="+strings.Join(m.options, ",")))
 }
 
 // isRunning reports whether some process's arguments begin with these.
@@ -117,10 +121,7 @@ func (m *mounter) startServer(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	server := &exec.Cmd{
-		Path: program, Args: args, Stderr: m.log,
-		ExtraFiles: []*os.File{reporter}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
-	}
+	server := &exec.Cmd{Path: program, Args: args, Stderr: m.log, ExtraFiles: []*os.File{reporter}}
 	account, err := user.Current()
 	if err == nil && os.Getenv("HOME") == "" {
 		server.Env = append(os.Environ(), "HOME="+account.HomeDir) // systemd sets none, and a bucket's keys may be there
@@ -154,6 +155,8 @@ func (m *mounter) serveAndReport(ctx context.Context, dir string) error {
 		log = systemLog()
 	}
 	err := m.serve(ctx, dir, log, func() {
+		// Not sooner: during an automount, Linux lets only the automounter's process group touch the directory.
+		_, _ = syscall.Setsid() // only a group's leader is refused, and this is its helper's child
 		_ = os.Chdir("/") // at worst the caller's directory stays busy
 		_, err := reporter.WriteString(readyReport)
 		if errors.Join(err, reporter.Close()) != nil {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -59,12 +60,15 @@ func (fs *filesystem) attachToDisk() (*os.File, error) {
 		return nil, err
 	}
 	defer disk.Close()
+	if fs.Source != "" {
+		return fs.attachAsSource(disk.Name())
+	}
 	return fs.attachDirectly(disk.Name(), "fuseblk")
 }
 
 // attachPlainly mounts with the type fuse.
 func (fs *filesystem) attachPlainly() (*os.File, error) {
-	device, err := fs.attachDirectly(subtype, "fuse")
+	device, err := fs.attachDirectly(cmp.Or(fs.Source, subtype), "fuse")
 	if err != nil && os.Geteuid() != 0 {
 		return fs.attachByHelper()
 	}
@@ -100,7 +104,8 @@ func (fs *filesystem) attachByHelper() (*os.File, error) {
 	defer unix.Close(ends[0])
 	theirs := os.NewFile(uintptr(ends[1]), "socket")
 	defer theirs.Close()
-	options := append(fs.kernelOptions(), "nosuid", "nodev", "fsname="+subtype, "subtype="+subtype)
+	source := strings.NewReplacer(`\`, `\\`, ",", `\,`).Replace(cmp.Or(fs.Source, subtype))
+	options := append(fs.kernelOptions(), "nosuid", "nodev", "fsname="+source, "subtype="+subtype)
 	if fs.NoExec {
 		options = append(options, "noexec")
 	}

@@ -40,6 +40,8 @@ const (
 
 // Options say how to mount.
 type Options struct {
+	// Source is the file that Linux is to list as the mount's source, if mount(8) was given one.
+	Source string
 	// Cache is how long the kernel may reuse names and attributes. Only with 0 is none ever stale.
 	Cache time.Duration
 	// ReadOnly has the kernel refuse every change with EROFS, so that nothing is written to the store.
@@ -303,10 +305,10 @@ func (fs *filesystem) inodeAt(path string) uint64 {
 	return inode
 }
 
-// identify says which file a path leads to, without asking that file's server.
+// identify says which file a path leads to, without asking that file's server, or having an automounter mount it again.
 func identify(path string) (device, inode uint64, err error) {
 	var stat unix.Statx_t
-	err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+	err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_INO, &stat)
 	return unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino, err
 }
 
