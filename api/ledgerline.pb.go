@@ -324,7 +324,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{37, 0}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Frame is one message of a Pipeline. A gateway answers an empty frame with
@@ -481,6 +481,59 @@ func (x *FollowClockRequest) GetMonitor() string {
 	return ""
 }
 
+type AdmitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As AdmitAcceptingLoss, and otherwise as Admit.
+	AcceptLoss    bool             `protobuf:"varint,1,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	Revocations   []*RevokeRequest `protobuf:"bytes,2,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdmitRequest) Reset() {
+	*x = AdmitRequest{}
+	mi := &file_api_ledgerline_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmitRequest) ProtoMessage() {}
+
+func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ledgerline_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
+func (*AdmitRequest) Descriptor() ([]byte, []int) {
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AdmitRequest) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return false
+}
+
+func (x *AdmitRequest) GetRevocations() []*RevokeRequest {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The certificate's serial number, in hexadecimal.
@@ -496,7 +549,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[3]
+	mi := &file_api_ledgerline_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +561,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[3]
+	mi := &file_api_ledgerline_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +574,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{3}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RevokeRequest) GetSerial() string {
@@ -566,7 +619,7 @@ type SwitchRulesRequest struct {
 
 func (x *SwitchRulesRequest) Reset() {
 	*x = SwitchRulesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[4]
+	mi := &file_api_ledgerline_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +631,7 @@ func (x *SwitchRulesRequest) String() string {
 func (*SwitchRulesRequest) ProtoMessage() {}
 
 func (x *SwitchRulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[4]
+	mi := &file_api_ledgerline_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +644,7 @@ func (x *SwitchRulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRulesRequest.ProtoReflect.Descriptor instead.
 func (*SwitchRulesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{4}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SwitchRulesRequest) GetRules() uint32 {
@@ -630,7 +683,7 @@ type CopyRangeRequest struct {
 
 func (x *CopyRangeRequest) Reset() {
 	*x = CopyRangeRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[5]
+	mi := &file_api_ledgerline_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +695,7 @@ func (x *CopyRangeRequest) String() string {
 func (*CopyRangeRequest) ProtoMessage() {}
 
 func (x *CopyRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[5]
+	mi := &file_api_ledgerline_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +708,7 @@ func (x *CopyRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRangeRequest.ProtoReflect.Descriptor instead.
 func (*CopyRangeRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{5}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CopyRangeRequest) GetStart() []byte {
@@ -700,7 +753,7 @@ type CopyRangeReply struct {
 
 func (x *CopyRangeReply) Reset() {
 	*x = CopyRangeReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[6]
+	mi := &file_api_ledgerline_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +765,7 @@ func (x *CopyRangeReply) String() string {
 func (*CopyRangeReply) ProtoMessage() {}
 
 func (x *CopyRangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[6]
+	mi := &file_api_ledgerline_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +778,7 @@ func (x *CopyRangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRangeReply.ProtoReflect.Descriptor instead.
 func (*CopyRangeReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{6}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CopyRangeReply) GetCheckpoint() uint64 {
@@ -768,7 +821,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_api_ledgerline_proto_msgTypes[7]
+	mi := &file_api_ledgerline_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +833,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[7]
+	mi := &file_api_ledgerline_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +846,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{7}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Moment) GetEra() uint64 {
@@ -821,7 +874,7 @@ type CopyChangesRequest struct {
 
 func (x *CopyChangesRequest) Reset() {
 	*x = CopyChangesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[8]
+	mi := &file_api_ledgerline_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +886,7 @@ func (x *CopyChangesRequest) String() string {
 func (*CopyChangesRequest) ProtoMessage() {}
 
 func (x *CopyChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[8]
+	mi := &file_api_ledgerline_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +899,7 @@ func (x *CopyChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyChangesRequest.ProtoReflect.Descriptor instead.
 func (*CopyChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{8}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CopyChangesRequest) GetCheckpoint() uint64 {
@@ -875,7 +928,7 @@ type CopyChangesReply struct {
 
 func (x *CopyChangesReply) Reset() {
 	*x = CopyChangesReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[9]
+	mi := &file_api_ledgerline_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +940,7 @@ func (x *CopyChangesReply) String() string {
 func (*CopyChangesReply) ProtoMessage() {}
 
 func (x *CopyChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[9]
+	mi := &file_api_ledgerline_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +953,7 @@ func (x *CopyChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyChangesReply.ProtoReflect.Descriptor instead.
 func (*CopyChangesReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{9}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CopyChangesReply) GetPiece() []byte {
@@ -934,7 +987,7 @@ type PauseWritesRequest struct {
 
 func (x *PauseWritesRequest) Reset() {
 	*x = PauseWritesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[10]
+	mi := &file_api_ledgerline_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +999,7 @@ func (x *PauseWritesRequest) String() string {
 func (*PauseWritesRequest) ProtoMessage() {}
 
 func (x *PauseWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[10]
+	mi := &file_api_ledgerline_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1012,7 @@ func (x *PauseWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWritesRequest.ProtoReflect.Descriptor instead.
 func (*PauseWritesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{10}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PauseWritesRequest) GetLimitMs() uint32 {
@@ -979,7 +1032,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_api_ledgerline_proto_msgTypes[11]
+	mi := &file_api_ledgerline_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1044,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[11]
+	mi := &file_api_ledgerline_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1057,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{11}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pause) GetCheckpoint() uint64 {
@@ -1025,7 +1078,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_api_ledgerline_proto_msgTypes[12]
+	mi := &file_api_ledgerline_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1090,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[12]
+	mi := &file_api_ledgerline_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1103,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{12}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *User) GetUid() uint32 {
@@ -1108,7 +1161,7 @@ type Attr struct {
 
 func (x *Attr) Reset() {
 	*x = Attr{}
-	mi := &file_api_ledgerline_proto_msgTypes[13]
+	mi := &file_api_ledgerline_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1173,7 @@ func (x *Attr) String() string {
 func (*Attr) ProtoMessage() {}
 
 func (x *Attr) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[13]
+	mi := &file_api_ledgerline_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1186,7 @@ func (x *Attr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attr.ProtoReflect.Descriptor instead.
 func (*Attr) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{13}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Attr) GetInode() uint64 {
@@ -1311,7 +1364,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_api_ledgerline_proto_msgTypes[14]
+	mi := &file_api_ledgerline_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1376,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[14]
+	mi := &file_api_ledgerline_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1389,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{14}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lease) GetLease() uint64 {
@@ -1383,7 +1436,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[15]
+	mi := &file_api_ledgerline_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1448,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[15]
+	mi := &file_api_ledgerline_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1461,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{15}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PathRequest) GetPath() string {
@@ -1469,7 +1522,7 @@ type ReadlinkReply struct {
 
 func (x *ReadlinkReply) Reset() {
 	*x = ReadlinkReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[16]
+	mi := &file_api_ledgerline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1534,7 @@ func (x *ReadlinkReply) String() string {
 func (*ReadlinkReply) ProtoMessage() {}
 
 func (x *ReadlinkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[16]
+	mi := &file_api_ledgerline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1547,7 @@ func (x *ReadlinkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadlinkReply.ProtoReflect.Descriptor instead.
 func (*ReadlinkReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{16}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadlinkReply) GetTarget() string {
@@ -1524,7 +1577,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[17]
+	mi := &file_api_ledgerline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1589,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[17]
+	mi := &file_api_ledgerline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1602,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{17}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -1626,7 +1679,7 @@ type ListReply struct {
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[18]
+	mi := &file_api_ledgerline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1691,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[18]
+	mi := &file_api_ledgerline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1704,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{18}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListReply) GetEntries() []*Entry {
@@ -1680,7 +1733,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_ledgerline_proto_msgTypes[19]
+	mi := &file_api_ledgerline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1745,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[19]
+	mi := &file_api_ledgerline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1758,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{19}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Entry) GetName() string {
@@ -1739,7 +1792,7 @@ type Xattr struct {
 
 func (x *Xattr) Reset() {
 	*x = Xattr{}
-	mi := &file_api_ledgerline_proto_msgTypes[20]
+	mi := &file_api_ledgerline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1804,7 @@ func (x *Xattr) String() string {
 func (*Xattr) ProtoMessage() {}
 
 func (x *Xattr) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[20]
+	mi := &file_api_ledgerline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1817,7 @@ func (x *Xattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Xattr.ProtoReflect.Descriptor instead.
 func (*Xattr) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{20}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Xattr) GetName() string {
@@ -1796,7 +1849,7 @@ type GetXattrRequest struct {
 
 func (x *GetXattrRequest) Reset() {
 	*x = GetXattrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[21]
+	mi := &file_api_ledgerline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1861,7 @@ func (x *GetXattrRequest) String() string {
 func (*GetXattrRequest) ProtoMessage() {}
 
 func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[21]
+	mi := &file_api_ledgerline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1874,7 @@ func (x *GetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattrRequest.ProtoReflect.Descriptor instead.
 func (*GetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{21}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetXattrRequest) GetPath() string {
@@ -1882,7 +1935,7 @@ type ValueReply struct {
 
 func (x *ValueReply) Reset() {
 	*x = ValueReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[22]
+	mi := &file_api_ledgerline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1947,7 @@ func (x *ValueReply) String() string {
 func (*ValueReply) ProtoMessage() {}
 
 func (x *ValueReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[22]
+	mi := &file_api_ledgerline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1960,7 @@ func (x *ValueReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValueReply.ProtoReflect.Descriptor instead.
 func (*ValueReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{22}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ValueReply) GetValue() []byte {
@@ -1926,7 +1979,7 @@ type ListXattrReply struct {
 
 func (x *ListXattrReply) Reset() {
 	*x = ListXattrReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[23]
+	mi := &file_api_ledgerline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +1991,7 @@ func (x *ListXattrReply) String() string {
 func (*ListXattrReply) ProtoMessage() {}
 
 func (x *ListXattrReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[23]
+	mi := &file_api_ledgerline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2004,7 @@ func (x *ListXattrReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattrReply.ProtoReflect.Descriptor instead.
 func (*ListXattrReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{23}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListXattrReply) GetNames() []string {
@@ -1983,7 +2036,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[24]
+	mi := &file_api_ledgerline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2048,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[24]
+	mi := &file_api_ledgerline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2061,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{24}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateRequest) GetPath() string {
@@ -2113,7 +2166,7 @@ type MkdirRequest struct {
 
 func (x *MkdirRequest) Reset() {
 	*x = MkdirRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[25]
+	mi := &file_api_ledgerline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2178,7 @@ func (x *MkdirRequest) String() string {
 func (*MkdirRequest) ProtoMessage() {}
 
 func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[25]
+	mi := &file_api_ledgerline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2191,7 @@ func (x *MkdirRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MkdirRequest.ProtoReflect.Descriptor instead.
 func (*MkdirRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{25}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MkdirRequest) GetPath() string {
@@ -2224,7 +2277,7 @@ type MknodRequest struct {
 
 func (x *MknodRequest) Reset() {
 	*x = MknodRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[26]
+	mi := &file_api_ledgerline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2289,7 @@ func (x *MknodRequest) String() string {
 func (*MknodRequest) ProtoMessage() {}
 
 func (x *MknodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[26]
+	mi := &file_api_ledgerline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2302,7 @@ func (x *MknodRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MknodRequest.ProtoReflect.Descriptor instead.
 func (*MknodRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{26}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MknodRequest) GetPath() string {
@@ -2346,7 +2399,7 @@ type SymlinkRequest struct {
 
 func (x *SymlinkRequest) Reset() {
 	*x = SymlinkRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[27]
+	mi := &file_api_ledgerline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2411,7 @@ func (x *SymlinkRequest) String() string {
 func (*SymlinkRequest) ProtoMessage() {}
 
 func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[27]
+	mi := &file_api_ledgerline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2424,7 @@ func (x *SymlinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SymlinkRequest.ProtoReflect.Descriptor instead.
 func (*SymlinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{27}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SymlinkRequest) GetPath() string {
@@ -2458,7 +2511,7 @@ type LinkRequest struct {
 
 func (x *LinkRequest) Reset() {
 	*x = LinkRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[28]
+	mi := &file_api_ledgerline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2523,7 @@ func (x *LinkRequest) String() string {
 func (*LinkRequest) ProtoMessage() {}
 
 func (x *LinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[28]
+	mi := &file_api_ledgerline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2536,7 @@ func (x *LinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRequest.ProtoReflect.Descriptor instead.
 func (*LinkRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{28}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LinkRequest) GetPath() string {
@@ -2594,7 +2647,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[29]
+	mi := &file_api_ledgerline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2659,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[29]
+	mi := &file_api_ledgerline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2672,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{29}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemoveRequest) GetPath() string {
@@ -2706,7 +2759,7 @@ type RenameRequest struct {
 
 func (x *RenameRequest) Reset() {
 	*x = RenameRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[30]
+	mi := &file_api_ledgerline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2771,7 @@ func (x *RenameRequest) String() string {
 func (*RenameRequest) ProtoMessage() {}
 
 func (x *RenameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[30]
+	mi := &file_api_ledgerline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2784,7 @@ func (x *RenameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRequest.ProtoReflect.Descriptor instead.
 func (*RenameRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{30}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RenameRequest) GetPath() string {
@@ -2856,7 +2909,7 @@ type SetAttrRequest struct {
 
 func (x *SetAttrRequest) Reset() {
 	*x = SetAttrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[31]
+	mi := &file_api_ledgerline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2921,7 @@ func (x *SetAttrRequest) String() string {
 func (*SetAttrRequest) ProtoMessage() {}
 
 func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[31]
+	mi := &file_api_ledgerline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2934,7 @@ func (x *SetAttrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttrRequest.ProtoReflect.Descriptor instead.
 func (*SetAttrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{31}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetAttrRequest) GetPath() string {
@@ -3054,7 +3107,7 @@ type SetXattrRequest struct {
 
 func (x *SetXattrRequest) Reset() {
 	*x = SetXattrRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[32]
+	mi := &file_api_ledgerline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3119,7 @@ func (x *SetXattrRequest) String() string {
 func (*SetXattrRequest) ProtoMessage() {}
 
 func (x *SetXattrRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[32]
+	mi := &file_api_ledgerline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3132,7 @@ func (x *SetXattrRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattrRequest.ProtoReflect.Descriptor instead.
 func (*SetXattrRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{32}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetXattrRequest) GetPath() string {
@@ -3208,7 +3261,7 @@ type NameRequest struct {
 
 func (x *NameRequest) Reset() {
 	*x = NameRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[33]
+	mi := &file_api_ledgerline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3273,7 @@ func (x *NameRequest) String() string {
 func (*NameRequest) ProtoMessage() {}
 
 func (x *NameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[33]
+	mi := &file_api_ledgerline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3286,7 @@ func (x *NameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRequest.ProtoReflect.Descriptor instead.
 func (*NameRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{33}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NameRequest) GetPath() string {
@@ -3344,7 +3397,7 @@ type RetainRequest struct {
 
 func (x *RetainRequest) Reset() {
 	*x = RetainRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[34]
+	mi := &file_api_ledgerline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3409,7 @@ func (x *RetainRequest) String() string {
 func (*RetainRequest) ProtoMessage() {}
 
 func (x *RetainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[34]
+	mi := &file_api_ledgerline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3422,7 @@ func (x *RetainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
 func (*RetainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{34}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RetainRequest) GetPath() string {
@@ -3493,7 +3546,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[35]
+	mi := &file_api_ledgerline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +3558,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[35]
+	mi := &file_api_ledgerline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +3571,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{35}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChangesRequest) GetPath() string {
@@ -3589,7 +3642,7 @@ type ChangesReply struct {
 
 func (x *ChangesReply) Reset() {
 	*x = ChangesReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[36]
+	mi := &file_api_ledgerline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3654,7 @@ func (x *ChangesReply) String() string {
 func (*ChangesReply) ProtoMessage() {}
 
 func (x *ChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[36]
+	mi := &file_api_ledgerline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3667,7 @@ func (x *ChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesReply.ProtoReflect.Descriptor instead.
 func (*ChangesReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{36}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChangesReply) GetEvents() []*Event {
@@ -3670,7 +3723,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_ledgerline_proto_msgTypes[37]
+	mi := &file_api_ledgerline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3735,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[37]
+	mi := &file_api_ledgerline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3748,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{37}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Event) GetSequence() uint64 {
@@ -3833,7 +3886,7 @@ type UsageReply struct {
 
 func (x *UsageReply) Reset() {
 	*x = UsageReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[38]
+	mi := &file_api_ledgerline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +3898,7 @@ func (x *UsageReply) String() string {
 func (*UsageReply) ProtoMessage() {}
 
 func (x *UsageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[38]
+	mi := &file_api_ledgerline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +3911,7 @@ func (x *UsageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
 func (*UsageReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{38}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UsageReply) GetAccount() uint64 {
@@ -3915,7 +3968,7 @@ type Vault struct {
 
 func (x *Vault) Reset() {
 	*x = Vault{}
-	mi := &file_api_ledgerline_proto_msgTypes[39]
+	mi := &file_api_ledgerline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3927,7 +3980,7 @@ func (x *Vault) String() string {
 func (*Vault) ProtoMessage() {}
 
 func (x *Vault) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[39]
+	mi := &file_api_ledgerline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3940,7 +3993,7 @@ func (x *Vault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vault.ProtoReflect.Descriptor instead.
 func (*Vault) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{39}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Vault) GetInode() uint64 {
@@ -3992,7 +4045,7 @@ type MakeVaultRequest struct {
 
 func (x *MakeVaultRequest) Reset() {
 	*x = MakeVaultRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[40]
+	mi := &file_api_ledgerline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4004,7 +4057,7 @@ func (x *MakeVaultRequest) String() string {
 func (*MakeVaultRequest) ProtoMessage() {}
 
 func (x *MakeVaultRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[40]
+	mi := &file_api_ledgerline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4017,7 +4070,7 @@ func (x *MakeVaultRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeVaultRequest.ProtoReflect.Descriptor instead.
 func (*MakeVaultRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{40}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MakeVaultRequest) GetPath() string {
@@ -4120,7 +4173,7 @@ type FiguresRequest struct {
 
 func (x *FiguresRequest) Reset() {
 	*x = FiguresRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[41]
+	mi := &file_api_ledgerline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4132,7 +4185,7 @@ func (x *FiguresRequest) String() string {
 func (*FiguresRequest) ProtoMessage() {}
 
 func (x *FiguresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[41]
+	mi := &file_api_ledgerline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4145,7 +4198,7 @@ func (x *FiguresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FiguresRequest.ProtoReflect.Descriptor instead.
 func (*FiguresRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{41}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FiguresRequest) GetPath() string {
@@ -4208,7 +4261,7 @@ type SetSharesRequest struct {
 
 func (x *SetSharesRequest) Reset() {
 	*x = SetSharesRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[42]
+	mi := &file_api_ledgerline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4220,7 +4273,7 @@ func (x *SetSharesRequest) String() string {
 func (*SetSharesRequest) ProtoMessage() {}
 
 func (x *SetSharesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[42]
+	mi := &file_api_ledgerline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4233,7 +4286,7 @@ func (x *SetSharesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSharesRequest.ProtoReflect.Descriptor instead.
 func (*SetSharesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{42}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetSharesRequest) GetName() string {
@@ -4259,7 +4312,7 @@ type SetLongestTermRequest struct {
 
 func (x *SetLongestTermRequest) Reset() {
 	*x = SetLongestTermRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[43]
+	mi := &file_api_ledgerline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4271,7 +4324,7 @@ func (x *SetLongestTermRequest) String() string {
 func (*SetLongestTermRequest) ProtoMessage() {}
 
 func (x *SetLongestTermRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[43]
+	mi := &file_api_ledgerline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4284,7 +4337,7 @@ func (x *SetLongestTermRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLongestTermRequest.ProtoReflect.Descriptor instead.
 func (*SetLongestTermRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{43}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetLongestTermRequest) GetPeriodS() uint64 {
@@ -4306,7 +4359,7 @@ type EndSessionsRequest struct {
 
 func (x *EndSessionsRequest) Reset() {
 	*x = EndSessionsRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[44]
+	mi := &file_api_ledgerline_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4318,7 +4371,7 @@ func (x *EndSessionsRequest) String() string {
 func (*EndSessionsRequest) ProtoMessage() {}
 
 func (x *EndSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[44]
+	mi := &file_api_ledgerline_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +4384,7 @@ func (x *EndSessionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionsRequest.ProtoReflect.Descriptor instead.
 func (*EndSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{44}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EndSessionsRequest) GetName() string {
@@ -4357,7 +4410,7 @@ type EndSessionsReply struct {
 
 func (x *EndSessionsReply) Reset() {
 	*x = EndSessionsReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[45]
+	mi := &file_api_ledgerline_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4369,7 +4422,7 @@ func (x *EndSessionsReply) String() string {
 func (*EndSessionsReply) ProtoMessage() {}
 
 func (x *EndSessionsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[45]
+	mi := &file_api_ledgerline_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4382,7 +4435,7 @@ func (x *EndSessionsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndSessionsReply.ProtoReflect.Descriptor instead.
 func (*EndSessionsReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{45}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *EndSessionsReply) GetMore() bool {
@@ -4401,7 +4454,7 @@ type OpenSessionRequest struct {
 
 func (x *OpenSessionRequest) Reset() {
 	*x = OpenSessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[46]
+	mi := &file_api_ledgerline_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4413,7 +4466,7 @@ func (x *OpenSessionRequest) String() string {
 func (*OpenSessionRequest) ProtoMessage() {}
 
 func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[46]
+	mi := &file_api_ledgerline_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4426,7 +4479,7 @@ func (x *OpenSessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionRequest.ProtoReflect.Descriptor instead.
 func (*OpenSessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{46}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *OpenSessionRequest) GetTtlMs() uint32 {
@@ -4445,7 +4498,7 @@ type OpenSessionReply struct {
 
 func (x *OpenSessionReply) Reset() {
 	*x = OpenSessionReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[47]
+	mi := &file_api_ledgerline_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4457,7 +4510,7 @@ func (x *OpenSessionReply) String() string {
 func (*OpenSessionReply) ProtoMessage() {}
 
 func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[47]
+	mi := &file_api_ledgerline_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4470,7 +4523,7 @@ func (x *OpenSessionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSessionReply.ProtoReflect.Descriptor instead.
 func (*OpenSessionReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{47}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OpenSessionReply) GetSession() uint64 {
@@ -4489,7 +4542,7 @@ type SessionRequest struct {
 
 func (x *SessionRequest) Reset() {
 	*x = SessionRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[48]
+	mi := &file_api_ledgerline_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4501,7 +4554,7 @@ func (x *SessionRequest) String() string {
 func (*SessionRequest) ProtoMessage() {}
 
 func (x *SessionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[48]
+	mi := &file_api_ledgerline_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4514,7 +4567,7 @@ func (x *SessionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRequest.ProtoReflect.Descriptor instead.
 func (*SessionRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{48}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SessionRequest) GetSession() uint64 {
@@ -4548,7 +4601,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[49]
+	mi := &file_api_ledgerline_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4613,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[49]
+	mi := &file_api_ledgerline_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4626,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{49}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *OpenRequest) GetPath() string {
@@ -4694,7 +4747,7 @@ type OpenReply struct {
 
 func (x *OpenReply) Reset() {
 	*x = OpenReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[50]
+	mi := &file_api_ledgerline_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4706,7 +4759,7 @@ func (x *OpenReply) String() string {
 func (*OpenReply) ProtoMessage() {}
 
 func (x *OpenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[50]
+	mi := &file_api_ledgerline_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4719,7 +4772,7 @@ func (x *OpenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenReply.ProtoReflect.Descriptor instead.
 func (*OpenReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{50}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *OpenReply) GetAttr() *Attr {
@@ -4772,7 +4825,7 @@ type CreateOpenRequest struct {
 
 func (x *CreateOpenRequest) Reset() {
 	*x = CreateOpenRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[51]
+	mi := &file_api_ledgerline_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4784,7 +4837,7 @@ func (x *CreateOpenRequest) String() string {
 func (*CreateOpenRequest) ProtoMessage() {}
 
 func (x *CreateOpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[51]
+	mi := &file_api_ledgerline_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4797,7 +4850,7 @@ func (x *CreateOpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateOpenRequest.ProtoReflect.Descriptor instead.
 func (*CreateOpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{51}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CreateOpenRequest) GetPath() string {
@@ -4904,7 +4957,7 @@ type CloseRequest struct {
 
 func (x *CloseRequest) Reset() {
 	*x = CloseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[52]
+	mi := &file_api_ledgerline_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4916,7 +4969,7 @@ func (x *CloseRequest) String() string {
 func (*CloseRequest) ProtoMessage() {}
 
 func (x *CloseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[52]
+	mi := &file_api_ledgerline_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4929,7 +4982,7 @@ func (x *CloseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
 func (*CloseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{52}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CloseRequest) GetHandle() uint64 {
@@ -4970,7 +5023,7 @@ type NonceRequest struct {
 
 func (x *NonceRequest) Reset() {
 	*x = NonceRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[53]
+	mi := &file_api_ledgerline_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4982,7 +5035,7 @@ func (x *NonceRequest) String() string {
 func (*NonceRequest) ProtoMessage() {}
 
 func (x *NonceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[53]
+	mi := &file_api_ledgerline_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4995,7 +5048,7 @@ func (x *NonceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonceRequest.ProtoReflect.Descriptor instead.
 func (*NonceRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{53}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *NonceRequest) GetSession() uint64 {
@@ -5036,7 +5089,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[54]
+	mi := &file_api_ledgerline_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5048,7 +5101,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[54]
+	mi := &file_api_ledgerline_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5061,7 +5114,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{54}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AcquireRequest) GetPath() string {
@@ -5174,7 +5227,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[55]
+	mi := &file_api_ledgerline_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5186,7 +5239,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[55]
+	mi := &file_api_ledgerline_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5199,7 +5252,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{55}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RenewRequest) GetLease() uint64 {
@@ -5241,7 +5294,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[56]
+	mi := &file_api_ledgerline_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5253,7 +5306,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[56]
+	mi := &file_api_ledgerline_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5266,7 +5319,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{56}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReleaseRequest) GetLease() uint64 {
@@ -5307,7 +5360,7 @@ type GetLeaseRequest struct {
 
 func (x *GetLeaseRequest) Reset() {
 	*x = GetLeaseRequest{}
-	mi := &file_api_ledgerline_proto_msgTypes[57]
+	mi := &file_api_ledgerline_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5319,7 +5372,7 @@ func (x *GetLeaseRequest) String() string {
 func (*GetLeaseRequest) ProtoMessage() {}
 
 func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[57]
+	mi := &file_api_ledgerline_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5332,7 +5385,7 @@ func (x *GetLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseRequest.ProtoReflect.Descriptor instead.
 func (*GetLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{57}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetLeaseRequest) GetLease() uint64 {
@@ -5397,7 +5450,7 @@ type GetLeaseReply struct {
 
 func (x *GetLeaseReply) Reset() {
 	*x = GetLeaseReply{}
-	mi := &file_api_ledgerline_proto_msgTypes[58]
+	mi := &file_api_ledgerline_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5409,7 +5462,7 @@ func (x *GetLeaseReply) String() string {
 func (*GetLeaseReply) ProtoMessage() {}
 
 func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ledgerline_proto_msgTypes[58]
+	mi := &file_api_ledgerline_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5422,7 +5475,7 @@ func (x *GetLeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeaseReply.ProtoReflect.Descriptor instead.
 func (*GetLeaseReply) Descriptor() ([]byte, []int) {
-	return file_api_ledgerline_proto_rawDescGZIP(), []int{58}
+	return file_api_ledgerline_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetLeaseReply) GetLease() *Lease {
@@ -5465,7 +5518,11 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\bexecutor\x18\x01 \x01(\tR\bexecutor\x12\x1b\n" +
 	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\".\n" +
 	"\x12FollowClockRequest\x12\x18\n" +
-	"\amonitor\x18\x01 \x01(\tR\amonitor\"r\n" +
+	"\amonitor\x18\x01 \x01(\tR\amonitor\"o\n" +
+	"\fAdmitRequest\x12\x1f\n" +
+	"\vaccept_loss\x18\x01 \x01(\bR\n" +
+	"acceptLoss\x12>\n" +
+	"\vrevocations\x18\x02 \x03(\v2\x1c.ledgerline.v1.RevokeRequestR\vrevocations\"r\n" +
 	"\rRevokeRequest\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -6055,7 +6112,7 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\x05Renew\x12\x1b.ledgerline.v1.RenewRequest\x1a\x14.ledgerline.v1.Lease\x12@\n" +
 	"\aRelease\x12\x1d.ledgerline.v1.ReleaseRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\bGetLease\x12\x1e.ledgerline.v1.GetLeaseRequest\x1a\x1c.ledgerline.v1.GetLeaseReply\x12:\n" +
-	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\x8d\t\n" +
+	"\bPipeline\x12\x14.ledgerline.v1.Frame\x1a\x14.ledgerline.v1.Frame(\x010\x012\xd3\t\n" +
 	"\x04Cell\x12;\n" +
 	"\x06Status\x12\x16.google.protobuf.Empty\x1a\x19.ledgerline.v1.CellStatus\x12E\n" +
 	"\aLineage\x12\x1d.ledgerline.v1.LineageRequest\x1a\x1b.ledgerline.v1.LineageReply\x12?\n" +
@@ -6067,7 +6124,8 @@ const file_api_ledgerline_proto_rawDesc = "" +
 	"\fAcceptClocks\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\vFollowClock\x12!.ledgerline.v1.FollowClockRequest\x1a\x16.google.protobuf.Empty\x127\n" +
 	"\x05Admit\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12D\n" +
-	"\x12AdmitAcceptingLoss\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12>\n" +
+	"\x12AdmitAcceptingLoss\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12D\n" +
+	"\rAdmitRevoking\x12\x1b.ledgerline.v1.AdmitRequest\x1a\x16.google.protobuf.Empty\x12>\n" +
 	"\x06Revoke\x12\x1c.ledgerline.v1.RevokeRequest\x1a\x16.google.protobuf.Empty\x12H\n" +
 	"\vSwitchRules\x12!.ledgerline.v1.SwitchRulesRequest\x1a\x16.google.protobuf.Empty\x12K\n" +
 	"\tCopyRange\x12\x1f.ledgerline.v1.CopyRangeRequest\x1a\x1d.ledgerline.v1.CopyRangeReply\x12Q\n" +
@@ -6088,7 +6146,7 @@ func file_api_ledgerline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_ledgerline_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_api_ledgerline_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_api_ledgerline_proto_goTypes = []any{
 	(Type)(0),                     // 0: ledgerline.v1.Type
 	(LeaseMode)(0),                // 1: ledgerline.v1.LeaseMode
@@ -6098,246 +6156,250 @@ var file_api_ledgerline_proto_goTypes = []any{
 	(*Frame)(nil),                 // 5: ledgerline.v1.Frame
 	(*ExecutorRequest)(nil),       // 6: ledgerline.v1.ExecutorRequest
 	(*FollowClockRequest)(nil),    // 7: ledgerline.v1.FollowClockRequest
-	(*RevokeRequest)(nil),         // 8: ledgerline.v1.RevokeRequest
-	(*SwitchRulesRequest)(nil),    // 9: ledgerline.v1.SwitchRulesRequest
-	(*CopyRangeRequest)(nil),      // 10: ledgerline.v1.CopyRangeRequest
-	(*CopyRangeReply)(nil),        // 11: ledgerline.v1.CopyRangeReply
-	(*Moment)(nil),                // 12: ledgerline.v1.Moment
-	(*CopyChangesRequest)(nil),    // 13: ledgerline.v1.CopyChangesRequest
-	(*CopyChangesReply)(nil),      // 14: ledgerline.v1.CopyChangesReply
-	(*PauseWritesRequest)(nil),    // 15: ledgerline.v1.PauseWritesRequest
-	(*Pause)(nil),                 // 16: ledgerline.v1.Pause
-	(*User)(nil),                  // 17: ledgerline.v1.User
-	(*Attr)(nil),                  // 18: ledgerline.v1.Attr
-	(*Lease)(nil),                 // 19: ledgerline.v1.Lease
-	(*PathRequest)(nil),           // 20: ledgerline.v1.PathRequest
-	(*ReadlinkReply)(nil),         // 21: ledgerline.v1.ReadlinkReply
-	(*ListRequest)(nil),           // 22: ledgerline.v1.ListRequest
-	(*ListReply)(nil),             // 23: ledgerline.v1.ListReply
-	(*Entry)(nil),                 // 24: ledgerline.v1.Entry
-	(*Xattr)(nil),                 // 25: ledgerline.v1.Xattr
-	(*GetXattrRequest)(nil),       // 26: ledgerline.v1.GetXattrRequest
-	(*ValueReply)(nil),            // 27: ledgerline.v1.ValueReply
-	(*ListXattrReply)(nil),        // 28: ledgerline.v1.ListXattrReply
-	(*CreateRequest)(nil),         // 29: ledgerline.v1.CreateRequest
-	(*MkdirRequest)(nil),          // 30: ledgerline.v1.MkdirRequest
-	(*MknodRequest)(nil),          // 31: ledgerline.v1.MknodRequest
-	(*SymlinkRequest)(nil),        // 32: ledgerline.v1.SymlinkRequest
-	(*LinkRequest)(nil),           // 33: ledgerline.v1.LinkRequest
-	(*RemoveRequest)(nil),         // 34: ledgerline.v1.RemoveRequest
-	(*RenameRequest)(nil),         // 35: ledgerline.v1.RenameRequest
-	(*SetAttrRequest)(nil),        // 36: ledgerline.v1.SetAttrRequest
-	(*SetXattrRequest)(nil),       // 37: ledgerline.v1.SetXattrRequest
-	(*NameRequest)(nil),           // 38: ledgerline.v1.NameRequest
-	(*RetainRequest)(nil),         // 39: ledgerline.v1.RetainRequest
-	(*ChangesRequest)(nil),        // 40: ledgerline.v1.ChangesRequest
-	(*ChangesReply)(nil),          // 41: ledgerline.v1.ChangesReply
-	(*Event)(nil),                 // 42: ledgerline.v1.Event
-	(*UsageReply)(nil),            // 43: ledgerline.v1.UsageReply
-	(*Vault)(nil),                 // 44: ledgerline.v1.Vault
-	(*MakeVaultRequest)(nil),      // 45: ledgerline.v1.MakeVaultRequest
-	(*FiguresRequest)(nil),        // 46: ledgerline.v1.FiguresRequest
-	(*SetSharesRequest)(nil),      // 47: ledgerline.v1.SetSharesRequest
-	(*SetLongestTermRequest)(nil), // 48: ledgerline.v1.SetLongestTermRequest
-	(*EndSessionsRequest)(nil),    // 49: ledgerline.v1.EndSessionsRequest
-	(*EndSessionsReply)(nil),      // 50: ledgerline.v1.EndSessionsReply
-	(*OpenSessionRequest)(nil),    // 51: ledgerline.v1.OpenSessionRequest
-	(*OpenSessionReply)(nil),      // 52: ledgerline.v1.OpenSessionReply
-	(*SessionRequest)(nil),        // 53: ledgerline.v1.SessionRequest
-	(*OpenRequest)(nil),           // 54: ledgerline.v1.OpenRequest
-	(*OpenReply)(nil),             // 55: ledgerline.v1.OpenReply
-	(*CreateOpenRequest)(nil),     // 56: ledgerline.v1.CreateOpenRequest
-	(*CloseRequest)(nil),          // 57: ledgerline.v1.CloseRequest
-	(*NonceRequest)(nil),          // 58: ledgerline.v1.NonceRequest
-	(*AcquireRequest)(nil),        // 59: ledgerline.v1.AcquireRequest
-	(*RenewRequest)(nil),          // 60: ledgerline.v1.RenewRequest
-	(*ReleaseRequest)(nil),        // 61: ledgerline.v1.ReleaseRequest
-	(*GetLeaseRequest)(nil),       // 62: ledgerline.v1.GetLeaseRequest
-	(*GetLeaseReply)(nil),         // 63: ledgerline.v1.GetLeaseReply
-	(*timestamppb.Timestamp)(nil), // 64: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 65: google.protobuf.Empty
-	(*LineageRequest)(nil),        // 66: ledgerline.v1.LineageRequest
-	(*CellStatus)(nil),            // 67: ledgerline.v1.CellStatus
-	(*LineageReply)(nil),          // 68: ledgerline.v1.LineageReply
+	(*AdmitRequest)(nil),          // 8: ledgerline.v1.AdmitRequest
+	(*RevokeRequest)(nil),         // 9: ledgerline.v1.RevokeRequest
+	(*SwitchRulesRequest)(nil),    // 10: ledgerline.v1.SwitchRulesRequest
+	(*CopyRangeRequest)(nil),      // 11: ledgerline.v1.CopyRangeRequest
+	(*CopyRangeReply)(nil),        // 12: ledgerline.v1.CopyRangeReply
+	(*Moment)(nil),                // 13: ledgerline.v1.Moment
+	(*CopyChangesRequest)(nil),    // 14: ledgerline.v1.CopyChangesRequest
+	(*CopyChangesReply)(nil),      // 15: ledgerline.v1.CopyChangesReply
+	(*PauseWritesRequest)(nil),    // 16: ledgerline.v1.PauseWritesRequest
+	(*Pause)(nil),                 // 17: ledgerline.v1.Pause
+	(*User)(nil),                  // 18: ledgerline.v1.User
+	(*Attr)(nil),                  // 19: ledgerline.v1.Attr
+	(*Lease)(nil),                 // 20: ledgerline.v1.Lease
+	(*PathRequest)(nil),           // 21: ledgerline.v1.PathRequest
+	(*ReadlinkReply)(nil),         // 22: ledgerline.v1.ReadlinkReply
+	(*ListRequest)(nil),           // 23: ledgerline.v1.ListRequest
+	(*ListReply)(nil),             // 24: ledgerline.v1.ListReply
+	(*Entry)(nil),                 // 25: ledgerline.v1.Entry
+	(*Xattr)(nil),                 // 26: ledgerline.v1.Xattr
+	(*GetXattrRequest)(nil),       // 27: ledgerline.v1.GetXattrRequest
+	(*ValueReply)(nil),            // 28: ledgerline.v1.ValueReply
+	(*ListXattrReply)(nil),        // 29: ledgerline.v1.ListXattrReply
+	(*CreateRequest)(nil),         // 30: ledgerline.v1.CreateRequest
+	(*MkdirRequest)(nil),          // 31: ledgerline.v1.MkdirRequest
+	(*MknodRequest)(nil),          // 32: ledgerline.v1.MknodRequest
+	(*SymlinkRequest)(nil),        // 33: ledgerline.v1.SymlinkRequest
+	(*LinkRequest)(nil),           // 34: ledgerline.v1.LinkRequest
+	(*RemoveRequest)(nil),         // 35: ledgerline.v1.RemoveRequest
+	(*RenameRequest)(nil),         // 36: ledgerline.v1.RenameRequest
+	(*SetAttrRequest)(nil),        // 37: ledgerline.v1.SetAttrRequest
+	(*SetXattrRequest)(nil),       // 38: ledgerline.v1.SetXattrRequest
+	(*NameRequest)(nil),           // 39: ledgerline.v1.NameRequest
+	(*RetainRequest)(nil),         // 40: ledgerline.v1.RetainRequest
+	(*ChangesRequest)(nil),        // 41: ledgerline.v1.ChangesRequest
+	(*ChangesReply)(nil),          // 42: ledgerline.v1.ChangesReply
+	(*Event)(nil),                 // 43: ledgerline.v1.Event
+	(*UsageReply)(nil),            // 44: ledgerline.v1.UsageReply
+	(*Vault)(nil),                 // 45: ledgerline.v1.Vault
+	(*MakeVaultRequest)(nil),      // 46: ledgerline.v1.MakeVaultRequest
+	(*FiguresRequest)(nil),        // 47: ledgerline.v1.FiguresRequest
+	(*SetSharesRequest)(nil),      // 48: ledgerline.v1.SetSharesRequest
+	(*SetLongestTermRequest)(nil), // 49: ledgerline.v1.SetLongestTermRequest
+	(*EndSessionsRequest)(nil),    // 50: ledgerline.v1.EndSessionsRequest
+	(*EndSessionsReply)(nil),      // 51: ledgerline.v1.EndSessionsReply
+	(*OpenSessionRequest)(nil),    // 52: ledgerline.v1.OpenSessionRequest
+	(*OpenSessionReply)(nil),      // 53: ledgerline.v1.OpenSessionReply
+	(*SessionRequest)(nil),        // 54: ledgerline.v1.SessionRequest
+	(*OpenRequest)(nil),           // 55: ledgerline.v1.OpenRequest
+	(*OpenReply)(nil),             // 56: ledgerline.v1.OpenReply
+	(*CreateOpenRequest)(nil),     // 57: ledgerline.v1.CreateOpenRequest
+	(*CloseRequest)(nil),          // 58: ledgerline.v1.CloseRequest
+	(*NonceRequest)(nil),          // 59: ledgerline.v1.NonceRequest
+	(*AcquireRequest)(nil),        // 60: ledgerline.v1.AcquireRequest
+	(*RenewRequest)(nil),          // 61: ledgerline.v1.RenewRequest
+	(*ReleaseRequest)(nil),        // 62: ledgerline.v1.ReleaseRequest
+	(*GetLeaseRequest)(nil),       // 63: ledgerline.v1.GetLeaseRequest
+	(*GetLeaseReply)(nil),         // 64: ledgerline.v1.GetLeaseReply
+	(*timestamppb.Timestamp)(nil), // 65: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 66: google.protobuf.Empty
+	(*LineageRequest)(nil),        // 67: ledgerline.v1.LineageRequest
+	(*CellStatus)(nil),            // 68: ledgerline.v1.CellStatus
+	(*LineageReply)(nil),          // 69: ledgerline.v1.LineageReply
 }
 var file_api_ledgerline_proto_depIdxs = []int32{
-	12,  // 0: ledgerline.v1.CopyRangeReply.as_of:type_name -> ledgerline.v1.Moment
-	12,  // 1: ledgerline.v1.CopyChangesReply.as_of:type_name -> ledgerline.v1.Moment
-	0,   // 2: ledgerline.v1.Attr.type:type_name -> ledgerline.v1.Type
-	64,  // 3: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
-	64,  // 4: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
-	64,  // 5: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
-	3,   // 6: ledgerline.v1.Attr.retain_mode:type_name -> ledgerline.v1.RetainMode
-	64,  // 7: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
-	3,   // 8: ledgerline.v1.Attr.default_mode:type_name -> ledgerline.v1.RetainMode
-	1,   // 9: ledgerline.v1.Lease.mode:type_name -> ledgerline.v1.LeaseMode
-	17,  // 10: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
-	17,  // 11: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
-	24,  // 12: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
-	18,  // 13: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
-	25,  // 14: ledgerline.v1.Entry.xattrs:type_name -> ledgerline.v1.Xattr
-	17,  // 15: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
-	17,  // 16: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
-	17,  // 17: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
-	0,   // 18: ledgerline.v1.MknodRequest.type:type_name -> ledgerline.v1.Type
-	17,  // 19: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
-	17,  // 20: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
-	17,  // 21: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
-	17,  // 22: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
-	17,  // 23: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
-	64,  // 24: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
-	64,  // 25: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
-	17,  // 26: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
-	17,  // 27: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
-	17,  // 28: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
-	3,   // 29: ledgerline.v1.RetainRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
-	64,  // 30: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
-	17,  // 31: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
-	17,  // 32: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
-	42,  // 33: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
-	4,   // 34: ledgerline.v1.Event.kind:type_name -> ledgerline.v1.Event.Kind
-	64,  // 35: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
-	3,   // 36: ledgerline.v1.Event.retain_mode:type_name -> ledgerline.v1.RetainMode
-	64,  // 37: ledgerline.v1.Event.until:type_name -> google.protobuf.Timestamp
-	44,  // 38: ledgerline.v1.UsageReply.vault:type_name -> ledgerline.v1.Vault
-	3,   // 39: ledgerline.v1.Vault.retain_mode:type_name -> ledgerline.v1.RetainMode
-	3,   // 40: ledgerline.v1.MakeVaultRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
-	1,   // 41: ledgerline.v1.OpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	17,  // 42: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
-	18,  // 43: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
-	19,  // 44: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
-	44,  // 45: ledgerline.v1.OpenReply.vault:type_name -> ledgerline.v1.Vault
-	1,   // 46: ledgerline.v1.CreateOpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	17,  // 47: ledgerline.v1.CreateOpenRequest.as:type_name -> ledgerline.v1.User
-	1,   // 48: ledgerline.v1.AcquireRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	17,  // 49: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
-	2,   // 50: ledgerline.v1.AcquireRequest.lock_space:type_name -> ledgerline.v1.LockSpace
-	2,   // 51: ledgerline.v1.GetLeaseRequest.lock_space:type_name -> ledgerline.v1.LockSpace
-	1,   // 52: ledgerline.v1.GetLeaseRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
-	19,  // 53: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
-	20,  // 54: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
-	20,  // 55: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
-	22,  // 56: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
-	26,  // 57: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
-	20,  // 58: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
-	29,  // 59: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
-	30,  // 60: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
-	31,  // 61: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
-	32,  // 62: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
-	33,  // 63: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
-	34,  // 64: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
-	34,  // 65: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
-	35,  // 66: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
-	36,  // 67: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
-	37,  // 68: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
-	38,  // 69: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
-	39,  // 70: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
-	38,  // 71: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
-	38,  // 72: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
-	20,  // 73: ledgerline.v1.Metadata.Usage:input_type -> ledgerline.v1.PathRequest
-	45,  // 74: ledgerline.v1.Metadata.MakeVault:input_type -> ledgerline.v1.MakeVaultRequest
-	46,  // 75: ledgerline.v1.Metadata.SetQuota:input_type -> ledgerline.v1.FiguresRequest
-	46,  // 76: ledgerline.v1.Metadata.SetUsage:input_type -> ledgerline.v1.FiguresRequest
-	47,  // 77: ledgerline.v1.Metadata.SetShares:input_type -> ledgerline.v1.SetSharesRequest
-	48,  // 78: ledgerline.v1.Metadata.SetLongestTerm:input_type -> ledgerline.v1.SetLongestTermRequest
-	49,  // 79: ledgerline.v1.Metadata.EndSessions:input_type -> ledgerline.v1.EndSessionsRequest
-	40,  // 80: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
-	40,  // 81: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
-	20,  // 82: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
-	51,  // 83: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
-	53,  // 84: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
-	53,  // 85: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
-	54,  // 86: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
-	57,  // 87: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
-	56,  // 88: ledgerline.v1.Metadata.CreateOpen:input_type -> ledgerline.v1.CreateOpenRequest
-	36,  // 89: ledgerline.v1.Metadata.SetAttrClose:input_type -> ledgerline.v1.SetAttrRequest
-	58,  // 90: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
-	59,  // 91: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
-	60,  // 92: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
-	61,  // 93: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
-	62,  // 94: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
-	5,   // 95: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
-	65,  // 96: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
-	66,  // 97: ledgerline.v1.Cell.Lineage:input_type -> ledgerline.v1.LineageRequest
-	6,   // 98: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
-	6,   // 99: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
-	6,   // 100: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
-	6,   // 101: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
-	65,  // 102: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
-	65,  // 103: ledgerline.v1.Cell.AcceptClocks:input_type -> google.protobuf.Empty
-	7,   // 104: ledgerline.v1.Cell.FollowClock:input_type -> ledgerline.v1.FollowClockRequest
-	65,  // 105: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
-	65,  // 106: ledgerline.v1.Cell.AdmitAcceptingLoss:input_type -> google.protobuf.Empty
-	8,   // 107: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
-	9,   // 108: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
-	10,  // 109: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
-	13,  // 110: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
-	15,  // 111: ledgerline.v1.Cell.PauseWrites:input_type -> ledgerline.v1.PauseWritesRequest
-	16,  // 112: ledgerline.v1.Cell.ResumeWrites:input_type -> ledgerline.v1.Pause
-	18,  // 113: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
-	21,  // 114: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
-	23,  // 115: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
-	27,  // 116: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
-	28,  // 117: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
-	18,  // 118: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
-	18,  // 119: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
-	18,  // 120: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
-	18,  // 121: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
-	18,  // 122: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
-	65,  // 123: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
-	65,  // 124: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
-	65,  // 125: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
-	18,  // 126: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
-	18,  // 127: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
-	18,  // 128: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
-	18,  // 129: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
-	18,  // 130: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
-	18,  // 131: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
-	43,  // 132: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
-	18,  // 133: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
-	65,  // 134: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
-	65,  // 135: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
-	65,  // 136: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
-	65,  // 137: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
-	50,  // 138: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
-	41,  // 139: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
-	41,  // 140: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
-	65,  // 141: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
-	52,  // 142: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
-	65,  // 143: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
-	65,  // 144: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
-	55,  // 145: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
-	65,  // 146: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
-	55,  // 147: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
-	18,  // 148: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
-	27,  // 149: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
-	19,  // 150: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
-	19,  // 151: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
-	65,  // 152: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
-	63,  // 153: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
-	5,   // 154: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
-	67,  // 155: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
-	68,  // 156: ledgerline.v1.Cell.Lineage:output_type -> ledgerline.v1.LineageReply
-	65,  // 157: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
-	65,  // 158: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
-	65,  // 159: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
-	65,  // 160: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
-	65,  // 161: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
-	65,  // 162: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
-	65,  // 163: ledgerline.v1.Cell.FollowClock:output_type -> google.protobuf.Empty
-	65,  // 164: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
-	65,  // 165: ledgerline.v1.Cell.AdmitAcceptingLoss:output_type -> google.protobuf.Empty
-	65,  // 166: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
-	65,  // 167: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
-	11,  // 168: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
-	14,  // 169: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
-	16,  // 170: ledgerline.v1.Cell.PauseWrites:output_type -> ledgerline.v1.Pause
-	65,  // 171: ledgerline.v1.Cell.ResumeWrites:output_type -> google.protobuf.Empty
-	113, // [113:172] is the sub-list for method output_type
-	54,  // [54:113] is the sub-list for method input_type
-	54,  // [54:54] is the sub-list for extension type_name
-	54,  // [54:54] is the sub-list for extension extendee
-	0,   // [0:54] is the sub-list for field type_name
+	9,   // 0: ledgerline.v1.AdmitRequest.revocations:type_name -> ledgerline.v1.RevokeRequest
+	13,  // 1: ledgerline.v1.CopyRangeReply.as_of:type_name -> ledgerline.v1.Moment
+	13,  // 2: ledgerline.v1.CopyChangesReply.as_of:type_name -> ledgerline.v1.Moment
+	0,   // 3: ledgerline.v1.Attr.type:type_name -> ledgerline.v1.Type
+	65,  // 4: ledgerline.v1.Attr.atime:type_name -> google.protobuf.Timestamp
+	65,  // 5: ledgerline.v1.Attr.mtime:type_name -> google.protobuf.Timestamp
+	65,  // 6: ledgerline.v1.Attr.ctime:type_name -> google.protobuf.Timestamp
+	3,   // 7: ledgerline.v1.Attr.retain_mode:type_name -> ledgerline.v1.RetainMode
+	65,  // 8: ledgerline.v1.Attr.retain_until:type_name -> google.protobuf.Timestamp
+	3,   // 9: ledgerline.v1.Attr.default_mode:type_name -> ledgerline.v1.RetainMode
+	1,   // 10: ledgerline.v1.Lease.mode:type_name -> ledgerline.v1.LeaseMode
+	18,  // 11: ledgerline.v1.PathRequest.as:type_name -> ledgerline.v1.User
+	18,  // 12: ledgerline.v1.ListRequest.as:type_name -> ledgerline.v1.User
+	25,  // 13: ledgerline.v1.ListReply.entries:type_name -> ledgerline.v1.Entry
+	19,  // 14: ledgerline.v1.Entry.attr:type_name -> ledgerline.v1.Attr
+	26,  // 15: ledgerline.v1.Entry.xattrs:type_name -> ledgerline.v1.Xattr
+	18,  // 16: ledgerline.v1.GetXattrRequest.as:type_name -> ledgerline.v1.User
+	18,  // 17: ledgerline.v1.CreateRequest.as:type_name -> ledgerline.v1.User
+	18,  // 18: ledgerline.v1.MkdirRequest.as:type_name -> ledgerline.v1.User
+	0,   // 19: ledgerline.v1.MknodRequest.type:type_name -> ledgerline.v1.Type
+	18,  // 20: ledgerline.v1.MknodRequest.as:type_name -> ledgerline.v1.User
+	18,  // 21: ledgerline.v1.SymlinkRequest.as:type_name -> ledgerline.v1.User
+	18,  // 22: ledgerline.v1.LinkRequest.as:type_name -> ledgerline.v1.User
+	18,  // 23: ledgerline.v1.RemoveRequest.as:type_name -> ledgerline.v1.User
+	18,  // 24: ledgerline.v1.RenameRequest.as:type_name -> ledgerline.v1.User
+	65,  // 25: ledgerline.v1.SetAttrRequest.atime:type_name -> google.protobuf.Timestamp
+	65,  // 26: ledgerline.v1.SetAttrRequest.mtime:type_name -> google.protobuf.Timestamp
+	18,  // 27: ledgerline.v1.SetAttrRequest.as:type_name -> ledgerline.v1.User
+	18,  // 28: ledgerline.v1.SetXattrRequest.as:type_name -> ledgerline.v1.User
+	18,  // 29: ledgerline.v1.NameRequest.as:type_name -> ledgerline.v1.User
+	3,   // 30: ledgerline.v1.RetainRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
+	65,  // 31: ledgerline.v1.RetainRequest.until:type_name -> google.protobuf.Timestamp
+	18,  // 32: ledgerline.v1.RetainRequest.as:type_name -> ledgerline.v1.User
+	18,  // 33: ledgerline.v1.ChangesRequest.as:type_name -> ledgerline.v1.User
+	43,  // 34: ledgerline.v1.ChangesReply.events:type_name -> ledgerline.v1.Event
+	4,   // 35: ledgerline.v1.Event.kind:type_name -> ledgerline.v1.Event.Kind
+	65,  // 36: ledgerline.v1.Event.time:type_name -> google.protobuf.Timestamp
+	3,   // 37: ledgerline.v1.Event.retain_mode:type_name -> ledgerline.v1.RetainMode
+	65,  // 38: ledgerline.v1.Event.until:type_name -> google.protobuf.Timestamp
+	45,  // 39: ledgerline.v1.UsageReply.vault:type_name -> ledgerline.v1.Vault
+	3,   // 40: ledgerline.v1.Vault.retain_mode:type_name -> ledgerline.v1.RetainMode
+	3,   // 41: ledgerline.v1.MakeVaultRequest.retain_mode:type_name -> ledgerline.v1.RetainMode
+	1,   // 42: ledgerline.v1.OpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	18,  // 43: ledgerline.v1.OpenRequest.as:type_name -> ledgerline.v1.User
+	19,  // 44: ledgerline.v1.OpenReply.attr:type_name -> ledgerline.v1.Attr
+	20,  // 45: ledgerline.v1.OpenReply.lease:type_name -> ledgerline.v1.Lease
+	45,  // 46: ledgerline.v1.OpenReply.vault:type_name -> ledgerline.v1.Vault
+	1,   // 47: ledgerline.v1.CreateOpenRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	18,  // 48: ledgerline.v1.CreateOpenRequest.as:type_name -> ledgerline.v1.User
+	1,   // 49: ledgerline.v1.AcquireRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	18,  // 50: ledgerline.v1.AcquireRequest.as:type_name -> ledgerline.v1.User
+	2,   // 51: ledgerline.v1.AcquireRequest.lock_space:type_name -> ledgerline.v1.LockSpace
+	2,   // 52: ledgerline.v1.GetLeaseRequest.lock_space:type_name -> ledgerline.v1.LockSpace
+	1,   // 53: ledgerline.v1.GetLeaseRequest.lease_mode:type_name -> ledgerline.v1.LeaseMode
+	20,  // 54: ledgerline.v1.GetLeaseReply.lease:type_name -> ledgerline.v1.Lease
+	21,  // 55: ledgerline.v1.Metadata.Stat:input_type -> ledgerline.v1.PathRequest
+	21,  // 56: ledgerline.v1.Metadata.Readlink:input_type -> ledgerline.v1.PathRequest
+	23,  // 57: ledgerline.v1.Metadata.List:input_type -> ledgerline.v1.ListRequest
+	27,  // 58: ledgerline.v1.Metadata.GetXattr:input_type -> ledgerline.v1.GetXattrRequest
+	21,  // 59: ledgerline.v1.Metadata.ListXattr:input_type -> ledgerline.v1.PathRequest
+	30,  // 60: ledgerline.v1.Metadata.Create:input_type -> ledgerline.v1.CreateRequest
+	31,  // 61: ledgerline.v1.Metadata.Mkdir:input_type -> ledgerline.v1.MkdirRequest
+	32,  // 62: ledgerline.v1.Metadata.Mknod:input_type -> ledgerline.v1.MknodRequest
+	33,  // 63: ledgerline.v1.Metadata.Symlink:input_type -> ledgerline.v1.SymlinkRequest
+	34,  // 64: ledgerline.v1.Metadata.Link:input_type -> ledgerline.v1.LinkRequest
+	35,  // 65: ledgerline.v1.Metadata.Unlink:input_type -> ledgerline.v1.RemoveRequest
+	35,  // 66: ledgerline.v1.Metadata.Rmdir:input_type -> ledgerline.v1.RemoveRequest
+	36,  // 67: ledgerline.v1.Metadata.Rename:input_type -> ledgerline.v1.RenameRequest
+	37,  // 68: ledgerline.v1.Metadata.SetAttr:input_type -> ledgerline.v1.SetAttrRequest
+	38,  // 69: ledgerline.v1.Metadata.SetXattr:input_type -> ledgerline.v1.SetXattrRequest
+	39,  // 70: ledgerline.v1.Metadata.RemoveXattr:input_type -> ledgerline.v1.NameRequest
+	40,  // 71: ledgerline.v1.Metadata.Retain:input_type -> ledgerline.v1.RetainRequest
+	39,  // 72: ledgerline.v1.Metadata.Hold:input_type -> ledgerline.v1.NameRequest
+	39,  // 73: ledgerline.v1.Metadata.Unhold:input_type -> ledgerline.v1.NameRequest
+	21,  // 74: ledgerline.v1.Metadata.Usage:input_type -> ledgerline.v1.PathRequest
+	46,  // 75: ledgerline.v1.Metadata.MakeVault:input_type -> ledgerline.v1.MakeVaultRequest
+	47,  // 76: ledgerline.v1.Metadata.SetQuota:input_type -> ledgerline.v1.FiguresRequest
+	47,  // 77: ledgerline.v1.Metadata.SetUsage:input_type -> ledgerline.v1.FiguresRequest
+	48,  // 78: ledgerline.v1.Metadata.SetShares:input_type -> ledgerline.v1.SetSharesRequest
+	49,  // 79: ledgerline.v1.Metadata.SetLongestTerm:input_type -> ledgerline.v1.SetLongestTermRequest
+	50,  // 80: ledgerline.v1.Metadata.EndSessions:input_type -> ledgerline.v1.EndSessionsRequest
+	41,  // 81: ledgerline.v1.Metadata.Watch:input_type -> ledgerline.v1.ChangesRequest
+	41,  // 82: ledgerline.v1.Metadata.Changes:input_type -> ledgerline.v1.ChangesRequest
+	21,  // 83: ledgerline.v1.Metadata.Unwatch:input_type -> ledgerline.v1.PathRequest
+	52,  // 84: ledgerline.v1.Metadata.OpenSession:input_type -> ledgerline.v1.OpenSessionRequest
+	54,  // 85: ledgerline.v1.Metadata.KeepAlive:input_type -> ledgerline.v1.SessionRequest
+	54,  // 86: ledgerline.v1.Metadata.CloseSession:input_type -> ledgerline.v1.SessionRequest
+	55,  // 87: ledgerline.v1.Metadata.Open:input_type -> ledgerline.v1.OpenRequest
+	58,  // 88: ledgerline.v1.Metadata.Close:input_type -> ledgerline.v1.CloseRequest
+	57,  // 89: ledgerline.v1.Metadata.CreateOpen:input_type -> ledgerline.v1.CreateOpenRequest
+	37,  // 90: ledgerline.v1.Metadata.SetAttrClose:input_type -> ledgerline.v1.SetAttrRequest
+	59,  // 91: ledgerline.v1.Metadata.Nonce:input_type -> ledgerline.v1.NonceRequest
+	60,  // 92: ledgerline.v1.Metadata.Acquire:input_type -> ledgerline.v1.AcquireRequest
+	61,  // 93: ledgerline.v1.Metadata.Renew:input_type -> ledgerline.v1.RenewRequest
+	62,  // 94: ledgerline.v1.Metadata.Release:input_type -> ledgerline.v1.ReleaseRequest
+	63,  // 95: ledgerline.v1.Metadata.GetLease:input_type -> ledgerline.v1.GetLeaseRequest
+	5,   // 96: ledgerline.v1.Metadata.Pipeline:input_type -> ledgerline.v1.Frame
+	66,  // 97: ledgerline.v1.Cell.Status:input_type -> google.protobuf.Empty
+	67,  // 98: ledgerline.v1.Cell.Lineage:input_type -> ledgerline.v1.LineageRequest
+	6,   // 99: ledgerline.v1.Cell.Eject:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 100: ledgerline.v1.Cell.Rebuild:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 101: ledgerline.v1.Cell.Trust:input_type -> ledgerline.v1.ExecutorRequest
+	6,   // 102: ledgerline.v1.Cell.Rotate:input_type -> ledgerline.v1.ExecutorRequest
+	66,  // 103: ledgerline.v1.Cell.ClearQuarantine:input_type -> google.protobuf.Empty
+	66,  // 104: ledgerline.v1.Cell.AcceptClocks:input_type -> google.protobuf.Empty
+	7,   // 105: ledgerline.v1.Cell.FollowClock:input_type -> ledgerline.v1.FollowClockRequest
+	66,  // 106: ledgerline.v1.Cell.Admit:input_type -> google.protobuf.Empty
+	66,  // 107: ledgerline.v1.Cell.AdmitAcceptingLoss:input_type -> google.protobuf.Empty
+	8,   // 108: ledgerline.v1.Cell.AdmitRevoking:input_type -> ledgerline.v1.AdmitRequest
+	9,   // 109: ledgerline.v1.Cell.Revoke:input_type -> ledgerline.v1.RevokeRequest
+	10,  // 110: ledgerline.v1.Cell.SwitchRules:input_type -> ledgerline.v1.SwitchRulesRequest
+	11,  // 111: ledgerline.v1.Cell.CopyRange:input_type -> ledgerline.v1.CopyRangeRequest
+	14,  // 112: ledgerline.v1.Cell.CopyChanges:input_type -> ledgerline.v1.CopyChangesRequest
+	16,  // 113: ledgerline.v1.Cell.PauseWrites:input_type -> ledgerline.v1.PauseWritesRequest
+	17,  // 114: ledgerline.v1.Cell.ResumeWrites:input_type -> ledgerline.v1.Pause
+	19,  // 115: ledgerline.v1.Metadata.Stat:output_type -> ledgerline.v1.Attr
+	22,  // 116: ledgerline.v1.Metadata.Readlink:output_type -> ledgerline.v1.ReadlinkReply
+	24,  // 117: ledgerline.v1.Metadata.List:output_type -> ledgerline.v1.ListReply
+	28,  // 118: ledgerline.v1.Metadata.GetXattr:output_type -> ledgerline.v1.ValueReply
+	29,  // 119: ledgerline.v1.Metadata.ListXattr:output_type -> ledgerline.v1.ListXattrReply
+	19,  // 120: ledgerline.v1.Metadata.Create:output_type -> ledgerline.v1.Attr
+	19,  // 121: ledgerline.v1.Metadata.Mkdir:output_type -> ledgerline.v1.Attr
+	19,  // 122: ledgerline.v1.Metadata.Mknod:output_type -> ledgerline.v1.Attr
+	19,  // 123: ledgerline.v1.Metadata.Symlink:output_type -> ledgerline.v1.Attr
+	19,  // 124: ledgerline.v1.Metadata.Link:output_type -> ledgerline.v1.Attr
+	66,  // 125: ledgerline.v1.Metadata.Unlink:output_type -> google.protobuf.Empty
+	66,  // 126: ledgerline.v1.Metadata.Rmdir:output_type -> google.protobuf.Empty
+	66,  // 127: ledgerline.v1.Metadata.Rename:output_type -> google.protobuf.Empty
+	19,  // 128: ledgerline.v1.Metadata.SetAttr:output_type -> ledgerline.v1.Attr
+	19,  // 129: ledgerline.v1.Metadata.SetXattr:output_type -> ledgerline.v1.Attr
+	19,  // 130: ledgerline.v1.Metadata.RemoveXattr:output_type -> ledgerline.v1.Attr
+	19,  // 131: ledgerline.v1.Metadata.Retain:output_type -> ledgerline.v1.Attr
+	19,  // 132: ledgerline.v1.Metadata.Hold:output_type -> ledgerline.v1.Attr
+	19,  // 133: ledgerline.v1.Metadata.Unhold:output_type -> ledgerline.v1.Attr
+	44,  // 134: ledgerline.v1.Metadata.Usage:output_type -> ledgerline.v1.UsageReply
+	19,  // 135: ledgerline.v1.Metadata.MakeVault:output_type -> ledgerline.v1.Attr
+	66,  // 136: ledgerline.v1.Metadata.SetQuota:output_type -> google.protobuf.Empty
+	66,  // 137: ledgerline.v1.Metadata.SetUsage:output_type -> google.protobuf.Empty
+	66,  // 138: ledgerline.v1.Metadata.SetShares:output_type -> google.protobuf.Empty
+	66,  // 139: ledgerline.v1.Metadata.SetLongestTerm:output_type -> google.protobuf.Empty
+	51,  // 140: ledgerline.v1.Metadata.EndSessions:output_type -> ledgerline.v1.EndSessionsReply
+	42,  // 141: ledgerline.v1.Metadata.Watch:output_type -> ledgerline.v1.ChangesReply
+	42,  // 142: ledgerline.v1.Metadata.Changes:output_type -> ledgerline.v1.ChangesReply
+	66,  // 143: ledgerline.v1.Metadata.Unwatch:output_type -> google.protobuf.Empty
+	53,  // 144: ledgerline.v1.Metadata.OpenSession:output_type -> ledgerline.v1.OpenSessionReply
+	66,  // 145: ledgerline.v1.Metadata.KeepAlive:output_type -> google.protobuf.Empty
+	66,  // 146: ledgerline.v1.Metadata.CloseSession:output_type -> google.protobuf.Empty
+	56,  // 147: ledgerline.v1.Metadata.Open:output_type -> ledgerline.v1.OpenReply
+	66,  // 148: ledgerline.v1.Metadata.Close:output_type -> google.protobuf.Empty
+	56,  // 149: ledgerline.v1.Metadata.CreateOpen:output_type -> ledgerline.v1.OpenReply
+	19,  // 150: ledgerline.v1.Metadata.SetAttrClose:output_type -> ledgerline.v1.Attr
+	28,  // 151: ledgerline.v1.Metadata.Nonce:output_type -> ledgerline.v1.ValueReply
+	20,  // 152: ledgerline.v1.Metadata.Acquire:output_type -> ledgerline.v1.Lease
+	20,  // 153: ledgerline.v1.Metadata.Renew:output_type -> ledgerline.v1.Lease
+	66,  // 154: ledgerline.v1.Metadata.Release:output_type -> google.protobuf.Empty
+	64,  // 155: ledgerline.v1.Metadata.GetLease:output_type -> ledgerline.v1.GetLeaseReply
+	5,   // 156: ledgerline.v1.Metadata.Pipeline:output_type -> ledgerline.v1.Frame
+	68,  // 157: ledgerline.v1.Cell.Status:output_type -> ledgerline.v1.CellStatus
+	69,  // 158: ledgerline.v1.Cell.Lineage:output_type -> ledgerline.v1.LineageReply
+	66,  // 159: ledgerline.v1.Cell.Eject:output_type -> google.protobuf.Empty
+	66,  // 160: ledgerline.v1.Cell.Rebuild:output_type -> google.protobuf.Empty
+	66,  // 161: ledgerline.v1.Cell.Trust:output_type -> google.protobuf.Empty
+	66,  // 162: ledgerline.v1.Cell.Rotate:output_type -> google.protobuf.Empty
+	66,  // 163: ledgerline.v1.Cell.ClearQuarantine:output_type -> google.protobuf.Empty
+	66,  // 164: ledgerline.v1.Cell.AcceptClocks:output_type -> google.protobuf.Empty
+	66,  // 165: ledgerline.v1.Cell.FollowClock:output_type -> google.protobuf.Empty
+	66,  // 166: ledgerline.v1.Cell.Admit:output_type -> google.protobuf.Empty
+	66,  // 167: ledgerline.v1.Cell.AdmitAcceptingLoss:output_type -> google.protobuf.Empty
+	66,  // 168: ledgerline.v1.Cell.AdmitRevoking:output_type -> google.protobuf.Empty
+	66,  // 169: ledgerline.v1.Cell.Revoke:output_type -> google.protobuf.Empty
+	66,  // 170: ledgerline.v1.Cell.SwitchRules:output_type -> google.protobuf.Empty
+	12,  // 171: ledgerline.v1.Cell.CopyRange:output_type -> ledgerline.v1.CopyRangeReply
+	15,  // 172: ledgerline.v1.Cell.CopyChanges:output_type -> ledgerline.v1.CopyChangesReply
+	17,  // 173: ledgerline.v1.Cell.PauseWrites:output_type -> ledgerline.v1.Pause
+	66,  // 174: ledgerline.v1.Cell.ResumeWrites:output_type -> google.protobuf.Empty
+	115, // [115:175] is the sub-list for method output_type
+	55,  // [55:115] is the sub-list for method input_type
+	55,  // [55:55] is the sub-list for extension type_name
+	55,  // [55:55] is the sub-list for extension extendee
+	0,   // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_api_ledgerline_proto_init() }
@@ -6346,18 +6408,18 @@ func file_api_ledgerline_proto_init() {
 		return
 	}
 	file_api_status_proto_init()
-	file_api_ledgerline_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_ledgerline_proto_msgTypes[25].OneofWrappers = []any{}
 	file_api_ledgerline_proto_msgTypes[26].OneofWrappers = []any{}
-	file_api_ledgerline_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_ledgerline_proto_msgTypes[51].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_ledgerline_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ledgerline_proto_rawDesc), len(file_api_ledgerline_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1751,6 +1751,7 @@ const (
 	Cell_FollowClock_FullMethodName        = "/ledgerline.v1.Cell/FollowClock"
 	Cell_Admit_FullMethodName              = "/ledgerline.v1.Cell/Admit"
 	Cell_AdmitAcceptingLoss_FullMethodName = "/ledgerline.v1.Cell/AdmitAcceptingLoss"
+	Cell_AdmitRevoking_FullMethodName      = "/ledgerline.v1.Cell/AdmitRevoking"
 	Cell_Revoke_FullMethodName             = "/ledgerline.v1.Cell/Revoke"
 	Cell_SwitchRules_FullMethodName        = "/ledgerline.v1.Cell/SwitchRules"
 	Cell_CopyRange_FullMethodName          = "/ledgerline.v1.Cell/CopyRange"
@@ -1786,6 +1787,8 @@ type CellClient interface {
 	Admit(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// AdmitAcceptingLoss has them go on even if they cannot.
 	AdmitAcceptingLoss(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// AdmitRevoking is either of those, and has the cell repeat some revocations before it serves, in case it has lost them.
+	AdmitRevoking(ctx context.Context, in *AdmitRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
@@ -1920,6 +1923,16 @@ func (c *cellClient) AdmitAcceptingLoss(ctx context.Context, in *emptypb.Empty, 
 	return out, nil
 }
 
+func (c *cellClient) AdmitRevoking(ctx context.Context, in *AdmitRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, Cell_AdmitRevoking_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *cellClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
@@ -2007,6 +2020,8 @@ type CellServer interface {
 	Admit(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
 	// AdmitAcceptingLoss has them go on even if they cannot.
 	AdmitAcceptingLoss(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
+	// AdmitRevoking is either of those, and has the cell repeat some revocations before it serves, in case it has lost them.
+	AdmitRevoking(context.Context, *AdmitRequest) (*emptypb.Empty, error)
 	// Revoke bars a client's certificate from the cell for good, and closes its connections.
 	Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error)
 	// SwitchRules has the cell follow newer rules, for good. It returns once that is committed.
@@ -2063,6 +2078,9 @@ func (UnimplementedCellServer) Admit(context.Context, *emptypb.Empty) (*emptypb.
 }
 func (UnimplementedCellServer) AdmitAcceptingLoss(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdmitAcceptingLoss not implemented")
+}
+func (UnimplementedCellServer) AdmitRevoking(context.Context, *AdmitRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdmitRevoking not implemented")
 }
 func (UnimplementedCellServer) Revoke(context.Context, *RevokeRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
@@ -2301,6 +2319,24 @@ func _Cell_AdmitAcceptingLoss_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cell_AdmitRevoking_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdmitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellServer).AdmitRevoking(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cell_AdmitRevoking_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellServer).AdmitRevoking(ctx, req.(*AdmitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cell_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeRequest)
 	if err := dec(in); err != nil {
@@ -2459,6 +2495,10 @@ var Cell_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AdmitAcceptingLoss",
 			Handler:    _Cell_AdmitAcceptingLoss_Handler,
+		},
+		{
+			MethodName: "AdmitRevoking",
+			Handler:    _Cell_AdmitRevoking_Handler,
 		},
 		{
 			MethodName: "Revoke",

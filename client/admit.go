@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"ledgerline/api"
@@ -30,6 +32,21 @@ func (a Admin) Admit(ctx context.Context) error {
 // AdmitAcceptingLoss is Admit without that proof. If a disk was rolled back, confirmed writes may be lost.
 func (a Admin) AdmitAcceptingLoss(ctx context.Context) error {
 	return admission{a, api.CellClient.AdmitAcceptingLoss}.give(ctx)
+}
+
+// AdmitRevoking is Admit or AdmitAcceptingLoss with revocations that the cell may have lost. It has them again before it serves.
+// Nodes of release 0.6.0 leave them out, so during an upgrade repeat them afterwards.
+func (a Admin) AdmitRevoking(ctx context.Context, request *api.AdmitRequest) error {
+	return admission{a, func(to api.CellClient, ctx context.Context, none *emptypb.Empty, options ...grpc.CallOption) (*emptypb.Empty, error) {
+		reply, err := to.AdmitRevoking(ctx, request, options...)
+		switch {
+		case status.Code(err) != codes.Unimplemented:
+			return reply, err
+		case request.AcceptLoss:
+			return to.AdmitAcceptingLoss(ctx, none, options...)
+		}
+		return to.Admit(ctx, none, options...)
+	}}.give(ctx)
 }
 
 // admission is an operator's word, of either kind.

@@ -29,7 +29,7 @@ Each is to end as fixed, as a [known issue](../README.md#known-issues) with its 
 - **Executors.** One that was cut off for over 10 s may call itself stranded if the first peers that it reaches were rebuilt meanwhile. Several on one machine may count on the same free room for a second store. A follower whose disk hangs may gather snapshots without bound.
 - **Leases.** A session that is older than the rounds which an `admit` loses is not told of a lease that was granted in them, until it renews. A lease can be lost by a client that needs over 1 s beyond its term to reconnect, or by a gRPC program that floods the connection by which it renews. With every disk taking 0.45 s to flush, a session of 3 s that was kept alive ended in one run of two.
 - **Clocks.** A cell that has followed fast clocks by under a minute stays ahead for up to 33 hours, with no alarm.
-- **Moves and dissents.** With three monitors, if one's machine dies in the round before another's move is committed, no `deploy` may change the cell until it is back. A log that is held for a dissent may make a small disk refuse writes. A layout may remove a replayer whose kept store `recover --restore` needs.
+- **Moves and dissents.** With three monitors, if one's machine dies in the round before another's move is committed, no `deploy` may change the cell until it is back. A log that is held for a dissent may make a small disk refuse writes.
 
 ## Tried, and no bug
 

@@ -91,19 +91,13 @@ func TestAPlainDeployPutsNoNewCellOnALostMachine(t *testing.T) {
 	}
 }
 
-// A warden that is stopped may start again as 0.5.0, which would not tell the new cell of the import.
-func TestAPlainDeployAddsNoCellToAnImportedClusterUntilItsWardensAnswer(t *testing.T) {
+func TestACellThatIsAddedToAnImportedClusterDrawsNewNumbers(t *testing.T) {
 	f := startFleetOnCopies(t)
 	f.stopWardens()
 	imported := f.layout()
 	imported.ImportedAt = time.Now().Unix()
 	f.must(deploy.Folder(f.path("deployment")).Write(imported))
 	f.settings = ofFewNodes + "cells = 2"
-	printed, err := f.tryDeploy()
-	if err == nil || !strings.Contains(printed, "no cell was added") || len(f.layout().Cells) != 1 {
-		t.Fatalf("deploy ended with %v:\n%s", err, printed)
-	}
-
 	for name := range f.machines {
 		f.copyOver("deployment", name)
 		f.boot(name)

@@ -18,7 +18,7 @@ func TestAnotherAdministratorRotatesAndDeploysOnceTheFirstIsRevoked(t *testing.T
 	out := t.TempDir()
 	other := filepath.Join(out, deploy.ClientConfigName)
 	r.mustCommand("cert", "issue", "ops", "--admin", "--dir", r.Deployment(), "--out", out)
-	r.mustCommand("--config", other, "cert", "revoke", filepath.Join(r.Deployment(), "admin", "certificate.pem"))
+	r.mustCommand("--config", other, "cert", "revoke", filepath.Join(r.Deployment(), "admin", "certificate.pem"), "--dir", r.Deployment())
 	r.mustCommand("--config", other, "cert", "progress", "--dir", r.Deployment())
 
 	plan, err := os.ReadFile(r.ClusterFile())

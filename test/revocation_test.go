@@ -32,7 +32,11 @@ func TestARevocationBarsTheClient(t *testing.T) {
 		old := r.credentials(config.Authority, config.Certificate, config.Key)
 		awaitClosed := r.enterEveryGateway(old)
 		running := r.dial(config)
-		r.mustCommand(append([]string{"cert", "revoke"}, revoke(r.issue(name, "1h"))...)...)
+		if name == "from-afar" {
+			r.revokeFromAfar(revoke(r.issue(name, "1h"))...)
+		} else {
+			r.mustCommand(append([]string{"cert", "revoke"}, revoke(r.issue(name, "1h"))...)...)
+		}
 		awaitClosed()
 		r.expectBarred("the older certificate of "+name, old)
 		r.expectBarred("the renewed certificate of "+name, r.credentials(config.Authority, config.Certificate, config.Key))
@@ -136,7 +140,7 @@ func TestARevocationFromAfarBarsACertificateThatWasDatedAhead(t *testing.T) {
 	r.must(err)
 	ahead, err := authority.IssueClientAt(meta.Caller{Name: "ada"}, time.Now().Add(time.Hour).UnixNano(), time.Now().Add(2*time.Hour))
 	r.must(err)
-	r.mustCommand("cert", "revoke", config.Certificate, "--config", r.inCell("ops", "client.toml"))
+	r.revokeFromAfar(config.Certificate, "--config", r.inCell("ops", "client.toml"))
 	if r.letsIn(config, ahead) {
 		t.Error("a certificate from before the revocation is still served")
 	}
@@ -186,4 +190,30 @@ func TestARevocationOutlastsARecoveryThatLosesItsRound(t *testing.T) {
 	d.switchOn()
 	r.awaitWhole()
 	r.expectBarred("a certificate that was revoked in a lost round", r.credentials(config.Authority, config.Certificate, config.Key))
+}
+
+// revokeFromAfar runs `cert revoke` without the authority's folder, which must not claim to have barred a whole name.
+func (r *rig) revokeFromAfar(args ...string) {
+	r.Helper()
+	printed, err := r.command(append([]string{"cert", "revoke"}, args...)...)
+	if err == nil || !strings.Contains(printed, "may survive") {
+		r.Fatalf("cert revoke %v gave %v: %s", args, err, printed)
+	}
+}
+
+// No gateway sees the second certificate until its date is near, so only the authority's folder knows that it is the older.
+func TestARevocationSucceedsOnlyOnceItBarsACertificateThatIsKeptBackUntilItsDate(t *testing.T) {
+	r := startAlone(t)
+	r.mustCommand("cert", "issue", "ops", "--admin", "--dir", r.inCell(), "--out", r.inCell("ops"))
+	config, _ := r.issue("ada", "1h")
+	authority, err := pki.ReadAuthority(r.inCell("keys", "authority.pem"))
+	r.must(err)
+	ahead, err := authority.IssueClientAt(meta.Caller{Name: "ada"}, time.Now().Add(50*time.Second).UnixNano(), time.Now().Add(2*time.Hour))
+	r.must(err)
+	r.must(ahead.WriteCertificate(r.inCell("issued", pki.Serial(ahead.Certificate)+".pem")))
+	r.revokeFromAfar(config.Certificate, "--config", r.inCell("ops", "client.toml"))
+	r.mustCommand("cert", "revoke", config.Certificate, "--config", r.inCell("ops", "client.toml"), "--dir", r.inCell())
+	if r.letsIn(config, ahead) {
+		t.Error("a certificate from before the revocation is still served")
+	}
 }

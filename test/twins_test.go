@@ -79,8 +79,13 @@ func TestACellWhoseMachinesHaveLostEverythingWaitsForAnOperatorsWord(t *testing.
 		if err == nil {
 			t.Fatalf("the first cell may begin again, without its revocations: %s", printed)
 		}
-		// Without the note, the folder is that of a new cell whose permit has run out.
 		f.must(os.RemoveAll(f.path("etc", name, warden.FoundedDir)))
+		printed, err = ledgerline("begin", "cell-0", "--dir", f.path("etc", name))
+		if err == nil {
+			t.Fatalf("the first cell may begin in a folder that has no permit: %s", printed)
+		}
+		// This is now the folder of a new cell whose permit has run out.
+		f.must(warden.Permit(f.path("etc", name), "cell-0", time.Now().Add(-time.Hour)))
 		_, err = ledgerline("begin", "cell-0", "--dir", f.path("etc", name))
 		f.must(err)
 	}

@@ -1,16 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/api"
 	"ledgerline/client"
 )
 
 func init() {
 	var acceptLoss bool
+	var dir *string
 	cmd := ordering(&cobra.Command{
 		Use:   "admit",
 		Short: "Go on without a monitor that the others are waiting for",
@@ -22,26 +25,30 @@ If one of those monitors has had its disk restored or rolled back, writes that o
 absent monitor held can be lost. A monitor can rule that out only if its machine has not booted
 since it last served. Otherwise the command is refused until you add --accept-loss.
 Either way the cell skips the numbers that lost writes may have drawn, and "collect" spares
-older contents, as after a recovery.`,
+older contents, as after a recovery. Before it serves, it repeats the revocations that the
+authority's folder has noted, if that is at hand.`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}, func(admin client.Admin, ctx context.Context, _ string) error {
-		if !acceptLoss {
-			return admin.Admit(ctx)
+		r, unread := openRegister(*dir)
+		if unread != nil && *dir != "" {
+			return unread
 		}
-		err := admin.AdmitAcceptingLoss(ctx)
-		if err != nil {
+		var noted []*api.RevokeRequest
+		if unread == nil {
+			noted, unread = r.noted()
+		}
+		err := admin.AdmitRevoking(ctx, &api.AdmitRequest{AcceptLoss: acceptLoss, Revocations: unexpired(noted)})
+		if err != nil || !acceptLoss {
 			return err
 		}
-		r, err := openRegister("")
-		if err == nil && r.folder != "" {
-			err = repeatRevocations(ctx, admin, r.folder)
-		}
+		err = cmp.Or(repeatRevocations(ctx, admin, noted), unread)
 		if err != nil {
 			return advised{fmt.Errorf("the cell goes on, but may have lost its latest revocations, so repeat those with `ledgerline cert revoke`: %w", err)}
 		}
 		return nil
 	})
+	dir = registerFlag(cmd)
 	// This gains a cell that serves before the absent machine is back. It is off because confirmed writes may then be lost.
 	// Turn it on if no disk was rolled back, or that machine is gone for good (journal/high-water-marks.md).
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "go on although nothing shows that every confirmed write is kept")

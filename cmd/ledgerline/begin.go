@@ -24,6 +24,7 @@ first started more than a day after "deploy" laid it out.
 
 This is your word that the cell has never held anything, or that you give up all that it held.
 The first cell cannot begin a second time: it held the revocations, and led to the other cells' volumes.
+So it begins only in a folder that still has its permit, however old that is.
 Run it on the folder of each machine that has a monitor, as the warden's user or root; or on the folder
 of "up"; or on the deployment's, before you set the machines up from that. If the cell has run
 before, stop the wardens first. The word holds for a day, and for one beginning. No data is deleted.`,

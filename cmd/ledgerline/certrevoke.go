@@ -28,12 +28,12 @@ func revokeCommand() *cobra.Command {
 that its name has been issued so far. It then ends the name's sessions and watches, as
 "ledgerline revoke" does. A certificate that is issued afterwards lets the name in again.
 
-A name or a serial number is looked up in the folder that holds the authority.`,
+A name or a serial number is looked up in the folder that holds the authority. Only that folder
+knows every certificate of a name. Without it the command bars all that it can, and then fails.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveDefault),
 	}
-	dir := cmd.Flags().String("dir", "", `the folder that "up" or "deploy" wrote (default that of the configuration, if it is one)`)
-	cmd.MarkFlagDirname("dir")
+	dir := registerFlag(cmd)
 	keep := cmd.Flags().Bool("keep-sessions", false, "bar only this certificate, and leave the name's sessions and watches, for a client that has a newer one")
 	return reading(cmd, func(in *invocation) error {
 		r, err := openRegister(*dir)
@@ -49,6 +49,12 @@ A name or a serial number is looked up in the folder that holds the authority.`,
 		}
 		return r.revokeName(in, certificate)
 	})
+}
+
+func registerFlag(cmd *cobra.Command) *string {
+	dir := cmd.Flags().String("dir", "", `the folder that "up" or "deploy" wrote (default that of the configuration, if it is one)`)
+	cmd.MarkFlagDirname("dir")
+	return dir
 }
 
 // register is what a command can know of the cluster's clients.
@@ -68,7 +74,8 @@ func openRegister(dir string) (*register, error) {
 	if err != nil {
 		return nil, err
 	}
-	folder := deploy.Folder(cmp.Or(dir, filepath.Dir(path)))
+	linked, _ := filepath.EvalSymlinks(path) // it has just been read
+	folder := deploy.Folder(cmp.Or(dir, filepath.Dir(cmp.Or(linked, path))))
 	trust, err := folder.Trust()
 	if err == nil && !trust.SameCluster(own.Trust) {
 		err = fmt.Errorf("%s is for another cluster than that of %s", path, folder)
@@ -176,8 +183,17 @@ func (r *register) revokeName(in *invocation, certificate *x509.Certificate) err
 	if err != nil {
 		return fmt.Errorf("the client is revoked, but its sessions need `ledgerline revoke %s`: %w", printable(name), err)
 	}
+	if !r.knowsAllOf(certificate) {
+		return advised{fmt.Errorf("this certificate and the sessions of %s are revoked, but another of that name may survive if a fast clock dated it: "+
+			"repeat this with --dir, and the folder that issued it", printable(name))}
+	}
 	text := fmt.Sprintf("revoked every certificate of %s, and ended its sessions and watches", printable(name))
 	return in.out.record(map[string]string{"revoked": pki.Serial(certificate), "ended": name}, text)
+}
+
+// knowsAllOf reports whether the folder that issued a certificate is at hand. Nothing else tells what more its name holds.
+func (r *register) knowsAllOf(certificate *x509.Certificate) bool {
+	return slices.ContainsFunc(r.issued, certificate.Equal)
 }
 
 // requestForName bars a name up to the latest time that anybody knows of, so that one slow clock spares no certificate.
@@ -195,8 +211,8 @@ func (r *register) requestForName(certificate *x509.Certificate, status *client.
 		all.IssuedBy = max(all.IssuedBy, pki.IssuedAt(other))
 		all.Expires = max(all.Expires, other.NotAfter.Unix())
 	}
-	if !slices.ContainsFunc(r.issued, certificate.Equal) {
-		all.Expires = 0 // nobody here knows what else the name holds
+	if !r.knowsAllOf(certificate) {
+		all.Expires = 0
 	}
 	return all
 }

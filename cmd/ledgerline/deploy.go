@@ -65,13 +65,13 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 	case o.watch && *o.replaceAfter < time.Second:
 		return errors.New("--replace-after must be at least 1s")
 	}
-	plan, err := cluster.ReadPlan(path)
-	if err != nil {
-		return err
-	}
 	folder := deploy.Folder(o.dir)
 	running, err := folder.Layout()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	plan, err := cluster.ReadPlanFor(path, running)
+	if err != nil {
 		return err
 	}
 	err = folder.CheckIntact()
@@ -92,6 +92,10 @@ func (o *deployOptions) run(command *cobra.Command, path string) error {
 		return folder.Watch(command.Context(), path, *o.replaceAfter, command.OutOrStdout())
 	}
 	running, err = folder.Running(command.Context(), running)
+	if err != nil {
+		return err
+	}
+	plan, err = cluster.ReadPlanFor(path, running) // another copy of the folder may have added machines
 	if err != nil {
 		return err
 	}
@@ -169,11 +173,8 @@ func (o *deployOptions) step(command *cobra.Command, plan *cluster.Plan) error {
 	}
 	var obstacle error
 	if state.survey == nil && len(moves) > 0 {
-		obstacle = state.askGateway(command.Context(), folder)
-	}
-	err = cmp.Or(state.survey, new(deploy.Survey)).CheckGrowth(running, layout)
-	if err != nil {
-		return err
+		obstacle = fmt.Errorf("nothing was written, because nodes move only while a warden says that the others are ready, and none answers. "+
+			"Keep %s, and start the wardens, or open their port", folder)
 	}
 	if len(moves) > 0 && obstacle == nil {
 		layout, moves, err = plan.Avoiding(state.isOff).Place(running)

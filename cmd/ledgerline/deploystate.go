@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"ledgerline/client"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/tools/deploy"
 )
@@ -52,38 +51,6 @@ func stateOf(ctx context.Context, folder deploy.Folder, written *cluster.Layout,
 			return state, nil
 		}
 	}
-}
-
-// askGateway stands in for the wardens if none answers, as none of release 0.4.0 does.
-func (s *clusterState) askGateway(ctx context.Context, folder deploy.Folder) error {
-	status, err := statusOfFolder(ctx, folder)
-	if err != nil {
-		return fmt.Errorf("nothing was written, because nodes move only while a warden or a gateway says that the others are ready. "+
-			"Keep %s, and start the wardens. The status failed: %w", folder, err)
-	}
-	for _, seen := range status.Cells {
-		c := s.layout.Cell(seen.Name)
-		if c != nil && !seen.Stale {
-			s.health[c.Name] = healthIn(seen, c)
-		}
-	}
-	return nil
-}
-
-func healthIn(status client.CellStatus, c *cluster.Cell) deploy.Health {
-	health := deploy.Health{}
-	for _, seen := range status.Nodes {
-		n := c.Node(seen.ID)
-		switch {
-		// The incarnation shows whether the node's last move has happened.
-		case n == nil, seen.Role == "down", seen.Incarnation < n.Identity(c.Name).Incarnation:
-		case seen.Role == "rebuilding", seen.Flushing:
-			health[seen.ID] = deploy.CatchingUp
-		default:
-			health[seen.ID] = deploy.Ready
-		}
-	}
-	return health
 }
 
 // isSpent reports whether a machine has no nodes and is silent, although it is not new. Such is one that --watch has replaced.

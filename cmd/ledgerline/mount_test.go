@@ -26,6 +26,7 @@ func TestAnArchiveOnARealCell(t *testing.T) {
 		mounttest.NeedRoot(t, "for a mount namespace")
 		runScript(t, "fstab")
 	})
+	t.Run("automount", testAutomount)
 	t.Run("mounted", func(t *testing.T) {
 		t.Setenv("HERE", startMount(t))
 		t.Setenv("THERE", startMount(t))

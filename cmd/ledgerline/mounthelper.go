@@ -27,6 +27,8 @@ const (
 	servingFlag = "serving"
 	// sourceFlag gives the server the configuration's path as mount(8) spelt it.
 	sourceFlag = "source"
+	// callerFlag gives it the process of mount(8), if its note will lack _netdev.
+	callerFlag = "caller"
 	// reportDescriptor is the server's pipe, to which it writes readyReport or an error.
 	reportDescriptor = 3
 	readyReport      = "ready"
@@ -49,13 +51,15 @@ func runMountHelper(ctx context.Context) (status int) {
 	}
 	m := newMounter(cmd)
 	m.flags.BoolVarP(&m.sloppy, "sloppy", "s", false, "pass over unknown options")
-	m.flags.BoolP("no-mtab", "n", false, "has no effect")
+	unnoted := m.flags.BoolP("no-mtab", "n", false, "do not have the mount noted as one that needs the network")
 	m.flags.BoolP("verbose", "v", false, "has no effect")
 	fake := m.flags.BoolP("fake", "f", false, "only check the options and the configuration")
 	serving := m.flags.Bool(servingFlag, false, "")
 	m.flags.MarkHidden(servingFlag)
 	m.flags.StringVar(&m.source, sourceFlag, "", "")
 	m.flags.MarkHidden(sourceFlag)
+	caller := m.flags.Int(callerFlag, 0, "")
+	m.flags.MarkHidden(callerFlag)
 	status = exitMountMisused
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		cmd.SilenceUsage = true
@@ -70,9 +74,11 @@ func runMountHelper(ctx context.Context) (status int) {
 			_, _, err = loadConfig()
 			return err
 		case *serving:
-			return m.serveAndReport(ctx, args[1])
+			return m.serveAndReport(ctx, args[1], *caller)
+		case m.lacksNetdev() && !*unnoted:
+			*caller = os.Getppid()
 		}
-		return m.mountInBackground(ctx, args[1])
+		return m.mountInBackground(ctx, args[1], *caller)
 	}
 	err := cmd.ExecuteContext(ctx)
 	if err != nil {
@@ -82,7 +88,7 @@ func runMountHelper(ctx context.Context) (status int) {
 	return 0
 }
 
-func (m *mounter) mountInBackground(ctx context.Context, dir string) error {
+func (m *mounter) mountInBackground(ctx context.Context, dir string, caller int) error {
 	config, err := filepath.Abs(clientConfigPath)
 	if err == nil {
 		dir, err = filepath.Abs(dir)
@@ -99,7 +105,8 @@ func (m *mounter) mountInBackground(ctx context.Context, dir string) error {
 		}
 		return nil
 	}
-	return m.startServer(ctx, append(identity, "--"+sourceFlag+"="+clientConfigPath, "--sloppy", "--options="+strings.Join(m.options, ",")))
+	args := append(identity, "--"+sourceFlag+"="+clientConfigPath, fmt.Sprintf("--%s=%d", callerFlag, caller))
+	return m.startServer(ctx, append(args, "--sloppy", "--options="+strings.Join(m.options, ",")))
 }
 
 // isRunning reports whether some process's arguments begin with these.
@@ -145,7 +152,7 @@ func (m *mounter) startServer(ctx context.Context, args []string) error {
 	return errors.New(string(report))
 }
 
-func (m *mounter) serveAndReport(ctx context.Context, dir string) error {
+func (m *mounter) serveAndReport(ctx context.Context, dir string, caller int) error {
 	syscall.CloseOnExec(reportDescriptor)
 	reporter := os.NewFile(reportDescriptor, "report")
 	ctx, unmount := context.WithCancel(ctx)
@@ -157,10 +164,17 @@ func (m *mounter) serveAndReport(ctx context.Context, dir string) error {
 	err := m.serve(ctx, dir, log, func() {
 		// Not sooner: during an automount, Linux lets only the automounter's process group touch the directory.
 		_, _ = syscall.Setsid() // only a group's leader is refused, and this is its helper's child
-		_ = os.Chdir("/") // at worst the caller's directory stays busy
+		_ = os.Chdir("/")       // at worst the caller's directory stays busy
 		_, err := reporter.WriteString(readyReport)
 		if errors.Join(err, reporter.Close()) != nil {
 			unmount() // whoever asked for the mount has given up
+			return
+		}
+		if caller != 0 {
+			err = noteNetdev(caller, dir)
+		}
+		if err != nil {
+			fmt.Fprintln(log, err)
 		}
 	})
 	if err != nil {

@@ -3,12 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"ledgerline/api"
 	"ledgerline/client"
 	"ledgerline/internal/core/revocation"
-	"ledgerline/internal/tools/deploy"
 )
 
 const (
@@ -17,24 +17,35 @@ const (
 	repeatRest     = time.Second
 )
 
-// repeatRevocations gives a cell that may have lost rounds the revocations which the authority's folder has noted.
-func repeatRevocations(ctx context.Context, admin client.Admin, folder deploy.Folder) error {
-	entries, err := folder.Revoked()
-	if len(entries) == 0 {
-		return err
+// noted returns the revocations that the authority's folder has noted, if it is at hand. With an error, they are only some.
+func (r *register) noted() (noted []*api.RevokeRequest, err error) {
+	if r.folder == "" {
+		return nil, nil
 	}
-	issued, err := folder.Issued()
-	if err != nil {
-		return err
-	}
+	entries, err := r.folder.Revoked()
 	var names []string
-	for _, certificate := range issued {
+	for _, certificate := range r.issued {
 		names = append(names, nameIn(certificate))
 	}
 	requests, unknown := revocation.RequestsBehind(entries, names)
-	for _, r := range requests {
-		request := &api.RevokeRequest{Serial: r.Serial, Name: r.Name, IssuedBy: r.IssuedBy, Expires: r.Expires}
-		err = admin.Revoke(ctx, request)
+	for _, request := range requests {
+		noted = append(noted, &api.RevokeRequest{Serial: request.Serial, Name: request.Name, IssuedBy: request.IssuedBy, Expires: request.Expires})
+	}
+	if unknown > 0 {
+		err = fmt.Errorf("%s has no certificate of %d names that it has revoked", r.folder, unknown)
+	}
+	return noted, err
+}
+
+// unexpired leaves out the revocations whose certificates nobody can use now. The notes are never thinned, and a request's size is bounded.
+func unexpired(requests []*api.RevokeRequest) []*api.RevokeRequest {
+	return slices.DeleteFunc(slices.Clone(requests), func(r *api.RevokeRequest) bool { return r.Expires != 0 && r.Expires < time.Now().Unix() })
+}
+
+// repeatRevocations returns once a cell that has just got a leader has them on its seats' disks.
+func repeatRevocations(ctx context.Context, admin client.Admin, requests []*api.RevokeRequest) error {
+	for _, request := range requests {
+		err := admin.Revoke(ctx, request)
 		for began := time.Now(); err != nil && ctx.Err() == nil && time.Since(began) < repeatPatience; {
 			time.Sleep(repeatRest)
 			err = admin.Revoke(ctx, request)
@@ -42,9 +53,6 @@ func repeatRevocations(ctx context.Context, admin client.Admin, folder deploy.Fo
 		if err != nil {
 			return err
 		}
-	}
-	if unknown > 0 {
-		return fmt.Errorf("%s has no certificate of %d names that it has revoked", folder, unknown)
 	}
 	return nil
 }

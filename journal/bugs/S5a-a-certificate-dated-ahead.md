@@ -32,3 +32,9 @@ Both histories give the same certificate, folder and log, so one promise would h
 ## Attacked
 
 A second tester started a gateway with a slow clock. It revoked a good certificate ([RQ1](RQ1-a-slow-gateway-revoked-a-certificate.md)). With sound clocks, no certificate that was issued straight after a revocation was refused.
+
+## The command no longer claims what it cannot know
+
+What is left cannot be mended, but it was reported as a success. There was a third way beside refusing and barring for ever: bar all that can be barred, end the sessions, and then exit 1 with the step that finishes the job.
+The same holds with a copy of the folder that did not issue the certificate. A configuration that is a link to the folder's now finds that folder.
+`TestARevocationSucceedsOnlyOnceItBarsACertificateThatIsKeptBackUntilItsDate` replaces the test that was expected to fail.

@@ -15,3 +15,7 @@ To carry the folder's noted revocations into the new log would have mended neith
 **Test.** `deploy.TestAClustersFirstCellDoesNotBeginASecondTime`.
 
 **Attacked (SA1).** Independent testing found that the folder of a deployment which 0.5.0 laid out gets no note, unless `--apply` or `--watch` is run. So a noted revocation now counts as one (`deploy.TestAFolderThatHasNotedARevocationDoesNotBeginItsFirstCell`). In such a folder with neither, `begin` still has only the operator's word.
+
+**SA1 is closed.** We had looked for more signs that a cell has begun, and each left a folder that had none. The question is now turned round: the first cell begins only where a permit, however old, shows that the folder would have got a note.
+A note in any machine's folder within the deployment's counts too, since wardens may run on those, and `begin` used to remove it. The cost falls on a cluster that 0.5.0 laid out and that never started: it must be laid out again, and has nothing to lose.
+Nothing else reads the permit, so such a folder serves every other command as before (`deploy.TestTheFirstCellBeginsOnlyInAFolderThatHasAPermit`).

@@ -23,3 +23,5 @@ One order for each revocation that was ever noted. If there is any, the command 
 ## Test
 
 `TestAnAdmissionRepeatsTheRevocationsThatTheFolderHasNoted` in `test/`, which fails without the fix.
+
+The moment in which the cell served first is now [closed](../revocations-before-serving.md).

@@ -43,6 +43,10 @@ func (l *leader) admitFrom(gateway string, submission *wire.Submission) {
 		l.refuse(wire.Refusal_NO_MAJORITY, submission.Bundles)
 		return
 	}
+	if len(l.owed) > 0 {
+		l.refuse(wire.Refusal_NO_MAJORITY, submission.Bundles)
+		return
+	}
 	if l.wasJudgedByOldList(submission) {
 		l.refuse(wire.Refusal_REVOCATIONS, submission.Bundles)
 		return

@@ -71,7 +71,7 @@ func (m *marked) Receive(from *node.Peer, message *wire.Message) {
 		}
 		if m.leader == nil && m.proof.Vouched() {
 			// A gateway reports the first acceptance, so a repeated one would hide another monitor's doubt.
-			m.conclude(from.ID, command, cmp.Or(m.waive(), fmt.Errorf("%s has already taken the command", m.describe(m.self()))))
+			m.conclude(from.ID, command, cmp.Or(m.takeWord(command), fmt.Errorf("%s has already taken the command", m.describe(m.self()))))
 			return
 		}
 	}

@@ -92,7 +92,7 @@ func newInstance(env node.Env) rejoin.Nonce { return rejoin.Nonce(node.Draw(env)
 func (j *joiner) begin() error {
 	j.gate.KnowOfRecovery(rejoin.Term(j.m.cell.RecoveredAt))
 	refuted := j.takeWardensWord()
-	err := errors.Join(j.beginStint(), j.m.readWord())
+	err := errors.Join(j.beginStint(), j.m.readWord(), j.m.readOwed())
 	if err != nil {
 		return err
 	}
@@ -264,6 +264,7 @@ func (j *joiner) told(peer rejoin.ID, encoded []uint64) {
 func (j *joiner) stamp(message *wire.Message) *wire.Message {
 	message.Stints = j.stints.encoded
 	message.OnAWord = j.m.words[j.m.self()]
+	message.OwedRevocations = j.m.owed
 	if !j.starts.Relays() {
 		return message
 	}

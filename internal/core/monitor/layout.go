@@ -45,7 +45,7 @@ func (l *leader) considerOffers(offers []*wire.CellLayout) {
 		if offer.Cell != l.cell.Name || isOutdated || !layout.Succeeds(offer, l.state.Layout) {
 			continue
 		}
-		if l.givesUpEvidence(offer) || !l.cell.Authority.Verify(offer.Signed(), offer.Signature) {
+		if !l.cell.Authority.Verify(offer.Signed(), offer.Signature) {
 			continue
 		}
 		if l.survives(offer) {
@@ -60,11 +60,14 @@ func (l *leader) considerOffers(offers []*wire.CellLayout) {
 // isInForce reports whether this monitor was started from a layout, which the log may lack.
 func (l *leader) isInForce(offer *wire.CellLayout) bool { return offer.Serial <= l.cell.LayoutSerial }
 
-// survives keeps the reason of a refusal for the alarm.
+// survives reports whether the cell would still serve, and lose no store that it may need. It keeps the reason of a refusal for the alarm.
 func (l *leader) survives(offer *wire.CellLayout) bool {
-	l.moving.refusal, l.moving.refusedAt = nil, l.ticks
-	if !l.isInForce(offer) {
-		l.moving.refusal = layout.CheckSurvives(l.state.Layout, offer, append(l.monitors(), l.control.View().Members...))
+	l.moving.refusal, l.moving.refusedAt = l.checkKeepsEvidence(offer), l.ticks
+	if l.moving.refusal == nil && !l.isInForce(offer) {
+		err := layout.CheckSurvives(l.state.Layout, offer, append(l.monitors(), l.control.View().Members...))
+		if err != nil {
+			l.moving.refusal = fmt.Errorf("%w: bring the others back, or run `ledgerline deploy --apply`", err)
+		}
 	}
 	return l.moving.refusal == nil
 }
@@ -75,7 +78,7 @@ func (l *leader) ripeOffer() *wire.CellLayout {
 	leaving := l.unsucceededIn(l.offer)
 	switch {
 	case leaving == nil, l.state.Layout == nil, l.isInForce(l.offer):
-	case l.ticks > l.moving.lapsesAt, l.givesUpEvidence(l.offer), !l.survives(l.offer):
+	case l.ticks > l.moving.lapsesAt, !l.survives(l.offer):
 		l.offer = nil
 	case l.replica.stayingMajority(leaving, l.moving.proof) == nil:
 		return nil
@@ -87,19 +90,23 @@ func (l *leader) ripeOffer() *wire.CellLayout {
 func (l *leader) layoutAlarms() []string {
 	alarms := l.lostMachineAlarms()
 	if l.moving.refusal != nil && l.ticks-l.moving.refusedAt < node.Second {
-		alarms = append(alarms, fmt.Sprintf("a new layout waits, because %v: bring the others back, or run `ledgerline deploy --apply`", l.moving.refusal))
+		alarms = append(alarms, fmt.Sprintf("a new layout waits, because %v", l.moving.refusal))
 	}
 	return alarms
 }
 
-// givesUpEvidence reports whether a layout takes away a store that may hold records which the others
-// have lost. One on a lost machine may move, or the machine's other nodes could not.
-func (l *leader) givesUpEvidence(offer *wire.CellLayout) bool {
-	return slices.ContainsFunc(l.cell.Executors, func(e node.Member) bool {
+// checkKeepsEvidence refuses a layout that takes away a store which may hold records that the others have lost,
+// whether that is in use or was set aside. One on a lost machine may move, or the machine's other nodes could not.
+func (l *leader) checkKeepsEvidence(offer *wire.CellLayout) error {
+	for _, e := range l.cell.Executors {
 		next := offer.Node(e.ID)
 		goes := next == nil || l.census.HearsWardenOf(e.ID) && next.Machine != l.machineOf(e.ID)
-		return goes && (l.state.Frozen(e.ID) || l.state.HasTie())
-	})
+		if goes && (l.state.Frozen(e.ID) || l.state.KeepsForDissent(e.ID) || l.state.HasTie()) {
+			return fmt.Errorf("%s has a store that may be the only sound one: wait for the replays, "+
+				"and if an alarm then asks you to choose a side, do so as docs/operating/ALERTS.md says", e.ID)
+		}
+	}
+	return nil
 }
 
 // takeOffer returns the layout for the round that is being proposed, or nil.

@@ -140,6 +140,8 @@ func newLeader(m *Monitor) *leader {
 	l.followHolders()
 	l.control = control.New(m.cell, m.state, m.census, func() uint64 { return node.Draw(m.env) })
 	l.judge = l.control.Judge
+	m.settleOwed()
+	l.control.Repeat(m.owed)
 	l.rules = firstRules(m.state)
 	if m.state.Round == 0 && m.cell.MayNeedMigration {
 		l.rules = meta.Rules6

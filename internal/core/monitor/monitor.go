@@ -50,7 +50,9 @@ type Monitor struct {
 	reckoner reckoning
 	joiner   *joiner
 	words    words
-	doors    doors
+	// owed are the entries that the list of revocations must gain before the cell serves.
+	owed  []string
+	doors doors
 	// leader is set while this monitor leads and has applied all earlier terms' rounds.
 	leader *leader
 }
@@ -160,6 +162,7 @@ func (m *Monitor) apply(entries []*raftpb.Entry) error {
 		m.state.Apply(round, entry.Data)
 		m.state.NoteEra(eraTerm(round, entry.GetTerm()))
 		m.forgetWords(entry.GetTerm())
+		m.settleOwed()
 		delivery.Hash = m.state.Hash
 		if round.GetControl().GetCut() {
 			delivery.Cuts = m.state.LastCut()
@@ -212,6 +215,9 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 			return
 		}
 	}
+	if from.Kind == node.Monitor {
+		m.owe(message.OwedRevocations)
+	}
 	switch body := message.Body.(type) {
 	case *wire.Message_Raft:
 		m.joiner.told(m.idOf(from.ID), message.Instances)
@@ -227,7 +233,7 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 		m.joiner.hear(m.idOf(from.ID), body.Standing)
 	case *wire.Message_ClockProbe:
 		m.replica.progress.hear(m.idOf(from.ID), body.ClockProbe.Headway)
-		m.env.Send(from.ID, &wire.Message{Body: &wire.Message_Reading{Reading: m.answerProbe(body.ClockProbe)}})
+		m.env.Send(from.ID, &wire.Message{Body: &wire.Message_Reading{Reading: m.answerProbe(body.ClockProbe)}, OwedRevocations: m.owed})
 	case *wire.Message_Ping:
 		m.hearPing(from.ID, body.Ping)
 	case *wire.Message_Echo:
@@ -247,7 +253,7 @@ func (m *Monitor) Receive(from *node.Peer, message *wire.Message) {
 			return
 		}
 		if body.Command.Kind == wire.Command_ADMIT {
-			m.conclude(from.ID, body.Command, m.waive())
+			m.conclude(from.ID, body.Command, m.takeWord(body.Command))
 			return
 		}
 		if m.leader == nil {

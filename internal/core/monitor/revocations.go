@@ -34,6 +34,7 @@ func (m *Monitor) bars(command *wire.Command) bool {
 	}
 	var revoked revocation.List
 	revoked.Add(m.state.Revoked...)
+	revoked.Add(m.owed...)
 	if m.leader == nil {
 		revoked.Add(m.loggedRevocations()...)
 	}

@@ -86,3 +86,37 @@ func TestAMonitorThatMissedARevocationTakesNoAdmissionFromItsBearer(t *testing.T
 		}
 	}
 }
+
+// Either monitor may lead, and either may be the only one that the word came to with the revocations.
+func TestAnAdmissionsRevocationsAreInItsFirstRound(t *testing.T) {
+	for _, informed := range []string{"m2", "m3"} {
+		for _, powerFails := range []bool{false, true} {
+			c, last := waitingForM1(t)
+			for _, e := range c.executors {
+				e.head = nil // so the leader proposes nothing
+			}
+			word := &wire.Command{Kind: wire.Command_ADMIT, Revoked: []string{"11"}}
+			c.monitor(informed).Receive(gateway, &wire.Message{Body: &wire.Message_Command{Command: word}})
+			c.monitor(map[string]string{"m2": "m3", "m3": "m2"}[informed]).Receive(gateway, admitCommand)
+			c.run(node.Second)
+			if !slices.Contains(c.history.GetRevoked(), "11") {
+				t.Errorf("the new leader tells the gateway of %q", c.history.GetRevoked())
+			}
+			for _, e := range c.executors {
+				e.head = new(wire.Head)
+			}
+			if powerFails {
+				c.cutOff = ""
+				c.rebootAll()
+			}
+			c.run(5 * node.Second)
+			rounds := c.roundsSaved(last + 1)
+			if len(rounds) == 0 || !slices.Equal(rounds[0].Control.GetRevoke(), word.Revoked) {
+				t.Fatalf("after a word to %s, with power failing %t, the rounds are %v", informed, powerFails, rounds)
+			}
+			if !slices.Equal(c.history.Revoked, word.Revoked) || !c.serves() {
+				t.Errorf("after a word to %s, the list is %q and the view %v", informed, c.history.Revoked, c.view)
+			}
+		}
+	}
+}

@@ -40,7 +40,7 @@ func (l *leader) announce(withHistory bool) {
 	l.describePace(view)
 	viewed := &wire.Message{Body: &wire.Message_View{View: view}}
 	history := &wire.Message{Body: &wire.Message_History{History: &wire.History{
-		Ejections: slices.Clone(l.state.Ejections), Revoked: slices.Clip(l.state.Revoked),
+		Ejections: slices.Clone(l.state.Ejections), Revoked: append(slices.Clip(l.state.Revoked), l.owed...),
 	}}}
 	if withHistory {
 		history.GetHistory().Eras = slices.Clone(l.state.Eras)

@@ -110,6 +110,18 @@ func Certificates(entries []string) (count int) {
 	return count
 }
 
+// Missing returns the entries that none of some lists has, each once.
+func Missing(entries []string, lists ...[]string) []string {
+	if len(entries) == 0 {
+		return nil
+	}
+	var all List
+	all.Add(slices.Concat(lists...)...)
+	known := len(all.entries)
+	all.Add(entries...)
+	return all.Entries()[known:]
+}
+
 // List only grows. Its zero value is empty.
 type List struct {
 	entries []string

@@ -558,9 +558,11 @@ type Message struct {
 	// With those, inquiry and standing: the rank and the draw of each monitor's stint (rejoin.Stints). Earlier releases send none.
 	Stints []uint64 `protobuf:"fixed64,1500,rep,packed,name=stints,proto3" json:"stints,omitempty"`
 	// With raft: the sender votes on an operator's word, so a leader that it helps to elect must leap.
-	OnAWord       bool `protobuf:"varint,1510,opt,name=on_a_word,json=onAWord,proto3" json:"on_a_word,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OnAWord bool `protobuf:"varint,1510,opt,name=on_a_word,json=onAWord,proto3" json:"on_a_word,omitempty"`
+	// With raft and reading: the revocations that came with an admission, and that the sender's log still lacks.
+	OwedRevocations []string `protobuf:"bytes,1520,rep,name=owed_revocations,json=owedRevocations,proto3" json:"owed_revocations,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -970,6 +972,13 @@ func (x *Message) GetOnAWord() bool {
 		return x.OnAWord
 	}
 	return false
+}
+
+func (x *Message) GetOwedRevocations() []string {
+	if x != nil {
+		return x.OwedRevocations
+	}
+	return nil
 }
 
 type isMessage_Body interface {
@@ -8355,6 +8364,8 @@ type Command struct {
 	Distrust bool `protobuf:"varint,180,opt,name=distrust,proto3" json:"distrust,omitempty"`
 	// With ADMIT: go on even if nothing shows that no write is lost.
 	AcceptLoss bool `protobuf:"varint,65,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	// With ADMIT: entries that the list of revocations must have before the cell serves.
+	Revoked []string `protobuf:"bytes,66,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// The serial of the administrator's own certificate, and its expiry in seconds since 1970.
 	// A gateway that has heard no leader does not know who is barred.
 	Issuer        string `protobuf:"bytes,61,opt,name=issuer,proto3" json:"issuer,omitempty"`
@@ -8456,6 +8467,13 @@ func (x *Command) GetAcceptLoss() bool {
 		return x.AcceptLoss
 	}
 	return false
+}
+
+func (x *Command) GetRevoked() []string {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
 }
 
 func (x *Command) GetIssuer() string {
@@ -8970,7 +8988,7 @@ var File_internal_core_wire_wire_proto protoreflect.FileDescriptor
 
 const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\x80\x12\n" +
+	"\x1dinternal/core/wire/wire.proto\x12\x0fledgerline.wire\"\xac\x12\n" +
 	"\aMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x12>\n" +
 	"\vclock_probe\x18\x02 \x01(\v2\x1b.ledgerline.wire.ClockProbeH\x00R\n" +
@@ -9022,7 +9040,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\x04echo\x18\xab\x01 \x01(\v2\x15.ledgerline.wire.EchoH\x00R\x04echo\x12\x1c\n" +
 	"\tinstances\x18? \x03(\x06R\tinstances\x12\x17\n" +
 	"\x06stints\x18\xdc\v \x03(\x06R\x06stints\x12\x1b\n" +
-	"\ton_a_word\x18\xe6\v \x01(\bR\aonAWordB\x06\n" +
+	"\ton_a_word\x18\xe6\v \x01(\bR\aonAWord\x12*\n" +
+	"\x10owed_revocations\x18\xf0\v \x03(\tR\x0fowedRevocationsB\x06\n" +
 	"\x04bodyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xe7\x01\n" +
 	"\x06Bundle\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x0e\n" +
@@ -9770,7 +9789,7 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\aHistory\x127\n" +
 	"\tejections\x18\x01 \x03(\v2\x19.ledgerline.wire.EjectionR\tejections\x12\x18\n" +
 	"\arevoked\x18\x02 \x03(\tR\arevoked\x12)\n" +
-	"\x04eras\x18\x9c\x04 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\"\x91\x05\n" +
+	"\x04eras\x18\x9c\x04 \x03(\v2\x14.ledgerline.wire.EraR\x04eras\"\xab\x05\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.ledgerline.wire.Command.KindR\x04kind\x12\x1a\n" +
@@ -9780,7 +9799,8 @@ const file_internal_core_wire_wire_proto_rawDesc = "" +
 	"\bmigrated\x18R \x01(\bR\bmigrated\x12\x1b\n" +
 	"\bdistrust\x18\xb4\x01 \x01(\bR\bdistrust\x12\x1f\n" +
 	"\vaccept_loss\x18A \x01(\bR\n" +
-	"acceptLoss\x12\x16\n" +
+	"acceptLoss\x12\x18\n" +
+	"\arevoked\x18B \x03(\tR\arevoked\x12\x16\n" +
 	"\x06issuer\x18= \x01(\tR\x06issuer\x12%\n" +
 	"\x0eissuer_expires\x18> \x01(\x03R\rissuerExpires\x12\x1f\n" +
 	"\vissuer_name\x18? \x01(\tR\n" +

@@ -24,7 +24,7 @@ import (
 )
 
 // Versions are those of the layout's file that this release reads. It writes the
-// oldest, which the wardens of the last release, still running, can read too.
+// oldest, which the wardens that still run during an upgrade can read too.
 var Versions = release.Range[uint32]{Oldest: 2, Newest: 2}
 
 // firstSpecification is the version of every cluster that follows rules 1 to 3.
@@ -47,7 +47,7 @@ type Layout struct {
 	SeedsAreMigrated bool      `toml:"seeds_are_migrated,omitempty"`
 	Machines         []Machine `toml:"machines"`
 	Cells            []Cell    `toml:"cells"`
-	// Signature is the authority's, over all the rest. It is nil under `up`, and in the last release's layouts.
+	// Signature is the authority's, over all the rest. It is nil under `up`, and in a layout that was written before they were signed.
 	Signature []byte `toml:"-"`
 }
 
@@ -112,7 +112,7 @@ func Read(path string) (*Layout, error) {
 func Parse(text string) (*Layout, error) {
 	l := new(Layout)
 	fields, err := toml.Decode(text, l)
-	// A cluster that the last release deployed must still start.
+	// A layout is rewritten only by a change, so it may still hold this former setting.
 	unknown := slices.DeleteFunc(fields.Undecoded(), func(key toml.Key) bool { return key.String() == "cells.admit_after" })
 	switch {
 	case err != nil:

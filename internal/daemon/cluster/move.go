@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"ledgerline/internal/core/node"
 )
@@ -134,7 +133,7 @@ func (p *placer) inherit(running *Layout) error {
 func (p *Plan) checkHostsAreFree(running *Layout) error {
 	for _, h := range p.Hosts {
 		for _, m := range running.Machines {
-			isThere := func(n *Node) bool { return strings.EqualFold(n.host(), h.Address) }
+			isThere := func(n *Node) bool { return hostKey(n.host()) == hostKey(h.Address) }
 			if m.Name != h.Name && slices.ContainsFunc(running.nodesOn(m.Name), isThere) && !slices.ContainsFunc(running.nodesOn(h.Name), isThere) {
 				return HostIsTaken(h.Name, m.Name)
 			}

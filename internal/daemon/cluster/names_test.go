@@ -57,7 +57,7 @@ func TestARoleMayHaveEitherName(t *testing.T) {
 		for _, role := range []string{"pebble", "lsm"} {
 			p := planOf(4, 0, 1)
 			p.Variants, p.Hosts[3].Roles = variants, []string{role}
-			if err := p.complete(); err != nil {
+			if err := p.complete(new(Layout)); err != nil {
 				t.Fatal(err)
 			}
 			l, _ := arrive(t, p, nil)

@@ -257,7 +257,7 @@ func TestTheFormerSettingThatAdmittedMonitorsStopsNoCluster(t *testing.T) {
 	}
 	_, err = Read(path)
 	if err != nil {
-		t.Errorf("a layout of the last release: %v", err)
+		t.Errorf("a layout that has the setting: %v", err)
 	}
 
 	err = os.WriteFile(path, []byte("admit_after = \"10m\"\n[[machines]]\nhost = \"a\"\ncores = 1\n"), 0o600)
@@ -265,7 +265,7 @@ func TestTheFormerSettingThatAdmittedMonitorsStopsNoCluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, err = ReadPlan(path)
-	if err == nil || !strings.Contains(err.Error(), "remove it") {
+	if err == nil || !strings.Contains(err.Error(), "admit_after") {
 		t.Errorf("a cluster file with the setting: %v", err)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -17,8 +16,7 @@ import (
 // Plan is the cluster file: what an operator asks for. Place turns it into a Layout.
 type Plan struct {
 	Shape
-	// ExecutorMemory is as in Cell. If it is nil, a running cell keeps what it has,
-	// since the wardens of commit 95de1ea refuse a layout with 0.
+	// ExecutorMemory is as in Cell. If it is nil, a running cell keeps what it has.
 	ExecutorMemory *input.Bytes `toml:"executor_memory"`
 	// RatedLoad is each cell's. If 0, it follows from the cores that the cell gets.
 	RatedLoad   int            `toml:"rated_load"`
@@ -62,20 +60,21 @@ func DefaultPlan() *Plan {
 	}
 }
 
-// ReadPlan reads and checks a cluster file.
-func ReadPlan(path string) (*Plan, error) {
+// ReadPlan reads and checks the cluster file of a new cluster.
+func ReadPlan(path string) (*Plan, error) { return ReadPlanFor(path, nil) }
+
+// ReadPlanFor is ReadPlan with hosts and sites spelt as in the cluster's layout, which is nil if it has none yet.
+func ReadPlanFor(path string, running *Layout) (*Plan, error) {
 	p := DefaultPlan()
 	fields, err := settings.Read(path, p)
 	switch {
 	case err != nil:
-	case fields.IsDefined("admit_after"):
-		err = errors.New("admit_after could lose confirmed writes, and is no longer a setting: remove it, and run `ledgerline admit` when status asks for that")
 	case len(fields.Undecoded()) > 0 && fields.Undecoded()[0][0] == "machines":
 		err = fmt.Errorf("unknown field %s: check its spelling, and put the whole cluster's settings above the first [[machines]]", fields.Undecoded()[0])
 	case len(fields.Undecoded()) > 0:
 		err = fmt.Errorf("unknown field %s", fields.Undecoded()[0])
 	default:
-		err = p.complete()
+		err = p.complete(cmp.Or(running, new(Layout)))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the cluster file %s: %w", path, err)
@@ -84,31 +83,39 @@ func ReadPlan(path string) (*Plan, error) {
 }
 
 // complete names the machines, and checks what Layout.Check cannot.
-func (p *Plan) complete() error {
+func (p *Plan) complete(running *Layout) error {
 	if len(p.Variants) == 0 || len(p.Hosts) == 0 {
 		return errors.New("a cluster needs variants and machines")
 	}
 	if p.FirstPort < 1 || p.FirstPort > lastPort {
 		return fmt.Errorf("first_port must be from 1 to %d", lastPort)
 	}
-	addresses := map[string]bool{}
+	p.settleSites(running)
+	isDeployed := make([]bool, len(p.Hosts))
+	holders := map[string]int{}
 	for i := range p.Hosts {
 		h := &p.Hosts[i]
-		h.Name = cmp.Or(h.Name, nameFor(h.Address))
-		if err := p.checkHost(h, addresses); err != nil {
-			return fmt.Errorf("machine %d (%s): %w", i+1, h.Address, err)
+		typed := h.Address
+		plainWords(h.Roles)
+		plainWords(h.Cells)
+		var err error
+		isDeployed[i], err = h.settleHost(running)
+		holder, isTaken := holders[hostKey(h.Address)]
+		// Two that are deployed so already get a warning, since a refusal would end `--watch` and every other change.
+		if err == nil && isTaken && !(isDeployed[i] && isDeployed[holder]) {
+			err = fmt.Errorf("it needs a host of its own, and this is that of machine %d", holder+1)
 		}
-		addresses[h.Address] = true
+		err = cmp.Or(err, p.checkHost(h))
+		if err != nil {
+			return fmt.Errorf("machine %d (%s): %w", i+1, typed, err)
+		}
+		holders[hostKey(h.Address)] = i
 	}
 	return nil
 }
 
-func (p *Plan) checkHost(h *Host, addresses map[string]bool) error {
+func (p *Plan) checkHost(h *Host) error {
 	switch {
-	case h.Address == "" || addresses[h.Address]:
-		return errors.New("it needs a host of its own")
-	case !isBareHost(h.Address):
-		return errors.New("its host must be only a name or an IP address: ports follow from first_port")
 	case h.Cores < 1:
 		return errors.New("it needs a number of cores")
 	case (h.Site == "") != (p.Hosts[0].Site == ""):
@@ -121,12 +128,6 @@ func (p *Plan) checkHost(h *Host, addresses map[string]bool) error {
 		}
 	}
 	return nil
-}
-
-// isBareHost reports whether a port can be added to an address. The resolver judges the rest.
-func isBareHost(address string) bool {
-	_, err := netip.ParseAddr(address)
-	return err == nil || !strings.ContainsAny(address, ":/@ ")
 }
 
 func nameFor(address string) string {

@@ -92,8 +92,7 @@ func (l *Layout) signed() []byte {
 	return append([]byte("ledgerline layout\n"), unsigned.Text()...)
 }
 
-// appendixMark begins the last line of a signed layout's file. That is a comment, since the
-// last release's wardens, which run on during an upgrade, refuse fields that they do not know.
+// appendixMark begins the last line of a signed layout's file. To TOML that is a comment.
 const appendixMark = "\n# signed: "
 
 // appendix is what that line holds, by the order of the machines and the cells.
@@ -141,7 +140,7 @@ func (l *Layout) readAppendix(text string) error {
 	return nil
 }
 
-// hostOf returns "" for a machine with no nodes in a layout of the last release.
+// hostOf returns "" for a machine with no nodes in a layout that is not signed.
 func (l *Layout) hostOf(m Machine) string {
 	nodes := l.nodesOn(m.Name)
 	if len(nodes) == 0 {

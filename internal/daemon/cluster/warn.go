@@ -12,6 +12,7 @@ import (
 // Warnings says which single losses, of a machine or of a site, would cost a
 // cell more than one monitor and one seat.
 func (l *Layout) Warnings() (warnings []string) {
+	warnings = l.sharedHosts()
 	for i := range l.Cells {
 		c := &l.Cells[i]
 		warnings = append(warnings, c.warnings("machine", func(n Node) string { return n.Machine })...)
@@ -19,6 +20,19 @@ func (l *Layout) Warnings() (warnings []string) {
 		if l.Machines[0].Site != "" {
 			warnings = append(warnings, c.warnings("site", func(n Node) string { return l.siteOf(n.Machine) })...)
 		}
+	}
+	return warnings
+}
+
+// sharedHosts warns of machines that were deployed with two spellings of one host.
+func (l *Layout) sharedHosts() (warnings []string) {
+	holders := map[string]string{}
+	for _, m := range l.Machines {
+		key := hostKey(l.hostOf(m))
+		if holders[key] != "" && key != "" {
+			warnings = append(warnings, fmt.Sprintf("%s and %s have one host, whose loss would take both: give one of them another", holders[key], m.Name))
+		}
+		holders[key] = m.Name
 	}
 	return warnings
 }

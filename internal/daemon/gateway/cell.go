@@ -61,6 +61,18 @@ func (s cellService) AdmitAcceptingLoss(ctx context.Context, _ *emptypb.Empty) (
 	return s.order(ctx, &wire.Command{Kind: wire.Command_ADMIT, AcceptLoss: true})
 }
 
+func (s cellService) AdmitRevoking(ctx context.Context, in *api.AdmitRequest) (*emptypb.Empty, error) {
+	command := &wire.Command{Kind: wire.Command_ADMIT, AcceptLoss: in.AcceptLoss}
+	for _, request := range in.Revocations {
+		entries, err := entriesOf(request)
+		if err != nil {
+			return nil, api.StatusError(err)
+		}
+		command.Revoked = append(command.Revoked, entries...)
+	}
+	return s.order(ctx, command)
+}
+
 // Revoke returns only once the revocation is committed, and once two seats have
 // journaled it, so that it outlives the monitors' disks as a write does.
 func (s cellService) Revoke(ctx context.Context, in *api.RevokeRequest) (*emptypb.Empty, error) {

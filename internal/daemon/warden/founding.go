@@ -103,7 +103,7 @@ func CheckData(dir string, layout *cluster.Layout) error {
 		switch {
 		case cell.Imported:
 			advice = "import a backup into a new folder, since an imported cell cannot begin empty"
-		case i == 0 && b.Founded:
+		case i == 0:
 			advice = StartAnew
 		}
 		return fmt.Errorf("the data of %s is missing from %s: mount its disk, or put the folder back. If it is lost, %s",

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -31,6 +32,21 @@ func TestTheHelperMountsWithAllOptions(t *testing.T) {
 	}
 	if must(unix.FcntlInt(device.Fd(), unix.F_GETFD, 0)) != unix.FD_CLOEXEC {
 		t.Error("children would have the device")
+	}
+}
+
+func TestAMountWithoutADiskIsListedUnderItsSource(t *testing.T) {
+	mounttest.NeedRoot(t, "to mount directly")
+	source := filepath.Join(t.TempDir(), `client,\.toml`)
+	must(0, os.WriteFile(source, nil, 0o600))
+	for _, attach := range []func(*filesystem) (*os.File, error){(*filesystem).attachPlainly, (*filesystem).attachByHelper} {
+		fs := &filesystem{dir: mounttest.Dir(t), Options: Options{Source: source}}
+		device := must(attach(fs))
+		defer device.Close()
+		want := fmt.Sprintf("%s %s fuse.ledgerline ", strings.ReplaceAll(source, `\`, `\134`), fs.dir)
+		if !strings.Contains(string(must(os.ReadFile("/proc/self/mounts"))), want) {
+			t.Errorf("no mount is listed as %s", want)
+		}
 	}
 }
 

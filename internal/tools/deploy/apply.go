@@ -17,7 +17,6 @@ import (
 	"ledgerline/internal/core/wire"
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/osdisk"
-	"ledgerline/meta"
 )
 
 const (
@@ -111,9 +110,6 @@ func (a *applying) act(ctx context.Context) error {
 	plan := a.plan.Avoiding(a.isOff)
 	prepared, err := plan.Prepare(a.layout)
 	if err == nil {
-		err = a.survey.CheckGrowth(a.layout, prepared)
-	}
-	if err == nil {
 		err = a.planChange(plan, prepared)
 	}
 	if err == nil {
@@ -150,7 +146,7 @@ func (a *applying) checkNewHosts() error {
 	return nil
 }
 
-// checkWardens refuses to go on while a warden is at work but out of reach: one of the last release would never hear of the change.
+// checkWardens refuses to go on while a warden is at work but out of reach, since it would not hear of the change.
 func (a *applying) checkWardens() error {
 	for _, m := range a.layout.Machines {
 		if !a.isOff(m.Name) || a.plan.GivesUp(a.layout, m) {
@@ -162,7 +158,7 @@ func (a *applying) checkWardens() error {
 		for _, c := range a.layout.Cells {
 			health := a.survey.Health(&c)
 			if slices.ContainsFunc(c.Nodes, func(n cluster.Node) bool { return n.Machine == m.Name && health[n.ID] != Down }) {
-				return obstacle{fmt.Errorf("%s runs nodes, but its warden does not answer at %s: restart it if it is of the last release, or open that port",
+				return obstacle{fmt.Errorf("%s runs nodes, but its warden does not answer at %s: open that port",
 					m.Name, a.layout.WardenAddress(m)), 2 * startPatience}
 			}
 		}
@@ -190,13 +186,8 @@ func (a *applying) planChange(plan *cluster.Plan, prepared *cluster.Layout) erro
 	}
 	moves = append(moves, a.rekeyings(prepared, moves)...)
 	for _, m := range moves {
-		view := a.survey.view(m.Cell)
-		switch {
-		case m.From != "" && m.To != "":
-		case view == nil:
+		if (m.From == "" || m.To == "") && a.survey.view(m.Cell) == nil {
 			return leaderless(prepared.Cell(m.Cell))
-		case meta.Rules(view.Rules) < meta.Rules6:
-			return fmt.Errorf("the gateways and standbys of %s can change only after `ledgerline switch-rules 6`", m.Cell)
 		}
 	}
 	a.change = change{Plan: wanted, Moves: moves}

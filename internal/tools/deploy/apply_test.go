@@ -2,7 +2,6 @@ package deploy
 
 import (
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -88,32 +87,6 @@ func TestAChangeAllowsForAMonitorThatAnotherRunHasMoved(t *testing.T) {
 	}
 }
 
-func TestNoCellIsAddedToAnImportedClusterUnderAnOldWarden(t *testing.T) {
-	for _, c := range []struct {
-		importedAt     int64
-		added          int
-		tells, refused bool
-	}{{1, 1, false, true}, {1, 1, true, false}, {1, 0, false, false}, {0, 1, false, false}} {
-		d := newDrainTrial(t)
-		d.out, d.layout.ImportedAt = io.Discard, c.importedAt
-		d.plan.Cells += c.added
-		for name, answer := range d.survey.answers {
-			answer.TellsOfImport = c.tells || name != "n3"
-		}
-		next, err := d.plan.Prepare(d.layout)
-		if err != nil {
-			t.Fatal(err)
-		}
-		err = d.survey.CheckGrowth(d.layout, next)
-		if c.refused && err != nil {
-			err = d.act(t.Context())
-		}
-		if strings.Contains(fmt.Sprint(err), "old warden of n3") != c.refused {
-			t.Errorf("%+v: %v", c, err)
-		}
-	}
-}
-
 func TestEveryMoveOfAChangeToOneMachineCanBeMade(t *testing.T) {
 	d := newDrainTrial(t)
 	for i := range d.plan.Hosts {
@@ -139,19 +112,6 @@ func TestANewMachineIsRefusedIfAnotherAnswersAtItsHost(t *testing.T) {
 	d.survey.failures = map[string]error{"new": otherMachine("n0")}
 	if err = d.checkNewHosts(); !strings.Contains(fmt.Sprint(err), `name = "n0"`) {
 		t.Error(err)
-	}
-}
-
-func TestNoCellIsAddedToAnImportedClusterUnderAWardenThatIsNotHeard(t *testing.T) {
-	d := newDrainTrial(t)
-	d.layout.ImportedAt = 1
-	d.plan.Cells++
-	next, err := d.plan.Prepare(d.layout)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if new(Survey).CheckGrowth(d.layout, next) == nil {
-		t.Error("the cell is added")
 	}
 }
 

@@ -64,16 +64,32 @@ func (f Folder) Begin(cell string) (until time.Time, err error) {
 		return until, err
 	}
 	defer unlock()
-	if cell == layout.Cells[0].Name && f.showsBeginningOfFirst(cell) {
-		return until, fmt.Errorf("%s has begun before: mount its disks, or run `ledgerline recover`. If its data is lost, %s", cell, warden.StartAnew)
+	if cell == layout.Cells[0].Name {
+		err = f.checkFirstIsNew(cell)
+		if err != nil {
+			return until, err
+		}
 	}
 	until = time.Now().Add(warden.PermitLasts)
 	return until, f.inAllOrders(func(dir string) error { return warden.PermitAgain(dir, cell, until) })
 }
 
-// showsBeginningOfFirst also goes by the revocations, which only a running cluster takes. An earlier release's deployment has no note.
-func (f Folder) showsBeginningOfFirst(cell string) bool {
-	return warden.BeginningIn(string(f), cell).Founded || f.has(revokedDir)
+// checkFirstIsNew demands a permit, however old, since only that shows that the folder would have noted a beginning.
+// It also goes by the revocations, which only a running cluster takes, and by the machines' folders, on which wardens may run.
+func (f Folder) checkFirstIsNew(cell string) error {
+	hasBegun := f.has(revokedDir)
+	err := f.inAllOrders(func(dir string) error {
+		hasBegun = hasBegun || warden.BeginningIn(dir, cell).Founded
+		return nil
+	})
+	switch {
+	case hasBegun:
+		return fmt.Errorf("%s has begun before: mount its disks, or run `ledgerline recover`. If its data is lost, %s", cell, warden.StartAnew)
+	case warden.PermittedUntil(string(f), cell).IsZero():
+		return fmt.Errorf("%s has no permit for %s, which may therefore have begun before: mount its disks, or run `ledgerline recover`. "+
+			"If it has no data, %s", f, cell, warden.StartAnew)
+	}
+	return err
 }
 
 // inAllOrders takes the folder itself last, so that it shows whether all its machines' are done.

@@ -2,12 +2,16 @@ package deploy
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"ledgerline/internal/daemon/cluster"
 	"ledgerline/internal/daemon/warden"
 )
+
+var expired = time.Unix(1_000_000_000, 0)
 
 func folderOfTwoCells(t *testing.T) (Folder, *cluster.Layout) {
 	layout, err := cluster.Local(cluster.Shape{Cells: 2, Gateways: 1, Variants: cluster.DefaultPlan().Variants})
@@ -18,7 +22,7 @@ func folderOfTwoCells(t *testing.T) (Folder, *cluster.Layout) {
 		layout.Cells[i].RatedLoad = 1000
 	}
 	f := Folder(t.TempDir())
-	if err := errors.Join(layout.ChoosePorts(), layout.Write(f.path(LocalLayoutName))); err != nil {
+	if err := errors.Join(layout.ChoosePorts(), warden.Permit(string(f), "cell-0", expired), layout.Write(f.path(LocalLayoutName))); err != nil {
 		t.Fatal(err)
 	}
 	return f, layout
@@ -43,17 +47,40 @@ func TestAClustersFirstCellDoesNotBeginASecondTime(t *testing.T) {
 	}
 }
 
-// Nothing gives the folder of an earlier release's deployment the note that its cells have begun, but `--apply` and `--watch`.
 func TestAFolderThatHasNotedARevocationDoesNotBeginItsFirstCell(t *testing.T) {
 	f, _ := folderOfTwoCells(t)
 	if err := f.NoteRevoked([]string{"0123"}); err != nil {
 		t.Fatal(err)
 	}
 	_, err := f.Begin("cell-0")
-	if left := warden.BeginningIn(string(f), "cell-0"); err == nil || !left.PermittedUntil.IsZero() {
+	if left := warden.BeginningIn(string(f), "cell-0"); err == nil || !left.PermittedUntil.Equal(expired) {
 		t.Errorf("beginning the first cell gave %v, and left %+v", err, left)
 	}
 	if _, err := f.Begin("cell-1"); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestTheFirstCellBeginsOnlyInAFolderThatHasAPermit(t *testing.T) {
+	f, _ := folderOfTwoCells(t)
+	if err := os.RemoveAll(f.path(warden.PermitsDir)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := f.Begin("cell-0"); err == nil || !warden.PermittedUntil(string(f), "cell-0").IsZero() {
+		t.Errorf("beginning the first cell gave %v", err)
+	}
+	if _, err := f.Begin("cell-1"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestANoteInAMachinesFolderKeepsTheFirstCellFromBeginningAgain(t *testing.T) {
+	f, layout := folderOfTwoCells(t)
+	machine := f.Machine("local")
+	if err := errors.Join(layout.Write(Folder(machine).path(layoutName)), warden.NoteFounding(machine, "cell-0")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := f.Begin("cell-0"); err == nil || !warden.BeginningIn(machine, "cell-0").Founded {
+		t.Errorf("beginning the first cell gave %v", err)
 	}
 }

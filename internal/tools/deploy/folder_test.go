@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"bytes"
 	"testing"
 
 	"ledgerline/internal/daemon/cluster"
@@ -29,5 +30,14 @@ func TestARunningUpTakesUpANewSecret(t *testing.T) {
 	must(err)
 	if next.Layout.Secret == layout.Secret {
 		t.Error("the nodes keep the old passes")
+	}
+}
+
+// systemd stops units in the opposite order, and every mount with _netdev comes after that target.
+func TestTheUnitOutlastsTheMachinesMountsAtAShutdown(t *testing.T) {
+	for _, line := range []string{"Wants=remote-fs-pre.target", "Before=remote-fs-pre.target"} {
+		if !bytes.Contains(unit, []byte("\n"+line+"\n")) {
+			t.Errorf("the unit lacks %s", line)
+		}
 	}
 }

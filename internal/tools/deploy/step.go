@@ -101,7 +101,7 @@ func (r *run) look(ctx context.Context) error {
 		return err
 	}
 	if s.IsEmpty() {
-		return obstacle{fmt.Errorf("no warden answers: start them, and restart those of the last release (%w)", s.failures[s.layout.Machines[0].Name]), startPatience}
+		return obstacle{fmt.Errorf("no warden answers: start them, or open their port (%w)", s.failures[s.layout.Machines[0].Name]), startPatience}
 	}
 	s.isBeingSent = bytes.Equal(s.layout.Signature, r.written)
 	r.layout = s.InForce(ctx, r.out)

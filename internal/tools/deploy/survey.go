@@ -142,27 +142,6 @@ func (s *Survey) Answers(machine string) bool { return s.answers[machine] != nil
 // IsEmpty reports whether no warden has answered.
 func (s *Survey) IsEmpty() bool { return len(s.answers) == 0 }
 
-// CheckGrowth refuses to add a cell to an imported cluster under a warden that might have it begin without a leap.
-func (s *Survey) CheckGrowth(running, next *cluster.Layout) error {
-	if running.ImportedAt == 0 || len(next.Cells) <= len(running.Cells) {
-		return nil
-	}
-	for _, m := range running.Machines {
-		if s.Answers(m.Name) && !s.answers[m.Name].TellsOfImport {
-			return fmt.Errorf("no cell was added, because under the old warden of %s it would use the numbers of the cluster "+
-				"that this one was imported from: upgrade and restart the wardens first", m.Name)
-		}
-		founds := func(c cluster.Cell) bool {
-			return slices.Contains(slices.Collect(maps.Values(c.Describe().MonitorMachines)), m.Name)
-		}
-		if !s.Answers(m.Name) && !m.Awaited && slices.ContainsFunc(next.Cells[len(running.Cells):], founds) {
-			return fmt.Errorf("no cell was added, because the warden of %s does not answer, and under an old one the cell would use the numbers "+
-				"of the cluster that this one was imported from: start it with this release, or open %s", m.Name, running.WardenAddress(m))
-		}
-	}
-	return nil
-}
-
 // committed returns the latest layout that any warden knows a cell to have, or nil. Those from before a recovery do not count.
 func (s *Survey) committed(cell string) (latest *wire.CellLayout) {
 	key := pki.AuthorityKey(s.authority.Trust().Ever())

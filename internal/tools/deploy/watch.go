@@ -17,13 +17,13 @@ const watchEvery = 500 * time.Millisecond
 // the folder to each warden that lacks it. The cluster file tells it only which machines may take which nodes,
 // so an edit that is not finished changes nothing.
 func (f Folder) Watch(ctx context.Context, planPath string, replaceAfter time.Duration, out io.Writer) error {
-	plan, err := cluster.ReadPlan(planPath)
+	plan, err := f.readPlan(planPath)
 	if err != nil {
 		return err
 	}
 	r := &run{folder: f, out: out}
 	for {
-		edited, unreadable := cluster.ReadPlan(planPath)
+		edited, unreadable := f.readPlan(planPath)
 		plan = cmp.Or(edited, plan)
 		err = r.step(ctx, func(ctx context.Context) error { return r.mend(ctx, plan, replaceAfter) })
 		pause := watchEvery
@@ -35,6 +35,14 @@ func (f Folder) Watch(ctx context.Context, planPath string, replaceAfter time.Du
 		}
 		r.tell(cmp.Or(err, unreadable))
 	}
+}
+
+func (f Folder) readPlan(path string) (*cluster.Plan, error) {
+	running, err := f.Layout()
+	if err != nil {
+		return nil, err
+	}
+	return cluster.ReadPlanFor(path, running)
 }
 
 func (r *run) mend(ctx context.Context, plan *cluster.Plan, replaceAfter time.Duration) error {

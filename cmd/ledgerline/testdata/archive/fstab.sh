@@ -46,6 +46,30 @@ rm rw/from-fstab
 umount -n rw ro
 eventually no_server_runs
 
+# systemd asks libmount for the options that Linux does not keep. Without _netdev, a shutdown stops the network before the mount.
+export LIBMOUNT_UTAB=$PWD/utab
+is_noted() { [[ $(findmnt --mtab --noheadings --output OPTIONS "$PWD/rw") == *"$1"* ]]; }
+ln -s "$config" 'linked, client.toml'
+for source in "$config" 'linked, client.toml'; do
+	mount -t ledgerline -o "_netdev,x-systemd.after=other.service,x-kept,log=$PWD/log" "$source" rw
+	for option in _netdev x-systemd.after=other.service x-kept; do
+		is_noted "$option"
+	done
+	[[ -f $config && $(mounts_on rw) == 1 ]]
+	umount rw
+	eventually no_server_runs
+done
+
+# A line that lacks _netdev gets it, and keeps the rest.
+for kept in rw x-kept; do
+	mount -t ledgerline -o "$kept,log=$PWD/log" "$config" rw
+	eventually is_noted _netdev
+	is_noted "$kept"
+	umount rw
+	eventually no_server_runs
+	[[ ! -s utab ]]
+done
+
 # helper_fails STATUS TEXT ARGUMENT... also checks that nothing is left behind.
 helper_fails() {
 	local status=0

@@ -113,6 +113,9 @@ func (c *Control) revoke(command *wire.Command) error {
 	return err
 }
 
+// Repeat adds entries that the list of revocations has had before, and so has rationed already.
+func (c *Control) Repeat(entries []string) { c.next.Revoke = append(c.next.Revoke, entries...) }
+
 func (c *Control) ejectOnOrder(executor string) error {
 	if c.state.SeatOf(executor) < 0 {
 		return fmt.Errorf("%s holds no seat", executor)

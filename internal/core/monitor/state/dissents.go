@@ -27,6 +27,12 @@ func (s *State) HasDissent(executor string, incarnation uint64) bool {
 	})
 }
 
+// KeepsForDissent reports whether a store of an executor is set aside for a dissent that is open, and has not been refuted.
+func (s *State) KeepsForDissent(executor string) bool {
+	directive := s.DirectiveOf(executor)
+	return directive.GetKept() != 0 && !directive.GetRefuted() && s.HasDissent(executor, directive.GetKept())
+}
+
 // Redundant reports whether a dissent has lapsed while an earlier store of its executor is kept for the operator. If both
 // stores are sound, the witness had rotted before the first was outvoted, so the first has every record that it lost.
 func (s *State) Redundant(d *wire.Dissent) bool {
