@@ -31,4 +31,4 @@ The server calls `setsid` once it has mounted. After an unmount it used to `stat
 
 ## Tests
 
-`TestAnArchiveOnARealCell/fstab` asks libmount as systemd does, and `/automount` puts a FUSE file system in autofs's place. The fixes were not run under systemd or real autofs.
+`TestAnArchiveOnARealCell/fstab` asks libmount as systemd does, and `/automount` puts a FUSE file system in autofs's place. A user's line with `user` was mounted and unmounted in a trial. The fixes were not run under systemd or real autofs.

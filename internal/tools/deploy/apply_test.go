@@ -103,7 +103,7 @@ func TestEveryMoveOfAChangeToOneMachineCanBeMade(t *testing.T) {
 
 func TestANewMachineIsRefusedIfAnotherAnswersAtItsHost(t *testing.T) {
 	d := newDrainTrial(t)
-	d.plan.Hosts = append(d.plan.Hosts, cluster.Host{Name: "new", Address: "localhost", Cores: 8})
+	d.plan.Hosts = append(d.plan.Hosts, cluster.Host{Name: "new", Address: "alias.invalid", Cores: 8})
 	var err error
 	d.layout, err = d.plan.Prepare(d.layout)
 	if err != nil {
