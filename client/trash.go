@@ -41,14 +41,28 @@ func (b *Bulk) Gauges(ctx context.Context, cell int) (gauges *meta.Gauges, err e
 	return gauges, err
 }
 
-// RecordsEveryOverwrite reports whether a cell's rules keep all former contents for the whole period, an empty file's too.
-func (c *Client) RecordsEveryOverwrite(ctx context.Context, cell int) (bool, error) {
-	k, err := c.cell(cell)
+// RootHistory returns one cell's own root, and its history. That is nil under rules 7.
+func (b *Bulk) RootHistory(ctx context.Context, cell int) (root meta.Attr, history *meta.History, err error) {
+	k, err := b.client.cell(cell)
 	if err != nil {
-		return false, err
+		return root, nil, err
 	}
-	status, _, err := k.survey(ctx)
-	return meta.Rules(status.GetRules()) > meta.Rules6, err
+	err = b.persist(ctx, 1, func() error {
+		stat, err := k.do(ctx, nil, &meta.Request{Op: meta.OpStat})
+		if err != nil {
+			return err
+		}
+		root = stat.Attr
+		usage, err := k.do(ctx, nil, &meta.Request{Op: meta.OpUsage, Flags: meta.WithHistory})
+		if errors.Is(err, meta.Invalid) { // which is how rules 7 answer that flag
+			return nil
+		}
+		if err == nil {
+			history = usage.History
+		}
+		return err
+	})
+	return root, history, err
 }
 
 // SetTrashPeriod sets how long every cell keeps what is removed or overwritten from now on. The shortest is 168 ms.

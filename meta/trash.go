@@ -101,8 +101,8 @@ type Trashed struct {
 	Attr Attr
 	// Shared says that it has had several names at once, so that other records may be of the same inode.
 	Shared bool
-	// IsPart says that it was a deposit in a vault which its writer had not finished.
-	IsPart bool
+	// InVault says that it was in one, and IsPart that it was a deposit there which its writer had not finished.
+	InVault, IsPart bool
 	// Opened and Overwritten are those of History, as they were then.
 	Opened      int64
 	Overwritten uint64
@@ -130,7 +130,7 @@ func TrashReply(records []Trashed, more bool, cursor uint64) []byte {
 func (t *Trashed) appendNode(to []byte) []byte {
 	a := &t.Attr
 	parts := uint64(digestPart | locatorPart | smallPart | targetPart | devicePart | largePart | overwrittenPart | openedPart)
-	if t.IsPart {
+	if t.InVault || t.IsPart {
 		parts |= memberPart
 	}
 	if t.Shared {
@@ -145,6 +145,8 @@ func (t *Trashed) appendNode(to []byte) []byte {
 	}
 	if t.IsPart {
 		to = appendNumbers(to, 0, stateAbandoned)
+	} else if t.InVault {
+		to = appendNumbers(to, 0, statePlain)
 	}
 	if t.Shared {
 		to = appendNumbers(to, a.Nlink)
@@ -249,8 +251,11 @@ const (
 	openedPart
 )
 
-// stateAbandoned is the state of a vault's member that is only a part.
-const stateAbandoned = 2
+// These are states of a vault's member. An abandoned one is only a part.
+const (
+	statePlain     = 0
+	stateAbandoned = 2
+)
 
 func (r *reader) node(t *Trashed) {
 	a := &t.Attr
@@ -284,6 +289,7 @@ func (r *reader) part(part uint64, t *Trashed) {
 		r.u64()
 	case memberPart:
 		r.u64()
+		t.InVault = true
 		t.IsPart = r.byte() == stateAbandoned
 	case linksPart:
 		a.Nlink = r.u64()

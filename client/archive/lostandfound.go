@@ -98,7 +98,7 @@ func (r *pastReader) unrecordedDirectories(ctx context.Context) (map[uint64]int6
 				recorded[t.Attr.Inode] = true
 			}
 		})
-		if err != nil && !errors.Is(err, client.ErrNoTrash) {
+		if err != nil {
 			return nil, err
 		}
 	}

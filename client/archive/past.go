@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -80,6 +81,12 @@ func (p *past) liveGeneration() *generation {
 }
 
 func pastOf(e *walk.Entry) *past { return e.Note.(*past) }
+
+// liveEntry returns the entry of what bears a name now, as a plain walk would have it. It is not for the root.
+func liveEntry(e *walk.Entry) *walk.Entry {
+	p := pastOf(e)
+	return (&walk.Entry{Attr: *p.liveIn.attr, Depth: e.Depth - 1}).Child(path.Base(e.Name), p.live)
+}
 
 // pastReader lists directories together with what the trash has of them.
 type pastReader struct {
@@ -266,9 +273,6 @@ func (r *pastReader) read(ctx context.Context, g *generation, q client.TrashQuer
 		return err
 	}
 	deadline, err := r.firstDeadline(q.Cell)
-	if errors.Is(err, client.ErrNoTrash) && q.Directory == meta.Root && len(r.gauges) > 1 {
-		return nil // the path may lead to a cell that has been switched
-	}
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,13 @@ const formerHomeTime = 4 * time.Second
 // Warner is an Observer that also hears of what fails no job.
 type Warner interface{ Warn(doubt error) }
 
+func warn(o Observer, doubt error) {
+	warner, takesWarnings := o.(Warner)
+	if takesWarnings {
+		warner.Warn(doubt)
+	}
+}
+
 // danglingLink is a lookup's error at a symlink whose target is gone, and so may be in the trash.
 type danglingLink struct{ target string }
 
@@ -38,9 +45,8 @@ func (r *pastReader) top(ctx context.Context, whole string, o Observer) (*walk.E
 	if errors.Is(err, ErrNotInTrash) {
 		err = cmp.Or(r.unheard, err)
 	}
-	warner, takesWarnings := o.(Warner)
-	if err == nil && r.unheard != nil && takesWarnings {
-		warner.Warn(fmt.Errorf("if a volume of this name was once in a cell that does not answer, its trash is left out: %w", r.unheard))
+	if err == nil && r.unheard != nil {
+		warn(o, fmt.Errorf("if a volume of this name was once in a cell that does not answer, its trash is left out: %w", r.unheard))
 	}
 	return e, walk.About(whole, err)
 }

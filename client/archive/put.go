@@ -138,6 +138,8 @@ type placing struct {
 	// saysWhole is set if its copy is a part until it gets its name, and must then have this content.
 	saysWhole bool
 	content   client.Content
+	// staysPart is for Undelete. The original was a part, and its copy in a vault is never called whole.
+	staysPart bool
 	// seal is nil unless, under rules 7, its copy waits for that write, to be locked by a vault.
 	seal *meta.Request
 }

@@ -99,6 +99,9 @@ func (p *putter) makeOther(e *placing, replaced *meta.Attr, xattrs []meta.Xattr)
 	if err != nil {
 		return nil, err
 	}
+	if e.staysPart && !e.saysWhole {
+		return nil, errNoPartsYet
+	}
 	create := e.request(meta.OpMknod, "")
 	create.Type, create.Mode, create.Device = e.Attr.Type, 0o600, e.Attr.Device
 	if e.Attr.Type == meta.TypeSymlink {
@@ -425,7 +428,7 @@ func (p *putter) fill(s *source, created *meta.Reply, replaced *meta.Attr, toget
 	save.Set |= meta.SetContent
 	save.Size, save.Digest, save.Value = content.Size, content.Digest, content.Locator
 	switch {
-	case s.saysWhole:
+	case s.saysWhole, s.staysPart:
 		return p.saveWhole(s.placing, save, file.Inode, replaced)
 	case together:
 		file, err = p.saveAndName(s.placing, save, file.Inode)

@@ -108,7 +108,7 @@ func renameOf(e *placing, inode uint64) *meta.Request {
 	rename := e.request(meta.OpRename, e.partial)
 	rename.ToAt, rename.ToPath, rename.IfInode = rename.At, e.name, inode
 	rename.Flags |= meta.NoReplace
-	if e.saysWhole {
+	if e.saysWhole && !e.staysPart {
 		rename.Flags |= meta.Whole
 		rename.Size, rename.Digest = e.content.Size, e.content.Digest
 	}

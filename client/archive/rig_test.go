@@ -37,12 +37,13 @@ type rig struct {
 
 	mu       sync.Mutex
 	failures map[string]error
+	warnings map[string]error
 }
 
 func newRig(t *testing.T) *rig { return newRigOn(t, gatewaytest.Start(t, 1)) }
 
 func newRigOn(t *testing.T, cell *gatewaytest.Cell) *rig {
-	r := &rig{T: t, cell: cell, where: t.TempDir(), dir: t.TempDir(), failures: map[string]error{}}
+	r := &rig{T: t, cell: cell, where: t.TempDir(), dir: t.TempDir(), failures: map[string]error{}, warnings: map[string]error{}}
 	t.Cleanup(func() { r.shell("chmod -R u+rwx .") })
 	r.dial(gatewaytest.Admin)
 	must(0, blob.Assign(t.Context(), r.client, r.where, blob.RequireContents))
@@ -72,20 +73,42 @@ func (r *rig) Fail(failure error) error {
 	return nil
 }
 
+// Warn keeps a warning that names no path under the empty one.
+func (r *rig) Warn(doubt error) {
+	path := ""
+	if named, ok := errors.AsType[*walk.Error](doubt); ok {
+		path = named.Entry.Path()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.warnings[path] = doubt
+}
+
 // failed demands exactly those failures since it was last called.
 func (r *rig) failed(want map[string]error) {
 	r.Helper()
-	for path, err := range r.failures {
+	r.expectErrors("failure", r.failures, want)
+}
+
+// warned is failed for warnings.
+func (r *rig) warned(want map[string]error) {
+	r.Helper()
+	r.expectErrors("warning", r.warnings, want)
+}
+
+func (r *rig) expectErrors(kind string, got, want map[string]error) {
+	r.Helper()
+	for path, err := range got {
 		if !errors.Is(err, want[path]) {
-			r.Errorf("%q failed with %v, want %v", path, err, want[path])
+			r.Errorf("%q has the %s %v, want %v", path, kind, err, want[path])
 		}
 	}
 	for path, err := range want {
-		if r.failures[path] == nil {
-			r.Errorf("%q did not fail with %v", path, err)
+		if got[path] == nil {
+			r.Errorf("%q lacks the %s %v", path, kind, err)
 		}
 	}
-	clear(r.failures)
+	clear(got)
 }
 
 // local keeps a slash at the end.

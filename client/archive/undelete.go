@@ -50,8 +50,16 @@ type undeleter struct {
 	// closedTop is the top, if its copy lies outside some directory that kept it private.
 	closedTop *past
 	inodes    inodes
-	// liveWays has the way, as a []meta.Attr, of each live directory whose gates have been asked for.
-	liveWays sync.Map
+	// copyIn is the directory that holds the top's copy. It is nil in place.
+	copyIn *generation
+	// facts are by cell, and passages by the inode of a live directory.
+	facts    memo[int, *cellFacts]
+	passages memo[uint64, passage]
+	// isSurveyed says that the first walk has ended.
+	isSurveyed bool
+	// warn tells of what fails no run. warnOfUnknownOpenings does so once.
+	warn                  func(error)
+	warnOfUnknownOpenings func()
 	// linksBehind has what linksBeneath has found, by directory. Searching guards it.
 	linksBehind map[uint64]map[uint64][]*generation
 	searching   sync.Mutex
@@ -64,7 +72,9 @@ type undeleter struct {
 func Undelete(ctx context.Context, how *Restoration, path, to string, o Observer) (Totals, error) {
 	u := &undeleter{putter: newPutter(&Deposit{Session: how.Session}, o), how: how, inPlace: to == "" || to == path, wantsDirectory: namesDirectory(path)}
 	u.past, u.user, u.isMeant = newPastReader(ctx, u.bulk), u.bulk.Client().User(), u.wasListed
-	u.inodes, u.linksBehind = newInodes(ctx, u.bulk.Client(), how.Since), map[uint64]map[uint64][]*generation{}
+	u.inodes, u.linksBehind = newInodes(u.bulk.Client(), how.Since), map[uint64]map[uint64][]*generation{}
+	u.warn = func(doubt error) { warn(o, doubt) }
+	u.warnOfUnknownOpenings = sync.OnceFunc(func() { warn(o, walk.About(path, errOpeningUnknown)) })
 	top, err := u.past.top(ctx, path, o)
 	if err != nil {
 		return Totals{}, err
@@ -86,6 +96,10 @@ func (u *undeleter) restore(top *walk.Entry, to string) error {
 	err := u.decideTop(above, top)
 	if err == nil {
 		err = u.survey(above, top)
+	}
+	u.isSurveyed = true
+	if err == nil {
+		err = u.examineUnrecorded(top)
 	}
 	if err != nil {
 		return err
@@ -156,6 +170,7 @@ func (u *undeleter) locate(above []*walk.Entry, top *walk.Entry, to string) (*re
 	if err != nil {
 		return nil, "", err
 	}
+	u.copyIn = liveDirectory(e.in.attr.Inode)
 	isExposed, err := u.leavesAGate(top, e.in.attr)
 	if isExposed {
 		u.closedTop = pastOf(top)

@@ -323,25 +323,6 @@ func TestAPartialNameHidesNoContents(t *testing.T) {
 	r.has("/t", "/t 1000 755", stolen+" 1000 644 1 work", "/t/f 1000 644 1 f", "/t/g 1000 644 1 g")
 }
 
-func TestAnOverwriteThatLeftNoRecordIsNamed(t *testing.T) {
-	r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules6))
-	r.mkdir("/t", 0o755)
-	for _, name := range []string{"/t/once", "/t/twice", "/t/touched"} {
-		r.send(meta.Request{Op: meta.OpCreate, Path: name, Mode: 0o644})
-	}
-	how := Restoration{Since: time.Now(), Replace: true}
-	r.send(meta.Request{Op: meta.OpCreate, Path: "/t/new", Mode: 0o644})
-	for i, name := range []string{"/t/new", "/t/once", "/t/twice", "/t/twice"} {
-		save := saving(name, fmt.Sprint(i))
-		save.Set, save.Mtime = save.Set|meta.SetMtime, time.Now().Add(time.Second).UnixNano() // as by a mount whose clock is ahead
-		r.send(save)
-	}
-	r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t/touched", Set: meta.SetAtimeNow | meta.SetMtimeNow})
-	must(r.undelete(how, "/t", ""))
-	r.failed(map[string]error{"/t/once": errUnrecorded, "/t/twice": errUnrecorded})
-	r.equal("what no record could mend", r.lstat("/t/twice").Locator, "3")
-}
-
 func TestAFileThatWasRemovedWhileOpenComesBackAsLastSaved(t *testing.T) {
 	for _, caller := range []meta.Caller{gatewaytest.Admin, gatewaytest.User} {
 		r := newRig(t)

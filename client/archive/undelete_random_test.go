@@ -112,6 +112,8 @@ type story struct {
 	// linked has the inodes that have gained a name, after which no record tells which they had before.
 	linked   map[uint64]bool
 	readable map[reading]bool
+	// hasOpened says that a directory's access has been set anew, and hasMovedDirectory that only privacy can be checked.
+	hasOpened, hasMovedDirectory bool
 }
 
 func pick[T any](random *rand.Rand, among ...T) T { return among[random.IntN(len(among))] }
@@ -204,9 +206,9 @@ func (s *story) spoil() {
 	case choice == 5 && s.isWild:
 		s.changed[a.Inode] = true
 		s.try(s.access(name, a.Type))
-		if isDirectory(&a) {
-			s.readable = nil // the trash cannot know what a directory's mode was before
-		}
+		s.hasOpened = s.hasOpened || isDirectory(&a)
+	case choice == 6 && s.isWild && isDirectory(&a):
+		s.hasMovedDirectory = s.try(meta.Request{Op: meta.OpRename, Flags: meta.NoReplace, Path: name, ToPath: s.place("m", "n")}) || s.hasMovedDirectory
 	case choice == 6 && s.isWild && !isDirectory(&a):
 		s.renamed = append(s.renamed, name)
 		s.try(meta.Request{Op: meta.OpRename, Path: name, ToPath: s.place("a", "b", "y")})
@@ -232,7 +234,7 @@ func (s *story) tell(steps int, step func()) {
 
 func (s *story) checkPrivacy() {
 	for r := range s.snapshot("/t").readings() {
-		if s.readable != nil && !s.readable[r] {
+		if !s.readable[r] {
 			s.Errorf("uid %d can read %s, which she never could", r.uid, r.locator)
 		}
 	}
@@ -250,6 +252,9 @@ func (s *story) checkTree() {
 		s.equal(name, fmt.Sprint(is.Type, is.Locator, is.Text), fmt.Sprint(was.Type, was.Locator, was.Text))
 		if s.changed[was.Inode] || isDirectory(&was) && s.now[name].Inode == is.Inode {
 			continue
+		}
+		if s.hasOpened && is.Mode == was.Mode&^anyRight {
+			was.Mode = is.Mode
 		}
 		s.equal(name, fmt.Sprint(is.UID, is.GID, is.Mode, is.SmallXattrs, is.Atime), fmt.Sprint(was.UID, was.GID, was.Mode, was.SmallXattrs, was.Atime))
 		if isDirectory(&was) {
@@ -294,7 +299,9 @@ func TestAnyHistoryIsUndoneByRunsThatAreKilledAndResumed(t *testing.T) {
 				}
 				t.Log(s.failures)
 				s.checkPrivacy()
-				s.checkTree()
+				if !s.hasMovedDirectory {
+					s.checkTree()
+				}
 				maps.DeleteFunc(s.failures, func(name string, err error) bool {
 					isInDoubt := s.linked[s.former[name].Inode] || s.former[name].Inode == 0
 					return err == errWasPrivate && isInDoubt ||

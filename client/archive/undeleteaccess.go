@@ -57,30 +57,6 @@ func (u *undeleter) wanted(e *placing, original *meta.Attr) meta.Attr {
 	return want
 }
 
-// liveDirectory is a generation of which only the number is known.
-func liveDirectory(inode uint64) *generation {
-	return &generation{query: client.TrashQuery{Cell: meta.CellOf(inode), Directory: inode}}
-}
-
-// gatesOf returns the directories that keep somebody out, among one and those above it.
-func (u *undeleter) gatesOf(g *generation) (gates []meta.Attr, err error) {
-	for ; g.record != nil; g = g.in {
-		gates = append(gates, *g.attr)
-	}
-	known, isKnown := u.liveWays.Load(g.query.Directory)
-	if !isKnown {
-		known, err = u.bulk.Client().Way(u.ctx, g.query.Directory)
-		if client.IsOutage(err) {
-			return nil, err
-		}
-		if err != nil {
-			known = []meta.Attr{{Type: meta.TypeDirectory}} // nobody knows whom it kept out
-		}
-		u.liveWays.Store(g.query.Directory, known)
-	}
-	return slices.DeleteFunc(append(gates, known.([]meta.Attr)...), func(dir meta.Attr) bool { return dir.Mode&passing == passing }), nil
-}
-
 // isEasierToReach reports whether somebody may reach one directory who could not reach another.
 func (u *undeleter) isEasierToReach(to, from *generation) (bool, error) {
 	if to.query.Directory == from.query.Directory {
@@ -91,29 +67,50 @@ func (u *undeleter) isEasierToReach(to, from *generation) (bool, error) {
 		return false, err
 	}
 	kept, err := u.gatesOf(to)
-	return slices.ContainsFunc(left, func(gate meta.Attr) bool {
-		return !slices.ContainsFunc(kept, func(other meta.Attr) bool { return !letsInMore(&other, &gate, passing, u.user.UID) })
+	return slices.ContainsFunc(left, func(gate passage) bool {
+		return !slices.ContainsFunc(kept, func(other passage) bool { return !letsInMore(other.attr, gate.attr, passing, u.user.UID) })
 	}), err
 }
 
-// placesOf returns the directory of each name of a live file, or the root if one may be anywhere.
-// Those outside the tree are sought behind the outermost live gate of a directory.
+// placesOf returns the directory of each name of a live file, or nil if one may be anywhere.
+// A user's are sought in the tree, and then behind the outermost live gate of a directory.
 func (u *undeleter) placesOf(file *meta.Attr, near *generation) ([]*generation, error) {
 	if b := u.inodes.files[file.Inode]; b != nil && uint64(len(b.liveIn)) >= file.Nlink {
 		return b.liveIn, nil
+	}
+	if u.bulk.Client().SeesAllTrash() {
+		return u.askForPlaces(file)
 	}
 	for near.record != nil {
 		near = near.in
 	}
 	gates, err := u.gatesOf(near)
-	var links map[uint64][]*generation
-	if len(gates) > 0 && gates[0].Inode != 0 {
-		links, err = u.linksBeneath(&gates[0])
+	if err != nil || len(gates) == 0 || gates[len(gates)-1] == lostWay {
+		return nil, err
 	}
-	if uint64(len(links[file.Inode])) == file.Nlink {
-		return links[file.Inode], err
+	links, err := u.linksBeneath(gates[len(gates)-1].attr)
+	if uint64(len(links[file.Inode])) != file.Nlink {
+		return nil, err
 	}
-	return []*generation{liveDirectory(meta.Root)}, err
+	return links[file.Inode], err
+}
+
+// askForPlaces is for administrators.
+func (u *undeleter) askForPlaces(file *meta.Attr) (places []*generation, err error) {
+	request := &meta.Request{Op: meta.OpPlaces, At: file.Inode}
+	for {
+		reply, err := u.bulk.Do(u.ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, place := range reply.Places {
+			places = append(places, liveDirectory(place.Directory))
+			request.HintAt, request.HintName = place.Directory, place.Name
+		}
+		if !reply.More {
+			return places, nil
+		}
+	}
 }
 
 // linksBeneath returns the directories of the names that the surveyed files have beneath a directory, as far as that can be listed.

@@ -294,8 +294,15 @@ func (u *undeleter) finishDirectory(d *restoredDirectory) error {
 	if client.IsOutage(err) {
 		return err
 	}
-	e.Attr = u.wanted(e, d.unfinished.attr)
-	unfinished := u.update(e, d.attr, xattrs, true)
+	x, unfinished := u.exposureOfDirectory(d.unfinished)
+	if unfinished != nil {
+		return unfinished
+	}
+	e.Attr = x.narrow(u.wanted(e, d.unfinished.attr))
+	unfinished = u.update(e, d.attr, xattrs, true)
+	if unfinished == nil {
+		u.tellExposure(e.Entry, d.unfinished.attr, x)
+	}
 	if unfinished == nil && e.Depth >= u.topDepth {
 		u.o.Add(0)
 		u.directories.Add(1)

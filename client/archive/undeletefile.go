@@ -18,7 +18,9 @@ import (
 var (
 	errUnreadable = fmt.Errorf("%w: only somebody who could read it can bring it back", meta.AccessDenied)
 	errNowOpen    = fmt.Errorf("%w: it is now open to somebody whom its former contents were closed to; bring those back with --to", meta.AccessDenied)
-	errSplit      = errors.New("it is back as a file of its own, since it could not be linked to its other names")
+	// errPartInPlace says that a write by name cannot make a part.
+	errPartInPlace = fmt.Errorf("%w: it was only a part of a deposit then, so its owner must bring it back; or use --to", meta.NotPermitted)
+	errSplit       = errors.New("it is back as a file of its own, since it could not be linked to its other names")
 )
 
 // startEntry has the further names of a file wait for its first, so that two runs at once make no two copies.
@@ -52,8 +54,20 @@ func (u *undeleter) restoreEntry(e *placing, in *restoredDirectory, own *trashed
 	case t.Attr.Digest == meta.HiddenDigest:
 		return errUnreadable
 	}
-	e.Attr = u.wanted(e, &t.Attr)
 	r := &restoring{undeleter: u, e: e, in: in, state: t}
+	r.exposure, err = u.exposureOf(own, t)
+	if err != nil {
+		return err
+	}
+	isPart, err := u.isPart(t, e.Entry)
+	if err != nil {
+		return err
+	}
+	if isPart {
+		doubt = aboutPart(e.in.inVault)
+	}
+	e.Attr = r.exposure.narrow(u.wanted(e, &t.Attr))
+	e.staysPart = isPart && e.in.inVault
 	if b := u.inodes.files[t.Attr.Inode]; b != nil && b.isShared {
 		r.shared = b
 	}
@@ -87,6 +101,8 @@ type restoring struct {
 	e     *placing
 	in    *restoredDirectory
 	state *trashed
+	// exposure has narrowed those attributes, if that is called for.
+	exposure exposure
 	// shared is nil unless other names may come back as links to the same file.
 	shared *biography
 }
@@ -114,7 +130,8 @@ func (r *restoring) try(looks int) (err error) {
 	case found.Inode == r.state.Attr.Inode:
 		err = r.rewrite(found)
 		// A new file will do instead, unless that would take it from its owner, or from its other names.
-		if err != errNowOpen || !r.owns(found) || found.Nlink > 1 && (r.shared == nil || found.Nlink > uint64(len(r.shared.liveIn))) {
+		hasAllNames := found.Nlink == 1 || r.shared != nil && found.Nlink <= uint64(len(r.shared.liveIn))
+		if err != errNowOpen && err != errPartInPlace || !r.owns(found) || !hasAllNames {
 			return err
 		}
 		err = nil
@@ -130,28 +147,23 @@ func (r *restoring) try(looks int) (err error) {
 }
 
 // checkClosed fails with errNowOpen if a file must not get its former contents. A narrower mode would not shut out whoever has it open.
-func (r *restoring) checkClosed(file *meta.Attr) error {
+func (r *restoring) checkClosed(file *meta.Attr) (x exposure, err error) {
 	former := r.state.Attr
 	former.Mode |= former.Mode >> 2 & passing // running a file shows no more than reading it
 	if letsInMore(file, &former, anyRight, r.user.UID) || file.Mode&^former.Mode&(unix.S_ISUID|unix.S_ISGID) != 0 {
-		return errNowOpen
+		return exposed, errNowOpen
 	}
-	b := r.inodes.files[file.Inode]
-	if file.Nlink == 1 || file.Mode&anyRight == 0 || b != nil && b.isRecordedUpTo(r.state, file) {
-		return nil
+	if file.Mode&anyRight == 0 {
+		return unexposed, nil
 	}
-	// It may have gained a name since.
-	places, err := r.placesOf(file, r.state.in)
-	if err != nil {
-		return err
+	x = r.exposure
+	if file.Nlink > 1 {
+		x, err = r.exposureOfLinks(file, r.state)
 	}
-	for _, place := range places {
-		isEasier, err := r.isEasierToReach(place, r.state.in)
-		if err != nil || isEasier {
-			return cmp.Or(err, errNowOpen)
-		}
+	if err == nil && x == exposed {
+		err = errNowOpen
 	}
-	return nil
+	return x, err
 }
 
 // holdsIt reports whether a file has the wanted contents. One that may be replaced must have them in the store too.
@@ -166,30 +178,57 @@ func (r *restoring) holdsIt(found *meta.Attr) bool {
 	return r.openStore() == nil && r.Store.CheckPresent(r.ctx, found) == nil
 }
 
-// isCopy reports whether a file is all that a new one would be.
-func (r *restoring) isCopy(found *meta.Attr) (bool, error) {
-	if !hasSameContents(found, &r.e.Attr) || found.Inode == r.state.Attr.Inode || found.Atime != r.e.Attr.Atime || !r.owns(found) {
+// isCopy reports whether a file is all that a new one for an entry would be.
+func (r *restoring) isCopy(e *placing, found *meta.Attr) (bool, error) {
+	if !hasSameContents(found, &e.Attr) || found.Inode == r.state.Attr.Inode || found.Atime != e.Attr.Atime || !r.owns(found) {
 		return false, nil
+	}
+	isUnfinished, err := r.isUnfinished(found)
+	if err != nil || isUnfinished {
+		return false, err
 	}
 	xattrs, err := r.xattrsOf(r.state)
 	if err != nil {
 		return false, err
 	}
-	writes, err := r.lacking(r.e, found, xattrs)
+	writes, err := r.lacking(e, found, xattrs)
 	return err == nil && len(writes) == 0 && int(found.Xattrs) == len(xattrs), unlessGone(err)
+}
+
+// isUnfinished reports whether a file is a part, although the record's was whole.
+func (r *restoring) isUnfinished(found *meta.Attr) (bool, error) {
+	if !r.e.in.inVault || r.e.staysPart {
+		return false, nil
+	}
+	return IsPart(r.ctx, r.bulk, r.e.entryOf(found))
+}
+
+// isWiderCopy reports whether a file is a copy with the former mode, which it got before the opening or has been given since.
+func (r *restoring) isWiderCopy(found *meta.Attr) (bool, error) {
+	if r.exposure != exposed {
+		return false, nil
+	}
+	return r.isCopy(r.in.place(r.e.Entry, r.e.name, new(r.wanted(r.e, &r.state.Attr))), found)
 }
 
 // keepOrMake returns the file that has the name in the end, if further names may be linked to that.
 func (r *restoring) keepOrMake(found *meta.Attr) (*meta.Attr, error) {
 	mayReplace := r.mayReplace(r.e, found)
 	if r.holdsIt(found) {
-		isCopy, err := r.isCopy(found)
+		isCopy, err := r.isCopy(r.e, found)
 		if err != nil {
 			return nil, err
 		}
 		if isCopy {
 			r.unchanged.Add(1)
 			return found, nil
+		}
+		isCopy, err = r.isWiderCopy(found)
+		if isCopy {
+			r.unchanged.Add(1)
+		}
+		if err != nil || isCopy {
+			return nil, err
 		}
 	}
 	if !mayReplace {
@@ -207,14 +246,19 @@ func (r *restoring) make(replaced *meta.Attr) (*meta.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.e.Attr.Type != meta.TypeFile {
-		return r.makeOther(r.e, replaced, xattrs)
+	var made *meta.Attr
+	if r.e.Attr.Type == meta.TypeFile {
+		made, err = r.depositWhole(&source{placing: r.e, opened: r.e.Attr, xattrs: xattrs, store: r.duplicate}, replaced)
+	} else {
+		made, err = r.makeOther(r.e, replaced, xattrs)
 	}
-	made, err := r.depositWhole(&source{placing: r.e, opened: r.e.Attr, xattrs: xattrs, store: r.duplicate}, replaced)
 	if err != nil {
 		return nil, err
 	}
-	r.count(made)
+	if made.Type == meta.TypeFile {
+		r.count(made)
+	}
+	r.tellExposure(r.e.Entry, &r.state.Attr, r.exposure)
 	return made, nil
 }
 
@@ -239,6 +283,8 @@ func (r *restoring) linkOrMake(found *meta.Attr) error {
 		err = r.link(r.e, &firstName{outcome: outcome{made: other}})
 	}
 	switch {
+	case err == nil:
+		r.tellExposure(r.e.Entry, &r.state.Attr, r.exposure)
 	case errors.Is(err, errNoLink) || errors.Is(err, meta.NotFound):
 		return r.forgetIfChanged(other)
 	case errors.Is(err, meta.CrossVolume) || errors.Is(err, meta.TooManyLinks) || errors.Is(err, meta.Retained):
@@ -257,7 +303,7 @@ func (r *restoring) findOrMakeCopy(found *meta.Attr) (*meta.Attr, error) {
 		if b.copies[r.state.Version] != nil {
 			break
 		}
-		isCopy, err := r.isCopy(successor)
+		isCopy, err := r.isCopy(r.e, successor)
 		if err != nil {
 			return nil, err
 		}
@@ -298,18 +344,24 @@ func (r *restoring) rewrite(file *meta.Attr) (err error) {
 		defer turn.Unlock()
 		file, err = r.change(e.request(meta.OpStat, e.name))
 	}
+	x, isUnfinished := unexposed, false
+	if err == nil {
+		isUnfinished, err = r.isUnfinished(file)
+	}
 	switch {
 	case err != nil:
 		return err
 	case file.Inode != r.state.Attr.Inode:
 		return errOvertaken
-	case r.holdsIt(file) && (file.Mtime == e.Attr.Mtime || file.Type != meta.TypeFile || !r.owns(file) || isLocked(file)):
+	case !isUnfinished && r.holdsIt(file) && (file.Mtime == e.Attr.Mtime || file.Type != meta.TypeFile || !r.owns(file) || isLocked(file)):
 		r.unchanged.Add(1)
 		return nil
 	case !r.mayReplace(e, file):
 		return errTargetTaken
+	case e.staysPart:
+		return errPartInPlace
 	case !hasSameContents(file, &e.Attr):
-		err = r.checkClosed(file)
+		x, err = r.checkClosed(file)
 	}
 	if err != nil {
 		return err
@@ -331,6 +383,7 @@ func (r *restoring) rewrite(file *meta.Attr) (err error) {
 	}
 	if err == nil {
 		r.count(file)
+		r.tellExposure(e.Entry, &r.state.Attr, x)
 	}
 	return err
 }

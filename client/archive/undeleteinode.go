@@ -1,7 +1,7 @@
 package archive
 
 import (
-	"context"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -21,12 +21,9 @@ const (
 	// purgeRest and purgeLooks bound the wait for the record of an orphan whose holder's session has just ended.
 	purgeRest  = 250 * time.Millisecond
 	purgeLooks = 8
-	// writersLead is how far the mtime of a save, which is by its writer's clock, may be ahead of the cell's. A later one was chosen.
-	writersLead = time.Hour
 )
 
 var (
-	errUnrecorded = errors.New("it has been written since that time, and the trash does not show what it held then; it may have been empty, or be a new copy with an old atime")
 	errAgeless    = errors.New("it has only grown since that time, and the trash does not show whether it existed then; name the file itself to undo that")
 	errAgeGuessed = errors.New("it is back, but may be longer or shorter than it should be: it grew after that time, and the trash does not show whether it existed then")
 	errNoEnd      = fmt.Errorf("%w: it is back as it was removed, but was open then, and the trash lacks what may have been saved later", meta.NotFound)
@@ -39,12 +36,17 @@ type inodes struct {
 	// files has those that had several names, or have changed since that time.
 	files map[uint64]*biography
 	cells map[int]*cellHistory
+	// lastDeadlines has the highest among the records of each file's overwrites before that time.
+	lastDeadlines map[uint64]uint64
 }
 
 // cellHistory places the given time among a cell's numbers, which rise. So it tells whether an inode is older.
 type cellHistory struct {
 	lastBefore, firstSince uint64
-	recordsEveryOverwrite  func() (bool, error)
+	// lastBeforeTime is when lastBefore was drawn.
+	lastBeforeTime int64
+	// hadRules7 says that a record shows the cell to have followed those, or later ones, by the given time.
+	hadRules7 bool
 }
 
 // biography is what is known of one inode from all its names.
@@ -59,6 +61,10 @@ type biography struct {
 	steps map[uint64]*trashed
 	// liveIn has the directory of each name that it has in the tree.
 	liveIn []*generation
+	// names has the record of each name that is to come back, if it has had several.
+	names []*trashed
+	// exposures has the worst among those, by the version of the record that they come back as.
+	exposures memo[uint64, exposure]
 
 	// firstEnded is closed once its first name has been dealt with. It belongs to the second walk.
 	firstEnded chan struct{}
@@ -106,11 +112,10 @@ func contentsOf(a *meta.Attr) contents {
 
 func hasSameContents(a, b *meta.Attr) bool { return isAlike(a, b) && contentsOf(a) == contentsOf(b) }
 
-func newInodes(ctx context.Context, c *client.Client, since time.Time) inodes {
-	n := inodes{since: since, files: map[uint64]*biography{}, cells: map[int]*cellHistory{}}
+func newInodes(c *client.Client, since time.Time) inodes {
+	n := inodes{since: since, files: map[uint64]*biography{}, cells: map[int]*cellHistory{}, lastDeadlines: map[uint64]uint64{}}
 	for cell := range c.Cells() {
-		ask := sync.OnceValues(func() (bool, error) { return c.RecordsEveryOverwrite(ctx, cell) })
-		n.cells[cell] = &cellHistory{firstSince: math.MaxUint64, recordsEveryOverwrite: ask}
+		n.cells[cell] = &cellHistory{firstSince: math.MaxUint64}
 	}
 	return n
 }
@@ -128,6 +133,7 @@ func (n *inodes) noteClock(a *meta.Attr) {
 		c.firstSince = min(c.firstSince, number)
 	default:
 		c.lastBefore = max(c.lastBefore, number)
+		c.lastBeforeTime = max(c.lastBeforeTime, a.Ctime)
 	}
 }
 
@@ -151,8 +157,16 @@ func (n *inodes) mayBeFirstFilling(t *trashed) bool {
 
 // mayHaveExisted reports whether a live file has records, of which the first leaves its age open.
 func (n *inodes) mayHaveExisted(live *meta.Attr) bool {
-	b := n.files[live.Inode]
-	return b != nil && b.first != nil && n.isAgeless(&b.first.Attr)
+	first := n.earliestOf(live.Inode)
+	return first != nil && n.isAgeless(&first.Attr)
+}
+
+// earliestOf returns nil unless the survey has kept a record of an inode.
+func (n *inodes) earliestOf(inode uint64) *trashed {
+	if n.files[inode] == nil {
+		return nil
+	}
+	return n.files[inode].first
 }
 
 func (n *inodes) of(inode uint64) *biography {
@@ -204,10 +218,15 @@ func (u *undeleter) note(e *walk.Entry) {
 	p, n := pastOf(e), &u.inodes
 	for _, t := range p.records {
 		n.noteClock(&t.Attr)
+		n.noteOverwrite(t.Trashed)
 		hasStory := t.Shared || n.isRecent(t.Attr.Ctime) || !t.isRemoval() && n.isRecent(t.Time)
 		if hasStory && t.isSince(n.since) && !isDirectory(&t.Attr) {
 			n.of(t.Attr.Inode).add(&t)
 		}
+	}
+	if p.file != nil && p.file.Shared {
+		b := n.of(p.file.Attr.Inode)
+		b.names = append(b.names, p.file.detached())
 	}
 	if p.live == nil {
 		return
@@ -258,6 +277,7 @@ func (u *undeleter) surveyElsewhere() error {
 	for cell := range cells {
 		err := u.past.eachIn(u.ctx, cell, func(t *meta.Trashed) {
 			u.inodes.noteClock(&t.Attr)
+			u.inodes.noteOverwrite(t)
 			b := u.inodes.files[t.Attr.Inode]
 			if b != nil && t.Name != "" && u.inodes.isRecent(t.Time) {
 				b.add(&trashed{Trashed: t, in: liveDirectory(t.Directory)})
@@ -277,7 +297,7 @@ func (u *undeleter) subjectOf(e *walk.Entry) *trashed {
 	if !u.mayHaveChanged(e) || !u.inodes.existed(p.live) && !u.inodes.mayHaveExisted(p.live) {
 		return p.file
 	}
-	if b := u.inodes.files[p.live.Inode]; (b == nil || b.first == nil) && !u.lacksARecord(p.live) {
+	if u.inodes.earliestOf(p.live.Inode) == nil && !p.isUnrecorded {
 		return nil
 	}
 	return p.liveAsRecord()
@@ -285,24 +305,6 @@ func (u *undeleter) subjectOf(e *walk.Entry) *trashed {
 
 func (p *past) liveAsRecord() *trashed {
 	return &trashed{Trashed: &meta.Trashed{Attr: *p.live}, in: p.liveIn, isMadeUp: true}
-}
-
-// lacksARecord reports whether the earliest that is known of a file was written after the given time, by a write whose record may be missing.
-// Setting its mtime alone to the present looks the same, so that is believed wherever every record would have been found.
-func (u *undeleter) lacksARecord(a *meta.Attr) bool {
-	n, cell := &u.inodes, meta.CellOf(a.Inode)
-	if a.Type != meta.TypeFile || !n.existed(a) || !n.isRecent(min(a.Mtime, a.Ctime)) || a.Mtime > a.Ctime+int64(writersLead) || n.isRecent(a.Atime) {
-		return false
-	}
-	gauges, err := u.past.gauges[cell]()
-	// A user is shown each overwrite of her own file under a name in the tree.
-	b := n.files[a.Inode]
-	isShown := u.bulk.Client().SeesAllTrash() || u.owns(a) && (b == nil || b.hasAllNamesInTree(a))
-	if err != nil || time.Since(n.since) > gauges.Period() || !isShown {
-		return true
-	}
-	isComplete, err := n.cells[cell].recordsEveryOverwrite()
-	return err != nil || !isComplete
 }
 
 // stateOf returns the record that a name's file comes back as. Doubt, unless nil, says why that may not be what was asked for.
@@ -328,10 +330,15 @@ func (u *undeleter) stateOf(own *trashed, e *walk.Entry) (state *trashed, doubt,
 	if u.how.Since.IsZero() && state.MakesOrphan() {
 		return u.asLastSaved(state)
 	}
-	if u.lacksARecord(&state.Attr) {
+	earliest := cmp.Or(u.inodes.earliestOf(own.Attr.Inode), state)
+	isUnrecorded := pastOf(e).isUnrecorded
+	if !earliest.isMadeUp {
+		isUnrecorded, err = u.lacksARecord(e, earliest.Trashed)
+	}
+	if isUnrecorded {
 		doubt = errUnrecorded
 	}
-	return state, doubt, nil
+	return state, doubt, err
 }
 
 // agreedFor returns the record on which the names of an inode agree: what it was at the given time. If it was nothing then,
@@ -372,6 +379,8 @@ func (u *undeleter) asLastSaved(t *trashed) (state *trashed, doubt, err error) {
 	a := &state.Attr
 	if !hasSameContents(a, last) {
 		a.UID, a.GID, a.Mode = last.UID, last.GID, last.Mode // those that guarded these contents
+		// An orphan is in no vault, so its writer could not say whether a save was the last.
+		state.IsPart = state.InVault
 	}
 	a.Size, a.Digest, a.Locator, a.Mtime = last.Size, last.Digest, last.Locator, last.Mtime
 	return state, nil, nil

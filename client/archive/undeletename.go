@@ -30,6 +30,8 @@ type choice struct {
 	model *generation
 	// isBack says that the name is what it was already.
 	isBack bool
+	// isUnrecorded says that the live file seems to have been overwritten, although it has no record.
+	isUnrecorded bool
 	// passedOver says why something that should come back under the name does not.
 	passedOver error
 }
@@ -82,7 +84,11 @@ func (u *undeleter) decidePage(ctx context.Context, page *walk.Page) error {
 	}
 	return page.Each(func(e *walk.Entry) error {
 		u.past.open(e)
-		return u.decide(ctx, e)
+		err := u.decide(ctx, e)
+		if err != nil || !u.isSurveyed {
+			return err
+		}
+		return u.examineUnrecorded(e)
 	})
 }
 
@@ -116,6 +122,10 @@ func (u *undeleter) decide(ctx context.Context, e *walk.Entry) error {
 		p.model, p.passedOver = p.liveGeneration(), errNowADirectory
 	default:
 		p.file = t
+	}
+	err = u.nameEarlierPart(ctx, e)
+	if err != nil {
+		return err
 	}
 	err = u.judge(ctx, p, u.inPlace)
 	// Whoever names a live file asks for its former contents, and for no tree that once had its name.

@@ -64,6 +64,8 @@ type trashRecord struct {
 	Type  string    `json:"type"`
 	Size  uint64    `json:"size"`
 	UID   uint32    `json:"uid"`
+	// Part says that it was a deposit in a vault which its writer had not finished.
+	Part bool `json:"part,omitempty"`
 }
 
 func listTrashCommand(use string) *cobra.Command {
@@ -78,12 +80,16 @@ func listTrashCommand(use string) *cobra.Command {
 		r := newListingReport(in, cmd, "listed")
 		return r.eachTree(in.args, func(path string) error {
 			return archive.ListTrash(in.ctx, in.Client, path, from, r, func(e *walk.Entry, t *meta.Trashed) error {
-				shown := trashRecord{e.Path(), "removed", time.Unix(0, t.Time).UTC(), t.Caller, t.UID, t.Attr.Inode, archive.TypeNames[t.Attr.Type], t.Attr.Size, t.Attr.UID}
+				shown := trashRecord{e.Path(), "removed", time.Unix(0, t.Time).UTC(), t.Caller, t.UID, t.Attr.Inode, archive.TypeNames[t.Attr.Type], t.Attr.Size, t.Attr.UID, archive.WasPart(t)}
 				if t.Kind >= meta.Overwritten {
 					shown.Event = "overwritten"
 				}
+				kind := shown.Type
+				if shown.Part {
+					kind += ",part"
+				}
 				return r.record(shown, fmt.Sprintf("%s  %-11s  by %s (uid %d)  %-9s %10d  %s",
-					shown.Time.Format(time.RFC3339), shown.Event, printable(t.Caller), t.UID, shown.Type, shown.Size, printable(shown.Path)))
+					shown.Time.Format(time.RFC3339), shown.Event, printable(t.Caller), t.UID, kind, shown.Size, printable(shown.Path)))
 			})
 		})
 	})

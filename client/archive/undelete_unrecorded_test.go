@@ -1,0 +1,169 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	"ledgerline/internal/daemon/gateway/gatewaytest"
+	"ledgerline/meta"
+)
+
+// fillAsRules6 leaves what those rules did when an empty file was overwritten: new contents, no record, and no part overwritten.
+func (r *rig) fillAsRules6(name string) {
+	save := saving(name, "junk")
+	save.Flags = meta.Created
+	save.Set, save.Mtime = save.Set|meta.SetMtime, time.Now().Add(time.Second).UnixNano() // as by a mount whose clock is ahead
+	r.send(save)
+}
+
+func (r *rig) setMtime(name string, mtime time.Time) {
+	r.send(meta.Request{Op: meta.OpSetAttr, Path: name, Set: meta.SetMtime, Mtime: mtime.UnixNano()})
+}
+
+// removeOne gives a run in /t something to bring back.
+func (r *rig) removeOne() {
+	r.create("/t/removed", "f", 0o644)
+	r.removeTree("/t/removed")
+}
+
+func (r *rig) switchRules(rules meta.Rules) {
+	r.cell.Follow(rules)
+	r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t"}) // a round notes the switch
+}
+
+func TestAnOverwriteThatLeftNoRecordIsNamedAfterTheSwitch(t *testing.T) {
+	for _, rules := range []meta.Rules{meta.Rules7, meta.Rules8} {
+		r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules7))
+		r.mkdir("/t", 0o755)
+		for _, name := range []string{"/t/once", "/t/twice", "/t/touched"} {
+			r.send(meta.Request{Op: meta.OpCreate, Path: name, Mode: 0o644})
+		}
+		how := Restoration{Since: time.Now(), Replace: true}
+		r.send(meta.Request{Op: meta.OpCreate, Path: "/t/new", Mode: 0o644})
+		for _, name := range []string{"/t/new", "/t/once", "/t/twice"} {
+			r.fillAsRules6(name)
+		}
+		r.send(saving("/t/twice", "later"))
+		r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t/touched", Set: meta.SetAtimeNow | meta.SetMtimeNow})
+		r.switchRules(rules)
+		must(r.undelete(how, "/t", ""))
+		r.failed(map[string]error{"/t/once": errUnrecorded, "/t/twice": errUnrecorded})
+		r.warned(nil)
+		r.equal("what no record could mend", r.lstat("/t/twice").Locator, "later")
+	}
+}
+
+func TestAnUpgradedCellDoubtsOnlyWhatRules6CanHaveHidden(t *testing.T) {
+	touch := func(r *rig) { r.setMtime("/t/old", time.Now()) }
+	for name, c := range map[string]struct {
+		// The time to go back to is after before, and the switch after between.
+		before, between, after func(*rig)
+		warnings               map[string]error
+	}{
+		"a time after the switch": {before: func(r *rig) { r.switchRules(meta.Rules8) }, after: touch},
+		"a record of an empty file": {between: touch, before: func(r *rig) {
+			r.send(meta.Request{Op: meta.OpCreate, Path: "/t/other", Mode: 0o644})
+			r.send(saving("/t/other", "first"))
+		}},
+		"two records in one span": {between: touch, before: func(r *rig) {
+			r.create("/other", "first", 0o644)
+			r.send(saving("/other", "second"))
+			r.send(saving("/other", "third"))
+		}},
+		"an mtime from after the switch": {after: touch, warnings: map[string]error{"/t/old": errMayBeUnrecorded}},
+		"a new copy": {warnings: map[string]error{"/t/new": errMayBeUnrecorded}, between: func(r *rig) {
+			r.create("/t/new", "new", 0o644)
+			r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t/new", Set: meta.SetAtime, Atime: 1})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules7))
+			do := func(step func(*rig)) {
+				if step != nil {
+					step(r)
+				}
+			}
+			r.mkdir("/t", 0o755)
+			r.create("/t/old", "old", 0o644)
+			r.create("/t/later", "later", 0o644)
+			do(c.before)
+			how := Restoration{Since: time.Now(), Replace: true}
+			do(c.between)
+			r.switchRules(meta.Rules8)
+			do(c.after)
+			r.removeOne()
+			must(r.undelete(how, "/t", ""))
+			r.failed(nil)
+			r.warned(c.warnings)
+		})
+	}
+}
+
+func TestANewCopyWithAnOldAtimeAndALinkOutsideFailsNoUndelete(t *testing.T) {
+	for _, back := range []time.Duration{0, time.Hour, 30 * 24 * time.Hour} {
+		r := newRig(t)
+		r.become(gatewaytest.User)
+		r.mkdir("/t", 0o755)
+		how := Restoration{Since: time.Now().Add(-back), Replace: true}
+		r.create("/t/new", "new", 0o644)
+		r.ln("/t/new", "/link")
+		r.send(meta.Request{Op: meta.OpSetAttr, Path: "/t/new", Set: meta.SetAtime, Atime: 1})
+		r.removeOne()
+		must(r.undelete(how, "/t", ""))
+		r.failed(nil)
+		r.warned(nil)
+	}
+}
+
+func TestAUserIsToldOfEachOverwriteWhoseRecordSheIsNotShown(t *testing.T) {
+	r := newRig(t)
+	r.mkdir("/t", 0o777)
+	for _, name := range []string{"/t/saved", "/t/copied over", "/t/touched", "/t/renamed", "/t/later"} {
+		r.create(name, "good", 0o644)
+	}
+	r.become(gatewaytest.User)
+	r.create("/hers", "good", 0o644)
+	r.create("/t/earlier", "first", 0o644)
+	r.send(saving("/t/earlier", "second"))
+	r.create("/t/last", "last", 0o644)
+	how := Restoration{Since: time.Now(), Replace: true}
+	r.send(saving("/hers", "bad"))
+	r.mv("/hers", "/t/hers")
+	r.setMtime("/t/earlier", time.Now())
+	r.become(gatewaytest.Admin)
+	r.send(saving("/t/saved", "bad"))
+	r.send(saving("/t/copied over", "bad"))
+	r.setMtime("/t/copied over", time.Unix(1, 0))
+	r.setMtime("/t/touched", time.Now())
+	r.mv("/t/renamed", "/t/other")
+	r.become(gatewaytest.User)
+	must(r.undelete(how, "/t", ""))
+	r.failed(map[string]error{"/t/saved": errUnrecorded, "/t/copied over": errUnrecorded, "/t/hers": errUnrecorded})
+	r.warned(nil)
+}
+
+func TestAnOverwriteWhoseRecordIsGoneIsNamed(t *testing.T) {
+	for name, lose := range map[string]func(*rig){
+		"dropped": func(r *rig) {
+			r.send(saving("/t/f", "bad"))
+			must(0, r.client.EmptyTrash(r.Context()))
+		},
+		"never kept": func(r *rig) {
+			must(0, r.client.SetTrashPeriod(r.Context(), 0))
+			r.send(saving("/t/f", "bad"))
+			must(0, r.client.SetTrashPeriod(r.Context(), 7*24*time.Hour))
+			gatewaytest.Eventually(r.T, "the record expires", func() bool { return r.trash("/t") == nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.mkdir("/t", 0o755)
+			r.create("/t/f", "good", 0o644)
+			r.create("/t/later", "later", 0o644)
+			how := Restoration{Since: time.Now(), Replace: true}
+			lose(r)
+			must(r.undelete(how, "/t", ""))
+			r.failed(map[string]error{"/t/f": errUnrecorded})
+		})
+	}
+}
