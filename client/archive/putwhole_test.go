@@ -50,19 +50,14 @@ var originals = map[string]string{
 	"a FIFO":        "mkfifo f",
 }
 
-// expectWhole demands that a folder of the vault has only a locked and faithful copy of f.
+// expectWhole demands that a folder of the vault has only a locked and faithful copy of t/f.
 func (r *rig) expectWhole(dir string) {
 	r.Helper()
 	r.equal("the entries", r.find(dir, Query{}), []string{dir, dir + "/f"})
 	r.equal("the locked ones", r.locked(dir), []string{dir + "/f"})
-	r.expectFaithful(dir)
-}
-
-func (r *rig) expectFaithful(dir string) {
-	r.Helper()
 	r.get(dir+"/f", "back"+dir)
 	const describe = "find %s -printf '%%y %%m %%s %%T@ %%l\n' -type f -exec cat {} +"
-	r.equal(dir, r.shell(fmt.Sprintf(describe, "back"+dir)), r.shell(fmt.Sprintf(describe, "f")))
+	r.equal(dir, r.shell(fmt.Sprintf(describe, "back"+dir)), r.shell(fmt.Sprintf(describe, "t/f")))
 	r.shell("rm -r back")
 	r.failed(nil)
 }
@@ -72,7 +67,7 @@ func TestAPutThatIsKilledAtAnyWriteLocksNothingUnfinished(t *testing.T) {
 		for _, replaces := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", replacing ", replaces), func(t *testing.T) {
 				r := newRig(t)
-				r.shell(script + "; touch -h -d @1000 f")
+				r.shell("mkdir t; cd t; " + script + "; touch -h -d @1000 f")
 				r.makeVault(time.Minute)
 				for lives, isKilled := 0, true; isKilled; lives++ {
 					dir := fmt.Sprint("/vault/", lives)
@@ -85,14 +80,14 @@ func TestAPutThatIsKilledAtAnyWriteLocksNothingUnfinished(t *testing.T) {
 							*write = noWrite
 						}
 					})
-					r.put("f", dir+"/f")
+					r.put("t/", dir)
 					clear(r.failures)
 					isKilled = int(writes.Load()) > lives
 					r.settle()
 					if r.locked(dir) != nil {
 						r.expectWhole(dir)
 					}
-					r.put("f", dir+"/f")
+					r.put("t/", dir)
 					r.settle()
 					r.expectWhole(dir)
 				}
@@ -145,7 +140,7 @@ func TestAPutAcrossASwitchOfRulesEndsWholeAndLocked(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for early, hasSwitched := 0, true; hasSwitched; early++ {
 				r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules7))
-				r.shell(script + "; touch -h -d @1000 f")
+				r.shell("mkdir t; cd t; " + script + "; touch -h -d @1000 f")
 				r.makeVault(time.Minute)
 				must(r.session.MkdirAll(t.Context(), "/vault/old", 0o755))
 				r.leavePart("/vault/old/f", "draft\n")
@@ -154,8 +149,8 @@ func TestAPutAcrossASwitchOfRulesEndsWholeAndLocked(t *testing.T) {
 						r.cell.InterposeSwitch(meta.Rules8)
 					}
 				})
-				r.put("f", "/vault/old/f")
-				r.put("f", "/vault/new/f")
+				r.put("t/", "/vault/old")
+				r.put("t/", "/vault/new")
 				hasSwitched = int(writes.Load()) > early
 				r.settle()
 				r.expectWhole("/vault/old")
