@@ -145,7 +145,7 @@ func (g *getter) checkWhole(e *walk.Entry) error {
 	}
 	d, err := refreshPart(g.ctx, g.bulk, e)
 	if d.isPart {
-		return cmp.Or(err, ErrPart)
+		return ErrPart
 	}
 	return err
 }

@@ -20,6 +20,8 @@ type Fixity struct {
 	Findings []Finding `json:"findings,omitempty"`
 	// BadByCell has those of them whose cell is known, by its number.
 	BadByCell map[int]uint64 `json:"-"`
+	// Parts names the first of those that the last finished run has counted.
+	Parts []Finding `json:"parts,omitempty"`
 	// Results are the finished runs, latest first.
 	Results    []Result `json:"results"`
 	Unfinished *Result  `json:"unfinished,omitempty"`
@@ -65,7 +67,7 @@ func (r *record) due() time.Time {
 }
 
 func (r *record) fixity() Fixity {
-	f := Fixity{Path: string(r.Path), Store: string(r.Store), Failed: r.Failed, Results: append([]Result{}, r.Results...), Due: r.due()}
+	f := Fixity{Path: string(r.Path), Store: string(r.Store), Failed: r.Failed, Parts: r.partFindings(), Results: append([]Result{}, r.Results...), Due: r.due()}
 	if r.Unfinished != nil {
 		f.Unfinished = &r.Unfinished.Result
 	}

@@ -96,7 +96,7 @@ func (v *verifier) try(ctx context.Context, keep func(context.Context) error) {
 func (v *verifier) note(k *check) {
 	inode := k.entry.Attr.Inode
 	switch {
-	case v.books == nil || k.failure != nil || k.gone:
+	case v.books == nil || k.failure != nil || k.gone || k.isOfPart:
 	case k.isIntactAtHome:
 		v.hasGap = true // it is not in the set, so a run that was resumed after it would take it for intact
 	case k.finding.isLoss():
@@ -191,6 +191,7 @@ func (v *verifier) finish(ctx context.Context) error {
 		r.Results = slices.Insert(r.Results[:min(len(r.Results), maxResults-1)], 0, v.now.Result)
 		r.Unfinished = nil
 		r.Failed = nil
+		r.Parts = v.parts
 	})
 	return err
 }

@@ -64,20 +64,23 @@ func mayHaveParts(ctx context.Context, bulk *client.Bulk, page *walk.Page) bool 
 
 // refreshPart is IsPart for a caller who will use the entry's contents. Those that were listed may be a part of
 // a file that has been finished since. So it looks again, and brings the entry up to date until the two agree.
-func refreshPart(ctx context.Context, bulk *client.Bulk, e *walk.Entry) (deposited, error) {
+func refreshPart(ctx context.Context, bulk *client.Bulk, e *walk.Entry) (d deposited, err error) {
 	for range maxLooks {
 		if !mayBePart(&e.Attr) {
 			return deposited{}, nil
 		}
-		d, err := depositOf(ctx, bulk, e)
+		d, err = depositOf(ctx, bulk, e)
 		if err != nil || d.vault.Inode == 0 {
 			return d, err
 		}
 		now, err := bulk.Do(ctx, e.Request(meta.OpStat))
-		if err != nil || hasSameContents(&now.Attr, &e.Attr) {
-			return d, err
+		if err != nil {
+			return deposited{}, err
+		}
+		if hasSameContents(&now.Attr, &e.Attr) {
+			return d, nil
 		}
 		e.Attr = now.Attr
 	}
-	return deposited{}, ErrPart // only a writer keeps changing it
+	return deposited{d.vault, true}, nil // only a writer keeps changing it
 }

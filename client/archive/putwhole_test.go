@@ -19,7 +19,7 @@ var noWrite = meta.Call{Request: meta.Request{Op: meta.OpReadlink}}
 // atEachWrite shows the writes of the rig's session to act, with their numbers from 0, and counts them.
 func (r *rig) atEachWrite(act func(number int, write *meta.Call)) *atomic.Int64 {
 	count, session := new(atomic.Int64), r.session.ID()
-	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+	r.cell.DecideWithCaches(func(_ int, calls []meta.Call) gatewaytest.Fate { // Decide would show copies
 		for i := range calls {
 			if calls[i].Session == session && calls[i].Op.NeedsID() {
 				act(int(count.Add(1))-1, &calls[i])
@@ -81,8 +81,9 @@ func TestAPutThatIsKilledAtAnyWriteLocksNothingUnfinished(t *testing.T) {
 						}
 					})
 					r.put("t/", dir)
-					clear(r.failures)
 					isKilled = int(writes.Load()) > lives
+					r.equal("whether it has failed", len(r.failures) > 0, isKilled)
+					clear(r.failures)
 					r.settle()
 					if r.locked(dir) != nil {
 						r.expectWhole(dir)
@@ -112,7 +113,7 @@ func TestAKillAfterAFailedRenameLocksNoPartialFile(t *testing.T) {
 			}
 		})
 		r.put("f", "/vault/f")
-		r.failed(map[string]error{"f": meta.Invalid})
+		r.equal(name, len(r.failures), 1)
 		r.settle()
 		r.equal(name, len(r.find("/vault", Query{Part: true}, "name", PartialPrefix+"*")), 1)
 		r.equal(name, r.find("/vault", Query{}, "name", PartialPrefix+"*", "retention", "any"), []string(nil))
@@ -225,4 +226,39 @@ func TestGetFetchesAllOfAPartThatIsFinishedAfterItsListing(t *testing.T) {
 	r.get("/vault", "back")
 	r.failed(nil)
 	r.equal("the copy", r.shell("cat back/f"), "deed")
+}
+
+func TestVerifyNamesPartsAndKeepsThoseThatAreOverdue(t *testing.T) {
+	r := newRig(t)
+	r.shell("echo deed > f")
+	r.makeVault(time.Hour)
+	must(r.session.Mkdir(t.Context(), "/quick", 0o755))
+	must(r.session.MakeVault(t.Context(), "/quick", 0, 0, settlingTime))
+	r.put("f", "/quick/whole")
+	r.leavePart("/vault/busy", "de")
+	r.send(meta.Request{Op: meta.OpSymlink, Flags: meta.Abandon, Path: "/quick/link", Value: "f"})
+	half := r.leavePart("/quick/half", "de")
+	time.Sleep(time.Until(time.Unix(0, half.Ctime).Add(settlingTime)))
+
+	found, result, err := r.verify(Verification{}, "/")
+	must(0, err)
+	r.equal("the findings", found, []string{"part /quick/half", "part /quick/link", "part /vault/busy"})
+	r.equal("the counts", []uint64{result.Parts, result.Bad}, []uint64{2, 0})
+	kept := func() []Finding { return must(History(t.Context(), r.client))[0].Parts }
+	r.equal("what is kept", kept(), []Finding{{"/quick/half", Part, partDetail}, {"/quick/link", Part, partDetail}})
+
+	var listed []string
+	how := Verification{Listed: func(_ []byte, name string) error {
+		listed = append(listed, name)
+		return nil
+	}}
+	_, result, err = r.verify(how, "/")
+	must(0, err)
+	r.equal("the manifest", listed, []string{"quick/whole"})
+	r.equal("the parts that it lacks", result.Parts, uint64(3))
+
+	r.put("f", "/quick/half")
+	must(0, r.session.Unlink(t.Context(), "/quick/link"))
+	r.expectBadAfter(Verification{}, "/", 0)
+	r.equal("what is kept in the end", kept(), []Finding(nil))
 }

@@ -29,13 +29,14 @@ const (
 	guardedTries = 4
 )
 
-// The conditions in which Verify finds a file. Only Unchecked says nothing of its contents.
+// The conditions in which Verify finds a file. Unchecked and Part say nothing of its stored contents.
 const (
 	Damaged    = "damaged"
 	Missing    = "missing"
 	Unreadable = "unreadable"
 	Repaired   = "repaired"
 	Unchecked  = "unchecked"
+	Part       = "part"
 )
 
 // Finding is a path that was not found intact.
@@ -46,7 +47,7 @@ type Finding struct {
 }
 
 func (f Finding) isLoss() bool {
-	return f.Condition != "" && f.Condition != Repaired && f.Condition != Unchecked
+	return f.Condition != "" && f.Condition != Repaired && f.Condition != Unchecked && f.Condition != Part
 }
 
 // Result is that of one run of Verify, with the runs that it has resumed.
@@ -61,6 +62,8 @@ type Result struct {
 	Unchecked uint64 `json:"unchecked"`
 	// Missed counts those of the unchecked that another run could check, which are all but external files.
 	Missed uint64 `json:"missed,omitempty"`
+	// Parts counts the deposits in vaults that their writers have left unfinished.
+	Parts uint64 `json:"parts,omitempty"`
 }
 
 // Failure is a run that could not go on, or not begin.
@@ -89,6 +92,8 @@ type record struct {
 	// Unfinished is a run that is under way or was stopped.
 	Unfinished   *checkpoint `json:"unfinished,omitempty"`
 	EverySeconds uint64      `json:"every_s,omitempty"`
+	// Parts are the paths of the first that the latest result counts.
+	Parts [][]byte `json:"parts,omitempty"`
 	// Failed is the last run that failed, until one finishes.
 	Failed *Failure `json:"failed,omitempty"`
 }

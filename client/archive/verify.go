@@ -74,6 +74,8 @@ type verifier struct {
 	top   *walk.Entry
 	zeros zeroSums
 	keeper
+	// parts are the paths of the first that the run has counted.
+	parts [][]byte
 
 	// now is how far the run has come, and last the entry that a resumed run may go on after.
 	// That stops at a gap, which is something of the store's that could not be checked.
@@ -95,6 +97,8 @@ type check struct {
 	gone    bool
 	// isIntactAtHome says that it is bad only at the other address which the run reads.
 	isIntactAtHome bool
+	// isOfPart says that it only tells of a part, whose contents have a check of their own.
+	isOfPart bool
 	// sum is nil unless the file is to be listed.
 	sum []byte
 	// failure ends the run.
@@ -147,7 +151,10 @@ func (v *verifier) verify(ctx context.Context, name string) error {
 	v.subject = subject{whole, v.Store.OtherAddress()}
 	v.chooseJudge(ctx)
 	v.try(ctx, v.begin)
-	err = v.run(ctx, v.top)
+	err = v.notePart(ctx, v.top)
+	if err == nil {
+		err = v.run(ctx, v.top)
+	}
 	if err == nil {
 		err = v.Store.CheckCurrent(context.WithoutCancel(ctx), attr.Inode) // a run that has read everything is not given up now
 	}
@@ -215,8 +222,16 @@ func (v *verifier) run(ctx context.Context, top *walk.Entry) error {
 		}
 	}
 	isBehind := len(v.now.After) > 0
-	w := walk.Whole{Walker: walk.Walker{Bulk: v.bulk}, IsPassing: isPartial}
+	w := walk.Whole{Walker: walk.Walker{Bulk: v.bulk, Prepare: v.noteParts}, IsPassing: isPartial}
 	w.Visit = func(e *walk.Entry) error {
+		if isNotedPart(e) {
+			k := &check{entry: e, done: make(chan struct{}), isOfPart: true}
+			close(k.done)
+			err := send(inOrder, k)
+			if err != nil {
+				return err
+			}
+		}
 		if e.Attr.Type != meta.TypeFile {
 			return nil
 		}
@@ -337,7 +352,7 @@ func (v *verifier) sumUp(ctx context.Context, k *check) {
 	e := k.entry
 	switch {
 	case v.Listed == nil || k.isBehind || k.gone || k.failure != nil:
-	case isPartial(e) || e.IsPathKnown() || e.Attr.Digest == meta.HiddenDigest:
+	case isPartial(e) || isNotedPart(e) || e.IsPathKnown() || e.Attr.Digest == meta.HiddenDigest:
 	case e.Attr.Digest != meta.Digest{}:
 		k.sum = e.Attr.Digest[:]
 	case e.Attr.Size > maxSummedZeros:
@@ -432,6 +447,9 @@ func (v *verifier) gather(ctx context.Context, inOrder <-chan *check) error {
 
 func (v *verifier) count(k *check) error {
 	e, found := k.entry, k.finding
+	if k.isOfPart {
+		return v.countPart(e)
+	}
 	if k.sum != nil {
 		err := v.Listed(k.sum, cmp.Or(pathFromTop(e), path.Base(e.Name)))
 		if err != nil {

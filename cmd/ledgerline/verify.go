@@ -38,7 +38,7 @@ func init() {
 		Use:   "verify [PATH]",
 		Short: "Read contents back, and compare them with their voted digests",
 		Long: `Read the contents beneath a path back from the store, and compare them with their voted digests.
-Each file that is damaged or missing is named, and the command then fails.
+Each file that is damaged, missing, or left unfinished in a vault is named, and the command then fails.
 
 The results of uid 0 are kept in the cluster, and show in "ledgerline status" and the console.
 A run with --store may be reading a copy, so it is kept apart, and ends no alarm of the cluster's own store.`,
@@ -162,7 +162,7 @@ func (v *verifyRun) conclude(result archive.Result, err error) error {
 		return err
 	}
 	err = v.say(result, describeResult(result))
-	if unkept != nil && (result.Bad+result.Unchecked > 0 || !errors.Is(unkept, archive.ErrFindingsNotKept)) {
+	if unkept != nil && (result.Bad+result.Unchecked+result.Parts > 0 || !errors.Is(unkept, archive.ErrFindingsNotKept)) {
 		v.warn("%v", unkept)
 		unkept = nil
 	}
@@ -171,6 +171,8 @@ func (v *verifyRun) conclude(result archive.Result, err error) error {
 		return fmt.Errorf("%s: files that are damaged or missing: %d; --repair-from takes them from a copy of the store", printable(v.path), result.Bad)
 	case result.Unchecked > 0:
 		return fmt.Errorf("%s: paths that could not be checked: %d", printable(v.path), result.Unchecked)
+	case result.Parts > 0:
+		return fmt.Errorf("%s: deposits that are unfinished, and so not locked: %d; repeat each with `ledgerline put`, or remove it", printable(v.path), result.Parts)
 	}
 	return cmp.Or(unkept, err)
 }
@@ -190,6 +192,9 @@ func describeResult(r archive.Result) string {
 	}
 	if r.Unchecked > 0 {
 		text += fmt.Sprintf(", %d unchecked", r.Unchecked)
+	}
+	if r.Parts > 0 {
+		text += fmt.Sprintf(", %d only in part", r.Parts)
 	}
 	return text
 }
@@ -214,6 +219,11 @@ func describeFixity(f archive.Fixity, results, findings int) string {
 	}
 	if !f.Due.IsZero() {
 		lines = append(lines, "next due "+f.Due.Format(time.RFC3339))
+	}
+	if !f.Superseded {
+		for _, part := range f.Parts {
+			lines = append(lines, describeFinding(part))
+		}
 	}
 	findings = min(findings, len(f.Findings))
 	for _, finding := range f.Findings[:findings] {

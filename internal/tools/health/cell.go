@@ -116,6 +116,10 @@ func (c *Cell) addGaps(extras Extras, firstAnswers bool) {
 	case v.Unchecked > 0:
 		c.notice("paths that verify left unchecked: %d; `ledgerline verify --history` shows the runs", v.Unchecked)
 	}
+	// Any depositor can leave one, so it makes no cell degraded.
+	if v != nil && v.HasParts {
+		c.notice("verify found unfinished deposits, which no vault locks; `ledgerline find --part` names them")
+	}
 }
 
 func (c *Cell) alarm(format string, args ...any) {

@@ -27,6 +27,7 @@ func TestWhatTheRunsOfVerifyComeTo(t *testing.T) {
 		{ran("/external", "", 6, archive.Result{Unchecked: 1}), "unchecked 0 [healthy healthy]"},
 		{ran("/", "/copy", 6, archive.Result{Files: 7}), "clean 1 [healthy healthy]"},
 		{ran("/", "/copy", 6, archive.Result{Bad: 1}), "damaged elsewhere 1 [healthy healthy]"},
+		{ran("/vault", "", 6, archive.Result{Parts: 1}), "parts 0 [healthy healthy]"},
 		{archive.Fixity{Failed: failure}, "failed 1 [degraded degraded]"},
 		{archive.Fixity{Failed: failure, Superseded: true}, "clean 1 [healthy healthy]"},
 		{archive.Fixity{Failed: failure, Store: "/copy"}, "failed 1 [healthy healthy]"},

@@ -17,7 +17,9 @@ const (
 	Unchecked Condition = "unchecked"
 	// DamagedElsewhere says that the last run found bad files at another address, and that those are not bad at the cluster's own.
 	DamagedElsewhere Condition = "damaged elsewhere"
-	Unfinished       Condition = "unfinished"
+	// HasParts says that a vault holds deposits which were left unfinished.
+	HasParts   Condition = "parts"
+	Unfinished Condition = "unfinished"
 	// Unverified says that no run at the cluster's own address has finished.
 	Unverified Condition = "unverified"
 	Clean      Condition = "clean"
@@ -36,6 +38,7 @@ type Verified struct {
 	FailedAt   time.Time `json:"failed_at,omitzero"`
 	Unchecked  uint64    `json:"unchecked"`
 	Unfinished bool      `json:"unfinished,omitempty"`
+	HasParts   bool      `json:"has_parts,omitempty"`
 	// Incomplete counts the runs that raise an alarm, because they failed or missed something.
 	Incomplete int `json:"incomplete"`
 
@@ -55,6 +58,7 @@ func (e Extras) Verified() *Verified {
 	}
 	for _, f := range e.Contents {
 		v.add(f)
+		v.HasParts = v.HasParts || !f.Superseded && len(f.Results) > 0 && f.Results[0].Parts > 0
 		// A single look at a copy says nothing of the cluster's store, but a schedule may be all that watches that.
 		isWatch := f.Store == "" || !f.Due.IsZero()
 		if !f.Superseded && (isWatch || f.LastHeard().Equal(latest)) {
@@ -107,6 +111,8 @@ func (v *Verified) condition(doubt error) Condition {
 		return Unchecked
 	case v.Elsewhere.Bad > 0:
 		return DamagedElsewhere
+	case v.HasParts:
+		return HasParts
 	case v.Unfinished:
 		return Unfinished
 	case v.Last.Ended.IsZero():

@@ -127,6 +127,7 @@ function condition(c, isHeard) {
   if (c.condition === "failed") return html("span.tag.bad", "a run failed");
   if (c.condition === "unchecked") return html("span.tag.warn", "not all was checked");
   if (c.condition === "damaged elsewhere") return html("span.tag.warn", "damage at another address");
+  if (c.condition === "parts") return html("span.tag.warn", "unfinished deposits");
   if (c.condition === "clean") return html("span.tag.good", "none found damaged");
   return html("span.tag.third", c.condition === "unfinished" ? "no result yet" : "not verified at the cluster's own address");
 }
