@@ -24,7 +24,6 @@ const (
 // Whatever it cannot answer goes to the cell, as everything does under rules 5.
 type Cache struct {
 	client *Client
-	user   meta.User
 
 	mu          sync.Mutex
 	directories map[directoryID]*cachedDirectory
@@ -51,7 +50,7 @@ type CacheCounts struct {
 func (c *Client) Cache() *Cache {
 	if c.cache.Load() == nil {
 		c.cache.CompareAndSwap(nil, &Cache{
-			client: c, user: c.User(),
+			client:      c,
 			directories: map[directoryID]*cachedDirectory{}, interests: map[directoryID]interest{}, restingUntil: map[int]time.Duration{},
 		})
 	}
@@ -96,7 +95,7 @@ func (c *Cache) Names(ctx context.Context, request *meta.Request) (*meta.Reply, 
 func (c *Cache) read(ctx context.Context, request *meta.Request) (*meta.Reply, error) {
 	// A read under another cell's lock must wait for its former holder's writes, of which no lease knows.
 	awaitsOthers := ctx.Value(locksKey{}) != nil && len(c.client.cells()) > 1
-	isPlain := request.Handle == 0 && request.Session == 0 && (request.As == nil || c.client.admin)
+	isPlain := request.Handle == 0 && request.Session == 0 && (request.As == nil || c.client.IsAdmin())
 	if awaitsOthers || !isPlain || ctx.Err() != nil || request.Check() != nil {
 		return c.client.Do(ctx, request)
 	}
@@ -148,7 +147,7 @@ func (c *Cache) consult(request *meta.Request, mayFill bool) (*meta.Reply, func(
 // readInto returns a function that learns of one name in a leased directory, or with "" of the next page. It needs the lock.
 func (c *Cache) readInto(d *cachedDirectory, name string) func(context.Context) bool {
 	request := meta.Request{Op: meta.OpStat, At: d.inode, Path: name, As: c.self()}
-	isSmall := d.attr.Size <= smallDirectory && permits(c.selfUser(), &d.attr, mayRead)
+	isSmall := d.attr.Size <= smallDirectory && permits(d.reader(), &d.attr, mayRead)
 	if name == "" || isSmall {
 		request.Op = meta.OpList
 		request.Path = ""
@@ -178,17 +177,18 @@ func (c *Cache) readInto(d *cachedDirectory, name string) func(context.Context) 
 
 // self is the As of the cache's own requests. An administrator's cache serves all users, and checks each one's rights itself.
 func (c *Cache) self() *meta.User {
-	if c.client.admin {
+	if c.client.IsAdmin() {
 		return &meta.User{}
 	}
 	return nil
 }
 
-func (c *Cache) selfUser() *meta.User {
-	if c.client.admin {
-		return c.self()
+// reader is the user with whose rights a directory is read.
+func (d *cachedDirectory) reader() *meta.User {
+	if d.caller.Admin {
+		return &meta.User{}
 	}
-	return &c.user
+	return &d.caller.User
 }
 
 const (

@@ -35,6 +35,8 @@ type cachedDirectory struct {
 	lease   uint64
 	granted chan struct{}
 	until   time.Duration
+	// caller is who the client was when it asked for the lease. What it may see, and is shown, depends on that.
+	caller *meta.Caller
 	// link is the one that will bring its recall.
 	link *link
 	// writing says that a write which gives up the lease is on its way. Nothing is answered or learnt meanwhile.

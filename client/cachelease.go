@@ -52,7 +52,8 @@ func (c *Cache) isWorthALease(id directoryID, now time.Duration, isWalk bool) bo
 
 // takeLease asks for one. It needs the lock.
 func (c *Cache) takeLease(id directoryID) *cachedDirectory {
-	d := &cachedDirectory{directoryID: id, cache: c, granted: make(chan struct{}), link: c.client.cells()[id.cell].presentLink()}
+	in := c.client.cells()[id.cell]
+	d := &cachedDirectory{directoryID: id, cache: c, granted: make(chan struct{}), caller: in.caller.Load(), link: in.presentLink()}
 	c.directories[id] = d
 	sentAt := leaseClock()
 	c.send(id.cell, meta.Request{Op: meta.OpCache, At: id.inode}, func(reply *meta.Reply, err error) {

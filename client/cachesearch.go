@@ -16,6 +16,7 @@ import (
 type cacheSearch struct {
 	cache   *Cache
 	request *meta.Request
+	caller  *meta.Caller
 	user    *meta.User
 	now     time.Duration
 	used    []*cachedDirectory
@@ -30,7 +31,8 @@ type cacheSearch struct {
 }
 
 func (c *Cache) newSearch(request *meta.Request) *cacheSearch {
-	return &cacheSearch{cache: c, request: request, user: cmp.Or(request.As, &c.user), now: leaseClock()}
+	caller := c.client.caller.Load()
+	return &cacheSearch{cache: c, request: request, caller: caller, user: cmp.Or(request.As, &caller.User), now: leaseClock()}
 }
 
 // answer returns nil if the cell must be asked.
@@ -124,7 +126,7 @@ func (s *cacheSearch) start(id directoryID) *cachedDirectory {
 	first := s.leased(id)
 	for d := first; d != nil && d.inode != meta.Root; {
 		d = s.leased(directoryID{d.cell, d.attr.Parent})
-		if d == nil || !s.cache.client.admin && !permits(s.user, &d.attr, maySearch) {
+		if d == nil || !s.caller.Admin && !permits(s.user, &d.attr, maySearch) {
 			return nil
 		}
 	}
@@ -137,12 +139,14 @@ func (s *cacheSearch) leased(id directoryID) *cachedDirectory {
 	switch {
 	case len(s.used) >= meta.MaxSteps:
 		return nil
+	case s.cache.client.cells()[id.cell].caller.Load() != s.caller:
+		return nil // that cell goes by another certificate
 	case d == nil:
 		s.unleased = &id
 		return nil
 	case d.lease == 0 || d.writing:
 		return nil
-	case s.now >= d.until:
+	case s.now >= d.until || d.caller != s.caller:
 		s.cache.drop(d)
 		s.unleased = &id
 		return nil
@@ -163,7 +167,7 @@ func (s *cacheSearch) step(d *cachedDirectory, name string) cachedEntry {
 
 func (s *cacheSearch) entry(d *cachedDirectory, name string) (e cachedEntry, known bool) {
 	isName := name != "" && name != "." && name != ".." && len(name) <= meta.MaxName && !strings.Contains(name, "/")
-	if d == nil || !isName || s.cache.isSpread(d) || !permits(s.cache.selfUser(), &d.attr, maySearch) {
+	if d == nil || !isName || s.cache.isSpread(d) || !permits(d.reader(), &d.attr, maySearch) {
 		return e, false
 	}
 	e, known = d.entry(name)

@@ -113,7 +113,7 @@ func (d *cachedDirectory) follow(r *meta.Request, subject *meta.Attr) {
 	entriesChanged := d.attr.Version == d.lease // both are the write's number
 	name, isCovered := d.covered[subject.Inode]
 	// A handle may show contents that a lookup would hide.
-	showsMore := r.Handle != 0 && !d.cache.client.admin && subject.UID != d.cache.user.UID
+	showsMore := r.Handle != 0 && !d.caller.Admin && subject.UID != d.caller.UID
 	switch {
 	case r.Op == meta.OpLink || r.Op == meta.OpRename || isCovered && showsMore:
 		d.forgetEntries()

@@ -38,6 +38,8 @@ type cell struct {
 	cancel   context.CancelFunc
 	// announced is how many cells all of its gateways are known to tell their clients of.
 	announced atomic.Uint32
+	// caller is that of the last link in use. It is the client's too, unless another cell has since been shown another.
+	caller atomic.Pointer[meta.Caller]
 	// hasAnswered says that it has given this client a voted reply.
 	hasAnswered atomic.Bool
 

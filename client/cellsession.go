@@ -69,7 +69,7 @@ func (s *cellSession) close(ctx context.Context) error {
 	if s.ended {
 		return nil // by an earlier attempt, or before it
 	}
-	s.ended = true
+	s.ended = err == nil
 	return err
 }
 

@@ -100,6 +100,7 @@ func (c *cell) use(l *link) {
 	c.bypass.nextDialAt = 0
 	c.endTrouble()
 	if l != nil {
+		c.takeUpCaller(l)
 		l.left = nil
 		c.wakeSender(l)
 	}

@@ -55,10 +55,10 @@ type Options struct {
 // Client is a connection to the service. Any number of goroutines may use it.
 type Client struct {
 	identity  *pki.Credentials
-	uid       uint32
-	admin     bool
 	preferred int
 	patience  time.Duration
+	// caller is whom the certificate names that was last taken up.
+	caller atomic.Pointer[meta.Caller]
 	// linked holds a value once any cell has had a link.
 	linked chan struct{}
 	// reporting is held, before a cell's lock, by whoever runs callbacks.
@@ -92,9 +92,10 @@ func Dial(ctx context.Context, config *Config, options Options) (*Client, error)
 	}
 	caller, _ := pki.CallerOf(identity.Certificate) // a gateway has the better error
 	c := &Client{
-		identity: identity, uid: caller.UID, admin: caller.Admin, preferred: options.Gateway, patience: cmp.Or(options.Patience, defaultPatience),
+		identity: identity, preferred: options.Gateway, patience: cmp.Or(options.Patience, defaultPatience),
 		linked: make(chan struct{}, 1), making: make(chan struct{}, 1), offerTime: usualOfferTime,
 	}
+	c.caller.Store(&caller)
 	c.known.Store(new([]*cell))
 	c.learn(config.Cells)
 	select {

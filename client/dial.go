@@ -101,6 +101,7 @@ func (g gateways) link(ctx context.Context, index int, spare bool) (*link, error
 	}
 	s := newSocket(raw)
 	l := newLink(index, tls.Client(s, config), s)
+	l.noteCaller(config)
 	stop := context.AfterFunc(ctx, l.cancel)
 	err = l.greet()
 	s.gathering = true

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"time"
 
 	"ledgerline/meta"
 )
@@ -63,4 +66,51 @@ func (c *Client) tellEveryCell(ctx context.Context, request *meta.Request) error
 		}
 	}
 	return steps.err()
+}
+
+const (
+	// turnXattr is the attribute of the first root by which those who change a setting notice each other.
+	turnXattr = "trusted.ledgerline.turn"
+	// One who was disturbed rests for a random time, whose bound doubles between these.
+	shortestSettingRest = 10 * time.Millisecond
+	longestSettingRest  = 2 * time.Second
+)
+
+// setInEveryCell is tellEveryCell for a setting that must be alike everywhere. Another client's change may overtake this one
+// on its way. So it writes to all cells again, until a whole pass has been made in which it was the last to begin.
+func (c *Client) setInEveryCell(ctx context.Context, request *meta.Request) error {
+	if len(c.cells()) == 1 {
+		return c.tellEveryCell(ctx, request)
+	}
+	isUndisturbed, err := c.passSetting(ctx, request)
+	for rest := shortestSettingRest; err == nil && !isUndisturbed; rest = min(2*rest, longestSettingRest) {
+		if !sleep(ctx, rand.N(rest)) {
+			return partlyDone(ctx.Err())
+		}
+		isUndisturbed, err = c.passSetting(ctx, request)
+		err = partlyDone(err)
+	}
+	return err
+}
+
+// passSetting makes one such pass.
+func (c *Client) passSetting(ctx context.Context, request *meta.Request) (isUndisturbed bool, _ error) {
+	first := c.cells()[0]
+	if request.Op == meta.OpSetGauge {
+		// The first cell shows this setting, so even a writer that takes no turn is noticed.
+		err := c.tellEveryCell(ctx, request)
+		if err != nil {
+			return false, err
+		}
+		gauges, err := c.Gauges(ctx, first.index)
+		return err == nil && gauges.Span == request.Size, partlyDone(err)
+	}
+	turn := fmt.Sprintf("%016x", rand.Uint64())
+	_, unnoticed := first.do(ctx, nil, &meta.Request{Op: meta.OpSetXattr, Name: turnXattr, Value: turn})
+	err := cmp.Or(c.tellEveryCell(ctx, request), partlyDone(unnoticed))
+	if err != nil {
+		return false, err
+	}
+	last, err := valueOf(first.do(ctx, nil, &meta.Request{Op: meta.OpGetXattr, Name: turnXattr}))
+	return last == turn, partlyDone(err)
 }

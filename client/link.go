@@ -30,6 +30,8 @@ type link struct {
 	frames  api.BareReader
 	// listed is what the gateway said of the cluster.
 	listed []CellConfig
+	// caller is whom the certificate names that it has shown.
+	caller *meta.Caller
 	// frame belongs to the sender.
 	frame  []byte
 	ctx    context.Context

@@ -98,7 +98,7 @@ func (t numberedTrip) doomedWrite(ctx context.Context, in *cell, verdict error) 
 		return missing, true, nil
 	case meta.NotPermitted:
 		forbidden := meta.Request{Op: meta.OpUnhold, Name: "none"}
-		if t.client.admin {
+		if t.client.IsAdmin() {
 			forbidden.As = &meta.User{UID: nobody, GID: nobody}
 		}
 		return forbidden, true, nil

@@ -32,12 +32,12 @@ func (s *Session) SetUsage(ctx context.Context, dir string, files, bytes uint64)
 
 // SetShares multiplies the sessions, handles, leases, retry records and watches that a name may have in each cell.
 func (c *Client) SetShares(ctx context.Context, name string, shares uint32) error {
-	return c.tellEveryCell(ctx, &meta.Request{Op: meta.OpSetShares, Name: name, Limit: shares})
+	return c.setInEveryCell(ctx, &meta.Request{Op: meta.OpSetShares, Name: name, Limit: shares})
 }
 
 // SetLongestTerm sets the longest retention that anybody but an operator may ask for.
 func (c *Client) SetLongestTerm(ctx context.Context, term time.Duration) error {
-	return c.tellEveryCell(ctx, &meta.Request{Op: meta.OpSetLongestTerm, Period: seconds(term)})
+	return c.setInEveryCell(ctx, &meta.Request{Op: meta.OpSetLongestTerm, Period: seconds(term)})
 }
 
 // EndSessions ends a name's sessions and watches in every cell. A session that has a

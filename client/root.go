@@ -344,6 +344,9 @@ func (t *trip) settleRivals(ctx context.Context, sorted []meta.Entry) (kept []me
 		sorted = sorted[count:]
 		if count > 1 {
 			h, err := t.find(ctx, rivals[0].Name)
+			if err == ErrUndecided {
+				h.cell, err = t.client.cell(meta.CellOf(rivals[0].Attr.Inode)) // the name is listed, as if one cell alone had it
+			}
 			if err != nil {
 				return nil, err
 			}

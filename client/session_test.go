@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -199,4 +200,21 @@ func TestASessionCountsAsKeptAliveOnlyWhileKeepalivesAreAnswered(t *testing.T) {
 	if !long.KeptAlive(0) || long.KeptAlive(1) {
 		t.Error("the long session must count as kept alive in its own cell, and in no other")
 	}
+}
+
+func TestASecondCloseDoesNotSucceedWhileTheSessionLives(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	u := join(t, cell, gatewaytest.User, ample)
+	cell.Gateways[0].Kill()
+	for range 2 {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		err := u.Close(ctx)
+		cancel()
+		if err == nil {
+			t.Fatal("the session was closed with no gateway")
+		}
+	}
+	cell.Gateways[0].Start()
+	expect(t, u.Close(t.Context()), meta.OK)
+	expect(t, u.Close(t.Context()), meta.OK)
 }

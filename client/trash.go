@@ -54,7 +54,7 @@ func (c *Client) RecordsEveryOverwrite(ctx context.Context, cell int) (bool, err
 // SetTrashPeriod sets how long every cell keeps what is removed or overwritten from now on. The shortest is 168 ms.
 func (c *Client) SetTrashPeriod(ctx context.Context, period time.Duration) error {
 	span := max((period.Milliseconds()+meta.PeriodSpans-1)/meta.PeriodSpans, 1)
-	return c.tellEveryCell(ctx, &meta.Request{Op: meta.OpSetGauge, Mode: meta.GaugeSpan, Size: uint64(span)})
+	return c.setInEveryCell(ctx, &meta.Request{Op: meta.OpSetGauge, Mode: meta.GaugeSpan, Size: uint64(span)})
 }
 
 // SetTrashLimit limits the contents that a volume's trash may keep. With 0 that is meta.TrashFactor times its quota.
@@ -83,7 +83,7 @@ func (b *Bulk) TrashPage(ctx context.Context, q TrashQuery, from meta.TrashKey) 
 	request := from.Request(meta.OpTrash)
 	request.At, request.Name = inCell(q.Cell, q.Directory), q.Name
 	request.Value = b.wayFor(q.Way)
-	if !b.client.admin {
+	if !b.client.IsAdmin() {
 		request.Flags = meta.WithDetails
 	}
 	reply, err := b.Do(ctx, request)
@@ -107,7 +107,7 @@ func (b *Bulk) TrashPage(ctx context.Context, q TrashQuery, from meta.TrashKey) 
 }
 
 func (b *Bulk) wayFor(keys []meta.TrashKey) string {
-	if b.client.admin {
+	if b.client.IsAdmin() {
 		return ""
 	}
 	return meta.EncodeTrashWay(keys)
@@ -136,7 +136,7 @@ func (b *Bulk) Trash(ctx context.Context, q TrashQuery, deadline uint64) iter.Se
 // from a deadline on. It takes the record of that name, which q has selected.
 func (b *Bulk) OrphansEnd(ctx context.Context, q TrashQuery, t *meta.Trashed, deadline uint64) (*meta.Trashed, error) {
 	q = q.Beneath(t)
-	if b.client.admin {
+	if b.client.IsAdmin() {
 		q.Directory = 0
 	}
 	for from := t.NextOfOrphan(meta.TrashKey{Deadline: deadline}); ; {
@@ -239,7 +239,7 @@ func (c *Client) EmptyTrash(ctx context.Context) error {
 }
 
 // SeesAllTrash reports whether the client may read records wherever they are, as an administrator does.
-func (c *Client) SeesAllTrash() bool { return c.admin }
+func (c *Client) SeesAllTrash() bool { return c.IsAdmin() }
 
 // IsOperator reports whether the client is an administrator whose uid is 0.
-func (c *Client) IsOperator() bool { return c.admin && c.uid == 0 }
+func (c *Client) IsOperator() bool { return c.IsAdmin() && c.User().UID == 0 }

@@ -95,6 +95,9 @@ func (c *Client) followForwards(ctx context.Context, read *meta.Request) (a answ
 		if a.err == nil {
 			a.reply, a.err = a.cell.do(ctx, nil, read)
 		}
+		if a.err == nil && forwards.IsUndecided(&a.reply.Attr) {
+			return nil, ErrUndecided
+		}
 		return attrOf(a.reply, a.err)
 	})
 	a.err = err
@@ -206,11 +209,11 @@ func (t *trip) mayBringBack() bool {
 	if t.Op == meta.OpRename || t.Op == meta.OpLink {
 		return true
 	}
-	uid := t.client.uid
+	uid := t.client.User().UID
 	if t.As != nil {
 		uid = t.As.UID
 	}
-	return t.client.admin && uid == 0
+	return t.client.IsAdmin() && uid == 0
 }
 
 // maxRaces is how often other clients' volumes may foil a new one's, before it

@@ -52,7 +52,7 @@ type Watcher struct {
 // record the directory's changes until Unwatch. Only its owner may watch it.
 //
 // If another directory has been renamed to the path, Next fails with meta.CursorExpired. Resume follows the old one instead.
-// Next also fails so with any cursor from before the cell's switch to rules 6, which only Resume takes.
+// Next also fails so with any cursor from before the cell's switch to rules 6, or that does not tell its cell. Only Resume takes those.
 func (c *Client) Watch(ctx context.Context, path string, cursor uint64) (*Watcher, error) {
 	request := &meta.Request{Op: meta.OpStat, Path: path, Flags: meta.Follow}
 	if cursor == 0 {
@@ -64,6 +64,11 @@ func (c *Client) Watch(ctx context.Context, path string, cursor uint64) (*Watche
 	}
 	w := &Watcher{client: c, dir: reply.Attr.Inode, path: path, cursor: max(cursor, reply.Cursor)}
 	// Next reads by number, so the gateway would not see that the cursor came with a path.
+	if len(c.cells()) > 1 && meta.MayBeOfAnotherCell(meta.CellOf(w.dir), cursor) {
+		w.refusal = fmt.Errorf("%w: cursor %d may be of a directory in another cell; "+
+			"if the watched directory is still at this path, resume by its inode, %d", meta.CursorExpired, cursor, w.dir)
+		return w, nil
+	}
 	byPath := &meta.Request{Op: meta.OpChanges, Path: path, Flags: meta.Follow, Cursor: cursor, Limit: 1}
 	if !byPath.HasAmbiguousCursor() {
 		return w, nil

@@ -2,15 +2,52 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"path"
 	"slices"
 
 	"ledgerline/meta"
 )
 
+// maxWayReadings is how often renames may foil the reading of a way.
+const maxWayReadings = 32
+
 // Way returns the directories that lead from the root down to the given one, with that one and without the root.
-// Each has its name in Text. They are read one at a time, from the bottom up.
+// Each has its name in Text. The path that those make has led to the directory at some moment of the call.
 func (c *Client) Way(ctx context.Context, directory uint64) ([]meta.Attr, error) {
+	var former string
+	for range maxWayReadings {
+		way, err := c.readWay(ctx, directory)
+		if err != nil || len(way) < 2 {
+			return way, err
+		}
+		// Renames between the reads could have made up a path, and one read of the whole shows that they have not.
+		whole := pathAlong(way)
+		found, err := attrOf(c.cells()[meta.CellOf(directory)].do(ctx, nil, &meta.Request{Op: meta.OpStat, Path: whole}))
+		switch {
+		case err == nil && found.Inode == directory:
+			return way, nil
+		case err == nil, err == meta.NotFound, err == meta.NotDirectory:
+		case !isVerdict(err):
+			return nil, err
+		case whole == former:
+			return way, nil // no one request can take that path, as if it is too long, so two readings must do
+		}
+		former = whole
+	}
+	return nil, fmt.Errorf("%w: the path keeps changing", meta.Overloaded)
+}
+
+func pathAlong(way []meta.Attr) string {
+	names := []string{"/"}
+	for _, dir := range way {
+		names = append(names, dir.Text)
+	}
+	return path.Join(names...)
+}
+
+// readWay reads the directories one at a time, from the bottom up.
+func (c *Client) readWay(ctx context.Context, directory uint64) ([]meta.Attr, error) {
 	var way []meta.Attr
 	for directory != meta.Root {
 		if len(way) > meta.MaxSteps {
@@ -36,11 +73,7 @@ func (c *Client) PathOf(ctx context.Context, directory uint64) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	names := []string{"/"}
-	for _, dir := range way {
-		names = append(names, dir.Text)
-	}
-	return path.Join(names...), nil
+	return pathAlong(way), nil
 }
 
 // InheritedHold is a hold on a directory above an entry of a vault.

@@ -7,37 +7,84 @@ import (
 	"strings"
 )
 
-// cellCursors keeps the cursors of different cells apart, as slots do those of one cell's feeds (spec/SPEC.md §17).
-// It lies below the slot, so that the first slots of a cell stay below 2^53.
-const cellCursors = SlotCursors / MaxCells
+// No executor knows which cell it is in, so gateways keep the cursors of different cells apart, as slots do those of one
+// cell's feeds (spec/SPEC.md §17). A cursor that clients see is of one of three kinds, in rising order:
+//
+//   - A near one has its cell's index below the slot, so that the first slots stay below 2^53. That leaves 40 bits for the position.
+//   - A far one is for a higher position. It has a slot that no feed has, which stands for one slot of one cell.
+//   - A crowded one is for the cells and slots for which 64 bits have no such room. It does not tell its cell.
+const (
+	cellCursors = SlotCursors / MaxCells
 
-// CursorInCell turns a cell's own cursor into the one that clients see. One of rules 5 has no slot, and stays as it is.
+	farCells = 32
+	farSlots = 255
+	// A near cursor of release 0.6.0 may reach into the slot after the last.
+	farCursors     = (MaxWatches + 2) * SlotCursors
+	crowdedCursors = farCursors + farCells*farSlots*SlotCursors
+
+	// NoCursor names no event of any feed.
+	NoCursor = math.MaxUint64
+)
+
+// CursorInCell turns the own cursor of one of several cells into the one that clients see. One of rules 5 has no slot, and stays as it is.
 func CursorInCell(cell int, cursor uint64) uint64 {
+	slot, position := cursor/SlotCursors, cursor%SlotCursors
+	switch {
+	case slot == 0 || position < cellCursors:
+		return NearCursor(cell, cursor)
+	case cell < farCells && slot <= farSlots:
+		return farCursors + ((slot-1)*farCells+uint64(cell))*SlotCursors + position
+	}
+	return crowdedCursors + NearCursor(cell, cursor) - SlotCursors
+}
+
+// NearCursor is CursorInCell as release 0.6.0 has it, in which a high position runs into the cell's index.
+func NearCursor(cell int, cursor uint64) uint64 {
 	if cursor < SlotCursors {
 		return cursor
 	}
 	return cursor + uint64(cell)*cellCursors
 }
 
-// LocalCursor undoes CursorInCell. For a number which that cannot give, it returns one that no feed has.
+// IsNearCursor reports whether a gateway of release 0.6.0 can read a cursor.
+func IsNearCursor(cursor uint64) bool { return cursor < farCursors }
+
+// LocalCursor undoes CursorInCell and NearCursor. For a number which neither can give in that cell, it returns NoCursor.
 func LocalCursor(cell int, cursor uint64) uint64 {
 	switch {
 	case cursor < SlotCursors:
 		return cursor
-	case cursor < CursorInCell(cell, SlotCursors):
-		return math.MaxUint64
+	case cursor >= crowdedCursors:
+		cursor = cursor - crowdedCursors + SlotCursors
+	case cursor >= farCursors:
+		pair := (cursor - farCursors) / SlotCursors
+		if pair%farCells != uint64(cell) {
+			return NoCursor
+		}
+		return (pair/farCells+1)*SlotCursors + cursor%SlotCursors
+	}
+	if cursor < NearCursor(cell, SlotCursors) {
+		return NoCursor
 	}
 	return cursor - uint64(cell)*cellCursors
 }
 
-// WithCursorsInCell returns a copy of the reply to Watch or Changes, with CursorInCell applied throughout.
-func WithCursorsInCell(cell int, reply []byte) []byte {
+// MayBeOfAnotherCell reports whether one of several cells may take a cursor that another has given out.
+func MayBeOfAnotherCell(cell int, cursor uint64) bool {
+	if !IsNearCursor(cursor) {
+		return cursor >= crowdedCursors
+	}
+	return cursor >= SlotCursors && cursor%SlotCursors/cellCursors != uint64(cell)
+}
+
+// WithCursors returns a copy of the reply to Watch or Changes, with each cursor converted.
+func WithCursors(reply []byte, convert func(cursor uint64) uint64) []byte {
 	src := string(reply)
 	r := reader{rest: src}
 	var out []byte
 	replaceCursor := func() {
 		out = append(out, src[:len(src)-len(r.rest)]...)
-		out = binary.AppendUvarint(out, CursorInCell(cell, r.u64()))
+		out = binary.AppendUvarint(out, convert(r.u64()))
 		src = r.rest
 	}
 	r.byte()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ledgerline/client"
 	"ledgerline/internal/tools/backup"
 	"ledgerline/meta"
 )
@@ -68,6 +69,9 @@ func (in *invocation) isLost(name string, inode uint64) (bool, error) {
 		return false, err
 	}
 	found, err := in.Lstat(in.ctx, "/"+name)
+	if errors.Is(err, client.ErrUndecided) {
+		return true, nil
+	}
 	if err == nil && found.Inode == inode || unlessAbsent(err) != nil {
 		return false, err
 	}

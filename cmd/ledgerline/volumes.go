@@ -4,6 +4,7 @@ import "github.com/spf13/cobra"
 
 func init() {
 	cmd := &cobra.Command{Use: "volumes", Short: "Show the cell of each top-level entry", GroupID: operatorGroup, Args: cobra.NoArgs}
+	cmd.AddCommand(adoptCommand(), dropCommand())
 	root.AddCommand(reading(cmd, func(in *invocation) error {
 		for entry, err := range in.List(in.ctx, "/") {
 			if err != nil {
@@ -16,4 +17,23 @@ func init() {
 		}
 		return nil
 	}))
+}
+
+func adoptCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "adopt PATH",
+		Short: "Lead clients to a top-level entry that a recovery has left undecided",
+		Args:  cobra.ExactArgs(1),
+	}
+	cell := cmd.Flags().String("cell", "", "the cell whose entry is meant, if several have one")
+	return reading(cmd, func(in *invocation) error { return about(in.args[0], in.AdoptVolume(in.ctx, in.args[0], *cell)) })
+}
+
+func dropCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drop PATH",
+		Short: "Free a name that a recovery has left undecided, and leave its entry a stray",
+		Args:  cobra.ExactArgs(1),
+	}
+	return reading(cmd, func(in *invocation) error { return about(in.args[0], in.DropVolume(in.ctx, in.args[0])) })
 }

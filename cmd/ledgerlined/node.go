@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 
+	"ledgerline/internal/core/incarnation"
 	"ledgerline/internal/core/monitor"
 	"ledgerline/internal/core/node"
 	"ledgerline/internal/daemon/confine"
@@ -39,7 +40,7 @@ func buildMonitor(kit *process.Kit) (node.Actor, error) {
 func resumeHighWater(kit *process.Kit) (earlier []byte, mayBeLow bool, _ *highwater.Keeper) {
 	go highwater.Tidy()
 	c := kit.Config
-	self := highwater.Node{Cluster: c.Credentials.Trust.Fingerprint(), Cell: c.Cell.Name, ID: kit.Env.Self().ID}
+	self := highwater.Node{Cluster: c.Credentials.Trust.Fingerprint(), Cell: c.Cell.Name, ID: kit.Env.Self().ID, Moves: kit.Env.Self().Incarnation / incarnation.Generation}
 	return highwater.Resume(self, c.Dir, highwater.LastRun{Instance: c.PreviousInstance, NotedAt: c.PreviousNotedAt}, c.Instance)
 }
 

@@ -16,6 +16,17 @@ func Target(name string, cell int, obsoletes uint64) string {
 	return name + "/" + fmt.Sprintf(format, cell, obsoletes)
 }
 
+const undecided = "/undecided"
+
+// Undecided is the target of the forward by which a cell keeps a name whose own forward it may have lost, until an
+// administrator decides. It leads back to that cell, and so nowhere: nobody finds the name, or can take it.
+func Undecided(name string, cell int) string { return Target(name, cell, 0) + undecided }
+
+// IsUndecided reports whether an entry is such a forward. One that a user has made is a forgery like any other.
+func IsUndecided(entry *meta.Attr) bool {
+	return Is(entry) && entry.UID == 0 && strings.HasSuffix(entry.Text, undecided)
+}
+
 // Parse reads what Target wrote.
 func Parse(target string) (cell int, obsoletes uint64, ok bool) {
 	_, text, _ := strings.Cut(target, "/")

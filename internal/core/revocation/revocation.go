@@ -25,7 +25,20 @@ const Inherited = "inherited"
 
 // ForwardsMended returns the entry which says that a cell has compared its root with the others' since a leap.
 func ForwardsMended(cell string, leaptAt int64) string {
-	return fmt.Sprintf("forwards@%s:%d", cell, leaptAt)
+	return fmt.Sprint(mendingsOf(cell), leaptAt)
+}
+
+func mendingsOf(cell string) string { return "forwards@" + cell + ":" }
+
+// LastMending returns the last such entry of a cell, or "".
+func LastMending(entries []string, cell string) string {
+	prefix := mendingsOf(cell)
+	for _, entry := range slices.Backward(entries) {
+		if strings.HasPrefix(entry, prefix) {
+			return entry
+		}
+	}
+	return ""
 }
 
 // MaxEntries is the room in a list, which is part of every snapshot. A revocation takes three, until its certificates expire.

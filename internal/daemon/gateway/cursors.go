@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"ledgerline/api"
+	"ledgerline/internal/core/node"
 	"ledgerline/internal/core/voter"
+	"ledgerline/internal/core/wire"
 	"ledgerline/meta"
 )
 
@@ -46,25 +49,50 @@ func requestIn(who *identity, r voter.Request) *meta.Request {
 	return request
 }
 
+var errCursorOfAnotherCell = fmt.Errorf("%w: the cursor may be of a directory in another cell; "+
+	"give the watched directory's inode as at, and no path", meta.CursorExpired)
+
+// mayMistakeCursor reports whether a request has a path, and a cursor that may be from a time when that led to another cell.
+func (g *gateway) mayMistakeCursor(request *meta.Request) bool {
+	return len(g.cells()) > 1 && strings.Trim(request.Path, "/") != "" && meta.MayBeOfAnotherCell(g.cellIndex, request.Cursor)
+}
+
 // withLocalCursors translates a request's cursor, and those of its reply. No executor knows which cell it is in,
 // so a cursor would otherwise name events in another cell too, whose volume may be renamed to the watched path.
 func (g *gateway) withLocalCursors(who *identity, r voter.Request) voter.Request {
-	if g.cellIndex == 0 || r.Op != meta.OpWatch && r.Op != meta.OpChanges {
+	if r.Op != meta.OpWatch && r.Op != meta.OpChanges || len(g.cells()) < 2 {
 		return r
 	}
 	request := requestIn(who, r)
-	request.Cursor = meta.LocalCursor(g.cellIndex, request.Cursor)
+	inCell := meta.CursorInCell
+	if meta.IsNearCursor(request.Cursor) && g.someReadOnlyNearCursors() {
+		inCell = meta.NearCursor
+	}
+	if g.mayMistakeCursor(request) {
+		request.Cursor = meta.NoCursor // the cell is still asked, since the path may lead on to another
+	} else {
+		request.Cursor = meta.LocalCursor(g.cellIndex, request.Cursor)
+	}
 	r.Call = request.Append(slices.Clone(who.encoded))
-	r.To = cursorsInCell{g.cellIndex, r.To}
+	r.To = cursorsInCell{func(cursor uint64) uint64 { return inCell(g.cellIndex, cursor) }, r.To}
 	return r
 }
 
 type cursorsInCell struct {
-	cell int
-	to   voter.Recipient
+	convert func(cursor uint64) uint64
+	to      voter.Recipient
 }
 
 // Deliver implements voter.Recipient.
 func (c cursorsInCell) Deliver(tag uint64, reply []byte) {
-	c.to.Deliver(tag, meta.WithCursorsInCell(c.cell, reply))
+	c.to.Deliver(tag, meta.WithCursors(reply, c.convert))
+}
+
+// someReadOnlyNearCursors reports whether the cell still has a gateway of release 0.6.0, to which a reader may move. It is for the actor.
+func (g *gateway) someReadOnlyNearCursors() bool {
+	view, _, _ := g.View()
+	return slices.ContainsFunc(view.GetMembers(), func(m *wire.Member) bool {
+		newest := meta.Rules(m.Process.GetNewestRules())
+		return kindOf(m) == node.Gateway && newest == meta.Rules7 && newest < meta.NewestRules
+	})
 }

@@ -85,6 +85,8 @@ type gateway struct {
 	losslessLeap atomic.Int64
 	// lacksRoomForForward says that the root's quota stopped the last try at the mending.
 	lacksRoomForForward atomic.Bool
+	// undecided are the names that the root keeps for an administrator to decide. Any goroutine may use it.
+	undecided atomic.Pointer[[]string]
 	// hasSettings says that this gateway has copied the settings. It belongs to followFirstCell.
 	hasSettings      bool
 	receipts         receipts
@@ -180,6 +182,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	go g.revokePostdated(serving)
 	go g.keepVouching(serving)
 	go g.keepMending(serving, setting.Cell)
+	go g.watchUndecided(serving, setting.Cell)
 	go func() {
 		err := server.Serve(listener)
 		stop()

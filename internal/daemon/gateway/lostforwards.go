@@ -18,6 +18,8 @@ import (
 // A recovery or an admission may lose a forward, while the volume that it led to lives on in another cell. So after
 // each, the cell's gateways read the other roots and write the forwards that are missing, and then note that in
 // the log. Until then they answer for no top-level name that their root lacks, and let nobody take one.
+//
+// Only a voucher tells a volume from a stray, so a name that is borne without one is left to an administrator (undecided.go).
 
 // doubtEvery is how often a gateway looks whether there is anything to mend.
 const doubtEvery = 50 * time.Millisecond
@@ -96,6 +98,9 @@ func (g *gateway) mendAfter(ctx context.Context, cell string, leaptAt int64) err
 		}
 	})
 	err = g.mendForwards(ctx, g.losslessLeap.Load() == leaptAt)
+	if err == nil {
+		err = g.findUndecided(ctx) // so that one alarm has begun when the other ends
+	}
 	if err != nil {
 		return err
 	}
@@ -133,7 +138,7 @@ func (g *gateway) mendForwards(ctx context.Context, lossless bool) error {
 	return nil
 }
 
-// leadTo writes a forward to another cell's entry, if the way of its name ends here, where it is free.
+// leadTo writes a forward to another cell's entry, or an undecided one, if the way of its name ends here, where it is free.
 func (g *gateway) leadTo(ctx context.Context, roots *otherRoots, t top) error {
 	var here *meta.Attr
 	reply, err := g.doOwn(ctx, meta.Request{Op: meta.OpStat, Path: t.name})
@@ -158,7 +163,11 @@ func (g *gateway) leadTo(ctx context.Context, roots *otherRoots, t top) error {
 			return err
 		}
 	}
-	slog.Warn("writing a forward that was lost", "name", t.name, "cell", t.cell)
-	_, err = g.doOwn(ctx, meta.Request{Op: meta.OpSymlink, Path: t.name, Value: forward.Target(t.name, t.cell, 0)})
+	target := forward.Target(t.name, t.cell, 0)
+	if !t.vouched {
+		target = forward.Undecided(t.name, g.cellIndex)
+	}
+	slog.Warn("writing a forward that may have been lost", "name", t.name, "cell", t.cell, "vouched", t.vouched)
+	_, err = g.doOwn(ctx, meta.Request{Op: meta.OpSymlink, Path: t.name, Value: target})
 	return err
 }

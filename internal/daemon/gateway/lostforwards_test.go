@@ -48,7 +48,8 @@ func TestARecoveredCellWritesItsLostForwardsBeforeItAnswersForAFreeName(t *testi
 	cells[2].Gateways[0].Start()
 	gatewaytest.Eventually(t, "the end of the alarm", func() bool { return !isAlarmed() })
 	expect(t, stat("/free"), meta.NotFound)
-	for name, want := range map[string]int{"deeds": 2, "unvouched": 1, "maps": 0} {
+	expect(t, stat("/unvouched/f"), meta.Loop)
+	for name, want := range map[string]int{"deeds": 2, "unvouched": 0, "maps": 0} {
 		entry := must(gateway.DoOwn(t.Context(), cells[0].Gateways[0].Actor, meta.Request{Op: meta.OpStat, Path: name}))
 		if home, _, _ := forward.Parse(entry.Attr.Text); home != want {
 			t.Errorf("/%s leads to cell %d", name, home)
@@ -95,8 +96,8 @@ func TestALockedForgeryHoldsUpNoLostForward(t *testing.T) {
 	awaitForward(t, cells[0], "deeds")
 }
 
-// expectNoWayToAStray has the first cell lose a vouched volume's forward, beside a stray, and then leap.
-func expectNoWayToAStray(t *testing.T, leap func(*gatewaytest.Cell)) {
+// leapBesideAStray has the first cell lose a vouched volume's forward, beside a stray, and then leap. It returns what that cell then has under the stray's name.
+func leapBesideAStray(t *testing.T, leap func(*gatewaytest.Cell)) (*meta.Reply, error) {
 	cells := gatewaytest.Start(t, 1).Grow(1)
 	plant := func(cell int, r meta.Request) { cells[cell].Plant(meta.Call{Caller: gatewaytest.User, Request: r}) }
 	before := cells[0].Copy()
@@ -108,48 +109,45 @@ func expectNoWayToAStray(t *testing.T, leap func(*gatewaytest.Cell)) {
 	leap(cells[0])
 	awaitForward(t, cells[0], "deeds")
 	awaitAlarms(t, cells[0], "the end of the alarm", func(alarms string) bool { return !strings.Contains(alarms, "compare its root") })
-	_, err := gateway.DoOwn(t.Context(), cells[0].Gateways[0].Actor, meta.Request{Op: meta.OpStat, Path: "stray"})
+	if cell, _, _ := forward.Parse(entryOf(t, cells[0], "deeds").Text); cell != 1 {
+		t.Errorf("the volume's forward leads to cell %d", cell)
+	}
+	return gateway.DoOwn(t.Context(), cells[0].Gateways[0].Actor, meta.Request{Op: meta.OpStat, Path: "stray"})
+}
+
+func entryOf(t *testing.T, cell *gatewaytest.Cell, name string) *meta.Attr {
+	return &must(gateway.DoOwn(t.Context(), cell.Gateways[0].Actor, meta.Request{Op: meta.OpStat, Path: name})).Attr
+}
+
+func TestARecoveryThatShowedNoLossLeadsOnlyToVouchedVolumes(t *testing.T) {
+	_, err := leapBesideAStray(t, (*gatewaytest.Cell).LeapWithoutLoss)
 	if err != meta.NotFound {
 		t.Errorf("the stray has a forward (%v)", err)
 	}
 }
 
-func TestARecoveryThatShowedNoLossLeadsOnlyToVouchedVolumes(t *testing.T) {
-	expectNoWayToAStray(t, (*gatewaytest.Cell).LeapWithoutLoss)
-}
-
 func TestARecoveryThatMayHaveLostWritesLeadsToNoStray(t *testing.T) {
-	expectNoWayToAStray(t, (*gatewaytest.Cell).Leap)
+	if kept := must(leapBesideAStray(t, (*gatewaytest.Cell).Leap)).Attr; !forward.IsUndecided(&kept) {
+		t.Errorf("the stray has the forward %q", kept.Text)
+	}
 }
 
-func TestAStrayIsKnownAsOneOnceItsMakingIsConfirmed(t *testing.T) {
+// The second cell's gateway is down from before the stray is made until the first cell has lost writes.
+func TestARecoveryLeadsToNoStrayThatWasNeverChecked(t *testing.T) {
 	cells := gatewaytest.Start(t, 1).Grow(1)
-	ctx := t.Context()
-	second := api.NewMetadataClient(dialWith(t, cells[1], cells[1].Credentials(gatewaytest.Admin).ClientConfig("cell-1")))
-	for _, program := range []api.MetadataClient{api.NewMetadataClient(dial(t, cells[0], gatewaytest.Admin)), second} {
-		gatewaytest.Eventually(t, "service", func() bool { return errorOf(program.Stat(ctx, &api.PathRequest{Path: "/"})) == nil })
-	}
-	must(second.Mkdir(ctx, &api.MkdirRequest{Path: "/a"}))
-	must(second.Create(ctx, &api.CreateRequest{Path: "/b"}))
-	must(gateway.DoOwn(ctx, cells[1].Gateways[0].Actor, meta.Request{Op: meta.OpMkdir, Path: "lost"}))
+	cells[1].Gateways[0].Kill()
+	cells[1].Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpMkdir, Path: "stray", Mode: 0o755}})
 	cells[0].Leap()
-	awaitForward(t, cells[0], "lost") // which is mended last
-	for _, stray := range []string{"a", "b"} {
-		if _, err := gateway.DoOwn(ctx, cells[0].Gateways[0].Actor, meta.Request{Op: meta.OpStat, Path: stray}); err != meta.NotFound {
-			t.Errorf("/%s has a forward (%v)", stray, err)
-		}
+	isMending := func(alarms string) bool { return strings.Contains(alarms, "compare its root") }
+	awaitAlarms(t, cells[0], "an alarm", isMending)
+	cells[1].Gateways[0].Start()
+	awaitAlarms(t, cells[0], "the end of the alarm", func(alarms string) bool { return !isMending(alarms) })
+	if kept := entryOf(t, cells[0], "stray"); !forward.IsUndecided(kept) {
+		t.Errorf("the stray has the forward %q", kept.Text)
 	}
-}
-
-func TestAnEntryWhoseForwardIsYetToBeMendedIsNotTakenForAStray(t *testing.T) {
-	cells := gatewaytest.Start(t, 1).Grow(2)
-	must(gateway.DoOwn(t.Context(), cells[1].Gateways[0].Actor, meta.Request{Op: meta.OpMkdir, Path: "lost"}))
-	cells[2].Gateways[0].Kill()
-	cells[0].Leap()
-	awaitAlarms(t, cells[0], "an alarm", func(alarms string) bool { return strings.Contains(alarms, "compare its root") })
-	must(0, gateway.Sweep(t.Context(), cells[1].Gateways[0].Actor))
-	cells[2].Gateways[0].Start()
-	awaitForward(t, cells[0], "lost")
+	cells[0].Gateways[0].Kill()
+	cells[0].Gateways[0].Start()
+	awaitAlarms(t, cells[0], "an alarm that outlasts a restart", func(alarms string) bool { return strings.Contains(alarms, "undecided") })
 }
 
 func TestAVoucherThatAUserForgedIsDropped(t *testing.T) {

@@ -36,7 +36,7 @@ const (
 	honoured standing = iota
 	// ahead is for a round that this gateway may have yet to hear of.
 	ahead
-	// inDoubt is ahead, under a new leader that has made no round yet.
+	// inDoubt is ahead, under a new leader that has made no round yet, or in an unknown era. A rollback may have set the clocks back too.
 	inDoubt
 	forgotten
 )
@@ -87,7 +87,7 @@ func standingOf(r api.Receipt, view *wire.View, history *wire.History) standing 
 		return honoured
 	case i >= 0 && eras[i] != present, i < 0 && r.Began < view.WallTime:
 		return forgotten
-	case view.Term != present.Term:
+	case i < 0, view.Term != present.Term:
 		return inDoubt
 	}
 	return ahead

@@ -16,16 +16,16 @@ func TestOnlyARoundOfAnotherHistoryCountsAsForgotten(t *testing.T) {
 		term  uint64
 		want  standing
 	}{
-		"the last round of a past era":         {api.Receipt{Era: 1, Began: 100, Time: 190}, plain, 2, honoured},
-		"a round after a past era's last":      {api.Receipt{Era: 1, Began: 100, Time: 191}, plain, 2, forgotten},
-		"an era that the cell lacks":           {api.Receipt{Era: 9, Began: 200, Time: 250}, plain, 2, forgotten},
-		"an era that a leap gave up":           {api.Receipt{Era: 9, Began: 200, Time: 250}, leapt, 2, honoured},
-		"an era older than all that are kept":  {api.Receipt{Era: 9, Began: 50, Time: 60}, plain, 2, honoured},
-		"the latest round":                     {api.Receipt{Era: 2, Began: 300, Time: 400}, plain, 2, honoured},
-		"a round that another gateway told of": {api.Receipt{Era: 2, Began: 300, Time: 401}, plain, 2, ahead},
-		"an era that another gateway told of":  {api.Receipt{Era: 3, Began: 401, Time: 401}, plain, 2, ahead},
-		"a round that a new leader may lack":   {api.Receipt{Era: 2, Began: 300, Time: 401}, plain, 3, inDoubt},
-		"a view whose history is on its way":   {api.Receipt{Era: 9, Began: 200, Time: 250}, plain[:1], 2, ahead},
+		"the last round of a past era":          {api.Receipt{Era: 1, Began: 100, Time: 190}, plain, 2, honoured},
+		"a round after a past era's last":       {api.Receipt{Era: 1, Began: 100, Time: 191}, plain, 2, forgotten},
+		"an era that the cell lacks":            {api.Receipt{Era: 9, Began: 200, Time: 250}, plain, 2, forgotten},
+		"an era that a leap gave up":            {api.Receipt{Era: 9, Began: 200, Time: 250}, leapt, 2, honoured},
+		"an era older than all that are kept":   {api.Receipt{Era: 9, Began: 50, Time: 60}, plain, 2, honoured},
+		"the latest round":                      {api.Receipt{Era: 2, Began: 300, Time: 400}, plain, 2, honoured},
+		"a round that another gateway told of":  {api.Receipt{Era: 2, Began: 300, Time: 401}, plain, 2, ahead},
+		"a later era, or clocks that went back": {api.Receipt{Era: 3, Began: 401, Time: 401}, plain, 2, inDoubt},
+		"a round that a new leader may lack":    {api.Receipt{Era: 2, Began: 300, Time: 401}, plain, 3, inDoubt},
+		"a view whose history is on its way":    {api.Receipt{Era: 9, Began: 200, Time: 250}, plain[:1], 2, ahead},
 	} {
 		shown := receiptIn([]string{api.BareProtocol, c.shown.String(), api.SpareMark})
 		got := standingOf(*shown, &wire.View{Term: c.term, Era: 2, WallTime: 400}, &wire.History{Eras: c.eras})

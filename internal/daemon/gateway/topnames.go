@@ -80,6 +80,8 @@ func (g *gateway) topCheckFor(who *identity, r *meta.Request) topCheck {
 		return nil // it can have no effect
 	case isClearing(r), who.admin && takesName && (source.mayBeTop(r.Flags) || nameGivenBy(r).mayBeTop(r.Flags)):
 		return topWrite.keepForwards
+	case who.admin && isAdoption(r):
+		return topWrite.adopt
 	case !who.admin && g.cellIndex > 0 && nameGivenBy(r).path != "" && nameGivenBy(r).mayBeTop(r.Flags):
 		return topWrite.keepHome
 	case who.admin && g.cellIndex > 0 && r.Op == meta.OpMakeVault:

@@ -15,7 +15,7 @@ import (
 
 const (
 	// topsProtocol is spoken on the clients' port. A gateway sends another cell's a line for each entry of its
-	// root that is no forward and no known stray, with its name and whether it has a voucher. An empty name ends the list.
+	// root that is no forward, with its name and whether it has a voucher. An empty name ends the list.
 	topsProtocol = "ledgerline-tops"
 	topLine      = "%q %t\n"
 )
@@ -38,17 +38,11 @@ func (g *gateway) serveTops(conn net.Conn) {
 	if err != nil {
 		return
 	}
-	_, strays, err := g.readList(ctx, straysXattr)
-	if err != nil {
-		return
-	}
 	lines := bufio.NewWriter(conn)
 	err = g.listRoot(ctx, func(entries []meta.Entry) {
 		for _, entry := range entries {
-			voucher := g.voucherOf(entry)
-			isVouched := slices.Contains(vouchers, voucher)
-			if !forward.Is(&entry.Attr) && (isVouched || !slices.Contains(strays, voucher)) {
-				fmt.Fprintf(lines, topLine, entry.Name, isVouched)
+			if !forward.Is(&entry.Attr) {
+				fmt.Fprintf(lines, topLine, entry.Name, slices.Contains(vouchers, g.voucherOf(entry)))
 			}
 		}
 	})

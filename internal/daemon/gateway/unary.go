@@ -212,6 +212,9 @@ func (s metadataService) beginWatch(ctx context.Context, changes *meta.Request) 
 	if err != nil {
 		return err
 	}
+	if s.mayMistakeCursor(changes) {
+		return api.StatusError(errCursorOfAnotherCell)
+	}
 	changes.At, changes.Path = found.Attr.Inode, ""
 	if changes.Cursor != 0 {
 		return nil

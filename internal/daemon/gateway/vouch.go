@@ -38,12 +38,12 @@ type vouchJob struct {
 	done func()
 }
 
-// topNameOf returns the top-level name that a request may give to a stray, or to a volume which needs a voucher, or "".
+// topNameOf returns the top-level name that a request may give to a volume which needs a voucher, or "".
 // It knows the forms that the Go client sends, and leaves others to a sweep.
 func topNameOf(r *meta.Request) string {
 	at, path := r.At, r.Path
 	switch given := nameGivenBy(r); {
-	case given.path != "":
+	case r.Op == meta.OpMkdir || r.Op == meta.OpRename:
 		at, path = given.at, given.path
 	case r.Op != meta.OpSetAttr || r.Set&(meta.SetMode|meta.SetUID) == 0:
 		return ""
@@ -57,13 +57,13 @@ func topNameOf(r *meta.Request) string {
 	return path
 }
 
-// withVoucher returns a recipient that holds back the answer to such a request until the entry is recorded as one or the other.
+// withVoucher returns a recipient that holds back the answer to such a request until its volume has a voucher.
 func (g *gateway) withVoucher(who *identity, r voter.Request) voter.Recipient {
 	name := topNameOf(requestIn(who, r))
 	return recipient(func(answer []byte) {
 		var reply meta.Reply
 		err := reply.Decode(string(answer))
-		if err != nil || reply.Code != meta.OK || forward.Is(&reply.Attr) || r.Op == meta.OpSetAttr && !forward.NeedsVoucher(&reply.Attr) {
+		if err != nil || reply.Code != meta.OK || r.Op == meta.OpSetAttr && !forward.NeedsVoucher(&reply.Attr) {
 			r.To.Deliver(r.Tag, answer)
 			return
 		}
@@ -115,7 +115,7 @@ func (g *gateway) keepSweeping(ctx context.Context) {
 	}
 }
 
-// sweep vouches for every volume that needs it, records the strays, and forgets those of either kind that are gone.
+// sweep vouches for every volume that needs it, and forgets those that are gone.
 func (g *gateway) sweep(ctx context.Context) error {
 	version, vouchers, err := g.readVouchers(ctx)
 	if err != nil {
@@ -129,39 +129,29 @@ func (g *gateway) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, strays, err := g.readList(ctx, straysXattr)
-	if err != nil {
-		return err
-	}
-	goneStrays := map[string]bool{}
-	for _, stray := range strays {
-		goneStrays[stray] = false
-	}
 	var unvouched error
 	err = g.listRoot(ctx, func(entries []meta.Entry) {
 		for _, entry := range entries {
 			delete(unused, g.voucherOf(entry))
-			delete(goneStrays, g.voucherOf(entry))
 		}
 		unvouched = cmp.Or(unvouched, g.vouch(ctx, shares, entries...))
 	})
 	if err != nil {
 		return err
 	}
-	unvouched = cmp.Or(unvouched, g.noteStrays(ctx, goneStrays))
 	if len(unused) == 0 {
 		return unvouched
 	}
-	err = g.writeList(ctx, meta.HomesXattr, version, slices.DeleteFunc(vouchers, func(voucher string) bool { return unused[voucher] }))
+	err = g.writeVouchers(ctx, version, slices.DeleteFunc(vouchers, func(voucher string) bool { return unused[voucher] }))
 	if err == meta.VersionMismatch {
 		return unvouched // the listing is outdated, so they are left to the next sweep
 	}
 	return errors.Join(unvouched, err)
 }
 
-// vouch records a voucher for each of some entries of the root that needs one, and whose forwards lead here. It records the strays too.
+// vouch records a voucher for each of some entries of the root that needs one, and whose forwards lead here.
 func (g *gateway) vouch(ctx context.Context, shares *voucherShares, entries ...meta.Entry) error {
-	entries = slices.DeleteFunc(entries, func(e meta.Entry) bool { return forward.Is(&e.Attr) })
+	entries = slices.DeleteFunc(entries, func(e meta.Entry) bool { return !forward.NeedsVoucher(&e.Attr) })
 	if len(entries) == 0 {
 		return nil
 	}
@@ -173,7 +163,6 @@ func (g *gateway) vouch(ctx context.Context, shares *voucherShares, entries ...m
 	defer roots.close()
 	var genuine []meta.Entry
 	var unreached error
-	strays := map[string]bool{}
 	for _, entry := range entries {
 		if slices.Contains(recorded, g.voucherOf(entry)) {
 			continue
@@ -185,12 +174,10 @@ func (g *gateway) vouch(ctx context.Context, shares *voucherShares, entries ...m
 			unreached = cmp.Or(unreached, err)
 			continue
 		}
-		strays[g.voucherOf(entry)] = isStray
-		if !isStray && forward.NeedsVoucher(&entry.Attr) {
+		if !isStray {
 			genuine = append(genuine, entry)
 		}
 	}
-	unreached = cmp.Or(unreached, g.noteStrays(ctx, strays))
 	if len(genuine) == 0 {
 		return unreached
 	}
@@ -200,7 +187,7 @@ func (g *gateway) vouch(ctx context.Context, shares *voucherShares, entries ...m
 // addVouchers records those of some volumes, as far as there is room or the shares make it.
 func (g *gateway) addVouchers(ctx context.Context, shares *voucherShares, volumes []meta.Entry) error {
 	var noRoom error
-	err := g.editList(ctx, meta.HomesXattr, func(vouchers []string) []string {
+	err := g.editVouchers(ctx, func(vouchers []string) []string {
 		noRoom = nil
 		for _, volume := range volumes {
 			voucher := g.voucherOf(volume)
@@ -217,10 +204,10 @@ func (g *gateway) addVouchers(ctx context.Context, shares *voucherShares, volume
 	return cmp.Or(err, noRoom)
 }
 
-// editList changes the root's list of vouchers, or that of strays.
-func (g *gateway) editList(ctx context.Context, xattr string, edit func([]string) []string) error {
+// editVouchers changes the root's list.
+func (g *gateway) editVouchers(ctx context.Context, edit func([]string) []string) error {
 	for try := 0; ; try++ {
-		version, list, err := g.readList(ctx, xattr)
+		version, list, err := g.readVouchers(ctx)
 		if err != nil {
 			return err
 		}
@@ -231,7 +218,7 @@ func (g *gateway) editList(ctx context.Context, xattr string, edit func([]string
 		if try == guardedVouches {
 			version = 0
 		}
-		err = g.writeList(ctx, xattr, version, next)
+		err = g.writeVouchers(ctx, version, next)
 		if err != meta.VersionMismatch {
 			return err
 		}
@@ -259,17 +246,13 @@ func (g *gateway) voucherOf(entry meta.Entry) string {
 	return forward.Voucher(entry.Name, meta.InCell(g.cellIndex, entry.Attr.Inode))
 }
 
+// readVouchers returns the root's version, and then its list, which is no older.
 func (g *gateway) readVouchers(ctx context.Context) (version uint64, vouchers []string, err error) {
-	return g.readList(ctx, meta.HomesXattr)
-}
-
-// readList returns the root's version, and then one of its lists, which is no older.
-func (g *gateway) readList(ctx context.Context, xattr string) (version uint64, entries []string, err error) {
 	root, err := g.doOwn(ctx, meta.Request{Op: meta.OpStat})
 	if err != nil {
 		return 0, nil, err
 	}
-	list, err := g.doOwn(ctx, meta.Request{Op: meta.OpGetXattr, Name: xattr})
+	list, err := g.doOwn(ctx, meta.Request{Op: meta.OpGetXattr, Name: meta.HomesXattr})
 	if err == meta.NoAttribute {
 		return root.Attr.Version, nil, nil
 	} else if err != nil {
@@ -278,7 +261,7 @@ func (g *gateway) readList(ctx context.Context, xattr string) (version uint64, e
 	return root.Attr.Version, forward.Vouchers(list.Value), nil
 }
 
-func (g *gateway) writeList(ctx context.Context, xattr string, ifVersion uint64, entries []string) error {
-	_, err := g.doOwn(ctx, meta.Request{Op: meta.OpSetXattr, Name: xattr, Value: strings.Join(entries, ""), IfVersion: ifVersion})
+func (g *gateway) writeVouchers(ctx context.Context, ifVersion uint64, vouchers []string) error {
+	_, err := g.doOwn(ctx, meta.Request{Op: meta.OpSetXattr, Name: meta.HomesXattr, Value: strings.Join(vouchers, ""), IfVersion: ifVersion})
 	return err
 }

@@ -3,7 +3,7 @@
 //
 // A mark lies in the machine's memory under the node's name, and names the instance that wrote it. It is
 // believed only for a folder on which that very instance was the last to run. So it is void after a boot,
-// once the node has run on another folder, and once a release that keeps no marks has run on this one.
+// once the node has moved or run on another folder, and once a release that keeps no marks has run on this one.
 // A void mark is always safe: it only makes a tool ask.
 package highwater
 
@@ -33,11 +33,17 @@ var memoryDir = "/dev/shm"
 type Node struct {
 	Cluster  [sha256.Size]byte
 	Cell, ID string
+	// Moves is as in the layout. A node that comes back to a machine has got further elsewhere than its old mark says.
+	Moves uint64
 }
 
 // stem begins the path of the node's marks. It has one for each user who has run it.
 func (n Node) stem() string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%x %s %s", n.Cluster, n.Cell, n.ID))
+	name := fmt.Appendf(nil, "%x %s %s", n.Cluster, n.Cell, n.ID)
+	if n.Moves > 0 {
+		name = fmt.Append(name, " ", n.Moves)
+	}
+	sum := sha256.Sum256(name)
 	return filepath.Join(memoryDir, fmt.Sprintf("%s%x.", prefix, sum[:16]))
 }
 

@@ -102,3 +102,15 @@ func TestTheMarkOfAFolderThatWasPutBackMayBeLowUntilItRises(t *testing.T) {
 		t.Errorf("the mark is %q, and may be low: %v", mark, mayBeLow)
 	}
 }
+
+func TestANodeThatMovesAwayAndBackResumesNoMark(t *testing.T) {
+	boot(t)
+	run(t, "folder", 0, 1, "low")
+	returned := gateway
+	returned.Moves = 2
+	earlier, _, k := Resume(returned, "folder", LastRun{Instance: 1}, 2)
+	defer k.close()
+	if earlier != nil {
+		t.Errorf("it went on from %q", earlier)
+	}
+}

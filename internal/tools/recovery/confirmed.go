@@ -14,18 +14,33 @@ import (
 // Old copies of the executors' folders look just like the last ones. The gateways know better, since
 // every write was confirmed by one of them (journal/high-water-marks.md).
 
-// gatherConfirmed reads the high-water marks of a machine's gateways.
-func gatherConfirmed(m Machine) map[string]voter.Confirmed {
-	marks := map[string]voter.Confirmed{}
+// gatherConfirmed reads the high-water marks of a machine's gateways, and how often it knows each to have moved.
+func gatherConfirmed(m Machine) (marks map[string]voter.Confirmed, moves map[string]uint64) {
+	marks = map[string]voter.Confirmed{}
+	moves = map[string]uint64{}
 	for _, n := range m.Cell.Nodes {
 		if n.Kind != node.Gateway || n.Machine != m.Name {
 			continue
 		}
-		gateway := highwater.Node{Cluster: m.Trust.Fingerprint(), Cell: m.Cell.Name, ID: n.ID}
+		gateway := highwater.Node{Cluster: m.Trust.Fingerprint(), Cell: m.Cell.Name, ID: n.ID, Moves: n.Moves}
 		encoded, mayBeLow := highwater.Read(gateway, warden.LastRun(warden.DataDir(m.Dir, m.Cell.Name, n.ID)))
 		mark, ok := voter.DecodeConfirmed(encoded)
 		if ok {
 			mark.MayBeLow = mayBeLow
+			marks[n.ID] = mark
+			moves[n.ID] = n.Moves
+		}
+	}
+	return marks, moves
+}
+
+// marksIn returns a machine's marks. It may have been away while one of its gateways left it and was moved back.
+func (p *Plan) marksIn(g *Gathered) map[string]voter.Confirmed {
+	marks := maps.Clone(g.Confirmed)
+	for _, n := range p.cell.Nodes {
+		mark, isThere := marks[n.ID]
+		if isThere && g.Moves[n.ID] != n.Moves {
+			mark.MayBeLow = true
 			marks[n.ID] = mark
 		}
 	}

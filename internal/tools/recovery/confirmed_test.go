@@ -46,3 +46,17 @@ func TestTheNoteOnAGatewaysFormerMachineRemovesNoDoubt(t *testing.T) {
 	delete(p.confirmed, "g1")
 	expectLossless(false, 20)
 }
+
+func TestTheNoteOfAGatewayThatHasLeftAndComeBackRemovesNoDoubt(t *testing.T) {
+	p := newPast(t).runTo(25)
+	seats := p.seats(2, 25)
+	p.confirmed["g1"] = voter.Confirmed{Term: 2, Round: 20}
+	p.cell.Node("g1").Moves = 2
+	origin := Origin{Cluster: p.leader.Trust.Fingerprint(), Cell: p.cell.Name}
+	for moves, want := range map[uint64]bool{0: false, 2: true} {
+		gathered := &Gathered{Origin: origin, Machine: p.node("g1").Machine, Folders: slices.Concat(seats, p.standbys(seats)), Confirmed: p.confirmed, Moves: map[string]uint64{"g1": moves}}
+		if got := must(Decide(p.cell, p.leader.Trust, []*Gathered{gathered}, Choices{})).isLossless(); got != want {
+			t.Errorf("with a note from after %d moves, it is lossless: %v", moves, got)
+		}
+	}
+}

@@ -32,6 +32,8 @@ type Gathered struct {
 	Folders []*Folder
 	// Confirmed has the high-water mark of each gateway that has one.
 	Confirmed map[string]voter.Confirmed
+	// Moves says how often each of those had moved when it wrote its mark.
+	Moves map[string]uint64
 }
 
 // Folder is what was read in one folder of a monitor or an executor. Its
@@ -89,7 +91,8 @@ func folderName(m Machine, n cluster.Node) string {
 // Gather reads the folders that a machine has of a cell's monitors and executors,
 // and those that were set aside or left by a node that moved. It changes nothing.
 func Gather(m Machine) *Gathered {
-	g := &Gathered{Origin: m.origin(), Machine: m.Name, Confirmed: gatherConfirmed(m)}
+	g := &Gathered{Origin: m.origin(), Machine: m.Name}
+	g.Confirmed, g.Moves = gatherConfirmed(m)
 	for _, n := range m.Cell.Nodes {
 		if n.Kind == node.Gateway {
 			continue

@@ -118,7 +118,7 @@ func (p *Plan) takeFolders(gathered []*Gathered) error {
 		}
 		heard[g.Machine] = true
 		p.folders = append(p.folders, g.Folders...)
-		p.confirmed[g.Machine] = g.Confirmed
+		p.confirmed[g.Machine] = p.marksIn(g)
 	}
 	for _, n := range p.cell.Nodes {
 		if n.Kind != node.Gateway && !heard[n.Machine] && !slices.Contains(p.unheardMachines, n.Machine) {

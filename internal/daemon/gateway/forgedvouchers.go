@@ -5,32 +5,8 @@ import (
 	"log/slog"
 	"slices"
 
-	"ledgerline/internal/core/forward"
 	"ledgerline/meta"
 )
-
-// Once a cell has lost writes, a stray looks like an entry whose forward was lost. So gateways record the
-// strays that they meet while no forward is missing, in the same form as vouchers, and no mending leads to those.
-const straysXattr = "trusted.ledgerline.strays"
-
-// noteStrays records some entries as strays, or as none. Each is given by what its voucher would be.
-func (g *gateway) noteStrays(ctx context.Context, isStray map[string]bool) error {
-	if len(isStray) == 0 {
-		return nil
-	}
-	return g.editList(ctx, straysXattr, func(strays []string) []string {
-		strays = slices.DeleteFunc(strays, func(entry string) bool {
-			stray, isJudged := isStray[entry]
-			return isJudged && !stray
-		})
-		for entry, stray := range isStray {
-			if stray && len(strays) < forward.MaxVouchers && !slices.Contains(strays, entry) {
-				strays = append(strays, entry)
-			}
-		}
-		return strays
-	})
-}
 
 // dropForgedVouchers takes away those of strays. Older gateways let a user write one while the root lacked its sticky bit.
 func (g *gateway) dropForgedVouchers(ctx context.Context) error {
@@ -58,7 +34,7 @@ func (g *gateway) dropForgedVouchers(ctx context.Context) error {
 			forged[g.voucherOf(entry)] = true
 		}
 	}
-	err = g.editList(ctx, meta.HomesXattr, func(vouchers []string) []string {
+	err = g.editVouchers(ctx, func(vouchers []string) []string {
 		return slices.DeleteFunc(vouchers, func(voucher string) bool { return forged[voucher] })
 	})
 	if err != nil {
