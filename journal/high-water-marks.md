@@ -19,7 +19,7 @@ The last two were built.
 
 ## The design
 
-A node overwrites one small file in `/dev/shm` before it answers. The file is named after the cluster, the cell and the node, and holds the number of the instance that wrote it.
+A node overwrites one small file in `/dev/shm` before it answers. The file is named after the cluster, the cell, the node and how often it has moved, and holds the number of the instance that wrote it.
 Every release's warden writes that number into the folder at each start. A mark counts only if the two agree, so only for the folder that the node last ran on, and a new instance takes it over only then.
 No disk holds it, so no copy or snapshot brings back an old one. A node that starts removes those that are an hour old and whose folders are gone.
 

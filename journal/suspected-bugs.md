@@ -2,12 +2,12 @@
 
 Those who made or tested the fixes after 0.5.0 saw these by reading, unless a line says otherwise. None has a test.
 Each is to end as fixed, as a [known issue](../README.md#known-issues) with its test, or as [no bug](#tried-and-no-bug). Each bug's file in [bugs/](bugs/) also says what remains of it.
+Those on the client and the gateway have [their own file](bugs/leads-on-the-client.md).
 
 ## Remainders of fixed bugs
 
 - **Mount.** `ESTALE` remains in narrow cases of [RW7](bugs/RW7-thousands-of-moves.md) and [RZ3](bugs/RZ3-a-rename-of-hidden-contents.md). A reader's handle whose `Open` had an unknown outcome lasts as long as the session.
 - **Rules 7.** Of two counts of one volume at once, the first can end the other's feed. An `Unhold` during which another hold is placed gives `OUTCOME_UNKNOWN`. `put` cannot see that a file with no digest is abandoned until its dead writer's session has ended. A large setting of the root can still be refused for a full trash.
-- **Several cells.** For a numbered `Rename` or `Link` with two bad paths, the Go client was seen to give the target's error, where one cell gives the source's. A `NoReplace` rename of `x/.` to a taken top-level name was seen to give `EXISTS`, and not `INVALID`.
 - **Monitors.** The only one that reaches a majority may still not be elected in [three cases](bugs/RT2-the-only-electable-monitor-lagged.md). The first log after `recover`, and a refill's first batch, are not masked.
 - **Certificates.** After `admit --accept-loss` the cell serves for a moment before the noted revocations are repeated, and they are repeated only with the deployment's own configuration. A revoked administrator's `admit` is taken if every monitor that holds the revocation is away.
 - **Deployments.** A warden of 0.5.0 can still offer a layout from before a recovery (R19c). A stale copy of the folder that reaches no warden can undo a setting.
@@ -24,8 +24,7 @@ Each is to end as fixed, as a [known issue](../README.md#known-issues) with its 
 - **Mount.** A link, rename and unlink in the root once stalled for over 5 s on a busy machine. On an emulated Linux 6.1, at a load of 500, `TestMappingsOnTwoMountsShareAPageUnderLocksOnRanges` once hung for nine minutes. Its locks were not tried across an `admit` that loses writes.
 - **Vaults.** A client whose clock is fast by the settling time may delay settling at each `put`. `undelete` of a directory may bring back a broken part, and lock it. `put` may not seal a broken deposit that a directory's hold has frozen. `tar x` into a vault failed once at a load of 490, and never in 160 repeats.
 - **Commands.** `status` leaves out the trash of a cell that is slow, and was seen to say healthy while a killed `store set` had left the store closed. A data disk that was out of inodes raised no alarm. `get` was seen to exit 1 beside jobs that remove files. `cert revoke` was seen to fail during a rolling upgrade.
-- **Clients.** Two renames may make `Client.Way` give a path that never existed. A `Cache` may keep its first certificate's groups. A second `Session.Close` may succeed after a failed one.
-- **Recovery.** A gateway that moves away and back may resume an old, low mark. A moved executor's old folder was seen under its plain name, beside the present one. A rolling upgrade under load with no standby left three spans of unchecked rounds. A rollback that also sets the clocks back may pass a client's receipt. One run of the outside check with power cuts, on an overloaded machine, had six violations of feeds; they fit K30e, but no control was run.
+- **Recovery.** A moved executor's old folder was seen under its plain name, beside the present one. A rolling upgrade under load with no standby left three spans of unchecked rounds. One run of the outside check with power cuts, on an overloaded machine, had six violations of feeds; they fit K30e, but no control was run.
 - **Executors.** One that was cut off for over 10 s may call itself stranded if the first peers that it reaches were rebuilt meanwhile. Several on one machine may count on the same free room for a second store. A follower whose disk hangs may gather snapshots without bound.
 - **Leases.** A session that is older than the rounds which an `admit` loses is not told of a lease that was granted in them, until it renews. A lease can be lost by a client that needs over 1 s beyond its term to reconnect, or by a gRPC program that floods the connection by which it renews. With every disk taking 0.45 s to flush, a session of 3 s that was kept alive ended in one run of two.
 - **Clocks.** A cell that has followed fast clocks by under a minute stays ahead for up to 33 hours, with no alarm.

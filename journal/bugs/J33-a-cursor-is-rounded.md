@@ -29,3 +29,7 @@ A reader that demands a number fails there, and must take `cursor_text`.
 The change was only read.
 
 The other half is shown by `client.TestACursorGivesNoChangesOfAnotherCellThatHasLeapt`, with a leap of 2^38 numbers.
+
+## The second fix
+
+A cursor now tells its cell at any position, or is refused with a path ([far cursors](../far-cursors.md)). That test passes.

@@ -26,6 +26,7 @@ Tests: the one above, `TestAStrayIsKnownAsOneOnceItsMakingIsConfirmed`, `TestAnE
 
 The second fix was read, and no recovery was run. Giving a stray's name to its own cell showed [RR2](RR2-a-stray-was-taken-for-a-race.md).
 
-## What is left
+## The third fix
 
-A stray that no gateway could check is a known issue. `gateway.TestARecoveryLeadsToNoStrayThatWasNeverChecked` is expected to fail.
+A stray that no gateway could check was still taken for a volume. The list of strays is gone, and a name with no voucher is now left to an administrator ([undecided names](../undecided-names.md)).
+`gateway.TestARecoveryLeadsToNoStrayThatWasNeverChecked` passes. The two tests of the list went with it.
