@@ -63,12 +63,12 @@ func (c *Client) Watch(ctx context.Context, path string, cursor uint64) (*Watche
 		return nil, err
 	}
 	w := &Watcher{client: c, dir: reply.Attr.Inode, path: path, cursor: max(cursor, reply.Cursor)}
-	// Next reads by number, so the gateway would not see that the cursor came with a path.
 	if len(c.cells()) > 1 && meta.MayBeOfAnotherCell(meta.CellOf(w.dir), cursor) {
 		w.refusal = fmt.Errorf("%w: cursor %d may be of a directory in another cell; "+
 			"if the watched directory is still at this path, resume by its inode, %d", meta.CursorExpired, cursor, w.dir)
 		return w, nil
 	}
+	// Next reads by number, so the gateway would not see that the cursor came with a path.
 	byPath := &meta.Request{Op: meta.OpChanges, Path: path, Flags: meta.Follow, Cursor: cursor, Limit: 1}
 	if !byPath.HasAmbiguousCursor() {
 		return w, nil

@@ -2,8 +2,10 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -119,4 +121,41 @@ func TestFsckFindsAVolumeThatNoClientCanReach(t *testing.T) {
 	if err == nil || !strings.Contains(printed, `"stray", but clients are not led to it`) {
 		t.Errorf("fsck gave %v", err)
 	}
+}
+
+func TestAnAdministratorDecidesWhatARecoveryCannotTellFromAStray(t *testing.T) {
+	dir := t.TempDir()
+	r := prepare(t)
+	r.boot(cell.Options{Dir: dir, Args: twoSmallCells})
+	r.mustCommand("mkdir", "--cell", "cell-1", "/deeds")
+	second, err := r.client.Admin("cell-1")
+	r.must(err)
+	for _, name := range []string{"adopted", "dropped"} {
+		_, err = second.Do(r.patiently(), &meta.Request{Op: meta.OpMkdir, Path: name, Mode: 0o755})
+		r.must(err)
+	}
+	before := r.awaitWhole()
+	r.client.Close()
+	err = r.Stop()
+	r.Cell = nil
+	r.must(err)
+	for _, n := range slices.Concat(before.With("leader"), before.With("follower")) {
+		r.must(os.RemoveAll(n.Dir))
+	}
+	r.offline("recover", "--dir", filepath.Join(dir, "cell"), "--cell", "cell-0", "--accept-loss")
+	r.boot(cell.Options{Dir: dir})
+
+	r.awaitAlarm("undecided")
+	_, err = r.client.Stat(r.patiently(), "/adopted")
+	if !errors.Is(err, client.ErrUndecided) {
+		t.Errorf("before the decision, stat gave %v", err)
+	}
+	r.mustCommand("volumes", "adopt", "/adopted")
+	r.mustCommand("volumes", "drop", "/dropped")
+	r.mustCommand("touch", "/deeds/f", "/adopted/f")
+	_, err = r.client.Stat(r.patiently(), "/dropped")
+	if !errors.Is(err, meta.NotFound) {
+		t.Errorf("after the drop, stat gave %v", err)
+	}
+	r.await("the end of the alarm", func(s cell.Status) bool { return !strings.Contains(strings.Join(s.Alarms, ""), "undecided") })
 }
