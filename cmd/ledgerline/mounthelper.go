@@ -25,6 +25,10 @@ const (
 	mountHelperName = "mount.ledgerline"
 	// servingFlag is the server's first argument.
 	servingFlag = "serving"
+	// sourceFlag gives the server the configuration's path as mount(8) spelt it.
+	sourceFlag = "source"
+	// callerFlag gives it the process of mount(8), if its note will lack _netdev.
+	callerFlag = "caller"
 	// reportDescriptor is the server's pipe, to which it writes readyReport or an error.
 	reportDescriptor = 3
 	readyReport      = "ready"
@@ -47,11 +51,15 @@ func runMountHelper(ctx context.Context) (status int) {
 	}
 	m := newMounter(cmd)
 	m.flags.BoolVarP(&m.sloppy, "sloppy", "s", false, "pass over unknown options")
-	m.flags.BoolP("no-mtab", "n", false, "has no effect")
+	unnoted := m.flags.BoolP("no-mtab", "n", false, "do not have the mount noted as one that needs the network")
 	m.flags.BoolP("verbose", "v", false, "has no effect")
 	fake := m.flags.BoolP("fake", "f", false, "only check the options and the configuration")
 	serving := m.flags.Bool(servingFlag, false, "")
 	m.flags.MarkHidden(servingFlag)
+	m.flags.StringVar(&m.source, sourceFlag, "", "")
+	m.flags.MarkHidden(sourceFlag)
+	caller := m.flags.Int(callerFlag, 0, "")
+	m.flags.MarkHidden(callerFlag)
 	status = exitMountMisused
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		cmd.SilenceUsage = true
@@ -66,9 +74,11 @@ func runMountHelper(ctx context.Context) (status int) {
 			_, _, err = loadConfig()
 			return err
 		case *serving:
-			return m.serveAndReport(ctx, args[1])
+			return m.serveAndReport(ctx, args[1], *caller)
+		case m.lacksNetdev() && !*unnoted:
+			*caller = os.Getppid()
 		}
-		return m.mountInBackground(ctx, args[1])
+		return m.mountInBackground(ctx, args[1], *caller)
 	}
 	err := cmd.ExecuteContext(ctx)
 	if err != nil {
@@ -78,7 +88,7 @@ func runMountHelper(ctx context.Context) (status int) {
 	return 0
 }
 
-func (m *mounter) mountInBackground(ctx context.Context, dir string) error {
+func (m *mounter) mountInBackground(ctx context.Context, dir string, caller int) error {
 	config, err := filepath.Abs(clientConfigPath)
 	if err == nil {
 		dir, err = filepath.Abs(dir)
@@ -87,7 +97,7 @@ func (m *mounter) mountInBackground(ctx context.Context, dir string) error {
 		return err
 	}
 	identity := []string{mountHelperName, "--" + servingFlag, config, dir}
-	// `mount -a` cannot tell that this is mounted, since the kernel names another source than /etc/fstab.
+	// Linux would put a second mount over the first.
 	var present unix.Statfs_t
 	if isRunning(identity) && unix.Statfs(dir, &present) == nil && present.Type == unix.FUSE_SUPER_MAGIC {
 		if m.readOnly != (present.Flags&unix.ST_RDONLY != 0) || m.noExec != (present.Flags&unix.ST_NOEXEC != 0) {
@@ -95,7 +105,8 @@ func (m *mounter) mountInBackground(ctx context.Context, dir string) error {
 		}
 		return nil
 	}
-	return m.startServer(ctx, append(identity, "--sloppy", "--options="+strings.Join(m.options, ",")))
+	args := append(identity, "--"+sourceFlag+"="+clientConfigPath, fmt.Sprintf("--%s=%d", callerFlag, caller))
+	return m.startServer(ctx, append(args, "--sloppy", "--options="+strings.Join(m.options, ",")))
 }
 
 // isRunning reports whether some process's arguments begin with these.
@@ -117,10 +128,7 @@ func (m *mounter) startServer(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	server := &exec.Cmd{
-		Path: program, Args: args, Stderr: m.log,
-		ExtraFiles: []*os.File{reporter}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
-	}
+	server := &exec.Cmd{Path: program, Args: args, Stderr: m.log, ExtraFiles: []*os.File{reporter}}
 	account, err := user.Current()
 	if err == nil && os.Getenv("HOME") == "" {
 		server.Env = append(os.Environ(), "HOME="+account.HomeDir) // systemd sets none, and a bucket's keys may be there
@@ -144,7 +152,7 @@ func (m *mounter) startServer(ctx context.Context, args []string) error {
 	return errors.New(string(report))
 }
 
-func (m *mounter) serveAndReport(ctx context.Context, dir string) error {
+func (m *mounter) serveAndReport(ctx context.Context, dir string, caller int) error {
 	syscall.CloseOnExec(reportDescriptor)
 	reporter := os.NewFile(reportDescriptor, "report")
 	ctx, unmount := context.WithCancel(ctx)
@@ -154,10 +162,19 @@ func (m *mounter) serveAndReport(ctx context.Context, dir string) error {
 		log = systemLog()
 	}
 	err := m.serve(ctx, dir, log, func() {
-		_ = os.Chdir("/") // at worst the caller's directory stays busy
+		// Not sooner: during an automount, Linux lets only the automounter's process group touch the directory.
+		_, _ = syscall.Setsid() // only a group's leader is refused, and this is its helper's child
+		_ = os.Chdir("/")       // at worst the caller's directory stays busy
 		_, err := reporter.WriteString(readyReport)
 		if errors.Join(err, reporter.Close()) != nil {
 			unmount() // whoever asked for the mount has given up
+			return
+		}
+		if caller != 0 {
+			err = noteNetdev(caller, dir)
+		}
+		if err != nil {
+			fmt.Fprintln(log, err)
 		}
 	})
 	if err != nil {
