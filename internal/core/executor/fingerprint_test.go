@@ -25,6 +25,7 @@ var fingerprints = map[meta.Rules]string{
 	5: "2b56b12ee4727f73f93895b9",
 	6: "cc27480fcfb265f03160ca45",
 	7: "fbff14dcab0c96ee81260f53",
+	8: "5c516f412deff3c4652e4beb",
 }
 
 func TestNoRuleChangesWithoutANewVersion(t *testing.T) {
@@ -58,6 +59,9 @@ func limitsOf(rules meta.Rules) []int64 {
 	}
 	if rules >= meta.Rules7 {
 		limits = append(limits, meta.HeavyHolders, meta.OlderStretches, meta.CrowdLocks, meta.FewLocks, meta.AwaitingMark, meta.NoGroup)
+	}
+	if rules >= meta.Rules8 {
+		limits = append(limits, meta.KeptArrivals, meta.FreeRetries, meta.SpareRetries, meta.PurgeFollows, meta.EndSlackMillis)
 	}
 	return limits
 }
@@ -279,5 +283,29 @@ func (s *script) request(op meta.Op) *meta.Request {
 		r.Start = rarely(s, 3, s.Uint64N(4))
 		r.Length = rarely(s, 3, s.Uint64N(4))
 	}
+	if s.rules >= meta.Rules8 {
+		s.addRules8(r)
+	}
 	return r
+}
+
+func (s *script) addRules8(r *meta.Request) {
+	r.Flags |= rarely(s, 3, meta.Whole<<s.IntN(9))
+	if r.Flags&meta.Whole == 0 {
+		r.Flags |= rarely(s, 4, meta.Abandon) | rarely(s, 4, meta.IfClosed)
+	}
+	if r.Session != 0 && r.Op.NeedsID() {
+		r.Unanswered = rarely(s, 8, r.ID/2)
+	}
+	switch r.Op {
+	case meta.OpRename:
+		r.RetainMode = meta.Governance
+		r.Until = int64(s.lastID/24+5) * 1e9
+	case meta.OpSetAttr:
+		r.Flags |= rarely(s, 3, meta.Override)
+	case meta.OpMoves:
+		r.Flags |= rarely(s, 2, meta.Arrivals)
+	case meta.OpUsage:
+		r.Flags |= rarely(s, 2, meta.WithHistory)
+	}
 }

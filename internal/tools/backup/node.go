@@ -28,6 +28,7 @@ const (
 	lastPinnedPart
 	overwrittenPart
 	filledPart
+	openedPart
 )
 
 // Two of the states of a vault's member, of which closed is the last.
@@ -44,6 +45,7 @@ type node struct {
 	largeCount, largeBytes        uint64
 	holdNumber, pins, account     uint64
 	overwritten, filled           uint64
+	opened                        int64
 
 	member      bool
 	sinceMillis uint64
@@ -115,6 +117,7 @@ func (n *node) encode() encoder {
 	add(lastPinnedPart, n.anchor.pinned.last != n.anchor.pinned.first, parts.uint(n.anchor.pinned.last))
 	add(overwrittenPart, n.overwritten != 0, parts.uint(n.overwritten))
 	add(filledPart, n.filled != 0, parts.uint(n.filled))
+	add(openedPart, n.opened != 0, parts.int(n.opened))
 
 	head := make(encoder, 0, 64+len(parts)).byte(byte(n.Type))
 	head = head.uint(bits, n.Inode, n.Version-n.Inode, uint64(n.Mode), uint64(n.UID), uint64(n.GID), n.Size)
@@ -137,7 +140,7 @@ func decodeNode(value []byte) (n node) {
 	n.Ctime = d.int()
 	n.Mtime = n.Ctime + d.int()
 	n.Atime = n.Ctime + d.int()
-	for bit := uint64(1); bit <= filledPart; bit <<= 1 {
+	for bit := uint64(1); bit <= openedPart; bit <<= 1 {
 		n.decodePart(parts&bit, d)
 	}
 	return n
@@ -196,13 +199,15 @@ func (n *node) decodePart(part uint64, d *decoder) {
 		n.overwritten = d.uint()
 	case filledPart:
 		n.filled = d.uint()
+	case openedPart:
+		n.opened = d.int()
 	}
 }
 
 // inRange reports whether every field has a value that the rules allow it.
 func (n *node) inRange() bool {
 	known := n.Type >= meta.TypeFile && n.Type <= meta.TypeBlockDevice && n.state <= closedState && n.anchor.draft <= 1 &&
-		max(n.RetainMode, n.DefaultMode, n.vault.Mode) <= meta.Compliance
+		(n.opened == 0 || n.isDirectory()) && max(n.RetainMode, n.DefaultMode, n.vault.Mode) <= meta.Compliance
 	bounded := n.Mode <= 0o7777 && n.Size <= math.MaxInt64 && len(n.Locator) <= meta.MaxLocator && len(n.Text) <= meta.MaxPath &&
 		n.links <= meta.MaxLinks && n.smallBytes() <= meta.SmallXattrBytes && n.largeCount <= uint64(meta.MaxXattrs-len(n.SmallXattrs))
 	return n.Inode != 0 && n.Version >= n.Inode && known && bounded && ascends(n.Holds) && ascends(n.smallNames())

@@ -99,7 +99,9 @@ var afterGlobals = []span{
 	{[]byte{sharedTable}, []byte{orphanTable + 1}},
 	wholeTable(backlinkTable),
 	wholeTable(parentTable),
-	{[]byte{sessionTable}, []byte{endedFeedTable + 1}},
+	{[]byte{sessionTable}, []byte{sharesTable + 1}},
+	// Between these lie the arrivals, which no reader trusts after the leap of an import.
+	{[]byte{watchTable}, []byte{endedFeedTable + 1}},
 }
 
 func isCopied(table byte) bool {

@@ -40,5 +40,6 @@ func (t *tree) fileTrashed(key, value *decoder) (sound bool) {
 
 func isSoundGauge(kind, _ uint64, value int64) bool {
 	setting := meta.Request{Op: meta.OpSetGauge, Mode: uint32(kind), Size: uint64(value)}
-	return value != 0 && kind >= meta.GaugeUsed && kind <= meta.GaugeTrashLimit && (kind < meta.GaugeSpan || setting.Check() == nil)
+	isSetting := kind >= meta.GaugeSpan && kind <= meta.GaugeTrashLimit
+	return value != 0 && kind >= meta.GaugeUsed && kind <= meta.GaugeSwitched && (!isSetting || setting.Check() == nil)
 }
