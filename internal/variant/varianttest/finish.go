@@ -34,7 +34,7 @@ func (g *generator) anyVault() uint64 {
 	kind := g.IntN(5)
 	request := meta.Request{Path: fmt.Sprint("vault", kind), Mode: 0o777, TTL: pick[uint32](g, 10, 50, 100)}
 	if kind > 0 {
-		request.RetainMode, request.Period = meta.RetainMode(1+kind%2), uint64(kind)
+		request.RetainMode, request.Period = meta.RetainMode(1+kind%2), 1<<(kind-1)
 	}
 	if g.rig.ask(meta.Request{Op: meta.OpStat, Path: request.Path}).Code != meta.OK {
 		for _, request.Op = range []meta.Op{meta.OpMkdir, meta.OpMakeVault} {
@@ -154,7 +154,8 @@ func (g *generator) revisitDeposits() {
 		}
 		attr := g.rig.ask(meta.Request{Op: meta.OpStat, At: file}).Attr
 		stat := meta.Request{Op: pick(g, meta.OpStat, meta.OpUsage)}
-		request := pick(g, stat, stat, stat, meta.Request{Op: meta.OpUnlink}, meta.Request{Op: pick(g, meta.OpHold, meta.OpUnhold), Name: "b"}, g.reclassification(),
+		same := meta.Request{Op: meta.OpRetain, RetainMode: attr.RetainMode, Until: attr.RetainUntil}
+		request := pick(g, stat, stat, stat, same, meta.Request{Op: meta.OpUnlink}, meta.Request{Op: pick(g, meta.OpHold, meta.OpUnhold), Name: "b"}, g.reclassification(),
 			meta.Request{Op: meta.OpRetain, RetainMode: pick(g, attr.RetainMode, meta.Compliance), Until: max(attr.RetainUntil+pick[int64](g, -1, 0, 0, 4e9), 0)})
 		request.At, request.Path = way[len(way)-1].Directory, way[len(way)-1].Name
 		request.Flags |= pick(g, 0, 0, meta.Override)
