@@ -15,6 +15,8 @@ Under rules 7 a save counted as whole unless a later message denied it, and a de
 
 `Whole` without contents needs a handle with write access, and does not stamp. Without the handle, an old part would settle at once with most of its period gone. With it, the close or the purge stamps the file.
 
+A save with `Abandon` needs no handle, since it stamps. The first text kept the exceptions of rules 7, under which such a save by path or in a `Close` answered `OK`, made a part plain, and so had it locked. A second reading took them out.
+
 To take `Whole` back needs the further flag `Resume`. The mount of 0.6.0 sends `Abandon` to files that another writer has finished, and relies on its having no effect there.
 
 `Rename` with `Whole` is guarded by the digest and the size. That guard would tell anybody who may rename a file whether she has guessed its contents, so the caller must own the file.

@@ -152,7 +152,7 @@ const (
 	AndSet      // Close: first set attributes through the handle
 	WithXattrs  // List: add each entry's small xattrs
 	WithDetails // Changes: add what each event's write did
-	Abandon     // SetAttr, or under Rules8 a write that makes a file: it is only a part, so a vault must not lock it
+	Abandon     // SetAttr, or under Rules8 any write that makes or saves a file: it is only a part, so a vault must not lock it
 	IfClosed    // Unlink, Rename, or under Rules8 Open in a vault: fail if what would lose its name, or be written, is open for writing
 )
 

@@ -126,15 +126,19 @@ func (s *state) abandon(file *inode) {
 // stateByWriter returns the state that a SetAttr leaves, in which a writer may say whether its deposit is whole (§8).
 // It is given the subject after the write's other effects.
 func (r *request) stateByWriter(file *inode) byte {
-	saves := r.given(meta.SetContent) || r.given(meta.SetSize) && !r.isVersion7()
+	byWriter := r.accessByHandle(file)&meta.Write != 0
+	saves := r.given(setsContents)
+	if r.isVersion7() {
+		saves = r.given(meta.SetContent) && byWriter && r.Op == meta.OpSetAttr
+	}
 	switch {
-	case file.kind != meta.TypeFile || !file.member || file.state == fixed || r.accessByHandle(file)&meta.Write == 0:
+	case file.kind != meta.TypeFile || !file.member || file.state == fixed:
+	case r.flag(meta.Abandon) && saves:
+		return abandoned
+	case !byWriter:
 	case r.flag(meta.Whole):
 		return closed
-	case !r.flag(meta.Abandon):
-	case saves && r.Op != meta.OpClose:
-		return abandoned
-	case r.Set == 0 && (file.state == plain || r.flag(meta.Resume)):
+	case r.flag(meta.Abandon) && r.Set == 0 && (file.state == plain || r.flag(meta.Resume)):
 		return abandoned
 	}
 	return file.state
