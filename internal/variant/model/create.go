@@ -21,7 +21,7 @@ func (r *request) create() meta.Code {
 		return meta.NoSpace
 	case opens && r.LeaseMode != 0 && r.isOutOf(leases):
 		return meta.NoSpace
-	case r.hasLeftoverDefault(p.directory):
+	case p.directory.hasDefault():
 		return meta.Retained
 	}
 	r.needRoom(r.Caller.UID, r.accountOf(p))
@@ -51,6 +51,9 @@ func (r *request) newNode(p place) node {
 	if p.enclosingVault() != nil {
 		n.membership = membership{member: true, since: r.leaseTime}
 	}
+	if n.member && r.Op != meta.OpMkdir && r.flag(meta.Abandon) && !r.isVersion7() {
+		n.state = abandoned
+	}
 	n.mode = r.permittedMode(r.Mode, n.gid)
 	switch r.Op {
 	case meta.OpCreate:
@@ -58,10 +61,8 @@ func (r *request) newNode(p place) node {
 		n.size = r.Size
 		n.digest = r.Digest
 		n.locator = r.Value
-		n.inherited = p.directory.inherited
-		r.seal(&n, p, r.flag(meta.AndOpen) && r.Access&meta.Write != 0)
 		// GNU tar makes such a file to stand in for a symlink, until all else is unpacked.
-		if !r.isVersion5() && n.member && r.Mode == 0 && r.Size == 0 && r.Digest == (meta.Digest{}) {
+		if n.member && r.Mode == 0 && r.Size == 0 && r.Digest == (meta.Digest{}) {
 			n.state = abandoned
 		}
 		if int(r.Prefix) < len(p.name) {
@@ -70,7 +71,6 @@ func (r *request) newNode(p place) node {
 	case meta.OpMkdir:
 		n.kind = meta.TypeDirectory
 		n.mode = r.Mode | inherited
-		n.inherited = p.directory.inherited
 	case meta.OpMknod:
 		n.kind = r.Type
 		if r.makesDevice() {
@@ -108,25 +108,23 @@ func (r *request) link() meta.Code {
 		return meta.CrossVolume
 	case subject.nlink() >= meta.MaxLinks:
 		return meta.TooManyLinks
-	case r.protectedFromChange(subject) || !r.isVersion5() && r.lasts(subject.retention):
+	case r.protectedFromChange(subject) || r.lasts(subject.retention):
 		return meta.Retained
 	case !r.owns(subject):
 		return meta.NotPermitted
-	case r.hasLeftoverDefault(p.directory):
+	case p.directory.hasDefault():
 		return meta.Retained
-	case subject.kind == meta.TypeFile && r.entersDefault(subject, p) && subject.inherited.isWeakerThan(p.directory.inherited):
-		return meta.CrossVolume
 	}
 	r.needRoom(r.Caller.UID, r.accountOf(p))
 	r.raiseGauge(meta.GaugeUsed, uint64(subject.uid), meta.RoomUnit)
 	r.disturb(subject)
-	r.sealLinked(subject, p)
 	r.delete(subject.backKey())
 	subject.prefix = 0
 	subject.links = subject.nlink() + 1
 	r.put(subject.backKey(), nil)
 	r.put(subject.entryKey(), encodeStub(subject.number))
 	linked := r.enter(subject.node, p)
+	r.arrive(linked.number, p)
 	r.announce(meta.EventCreated, linked)
 	r.replyAttr(r.current(subject))
 	return meta.OK

@@ -2,6 +2,7 @@ package varianttest
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -80,7 +81,7 @@ type script struct {
 	known  map[string]uint64
 	counts map[string]int
 	lastID uint64
-	// suitsAllRules leaves the tables that the oldest rules lack out of the transcript. The rig compares them all the same.
+	// suitsAllRules leaves the records that the oldest rules lack out of the transcript. The rig compares them all the same.
 	suitsAllRules bool
 }
 
@@ -90,10 +91,16 @@ func (s *script) command(d *datadriven.TestData) string {
 	case "wait":
 		s.wait(parsed(s, time.ParseDuration, d.CmdArgs[0].Key))
 		return ""
+	case "outage":
+		s.next.WallTime += parsed(s, time.ParseDuration, d.CmdArgs[0].Key).Nanoseconds()
+		return ""
+	case "stall":
+		s.next.LeaseTime += uint64(parsed(s, time.ParseDuration, d.CmdArgs[0].Key).Milliseconds())
+		return ""
 	case "rules":
 		rules := meta.Rules(parsed(s, strconv.Atoi, d.CmdArgs[0].Key))
-		if rules < s.next.Rules && s.next.Number > 1 {
-			s.t.Fatal("the rules never fall")
+		if rules < meta.OldestRules || rules > meta.NewestRules || rules < s.next.Rules && s.next.Number > 1 {
+			s.t.Fatalf("rules %d cannot follow rules %d", rules, s.next.Rules)
 		}
 		s.next.Rules = rules
 		return ""
@@ -104,7 +111,7 @@ func (s *script) command(d *datadriven.TestData) string {
 		s.unanchor()
 		return ""
 	case "load":
-		s.reload(record.Merge(s.model.Export(), s.parseRecords(d.Input)))
+		s.reload(record.Merge(s.model.Export(), parseRecords(s.t, d.Input)))
 		return ""
 	case "setup":
 		return s.setup(s.parseCalls(d.Input))
@@ -128,12 +135,16 @@ func (s *script) command(d *datadriven.TestData) string {
 	}
 	if d.HasArg("+changes") {
 		for change := range step.results.Changes.All() {
-			if !s.suitsAllRules || change.Key[0] != 'b' && change.Key[0] != 't' {
+			if !s.suitsAllRules || !isOfRules8(change.Key) {
 				fmt.Fprintln(&out, describeChange(change))
 			}
 		}
 	}
 	return out.String()
+}
+
+func isOfRules8(key []byte) bool {
+	return key[0] == 'v' || key[0] == 'b' && numberOf(key) >= meta.GaugeSwept
 }
 
 // run runs a round. Wall time moves on a second before each that has writes.
@@ -309,11 +320,14 @@ func (s *script) parseNumber(text string, bits int) uint64 {
 }
 
 // parseRecords reads a key and a value a line, in hexadecimal. What follows a # only says what they are.
-func (s *script) parseRecords(lines string) (records record.Batch) {
+func parseRecords(t testing.TB, lines string) (records record.Batch) {
 	for line := range strings.Lines(lines) {
 		line, _, _ = strings.Cut(line, "#")
-		key, value, _ := strings.Cut(strings.TrimSpace(line), " ")
-		records.Put(parsed(s, hex.DecodeString, key), parsed(s, hex.DecodeString, value))
+		keyText, valueText, _ := strings.Cut(strings.TrimSpace(line), " ")
+		key, keyErr := hex.DecodeString(keyText)
+		value, valueErr := hex.DecodeString(valueText)
+		must(t, line, errors.Join(keyErr, valueErr))
+		records.Put(key, value)
 	}
 	return records
 }
