@@ -70,6 +70,10 @@ Neither announces an event of its own, because cursors rely on at most four even
 
 A request for a set-ID bit is refused and not trimmed, since success must mean that all was done. A part that a directory's hold has frozen stays refused: fixing it would lock a fragment for the whole period.
 
+## Rules 7 did not move
+
+The model of 0.6.0 was run as a variant against the new one, under rules 7. They agreed on 30 random seeds of 20,000 operations each.
+
 ## What was left out
 
 **RN2** is one variant's search through deleted backlinks, and needs no rule.

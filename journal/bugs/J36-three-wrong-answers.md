@@ -34,3 +34,4 @@ If the release takes over half a second for its own try to save, `stat` shows th
 ## Attacked
 
 The reproduction shows only the offset, which is open.
+A [later attack](../limits-attacked.md#j36-the-offset-after-an-append) found that a mount could mend it during an `fsync`, though not before.
