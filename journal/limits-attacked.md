@@ -1,7 +1,7 @@
 # Five limits, attacked
 
 L3d, J21, K30b, J36 and TE4 each had a proof that no program could fix it. Before they were listed as limits of the design, a second reader looked for what each proof assumes.
-The experiments ran as root on Linux 7.3, against a FUSE file system of 40 lines that was mounted with `default_permissions`, as ours is. They did not use the real mount. All else is argument.
+The experiments ran as root on Linux 7.3, against a FUSE file system of a few dozen lines that was mounted with `default_permissions`, as ours is. They did not use the real mount. All else is argument.
 
 | Limit | The proof | What is left |
 |---|---|---|
@@ -21,7 +21,7 @@ None of the attacks gave a fix that was both small and whole, so no code changed
 |---|---|
 | Reply with 13 bytes more than were written. | The write fails with `EIO`. |
 | Reply `ERESTARTSYS`, so that Linux chooses the offset again. | Linux refuses the reply with `EINVAL`, and the write hangs. |
-| Give Linux the size before the write. | It works if something has made Linux ask: after a `stat` the next append came at the true end. But Linux sent no request of the file between two appends. So the mount would have to know beforehand. |
+| Give Linux the size before the write. | It works if something has made Linux ask: after a `stat` the next append came at the true end. But Linux does not ask between two appends. So the mount would have to know beforehand. |
 | Give one machine at a time the right to append. | By argument: a mount learns that it needs the right from a write whose offset is already chosen. Taking it at the open would let one machine keep a log from all others. |
 | During an `fsync`, borrow the caller's descriptor with `pidfd_getfd`, and seek. | **It works.** The offset was 47 after the write, and 60, the true end, after the `fsync`. It took 0.5 ms. |
 | The same inside a write with `O_SYNC` | The write's return puts the wrong offset back. If the descriptor has been copied, the seek waits for the write, which waits for the mount. |
