@@ -23,10 +23,10 @@ func expectAnchored(t *testing.T, s *client.Session, dirs ...string) {
 	}
 }
 
-func TestRepeatingLocksThatBrokeOffProtectsTheirPaths(t *testing.T) {
+func TestRepeatingOlderLocksProtectsTheirPaths(t *testing.T) {
 	cell, c, s := startWithSession(t)
 	ctx, until := t.Context(), time.Now().Add(time.Hour)
-	cell.Follow(meta.Rules7)
+	cell.Follow(meta.Rules5)
 	for _, dir := range []string{"/held", "/retained", "/free", "/vault"} {
 		must(s.Mkdir(ctx, dir, 0o755))
 		if dir == "/vault" {
@@ -39,12 +39,10 @@ func TestRepeatingLocksThatBrokeOffProtectsTheirPaths(t *testing.T) {
 	must(s.Link(ctx, "/retained/f", "/linked/g"))
 	must(s.Mkdir(ctx, "/other", 0o755))
 	must(s.Link(ctx, "/held/f", "/other/f"))
-	cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpHold, Path: "/held/f", Name: "case"}})
-	cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpRetain, Path: "/retained/f", RetainMode: meta.Compliance, Until: until.UnixNano()}})
+	must(s.Hold(ctx, "/held/f", "case"))
+	must(s.Retain(ctx, "/retained/f", meta.Compliance, until))
 	vault := must(s.Hold(ctx, "/vault", "case"))
-	must(0, s.Rename(ctx, "/other", "/unprotected", 0))
-	must(0, s.Rename(ctx, "/unprotected", "/other", 0))
-	cell.Follow(meta.NewestRules)
+	cell.Follow(meta.Rules6)
 
 	must(0, runLine(t, io.Discard, "retain --repeat /"))
 	expectAnchored(t, s, "/held", "/other", "/retained", "/linked")

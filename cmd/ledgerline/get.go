@@ -13,7 +13,8 @@ func init() {
 		Long: `Copy a file or tree out of the archive, with its attributes and links. LOCAL is the copy's own path.
 
 A file gets its name only once it matches its voted digest. What is there already is left alone, so
-running the command again resumes it. A tree replaces files that differ only if REMOTE ends with a slash.`,
+running the command again resumes it. A tree replaces files that differ only if REMOTE ends with a slash.
+A deposit in a vault that is not finished is named and left out.`,
 		SuggestFor:        []string{"cp", "copy", "download"},
 		GroupID:           namespaceGroup,
 		Args:              cobra.ExactArgs(2),

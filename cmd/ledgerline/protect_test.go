@@ -28,10 +28,10 @@ func TestARecursiveLockCoversAFileThatMovesToWhereItHasBeen(t *testing.T) {
 			last := must(s.MkdirAll(ctx, "/case/z", 0o755))
 			must(s.Mkdir(ctx, "/case/z/box", 0o755))
 			must(s.Create(ctx, "/case/z/box/evidence", 0o644, client.Content{}))
-			// A hold of rules 7 that breaks off has protected only one link, and leaves the box free to move.
-			cell.Follow(meta.Rules7)
+			// Only a hold of rules 5, by another link, leaves the box free to move.
+			cell.Follow(meta.Rules5)
 			must(s.Link(ctx, "/case/z/box/evidence", "/outside"))
-			cell.Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpHold, Path: "/outside", Name: "old"}})
+			must(s.Do(ctx, &meta.Request{Op: meta.OpHold, Path: "/outside", Name: "old"}))
 			cell.Follow(meta.NewestRules)
 			cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
 				if calls[0].Op == meta.OpList && calls[0].At == last.Inode {

@@ -18,7 +18,8 @@ func init() {
 		Long: `Copy a local file or tree into the archive, with its attributes and links. REMOTE is the copy's own path.
 
 A file gets its name only once it is whole. What is there already is left alone, so running
-the command again resumes it. A tree replaces files that differ only if LOCAL ends with a slash.`,
+the command again resumes it. A tree replaces files that differ only if LOCAL ends with a slash.
+With --manifest, a BagIt bag is checked whole, and nothing of it is deposited unless it is valid.`,
 		SuggestFor:        []string{"cp", "copy", "upload"},
 		Example:           "  ledgerline put scans /deeds/1871\n  ledgerline put bag /bags/0042 --manifest bag",
 		GroupID:           namespaceGroup,
