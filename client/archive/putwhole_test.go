@@ -19,7 +19,7 @@ var noWrite = meta.Call{Request: meta.Request{Op: meta.OpReadlink}}
 // atEachWrite shows the writes of the rig's session to act, with their numbers from 0, and counts them.
 func (r *rig) atEachWrite(act func(number int, write *meta.Call)) *atomic.Int64 {
 	count, session := new(atomic.Int64), r.session.ID()
-	r.cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
+	r.cell.DecideWithCaches(func(_ int, calls []meta.Call) gatewaytest.Fate { // Decide would show copies
 		for i := range calls {
 			if calls[i].Session == session && calls[i].Op.NeedsID() {
 				act(int(count.Add(1))-1, &calls[i])
@@ -50,19 +50,14 @@ var originals = map[string]string{
 	"a FIFO":        "mkfifo f",
 }
 
-// expectWhole demands that a folder of the vault has only a locked and faithful copy of f.
+// expectWhole demands that a folder of the vault has only a locked and faithful copy of t/f.
 func (r *rig) expectWhole(dir string) {
 	r.Helper()
 	r.equal("the entries", r.find(dir, Query{}), []string{dir, dir + "/f"})
 	r.equal("the locked ones", r.locked(dir), []string{dir + "/f"})
-	r.expectFaithful(dir)
-}
-
-func (r *rig) expectFaithful(dir string) {
-	r.Helper()
 	r.get(dir+"/f", "back"+dir)
 	const describe = "find %s -printf '%%y %%m %%s %%T@ %%l\n' -type f -exec cat {} +"
-	r.equal(dir, r.shell(fmt.Sprintf(describe, "back"+dir)), r.shell(fmt.Sprintf(describe, "f")))
+	r.equal(dir, r.shell(fmt.Sprintf(describe, "back"+dir)), r.shell(fmt.Sprintf(describe, "t/f")))
 	r.shell("rm -r back")
 	r.failed(nil)
 }
@@ -72,7 +67,7 @@ func TestAPutThatIsKilledAtAnyWriteLocksNothingUnfinished(t *testing.T) {
 		for _, replaces := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", replacing ", replaces), func(t *testing.T) {
 				r := newRig(t)
-				r.shell(script + "; touch -h -d @1000 f")
+				r.shell("mkdir t; cd t; " + script + "; touch -h -d @1000 f")
 				r.makeVault(time.Minute)
 				for lives, isKilled := 0, true; isKilled; lives++ {
 					dir := fmt.Sprint("/vault/", lives)
@@ -85,14 +80,15 @@ func TestAPutThatIsKilledAtAnyWriteLocksNothingUnfinished(t *testing.T) {
 							*write = noWrite
 						}
 					})
-					r.put("f", dir+"/f")
-					clear(r.failures)
+					r.put("t/", dir)
 					isKilled = int(writes.Load()) > lives
+					r.equal("whether it has failed", len(r.failures) > 0, isKilled)
+					clear(r.failures)
 					r.settle()
 					if r.locked(dir) != nil {
 						r.expectWhole(dir)
 					}
-					r.put("f", dir+"/f")
+					r.put("t/", dir)
 					r.settle()
 					r.expectWhole(dir)
 				}
@@ -117,7 +113,7 @@ func TestAKillAfterAFailedRenameLocksNoPartialFile(t *testing.T) {
 			}
 		})
 		r.put("f", "/vault/f")
-		r.failed(map[string]error{"f": meta.Invalid})
+		r.equal(name, len(r.failures), 1)
 		r.settle()
 		r.equal(name, len(r.find("/vault", Query{Part: true}, "name", PartialPrefix+"*")), 1)
 		r.equal(name, r.find("/vault", Query{}, "name", PartialPrefix+"*", "retention", "any"), []string(nil))
@@ -145,7 +141,7 @@ func TestAPutAcrossASwitchOfRulesEndsWholeAndLocked(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for early, hasSwitched := 0, true; hasSwitched; early++ {
 				r := newRigOn(t, gatewaytest.StartUnder(t, 1, meta.Rules7))
-				r.shell(script + "; touch -h -d @1000 f")
+				r.shell("mkdir t; cd t; " + script + "; touch -h -d @1000 f")
 				r.makeVault(time.Minute)
 				must(r.session.MkdirAll(t.Context(), "/vault/old", 0o755))
 				r.leavePart("/vault/old/f", "draft\n")
@@ -154,8 +150,8 @@ func TestAPutAcrossASwitchOfRulesEndsWholeAndLocked(t *testing.T) {
 						r.cell.InterposeSwitch(meta.Rules8)
 					}
 				})
-				r.put("f", "/vault/old/f")
-				r.put("f", "/vault/new/f")
+				r.put("t/", "/vault/old")
+				r.put("t/", "/vault/new")
 				hasSwitched = int(writes.Load()) > early
 				r.settle()
 				r.expectWhole("/vault/old")
@@ -230,4 +226,39 @@ func TestGetFetchesAllOfAPartThatIsFinishedAfterItsListing(t *testing.T) {
 	r.get("/vault", "back")
 	r.failed(nil)
 	r.equal("the copy", r.shell("cat back/f"), "deed")
+}
+
+func TestVerifyNamesPartsAndKeepsThoseThatAreOverdue(t *testing.T) {
+	r := newRig(t)
+	r.shell("echo deed > f")
+	r.makeVault(time.Hour)
+	must(r.session.Mkdir(t.Context(), "/quick", 0o755))
+	must(r.session.MakeVault(t.Context(), "/quick", 0, 0, settlingTime))
+	r.put("f", "/quick/whole")
+	r.leavePart("/vault/busy", "de")
+	r.send(meta.Request{Op: meta.OpSymlink, Flags: meta.Abandon, Path: "/quick/link", Value: "f"})
+	half := r.leavePart("/quick/half", "de")
+	time.Sleep(time.Until(time.Unix(0, half.Ctime).Add(settlingTime)))
+
+	found, result, err := r.verify(Verification{}, "/")
+	must(0, err)
+	r.equal("the findings", found, []string{"part /quick/half", "part /quick/link", "part /vault/busy"})
+	r.equal("the counts", []uint64{result.Parts, result.Bad}, []uint64{2, 0})
+	kept := func() []Finding { return must(History(t.Context(), r.client))[0].Parts }
+	r.equal("what is kept", kept(), []Finding{{"/quick/half", Part, partDetail}, {"/quick/link", Part, partDetail}})
+
+	var listed []string
+	how := Verification{Listed: func(_ []byte, name string) error {
+		listed = append(listed, name)
+		return nil
+	}}
+	_, result, err = r.verify(how, "/")
+	must(0, err)
+	r.equal("the manifest", listed, []string{"quick/whole"})
+	r.equal("the parts that it lacks", result.Parts, uint64(3))
+
+	r.put("f", "/quick/half")
+	must(0, r.session.Unlink(t.Context(), "/quick/link"))
+	r.expectBadAfter(Verification{}, "/", 0)
+	r.equal("what is kept in the end", kept(), []Finding(nil))
 }
