@@ -72,7 +72,27 @@ func Where(ctx context.Context, c *client.Client) (string, error) {
 
 // Open opens the store that the cluster names. If this machine reaches it at another address than
 // the cluster's, where gives that; otherwise it is empty. The client must stay open while blobs are put.
+// A user is refused with ErrStrongKeys if her keys can destroy contents.
 func Open(ctx context.Context, c *client.Client, where string) (*Store, error) {
+	s, err := OpenReadOnly(ctx, c, where)
+	if err == nil {
+		err = s.announce(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// A store that takes no writes must still be read. The trial is then repeated before the first save.
+	trying, cancel := context.WithTimeout(ctx, announceTime)
+	defer cancel()
+	err = s.tryOwnKeys(trying)
+	if errors.Is(err, ErrStrongKeys) {
+		return nil, err
+	}
+	return s, nil
+}
+
+// OpenReadOnly is Open for a caller that must write nothing to the store. So it leaves no trace by which a clone would be noticed.
+func OpenReadOnly(ctx context.Context, c *client.Client, where string) (*Store, error) {
 	a, err := presentAssignment(ctx, c)
 	if err == nil {
 		err = a.checkOpen()
@@ -81,19 +101,18 @@ func Open(ctx context.Context, c *client.Client, where string) (*Store, error) {
 		return nil, err
 	}
 	s, err := a.open(ctx, c, where)
-	if err == nil {
-		err = s.announce(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}
+	_, isBucket := s.backend.(*bucket)
+	s.hasUntriedKeys.Store(isBucket && !c.IsAdmin() && a.Policy != policyTrusted)
 	return s, nil
 }
 
 func (a assignment) open(ctx context.Context, c *client.Client, where string) (*Store, error) {
 	s, err := reach(ctx, c, a.ID, cmp.Or(where, a.Where))
 	if err == nil {
-		s.firstEdition = a.Edition
+		s.firstEdition, s.policy = a.Edition, a.Policy
 		err = s.checkMarker(ctx, cmp.Or(a.Edition, a.ID))
 	}
 	if err != nil {
@@ -154,6 +173,10 @@ type AssignOptions struct {
 	Requirement Requirement
 	// AcceptPlain lets a bucket take a folder's place although the folder's blobs are not encrypted.
 	AcceptPlain bool
+	// UserProfile names the AWS profile with a user's keys, which are then tried on a bucket. A deployment's needs that or TrustPolicy.
+	UserProfile string
+	// TrustPolicy accepts whatever a bucket allows users, who then do not try their own keys either.
+	TrustPolicy bool
 	// Census visits every file that the cells have at some moment after the call. Without it the tree is walked,
 	// and only a former store within reach shows the files that have no name or are being moved.
 	Census func(ctx context.Context, visit func(*meta.Attr)) error
@@ -197,9 +220,9 @@ func AssignWith(ctx context.Context, c *client.Client, where string, options Ass
 			return err
 		}
 	}
-	err = in.checkFirst(ctx)
+	err = in.checkPolicy(ctx, cells[0]) // it is quick, and the contents may take days
 	if err == nil {
-		err = in.checkPolicy(ctx)
+		err = in.checkFirst(ctx)
 	}
 	if err == nil {
 		err = next.prepare(ctx, next.cluster)
@@ -231,7 +254,7 @@ func (in *inspection) reachFormer(ctx context.Context, a assignment) *Store {
 	return former
 }
 
-// checkFirst does most of the reading before any save is disturbed, and before anything is made in the next store.
+// checkFirst does most of the reading before any save is disturbed, and before anything that lasts is made in the next store.
 func (in *inspection) checkFirst(ctx context.Context) error {
 	if in.Requirement == RequireNothing {
 		return in.findOriginals(ctx)
@@ -259,7 +282,7 @@ func (in *inspection) renew(ctx context.Context, present *Store, cells []*cell) 
 	if err != nil {
 		return errors.Join(err, in.undo(context.WithoutCancel(ctx), cells))
 	}
-	present.firstEdition = edition
+	present.firstEdition, present.policy = edition, in.next.policy
 	for _, k := range cells {
 		k.Edition = edition
 	}
@@ -386,22 +409,14 @@ func (s *Store) enrol(ctx context.Context, cells []*cell) error {
 
 // record gives a cell the store, if its assignment is as expected, and then has the store bear the marker of the cell's founding.
 func (s *Store) record(ctx context.Context, k *cell, expected func(*assignment) bool) error {
-	if k.hasTrash {
-		err := s.MarkTrash(ctx, k.index)
-		if err != nil {
-			return err
-		}
-	}
 	var founding string
 	err := update(ctx, s.client, k.index, func(a *assignment) error {
 		if !expected(a) {
 			return errOvertaken
 		}
 		founding = cmp.Or(a.Founding, rand.Text())
-		*a = assignment{Where: s.where, Cluster: s.cluster, ID: s.id, Edition: s.firstEdition, Marks: a.Marks, Founding: founding, Home: k.now, Salt: a.Salt}
-		if k.hasTrash {
-			a.drawSalt()
-		}
+		*a = assignment{Where: s.where, Cluster: s.cluster, ID: s.id, Edition: s.firstEdition, Policy: s.policy, Marks: a.Marks, Founding: founding, Home: k.now, Salt: a.Salt}
+		a.Salt = cmp.Or(a.Salt, rand.Text())
 		return nil
 	})
 	if err != nil {
@@ -420,8 +435,10 @@ func (s *Store) mark(ctx context.Context, name string) error {
 }
 
 func (s *Store) putEmpty(ctx context.Context, name string) error {
-	return s.put(ctx, name, io.NewSectionReader(strings.NewReader(""), 0, 0))
+	return s.put(ctx, name, noData())
 }
+
+func noData() *io.SectionReader { return io.NewSectionReader(strings.NewReader(""), 0, 0) }
 
 // Resume is for whoever has just started a cluster, as its administrator. If the cluster has moved, it closes the
 // store to every client and fails with ErrMoved. Otherwise it gives the store to the cells that do not know it yet.

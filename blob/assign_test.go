@@ -38,7 +38,7 @@ func TestOnlyTheClustersStoreOpens(t *testing.T) {
 		assignment := must(a.client.GetXattr(t.Context(), "/", meta.StoreXattr))
 		must(other.session.SetXattr(t.Context(), "/", meta.StoreXattr, assignment))
 		other.fails(other.open(""), blob.ErrNoStore, "a restored cluster")
-		must(0, blob.Assign(t.Context(), other.client, where, blob.RequireContents))
+		must(0, other.trust(where))
 		other.fails(other.open(""), nil, "a restored cluster that was given a store")
 		a.fails(a.open(""), nil, "the first cluster afterwards")
 	})

@@ -42,6 +42,9 @@ type assignment struct {
 	// Moved says that `up` has found itself elsewhere, which only an administrator can see.
 	Moved bool `json:"moved,omitempty"`
 
+	// Policy is that of a bucket (policy.go).
+	Policy policyCheck `json:"policy,omitempty"`
+
 	// Marks is the roll of backups' marks, in the first cell (roll.go).
 	Marks []string `json:"marks,omitempty"`
 

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -52,6 +51,8 @@ type Collection struct {
 	Uploads int `json:"uploads,omitempty"`
 	// UploadsRefused is the bucket's answer, if it did not let them be listed or aborted.
 	UploadsRefused string `json:"uploads_refused,omitempty"`
+	// Full says that the store had no room for the run's notes even after the removals, so the next run repeats its work.
+	Full bool `json:"full,omitempty"`
 	// More says that the run stopped at its bound, and another will find more.
 	More bool `json:"more,omitempty"`
 }
@@ -101,7 +102,7 @@ type collector struct {
 	// moving, unless nil, wants to know what a collection would keep of a store that is being replaced.
 	moving *inspection
 
-	// gauges are each cell's from when the run began, or nil for one without a trash.
+	// gauges are each cell's from when the run began.
 	gauges []*meta.Gauges
 	// candidates are the blobs to examine, unless the run sweeps. unread has each cell's first record for which they had no room.
 	candidates map[string]bool
@@ -122,6 +123,10 @@ type collector struct {
 	gone map[uint64]ending
 	// kept are the blobs that the next run must look at again.
 	kept []noted
+	// oldProbes are those that users have left (policy.go).
+	oldProbes []string
+	// missingLinks are those that the store lacks. Without them a later run only spares more.
+	missingLinks map[string]bool
 	// oldTraces say nothing that a later one does not.
 	oldTraces []string
 	// summaries take their place. The later one may be a user's, who could remove it.
@@ -156,7 +161,7 @@ func (s *Store) newCollector(c *client.Client, options CollectOptions) *collecto
 	return &collector{
 		Store: s, CollectOptions: options, admin: c, bulk: c.Bulk(),
 		garbage: map[string]bool{}, summaries: map[trace]bool{}, unread: map[int]meta.TrashKey{},
-		gone: map[uint64]ending{}, goneSince: map[string]uint64{},
+		gone: map[uint64]ending{}, goneSince: map[string]uint64{}, missingLinks: map[string]bool{},
 	}
 }
 
@@ -192,21 +197,35 @@ func (k *collector) judge(ctx context.Context) error {
 	return err
 }
 
+// run frees all the room that it can before it takes any, since the store may be full.
 func (k *collector) run(ctx context.Context) error {
 	err := k.judge(ctx)
 	if err != nil || k.DryRun {
 		return err
 	}
-	err = k.removeGarbage(ctx)
-	for cell, g := range k.gauges { // after the removals, since it takes room
-		if err == nil && g != nil {
-			err = k.MarkTrash(ctx, cell)
+	err = k.destroyAll(ctx, maps.Keys(k.garbage))
+	if err == nil {
+		err = k.destroyAll(ctx, slices.Values(k.oldProbes))
+	}
+	if err == nil {
+		err = k.removeOldTraces(ctx)
+	}
+	for name := range k.missingLinks {
+		if err == nil {
+			err = k.mark(ctx, name)
 		}
 	}
-	if err != nil || k.result.More {
+	if err != nil && !isFull(err) {
 		return err
 	}
+	if k.result.More {
+		return nil
+	}
 	err = k.leaveNotes(ctx)
+	if isFull(err) {
+		k.result.Full = true // the expired records stay, since they are now all that leads to what this run has kept
+		return nil
+	}
 	if err == nil {
 		err = k.dropExpired(ctx)
 	}
@@ -236,25 +255,16 @@ func (k *collector) names(ctx context.Context, list func(context.Context, string
 	}
 }
 
-// removeGarbage frees room before it takes any. A folder can do without summaries, since no user can remove a trace there.
-func (k *collector) removeGarbage(ctx context.Context) error {
-	err := k.destroyAll(ctx, maps.Keys(k.garbage))
+// removeOldTraces lets a full folder do without summaries, since no user can remove a trace there.
+func (k *collector) removeOldTraces(ctx context.Context) error {
+	_, isBucket := k.backend.(*bucket)
 	for t := range k.summaries {
-		if err == nil {
-			err = unlessFolderIsFull(k.putEmpty(ctx, t.newName(k.cluster)))
+		err := k.putEmpty(ctx, t.newName(k.cluster))
+		if err != nil && (isBucket || !isFull(err)) {
+			return err
 		}
 	}
-	if err != nil {
-		return err
-	}
 	return k.destroyAll(ctx, slices.Values(k.oldTraces))
-}
-
-func unlessFolderIsFull(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		return nil
-	}
-	return err
 }
 
 func (k *collector) destroyAll(ctx context.Context, names iter.Seq[string]) error {
@@ -350,7 +360,8 @@ func (k *collector) spareMarked(ctx context.Context) error {
 	for _, m := range marks {
 		named, err := k.namedBy(ctx, m, all)
 		unknown := errors.Is(err, ErrCorrupt)
-		if unknown {
+		m.Cold = m.Cold || errors.Is(err, ErrCold)
+		if unknown || m.Cold {
 			named = all
 		} else if err != nil {
 			return err
@@ -404,13 +415,11 @@ func (k *collector) surveyCell(ctx context.Context, index int) error {
 		return err
 	}
 	l, missing, err := k.traceLineage(ctx, k.admin, index)
-	for _, name := range missing {
-		if err == nil && !k.DryRun {
-			err = unlessFolderIsFull(k.mark(ctx, name)) // the next run makes it, and without it a run only spares more
-		}
-	}
 	if err != nil {
 		return err
+	}
+	for _, name := range missing {
+		k.missingLinks[name] = true
 	}
 	l.compare(k.seen[index])
 	k.lineages[index] = l
@@ -435,6 +444,9 @@ func (k *collector) findGarbage(ctx context.Context) error {
 		}
 		if t, isTrace := parseTrace(name); isTrace {
 			k.examineTrace(name, t)
+		}
+		if leftProbeForm.MatchString(name) && len(k.oldProbes) < maxNoted {
+			k.oldProbes = append(k.oldProbes, name)
 		}
 		if strings.Contains(name, stagedInfix) {
 			group.Go(func() error { return k.removeStaged(ctx, name) })

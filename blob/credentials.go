@@ -3,8 +3,6 @@ package blob
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"io/fs"
 	"net/http"
 	"os"
 	"strings"
@@ -12,17 +10,11 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// noDefaultProfile is the library's error for files that lack that profile. It has no type.
-const noDefaultProfile = `section "default" does not exist`
-
 // findCredentials takes keys from the environment, a profile or a role, in that order. A source that is
 // set up and broken is an error. Requests go unsigned only if none is set up.
 func findCredentials() (*credentials.Credentials, error) {
-	client := &http.Client{Timeout: stallTime / 6} // the library lets no context end a request for keys
-	asking := &credentials.CredContext{Client: client}
-
 	environment := credentials.NewEnvAWS()
-	keys, _ := environment.GetWithContext(asking) // it cannot fail
+	keys, _ := environment.GetWithContext(nil) // it cannot fail
 	if isWhole(keys) {
 		return environment, nil
 	}
@@ -31,41 +23,30 @@ func findCredentials() (*credentials.Credentials, error) {
 	}
 
 	name := os.Getenv("AWS_PROFILE")
-	profile := credentials.NewFileAWSCredentials("", name)
-	keys, err := profile.GetWithContext(asking)
-	if isWhole(keys) {
-		return profile, nil
-	}
-	absent := name == "" && err != nil && (errors.Is(err, fs.ErrNotExist) || err.Error() == noDefaultProfile || hasNoProfileFiles())
-	role := findRole(client)
+	found, err := profileCredentials(cmp.Or(name, "default"))
+	isAbsent := name == "" && errors.Is(err, errNoProfile)
+	role := findRole(keysClient())
 	switch {
-	case role != nil && (absent || err == nil):
+	case role != nil && (isAbsent || errors.Is(err, errNoKeys)):
 		return credentials.New(role), nil
-	case absent && os.Getenv("AWS_SHARED_CREDENTIALS_FILE") == "", absent && err.Error() == noDefaultProfile:
+	case isAbsent:
 		return credentials.NewStatic("", "", "", credentials.SignatureAnonymous), nil
 	}
-	return nil, fmt.Errorf("the AWS profile %q %s", cmp.Or(name, "default"), describeProfileError(err))
+	return found, err
 }
+
+// profileCredentials fails unless a profile gives keys now.
+func profileCredentials(name string) (*credentials.Credentials, error) {
+	found := credentials.New(&profile{name: name})
+	_, err := found.GetWithContext(&credentials.CredContext{Client: keysClient()})
+	return found, err
+}
+
+// keysClient has a limit of its own, since the library lets no context end a request for keys.
+func keysClient() *http.Client { return &http.Client{Timeout: stallTime / 6} }
 
 func isWhole(keys credentials.Value) bool {
 	return keys.AccessKeyID != "" && keys.SecretAccessKey != ""
-}
-
-// hasNoProfileFiles reports whether there is nowhere to look, as in a service without a home.
-func hasNoProfileFiles() bool {
-	return os.Getenv("HOME")+os.Getenv("AWS_CONFIG_FILE")+os.Getenv("AWS_SHARED_CREDENTIALS_FILE") == ""
-}
-
-// describeProfileError leaves out what follows a colon, where the parser quotes a line that may hold a key.
-func describeProfileError(err error) string {
-	if err == nil {
-		return "has no keys"
-	}
-	if failure, isFile := errors.AsType[*fs.PathError](err); isFile {
-		return "cannot be read: " + failure.Error()
-	}
-	reason, _, _ := strings.Cut(err.Error(), ":")
-	return "is broken: " + reason
 }
 
 // findRole returns the role of the pod, container or instance, if the environment names one.

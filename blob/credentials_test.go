@@ -8,6 +8,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 // forgetCredentials leaves no source of keys, so that no test asks any but its own.
@@ -49,6 +52,10 @@ func TestWhereKeysComeFrom(t *testing.T) {
 	}
 	const profiles, refused = "AWS_SHARED_CREDENTIALS_FILE=", "an error"
 	sound := profiles + file("[default]\naws_access_key_id=profile\naws_secret_access_key=SECRET\n")
+	helper := filepath.Join(t.TempDir(), "my keys")
+	writeHelper(t, helper, "")
+	config := func(text string) string { return "AWS_CONFIG_FILE=" + file(text) }
+	process := func(line string) string { return config("[default]\ncredential_process = " + line + "\n") }
 	instance := "AWS_EC2_METADATA_SERVICE_ENDPOINT=" + mock.URL
 	for name, c := range map[string]struct {
 		want      string
@@ -62,6 +69,18 @@ func TestWhereKeysComeFrom(t *testing.T) {
 		"an instance":        {"instance", []string{instance}},
 		"a container":        {"container", []string{"AWS_CONTAINER_CREDENTIALS_FULL_URI=" + mock.URL + "/container"}},
 		"a pod":              {"pod", []string{"AWS_WEB_IDENTITY_TOKEN_FILE=" + file("token"), "AWS_ENDPOINT_URL_STS=" + mock.URL}},
+		"only a region":      {"instance", []string{config("[default]\nregion = here\n"), instance}},
+		"a named profile":    {"named", []string{config("[profile mine]\naws_access_key_id = named ; old\naws_secret_access_key = \"SECRET\"\n"), sound, "AWS_PROFILE=mine"}},
+		"from Windows":       {"k", []string{profiles + file(utf16("[default]\r\naws_access_key_id=k\r\naws_secret_access_key=SECRET\r\n"))}},
+		"a quoted helper":    {"helper", []string{process(`"` + helper + `"`)}},
+		"quoted arguments":   {"a b", []string{process(`"` + helper + `" "a b"`)}},
+		"a missing helper":   {refused, []string{process(helper + "-missing --json"), instance}},
+		"a failing helper":   {refused, []string{process("false"), instance}},
+		"a silent helper":    {refused, []string{process("true"), instance}},
+		"an open quote":      {refused, []string{process(`"` + helper)}},
+		"no sign-on yet":     {refused, []string{config("[default]\nsso_start_url = " + mock.URL + "\nsso_account_id = 1\nsso_role_name = r\n"), instance}},
+		"a role to assume":   {refused, []string{config("[default]\nrole_arn = r\nsource_profile = other\n"), instance}},
+		"a mistyped config":  {refused, []string{config("") + "-missing", instance}},
 		"half of the keys":   {refused, []string{"AWS_SECRET_ACCESS_KEY=SECRET"}},
 		"a mistyped profile": {refused, []string{sound, "AWS_PROFILE=other", instance}},
 		"a mistyped file":    {refused, []string{sound + "-missing"}},
@@ -89,5 +108,46 @@ func TestWhereKeysComeFrom(t *testing.T) {
 				t.Errorf("got the key %q (%v)", keys.AccessKeyID, err)
 			}
 		})
+	}
+}
+
+func utf16(text string) string {
+	encoded, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	return encoded
+}
+
+// writeHelper makes a credential_process whose key is its first argument. It notes each run in a file beside it.
+func writeHelper(t *testing.T, path, moreFields string) {
+	script := `#!/bin/sh
+echo >>"$0.runs"
+printf '{"Version": 1, "AccessKeyId": "%s", "SecretAccessKey": "SECRET"` + moreFields + `}' "${1:-helper}"
+`
+	if err := os.WriteFile(path, []byte(script), 0o700); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAHelperRunsAgainOnlyWhenItsKeysExpire(t *testing.T) {
+	expiring := func(in time.Duration) string {
+		return `, "Expiration": "` + time.Now().Add(in).Format(time.RFC3339) + `"`
+	}
+	for fields, want := range map[string]int{"": 1, expiring(time.Hour): 1, expiring(-time.Hour): 3} {
+		forgetCredentials(t)
+		helper := filepath.Join(t.TempDir(), "keys")
+		writeHelper(t, helper, fields)
+		t.Setenv("AWS_CONFIG_FILE", helper+".config")
+		if err := os.WriteFile(helper+".config", []byte("[default]\ncredential_process = "+helper), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		source, err := findCredentials()
+		for range 2 {
+			if err == nil {
+				_, err = source.GetWithContext(nil)
+			}
+		}
+		runs, _ := os.ReadFile(helper + ".runs")
+		if err != nil || len(runs) != want {
+			t.Errorf("with %q it ran %d times (%v)", fields, len(runs), err)
+		}
 	}
 }

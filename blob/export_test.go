@@ -96,3 +96,6 @@ func (f fullFolder) put(ctx context.Context, locator string, data *io.SectionRea
 func (s *Store) RunOutOfInodes(ctx context.Context) {
 	s.backend = fullFolder{s.backend, s, s.CountNames(ctx, "")}
 }
+
+// ForgetCredentials lasts until the test ends.
+var ForgetCredentials = forgetCredentials

@@ -20,7 +20,6 @@ type cell struct {
 	// now is where it runs.
 	now       home
 	recovered bool
-	hasTrash  bool
 }
 
 const (
@@ -41,7 +40,7 @@ func surveyCell(ctx context.Context, c *client.Client, status *client.Status, in
 		shown := status.Cells[index]
 		now := homeOf(shown)
 		if len(now.Folders) > 0 {
-			return &cell{index: index, name: shown.Name, assignment: a, now: now, recovered: shown.LostBelow != 0, hasTrash: shown.Rules >= meta.Rules6}, nil
+			return &cell{index: index, name: shown.Name, assignment: a, now: now, recovered: shown.LostBelow != 0}, nil
 		}
 		if time.Since(began) > statusPatience {
 			return nil, fmt.Errorf("the status does not say where %s runs", shown.Name)
@@ -112,6 +111,9 @@ func (s *Store) checkCollectable(ctx context.Context, k *cell) error {
 	}
 	return k.checkOpen()
 }
+
+// trashMarker is no founding. Releases up to 0.6.0 left one in the store for each cell.
+const trashMarker = "has-a-trash-so-use-a-newer-ledgerline"
 
 // checkFounding refuses a store that another founding of a cell has used.
 func (s *Store) checkFounding(ctx context.Context, k *cell) error {

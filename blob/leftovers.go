@@ -121,6 +121,6 @@ func (k *collector) isStreamOver(ctx context.Context, o origin, began string) (b
 	}
 	latest, isBlob := blobOf(&reply.Attr)
 	since, err := strconv.ParseUint(began, 10, 63)
-	isOld := err == nil && since+uint64(stagedFor.Milliseconds()) <= leaseTimeIn(k.gauges[meta.CellOf(o.inode)])
+	isOld := err == nil && since+uint64(stagedFor.Milliseconds()) <= k.gauges[meta.CellOf(o.inode)].LeaseTime
 	return isOld && isBlob && latest.version >= o.version, nil
 }

@@ -52,7 +52,7 @@ func askLineage(ctx context.Context, c *client.Client, cell int, past bool, want
 	}
 }
 
-// askPresent returns a cell's present era, and how far that has come. Gateways of older releases tell only the first.
+// askPresent returns a cell's present era, and how far that has come.
 func askPresent(ctx context.Context, c *client.Client, cell int) (trace, error) {
 	l, err := askLineage(ctx, c, cell, false, func(l client.Lineage) bool { return len(l.Reigns) > 0 })
 	if err != nil {

@@ -35,6 +35,10 @@ func isLarge(name string) bool { return strings.HasSuffix(name, largeSuffix) }
 
 // newOrigin is for a blob that may replace a file's present version.
 func (s *Store) newOrigin(ctx context.Context, file *meta.Attr, withPieces bool, writes []byte) (origin, error) {
+	err := s.tryOwnKeys(ctx)
+	if err != nil {
+		return origin{}, err
+	}
 	r, err := s.presentEra(ctx, meta.CellOf(file.Inode))
 	if err != nil {
 		return origin{}, err

@@ -32,7 +32,6 @@ import (
 // Releasing a finished mark leaves the empty released-ID, since another history may have it on its roll.
 //
 // The mark exists as long as the first cell's part does, and spares every blob unless its .blobs and .done are whole.
-// Release 95de1ea knows no marks. It takes CELL-backup-ID for another founding of the cell, and so refuses to collect.
 var markPartForm = regexp.MustCompile(`/(\d+-)?backup-(\d{8}T\d{6}Z-[A-Z2-7]{8})(?:\.blobs|\.sums|\.done)?$`)
 
 // maxMarkBytes bounds what is read of a mark's JSON.
@@ -56,6 +55,8 @@ type Mark struct {
 	Blobs int64 `json:"blobs"`
 	// Missing says that the store lacks the mark, though nobody has released it.
 	Missing bool `json:"missing,omitempty"`
+	// Cold says that a part of the mark is in a cold storage class. It spares every blob until that is restored.
+	Cold bool `json:"cold,omitempty"`
 
 	// edition is that of the store when the mark was begun.
 	edition string
@@ -333,6 +334,9 @@ func (s *Store) markRecords(ctx context.Context) (records []markRecord, err erro
 		if err == nil && !r.IsFinished() {
 			r, err = s.readMarkRecord(ctx, s.markStart(0, id))
 			r.Missing = slices.Contains(a.Marks, id) // only a finished one is on the roll
+		}
+		if errors.Is(err, ErrCold) {
+			r, err = markRecord{Mark: Mark{Cold: true}}, nil
 		}
 		if err != nil {
 			return nil, err

@@ -44,6 +44,11 @@ func (in *inspection) checkMarks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for _, m := range slices.Concat(marks, wanted) {
+		if m.Cold {
+			return fmt.Errorf("the mark %s of a backup cannot be checked: %w", m.ID, ErrCold)
+		}
+	}
 	for _, m := range wanted {
 		if !slices.ContainsFunc(marks, func(copied markRecord) bool {
 			return !copied.Missing && (copied.Mark == m.Mark || m.Missing && copied.ID == m.ID)

@@ -41,7 +41,7 @@ func (k *collector) spareUnrecorded(ctx context.Context) error {
 		o, _ := parseName(name)
 		e, isGone := k.gone[o.inode]
 		now := gauges[meta.CellOf(o.inode)]
-		if !isGone || e.isRecorded || now == nil {
+		if !isGone || e.isRecorded {
 			continue
 		}
 		since, isNoted := k.goneSince[name]

@@ -30,7 +30,7 @@ const (
 // if the bytes came and were wrong, or if it happens again while the store answers for another object throughout.
 func (s *Store) readOrBlame(ctx context.Context, inode uint64, read func() error) error {
 	err := read()
-	for tries, witnessed := 0, false; err != nil && ctx.Err() == nil && !errors.Is(err, ErrNoAnswer); tries++ {
+	for tries, witnessed := 0, false; err != nil && ctx.Err() == nil && !errors.Is(err, ErrNoAnswer) && !errors.Is(err, ErrCold); tries++ {
 		_, away := s.checkEdition(ctx, inode)
 		switch {
 		case errors.Is(away, ErrNoAnswer):

@@ -205,14 +205,6 @@ func TestOnlyAnAdministratorGivesARootAndOnlyToALargeFile(t *testing.T) {
 	a.holds(must(user.session.SetContent(ctx, "d/restored", must(user.Duplicate(ctx, restored, hers)))), text)
 }
 
-func TestUnderRules5TheLastReleaseCanReadALargeFile(t *testing.T) {
-	a := &archive{T: t, cell: gatewaytest.StartUnder(t, 1, meta.Rules5)}
-	must(0, blob.Assign(t.Context(), a.dial(gatewaytest.Admin), t.TempDir(), blob.RequireContents))
-	if file := a.as(gatewaytest.Admin).write("f", largeText(1)); strings.ContainsAny(file.Locator, ".+") {
-		t.Errorf("an older mount refuses the locator %s", file.Locator)
-	}
-}
-
 func TestPieceHashesLiveAndDieWithTheirBlob(t *testing.T) {
 	eachBackend(t, func(t *testing.T, where string) {
 		a, ctx, text := newLargeArchive(t, where), t.Context(), largeText(1)

@@ -30,7 +30,7 @@ func TestAFoldersPlainBlobsAreRefusedInABucket(t *testing.T) {
 	a.write("deed", "a secret deed")
 	bucket.fillFrom(folder)
 	for _, requirement := range []blob.Requirement{blob.RequireContents, blob.RequireNothing} {
-		err := blob.Assign(t.Context(), a.client, bucket.where, requirement)
+		err := blob.AssignWith(t.Context(), a.client, bucket.where, blob.AssignOptions{Requirement: requirement, TrustPolicy: true})
 		if where := must(blob.Where(t.Context(), a.client)); !errors.Is(err, blob.ErrPlain) || where != folder {
 			t.Errorf("got %v, and the store is %s", err, where)
 		}
@@ -42,7 +42,7 @@ func TestADuplicateOfAPlainBlobIsEncryptedInABucket(t *testing.T) {
 	a := newArchive(t, folder)
 	former := a.write("former", "a secret deed")
 	bucket.fillFrom(folder)
-	must(0, blob.AssignWith(t.Context(), a.client, bucket.where, blob.AssignOptions{AcceptPlain: true}))
+	must(0, blob.AssignWith(t.Context(), a.client, bucket.where, blob.AssignOptions{AcceptPlain: true, TrustPolicy: true}))
 	a.Store = must(blob.Open(t.Context(), a.client, ""))
 
 	file := must(a.session.Create(t.Context(), "back", 0o600, client.Content{}))

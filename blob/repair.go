@@ -15,7 +15,7 @@ import (
 )
 
 // Check reads a file's contents back, and tells a Meter of each piece. It fails with ErrCorrupt, fs.ErrNotExist, ErrHashes,
-// ErrForeign, ErrNoAnswer or ErrAway, or with whatever keeps this one blob from being read. A folder's blob is read from the disk, and not from the kernel's cache.
+// ErrForeign, ErrCold, ErrNoAnswer or ErrAway, or with whatever keeps this one blob from being read. A folder's blob is read from the disk, and not from the kernel's cache.
 func (s *Store) Check(ctx context.Context, file *meta.Attr, meter Meter) error {
 	if file.Digest == (meta.Digest{}) {
 		return nil
@@ -47,7 +47,7 @@ func (s *Store) checkHashes(ctx context.Context, o origin, file *meta.Attr) erro
 		_, err := s.getHashes(ctx, o, file)
 		return err
 	})
-	if err != nil && !IsSilence(err) {
+	if err != nil && !IsSilence(err) && !errors.Is(err, ErrCold) {
 		return fmt.Errorf("%w: %v", ErrHashes, err)
 	}
 	return err

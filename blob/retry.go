@@ -37,6 +37,10 @@ func (w *watchdog) persist(ctx context.Context, try func(context.Context) error)
 func (w *watchdog) repeat(ctx context.Context, watched func() error) error {
 	for {
 		err := watched()
+		condition := conditionOf(err)
+		if condition != nil {
+			return condition
+		}
 		tries, left := w.spent()
 		pause := min(w.limit/1000<<tries, w.limit/30)
 		pause -= rand.N(pause / 4)

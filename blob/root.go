@@ -1,47 +1,22 @@
 package blob
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 
-	"ledgerline/client"
 	"ledgerline/meta"
 )
 
 // A root is an administrator's word that some piece hashes and a digest belong to the same bytes. Gateways take one from
-// nobody else, but those of release 95de1ea took any locator. So a root also covers its cell's salt, which is
-// drawn only under rules 6, when no such gateway is left. The salt is no secret. It only could not be known in time.
+// nobody else, but those of release 0.4.0 took any locator, and a backup may hold such a one. So a root also covers
+// its cell's salt, which was drawn when no such gateway was left. The salt is no secret. It only could not be known in time.
 
 // ErrNoAnswer says that a file's cell did not give its salt, its store or its era. That says nothing of the blob.
 var ErrNoAnswer = errors.New("the file's cell did not answer")
-
-// DrawSalt is called once a cell follows rules 6. Large files are saved with piece hashes from then on.
-// A cell without a store gets its salt with that.
-func DrawSalt(ctx context.Context, c *client.Client, cell int) error {
-	_, err := c.Gauges(ctx, cell)
-	if err != nil {
-		return err
-	}
-	err = update(ctx, c, cell, func(a *assignment) error {
-		if a.ID == "" {
-			return ErrNoStore
-		}
-		a.drawSalt()
-		return nil
-	})
-	if errors.Is(err, ErrNoStore) {
-		return nil
-	}
-	return err
-}
-
-func (a *assignment) drawSalt() { a.Salt = cmp.Or(a.Salt, rand.Text()) }
 
 // saltFor returns that of a file's cell, or nothing.
 func (s *Store) saltFor(ctx context.Context, inode uint64) (string, error) {
@@ -52,7 +27,7 @@ func (s *Store) saltFor(ctx context.Context, inode uint64) (string, error) {
 	return a.Salt, nil
 }
 
-// takesRoots reports whether this client may give a file a locator with a root, which release 95de1ea could not read.
+// takesRoots reports whether this client may give a file a locator with a root.
 func (s *Store) takesRoots(ctx context.Context, inode uint64) (bool, error) {
 	if !s.client.IsAdmin() {
 		return false, nil

@@ -15,18 +15,16 @@ import (
 	"ledgerline/meta"
 )
 
-// plantRoot gives a file a digest and a root from all that a user can know, as a gateway of release 95de1ea let her.
-func (a *archive) plantRoot(path, text string, claimed meta.Digest) *meta.Attr {
+// plantRoot gives a file a digest and a root as a gateway of release 0.4.0 let a user.
+func (a *archive) plantRoot(path, text, salt string, claimed meta.Digest) *meta.Attr {
 	ctx, file := a.Context(), a.write(path, text)
-	var known struct{ Salt string }
-	must(0, json.Unmarshal([]byte(must(a.client.GetXattr(ctx, "/", meta.StoreXattr))), &known))
 	var hashes []byte
 	for piece := range slices.Chunk([]byte(text), mebibyte) {
 		sum := sha256.Sum256(piece)
 		hashes = append(hashes, sum[:]...)
 	}
 	a.Overwrite(ctx, blobName(file)+".hashes", hashes)
-	root := sha256.Sum256(slices.Concat([]byte(known.Salt), binary.BigEndian.AppendUint64(nil, file.Size), claimed[:], hashes))
+	root := sha256.Sum256(slices.Concat([]byte(salt), binary.BigEndian.AppendUint64(nil, file.Size), claimed[:], hashes))
 	must(a.session.Do(ctx, &meta.Request{Op: meta.OpSetAttr, Path: path, Set: meta.SetMode, Mode: 0o666}))
 	a.cell.Plant(meta.Call{Caller: gatewaytest.User, Request: meta.Request{
 		Op: meta.OpSetAttr, Path: path, Set: meta.SetContent, Size: file.Size, Digest: claimed, Value: fmt.Sprintf("%s+%x", blobName(file), root),
@@ -35,28 +33,22 @@ func (a *archive) plantRoot(path, text string, claimed meta.Digest) *meta.Attr {
 }
 
 func TestARootThatAnOlderGatewayLetThroughIsNotBelieved(t *testing.T) {
-	a, ctx, text := &archive{T: t, cell: gatewaytest.StartUnder(t, 1, meta.Rules5)}, t.Context(), largeText(1)
-	must(0, blob.Assign(ctx, a.dial(gatewaytest.Admin), t.TempDir(), blob.RequireContents))
-	a = a.as(gatewaytest.Admin)
-	a.fails(blob.DrawSalt(ctx, a.client, 0), client.ErrNoTrash, "drawing a salt under rules 5")
-	planted := a.plantRoot("f", text, sha256.Sum256([]byte(largeText(2))))
+	a, ctx, text := newArchive(t, t.TempDir()), t.Context(), largeText(1)
+	planted := a.plantRoot("f", text, "", sha256.Sum256([]byte(largeText(2))))
 	isRefused := func(path, when string) {
 		_, err := fs.ReadFile(a.client.FS(ctx, a.Store), path)
 		a.fails(err, blob.ErrCorrupt, when)
 	}
-	isRefused("f", "before the switch")
-	a.cell.Follow(meta.Rules6)
-	isRefused("f", "during the migration")
-	must(0, blob.DrawSalt(ctx, a.client, 0))
-	isRefused("f", "after the migration")
+	isRefused("f", "a root without the salt")
 
 	restored := must(a.session.Create(ctx, "restored", 0o644, client.Content{}))
 	a.point(restored.Inode, must(a.Duplicate(ctx, restored, planted)))
 	isRefused("restored", "in an administrator's copy")
 
 	// It is only the salt that she lacked.
-	later := a.plantRoot("later", text, sha256.Sum256([]byte(text)))
-	must(0, blob.DrawSalt(ctx, a.client, 0))
+	var known struct{ Salt string }
+	must(0, json.Unmarshal([]byte(must(a.client.GetXattr(ctx, "/", meta.StoreXattr))), &known))
+	later := a.plantRoot("later", text, known.Salt, sha256.Sum256([]byte(text)))
 	a.readsByRanges(later, text)
 }
 

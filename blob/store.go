@@ -86,6 +86,10 @@ type Store struct {
 	// firstEdition is the one that was opened, and editions has each cell's latest that was found since (edition.go).
 	firstEdition string
 	editions     sync.Map
+	// policy is what the assignment says of a bucket, and hasUntriedKeys that a user has yet to try her own on it (policy.go).
+	policy         policyCheck
+	hasUntriedKeys atomic.Bool
+	tried          question[struct{}]
 
 	// questions has a *cellQuestions for each cell.
 	questions sync.Map

@@ -34,7 +34,7 @@ func newArchive(t *testing.T, where string) *archive {
 	a := &archive{T: t, cell: gatewaytest.Start(t, 1)}
 	a.client = a.dial(gatewaytest.Admin)
 	a.session = must(a.client.OpenSession(t.Context(), time.Minute))
-	must(0, blob.Assign(t.Context(), a.client, where, blob.RequireContents))
+	must(0, a.trust(where))
 	a.Store = must(blob.Open(t.Context(), a.client, ""))
 	return a
 }

@@ -17,7 +17,7 @@ const (
 )
 
 var (
-	// ErrNoStreams says that the client is no administrator, or that the cell follows rules 5.
+	// ErrNoStreams says that the client is no administrator, or that the file's cell has not been given the store.
 	ErrNoStreams = errors.New("this client cannot stream contents")
 	// ErrTooManyStreams says that a stream can begin only once another has been closed.
 	ErrTooManyStreams = errors.New("too many contents are being streamed")
@@ -96,7 +96,7 @@ func (s *Store) Stream(ctx context.Context, file *meta.Attr) (_ *Stream, err err
 	if err != nil {
 		return nil, err
 	}
-	o.name = stagedName(o.name, leaseTimeIn(usage.Gauges))
+	o.name = stagedName(o.name, usage.Gauges.LeaseTime)
 	staging, err := s.stage(ctx, o.name)
 	if err != nil {
 		return nil, fmt.Errorf("storing %s: %w", o.name, err)

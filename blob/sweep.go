@@ -59,8 +59,27 @@ func (s *Store) NoteDropped(ctx context.Context, locators []string) error {
 			dead = append(dead, noted{o.name, longAgo})
 		}
 	}
-	return s.noteDead(ctx, dead)
+	err := s.noteDead(ctx, dead)
+	if err != nil && s.forgetSweeps(ctx) == nil {
+		return nil
+	}
+	return err
 }
+
+// forgetSweeps has the next collection examine every blob. It takes no room, so a full store allows it.
+func (s *Store) forgetSweeps(ctx context.Context) error {
+	for name, err := range s.list(ctx, cellsDir(s.cluster)) {
+		if err == nil && isSweepNote(name) {
+			err = s.discard(ctx, name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isSweepNote(name string) bool { return strings.Contains(name, "/swept-") }
 
 func (s *Store) noteDead(ctx context.Context, dead []noted) error {
 	if len(dead) == 0 {
@@ -115,13 +134,17 @@ func (k *collector) plan(ctx context.Context) error {
 // stillHolds reports whether a sweep is recent, and every record that has left the trash since was seen by a collection.
 func stillHolds(lapsed, began string, now *meta.Gauges) bool {
 	at, err := strconv.ParseUint(began, 10, 64)
-	return err == nil && now != nil && lapsed == fmt.Sprint(now.Lapsed) && now.LeaseTime-at < uint64(sweepEvery.Milliseconds())
+	return err == nil && lapsed == fmt.Sprint(now.Lapsed) && now.LeaseTime-at < uint64(sweepEvery.Milliseconds())
 }
 
 func (k *collector) readDead(ctx context.Context, list string) error {
 	stored, err := k.get(ctx, list)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // another run has dealt with it
+	}
+	if errors.Is(err, ErrCold) {
+		k.Sweep = true // that finds all that the list names
+		return nil
 	}
 	if err != nil {
 		return err
@@ -173,13 +196,13 @@ func (k *collector) keep(name string, since uint64) {
 
 // leaveNotes follows a run that has examined all that it set out to.
 func (k *collector) leaveNotes(ctx context.Context) error {
-	mustSweep := len(k.kept) > maxNoted || slices.Contains(k.gauges, nil) || !k.result.FromTrash && k.result.Examined < smallStore
+	mustSweep := len(k.kept) > maxNoted || !k.result.FromTrash && k.result.Examined < smallStore
 	if mustSweep {
 		return k.leaveOnlyTimes(ctx)
 	}
 	err := k.noteDead(ctx, k.kept)
 	if k.result.FromTrash {
-		k.oldNotes = slices.DeleteFunc(k.oldNotes, func(name string) bool { return strings.Contains(name, "/swept-") })
+		k.oldNotes = slices.DeleteFunc(k.oldNotes, isSweepNote)
 	} else {
 		for cell, g := range k.gauges {
 			if err == nil {
@@ -195,7 +218,7 @@ func (k *collector) leaveNotes(ctx context.Context) error {
 
 // leaveOnlyTimes is for a run whose next will sweep. That finds every blob, but not how long it has waited, which matters once records have lapsed.
 func (k *collector) leaveOnlyTimes(ctx context.Context) error {
-	if !slices.ContainsFunc(k.gauges, func(g *meta.Gauges) bool { return g != nil && g.Lapsed != 0 }) {
+	if !slices.ContainsFunc(k.gauges, func(g *meta.Gauges) bool { return g.Lapsed != 0 }) {
 		return k.removeNotes(ctx)
 	}
 	timed := slices.DeleteFunc(k.kept, func(blob noted) bool { return blob.since == unknownTime })

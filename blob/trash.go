@@ -13,32 +13,19 @@ import (
 	"ledgerline/meta"
 )
 
-// trashMarker is borne by the store for each cell that has a trash. Release 95de1ea takes it for another
-// founding of the cell, and so refuses to collect or to set the store, which would destroy the trash. Its error shows the name.
-const trashMarker = "has-a-trash-so-use-a-newer-ledgerline"
-
-// MarkTrash is called before a cell is switched to rules 6, and again by whatever may find that an older program switched it.
-func (s *Store) MarkTrash(ctx context.Context, cell int) error {
-	err := s.mark(ctx, s.foundingMarker(cell, trashMarker))
-	if errors.Is(err, fs.ErrExist) {
-		return nil // another command has just done so
-	}
-	return err
-}
-
 // blobOf returns the blob that an inode points at, if that was made for it.
 func blobOf(file *meta.Attr) (origin, bool) {
 	o, isBlob := parseLocator(file.Locator)
 	return o, isBlob && o.inode == file.Inode
 }
 
-// trashGauges returns those of each cell, with nil for one that has no trash.
+// trashGauges returns those of each cell.
 func trashGauges(ctx context.Context, c *client.Client) ([]*meta.Gauges, error) {
 	all := make([]*meta.Gauges, len(c.Cells()))
 	for cell := range all {
 		var err error
 		all[cell], err = c.Gauges(ctx, cell)
-		if err != nil && !errors.Is(err, client.ErrNoTrash) {
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -46,30 +33,14 @@ func trashGauges(ctx context.Context, c *client.Client) ([]*meta.Gauges, error) 
 }
 
 // eachTrashed visits a cell's trash records whose deadlines are after a lease time.
-// It reads the cell's trash even if there was none when that time was taken, since the cell may have been switched since.
 func eachTrashed(ctx context.Context, c *client.Client, cell int, after uint64, visit func(*meta.Trashed)) error {
 	for t, err := range c.Bulk().Trash(ctx, client.TrashQuery{Cell: cell}, after+1) {
-		if errors.Is(err, meta.Invalid) {
-			_, err = c.Gauges(ctx, cell)
-			if errors.Is(err, client.ErrNoTrash) {
-				return nil
-			}
-			return cmp.Or(err, errors.New("a cell's rules were switched meanwhile"))
-		}
 		if err != nil {
 			return err
 		}
 		visit(t)
 	}
 	return nil
-}
-
-// leaseTimeIn takes the gauges of a cell without a trash too.
-func leaseTimeIn(g *meta.Gauges) uint64 {
-	if g == nil {
-		return 0
-	}
-	return g.LeaseTime
 }
 
 // checkTrash reads the blobs that can still be brought back.
@@ -101,7 +72,7 @@ func (in *inspection) checkTrash(ctx context.Context) error {
 			}
 			_, isBlob := blobOf(&t.Attr)
 			switch {
-			case !isBlob || t.Deadline <= leaseTimeIn(gauges[cell]):
+			case !isBlob || t.Deadline <= gauges[cell].LeaseTime:
 			case endsOrphan(t):
 				ends = append(ends, t)
 			default:
@@ -127,7 +98,7 @@ func (k *collector) spareTrashed(ctx context.Context) error {
 			k.Progress()
 			k.learnEnding(t)
 			o, isBlob := blobOf(&t.Attr)
-			if isBlob && k.garbage[o.name] && t.Deadline > leaseTimeIn(k.gauges[cell]) {
+			if isBlob && k.garbage[o.name] && t.Deadline > k.gauges[cell].LeaseTime {
 				delete(k.garbage, o.name)
 				k.result.Trashed++
 			}
@@ -142,9 +113,6 @@ func (k *collector) spareTrashed(ctx context.Context) error {
 // eachExpired visits the records that had expired when the run began, until a visit returns false. No write adds to those.
 func (k *collector) eachExpired(ctx context.Context, visit func(cell int, t *meta.Trashed) bool) error {
 	for cell, g := range k.gauges {
-		if g == nil {
-			continue
-		}
 		for t, err := range k.bulk.Trash(ctx, client.TrashQuery{Cell: cell}, 0) {
 			if err != nil {
 				return err

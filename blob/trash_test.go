@@ -157,12 +157,13 @@ func TestASweepSparesAnOrphanThatThePurgeHasYetToRecord(t *testing.T) {
 	a.holds(last, "last")
 }
 
-func TestACollectionMarksAStoreThatAnOlderSwitchLeftUnmarked(t *testing.T) {
+func TestTheTrashMarkerOfAnEarlierReleaseIsNoOtherFounding(t *testing.T) {
 	where := t.TempDir()
 	a := newArchive(t, where)
-	marker := must(filepath.Glob(where + "/*/cells/0-has-a-trash-*"))[0]
-	must(0, os.Remove(marker))
-	a.collects(0, "an empty store")
-	_, err := os.Stat(marker)
-	a.fails(err, nil, "looking for the marker")
+	a.write("f", "dead")
+	a.write("f", "text")
+	cells := must(filepath.Glob(where + "/*/cells"))[0]
+	must(0, os.WriteFile(cells+"/0-has-a-trash-so-use-a-newer-ledgerline", nil, 0o400))
+	a.collects(1, "beside the marker")
+	a.fails(a.assign(where), nil, "setting the store again")
 }

@@ -21,7 +21,7 @@ const (
 	// writesSuffix follows the blob's name.
 	writesSuffix = ".writes"
 	// writesSign begins the random part of the name of a blob that has such a list, so that no other costs a request
-	// for one. Release 0.5.0 would not read a name with another suffix.
+	// for one.
 	writesSign = "W777"
 	// randomLetters is the length of that part.
 	randomLetters = 16

@@ -289,7 +289,7 @@ func (v *verifier) read(ctx context.Context, k *check) {
 	case errors.Is(err, meta.NotFound):
 		k.gone = true
 		return
-	case errors.Is(err, blob.ErrForeign) || errors.As(err, new(meta.Code)):
+	case errors.Is(err, blob.ErrForeign) || errors.Is(err, blob.ErrCold) || errors.As(err, new(meta.Code)):
 		k.finding = Finding{Condition: Unchecked, Detail: err.Error()}
 		return
 	case errors.Is(err, blob.ErrHashes):

@@ -63,6 +63,10 @@ func advise(err error) error {
 		return fmt.Errorf("%w; give this one a store of its own, such as its copy of the contents, with `ledgerline store set`", err)
 	case errors.Is(err, blob.ErrPlain):
 		return fmt.Errorf("%w; remove the copy, or accept that with --unencrypted", err)
+	case errors.Is(err, blob.ErrUntriedPolicy):
+		return fmt.Errorf("%w; name a user's AWS profile with --user-profile, or accept that with --trust-policy", err)
+	case errors.Is(err, blob.ErrStrongKeys):
+		return fmt.Errorf("%w; an administrator gives users the policy in docs/operating/STORE.md, or accepts that with `ledgerline store set --trust-policy`", err)
 	case errors.Is(err, blob.ErrShared):
 		return fmt.Errorf("%w; close it with `chmod go-w`, or use another folder", err)
 	case errors.Is(err, blob.ErrNotOwner):

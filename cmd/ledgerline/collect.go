@@ -82,6 +82,9 @@ releases stored, since nothing shows in which history that was.`,
 		if result.UploadsRefused != "" {
 			text += "; unfinished uploads may be left: " + printable(result.UploadsRefused)
 		}
+		if result.Full {
+			text += "; the store is still full, so the next run examines these again"
+		}
 		if result.More {
 			text += "; run it again for the rest"
 		}

@@ -22,7 +22,8 @@ by two variants. If there are several cells, their writes wait briefly at that m
 FILE appears, or is replaced, only once it is complete.
 
 The contents of files are not in it: copy the blob store too. A mark in the store
-keeps them from collection until "ledgerline store release". See docs/operating/BACKUP.md.`,
+keeps them from collection until "ledgerline store release". FILE is not encrypted and holds
+the keys of a bucket's blobs, so only its owner may read it. See docs/operating/BACKUP.md.`,
 		SuggestFor: []string{"backup"},
 		Args:       cobra.ExactArgs(1),
 	}
@@ -65,5 +66,6 @@ func export(in *invocation, job backup.Job, cells []backup.Live, path string, ma
 	for _, part := range parts {
 		text += fmt.Sprintf("%s: %d inodes in %d records, as of checkpoint %d\n", part.Name, part.Inodes, part.Records, part.Checkpoint)
 	}
+	text += "the file has no contents, so copy the store too; it has every name and the keys to the contents, so keep it private\n"
 	return in.out.record(map[string]any{"file": path, "sha256": digest, "cells": parts, "mark": mark.ID}, text+mark.line()+"sha256 "+digest)
 }

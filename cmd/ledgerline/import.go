@@ -117,6 +117,9 @@ func (o *importOptions) makeCluster(cmd *cobra.Command, out *printer, path strin
 				"  ledgerline import " + filepath.Base(path) + " --machine DIR --data DIR"
 			fill = func(draft string) error { return fillDeployment(deployed, digest, reports, draft) }
 		}
+		if o.digest == "" {
+			next = "first compare its SHA-256, " + digest + ", with what export printed, and then " + next
+		}
 		err = build(dir, fill)
 		if err != nil {
 			return err

@@ -33,6 +33,9 @@ func listMarksCommand() *cobra.Command {
 			if m.Missing {
 				state = "missing from the store"
 			}
+			if m.Cold {
+				state = "in a cold storage class"
+			}
 			if m.IsFinished() {
 				state = fmt.Sprintf("%d blobs, sha256 %s", m.Blobs, printable(m.SHA256))
 			}
@@ -74,6 +77,8 @@ func describeSparing(s blob.Sparing) string {
 	switch {
 	case s.Missing:
 		return fmt.Sprintf("mark %s spares %d, which is all, since it is missing from the store; copy it there, or release it", s.ID, s.Spared)
+	case s.Cold:
+		return fmt.Sprintf("mark %s spares %d, which is all, since it is in a cold storage class; restore its objects, or release it", s.ID, s.Spared)
 	case s.Damaged:
 		return text + ", which is all, since it is damaged; export again, and then release it"
 	case !s.IsFinished():

@@ -76,9 +76,6 @@ func (m *migration) run(status client.CellStatus) (err error) {
 	default:
 		err = m.refuseDefaults()
 	}
-	if err == nil {
-		err = m.markStore() // also if an older program has switched the cell
-	}
 	if err == nil && (status.Rules <= meta.Rules6 || !status.Migrating) { // an older program may have gone further without the migration
 		err = m.admin.SwitchRules(m.ctx, meta.Rules6)
 	}
@@ -87,27 +84,12 @@ func (m *migration) run(status client.CellStatus) (err error) {
 	}
 	err = m.mend()
 	if err == nil {
-		err = blob.DrawSalt(m.ctx, m.Client, m.index)
-	}
-	if err == nil {
 		err = m.admin.EndMigration(m.ctx, meta.Rules6)
 	}
 	if err != nil {
 		return advised{fmt.Errorf("the cell follows rules 6, but its migration has not ended: %w; run `ledgerline switch-rules 6` again", err)}
 	}
 	return nil
-}
-
-// markStore keeps the collect of release 0.4.0 from the trash. A store that is set later is marked then.
-func (m *migration) markStore() error {
-	store, err := m.openStore(m.ctx, m.Client)
-	if err == nil {
-		err = store.MarkTrash(m.ctx, m.index)
-	}
-	if err == nil || errors.Is(err, blob.ErrNoStore) {
-		return nil
-	}
-	return fmt.Errorf("nothing was done, since the store must first be marked against an older collect: %w", err)
 }
 
 func nodesWithout(rules meta.Rules, cell client.CellStatus) string {

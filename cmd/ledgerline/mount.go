@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"ledgerline/blob"
-	"ledgerline/client"
 	"ledgerline/internal/front/mount"
 )
 
@@ -50,9 +49,9 @@ To mount in the background, or from /etc/fstab, install this program under the n
 
 // mounter is what `ledgerline mount` and mount.ledgerline share.
 type mounter struct {
-	flags     *pflag.FlagSet
-	openStore func(context.Context, *client.Client) (*blob.Store, error)
-	cache     *time.Duration
+	flags   *pflag.FlagSet
+	storeAt func() string
+	cache   *time.Duration
 	// options has the value of each -o.
 	options []string
 	// sloppy says to pass over the options that are unknown.
@@ -63,7 +62,7 @@ type mounter struct {
 }
 
 func newMounter(cmd *cobra.Command) *mounter {
-	m := &mounter{flags: cmd.Flags(), openStore: storeFlag(cmd)}
+	m := &mounter{flags: cmd.Flags(), storeAt: storeAddressFlag(cmd)}
 	// On a tree of 167 files, --cache 1s cut `cp -a` from 16.4 to 5.5 s, and `find -ls` from 3.1 to 0.09 s. It is off because a read may
 	// then miss another client's confirmed write. Turn it on where no other client changes the tree, or where that delay does no harm,
 	// and never for SQLite (journal/mount.md).
@@ -80,7 +79,11 @@ func (m *mounter) serve(ctx context.Context, dir string, log io.Writer, ready fu
 		return advise(err)
 	}
 	defer c.Close()
-	store, err := m.openStore(ctx, c)
+	openStore := blob.Open
+	if m.readOnly {
+		openStore = blob.OpenReadOnly
+	}
+	store, err := openStore(ctx, c, m.storeAt())
 	if err != nil {
 		return advise(err)
 	}

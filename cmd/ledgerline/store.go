@@ -54,7 +54,10 @@ func setStoreCommand() *cobra.Command {
 		Long: `Name the store that every mount of the cluster must use, as an administrator.
 
 The folder or bucket must exist, and hold all the contents that "ledgerline collect" would
-keep: nothing is copied, and all of it is read. To move a store, end the mounts, copy it, and run this.`,
+keep: nothing is copied, and all of it is read. To move a store, end the mounts, copy it, and run this.
+
+Only a bucket's policy can keep users from destroying contents. Give --user-profile to have
+it tried with a user's keys. A deployment's bucket needs that or --trust-policy. See docs/operating/STORE.md.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
 	}
@@ -65,9 +68,16 @@ keep: nothing is copied, and all of it is read. To move a store, end the mounts,
 	// This gains the move of a folder into a bucket. It is off because the bucket's own keys then suffice to read the files
 	// that were moved. Turn it on when all who may list the bucket may read them (journal/bugs/Y20-plain-blobs-in-a-bucket.md).
 	unencrypted := cmd.Flags().Bool("unencrypted", false, "accept a bucket that holds a folder's contents, which are not encrypted")
+	userProfile := cmd.Flags().String("user-profile", "", "the `NAME` of an AWS profile with a user's keys; refuse a bucket in which they can destroy contents")
+	// This gains the use of a server that cannot let users write without letting them replace. It is off because any user with keys may then
+	// destroy contents, retained ones too. Turn it on when all who get keys are trusted (journal/bugs/J50-nothing-checked-a-buckets-policy.md).
+	trustPolicy := cmd.Flags().Bool("trust-policy", false, "accept a bucket whatever users' keys can do in it, even destroy retained contents")
+	cmd.MarkFlagsMutuallyExclusive("user-profile", "trust-policy")
 	return reading(cmd, func(in *invocation) error {
 		options := assignOptions(in.Client, cmd.ErrOrStderr())
 		options.AcceptPlain = *unencrypted
+		options.UserProfile = *userProfile
+		options.TrustPolicy = *trustPolicy
 		if *incomplete {
 			options.Requirement = blob.RequireNothing
 		}
@@ -101,10 +111,14 @@ func assignOptions(c *client.Client, warnings io.Writer) blob.AssignOptions {
 
 // storeFlag adds --store, and returns the way to open the cluster's store.
 func storeFlag(cmd *cobra.Command) func(context.Context, *client.Client) (*blob.Store, error) {
+	address := storeAddressFlag(cmd)
+	return func(ctx context.Context, c *client.Client) (*blob.Store, error) { return blob.Open(ctx, c, address()) }
+}
+
+// storeAddressFlag adds --store, and returns the way to its value, which is empty for the address that the cluster names.
+func storeAddressFlag(cmd *cobra.Command) func() string {
 	where := cmd.Flags().String("store", "", "the `ADDRESS` of the cluster's store, if this machine reaches it at another than \"ledgerline store show\" prints (default $"+storeVariable+")")
-	return func(ctx context.Context, c *client.Client) (*blob.Store, error) {
-		return blob.Open(ctx, c, cmp.Or(*where, os.Getenv(storeVariable)))
-	}
+	return func() string { return cmp.Or(*where, os.Getenv(storeVariable)) }
 }
 
 // provideStore gives the cluster in a folder of `up` a store there, unless it names one.
