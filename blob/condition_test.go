@@ -54,6 +54,17 @@ func TestAFullBucketGivesENOSPCAndCanBeCollected(t *testing.T) {
 	}
 }
 
+func TestAnInternalErrorThatNamesAFullDiskGivesENOSPC(t *testing.T) {
+	b := newFakeBucket(t)
+	a := newArchive(t, b.where)
+	file := a.save("f", "text")
+	b.serveWith(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "<Error><Code>InternalError</Code><Message>cause(no space left on device)</Message></Error>", http.StatusInternalServerError)
+	})
+	_, err := a.Put(t.Context(), file, strings.NewReader("more"), 4)
+	a.fails(err, syscall.ENOSPC, "a save")
+}
+
 func TestACollectionRemovesBeforeAnyWriteCanFail(t *testing.T) {
 	b := newFakeBucket(t)
 	a := newArchive(t, b.where)

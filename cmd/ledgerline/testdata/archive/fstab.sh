@@ -63,6 +63,8 @@ helper_fails 32 "lacks the marker" "$config" rw -o "store=$PWD/scratch"
 sbin/mount.ledgerline "$config" rw -sfnv -o unknown
 [[ $(mounts_on rw) == 0 ]]
 
+# A read-only mount writes nothing to a store that would take it.
+traces=$(find "$CLUSTER/contents" -name 'opened-*' | sort)
 for option in --read-only -oro; do
 	coproc ledgerline mount --config "$config" "$option" ro
 	server=$!
@@ -71,3 +73,4 @@ for option in --read-only -oro; do
 	umount -n ro
 	wait "$server"
 done
+[[ $(find "$CLUSTER/contents" -name 'opened-*' | sort) == "$traces" ]]
