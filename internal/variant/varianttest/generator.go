@@ -19,14 +19,19 @@ type generator struct {
 	rig       *rig
 	ops       []meta.Op // each as often as its weight
 	deadlines deadlines
-	rules     meta.Rules // of the latest round
+	seen      *coverage
+	old       oldState // empty unless the run began with it
+
+	// revisits is how many more rounds come back to the deposits, after an outage.
+	revisits int
 
 	// These were seen lately, and may be gone.
 	clients                    []*client
 	inodes, directories, links []uint64
-	watched, defaulted         []uint64
+	watched                    []uint64
 	paths                      []string    // from the root
 	sent                       []meta.Call // in sessions
+	deposits                   []uint64
 	holders                    []cacheHolder
 	// anchors are the directories that the profile made, and keeps coming back to.
 	anchors []uint64
@@ -40,7 +45,7 @@ type client struct {
 }
 
 func newGenerator(r *rig, random *rand.Rand, p *profile) *generator {
-	g := &generator{Rand: random, profile: p, rig: r, deadlines: deadlines{}, anchors: []uint64{meta.Root}}
+	g := &generator{Rand: random, profile: p, rig: r, deadlines: deadlines{}, seen: newCoverage(), anchors: []uint64{meta.Root}}
 	for op, weight := range usualWeights {
 		own, isOwn := p.weights[meta.Op(op)]
 		if isOwn {
@@ -83,13 +88,8 @@ func (g *generator) step() *step {
 	g.rig.next.Purge = g.oneIn(4)
 	g.rig.next.Number += pick[uint64](g, 0, 0, 0, 0, 1, 1000)
 	g.rig.begin()
-	if g.rules != g.rig.next.Rules {
-		g.rules = g.rig.next.Rules
-		// Chance alone clears or removes most defaults before it tries them.
-		for range g.defaulted {
-			leftoverDefault(g)
-		}
-	}
+	g.visitOldState()
+	g.revisitDeposits()
 	for range pick(g, 0, 1, 3, 8, 15, 30, 60, g.longestRound) {
 		g.send(g.call())
 		if g.oneIn(g.storyEvery) {
@@ -109,11 +109,15 @@ func (g *generator) send(call meta.Call) (reply meta.Reply) {
 	if call.Check() != nil || call.Needs() > g.rig.next.Rules {
 		return meta.Reply{Code: meta.Invalid}
 	}
+	traits := g.rig.model.Traits(&call)
 	encoded := g.rig.add(call)
 	if encoded == nil {
+		// The read is made after the round, which seldom changes what it meets.
+		g.seen.noteTraits(&call, traits, meta.OK, g.rig.next.Rules)
 		return reply
 	}
 	reply = g.rig.decode(encoded)
+	g.seen.noteTraits(&call, traits, reply.Code, g.rig.next.Rules)
 	g.learn(&call, &reply)
 	// A gateway would send it again.
 	if reply.Code == meta.NeedsHeavy && g.oneIn(2) {
@@ -132,7 +136,17 @@ func (g *generator) passTime() {
 		g.rig.wait(time.Second)
 	case draw < 8:
 		g.rig.next.WallTime += g.Int64N(int64(2 * time.Second))
+	case draw < 12:
+		g.outage()
+	case draw < 14:
+		g.rig.next.LeaseTime += pick[uint64](g, 1, 300) // wall time may stand still too
 	}
+}
+
+// outage moves wall time alone, by about as much as prolongs a period (§11), or by more than most periods.
+func (g *generator) outage() {
+	g.rig.next.WallTime += pick[int64](g, meta.EndSlackMillis-1, meta.EndSlackMillis, 1500, 3000, 6000) * int64(time.Millisecond)
+	g.revisits = 12
 }
 
 // decide ends some of the timers that are due, and adds void decisions.
@@ -163,9 +177,6 @@ func (g *generator) learn(call *meta.Call, reply *meta.Reply) {
 	}
 	if attr.Type != meta.TypeDirectory && attr.Nlink > 1 {
 		remember(&g.links, attr.Inode, 10)
-	}
-	if attr.DefaultMode != 0 {
-		remember(&g.defaulted, attr.Inode, 30)
 	}
 	if reply.Cache != nil {
 		remember(&g.holders, cacheHolder{call.Caller.Name, reply.Cache.ID}, 30)
