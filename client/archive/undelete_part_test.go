@@ -130,7 +130,7 @@ func TestAnUndeleteThatIsKilledAtAnyWriteLocksNothingUnfinished(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRigOn(t, gatewaytest.StartUnder(t, 1, c.rules))
-			r.shell(c.script)
+			r.shell("mkdir t; cd t; " + c.script)
 			r.makeVault(time.Minute)
 			isPart := c.script == ""
 			for lives, isKilled := 0, true; isKilled; lives++ {
@@ -139,7 +139,7 @@ func TestAnUndeleteThatIsKilledAtAnyWriteLocksNothingUnfinished(t *testing.T) {
 				if isPart {
 					r.leavePart(dir+"/f", "half")
 				} else {
-					r.put("f", dir+"/f")
+					r.put("t/f", dir+"/f")
 				}
 				r.removeTree(dir + "/f")
 				writes := r.atEachWrite(func(number int, write *meta.Call) {

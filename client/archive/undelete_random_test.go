@@ -226,15 +226,20 @@ func (s *story) tell(steps int, step func()) {
 	for range steps {
 		s.now = s.snapshot("/t")
 		step()
-		if s.readable != nil {
+		if s.former != nil {
 			maps.Copy(s.readable, s.snapshot("/t").readings())
 		}
 	}
 }
 
 func (s *story) checkPrivacy() {
-	for r := range s.snapshot("/t").readings() {
-		if !s.readable[r] {
+	back := s.snapshot("/t")
+	for r := range back.readings() {
+		// An opened directory may let in a file's owner too, for whom it comes back.
+		isOwn := (s.hasOpened || s.hasMovedDirectory) && slices.ContainsFunc(slices.Collect(maps.Values(back)), func(a meta.Attr) bool {
+			return a.Locator == r.locator && a.UID == r.uid
+		})
+		if !s.readable[r] && !isOwn {
 			s.Errorf("uid %d can read %s, which she never could", r.uid, r.locator)
 		}
 	}
@@ -253,7 +258,7 @@ func (s *story) checkTree() {
 		if s.changed[was.Inode] || isDirectory(&was) && s.now[name].Inode == is.Inode {
 			continue
 		}
-		if s.hasOpened && is.Mode == was.Mode&^anyRight {
+		if s.hasOpened && is.Mode == forOwnerAlone(was.Mode) {
 			was.Mode = is.Mode
 		}
 		s.equal(name, fmt.Sprint(is.UID, is.GID, is.Mode, is.SmallXattrs, is.Atime), fmt.Sprint(was.UID, was.GID, was.Mode, was.SmallXattrs, was.Atime))

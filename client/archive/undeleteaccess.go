@@ -19,6 +19,9 @@ const (
 	anyRight = 0o77
 )
 
+// forOwnerAlone also drops the sticky bit, which would make such a mode that of something unfinished.
+func forOwnerAlone(mode uint32) uint32 { return mode &^ (anyRight | unix.S_ISVTX) }
+
 // rightsUnder returns what the group and the others may be given under a group, so that nobody gains.
 func rightsUnder(original *meta.Attr, gid uint32) uint32 {
 	if gid == original.GID {
@@ -52,7 +55,7 @@ func (u *undeleter) wanted(e *placing, original *meta.Attr) meta.Attr {
 		want.Mode = want.Mode&^anyRight | rightsUnder(original, u.user.GID)
 	}
 	if pastOf(e.Entry) == u.closedTop {
-		want.Mode &^= anyRight
+		want.Mode = forOwnerAlone(want.Mode)
 	}
 	return want
 }

@@ -313,19 +313,11 @@ func (u *undeleter) stateOf(own *trashed, e *walk.Entry) (state *trashed, doubt,
 	if !own.isRemoval() {
 		state, doubt, err = u.whole(state, e)
 	}
+	if err == nil {
+		state, err = u.allowedFor(own, state)
+	}
 	if err != nil {
 		return nil, nil, err
-	}
-	isExposed, err := u.isEasierToReach(own.in, state.in)
-	switch {
-	case err != nil:
-		return nil, nil, err
-	case !isExposed || state.Attr.Mode&anyRight == 0:
-	case u.inodes.files[own.Attr.Inode].isRecordedUpTo(state, &own.Attr): // so it had this name too
-	case !hasSameContents(&state.Attr, &own.Attr):
-		return nil, nil, errWasPrivate
-	case letsInMore(&state.Attr, &own.Attr, anyRight, u.user.UID):
-		state = own
 	}
 	if u.how.Since.IsZero() && state.MakesOrphan() {
 		return u.asLastSaved(state)
@@ -339,6 +331,22 @@ func (u *undeleter) stateOf(own *trashed, e *walk.Entry) (state *trashed, doubt,
 		doubt = errUnrecorded
 	}
 	return state, doubt, err
+}
+
+// allowedFor returns the state that a name may get in place of one which may have been in a more private directory.
+func (u *undeleter) allowedFor(own, state *trashed) (*trashed, error) {
+	isExposed, err := u.isEasierToReach(own.in, state.in)
+	switch {
+	case err != nil:
+		return nil, err
+	case !isExposed || state.Attr.Mode&anyRight == 0:
+	case u.inodes.files[own.Attr.Inode].isRecordedUpTo(state, &own.Attr): // so it had this name too
+	case !hasSameContents(&state.Attr, &own.Attr):
+		return nil, errWasPrivate
+	case letsInMore(&state.Attr, &own.Attr, anyRight, u.user.UID):
+		return own, nil
+	}
+	return state, nil
 }
 
 // agreedFor returns the record on which the names of an inode agree: what it was at the given time. If it was nothing then,

@@ -124,8 +124,12 @@ func (u *undeleter) exposureOf(own, state *trashed) (exposure, error) {
 	}
 	others, err := b.exposures.get(state.Version, func() (worst exposure, err error) {
 		for _, name := range b.names {
-			if u.agreedFor(name, nil).Version != state.Version {
+			gets, err := u.allowedFor(name, u.agreedFor(name, nil))
+			if err == errWasPrivate || err == nil && gets.Version != state.Version {
 				continue
+			}
+			if err != nil {
+				return 0, err
 			}
 			one, err := u.exposureOfName(name, state)
 			if err != nil {
@@ -179,7 +183,7 @@ func (u *undeleter) exposureOfLinks(file *meta.Attr, t *trashed) (worst exposure
 // narrow takes from the attributes that an entry is to get what an exposure forbids.
 func (x exposure) narrow(want meta.Attr) meta.Attr {
 	if x == exposed && want.Type != meta.TypeSymlink {
-		want.Mode &^= anyRight
+		want.Mode = forOwnerAlone(want.Mode)
 	}
 	return want
 }
