@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"time"
 
@@ -12,9 +11,6 @@ import (
 
 	"ledgerline/meta"
 )
-
-// ErrNoTrash says that a cell has yet to be switched to rules 6.
-var ErrNoTrash = fmt.Errorf("%w: the cell has no trash before `ledgerline switch-rules 6`", meta.Invalid)
 
 // Gauges returns the figures of one cell's trash, and the room that the caller uses there.
 func (c *Client) Gauges(ctx context.Context, cell int) (*meta.Gauges, error) {
@@ -25,9 +21,6 @@ func (c *Client) Gauges(ctx context.Context, cell int) (*meta.Gauges, error) {
 	reply, err := k.do(ctx, nil, &meta.Request{Op: meta.OpUsage, Flags: meta.WithDetails})
 	if err != nil {
 		return nil, err
-	}
-	if reply.Gauges == nil {
-		return nil, ErrNoTrash
 	}
 	return reply.Gauges, nil
 }
@@ -195,13 +188,9 @@ func (q TrashQuery) Beneath(directory *meta.Trashed) TrashQuery {
 	return TrashQuery{Cell: meta.CellOf(directory.Attr.Inode), Directory: directory.Attr.Inode, Way: append(q.Way[:len(q.Way):len(q.Way)], directory.TrashKey)}
 }
 
-// EachTrashed visits every record of every cell that has a trash, until a visit fails. It is for administrators.
+// EachTrashed visits every record of every cell, until a visit fails. It is for administrators.
 func (b *Bulk) EachTrashed(ctx context.Context, visit func(*meta.Trashed) error) error {
 	for cell := range b.client.cells() {
-		_, err := b.client.Gauges(ctx, cell)
-		if errors.Is(err, ErrNoTrash) {
-			continue
-		}
 		for t, err := range b.Trash(ctx, TrashQuery{Cell: cell}, 0) {
 			if err == nil {
 				err = visit(t)

@@ -40,4 +40,6 @@ The seeded test makes a tree, changes it at random, kills three runs and resumes
 ## What is left
 
 - Renames and changes of mode leave no record. So a directory's earlier mode is unknown, and so is whether a name is older than a later link. The second is refused where it matters.
+  Rules 8 tell at least [when a directory was opened](undelete-and-opened-directories.md), and [whether a record is missing](undelete-and-missing-records.md). See also [parts](undelete-and-parts.md).
+- Seed 239 of `-histories 500` fails in about one run of three, as it did in 0.6.0: a second run links one name of a FIFO anew. The likely cause is two records of one inode that look alike, so that either copy passes for the other. Nothing is lost or shown.
 - The mark is sent with the `Mkdir`, and so cannot be guarded by an inode. If another client takes the name in that moment, its entry gets a wrong atime, and nothing else.

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/blob"
-	"ledgerline/client"
 	"ledgerline/client/archive"
 	"ledgerline/client/walk"
 	"ledgerline/internal/input"
@@ -28,10 +27,10 @@ func init() {
 	cmd.Short = "List what can be brought back, and set how long it is kept"
 	cmd.Long = `List what has been removed or overwritten at or beneath each path, by whom and when.
 "ledgerline undelete" brings it back. A user sees the files that she owned or removed.
+The type "file,part" is that of a deposit in a vault which its writer had not finished.
 
 Everything is kept for the period, which starts as a week. So a file that is saved often, such as
 a log or a database, takes its whole size for each save, and can soon fill its volume's trash.
-A cell that still follows rules 6 keeps only each hour's first overwrite of a file for so long.
 Each change needs an administrator with uid 0.`
 	cmd.GroupID = namespaceGroup
 	cmd.AddCommand(listTrashCommand("list [PATH...]"), trashUsageCommand(), trashPeriodCommand(), trashLimitCommand(), dropTrashCommand())
@@ -116,11 +115,7 @@ func trashUsageCommand() *cobra.Command {
 }
 
 func (in *invocation) gaugesAt(path string) (*meta.Reply, error) {
-	reply, err := in.Do(in.ctx, &meta.Request{Op: meta.OpUsage, Path: path, Flags: meta.Follow | meta.WithDetails})
-	if err == nil && reply.Gauges == nil {
-		err = client.ErrNoTrash
-	}
-	return reply, err
+	return in.Do(in.ctx, &meta.Request{Op: meta.OpUsage, Path: path, Flags: meta.Follow | meta.WithDetails})
 }
 
 func (in *invocation) showTrashUsage(path string) error {
@@ -172,10 +167,6 @@ func (in *invocation) setTrashPeriod(text string) (err error) {
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %v", meta.Invalid, err)
-	}
-	_, err = in.Gauges(in.ctx, 0)
-	if errors.Is(err, client.ErrNoTrash) {
-		return err
 	}
 	return in.SetTrashPeriod(in.ctx, time.Duration(seconds)*time.Second)
 }

@@ -12,11 +12,13 @@ Where numbers do not tell a file's age, its atime does. A recent mtime without a
 
 On rules 7 a user's view is trusted for her own file, if it has one name, or has no record and all its names in the tree.
 
+Under rules 8 the file itself shows that it was never overwritten, which ends the rest. See [the design](../undelete-and-missing-records.md).
+
 ## Cost
 
-The false alarm stays on rules 6, for a time more than a period ago, and for a user with another's file or one that may have a link outside the tree. No node has a time of birth, and silence there would bring Y18 back.
+Until that switch the false alarm stays for a time more than a period ago, and for a user with another's file or one that may have a link outside the tree. No node has a time of birth, and silence there would bring Y18 back.
 
 ## Test
 
 In `client/archive`, and failing without the fix: `TestAUsersNewCopyWithAnOldAtimeLacksNoRecord` and `TestAUsersNewLinkedCopyWithAnOldAtimeFailsNoUndelete`.
-The known test `TestANewCopyWithAnOldAtimeAndALinkOutsideFailsNoUndelete` shows what is left.
+`TestANewCopyWithAnOldAtimeAndALinkOutsideFailsNoUndelete` is for rules 8.

@@ -14,7 +14,7 @@ No record has a directory's earlier mode or place. Each entry that is made or re
 
 ## Fix
 
-None. Two refusals were built, and run against the tests of `undelete`. Both pass this bug's test.
+At first there was none. Two refusals were built, and run against the tests of `undelete`. Both pass this bug's test.
 
 | Refuse if a directory above the file | Outcome |
 |---|---|
@@ -23,10 +23,12 @@ None. Two refusals were built, and run against the tests of `undelete`. Both pas
 
 Narrowing the file in those cases would lose modes as often. A fix needs a rule: a record for each change of a directory's mode, owner or parent.
 
+Rules 8 give each directory the time when it was last opened, and the file now comes back for its owner alone. See [the design](../undelete-and-opened-directories.md).
+
 ## Cost
 
-None.
+Two reads for each live directory on a way. A harmless opening or move costs the modes too.
 
 ## Test
 
-The known test `archive.TestAFileStaysPrivateIfItsDirectoryWasOpenedAfterItsRemoval`.
+`archive.TestAFileStaysPrivateIfItsDirectoryWasOpenedAfterItsRemoval`, and the others in its file.

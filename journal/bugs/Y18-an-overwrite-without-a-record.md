@@ -18,7 +18,7 @@ Setting a file's mtime alone to the present looks the same. It is named too, unl
 
 ## Test
 
-In `client/archive`, and failing without the fix: `TestAnOverwriteThatLeftNoRecordIsNamed`.
+In `client/archive`, and failing without the fix: `TestAnOverwriteThatLeftNoRecordIsNamed`. When rules 6 were dropped, `TestAnOverwriteThatLeftNoRecordIsNamedAfterTheSwitch` took over its cases.
 
 ## Attacked
 

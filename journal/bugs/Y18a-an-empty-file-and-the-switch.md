@@ -14,12 +14,14 @@ An empty file was written under 0.5.0. After the switch to rules 7, `undelete --
 
 ## Fix
 
-None. Without that trust, every file whose mtime was set would fail a run for good ([RI4](RI4-a-new-copy-with-an-old-atime.md)), to cover one period after the switch. A fix needs the time of the switch in the cell's status.
+At first there was none. Without that trust, every file whose mtime was set would fail a run for good ([RI4](RI4-a-new-copy-with-an-old-atime.md)), to cover one period after the switch. A fix needs the time of the switch in the cell's status.
+
+Rules 8 note the time of their own switch, which bounds that one. The trust now needs evidence. See [the design](../undelete-and-missing-records.md).
 
 ## Cost
 
-None. What does not come back is an empty file.
+For a time before the switch, a quiet cell names a file whose mtime alone was set.
 
 ## Test
 
-The known test `archive.TestAnOverwriteThatLeftNoRecordIsNamedAfterTheSwitch`.
+`archive.TestAnOverwriteThatLeftNoRecordIsNamedAfterTheSwitch`.
