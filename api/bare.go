@@ -16,11 +16,10 @@ import (
 // The connection is the one stream. Each frame is a header and a body: the
 // header is a byte for the Kind and three for the body's length, big-endian. A
 // client sends only KindItems. If it closes its side, it still gets its replies.
-const BareProtocol = "ledgerline/1"
-
-// ExplainingProtocol is BareProtocol, but that a gateway's own OVERLOADED goes on with its cause and a wait (meta.Refusal),
-// and that KindCells comes again whenever a gateway is moved, added or removed. It also has KindCrowded.
-const ExplainingProtocol = "ledgerline/2"
+//
+// The client must offer a Receipt after this name, or its only frame is of KindFailure.
+// A gateway's own OVERLOADED goes on with its cause and a wait (meta.Refusal).
+const BareProtocol = "ledgerline/2"
 
 // SpareMark is offered after the protocols by a client that can do without the connection. It is never chosen.
 // A gateway that is short of connections refuses such a hello, before it has cost any cryptography.
@@ -41,11 +40,11 @@ const (
 	KindItems Kind = iota
 	// KindCutOff is KindItems from a gateway that sets Frame.CutOff.
 	KindCutOff
-	// KindCells comes first, and in BareProtocol only once. It holds the values of CellsHeader, each ended by a newline.
+	// KindCells comes first, and again whenever a gateway is moved, added or removed. It holds the values of CellsHeader, each ended by a newline.
 	KindCells
 	// KindProbe asks a client that has been silent to send something, or be hung up on.
 	KindProbe
-	// KindFailure comes last, and says in words what was wrong with the client's frame.
+	// KindFailure comes last, and says in words what was wrong with the client's hello or frame.
 	KindFailure
 	// KindCrowded asks the client to close the connection if it can do without it, now or later.
 	KindCrowded

@@ -181,18 +181,9 @@ func (a Admin) ClearQuarantine(ctx context.Context) error {
 
 // SwitchRules has the cell follow newer rules, which every node's program must have.
 // It cannot be undone, and is safe to repeat after an error.
-// Before a switch to rules 6, the caller must call MarkTrash of the cluster's blob.Store, as "ledgerline switch-rules" does.
 func (a Admin) SwitchRules(ctx context.Context, rules meta.Rules) error {
 	return a.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
-		return to.SwitchRules(ctx, &api.SwitchRulesRequest{Rules: uint32(rules), StoreMarked: true})
-	})
-}
-
-// EndMigration records that what a switch to the given rules left to be mended has been, as "ledgerline switch-rules" does it.
-// Until then the cell has an alarm.
-func (a Admin) EndMigration(ctx context.Context, rules meta.Rules) error {
-	return a.order(ctx, func(ctx context.Context, to api.CellClient) (any, error) {
-		return to.SwitchRules(ctx, &api.SwitchRulesRequest{Rules: uint32(rules), Migrated: true})
+		return to.SwitchRules(ctx, &api.SwitchRulesRequest{Rules: uint32(rules)})
 	})
 }
 

@@ -21,7 +21,7 @@ const (
 //
 // It holds a cache lease on each directory that is being read often, which makes every write there wait until the lease has been
 // released (spec/SPEC.md §21). That takes a few milliseconds, or up to half a second if this process is paused or dead.
-// Whatever it cannot answer goes to the cell, as everything does under rules 5.
+// Whatever it cannot answer goes to the cell.
 type Cache struct {
 	client *Client
 	user   meta.User

@@ -253,18 +253,6 @@ func TestCachesSeeEveryConfirmedWriteWhileRequestsFail(t *testing.T) {
 	}
 }
 
-func TestACacheOnlyReadsUnderRules5(t *testing.T) {
-	u := join(t, gatewaytest.StartUnder(t, 1, meta.Rules5), gatewaytest.User, ample)
-	cache := u.client.Cache()
-	for i := 0; i < 10 || cache.Counts().LeaseRequests == 0; i++ {
-		must(cache.Write(t.Context(), u.Session, &meta.Request{Op: meta.OpCreate, Path: fmt.Sprint(i)}))
-		must(cache.Stat(t.Context(), fmt.Sprint(i)))
-	}
-	if counts := cache.Counts(); counts.Hits != 0 {
-		t.Errorf("%+v", counts)
-	}
-}
-
 func TestAnAdministratorsCacheAnswersNothingThatIsPushedTooDeep(t *testing.T) {
 	cell := gatewaytest.Start(t, 1)
 	ctx, holder, other := t.Context(), join(t, cell, gatewaytest.Admin, ample), join(t, cell, gatewaytest.Admin, ample)

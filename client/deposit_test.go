@@ -11,24 +11,22 @@ import (
 )
 
 func TestADepositThatWasSavedWithoutADigestSettles(t *testing.T) {
-	for _, rules := range []meta.Rules{meta.Rules5, meta.Rules6} {
-		cell, ctx := gatewaytest.StartUnder(t, 1, rules), t.Context()
-		admin, ada := join(t, cell, gatewaytest.Admin, ample), join(t, cell, gatewaytest.User, ample)
-		must(ada.Mkdir(ctx, "/vault", 0o755))
-		must(admin.MakeVault(ctx, "/vault", meta.Compliance, time.Hour, time.Second))
-		must(ada.CreateOpen(ctx, "/vault/deed", 0o644, meta.Write))
-		must(ada.SetContent(ctx, "/vault/deed", client.Content{Size: 4096, Locator: "tape:17"}))
-		saved := must(admin.client.Stat(ctx, "/vault/deed")).Version
-		expect(t, ada.Close(ctx), meta.OK)
-		awaitAttr(t, admin, "/vault/deed", func(a *meta.Attr) bool { return a.Version != saved })
-		// The purge has closed the handle, so the deed is due before any later file.
-		must(admin.Create(ctx, "/vault/later", 0o644, client.Content{}))
-		awaitAttr(t, admin, "/vault/later", func(a *meta.Attr) bool { return a.RetainMode != 0 })
+	cell, ctx := gatewaytest.Start(t, 1), t.Context()
+	admin, ada := join(t, cell, gatewaytest.Admin, ample), join(t, cell, gatewaytest.User, ample)
+	must(ada.Mkdir(ctx, "/vault", 0o755))
+	must(admin.MakeVault(ctx, "/vault", meta.Compliance, time.Hour, time.Second))
+	must(ada.CreateOpen(ctx, "/vault/deed", 0o644, meta.Write))
+	must(ada.SetContent(ctx, "/vault/deed", client.Content{Size: 4096, Locator: "tape:17"}))
+	saved := must(admin.client.Stat(ctx, "/vault/deed")).Version
+	expect(t, ada.Close(ctx), meta.OK)
+	awaitAttr(t, admin, "/vault/deed", func(a *meta.Attr) bool { return a.Version != saved })
+	// The purge has closed the handle, so the deed is due before any later file.
+	must(admin.Create(ctx, "/vault/later", 0o644, client.Content{}))
+	awaitAttr(t, admin, "/vault/later", func(a *meta.Attr) bool { return a.RetainMode != 0 })
 
-		_, err := admin.Do(ctx, &meta.Request{Op: meta.OpUnlink, Path: "/vault/deed"})
-		if !errors.Is(err, meta.Retained) {
-			t.Errorf("under rules %d the saved deposit was never locked: removing it gave %v", rules, err)
-		}
+	_, err := admin.Do(ctx, &meta.Request{Op: meta.OpUnlink, Path: "/vault/deed"})
+	if !errors.Is(err, meta.Retained) {
+		t.Errorf("the saved deposit was never locked: removing it gave %v", err)
 	}
 }
 

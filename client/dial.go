@@ -95,7 +95,7 @@ func (g gateways) link(ctx context.Context, index int, spare bool) (*link, error
 		return nil, err
 	}
 	config := g.tls.Clone()
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.ExplainingProtocol, api.BareProtocol, g.receipt.Load().String()}, true
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol, g.receipt.Load().String()}, true
 	if spare {
 		config.NextProtos = append(config.NextProtos, api.SpareMark)
 	}
@@ -118,9 +118,12 @@ func (g gateways) link(ctx context.Context, index int, spare bool) (*link, error
 func (l *link) greet() error {
 	_, _ = l.conn.Write(api.AppendBare(nil, api.KindItems, nil)) // the read has the better error
 	kind, cells, err := l.frames.Next()
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	} else if kind != api.KindCells {
+	case kind == api.KindFailure:
+		return fmt.Errorf("it refuses this client: %q", cells)
+	case kind != api.KindCells:
 		return fmt.Errorf("its first frame is of kind %d", kind)
 	}
 	l.listed = cellsIn(string(cells))

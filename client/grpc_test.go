@@ -284,18 +284,16 @@ func TestAWriteInASessionNeverFailsAGuardThatItDidNotGive(t *testing.T) {
 }
 
 func TestARenameInASessionThatLosesARaceIsToldSo(t *testing.T) {
-	for rules, rival := range map[meta.Rules]meta.Op{meta.Rules6: meta.OpCreate, meta.Rules7: meta.OpSymlink} {
-		cells, u := threeCellsUnder(t, rules)
-		ctx, first := t.Context(), byGRPC(t, cells, 0, gatewaytest.Admin)
-		must(u.Create(ctx, "/new", 0o644, client.Content{}))
-		justBefore(cells[0], meta.OpRename, meta.Request{Op: rival, Path: "current", Value: "current/moved-to-cell-1/in-place-of-0"})
-		rename := &api.RenameRequest{Path: "/new", ToPath: "/current", Session: u.ownSession(t), RequestId: 1}
-		expect(t, codeIn(first.Rename(ctx, rename)), meta.Conflict)
-		expect(t, codeIn(first.Rename(ctx, rename)), meta.Conflict)
-		cells[0].Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpUnlink, Path: "current"}})
-		rename.RequestId++
-		must(first.Rename(ctx, rename))
-	}
+	cells, u := threeCells(t)
+	ctx, first := t.Context(), byGRPC(t, cells, 0, gatewaytest.Admin)
+	must(u.Create(ctx, "/new", 0o644, client.Content{}))
+	justBefore(cells[0], meta.OpRename, meta.Request{Op: meta.OpSymlink, Path: "current", Value: "current/moved-to-cell-1/in-place-of-0"})
+	rename := &api.RenameRequest{Path: "/new", ToPath: "/current", Session: u.ownSession(t), RequestId: 1}
+	expect(t, codeIn(first.Rename(ctx, rename)), meta.Conflict)
+	expect(t, codeIn(first.Rename(ctx, rename)), meta.Conflict)
+	cells[0].Plant(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: meta.OpUnlink, Path: "current"}})
+	rename.RequestId++
+	must(first.Rename(ctx, rename))
 }
 
 func TestAForwardThatIsMadeBetweenTheReadsOfARenameIsKept(t *testing.T) {

@@ -21,7 +21,7 @@ type Reign struct {
 type Lineage struct {
 	Round  uint64
 	Reigns []Reign
-	// Time is the cell's at that round. Gateways of release 0.5.0 and older give 0.
+	// Time is the cell's at that round.
 	Time int64
 }
 

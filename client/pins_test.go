@@ -142,17 +142,12 @@ func TestARetentionThatAnOperatorMovesProtectsItsNewPath(t *testing.T) {
 	expect(t, u.Rename(ctx, "/new", "/gone", 0), meta.Retained)
 }
 
-func TestNoDefaultRetentionIsSetAndOneThatIsLeftTakesNoDeposit(t *testing.T) {
-	cell := gatewaytest.StartUnder(t, 1, meta.Rules5)
+func TestNoDefaultRetentionIsSetAndAVaultTakesItsPlace(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
 	admin, ada, ctx := join(t, cell, gatewaytest.Admin, ample), join(t, cell, gatewaytest.User, ample), t.Context()
 	must(ada.MkdirAll(ctx, "/home/deeds", 0o755))
-	set := meta.Request{Op: meta.OpRetain, Path: "/home/deeds", Flags: meta.Default, RetainMode: meta.Compliance, Period: 3600}
-	must(admin.client.Do(ctx, &set))
-	cell.Follow(meta.Rules6)
-	_, err := admin.client.Do(ctx, &set)
+	_, err := admin.client.Do(ctx, &meta.Request{Op: meta.OpRetain, Path: "/home/deeds", Flags: meta.Default, RetainMode: meta.Compliance, Period: 3600})
 	expect(t, err, meta.Invalid)
-	_, err = ada.Create(ctx, "/home/deeds/f", 0o644, client.Content{})
-	expect(t, err, meta.Retained)
 
 	// What takes its place cannot be renamed away, even while it is empty.
 	must(ada.Mkdir(ctx, "/home/vault", 0o755))
@@ -262,19 +257,17 @@ func TestARetriedUnholdGetsItsFirstAnswerThoughTheHoldIsBack(t *testing.T) {
 }
 
 func TestAnUnholdIsFinishedThoughItsRetryRecordGoes(t *testing.T) {
-	for _, rules := range []meta.Rules{meta.Rules6, meta.Rules7} {
-		for _, op := range []meta.Op{meta.OpKeepAlive, meta.OpCloseSession, meta.OpNonce} {
-			cell := gatewaytest.StartUnder(t, 1, rules)
-			u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
-			linkEverywhere(t, u.Session)
-			must(u.Hold(ctx, "/d0/f", "case"))
-			own := u.ownSession(t)
-			atNth(cell, meta.OpUnhold, 2, func() gatewaytest.Fate {
-				cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: op, Session: own, ID: 1 + meta.RetrySlots}})
-				return gatewaytest.Answered
-			})
-			must(u.client.Do(ctx, &meta.Request{Op: meta.OpUnhold, Path: "/d0/f", Name: "case", Session: own, ID: 1}))
-			expectMoves(t, u.Session, meta.OK)
-		}
+	for _, op := range []meta.Op{meta.OpKeepAlive, meta.OpCloseSession, meta.OpNonce} {
+		cell := gatewaytest.Start(t, 1)
+		u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
+		linkEverywhere(t, u.Session)
+		must(u.Hold(ctx, "/d0/f", "case"))
+		own := u.ownSession(t)
+		atNth(cell, meta.OpUnhold, 2, func() gatewaytest.Fate {
+			cell.Interpose(meta.Call{Caller: gatewaytest.Admin, Request: meta.Request{Op: op, Session: own, ID: 1 + meta.RetrySlots}})
+			return gatewaytest.Answered
+		})
+		must(u.client.Do(ctx, &meta.Request{Op: meta.OpUnhold, Path: "/d0/f", Name: "case", Session: own, ID: 1}))
+		expectMoves(t, u.Session, meta.OK)
 	}
 }

@@ -46,7 +46,7 @@ type Session struct {
 }
 
 // OpenSession opens a session that a cell ends once it has not heard from it for ttl.
-// From rules 6 on, it also lasts until the TTL of each of its leases has passed.
+// It also lasts until the TTL of each of its leases has passed.
 func (c *Client) OpenSession(ctx context.Context, ttl time.Duration) (*Session, error) {
 	s := &Session{client: c, ttl: ttl, cellSessions: map[*cell]*cellSession{}, onRoot: map[uint64]bool{}}
 	s.live, s.end = context.WithCancelCause(context.Background())

@@ -110,17 +110,13 @@ func TestLocksConflictOnlyBetweenSessions(t *testing.T) {
 }
 
 func TestACutOffHolderGivesUpBeforeAnotherIsGranted(t *testing.T) {
-	for name, ttl := range map[string]struct {
-		session, lease time.Duration
-		rules          meta.Rules
-	}{
-		"lease":              {ample, brief, meta.NewestRules},
-		"prolonged session":  {brief, 2 * brief, meta.NewestRules},
-		"session of rules 5": {brief, time.Hour, meta.Rules5},
+	for name, ttl := range map[string]struct{ session, lease time.Duration }{
+		"lease":             {ample, brief},
+		"prolonged session": {brief, 2 * brief},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			ctx, cell := t.Context(), gatewaytest.StartUnder(t, 1, ttl.rules)
+			ctx, cell := t.Context(), gatewaytest.Start(t, 1)
 			holder := must(dial(t, cell, ample).OpenSession(ctx, ttl.session))
 			rival := must(dial(t, cell, ample).OpenSession(ctx, time.Hour))
 			lease := must(holder.Acquire(ctx, "/", meta.Exclusive, ttl.lease))

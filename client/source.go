@@ -2,13 +2,11 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"ledgerline/api"
@@ -134,9 +132,6 @@ func attempt[In, Out any](ctx context.Context, s *Source, call func(api.CellClie
 	s.turn.CompareAndSwap(turn, turn+1)
 	if coded := api.CodeError(err); coded != nil {
 		return out, coded
-	}
-	if status.Code(err) == codes.Unimplemented {
-		return out, errors.New("a gateway still runs an older release")
 	}
 	return out, fmt.Errorf("%w in %s (%s)", ErrUnreachable, s.cell.gateways.cell, status.Convert(err).Message())
 }

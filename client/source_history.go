@@ -20,7 +20,7 @@ type provenance struct {
 
 func (p *provenance) note(era uint64, wallTime int64) {
 	if era == 0 {
-		return // a gateway of release 0.5.0 names none
+		return // a gateway that has yet to hear of an era names none
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -51,8 +51,6 @@ type CellStatus struct {
 	Rules meta.Rules `json:"rules"`
 	// AttestedRules is the newest that every node's program has, but at most the next after Rules. The cell can be switched to it.
 	AttestedRules meta.Rules `json:"attested_rules"`
-	// Migrating says that the cell has left rules 5, and that "ledgerline switch-rules" has yet to end its migration.
-	Migrating bool `json:"migrating,omitempty"`
 }
 
 // UncheckedRounds are some that no third vote or replay corroborated in time. Began is zero if it is not known.
@@ -186,7 +184,7 @@ func cellStatusOf(name string, s *api.CellStatus) CellStatus {
 		Name: name, Stale: s.Stale, NotAnswering: s.NotAnswering, Leader: s.Leader, Epoch: s.Epoch, Round: s.Round, Voting: int(s.Voting),
 		Checkpoint: s.Checkpoint, LeaseTimeMS: s.LeaseTimeMs, Alarms: append([]string{}, s.Alarms...),
 		Trusted: s.Trusted, Quarantined: s.Quarantined, LostBelow: s.LostBelow, LoadPercent: int(s.LoadPercent),
-		Rules: meta.Rules(s.Rules), AttestedRules: meta.Rules(s.AttestedRules), Migrating: s.Migrating,
+		Rules: meta.Rules(s.Rules), AttestedRules: meta.Rules(s.AttestedRules),
 		Nodes: each(s.Nodes, nodeOf), Ejections: each(s.Ejections, ejectionOf), Unchecked: each(s.Unchecked, uncheckedOf),
 		Counters: Counters{
 			Reads: counters.GetReads(), Writes: counters.GetWrites(), Decisions: counters.GetDecisions(),

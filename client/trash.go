@@ -181,13 +181,9 @@ func (q TrashQuery) Beneath(directory *meta.Trashed) TrashQuery {
 	return TrashQuery{Cell: meta.CellOf(directory.Attr.Inode), Directory: directory.Attr.Inode, Way: append(q.Way[:len(q.Way):len(q.Way)], directory.TrashKey)}
 }
 
-// EachTrashed visits every record of every cell that has a trash, until a visit fails. It is for administrators.
+// EachTrashed visits every record of every cell, until a visit fails. It is for administrators.
 func (b *Bulk) EachTrashed(ctx context.Context, visit func(*meta.Trashed) error) error {
 	for cell := range b.client.cells() {
-		_, err := b.client.Gauges(ctx, cell)
-		if errors.Is(err, ErrNoTrash) {
-			continue
-		}
 		for t, err := range b.Trash(ctx, TrashQuery{Cell: cell}, 0) {
 			if err == nil {
 				err = visit(t)

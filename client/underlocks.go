@@ -162,10 +162,7 @@ func (s *cellSession) unmark(marker uint64) {
 // atRoot sends a request about the markers for a range of cells.
 func (s *cellSession) atRoot(ctx context.Context, request meta.Request, first, last int) (*meta.Reply, error) {
 	if s.root.Load() == 0 {
-		reply, err := s.cell.do(ctx, s, &meta.Request{Op: meta.OpOpen, Access: meta.Read})
-		if errors.Is(err, meta.AccessDenied) {
-			reply, err = s.cell.do(ctx, s, &meta.Request{Op: meta.OpOpen}) // from Rules6 on, a marker needs no access
-		}
+		reply, err := s.cell.do(ctx, s, &meta.Request{Op: meta.OpOpen}) // a marker needs no access
 		if err != nil {
 			return nil, err
 		}

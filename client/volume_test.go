@@ -30,11 +30,7 @@ func join(t *testing.T, first *gatewaytest.Cell, caller meta.Caller, patience ti
 }
 
 func threeCells(t *testing.T) ([]*gatewaytest.Cell, user) {
-	return threeCellsUnder(t, meta.NewestRules)
-}
-
-func threeCellsUnder(t *testing.T, rules meta.Rules) ([]*gatewaytest.Cell, user) {
-	cells := gatewaytest.StartUnder(t, 1, rules).Grow(2)
+	cells := gatewaytest.Start(t, 1).Grow(2)
 	return cells, join(t, cells[0], gatewaytest.Admin, ample)
 }
 

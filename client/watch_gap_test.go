@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -151,34 +152,17 @@ func expectNoChangesOfAnotherCell(t *testing.T, cells []*gatewaytest.Cell) {
 	}
 }
 
-// Both feeds have reached the reader's cursor by the switch. The directories are exchanged only after it.
-func TestACursorFromBeforeTheSwitchGivesNoOtherDirectorysChanges(t *testing.T) {
-	cell := gatewaytest.StartUnder(t, 1, meta.Rules5)
-	u, ctx := join(t, cell, gatewaytest.Admin, ample), t.Context()
+// A cursor of rules 5 has no slot, and several feeds may have given it out.
+func TestACursorOfRules5GivesNoOtherDirectorysChanges(t *testing.T) {
+	u, ctx := join(t, gatewaytest.Start(t, 1), gatewaytest.Admin, ample), t.Context()
 	must(u.Mkdir(ctx, "/a", 0o755))
-	must(u.Mkdir(ctx, "/b", 0o755))
-	other := must(u.client.Watch(ctx, "/b", 0)).Cursor()
-	cursor := must(u.client.Watch(ctx, "/a", 0)).Cursor()
-	for i := range cursor - other + 1 {
-		must(u.Create(ctx, fmt.Sprint("/b/", i), 0o644, client.Content{}))
-	}
-	watched := must(u.client.Watch(ctx, "/a", cursor)).Directory()
-	must(u.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/a", Cursor: cursor})) // rules 5 have no better cursor
-	cell.Follow(meta.Rules6)
-	gatewaytest.Eventually(t, "the gateway hears of the switch", func() bool { return must(u.client.Status(ctx)).Cells[0].Rules == meta.Rules6 })
+	must(u.client.Watch(ctx, "/a", 0))
 	must(u.Create(ctx, "/a/unread", 0o644, client.Content{}))
-	expect(t, u.Rename(ctx, "/a", "/b", meta.Exchange), meta.OK)
-	event, err := must(u.client.Watch(ctx, "/a", cursor)).Next(ctx)
-	if !errors.Is(err, meta.CursorExpired) && must(event, err).Path != "unread" {
-		t.Errorf("the watcher went on in another directory's feed, at %q", event.Path)
+	const withoutSlot = 1
+	_, err := must(u.client.Watch(ctx, "/a", withoutSlot)).Next(ctx)
+	if !errors.Is(err, meta.CursorExpired) || !strings.Contains(err.Error(), "which directory") {
+		t.Errorf("the watcher gave %v", err)
 	}
-	_, err = u.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/a", Cursor: cursor})
+	_, err = u.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/a", Cursor: withoutSlot})
 	expect(t, err, meta.CursorExpired)
-
-	// By number nothing is lost, and the cursors from there on go with a path.
-	watcher := u.client.Resume(watched, cursor)
-	if event = must(watcher.Next(ctx)); event.Path != "unread" {
-		t.Errorf("by number it went on at %q", event.Path)
-	}
-	must(u.Do(ctx, &meta.Request{Op: meta.OpChanges, Path: "/b", Cursor: watcher.Cursor()}))
 }

@@ -57,8 +57,6 @@ func advise(err error) error {
 		return err
 	case errors.Is(err, archive.ErrNotInTrash):
 		return fmt.Errorf("%w; `ledgerline trash` lists what can be brought back", err)
-	case errors.Is(err, client.ErrNoTrash):
-		return err
 	case errors.Is(err, blob.ErrMoved):
 		return fmt.Errorf("%w; give this one a store of its own, such as its copy of the contents, with `ledgerline store set`", err)
 	case errors.Is(err, blob.ErrPlain):

@@ -6,12 +6,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/daemon/confine"
 	"ledgerline/internal/daemon/process"
 	"ledgerline/internal/daemon/release"
 )
@@ -19,16 +17,12 @@ import (
 // daemonName is the program of the trusted nodes, which is installed beside this one.
 const daemonName = "ledgerlined"
 
-// daemonCommands are passed on to it. A systemd unit asks this program for the first. A warden of release 0.4.0 asks it
-// for the others, until that warden is restarted, and so this program carries a stamp although it is no node.
-var daemonCommands = []string{"warden", "node", confine.LauncherCommand}
-
 func init() {
-	// Only init is sure to run on the first thread, which alone has the signal that ends a node with its warden. An exec
+	// Only init is sure to run on the first thread, which alone has the signal that ends a process with its parent. An exec
 	// from another would drop that. Nor has main begun to catch signals, so none is lost.
-	if len(os.Args) > 1 && slices.Contains(daemonCommands, os.Args[1]) {
+	if len(os.Args) > 1 && os.Args[1] == "warden" {
 		fmt.Fprintln(os.Stderr, "ledgerline:", becomeDaemon(os.Args[1:]))
-		os.Exit(process.ExitForeign) // which tells a warden that the node's data is not at fault
+		os.Exit(process.ExitForeign)
 	}
 	root.AddCommand(&cobra.Command{
 		Use:                "warden --machine DIR --data DIR",

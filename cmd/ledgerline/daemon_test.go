@@ -19,7 +19,7 @@ func TestNoNodeStartsWithoutTheDaemonOfThisRelease(t *testing.T) {
 	dir := filepath.Join(bin, "cell")
 	expect := func(complaint string) {
 		t.Helper()
-		for _, args := range [][]string{{"up", "--dir", dir}, {"warden", "--machine", dir, "--data", dir}, {"node", "monitor"}, {"confine", "{}"}} {
+		for _, args := range [][]string{{"up", "--dir", dir}, {"warden", "--machine", dir, "--data", dir}} {
 			printed, err := exec.CommandContext(t.Context(), filepath.Join(bin, "ledgerline"), args...).CombinedOutput()
 			if err == nil || !strings.Contains(string(printed), complaint) || strings.Count(string(printed), "\n") != 1 {
 				t.Errorf("%s gave %v: %s", args[0], err, printed)
@@ -34,6 +34,6 @@ func TestNoNodeStartsWithoutTheDaemonOfThisRelease(t *testing.T) {
 	expect(daemonName + " is missing")
 	must(0, os.WriteFile(daemon, []byte("half a copy"), 0o755))
 	expect("does not say which versions it has")
-	must(0, os.WriteFile(daemon, []byte("\x00ledgerline's stamp\x00\x04\x05\x02\x020.4.0\x00"), 0o755))
-	expect(daemonName + " is of release 0.4.0")
+	must(0, os.WriteFile(daemon, []byte("\x00ledgerline's stamp\x00\x05\x07\x02\x020.6.0\x00"), 0o755))
+	expect(daemonName + " is of release 0.6.0")
 }

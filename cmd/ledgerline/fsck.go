@@ -141,8 +141,8 @@ func describeInodes(inodes backup.Inodes, what string) (text string) {
 }
 
 func describeDefaults(left backup.Defaults) string {
-	return describeDirectories(left.Directories, "have a default retention, and take no new entries under rules 6 until "+clearDefaults+" clears it") +
-		describeInodes(left.Files, "empty files have a default retention, and take no contents under rules 6 until "+clearDefaults+" clears it")
+	return describeDirectories(left.Directories, "have a default retention, and take no new entries until "+clearDefaults+" clears it") +
+		describeInodes(left.Files, "empty files have a default retention, and take no contents until "+clearDefaults+" clears it")
 }
 
 func describeStrays(strays backup.Strays) (text string) {

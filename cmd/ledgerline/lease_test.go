@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -168,28 +167,6 @@ func TestACommandUnderALeaseKeepsItsSignalsAndJobControl(t *testing.T) {
 	printed, err := exec.Command(program, append(append(hold[1:len(hold):len(hold)], "sh", "-c", script, "sh"), hold...)...).CombinedOutput()
 	if want := "trapped\nstopped\ncontinued\nnested\n"; err != nil || string(printed) != want {
 		t.Errorf("it printed %q, and ended with %v", printed, err)
-	}
-}
-
-// Under rules 5 a lease ends with its session, which lasts for its own TTL after the last keepalive.
-func TestALeasesSessionOutlastsIt(t *testing.T) {
-	for _, ttl := range []time.Duration{14 * time.Second, time.Minute, time.Hour} {
-		cell := gatewaytest.StartUnder(t, 1, meta.Rules5)
-		t.Setenv(configVariable, cell.Config(gatewaytest.Admin))
-		var sessionMillis atomic.Int64
-		cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-			if calls[0].Op == meta.OpOpenSession {
-				sessionMillis.Store(int64(calls[0].TTL))
-			}
-			return gatewaytest.Answered
-		})
-		resetFlags(root)
-		root.SetArgs([]string{"lease", "hold", "--ttl", ttl.String(), "/", "--", "true"})
-		must(0, root.ExecuteContext(t.Context()))
-		// The last keepalive may be a third of the session's TTL older than the last renewal.
-		if got := sessionMillis.Load(); got-got/3 < ttl.Milliseconds() && got != meta.MaxTTLMillis {
-			t.Errorf("a lease of %v has a session of %d ms", ttl, got)
-		}
 	}
 }
 

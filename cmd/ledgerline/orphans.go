@@ -30,6 +30,9 @@ func (in *invocation) addOrphans(cmd *cobra.Command, account uint64) error {
 	return nil
 }
 
+// maxSurveys is how often the cell is copied. One is enough, unless a figure was wrong.
+const maxSurveys = 5
+
 // correctAccounts goes on until a copy shows a volume's figures to be right, and then corrects the root's, which
 // keep what a volume held while it was uncounted. The root's are checked again only if it has a limit.
 func (in *invocation) correctAccounts(job backup.Job, cell backup.Live, account uint64) error {
@@ -73,4 +76,15 @@ func (in *invocation) usageOf(dir uint64) (meta.Usage, error) {
 		return meta.Usage{}, err
 	}
 	return reply.Usage, nil
+}
+
+// corrected returns the true value of a figure that has moved since it was counted. One that was lost has not moved.
+func corrected(now, then int64, counted uint64) uint64 {
+	switch {
+	case hasLostCount(now) || hasLostCount(then) || counted == meta.Uncounted:
+		return counted
+	case now >= then:
+		return addBytes(counted, uint64(now-then))
+	}
+	return counted - min(counted, uint64(then-now))
 }

@@ -313,7 +313,6 @@ func (p *protector) change(ctx context.Context, e *walk.Entry) error {
 		p.changed.Store(true)
 		p.progress.Add(0)
 		e.Attr = e.Child("", &reply.Attr).Attr // which keeps no part of the reply
-	case p.clearsDefault() && errors.Is(err, meta.NotDirectory): // rules 5 clear no file's
 	case request.Op == meta.OpRetain && errors.Is(err, meta.Invalid) && e.IsDir():
 		return p.unlessInVault(ctx, e, err)
 	case request.Op == meta.OpHold && errors.Is(err, meta.Exists):

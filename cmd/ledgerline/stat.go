@@ -59,7 +59,7 @@ func describeFile(f fileRecord, a *meta.Attr) string {
 	add(true, "changed", "%s", f.Ctime.Format(time.RFC3339Nano))
 	add(f.Xattrs != 0, "xattrs", "%d", f.Xattrs)
 	add(f.RetainMode != "", "retained", "until %s (%s)", f.RetainUntil.Format(time.RFC3339), f.RetainMode)
-	add(f.DefaultMode != "", "default", "retention for %s (%s), which bars deposits under rules 6; %s clears it", time.Duration(f.DefaultPeriodS)*time.Second, f.DefaultMode, clearDefaults)
+	add(f.DefaultMode != "", "default", "retention for %s (%s), which bars deposits; %s clears it", time.Duration(f.DefaultPeriodS)*time.Second, f.DefaultMode, clearDefaults)
 	for _, hold := range f.Holds {
 		add(true, "hold", "%s", printable(hold))
 	}

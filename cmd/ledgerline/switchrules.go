@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"ledgerline/client"
-	"ledgerline/internal/tools/backup"
 	"ledgerline/meta"
 )
 
@@ -21,23 +19,10 @@ func init() {
 		Long: `Finish an upgrade: have a cell follow newer rules, and write newer formats.
 
 Until then the last release can be put back. Afterwards it cannot. The cell refuses
-unless every node's program has those rules; "ledgerline status" says when they do.
-
-A cell of rules 5 is first switched to rules 6, whichever later version is given.
-That is refused while a directory has a default retention, or a file
-beneath one is still being written. Afterwards it protects the paths of older locks, and
-corrects the volumes' figures. For that it copies the cell twice, as fsck does, while
-clients go on. If it is interrupted, run it again: "status" has an alarm until it has ended.
-
-Rules 6 keep a trash. So the store of contents must be within reach: it first gets a
-marker that makes the collect of release 0.4.0 refuse.`,
+unless every node's program has those rules; "ledgerline status" says when they do.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cell := command.Flags().String("cell", "", "the `NAME` of the cell, if there are several")
-	o := new(backupOptions)
-	o.addScratch(command, "$TMPDIR")
-	o.addRate(command)
-	openStore := storeFlag(command)
 	command.ValidArgsFunction = cobra.NoFileCompletions
 	root.AddCommand(reading(command, func(in *invocation) error {
 		rules, err := strconv.ParseUint(in.args[0], 10, 32)
@@ -48,11 +33,7 @@ marker that makes the collect of release 0.4.0 refuse.`,
 		if err != nil {
 			return err
 		}
-		err = o.withCells(in, func(cells []backup.Live) error {
-			index := max(slices.Index(in.Cells(), *cell), 0)
-			m := &migration{invocation: in, admin: admin, index: index, cell: cells[index], job: o.job(command, os.TempDir()), warnings: command.ErrOrStderr(), openStore: openStore}
-			return m.switchTo(meta.Rules(rules))
-		})
+		err = admin.SwitchRules(in.ctx, meta.Rules(rules))
 		if err != nil {
 			return err
 		}

@@ -32,7 +32,6 @@ func init() {
 
 Everything is kept for the period, which starts as a week. So a file that is saved often, such as
 a log or a database, takes its whole size for each save, and can soon fill its volume's trash.
-A cell that still follows rules 6 keeps only each hour's first overwrite of a file for so long.
 Each change needs an administrator with uid 0.`
 	cmd.GroupID = namespaceGroup
 	cmd.AddCommand(listTrashCommand("list [PATH...]"), trashUsageCommand(), trashPeriodCommand(), trashLimitCommand(), dropTrashCommand())
@@ -111,11 +110,7 @@ func trashUsageCommand() *cobra.Command {
 }
 
 func (in *invocation) gaugesAt(path string) (*meta.Reply, error) {
-	reply, err := in.Do(in.ctx, &meta.Request{Op: meta.OpUsage, Path: path, Flags: meta.Follow | meta.WithDetails})
-	if err == nil && reply.Gauges == nil {
-		err = client.ErrNoTrash
-	}
-	return reply, err
+	return in.Do(in.ctx, &meta.Request{Op: meta.OpUsage, Path: path, Flags: meta.Follow | meta.WithDetails})
 }
 
 func (in *invocation) showTrashUsage(path string) error {
@@ -167,10 +162,6 @@ func (in *invocation) setTrashPeriod(text string) (err error) {
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %v", meta.Invalid, err)
-	}
-	_, err = in.Gauges(in.ctx, 0)
-	if errors.Is(err, client.ErrNoTrash) {
-		return err
 	}
 	return in.SetTrashPeriod(in.ctx, time.Duration(seconds)*time.Second)
 }

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -11,7 +9,6 @@ import (
 	"testing"
 
 	"ledgerline/blob"
-	"ledgerline/client/archive"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
 	"ledgerline/meta"
 )
@@ -52,27 +49,6 @@ func TestADamagedDepositShowsInTheStatusUntilItIsRepaired(t *testing.T) {
 	}
 	must(0, runLine(t, io.Discard, "get /scans back"))
 	mustHold(t, read(t, "back/deed"), "abc")
-}
-
-func TestFindingsThatCannotBeKeptFailTheRunAndRaiseAnAlarm(t *testing.T) {
-	cell, c, s := startWithSession(t)
-	cell.Follow(meta.Rules6) // later ones keep them
-	t.Chdir(t.TempDir())
-	must(0, os.Mkdir("store", 0o700))
-	must(0, blob.Assign(t.Context(), c, "store", blob.RequireContents))
-	must(0, os.WriteFile("deed", []byte("abc"), 0o644))
-	must(0, runLine(t, io.Discard, "put deed /deed"))
-	must(0, os.CopyFS("second", os.DirFS("store")))
-	must(0, os.Remove(filepath.Join("store", must(c.Stat(t.Context(), "/deed")).Locator)))
-	mustHold(t, fmt.Sprint(runLine(t, io.Discard, "verify")), "damaged or missing: 1")
-	must(s.Hold(t.Context(), "/", "case"))
-	err := runLine(t, io.Discard, "verify --repair-from second")
-	if !errors.Is(err, archive.ErrNotKept) {
-		t.Errorf("verify gave %v", err)
-	}
-	var out strings.Builder
-	must(0, runLine(t, &out, "status"))
-	mustHold(t, out.String(), "DEGRADED", "! verify cannot keep its findings")
 }
 
 func TestAStatusThatCannotReadTheFindingsRaisesAnAlarm(t *testing.T) {

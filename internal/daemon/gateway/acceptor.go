@@ -86,6 +86,11 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 	case rootProtocol:
 		go d.gateway.serveRoot(conn)
 		return nil, nil, credentials.ErrConnDispatched
+	case api.BareProtocol:
+		if receipt == nil {
+			_, _ = conn.Write(api.AppendBare(nil, api.KindFailure, []byte(errNoReceipt.Error()))) // it is hung up on either way
+			return nil, nil, errNoReceipt
+		}
 	}
 	caller, err := pki.CallerOf(secured.State.PeerCertificates[0])
 	if err != nil {
@@ -113,7 +118,7 @@ func (d *acceptor) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		d.gateway.openConns.forget(who)
 		who.disconnect()
 	})}
-	if protocol := secured.State.NegotiatedProtocol; protocol == api.BareProtocol || protocol == api.ExplainingProtocol {
+	if secured.State.NegotiatedProtocol == api.BareProtocol {
 		d.gateway.serveBare(conn, under, who)
 		return nil, nil, credentials.ErrConnDispatched
 	}

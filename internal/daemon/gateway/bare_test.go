@@ -25,24 +25,27 @@ type bareClient struct {
 }
 
 func tryBare(t *testing.T, cell *gatewaytest.Cell, who *pki.Credentials) (*bareClient, error) {
-	return tryProtocol(t, cell, who, api.BareProtocol)
+	c, err := sayHello(t, cell, who, api.BareProtocol, api.Receipt{}.String())
+	if err != nil {
+		return nil, err
+	}
+	kind, _, err := c.frames.Next()
+	if err == nil && kind != api.KindCells {
+		t.Errorf("the first frame is of kind %d", kind)
+	}
+	return c, err
 }
 
-func tryProtocol(t *testing.T, cell *gatewaytest.Cell, who *pki.Credentials, protocol string) (*bareClient, error) {
+func sayHello(t *testing.T, cell *gatewaytest.Cell, who *pki.Credentials, protocols ...string) (*bareClient, error) {
 	config := who.ClientConfig(gatewaytest.Name)
-	config.NextProtos = []string{protocol}
+	config.NextProtos = protocols
 	conn, err := tls.Dial("tcp", cell.Gateways[0].Address, config)
 	if err != nil {
 		return nil, err
 	}
 	t.Cleanup(func() { conn.NetConn().Close() })
 	_ = conn.SetDeadline(time.Now().Add(2 * time.Minute))
-	c := &bareClient{conn, t, api.BareReader{From: conn, MaxBodyBytes: api.MaxReplyFrameBytes}}
-	kind, _, err := c.frames.Next()
-	if err == nil && kind != api.KindCells {
-		t.Errorf("the first frame is of kind %d", kind)
-	}
-	return c, err
+	return &bareClient{conn, t, api.BareReader{From: conn, MaxBodyBytes: api.MaxReplyFrameBytes}}, nil
 }
 
 func dialBare(t *testing.T, cell *gatewaytest.Cell, caller meta.Caller) *bareClient {
@@ -53,12 +56,22 @@ func (c *bareClient) send(request meta.Request, times int) {
 	must(c.Write(api.AppendBare(nil, api.KindItems, repeated(request, times).Items)))
 }
 
+// nextItems passes over receipts, and every other frame that holds no replies.
+func (c *bareClient) nextItems() ([]byte, error) {
+	for {
+		kind, body, err := c.frames.Next()
+		if err != nil || kind == api.KindItems || kind == api.KindCutOff {
+			return body, err
+		}
+	}
+}
+
 // collect closes the client's side, and counts by code the replies that still come.
 func (c *bareClient) collect() map[meta.Code]int {
 	_ = c.CloseWrite()
 	counts := map[meta.Code]int{}
 	for {
-		_, items, err := c.frames.Next()
+		items, err := c.nextItems()
 		if err == io.EOF {
 			return counts
 		} else if err != nil {
@@ -92,7 +105,7 @@ func TestABadBareFrameEndsTheConnectionAfterItsEarlierReplies(t *testing.T) {
 		c, executed := dialBare(t, cell, gatewaytest.User), countExecuted(cell)
 		c.send(meta.Request{Op: meta.OpStat}, 1)
 		must(c.Write(frame))
-		_, replies, _ := c.frames.Next()
+		replies, _ := c.nextItems()
 		kind, why, _ := c.frames.Next()
 		_, _, end := c.frames.Next()
 		if len(replies) == 0 || kind != api.KindFailure || !strings.HasPrefix(string(why), "INVALID") || end == nil || executed.Load() != 1 {
@@ -174,4 +187,25 @@ func TestAnIdleGoClientAnswersProbes(t *testing.T) {
 		gateway.CheckSilences(actor)
 	}
 	gatewaytest.Eventually(t, "it has spoken", func() bool { return slices.Equal(gateway.Silences(actor), []int64{0}) })
+}
+
+func TestTheFirstBareProtocolIsRefused(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	_, err := sayHello(t, cell, cell.Credentials(gatewaytest.Admin), "ledgerline/1")
+	if err == nil || !strings.Contains(err.Error(), "no application protocol") {
+		t.Errorf("the handshake gave %v", err)
+	}
+}
+
+func TestABarePipelineThatOffersNoReceiptIsToldWhyItIsRefused(t *testing.T) {
+	cell := gatewaytest.Start(t, 1)
+	c := must(sayHello(t, cell, cell.Credentials(gatewaytest.Admin), api.BareProtocol, "ledgerline/1"))
+	kind, reason, err := c.frames.Next()
+	if kind != api.KindFailure || !strings.Contains(string(reason), api.Receipt{}.String()) {
+		t.Fatalf("its first frame is of kind %d, and says %q (%v)", kind, reason, err)
+	}
+	kind, _, err = c.frames.Next()
+	if err == nil {
+		t.Errorf("a frame of kind %d followed", kind)
+	}
 }

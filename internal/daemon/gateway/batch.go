@@ -6,7 +6,6 @@ import (
 	"sync"
 	"unsafe"
 
-	"ledgerline/api"
 	"ledgerline/internal/core/voter"
 	"ledgerline/meta"
 )
@@ -57,9 +56,6 @@ func (b *batch) add(tag uint64, request []byte) meta.Code {
 		code := meta.Invalid
 		errors.As(err, &code)
 		return code
-	}
-	if who.admin && who.State.NegotiatedProtocol == api.BareProtocol && b.pipeline.oldCollect.refuses(request) {
-		return meta.Invalid
 	}
 	op, weight := decoded.Op, decoded.Weight()
 	caching := cacheUseOf(&decoded.Request)

@@ -15,7 +15,7 @@ import (
 )
 
 func (c *bareClient) nextItem(t *testing.T) (tag uint64, body string) {
-	_, items, err := c.frames.Next()
+	items, err := c.nextItems()
 	if err != nil {
 		t.Fatal(err)
 	}

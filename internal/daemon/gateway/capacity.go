@@ -111,8 +111,6 @@ func (g *gateway) askForSpares() {
 }
 
 func (b *bare) tellCrowded() {
-	if b.who.State.NegotiatedProtocol == api.ExplainingProtocol {
-		b.write(api.KindCrowded, nil)
-		b.wake()
-	}
+	b.write(api.KindCrowded, nil)
+	b.wake()
 }

@@ -98,15 +98,12 @@ func entriesOf(in *api.RevokeRequest) ([]string, error) {
 
 // SwitchRules returns only once the switch is committed, which this gateway learns from a view.
 func (s cellService) SwitchRules(ctx context.Context, in *api.SwitchRulesRequest) (*emptypb.Empty, error) {
-	if err := s.checkStoreMarked(ctx, in); err != nil {
-		return nil, err
-	}
-	if _, err := s.order(ctx, &wire.Command{Kind: wire.Command_SWITCH_RULES, Rules: in.Rules, Migrated: in.Migrated}); err != nil {
+	if _, err := s.order(ctx, &wire.Command{Kind: wire.Command_SWITCH_RULES, Rules: in.Rules}); err != nil {
 		return nil, err
 	}
 	for {
 		heard, err := s.picture(ctx)
-		if err == nil && wire.RulesOf(heard.view) >= meta.Rules(in.Rules) && !(in.Migrated && heard.view.Migrating) {
+		if err == nil && wire.RulesOf(heard.view) >= meta.Rules(in.Rules) {
 			return new(emptypb.Empty), nil
 		}
 		select {

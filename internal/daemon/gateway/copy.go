@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -223,7 +222,7 @@ func (s cellService) CopyRange(ctx context.Context, in *api.CopyRangeRequest) (*
 		return nil, err
 	}
 	// An older program would take sound records for damage, and leave whole tables out of a backup.
-	if rules := heard.view.GetRules(); rules > cmp.Or(in.NewestRules, uint32(meta.Rules6)) {
+	if rules := heard.view.GetRules(); rules > in.NewestRules {
 		return nil, api.StatusError(fmt.Errorf("%w: the cell follows rules %d, which this program lacks: use that of the cell's release", meta.Invalid, rules))
 	}
 	return s.copyRange(ctx, in)

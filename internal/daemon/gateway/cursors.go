@@ -13,23 +13,6 @@ import (
 var errAmbiguousCursor = fmt.Errorf("%w: a cursor from before the switch to rules 6 does not say which directory it is of; "+
 	"give the watched directory's inode as at, and no path", meta.CursorExpired)
 
-// refusesCursor waits for the switch, since under rules 5 no cursor says more.
-func (g *gateway) refusesCursor(request *meta.Request) bool {
-	return g.cursorsHaveSlots.Load() && request.HasAmbiguousCursor()
-}
-
-// refusesOldReader is about the clients of 0.4.0, which turn a path into a number by themselves, and so would pass
-// refusesCursor with another directory. One may only go on with the feed that it was reading at the switch.
-func (g *gateway) refusesOldReader(who *identity, request *meta.Request) bool {
-	if who.State.NegotiatedProtocol != api.BareProtocol || !request.HasCursorOfRules5() {
-		return false
-	}
-	if !g.cursorsHaveSlots.Load() {
-		who.oldFeed.Store(request.At)
-	}
-	return who.oldFeed.Load() != request.At && g.cursorsHaveSlots.Load()
-}
-
 // withLoss tells a reader who has a cursor that a feed has taken its unread events with it. The code stays as it is.
 func withLoss(err error, cursor uint64) error {
 	cause := api.CodeError(err)

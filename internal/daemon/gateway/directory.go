@@ -47,13 +47,7 @@ func (b *bare) tellCells(cells []string) {
 	b.write(api.KindCells, list)
 }
 
-// retellCells has a client that takes only one list connect again, once it has the replies that it is owed.
 func (b *bare) retellCells() {
-	if b.who.State.NegotiatedProtocol == api.BareProtocol {
-		b.lane.ignore(b)
-		b.outbox.finish(nil)
-		return
-	}
 	b.tellCells(b.gateway.cells())
 	b.wake()
 }

@@ -59,7 +59,7 @@ const (
 	cutOffTicks = node.Second
 )
 
-// gateway is the actor. Other goroutines use only post, cutOff, cursorsHaveSlots, followsRules7, awaitsList, unmendedLeap, losslessLeap, lacksRoomForForward, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
+// gateway is the actor. Other goroutines use only post, cutOff, awaitsList, unmendedLeap, losslessLeap, lacksRoomForForward, overQuota, receipts, capacity, openConns, lanes, watchers, handshakeLimiter, directory and the constant id, cellIndex, credentials and vouchJobs.
 type gateway struct {
 	*voter.Voter
 	id        string
@@ -72,10 +72,6 @@ type gateway struct {
 	cellIndex   int
 	credentials *pki.Credentials
 	vouchJobs   chan vouchJob
-	// cursorsHaveSlots says that the cell has been seen to follow rules 6.
-	cursorsHaveSlots atomic.Bool
-	// followsRules7 says the same of rules 7.
-	followsRules7 atomic.Bool
 	// awaitsList says that the cell was added, and is not known to have copied the first one's revocations and settings.
 	awaitsList atomic.Bool
 	// unmendedLeap is as in wire.View. While it is not 0, ownNames are the root's.
@@ -152,7 +148,7 @@ func New(env node.Env, post func(func()), listener net.Listener, setting *Settin
 	g.handshakeLimiter = newHandshakeLimiter(runtime.GOMAXPROCS(0))
 	g.awaitsList.Store(setting.Added)
 	config := g.openConns.guard(setting.Credentials.GatewayConfig())
-	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.ExplainingProtocol, api.BareProtocol}, true // gRPC adds its own
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{api.BareProtocol}, true // gRPC adds its own
 	d := &acceptor{
 		gateway: g, accounts: map[string]*account{}, addressThrottle: newAddressThrottle(), handshakes: handshakes{turn: make(chan struct{}, 1)},
 		pass: setting.Credentials.Trust.Pass(), sisters: g.openConns.guard(setting.Credentials.SisterConfig()),
@@ -210,8 +206,6 @@ func (g *gateway) Receive(from *node.Peer, m *wire.Message) {
 		g.ticksSinceView = 0
 		g.room = roomIn(view)
 		g.userLimit.wanted = userLimitFor(view)
-		g.cursorsHaveSlots.Store(wire.RulesOf(view) >= meta.Rules6)
-		g.followsRules7.Store(wire.RulesOf(view) >= meta.Rules7)
 		g.openConns.expire(time.Unix(0, view.WallTime))
 		g.queue.See(view, g.id)
 		g.receipts.renew(view, history, g.openConns)
@@ -242,7 +236,7 @@ func (g *gateway) submit(who *identity, r voter.Request) {
 
 // submitNow is submit for a request that needs no place in a window, or has them all.
 func (g *gateway) submitNow(who *identity, r voter.Request) {
-	if r.Op == meta.OpChanges && (g.refusesCursor(requestIn(who, r)) || g.refusesOldReader(who, requestIn(who, r))) {
+	if r.Op == meta.OpChanges && requestIn(who, r).HasAmbiguousCursor() {
 		r.To.Deliver(r.Tag, meta.CursorExpired.Reply())
 		return
 	}

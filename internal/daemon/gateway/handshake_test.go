@@ -28,7 +28,7 @@ func TestALongHandshakeIsNotRead(t *testing.T) {
 		{"a long hello", 0, 30_000, false},
 	} {
 		config := cell.Credentials(largest).ClientConfig(gatewaytest.Name)
-		config.NextProtos = append(slices.Repeat([]string{"padding"}, c.helloPadding/8), api.BareProtocol)
+		config.NextProtos = append(slices.Repeat([]string{"padding"}, c.helloPadding/8), api.BareProtocol, api.Receipt{}.String())
 		shown := &config.Certificates[0]
 		shown.Certificate = append(shown.Certificate, pkitest.PaddedAuthority(c.issuerPadding))
 		conn, err := tls.Dial("tcp", cell.Gateways[0].Address, config)

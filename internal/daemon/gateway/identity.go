@@ -16,9 +16,6 @@ import (
 
 // identity is who is at the other end of a connection.
 type identity struct {
-	// oldFeed is the directory whose feed a client of 0.4.0 last read under rules 5.
-	oldFeed atomic.Uint64
-
 	credentials.TLSInfo
 	gateway *gateway
 	admin   bool
@@ -35,9 +32,8 @@ type identity struct {
 	// left is set once it is no longer among the open connections.
 	left atomic.Bool
 	// shown is the client's receipt, until that is known to be honoured (receipts.go).
-	shown         atomic.Pointer[api.Receipt]
-	takesReceipts bool
-	isForgotten   atomic.Bool
+	shown       atomic.Pointer[api.Receipt]
+	isForgotten atomic.Bool
 
 	// These belong to the actor. bulkyBytes is the mean size of its latest bulky replies.
 	window     window

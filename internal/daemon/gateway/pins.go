@@ -116,15 +116,12 @@ func (p *pinning) pinHeld() {
 
 // unpin repeats an Unhold, as its caller, until the hold itself goes. The file is named by its
 // number, since its path can move once that is unpinned. The cursor keeps a later hold safe.
-// Where the rules allow it, the steps share the write's ID, so that a retry gets the last one's reply.
+// The steps share the write's ID, so that a retry gets the last one's reply.
 func (p *pinning) unpin(file *meta.Attr, cursor uint64) {
 	w := &p.write
 	p.request = meta.Request{
-		Op: meta.OpUnhold, Flags: w.Flags & meta.Override, Name: w.Name, As: w.As,
+		Op: meta.OpUnhold, Flags: w.Flags & meta.Override, Name: w.Name, As: w.As, Session: w.Session, ID: w.ID,
 		At: file.Inode, HintAt: file.Parent, HintName: w.HintName, Cursor: cursor,
-	}
-	if p.who.gateway.followsRules7.Load() {
-		p.request.Session, p.request.ID = w.Session, w.ID
 	}
 	if w.Path != "" {
 		p.request.HintName = path.Base(w.Path)

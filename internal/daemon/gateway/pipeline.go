@@ -18,8 +18,6 @@ type pipeline struct {
 	bare *bare
 	// stirred belongs to the actor, and says that the gateway lists this pipeline.
 	stirred bool
-	// oldCollect belongs to the connection's reader.
-	oldCollect oldCollect
 }
 
 func newPipeline(g *gateway, who *identity, wake func()) *pipeline {
@@ -70,9 +68,9 @@ func (p *pipeline) refusal(code meta.Code) []byte {
 	return code.Reply()
 }
 
-// fit cuts a refusal down to its code, unless the client has asked for the cause and the wait.
+// fit cuts a refusal down to its code, unless the pipeline is bare: only that protocol has the cause and the wait.
 func (p *pipeline) fit(reply []byte) []byte {
-	if codeOf(reply) == meta.Overloaded && p.who.State.NegotiatedProtocol != api.ExplainingProtocol {
+	if codeOf(reply) == meta.Overloaded && p.bare == nil {
 		return reply[:1]
 	}
 	return reply

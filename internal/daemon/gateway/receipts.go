@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/api"
 	"ledgerline/internal/core/wire"
+	"ledgerline/meta"
 )
 
 // If every machine that held a round is rolled back, no node can know. A client that has lived through it can, by its
@@ -27,6 +28,10 @@ type receipt struct {
 
 // refusedReceipt is sent in place of the latest to a client whose own the cell lacks.
 var refusedReceipt = &receipt{frame: api.AppendBare(nil, api.KindReceipt, nil)}
+
+// errNoReceipt is for a bare pipeline whose client would not notice a rollback, nor a store that has been replaced.
+var errNoReceipt = fmt.Errorf("%w: this client offers no receipt, so it is too old: use release 0.6.0 or later, or offer %s after the protocol's name",
+	meta.Invalid, api.Receipt{})
 
 // standing is what a gateway can tell of a receipt.
 type standing int
@@ -53,7 +58,6 @@ func receiptIn(protocols []string) *api.Receipt {
 }
 
 func (who *identity) show(r *api.Receipt) {
-	who.takesReceipts = r != nil
 	if r != nil && r.Era != 0 {
 		who.shown.Store(r)
 	}
@@ -141,8 +145,6 @@ func (r *receipts) mayHaveForgotten(who *identity, view *wire.View, history *wir
 func (b *bare) newReceipt() []byte {
 	due := b.gateway.receipts.latest.Load()
 	switch {
-	case !b.who.takesReceipts:
-		return nil
 	case b.who.isForgotten.Load():
 		due = refusedReceipt
 	case b.who.shown.Load() != nil:

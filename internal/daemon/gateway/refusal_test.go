@@ -15,7 +15,7 @@ import (
 	"ledgerline/meta"
 )
 
-// Programs that follow the last release's documents expect an error to be one byte.
+// On gRPC's pipeline an error is one byte.
 func TestARefusalIsExplainedToThoseWhoCanReadIt(t *testing.T) {
 	cell := gatewaytest.Start(t, 1)
 	cell.Decide(func(int, []meta.Call) gatewaytest.Fate { return gatewaytest.Overloaded })
@@ -25,17 +25,13 @@ func TestARefusalIsExplainedToThoseWhoCanReadIt(t *testing.T) {
 			t.Errorf("over %s the reply was %x, not %x", over, reply, want)
 		}
 	}
-	for protocol, want := range map[string][]byte{api.BareProtocol: meta.Overloaded.Reply(), api.ExplainingProtocol: flow.CellFull} {
-		c := must(tryProtocol(t, cell, cell.Credentials(gatewaytest.User), protocol))
-		c.send(stat, 1)
-		var items []byte
-		for err := error(nil); len(items) == 0; {
-			if _, items, err = c.frames.Next(); err != nil {
-				t.Fatal(err)
-			}
-		}
-		expectReply(protocol, items, want)
+	c := dialBare(t, cell, gatewaytest.User)
+	c.send(stat, 1)
+	var items []byte
+	for len(items) == 0 {
+		items = must(c.nextItems())
 	}
+	expectReply("a bare pipeline", items, flow.CellFull)
 
 	m := api.NewMetadataClient(dial(t, cell, gatewaytest.User))
 	stream := must(m.Pipeline(t.Context()))

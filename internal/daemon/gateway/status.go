@@ -81,7 +81,6 @@ func (p picture) describe(s *api.CellStatus, admin bool) {
 	}
 	s.Rules = v.Rules
 	s.AttestedRules = v.AttestedRules
-	s.Migrating = v.Migrating
 	for _, member := range v.Members {
 		s.Nodes = append(s.Nodes, nodeOf(member, admin))
 		// The last release's leader keeps no record. A gateway that is down may only be cut off, and come back as it was.

@@ -198,10 +198,7 @@ func (w topWrite) keepForwards(ctx context.Context) error {
 	if err != nil || !from.isPlainlyTop() && !to.isPlainlyTop() {
 		return err
 	}
-	if w.who.gateway.followsRules7.Load() {
-		return w.excludeLaterForwards(ctx, from, to)
-	}
-	return w.guardEntries(ctx, from, to)
+	return w.excludeLaterForwards(ctx, from, to)
 }
 
 // excludeLaterForwards lets the write take anything but a forward that is newer than those which were checked.
@@ -247,37 +244,6 @@ func forwardVersion(entry *meta.Attr) uint64 {
 		return 0
 	}
 	return entry.Version
-}
-
-// guardEntries does for rules 5 and 6. They cannot tell a new forward from any other new entry, or guard a target that exists.
-func (w topWrite) guardEntries(ctx context.Context, from, to writtenName) error {
-	source, err := w.spare(ctx, from, w.IfInode)
-	if err != nil {
-		return err
-	}
-	if from.isPlainlyTop() {
-		w.IfInode = cmp.Or(w.IfInode, guardFor(source))
-	}
-	if !to.isPlainlyTop() || w.Flags&meta.NoReplace != 0 {
-		return nil
-	}
-	if w.replacesNoSymlink(source) {
-		w.IfInode = cmp.Or(w.IfInode, source.Inode)
-		return nil
-	}
-	target, err := w.spare(ctx, to, 0)
-	if target == nil && w.Flags&meta.Exchange == 0 {
-		w.Flags |= meta.NoReplace
-	}
-	return err
-}
-
-// guardFor returns a number that no inode has if the entry is nil.
-func guardFor(entry *meta.Attr) uint64 {
-	if entry == nil {
-		return meta.MaxNumber
-	}
-	return entry.Inode
 }
 
 // spare returns the entry that the write would take, if any, or errBreaksWay if that is a forward which counts.

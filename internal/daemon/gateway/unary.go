@@ -75,7 +75,7 @@ func (s metadataService) doLocal(ctx context.Context, request *meta.Request) (*m
 	if err != nil {
 		return nil, api.StatusError(err)
 	}
-	if s.refusesCursor(request) {
+	if request.HasAmbiguousCursor() {
 		return nil, api.StatusError(errAmbiguousCursor) // the bare code would not say what to do
 	}
 	call := request.Append(append([]byte(nil), who.encoded...))
@@ -203,7 +203,7 @@ func pause(ctx context.Context, length time.Duration) error {
 // beginWatch gives a request for changes its cursor, and names its directory by
 // number, since the path may lead to another by the next poll.
 func (s metadataService) beginWatch(ctx context.Context, changes *meta.Request) error {
-	if s.refusesCursor(changes) {
+	if changes.HasAmbiguousCursor() {
 		return api.StatusError(errAmbiguousCursor)
 	}
 	find := *changes

@@ -30,7 +30,7 @@ const (
 // userLimitFor returns the most room that one user should have, or 0 if the view does not tell.
 func userLimitFor(view *wire.View) uint64 {
 	free, known := view.RoomBytes()
-	if !known || wire.RulesOf(view) < meta.Rules6 {
+	if !known {
 		return 0
 	}
 	// Each executor of a machine stores every record, and most likely on the same disk.

@@ -13,7 +13,7 @@ import (
 func TestTheLimitOfEachUserFollowsTheDisks(t *testing.T) {
 	const large = 1 << 30
 	cell := model.New().NewMachine(0, 0)
-	cell.Begin(&variant.Round{Rules: meta.Rules6}, 0, new(variant.Results))
+	cell.Begin(&variant.Round{Rules: meta.NewestRules}, 0, new(variant.Results))
 	u, sent := &userLimit{wanted: large}, 0
 	submit := func(r voter.Request) {
 		sent++

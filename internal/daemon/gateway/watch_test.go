@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/net/http2"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"ledgerline/api"
 	"ledgerline/internal/daemon/gateway/gatewaytest"
@@ -65,27 +62,23 @@ func TestAClientMayKeepItsConnectionAlive(t *testing.T) {
 	}
 }
 
+// TestACellOfRules5ComesForwardThroughEachRelease in ./test resumes from real ones.
 func TestACursorOfRules5IsTakenOnlyWithAnInode(t *testing.T) {
-	cell, ctx := gatewaytest.StartUnder(t, 1, meta.Rules5), t.Context()
-	conn := dial(t, cell, gatewaytest.Admin)
-	m := api.NewMetadataClient(conn)
+	ctx, m := t.Context(), api.NewMetadataClient(dial(t, gatewaytest.Start(t, 1), gatewaytest.Admin))
 	dir := must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/d"}))
-	cursor := must(must(m.Watch(ctx, &api.ChangesRequest{Path: "/d"})).Recv()).Cursor
-	byPath, byInode := &api.ChangesRequest{Path: "/d", Cursor: cursor}, &api.ChangesRequest{At: dir.Inode, Cursor: cursor}
-	must(must(m.Watch(ctx, byPath)).Recv())
-
-	cell.Follow(meta.Rules6)
-	gatewaytest.Eventually(t, "the gateway hears of the switch", func() bool {
-		return meta.Rules(must(api.NewCellClient(conn).Status(ctx, &emptypb.Empty{})).Rules) == meta.Rules6
-	})
+	must(must(m.Watch(ctx, &api.ChangesRequest{Path: "/d"})).Recv())
+	const withoutSlot = 1
+	byPath := &api.ChangesRequest{Path: "/d", Cursor: withoutSlot}
 	for _, err := range []error{errorOf(m.Changes(ctx, byPath)), errorOf(must(m.Watch(ctx, byPath)).Recv())} {
 		expect(t, err, meta.CursorExpired)
 		if !strings.Contains(fmt.Sprint(err), "inode") {
 			t.Errorf("%q does not say how to go on", err)
 		}
 	}
-	must(m.Changes(ctx, byInode))
-	must(must(m.Watch(ctx, byInode)).Recv())
+	_, err := m.Changes(ctx, &api.ChangesRequest{At: dir.Inode, Cursor: withoutSlot})
+	if strings.Contains(fmt.Sprint(err), "which directory") {
+		t.Errorf("with an inode, the gateway said %q", err)
+	}
 }
 
 func TestAReaderIsToldThatARemovedDirectoryTookEventsWithIt(t *testing.T) {
@@ -100,36 +93,4 @@ func TestAReaderIsToldThatARemovedDirectoryTookEventsWithIt(t *testing.T) {
 			t.Errorf("%q does not tell of the loss", err)
 		}
 	}
-}
-
-func TestAnOldClientGoesOnAtTheSwitchButCannotResume(t *testing.T) {
-	cell, ctx := gatewaytest.StartUnder(t, 1, meta.Rules5), t.Context()
-	conn := dial(t, cell, gatewaytest.Admin)
-	m := api.NewMetadataClient(conn)
-	read := meta.Request{Op: meta.OpChanges, Limit: 7, At: must(m.Mkdir(ctx, &api.MkdirRequest{Path: "/d"})).Inode}
-	read.Cursor = must(must(m.Watch(ctx, &api.ChangesRequest{Path: "/d"})).Recv()).Cursor
-	demand := func(who *bareClient, want meta.Code) {
-		t.Helper()
-		who.send(read, 1)
-		if got := who.collect(); len(got) != 1 || got[want] == 0 {
-			t.Errorf("got %v, want %v", got, want)
-		}
-	}
-	running := must(tryProtocol(t, cell, cell.Credentials(gatewaytest.Admin), api.BareProtocol))
-	var hasRead atomic.Bool
-	cell.Decide(func(_ int, calls []meta.Call) gatewaytest.Fate {
-		if slices.ContainsFunc(calls, func(c meta.Call) bool { return c.Limit == read.Limit }) {
-			hasRead.Store(true)
-		}
-		return gatewaytest.Answered
-	})
-	running.send(read, 1)
-	gatewaytest.Eventually(t, "it reads under rules 5", hasRead.Load)
-	cell.Follow(meta.Rules6)
-	gatewaytest.Eventually(t, "the gateway hears of the switch", func() bool {
-		return meta.Rules(must(api.NewCellClient(conn).Status(ctx, &emptypb.Empty{})).Rules) == meta.Rules6
-	})
-	demand(running, meta.OK)
-	demand(must(tryProtocol(t, cell, cell.Credentials(gatewaytest.Admin), api.BareProtocol)), meta.CursorExpired)
-	demand(must(tryProtocol(t, cell, cell.Credentials(gatewaytest.Admin), api.ExplainingProtocol)), meta.OK)
 }
